@@ -1,0 +1,10 @@
+.PHONY: build test generate
+
+build:
+	go build ./cmd/duplexfs
+
+test:
+	go test -timeout 60m ./...
+
+generate:
+	go generate ./...

@@ -1,0 +1,30 @@
+// Command duplexfs is the one binary of the project: gateway, mount, simulated store and tools.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// rootCommand is extended by the init function of each file in this package.
+var rootCommand = &cobra.Command{
+	Use:           "duplexfs",
+	Short:         "Share one bucket between file programs and S3 programs",
+	SilenceUsage:  true,
+	SilenceErrors: true,
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	err := rootCommand.ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "duplexfs:", err)
+		os.Exit(1)
+	}
+}

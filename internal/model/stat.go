@@ -1,0 +1,52 @@
+package model
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple Attributes Stat Snapshot ExtendedAttribute
+
+// Kind is the type of an inode.
+type Kind uint8
+
+// The kinds. The content of a symlink is its target.
+const (
+	KindFile Kind = iota + 1
+	KindDirectory
+	KindSymlink
+)
+
+// Attributes are the settable attributes of an inode. Times are Unix nanoseconds.
+type Attributes struct {
+	Mode       uint32 // permission bits, 07777
+	UID        uint32
+	GID        uint32
+	ModifyTime int64
+	AccessTime int64
+}
+
+// Stat describes one revision of an inode, without its content.
+type Stat struct {
+	Inode      InodeID
+	Kind       Kind
+	Attributes Attributes
+	ChangeTime int64
+	Size       uint64
+	// Revision with Inode identifies immutable bytes, although an export changes their extents.
+	Revision Revision
+	// AppendBase is the oldest revision of which this one is a pure extension.
+	AppendBase Revision
+	// ImportRevision is the newest revision that came from the bucket, or 0.
+	ImportRevision Revision
+	// HasExtendedAttributes spares most getxattr calls a request.
+	HasExtendedAttributes bool
+}
+
+// Snapshot is one revision with its content.
+type Snapshot struct {
+	Stat    Stat
+	Extents Extents
+}
+
+// ExtendedAttribute is one user.* attribute.
+type ExtendedAttribute struct {
+	Name  string
+	Value []byte
+}
