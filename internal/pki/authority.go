@@ -1,0 +1,142 @@
+package pki
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"fmt"
+	"net/url"
+	"path/filepath"
+	"time"
+)
+
+const (
+	// DefaultValidity is the lifetime of the certificates that IssueDirectory writes.
+	DefaultValidity = 365 * 24 * time.Hour
+
+	authorityValidity = 10 * DefaultValidity
+	// maxClockSkew backdates certificates so that a peer with a slow clock accepts them.
+	maxClockSkew = 24 * time.Hour
+	// nodeServerName is in every node certificate and in no other. Clients verify it instead of a
+	// host name, so nodes can change address without a new certificate.
+	nodeServerName = "node.duplexfs.internal"
+)
+
+// Authority signs the certificates of one cluster.
+type Authority struct {
+	Certificate *x509.Certificate
+	key         crypto.PrivateKey
+}
+
+// GenerateKey returns a new private key of the type that all duplexfs certificates use.
+func GenerateKey() (crypto.Signer, error) {
+	return ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+}
+
+// EncodeKey returns key as PKCS #8 PEM.
+func EncodeKey(key crypto.PrivateKey) ([]byte, error) {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return nil, fmt.Errorf("encode private key: %w", err)
+	}
+	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), nil
+}
+
+// EncodeCertificate returns certificate as PEM.
+func EncodeCertificate(certificate *x509.Certificate) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw})
+}
+
+// NewAuthority generates a self-signed certificate authority.
+func NewAuthority() (*Authority, error) {
+	key, err := GenerateKey()
+	if err != nil {
+		return nil, err
+	}
+	template := &x509.Certificate{
+		Subject:               pkix.Name{CommonName: "duplexfs cluster " + rand.Text()[:8]},
+		KeyUsage:              x509.KeyUsageCertSign,
+		BasicConstraintsValid: true,
+		IsCA:                  true,
+		MaxPathLenZero:        true,
+	}
+	authority := &Authority{Certificate: template, key: key}
+	if authority.Certificate, err = authority.signTemplate(template, key.Public(), authorityValidity); err != nil {
+		return nil, err
+	}
+	return authority, nil
+}
+
+// LoadAuthority reads the files that Authority.Save wrote to directory.
+func LoadAuthority(directory string) (*Authority, error) {
+	pair, err := tls.LoadX509KeyPair(filepath.Join(directory, AuthorityFile), filepath.Join(directory, AuthorityKeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("load certificate authority from %s: %w", directory, err)
+	}
+	return &Authority{Certificate: pair.Leaf, key: pair.PrivateKey}, nil
+}
+
+// Save writes ca.key and ca.crt to directory.
+func (a *Authority) Save(directory string) error {
+	keyPEM, err := EncodeKey(a.key)
+	if err != nil {
+		return err
+	}
+	return writeFiles(directory, pemFile{AuthorityKeyFile, keyPEM}, pemFile{AuthorityFile, EncodeCertificate(a.Certificate)})
+}
+
+// SignKey returns a certificate that binds identity to publicKey.
+func (a *Authority) SignKey(identity Identity, publicKey crypto.PublicKey, validity time.Duration) (*x509.Certificate, error) {
+	if _, err := ParseRole(identity.Role.String()); err != nil {
+		return nil, err
+	}
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: identity.Name},
+		URIs:        []*url.URL{identity.encodeURI()},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if identity.Role == RoleNode {
+		template.DNSNames = []string{nodeServerName}
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	}
+	return a.signTemplate(template, publicKey, validity)
+}
+
+// IssueBundle generates a key and signs it.
+func (a *Authority) IssueBundle(identity Identity, validity time.Duration) (Bundle, error) {
+	key, err := GenerateKey()
+	if err != nil {
+		return Bundle{}, err
+	}
+	certificate, err := a.SignKey(identity, key.Public(), validity)
+	if err != nil {
+		return Bundle{}, err
+	}
+	keyPEM, err := EncodeKey(key)
+	return Bundle{AuthorityPEM: EncodeCertificate(a.Certificate), CertificatePEM: EncodeCertificate(certificate), KeyPEM: keyPEM}, err
+}
+
+// IssueDirectory writes a new TLS directory for identity, valid for DefaultValidity.
+func (a *Authority) IssueDirectory(identity Identity, directory string) error {
+	bundle, err := a.IssueBundle(identity, DefaultValidity)
+	if err != nil {
+		return err
+	}
+	return bundle.Save(directory)
+}
+
+func (a *Authority) signTemplate(template *x509.Certificate, publicKey crypto.PublicKey, validity time.Duration) (*x509.Certificate, error) {
+	now := time.Now()
+	template.NotBefore, template.NotAfter = now.Add(-maxClockSkew), now.Add(validity)
+	der, err := x509.CreateCertificate(rand.Reader, template, a.Certificate, publicKey, a.key)
+	if err != nil {
+		return nil, fmt.Errorf("sign certificate %q: %w", template.Subject.CommonName, err)
+	}
+	return x509.ParseCertificate(der)
+}
