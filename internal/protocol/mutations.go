@@ -5,7 +5,8 @@ import "duplexfs.dev/duplexfs/internal/model"
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple CreateRequest SaveRequest AttributeChange SetAttributesRequest RemoveRequest RenameRequest LockRequest
 
-// CreateRequest makes an inode. A new file has revision 0 and is not exported before its first save.
+// CreateRequest makes an inode. A new file is not exported before its first save. It has revision
+// 0, unless it takes over the inode of a locked file whose object was deleted.
 type CreateRequest struct {
 	ID         model.RequestID
 	Location   model.Location
@@ -43,6 +44,9 @@ type SaveRequest struct {
 	// If the file's directory is gone too, the save fails with status.Stale and the host sends it
 	// again with the nearest ancestor as File.Location.Directory.
 	BaseSnapshot *model.Snapshot
+	// Provisional makes a bare create or truncate durable without publishing it. The gateway
+	// publishes it if the lease ends before the content changes again. Writes must be empty.
+	Provisional bool
 }
 
 // AttributeMask selects fields of model.Attributes.
@@ -98,6 +102,7 @@ type LockRequest struct {
 	// WaiterID, if not 0, queues a request that conflicts. It is unique within the lease.
 	WaiterID uint64
 	// Cancel withdraws the request with WaiterID. If that was granted first, the reply says so.
+	// The reply to a concurrent AwaitLock is then meaningless.
 	Cancel bool
 	// KnownRevision is the revision whose extents the host has.
 	KnownRevision model.Revision

@@ -476,8 +476,8 @@ func (z *RenameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -522,6 +522,7 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Provisional)
 	return
 }
 
@@ -652,6 +653,14 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Provisional, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Provisional")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -677,6 +686,7 @@ func (z *SaveRequest) Msgsize() (s int) {
 	} else {
 		s += z.BaseSnapshot.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

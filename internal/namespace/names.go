@@ -1,0 +1,23 @@
+package namespace
+
+import (
+	"duplexfs.dev/duplexfs/internal/keymap"
+	"duplexfs.dev/duplexfs/internal/model"
+	"duplexfs.dev/duplexfs/internal/status"
+)
+
+// GetKey returns the key of the entry name. That of a directory is its prefix.
+func (d *Directory) GetKey(name string, kind model.Kind) string {
+	if kind == model.KindDirectory {
+		return d.Prefix + keymap.DecodeName(name) + "/"
+	}
+	return d.Prefix + keymap.DecodeName(name)
+}
+
+// checkNewName refuses a name that could not be exported.
+func (d *Directory) checkNewName(name string, kind model.Kind) error {
+	if length := len(d.GetKey(name, kind)); length > d.KeyLimit {
+		return status.Errorf(status.NameTooLong, "the key of %q would have %d bytes; the limit is %d", name, length, d.KeyLimit)
+	}
+	return keymap.ValidateName(name)
+}

@@ -1,0 +1,149 @@
+package namespace
+
+import (
+	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/model"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple EntryHeader Entry Stamp WrittenRange Provisional Conflict Directory Forward LeaseRecord Waiter LockSet
+//msgp:replace machine.ShardID with:uint32
+
+// EntryState says whether an entry can be used.
+type EntryState uint8
+
+// The entry states.
+const (
+	EntryLive EntryState = iota
+	// EntryBusy marks the subject of an unfinished rename or rmdir. Nothing else may change it.
+	EntryBusy
+	// EntryHidden keeps a locked inode with its name after the object was deleted.
+	EntryHidden
+)
+
+// EntryHeader decodes the first fields of an Entry.
+type EntryHeader struct {
+	Stat  model.Stat
+	State EntryState
+}
+
+// Entry is a name and its inode.
+type Entry struct {
+	Stat  model.Stat
+	State EntryState
+	// Invariant: the entry holds one reference to each distinct chunk; setExtents keeps it so.
+	Extents model.Extents
+	// Change counts the file-side changes of content and attributes, which need an export.
+	Change uint64
+	// Unsaved marks a created file before its first save. It is not exported.
+	Unsaved            bool
+	Provisional        *Provisional
+	Conflict           *Conflict
+	ExtendedAttributes []model.ExtendedAttribute
+	// Invariant: Written lists every byte range that changed after revision MergeFloor, oldest first.
+	MergeFloor model.Revision
+	Written    []WrittenRange
+	// Creator is the lease that created the file. A rename or an import clears it.
+	Creator     model.LeaseEpoch
+	Created     *Stamp
+	Imported    *Stamp
+	RenameCount uint64
+	Sync        EntrySync
+
+	location             model.Location
+	isIndexedConflict    bool
+	isIndexedProvisional bool
+}
+
+// Stamp orders two commands: exactly on one shard, and by wall clock across shards.
+type Stamp struct {
+	Shard machine.ShardID
+	Index uint64
+	Time  int64
+}
+
+// WrittenRange is a range that a lock holder's save changed.
+type WrittenRange struct {
+	Start    uint64
+	End      uint64
+	Revision model.Revision
+}
+
+// Provisional says what happens to an entry if the lease Epoch ends before its content changes:
+// with Publish it is cut to Retained bytes and extended to Size, and otherwise it is removed.
+type Provisional struct {
+	Epoch    model.LeaseEpoch
+	Publish  bool
+	Retained uint64
+	Size     uint64
+}
+
+// Conflict records why a conflict copy exists.
+type Conflict struct {
+	OriginalPath string
+	Host         string
+	Cause        string
+	Time         int64
+}
+
+// Directory is the record that a directory has on its home shard, beside its entries.
+type Directory struct {
+	ID model.InodeID
+	// Location is where the directory's own entry is.
+	Location model.Location
+	// Prefix is the key prefix that the directory was last walked under.
+	Prefix string
+	// Listed means that every key under Prefix is imported, so that an absent name does not exist.
+	Listed bool
+	// KeyLimit is the longest key, in bytes, below the prefix that the gateway serves.
+	KeyLimit int
+	// TouchTime is the last modification time that was sent to the directory's entry.
+	TouchTime int64
+	// SuffixBound bounds the length of any descendant's key after Prefix. It lags by the delivery
+	// of a lazy message per level, and never shrinks.
+	SuffixBound int
+	// RenameCount is that of the entry at Location.
+	RenameCount uint64
+	Sync        DirectorySync
+}
+
+// Fate says why an inode is no longer at a location.
+type Fate uint8
+
+// The fates. An inode without a forwarding record counts as FateDeleted, which loses no save.
+const (
+	FateDeleted  Fate = iota // by an object client
+	FateUnlinked             // by a file program
+	FateRenamed
+)
+
+// Forward tells open handles where an inode went.
+type Forward struct {
+	Fate Fate
+	// Location and RenameCount are those after a rename.
+	Location    model.Location
+	RenameCount uint64
+}
+
+// LeaseRecord is a host lease as each shard knows it.
+type LeaseRecord struct {
+	Epoch  model.LeaseEpoch
+	Host   string
+	Fenced bool
+	// ConfirmedShards counts, on the lease's home, the shards that have fenced it.
+	ConfirmedShards int
+}
+
+// Waiter is a queued lock request.
+type Waiter struct {
+	ID   uint64
+	Lock model.Lock
+}
+
+// LockSet holds the locks of one inode, on the shard of its entry.
+type LockSet struct {
+	File model.FileRef
+	// Invariant: no two of Held conflict, and the ranges of one owner do not overlap.
+	Held    []model.Lock
+	Waiters []Waiter
+}

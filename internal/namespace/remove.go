@@ -1,0 +1,83 @@
+package namespace
+
+import (
+	"duplexfs.dev/duplexfs/internal/kv"
+	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/model"
+	"duplexfs.dev/duplexfs/internal/protocol"
+)
+
+func removeName(txn *machine.Txn, command *RemoveCommand) (*Result, error) {
+	request := &command.Request
+	directory, entry, err := findExistingName(txn, &command.Origin, request.Location)
+	switch {
+	case err != nil:
+		return nil, err
+	case entry.isDirectory() && !request.IsDirectory:
+		return nil, errIsDirectory
+	case !entry.isDirectory() && request.IsDirectory:
+		return nil, errNotDirectory
+	case !entry.isDirectory():
+		unlinkEntry(txn, directory, entry)
+		touchDirectory(txn, directory, entry)
+		return newResult(protocol.OutcomeApplied, entry), nil
+	}
+	if result := requirePreparation(&command.Origin, entry); result != nil {
+		return result, nil
+	}
+	beginRemoval(txn, entry, &Removal{ID: request.ID})
+	return &Result{Step: StepInProgress}, nil
+}
+
+func beginRemoval(txn *machine.Txn, entry *Entry, removal *Removal) {
+	entry.State = EntryBusy
+	putEntry(txn, entry)
+	removal.Directory = entry.getRef()
+	removalRequested.Send(txn, entry.Stat.Inode.Home(), removal)
+}
+
+// decideRemoval runs on the directory's home.
+func decideRemoval(txn *machine.Txn, removal *Removal) {
+	id := removal.Directory.Inode
+	directory, err := getDirectory(txn, id)
+	removal.Removed = err == nil && directory.Listed
+	var hidden []*Entry
+	scanEntries(txn, id, "", func(location model.Location, value []byte) bool {
+		entry := decodeEntry(location, value)
+		hidden = append(hidden, entry)
+		removal.Removed = removal.Removed && !entry.isVisible()
+		return removal.Removed
+	})
+	if removal.Removed {
+		for _, entry := range hidden {
+			deleteEntry(txn, entry)
+			putForward(txn, entry.Stat.Inode, &Forward{Fate: FateDeleted})
+		}
+		onDirectoryRemoved(txn, directory)
+		txn.Delete(kv.MakeKey(tableDirectory, uint64(id)))
+	}
+	removalDecided.Send(txn, removal.Directory.Location.Directory.Home(), removal)
+}
+
+// finishRemoval runs on the shard of the directory's entry.
+func finishRemoval(txn *machine.Txn, removal *Removal) {
+	entry := getEntry(txn, removal.Directory.Location)
+	parent := getParent(txn, entry)
+	txn.Raise(machine.Signal(entry.Stat.Inode))
+	result := newFailure(errNotEmpty)
+	if removal.Removed {
+		unlinkEntry(txn, parent, entry)
+		touchDirectory(txn, parent, entry)
+		result = newResult(protocol.OutcomeApplied, entry)
+	} else {
+		restoreEntry(txn, parent, entry)
+	}
+	switch {
+	case removal.Move == nil:
+		finishRequest(txn, removal.ID, result)
+	case removal.Removed:
+		installMove(txn, parent, removal.Move)
+	default:
+		decideMove(txn, removal.Move, result)
+	}
+}
