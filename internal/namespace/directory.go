@@ -136,3 +136,6 @@ func applyTouch(txn *machine.Txn, touch *Touch) {
 		propagateTouch(txn, parent, 0, measureSuffix(parent, entry)-suffixBoundStep+touch.SuffixBound)
 	}
 }
+
+// DirectoryChanged is the event emitted when an import removes or changes the entry of a directory.
+type DirectoryChanged struct{ Inode model.InodeID }

@@ -1,0 +1,27 @@
+package mountserver
+
+import (
+	"context"
+
+	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/model"
+)
+
+// Syncer is the gateway's connection to the bucket. Its methods work for a directory on any shard,
+// and fail with status.Stale if that directory no longer exists, or status.Unavailable.
+type Syncer interface {
+	// CheckName returns once the entry at location reflects the bucket as of the call: the current
+	// version of its key or, if the name is absent or a directory, whether keys exist below it.
+	CheckName(ctx context.Context, location model.Location) error
+	// ListDirectory returns once directory is listed. With refresh it lists the bucket again.
+	ListDirectory(ctx context.Context, directory model.InodeID, refresh bool) error
+	// ImportSubtree returns once directory and all its descendants are listed.
+	ImportSubtree(ctx context.Context, directory model.InodeID) error
+	// AwaitExport returns once every change of file that preceded the call is in the bucket.
+	AwaitExport(ctx context.Context, file model.FileRef) error
+	// Admit waits while shard, which this node leads, has no contact with the bucket. If addsExport
+	// is set, it also waits while the export backlog is too long.
+	Admit(ctx context.Context, shard machine.ShardID, addsExport bool) error
+	// IsFeedStale reports whether imports are so late that reads must check the bucket.
+	IsFeedStale() bool
+}
