@@ -1,5 +1,16 @@
 // Package rpc owns calls between processes: pipelined frames over mutual TLS.
+//
+// Connections are symmetric, so either end can call the other. A received message owns its buffer,
+// so zerocopy fields may be retained. An in-process connection passes messages without copying:
+// neither end may modify a request or a response once it has been handed over.
 package rpc
+
+import (
+	"context"
+	"fmt"
+
+	"duplexfs.dev/duplexfs/internal/wire"
+)
 
 // MethodID identifies a method on the wire.
 type MethodID uint16
@@ -13,4 +24,50 @@ type Method[Request, Response any] struct {
 // NewMethod declares a method.
 func NewMethod[Request, Response any](id MethodID, name string) Method[Request, Response] {
 	return Method[Request, Response]{ID: id, Name: name}
+}
+
+// Call makes one attempt. It returns the handler's error with its status code, the error of ctx,
+// or status.Unavailable if the connection closes or the peer is silent for about a second.
+func (m Method[Request, Response]) Call(ctx context.Context, conn *Conn, request *Request) (*Response, error) {
+	if conn.IsLocal() {
+		response, err := conn.callLocal(ctx, m.ID, wire.AsMessage(request))
+		if err != nil {
+			return nil, err
+		}
+		return any(response).(*Response), nil
+	}
+	payload, err := conn.callRemote(ctx, m.ID, wire.AsMessage(request))
+	if err != nil {
+		return nil, err
+	}
+	response := new(Response)
+	if err := conn.decodePayload(payload, wire.AsMessage(response)); err != nil {
+		return nil, fmt.Errorf("response of %s: %w", m.Name, err)
+	}
+	return response, nil
+}
+
+// Notification declares a one-way message. Notifications of one connection arrive in order, and
+// can be lost.
+type Notification[Message any] struct {
+	ID   MethodID
+	Name string
+}
+
+// NewNotification declares a notification. It shares the id space of methods.
+func NewNotification[Message any](id MethodID, name string) Notification[Message] {
+	return Notification[Message]{ID: id, Name: name}
+}
+
+// Send encodes message and queues it without blocking. It fails with status.Overloaded if the send
+// queue is full, and with status.Unavailable if conn is closed.
+func (n Notification[Message]) Send(conn *Conn, message *Message) error {
+	if conn.IsLocal() {
+		_, err := conn.callLocal(context.Background(), n.ID, wire.AsMessage(message))
+		return err
+	}
+	if conn.writer.isFull() {
+		return errSendQueueFull
+	}
+	return conn.sendFrame(frameHeader{kind: kindNotification, method: n.ID}, wire.AsMessage(message))
 }

@@ -1,0 +1,11 @@
+package rpc
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:vartuple errorMessage
+
+// errorMessage is a status.Error on the wire.
+type errorMessage struct {
+	Code    uint8
+	Message string
+	Detail  uint64
+}

@@ -1,0 +1,161 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"duplexfs.dev/duplexfs/internal/clock"
+	"duplexfs.dev/duplexfs/internal/pki"
+	"duplexfs.dev/duplexfs/internal/status"
+)
+
+const (
+	maxHandshakesPerAddress = 1024
+	// MaxConnectionsPerHost limits the connections of one host name to one node.
+	MaxConnectionsPerHost = 64
+)
+
+// Server accepts connections. Set the exported fields before Serve.
+type Server struct {
+	TLS *tls.Config
+	Mux *Mux
+	// Authorize, if set, can refuse a peer whose certificate is otherwise valid.
+	Authorize func(pki.Identity) error
+
+	mutex           sync.Mutex
+	conns           map[*Conn]struct{}
+	hostConnCounts  map[string]int
+	handshakeCounts map[string]int
+	refusalLog      rate.Sometimes
+}
+
+// Serve accepts TCP connections until ctx ends. It then closes listener and every connection.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) {
+	s.mutex.Lock()
+	s.conns, s.hostConnCounts, s.handshakeCounts = map[*Conn]struct{}{}, map[string]int{}, map[string]int{}
+	s.mutex.Unlock()
+	s.refusalLog.Interval = time.Second
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	for {
+		tcpConn, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			slog.Warn("accept failed", "error", err)
+			_ = clock.Sleep(ctx, 100*time.Millisecond)
+			continue
+		}
+		group.Go(func() {
+			defer tcpConn.Close()
+			defer context.AfterFunc(ctx, func() { tcpConn.Close() })()
+			if err := s.serveConn(tcpConn.(*net.TCPConn)); err != nil && ctx.Err() == nil {
+				s.refusalLog.Do(func() { slog.Warn("refused a connection", "address", tcpConn.RemoteAddr().String(), "error", err) })
+			}
+		})
+	}
+}
+
+// Reauthorize closes the connections that Authorize now refuses or whose certificate has expired.
+func (s *Server) Reauthorize() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for conn := range s.conns {
+		if err := s.authorizeConn(conn); err != nil {
+			conn.closeWithCause(err)
+		}
+	}
+}
+
+func (s *Server) authorizeConn(conn *Conn) error {
+	for _, certificate := range conn.tls.ConnectionState().PeerCertificates {
+		if time.Now().After(certificate.NotAfter) {
+			return status.Errorf(status.PermissionDenied, "certificate %s expired at %s", conn.identity.Serial, certificate.NotAfter)
+		}
+	}
+	if s.Authorize == nil {
+		return nil
+	}
+	return s.Authorize(conn.identity)
+}
+
+// serveConn returns an error if the connection was refused, and otherwise nil once it has closed.
+func (s *Server) serveConn(tcpConn *net.TCPConn) error {
+	_ = tcpConn.SetDeadline(time.Now().Add(handshakeTimeout))
+	conn, err := s.acceptHandshake(tcpConn)
+	if err != nil {
+		return err
+	}
+	if err := s.addConn(conn); err != nil {
+		_, _ = conn.tls.Write(appendFrame(nil, frameHeader{kind: kindError}, encodeError(err)))
+		return err
+	}
+	defer s.removeConn(conn)
+	if _, err := conn.tls.Write(appendFrame(nil, frameHeader{kind: kindHello, method: protocolVersion}, nil)); err != nil {
+		return err
+	}
+	_ = tcpConn.SetDeadline(time.Time{})
+	conn.socket.isBuffered = true
+	conn.runReadLoop()
+	return nil
+}
+
+func (s *Server) acceptHandshake(tcpConn *net.TCPConn) (*Conn, error) {
+	address := tcpConn.RemoteAddr().(*net.TCPAddr).IP.String()
+	s.mutex.Lock()
+	count := addCount(s.handshakeCounts, address, 1)
+	s.mutex.Unlock()
+	defer func() {
+		s.mutex.Lock()
+		addCount(s.handshakeCounts, address, -1)
+		s.mutex.Unlock()
+	}()
+	if count > maxHandshakesPerAddress {
+		return nil, status.Errorf(status.Overloaded, "%s has more than %d handshakes in progress", address, maxHandshakesPerAddress)
+	}
+	return performHandshake(tcpConn, tls.Server, s.TLS, s.Mux)
+}
+
+func (s *Server) addConn(conn *Conn) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.authorizeConn(conn); err != nil {
+		return err
+	}
+	if conn.identity.Role == pki.RoleHost {
+		if s.hostConnCounts[conn.identity.Name] >= MaxConnectionsPerHost {
+			return status.Errorf(status.Overloaded, "host %s already has %d connections to this node", conn.identity.Name, MaxConnectionsPerHost)
+		}
+		addCount(s.hostConnCounts, conn.identity.Name, 1)
+	}
+	s.conns[conn] = struct{}{}
+	return nil
+}
+
+func (s *Server) removeConn(conn *Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.conns, conn)
+	if conn.identity.Role == pki.RoleHost {
+		addCount(s.hostConnCounts, conn.identity.Name, -1)
+	}
+}
+
+// addCount adds delta to the count of key and returns the sum. A zero count is deleted.
+func addCount(counts map[string]int, key string, delta int) int {
+	counts[key] += delta
+	count := counts[key]
+	if count == 0 {
+		delete(counts, key)
+	}
+	return count
+}
