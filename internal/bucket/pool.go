@@ -1,0 +1,196 @@
+package bucket
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	dialTimeout = 3 * time.Second
+	// maxIdleTime is below the idle timeout of any known store, so that a write rarely meets a
+	// closing connection, which would leave its outcome unknown.
+	maxIdleTime  = 4 * time.Second
+	maxIdleCount = 1024
+	// maxResponseBytes bounds a response body that has no destination buffer.
+	maxResponseBytes = 256 << 20
+	// maxCoalescedBytes is the largest request body that is copied, to share a TLS record with the head.
+	maxCoalescedBytes = 8 << 10
+)
+
+// connectionPool is an HTTP/1.1 client that does all I/O in the calling goroutine. Unlike
+// http.Transport it has no goroutines per connection, and it tells whether a request was sent.
+type connectionPool struct {
+	address *url.URL
+
+	mutex sync.Mutex
+	idle  []*connection // least recently used first
+}
+
+type connection struct {
+	net.Conn
+	socket    syscall.RawConn
+	reader    *bufio.Reader
+	head      []byte // request line and headers of the next request
+	idleSince time.Time
+}
+
+// acquire returns a connection that the caller must pass to exchange.
+func (p *connectionPool) acquire(ctx context.Context) (*connection, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	for idle := p.popIdle(); idle != nil; idle = p.popIdle() {
+		if time.Since(idle.idleSince) < maxIdleTime && idle.isOpen() {
+			return idle, nil
+		}
+		idle.Close()
+	}
+	return p.dial(ctx)
+}
+
+func (p *connectionPool) popIdle() *connection {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.idle) == 0 {
+		return nil
+	}
+	last := p.idle[len(p.idle)-1]
+	p.idle = p.idle[:len(p.idle)-1]
+	return last
+}
+
+func (p *connectionPool) release(released *connection) {
+	released.idleSince = time.Now()
+	var evicted *connection
+	p.mutex.Lock()
+	p.idle = append(p.idle, released)
+	if len(p.idle) > maxIdleCount || released.idleSince.Sub(p.idle[0].idleSince) > maxIdleTime {
+		evicted, p.idle = p.idle[0], p.idle[1:]
+	}
+	p.mutex.Unlock()
+	if evicted != nil {
+		evicted.Close()
+	}
+}
+
+func (p *connectionPool) closeIdle() {
+	for idle := p.popIdle(); idle != nil; idle = p.popIdle() {
+		idle.Close()
+	}
+}
+
+func (p *connectionPool) dial(ctx context.Context) (*connection, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	port := cmp.Or(p.address.Port(), p.address.Scheme)
+	stream, err := new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(p.address.Hostname(), port))
+	if err != nil {
+		return nil, err
+	}
+	socket, err := stream.(*net.TCPConn).SyscallConn()
+	if err == nil && p.address.Scheme == "https" {
+		secured := tls.Client(stream, &tls.Config{ServerName: p.address.Hostname()})
+		stream, err = secured, secured.HandshakeContext(ctx)
+	}
+	if err != nil {
+		stream.Close()
+		return nil, err
+	}
+	return &connection{Conn: stream, socket: socket, reader: bufio.NewReaderSize(stream, 16<<10)}, nil
+}
+
+// isOpen reports whether the server has neither closed the idle connection nor written to it.
+func (c *connection) isOpen() bool {
+	var peekErr error
+	err := c.socket.Control(func(descriptor uintptr) {
+		var buffer [1]byte
+		_, peekErr = unix.Read(int(descriptor), buffer[:])
+	})
+	return err == nil && errors.Is(peekErr, unix.EAGAIN) && c.reader.Buffered() == 0
+}
+
+// exchange sends connection.head and the body of request, reads the response, and releases connection.
+func (p *connectionPool) exchange(ctx context.Context, connection *connection, request *request, timeout time.Duration) (*response, error) {
+	_ = connection.SetDeadline(time.Now().Add(timeout))
+	stopWatching := context.AfterFunc(ctx, func() { _ = connection.SetDeadline(time.Unix(1, 0)) })
+	// A server may refuse a request and close before it has read the body, so a response is
+	// read even after a write error.
+	writeErr := connection.writeRequest(request)
+	response, isReusable, err := connection.readResponse(request)
+	if stopWatching() && isReusable && writeErr == nil {
+		p.release(connection)
+	} else {
+		connection.Close()
+	}
+	if err != nil {
+		return nil, cmp.Or(ctx.Err(), writeErr, err)
+	}
+	return response, nil
+}
+
+func (c *connection) writeRequest(request *request) error {
+	if request.countBodyBytes() > maxCoalescedBytes {
+		buffers := append(net.Buffers{c.head}, request.body...)
+		_, err := buffers.WriteTo(c.Conn)
+		return err
+	}
+	for _, segment := range request.body {
+		c.head = append(c.head, segment...)
+	}
+	_, err := c.Write(c.head)
+	return err
+}
+
+// headRequest tells http.ReadResponse that the response has no body.
+var headRequest = &http.Request{Method: http.MethodHead}
+
+func (c *connection) readResponse(request *request) (result *response, isReusable bool, err error) {
+	var original *http.Request
+	if request.operation.method == http.MethodHead {
+		original = headRequest
+	}
+	parsed, err := http.ReadResponse(c.reader, original)
+	for err == nil && parsed.StatusCode < http.StatusOK {
+		parsed, err = http.ReadResponse(c.reader, original)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	body, err := readBody(parsed, request.destination)
+	if err != nil {
+		return nil, false, err
+	}
+	return &response{parsed.StatusCode, parsed.Header, body}, !parsed.Close, nil
+}
+
+func readBody(parsed *http.Response, destination []byte) ([]byte, error) {
+	switch {
+	case destination != nil && parsed.StatusCode < http.StatusMultipleChoices:
+		if parsed.ContentLength != int64(len(destination)) {
+			return nil, fmt.Errorf("response has %d bytes, expected %d", parsed.ContentLength, len(destination))
+		}
+	case parsed.Body == http.NoBody:
+		return nil, nil
+	case parsed.ContentLength > maxResponseBytes:
+		return nil, fmt.Errorf("response has %d bytes, the limit is %d", parsed.ContentLength, maxResponseBytes)
+	case parsed.ContentLength < 0:
+		return io.ReadAll(http.MaxBytesReader(nil, parsed.Body, maxResponseBytes))
+	default:
+		destination = make([]byte, parsed.ContentLength)
+	}
+	_, err := io.ReadFull(parsed.Body, destination)
+	return destination, err
+}

@@ -1,0 +1,171 @@
+package bucket
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+
+	"duplexfs.dev/duplexfs/internal/model"
+	"duplexfs.dev/duplexfs/internal/status"
+)
+
+const (
+	probePrefix = ReservedPrefix + "probe/"
+	// mismatchedETag is well formed and belongs to no probe object.
+	mismatchedETag = `"00000000000000000000000000000000"`
+)
+
+// Capabilities lists the calls on which the store enforces conditions. PutObject always does.
+type Capabilities struct {
+	ConditionalCopy        bool
+	ConditionalComplete    bool
+	ConditionalDelete      bool
+	ConditionalBatchDelete bool
+}
+
+// allCapabilities are those of Amazon S3, which a Client assumes until Probe has run.
+var allCapabilities = Capabilities{true, true, true, true}
+
+// GetCapabilities returns the result of Probe.
+func (c *Client) GetCapabilities() Capabilities { return c.capabilities }
+
+// Probe verifies that the bucket is versioned, and tests each condition on a scratch key, because
+// some stores ignore conditions silently. It must not run concurrently with other calls. It returns
+// status.Unsupported for a bucket that cannot be served safely; other errors may be transient.
+func (c *Client) Probe(ctx context.Context) error {
+	if err := c.CheckVersioning(ctx); err != nil {
+		return err
+	}
+	c.capabilities = allCapabilities
+	p := &prober{client: c, key: probePrefix + rand.Text()}
+	defer p.removeVersions(ctx)
+	var found Capabilities
+	var conditionalPut bool
+	writeConditions := []Condition{{ETag: mismatchedETag}, {}}
+	for _, test := range []struct {
+		result   *bool
+		write    probeWrite
+		failures []Condition
+	}{
+		{&conditionalPut, p.putObject, writeConditions},
+		{&found.ConditionalCopy, p.copyObject, writeConditions},
+		{&found.ConditionalComplete, p.completeUpload, writeConditions},
+		{&found.ConditionalDelete, p.deleteObject, writeConditions[:1]},
+		{&found.ConditionalBatchDelete, p.deleteObjects, writeConditions[:1]},
+	} {
+		var err error
+		if *test.result, err = p.isEnforced(ctx, test.write, test.failures); err != nil {
+			return fmt.Errorf("probe bucket %q: %w", c.config.Bucket, err)
+		}
+		if !conditionalPut {
+			return status.Errorf(status.Unsupported,
+				"the store does not enforce If-Match and If-None-Match on PutObject, so an export could overwrite an object client's write")
+		}
+	}
+	c.capabilities = found
+	if found != allCapabilities {
+		slog.Warn("the store ignores some conditions; using safe equivalents", "capabilities", fmt.Sprintf("%+v", found))
+	}
+	return nil
+}
+
+// CheckVersioning returns status.Unsupported unless versioning is enabled.
+func (c *Client) CheckVersioning(ctx context.Context) error {
+	request := c.newBucketRequest(getBucketVersioning, c.config.Bucket)
+	request.addSubresource("versioning")
+	var result struct{ Status string }
+	if _, err := c.store.sendForXML(ctx, request, &result); err != nil {
+		return err
+	}
+	if result.Status != "Enabled" {
+		return status.Errorf(status.Unsupported, "bucket %q has versioning status %q, expected \"Enabled\": snapshot reads and conflict copies need old versions",
+			c.config.Bucket, result.Status)
+	}
+	return nil
+}
+
+type prober struct {
+	client *Client
+	key    string
+}
+
+// probeWrite replaces or deletes current under condition.
+type probeWrite func(ctx context.Context, current *model.ObjectRef, condition Condition) error
+
+// isEnforced reports whether write has no effect under each of failures, and succeeds under a condition that holds.
+func (p *prober) isEnforced(ctx context.Context, write probeWrite, failures []Condition) (bool, error) {
+	current, err := p.client.Put(ctx, p.key, nil, Condition{Unconditional: true}, []byte(rand.Text()))
+	if err != nil {
+		return false, err
+	}
+	for _, condition := range failures {
+		if err := write(ctx, &current, condition); !status.Is(err, status.Stale) {
+			return false, ignoreRefusal(err)
+		}
+	}
+	err = write(ctx, &current, Condition{ETag: current.ETag})
+	return err == nil, ignoreRefusal(err)
+}
+
+// ignoreRefusal keeps the errors that say nothing about a capability.
+func ignoreRefusal(err error) error {
+	switch status.GetCode(err) {
+	case status.Unsupported, status.InvalidArgument, status.Stale:
+		return nil
+	}
+	return err
+}
+
+func (p *prober) putObject(ctx context.Context, _ *model.ObjectRef, condition Condition) error {
+	_, err := p.client.Put(ctx, p.key, nil, condition, []byte(rand.Text()))
+	return err
+}
+
+func (p *prober) copyObject(ctx context.Context, current *model.ObjectRef, condition Condition) error {
+	_, err := p.client.Copy(ctx, p.key, current, &Metadata{ContentType: "text/plain"}, condition)
+	return err
+}
+
+func (p *prober) completeUpload(ctx context.Context, _ *model.ObjectRef, condition Condition) error {
+	upload, err := p.client.CreateUpload(ctx, p.key, nil)
+	if err != nil {
+		return err
+	}
+	part, err := upload.PutPart(ctx, 1, []byte(rand.Text()))
+	if err == nil {
+		_, err = upload.Complete(ctx, []Part{part}, condition)
+	}
+	if err != nil {
+		_ = upload.Abort(ctx) // the bucket's lifecycle rule removes what is left
+	}
+	return err
+}
+
+func (p *prober) deleteObject(ctx context.Context, _ *model.ObjectRef, condition Condition) error {
+	_, err := p.client.Delete(ctx, p.key, condition)
+	return err
+}
+
+func (p *prober) deleteObjects(ctx context.Context, _ *model.ObjectRef, condition Condition) error {
+	results, err := p.client.DeleteObjects(ctx, []Deletion{{p.key, condition.ETag}}, 0)
+	if err != nil {
+		return err
+	}
+	return results[0].Err
+}
+
+// removeVersions deletes the scratch key. Without permission to delete versions it leaves a delete marker.
+func (p *prober) removeVersions(ctx context.Context) {
+	var versions []model.VersionID
+	err := p.client.ScanHistory(ctx, p.key, func(version *Version) bool {
+		versions = append(versions, version.Version)
+		return true
+	})
+	for index := len(versions) - 1; index >= 0 && err == nil; index-- {
+		err = p.client.removeVersion(ctx, p.key, versions[index])
+	}
+	if err != nil {
+		slog.Info("the probe object's versions remain in the bucket", "key", p.key, "error", err)
+	}
+}
