@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// MaxMessageBytes limits the encoding of one request, response or notification.
+	// MaxMessageBytes limits the encoding of one request or response.
 	MaxMessageBytes = 64 << 20
 
 	protocolVersion = 1
@@ -21,12 +21,12 @@ const (
 type frameKind uint8
 
 const (
-	kindHello frameKind = iota + 1 // the server's first frame; the method field holds protocolVersion
+	kindHello frameKind = iota + 1 // the first frame of each end; the method field holds protocolVersion
 	kindRequest
 	kindResponse
 	kindError
 	kindCancel
-	kindNotification
+	kindStream // replaces the client's kindHello; raw bytes follow the server's reply
 	kindPing
 	kindPong
 )

@@ -26,6 +26,17 @@ func Dial(ctx context.Context, address string, credentials *pki.Credentials, mux
 
 // DialConfig is Dial with an explicit TLS configuration, under which the server sees role.
 func DialConfig(ctx context.Context, address string, config *tls.Config, role pki.Role, mux *Mux) (*Conn, error) {
+	conn, err := dialServer(ctx, address, config, kindHello, mux)
+	if err != nil {
+		return nil, err
+	}
+	conn.sendLimit = getPeerLimits(role).messageBytes
+	conn.socket.buffersInput = true
+	go conn.runReadLoop()
+	return conn, nil
+}
+
+func dialServer(ctx context.Context, address string, config *tls.Config, kind frameKind, mux *Mux) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	tcpConn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -35,7 +46,11 @@ func DialConfig(ctx context.Context, address string, config *tls.Config, role pk
 	stopWatching := context.AfterFunc(ctx, func() { tcpConn.Close() })
 	conn, err := performHandshake(tcpConn.(*net.TCPConn), tls.Client, config, mux)
 	if err == nil {
-		err = readHello(conn.tls)
+		err = writeHello(conn.tls, kind)
+		// A refusal by the server is more informative than the failed write that it causes.
+		if _, readErr := readHello(conn.tls); readErr != nil {
+			err = readErr
+		}
 	}
 	if !stopWatching() {
 		err = ctx.Err()
@@ -44,9 +59,7 @@ func DialConfig(ctx context.Context, address string, config *tls.Config, role pk
 		tcpConn.Close()
 		return nil, classifyDialError(address, err)
 	}
-	conn.sendLimit = getPeerLimits(role).messageBytes
-	conn.socket.isBuffered = true
-	go conn.runReadLoop()
+	conn.socket.buffersOutput = true
 	return conn, nil
 }
 
@@ -87,22 +100,28 @@ func performHandshake(tcpConn *net.TCPConn, wrap func(net.Conn, *tls.Config) *tl
 	return conn, nil
 }
 
-// readHello waits for the server's verdict, which TLS 1.3 does not give a client in the handshake.
-func readHello(source io.Reader) error {
+func writeHello(destination io.Writer, kind frameKind) error {
+	_, err := destination.Write(appendFrame(nil, frameHeader{kind: kind, method: protocolVersion}, nil))
+	return err
+}
+
+// readHello reads the peer's first frame. A client learns from it whether the server accepted its
+// certificate, which the TLS 1.3 handshake does not report.
+func readHello(source io.Reader) (frameKind, error) {
 	var encoded [headerBytes]byte
 	if _, err := io.ReadFull(source, encoded[:]); err != nil {
-		return err
+		return 0, err
 	}
 	header := parseHeader(&encoded)
 	payload := make([]byte, min(header.length, maxHelloBytes))
 	if _, err := io.ReadFull(source, payload); err != nil {
-		return err
+		return 0, err
 	}
 	if header.kind == kindError {
-		return decodeError(payload)
+		return 0, decodeError(payload)
 	}
-	if header.kind != kindHello || header.method != protocolVersion {
-		return status.Errorf(status.Unsupported, "the server uses protocol version %d, expected %d", header.method, protocolVersion)
+	if (header.kind != kindHello && header.kind != kindStream) || header.method != protocolVersion {
+		return 0, status.Errorf(status.Unsupported, "the peer uses protocol version %d, expected %d", header.method, protocolVersion)
 	}
-	return nil
+	return header.kind, nil
 }

@@ -46,28 +46,3 @@ func (m Method[Request, Response]) Call(ctx context.Context, conn *Conn, request
 	}
 	return response, nil
 }
-
-// Notification declares a one-way message. Notifications of one connection arrive in order, and
-// can be lost.
-type Notification[Message any] struct {
-	ID   MethodID
-	Name string
-}
-
-// NewNotification declares a notification. It shares the id space of methods.
-func NewNotification[Message any](id MethodID, name string) Notification[Message] {
-	return Notification[Message]{ID: id, Name: name}
-}
-
-// Send encodes message and queues it without blocking. It fails with status.Overloaded if the send
-// queue is full, and with status.Unavailable if conn is closed.
-func (n Notification[Message]) Send(conn *Conn, message *Message) error {
-	if conn.IsLocal() {
-		_, err := conn.callLocal(context.Background(), n.ID, wire.AsMessage(message))
-		return err
-	}
-	if conn.writer.isFull() {
-		return errSendQueueFull
-	}
-	return conn.sendFrame(frameHeader{kind: kindNotification, method: n.ID}, wire.AsMessage(message))
-}

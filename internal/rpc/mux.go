@@ -17,7 +17,7 @@ const methodIDLimit = 1024
 
 var requestCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "duplexfs_rpc_requests_total",
-	Help: "Requests and notifications received from other processes.",
+	Help: "Requests received from other processes.",
 }, []string{"method"})
 
 // Mux holds the handlers of one process. Handlers may be added while it serves.
@@ -27,12 +27,11 @@ type Mux struct {
 }
 
 type handler struct {
-	name           string
-	roles          pki.Role
-	isNotification bool
-	requestCount   prometheus.Counter
-	newRequest     func() wire.Message
-	serve          func(context.Context, *Conn, wire.Message) (wire.Message, error)
+	name         string
+	roles        pki.Role
+	requestCount prometheus.Counter
+	newRequest   func() wire.Message
+	serve        func(context.Context, *Conn, wire.Message) (wire.Message, error)
 }
 
 // NewMux returns a Mux without handlers.
@@ -55,21 +54,6 @@ func Handle[Request, Response any](mux *Mux, method Method[Request, Response], r
 				response = new(Response)
 			}
 			return wire.AsMessage(response), nil
-		},
-	})
-}
-
-// HandleNotification registers receive for peers that have one of roles. It runs on the
-// connection's read loop, so it must not block.
-func HandleNotification[Message any](mux *Mux, notification Notification[Message], roles pki.Role, receive func(*Conn, *Message)) {
-	mux.addHandler(notification.ID, &handler{
-		name:           notification.Name,
-		roles:          roles,
-		isNotification: true,
-		newRequest:     func() wire.Message { return wire.AsMessage(new(Message)) },
-		serve: func(_ context.Context, conn *Conn, message wire.Message) (wire.Message, error) {
-			receive(conn, any(message).(*Message))
-			return &wire.Empty{}, nil
 		},
 	})
 }

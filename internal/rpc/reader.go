@@ -88,8 +88,6 @@ func (c *Conn) dispatchFrame(header frameHeader, payload []byte) error {
 		c.completeCall(header.callID, callResult{err: decodeError(payload)})
 	case kindCancel:
 		c.cancelRequest(header.callID)
-	case kindNotification:
-		return c.serveNotification(header.method, payload)
 	case kindPing:
 		c.sendControl(kindPong, 0)
 	case kindPong:

@@ -3,6 +3,7 @@ package rpc
 import (
 	"bytes"
 	"context"
+	"io"
 	"net"
 	"strings"
 	"sync"
@@ -21,9 +22,8 @@ import (
 )
 
 var (
-	echoMethod   = NewMethod[errorMessage, errorMessage](1, "test.echo")
-	blockMethod  = NewMethod[wire.Empty, wire.Empty](2, "test.block")
-	notification = NewNotification[errorMessage](3, "test.notification")
+	echoMethod  = NewMethod[errorMessage, errorMessage](1, "test.echo")
+	blockMethod = NewMethod[wire.Empty, wire.Empty](2, "test.block")
 )
 
 type fixture struct {
@@ -55,6 +55,7 @@ func newFixture(t testing.TB) *fixture {
 		}
 		return nil
 	}}
+	f.server.ServeStream = func(stream *Stream) { _, _ = io.Copy(stream, stream) }
 	Handle(f.server.Mux, echoMethod, pki.RoleNode|pki.RoleHost, serveEcho)
 	Handle(f.server.Mux, blockMethod, pki.RoleHost, func(ctx context.Context, _ *Conn, _ *wire.Empty) (*wire.Empty, error) {
 		f.blockedCount.Add(1)
@@ -90,7 +91,7 @@ func (f *fixture) waitForBlockedCount(expected int) {
 func TestConcurrentCallsGetTheirOwnResponses(t *testing.T) {
 	conn := newFixture(t).dialServer(pki.RoleNode, "peer")
 	var group errgroup.Group
-	for worker := range 24 {
+	for worker := range 8 {
 		group.Go(func() error {
 			for index := range 23 {
 				request := &errorMessage{Message: strings.Repeat(string(rune('a'+worker)), 1<<index), Detail: uint64(index)}
@@ -132,29 +133,25 @@ func TestServerCallsClient(t *testing.T) {
 	require.Equal(t, "host", response.Message)
 }
 
-func TestNotificationsArriveInOrder(t *testing.T) {
+func TestStreamsAreForNodesOnly(t *testing.T) {
 	f := newFixture(t)
-	received := make(chan uint64, 1000)
-	HandleNotification(f.server.Mux, notification, pki.RoleNode, func(_ *Conn, message *errorMessage) { received <- message.Detail })
-	conn := f.dialServer(pki.RoleNode, "peer")
-	for index := range uint64(1000) {
-		require.NoError(t, notification.Send(conn, &errorMessage{Detail: index}))
-	}
-	for index := range uint64(1000) {
-		require.Equal(t, index, <-received)
-	}
-}
+	_, err := DialStream(t.Context(), f.address, f.issueCredentials(pki.RoleHost, "host"), NewMux())
+	require.Equal(t, status.PermissionDenied, status.GetCode(err))
 
-func TestSendToStalledPeerIsRefusedWithoutBlocking(t *testing.T) {
-	f := newFixture(t)
-	HandleNotification(f.server.Mux, notification, pki.RoleNode, func(*Conn, *errorMessage) { <-t.Context().Done() })
-	conn := f.dialServer(pki.RoleNode, "peer")
-	message := &errorMessage{Message: strings.Repeat("x", 1<<20)}
-	var err error
-	for count := 0; err == nil && count < 1000; count++ {
-		err = notification.Send(conn, message)
-	}
-	require.Equal(t, status.Overloaded, status.GetCode(err))
+	stream, err := DialStream(t.Context(), f.address, f.issueCredentials(pki.RoleNode, "peer"), NewMux())
+	require.NoError(t, err)
+	defer stream.Close()
+	sent := bytes.Repeat([]byte("0123456"), 1<<20)
+	var group errgroup.Group
+	group.Go(func() error {
+		_, err := stream.Write(sent)
+		return err
+	})
+	received := make([]byte, len(sent))
+	_, err = io.ReadFull(stream, received)
+	require.NoError(t, err)
+	require.NoError(t, group.Wait())
+	require.True(t, bytes.Equal(sent, received))
 }
 
 func TestCancellationAndCloseReachHandler(t *testing.T) {

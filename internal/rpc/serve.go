@@ -124,18 +124,3 @@ func (c *Conn) cancelRequest(callID uint32) {
 		request.cancel()
 	}
 }
-
-func (c *Conn) serveNotification(id MethodID, payload []byte) error {
-	handler, err := c.mux.getHandler(id, c.identity.Role)
-	if status.Is(err, status.Unsupported) {
-		return nil // a newer peer may send notifications that this version does not know
-	}
-	if err != nil {
-		return err
-	}
-	if !handler.isNotification {
-		return fmt.Errorf("method %s is not a notification", handler.name)
-	}
-	_, err = c.runHandler(context.Background(), handler, payload)
-	return err
-}

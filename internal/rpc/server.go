@@ -28,6 +28,8 @@ type Server struct {
 	Mux *Mux
 	// Authorize, if set, can refuse a peer whose certificate is otherwise valid.
 	Authorize func(pki.Identity) error
+	// ServeStream, if set, serves each DialStream of a node. The stream closes when it returns.
+	ServeStream func(*Stream)
 
 	mutex           sync.Mutex
 	conns           map[*Conn]struct{}
@@ -95,16 +97,28 @@ func (s *Server) serveConn(tcpConn *net.TCPConn) error {
 	if err != nil {
 		return err
 	}
-	if err := s.addConn(conn); err != nil {
+	kind, err := readHello(conn.tls)
+	if kind == kindStream && (conn.identity.Role != pki.RoleNode || s.ServeStream == nil) {
+		err = status.Errorf(status.PermissionDenied, "a certificate with role %s may not open a stream", conn.identity.Role)
+	}
+	if err == nil {
+		err = s.addConn(conn)
+	}
+	if err != nil {
 		_, _ = conn.tls.Write(appendFrame(nil, frameHeader{kind: kindError}, encodeError(err)))
 		return err
 	}
 	defer s.removeConn(conn)
-	if _, err := conn.tls.Write(appendFrame(nil, frameHeader{kind: kindHello, method: protocolVersion}, nil)); err != nil {
+	if err := writeHello(conn.tls, kindHello); err != nil {
 		return err
 	}
 	_ = tcpConn.SetDeadline(time.Time{})
-	conn.socket.isBuffered = true
+	conn.socket.buffersOutput = true
+	if kind == kindStream {
+		s.ServeStream(newStream(conn))
+		return nil
+	}
+	conn.socket.buffersInput = true
 	conn.runReadLoop()
 	return nil
 }

@@ -20,9 +20,10 @@ const (
 // never blocks on a slow peer.
 type socket struct {
 	*net.TCPConn
-	raw        syscall.RawConn
-	isBuffered bool   // set once, after the handshake
-	input      []byte // owned by the read loop
+	raw syscall.RawConn
+	// buffersInput and buffersOutput are set once, after the handshake.
+	buffersInput, buffersOutput bool
+	input                       []byte // owned by the read loop
 
 	outputMutex sync.Mutex // TLS also writes from the read loop, for alerts and key updates
 	output      *buffer
@@ -30,8 +31,8 @@ type socket struct {
 
 // Read implements net.Conn. crypto/tls resumes after a temporary error such as EAGAIN.
 func (s *socket) Read(destination []byte) (int, error) {
-	if !s.isBuffered {
-		return s.TCPConn.Read(destination)
+	if !s.buffersInput {
+		return s.readBlocking(destination)
 	}
 	if len(s.input) == 0 {
 		return 0, syscall.EAGAIN
@@ -41,9 +42,26 @@ func (s *socket) Read(destination []byte) (int, error) {
 	return count, nil
 }
 
+func (s *socket) readBlocking(destination []byte) (count int, err error) {
+	var errno syscall.Errno
+	err = s.raw.Read(func(descriptor uintptr) bool {
+		count, errno = transferNonblocking(syscall.SYS_READ, descriptor, destination)
+		return errno != syscall.EAGAIN
+	})
+	switch {
+	case err != nil:
+		return 0, err
+	case errno != 0:
+		return 0, errno
+	case count == 0:
+		return 0, io.EOF
+	}
+	return count, nil
+}
+
 // Write implements net.Conn. It fails unless the writer has supplied an output buffer.
 func (s *socket) Write(record []byte) (int, error) {
-	if !s.isBuffered {
+	if !s.buffersOutput {
 		return s.TCPConn.Write(record)
 	}
 	s.outputMutex.Lock()
