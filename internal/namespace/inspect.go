@@ -30,7 +30,7 @@ func listLocks(view *machine.View, _ *wire.Empty) (*LockList, error) {
 		}
 		addLock := func(lock model.Lock, waiting bool) {
 			info := LockInfo{Path: path, Inode: locks.File.Inode, Lock: lock, Waiting: waiting}
-			if lease := getLease(view, lock.Epoch); lease != nil {
+			if lease := GetLease(view, lock.Epoch); lease != nil {
 				info.Host = lease.Host
 			}
 			list.Locks = append(list.Locks, info)

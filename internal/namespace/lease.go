@@ -19,7 +19,11 @@ import (
 // LeaseAcquired is the event emitted on the home of a new lease.
 type LeaseAcquired struct{ Lease LeaseRecord }
 
-func getLease(reader kv.Reader, epoch model.LeaseEpoch) *LeaseRecord {
+// LeaseEnded is the event emitted on the home of a lease that is being fenced.
+type LeaseEnded struct{ Epoch model.LeaseEpoch }
+
+// GetLease returns the record of epoch, or nil.
+func GetLease(reader kv.Reader, epoch model.LeaseEpoch) *LeaseRecord {
 	return kv.GetRecord[LeaseRecord](reader, kv.MakeKey(tableLease, uint64(epoch)))
 }
 
@@ -41,7 +45,7 @@ func newFencedError(epoch model.LeaseEpoch) error {
 
 // CheckLease returns nil if epoch is a live lease of host.
 func CheckLease(reader kv.Reader, epoch model.LeaseEpoch, host string) error {
-	lease := getLease(reader, epoch)
+	lease := GetLease(reader, epoch)
 	switch {
 	case lease == nil && !wasRegistered(reader, epoch):
 		return machine.NewPending(makeLeaseSignal(epoch), "the lease is being registered")
@@ -54,7 +58,7 @@ func CheckLease(reader kv.Reader, epoch model.LeaseEpoch, host string) error {
 }
 
 func acquireLease(txn *machine.Txn, request *LeaseRecord) (*LeaseRecord, error) {
-	lease := &LeaseRecord{Epoch: model.MakeLeaseEpoch(txn.Shard, kv.Increment(txn, []byte{tableLeaseCounter})), Host: request.Host}
+	lease := &LeaseRecord{Epoch: model.MakeLeaseEpoch(txn.Shard, kv.Increment(txn, []byte{tableLeaseCounter})), Host: request.Host, Duration: request.Duration}
 	leaseRegistered.Broadcast(txn, lease)
 	txn.Emit(LeaseAcquired{*lease})
 	return lease, nil
@@ -67,14 +71,15 @@ func registerLease(txn *machine.Txn, lease *LeaseRecord) {
 }
 
 func expireLease(txn *machine.Txn, request *protocol.LeaseRequest) (*wire.Empty, error) {
-	if lease := getLease(txn, request.Epoch); lease != nil && !lease.Fenced && request.Epoch.Home() == txn.Shard {
+	if lease := GetLease(txn, request.Epoch); lease != nil && !lease.Fenced && request.Epoch.Home() == txn.Shard {
 		leaseFenced.Broadcast(txn, request)
+		txn.Emit(LeaseEnded{request.Epoch})
 	}
 	return nil, nil
 }
 
 func fenceLease(txn *machine.Txn, request *protocol.LeaseRequest) {
-	lease := getLease(txn, request.Epoch)
+	lease := GetLease(txn, request.Epoch)
 	lease.Fenced = true
 	putLease(txn, lease)
 	var locations []model.Location
@@ -89,7 +94,7 @@ func fenceLease(txn *machine.Txn, request *protocol.LeaseRequest) {
 }
 
 func confirmFence(txn *machine.Txn, request *protocol.LeaseRequest) {
-	lease := getLease(txn, request.Epoch)
+	lease := GetLease(txn, request.Epoch)
 	lease.ConfirmedShards++
 	putLease(txn, lease)
 	if lease.ConfirmedShards == txn.ShardCount {
@@ -110,7 +115,7 @@ func releaseLease(txn *machine.Txn, request *protocol.LeaseRequest) {
 // dropReleasedLocks removes the locks and waiters of released leases, and reports whether any existed.
 func dropReleasedLocks(reader kv.Reader, locks *LockSet) bool {
 	isReleased := func(lock model.Lock) bool {
-		return getLease(reader, lock.Epoch) == nil && wasRegistered(reader, lock.Epoch)
+		return GetLease(reader, lock.Epoch) == nil && wasRegistered(reader, lock.Epoch)
 	}
 	count := len(locks.Held) + len(locks.Waiters)
 	locks.Held = slices.DeleteFunc(locks.Held, isReleased)
@@ -125,7 +130,7 @@ func settleProvisional(txn *machine.Txn, entry *Entry) {
 		return
 	}
 	var host string
-	if lease := getLease(txn, provisional.Epoch); lease != nil {
+	if lease := GetLease(txn, provisional.Epoch); lease != nil {
 		if !lease.Fenced {
 			return
 		}

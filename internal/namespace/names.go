@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"cmp"
+
 	"duplexfs.dev/duplexfs/internal/keymap"
 	"duplexfs.dev/duplexfs/internal/model"
 	"duplexfs.dev/duplexfs/internal/status"
@@ -16,8 +18,13 @@ func (d *Directory) GetKey(name string, kind model.Kind) string {
 
 // checkNewName refuses a name that could not be exported.
 func (d *Directory) checkNewName(name string, kind model.Kind) error {
+	return cmp.Or(d.CheckKeyLength(name, kind), keymap.ValidateName(name))
+}
+
+// CheckKeyLength returns status.NameTooLong if the key of name exceeds d.KeyLimit.
+func (d *Directory) CheckKeyLength(name string, kind model.Kind) error {
 	if length := len(d.GetKey(name, kind)); length > d.KeyLimit {
 		return status.Errorf(status.NameTooLong, "the key of %q would have %d bytes; the limit is %d", name, length, d.KeyLimit)
 	}
-	return keymap.ValidateName(name)
+	return nil
 }

@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"time"
+
 	"duplexfs.dev/duplexfs/internal/machine"
 	"duplexfs.dev/duplexfs/internal/model"
 )
@@ -127,9 +129,10 @@ type Forward struct {
 
 // LeaseRecord is a host lease as each shard knows it.
 type LeaseRecord struct {
-	Epoch  model.LeaseEpoch
-	Host   string
-	Fenced bool
+	Epoch    model.LeaseEpoch
+	Host     string
+	Duration time.Duration
+	Fenced   bool
 	// ConfirmedShards counts, on the lease's home, the shards that have fenced it.
 	ConfirmedShards int
 }

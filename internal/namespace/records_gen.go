@@ -851,14 +851,15 @@ func (z *Forward) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LeaseRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
 		return
 	}
 	o = msgp.AppendString(o, z.Host)
+	o = msgp.AppendDuration(o, z.Duration)
 	o = msgp.AppendBool(o, z.Fenced)
 	o = msgp.AppendInt(o, z.ConfirmedShards)
 	return
@@ -884,6 +885,14 @@ func (z *LeaseRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Host, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Host")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Duration, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Duration")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -919,7 +928,7 @@ func (z *LeaseRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LeaseRecord) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.Host) + msgp.BoolSize + msgp.IntSize
+	s = 1 + z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.Host) + msgp.DurationSize + msgp.BoolSize + msgp.IntSize
 	return
 }
 

@@ -66,6 +66,7 @@ func finishRemoval(txn *machine.Txn, removal *Removal) {
 	txn.Raise(machine.Signal(entry.Stat.Inode))
 	result := newFailure(errNotEmpty)
 	if removal.Removed {
+		txn.Emit(DirectoryChanged{entry.Stat.Inode})
 		unlinkEntry(txn, parent, entry)
 		touchDirectory(txn, parent, entry)
 		result = newResult(protocol.OutcomeApplied, entry)
