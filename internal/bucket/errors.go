@@ -51,6 +51,13 @@ func IsOutcomeUnknown(err error) bool {
 	return ok && failure.isOutcomeUnknown
 }
 
+// MayStillApply reports whether the outcome is unknown and the store may still be working on the
+// request. It is false after an error document from the store itself, as opposed to a proxy's error.
+func MayStillApply(err error) bool {
+	failure, ok := errors.AsType[*Error](err)
+	return ok && failure.isOutcomeUnknown && failure.ServiceCode == ""
+}
+
 // newTransportError describes a request without a usable response.
 func newTransportError(request *request, wasSent bool, cause error) *Error {
 	return &Error{

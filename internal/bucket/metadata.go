@@ -14,7 +14,12 @@ import (
 	"duplexfs.dev/duplexfs/internal/model"
 )
 
+// DefaultContentType is the type of a file with an unknown extension.
+const DefaultContentType = "application/octet-stream"
+
 const (
+	storageClassHeader = "x-amz-storage-class"
+
 	userPrefix = "x-amz-meta-"
 	// maxUserMetadataBytes is S3's limit on the total length of user metadata names and values.
 	maxUserMetadataBytes = 2048
@@ -33,7 +38,7 @@ var preservedHeaders = map[string]string{}
 func init() {
 	for _, name := range []string{
 		"cache-control", "content-disposition", "content-encoding", "content-language", "expires",
-		"x-amz-website-redirect-location", "x-amz-storage-class", "x-amz-server-side-encryption",
+		"x-amz-website-redirect-location", storageClassHeader, "x-amz-server-side-encryption",
 		"x-amz-server-side-encryption-aws-kms-key-id", "x-amz-server-side-encryption-bucket-key-enabled",
 	} {
 		preservedHeaders[http.CanonicalHeaderKey(name)] = name
@@ -67,7 +72,7 @@ func GuessContentType(key string) string {
 	}
 	// The charset parameter is dropped because the extension says nothing about the encoding.
 	contentType, _, _ := strings.Cut(mime.TypeByExtension(path.Ext(key)), ";")
-	return cmp.Or(contentType, "application/octet-stream")
+	return cmp.Or(contentType, DefaultContentType)
 }
 
 // SetUser sets one item of user metadata.
@@ -77,6 +82,16 @@ func (m *Metadata) SetUser(name, value string) {
 	}
 	m.User[name] = value
 }
+
+// RemoveArchiveClass selects the default storage class in place of one that needs a restore before each read.
+func (m *Metadata) RemoveArchiveClass() {
+	if class := m.Headers[storageClassHeader]; class == "GLACIER" || class == "DEEP_ARCHIVE" {
+		delete(m.Headers, storageClassHeader)
+	}
+}
+
+// HasAttributes reports whether the version was written by a file gateway.
+func (m *Metadata) HasAttributes() bool { return m.User[permissionsName] != "" }
 
 // SetAttributes stores kind and attributes in the user metadata. If they do not fit beside the
 // existing items it stores none of them, because the existing items belong to another program.

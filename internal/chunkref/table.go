@@ -3,12 +3,16 @@ package chunkref
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/kv"
 	"duplexfs.dev/duplexfs/internal/machine"
 	"duplexfs.dev/duplexfs/internal/status"
 	"duplexfs.dev/duplexfs/internal/wire"
 )
+
+// PinInterval is how often the user of an unreferenced chunk must pin it.
+const PinInterval = 20 * time.Second
 
 const (
 	tableRecords         = 0x20 // id: record
