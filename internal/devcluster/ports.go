@@ -1,0 +1,52 @@
+package devcluster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+
+	"golang.org/x/sys/unix"
+)
+
+var localhost = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+
+// generateLoopbackIP returns the IP on which the nodes of a new cluster listen. Their addresses
+// are part of the replicated membership, so the ports must still be free after the cluster has
+// been stopped. On 127.0.0.1 any outgoing connection could have taken one.
+func generateLoopbackIP() netip.Addr {
+	return netip.AddrFrom4([4]byte{127, 1 + rand.N[byte](254), rand.N[byte](255), 1 + rand.N[byte](254)})
+}
+
+// ReserveAddress returns an address on 127.0.0.1 that the kernel assigns to no other socket until
+// Stop. It is the address that name had in the previous run, if that is free.
+func (c *Cluster) ReserveAddress(name string) (string, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if address, err := c.reservePort(name, localhost); err == nil {
+		return address, nil
+	}
+	delete(c.state.Ports, name)
+	return c.reservePort(name, localhost)
+}
+
+// reservePort binds a socket with SO_REUSEADDR and never listens on it. Linux then excludes the
+// port from automatic assignment, while a child process can listen on it, exit and listen again.
+func (c *Cluster) reservePort(name string, ip netip.Addr) (string, error) {
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return "", fmt.Errorf("create a socket for %s: %w", name, err)
+	}
+	c.reservedSockets = append(c.reservedSockets, socket)
+	if err := unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1); err != nil {
+		return "", fmt.Errorf("set SO_REUSEADDR for %s: %w", name, err)
+	}
+	if err := unix.Bind(socket, &unix.SockaddrInet4{Addr: ip.As4(), Port: c.state.Ports[name]}); err != nil {
+		return "", fmt.Errorf("bind %s:%d for %s: %w", ip, c.state.Ports[name], name, err)
+	}
+	bound, err := unix.Getsockname(socket)
+	if err != nil {
+		return "", fmt.Errorf("get the port of %s: %w", name, err)
+	}
+	c.state.Ports[name] = bound.(*unix.SockaddrInet4).Port
+	return fmt.Sprintf("%s:%d", ip, c.state.Ports[name]), nil
+}
