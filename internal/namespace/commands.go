@@ -158,6 +158,8 @@ type Removal struct {
 	// Move is the rename that replaces the directory. Without one, ID is the rmdir.
 	Move *Move
 	ID   model.RequestID
+	// IsPrune marks the removal of an implicit directory whose last key was deleted.
+	IsPrune bool
 }
 
 // Move is a rename on its way from the source shard to the target shard.

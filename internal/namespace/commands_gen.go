@@ -1052,8 +1052,8 @@ func (z Reclamation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Removal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Directory")
@@ -1074,6 +1074,7 @@ func (z *Removal) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ID")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsPrune)
 	return
 }
 
@@ -1129,6 +1130,14 @@ func (z *Removal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsPrune, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPrune")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1149,7 +1158,7 @@ func (z *Removal) Msgsize() (s int) {
 	} else {
 		s += z.Move.Msgsize()
 	}
-	s += z.ID.Msgsize()
+	s += z.ID.Msgsize() + msgp.BoolSize
 	return
 }
 

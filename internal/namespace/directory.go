@@ -61,7 +61,7 @@ func newDirectoryEntry(txn *machine.Txn, parent *Directory, name string, attribu
 	entry := newEntry(txn, location, model.KindDirectory, home, attributes)
 	directoryCreated.Send(txn, home, &Directory{
 		ID: entry.Stat.Inode, Location: location, Prefix: prefix, Listed: listed,
-		KeyLimit: parent.KeyLimit, TouchTime: txn.Time, SuffixBound: suffixBoundStep,
+		KeyLimit: parent.KeyLimit, TouchTime: txn.Time, SuffixBound: suffixBoundStep, Sync: makeDirectorySync(parent, listed),
 	})
 	return entry
 }

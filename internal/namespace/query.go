@@ -38,6 +38,9 @@ func lookupName(view *machine.View, query *FileQuery) (*Result, error) {
 			return nil, err
 		}
 	}
+	if entry.NeedsMetadata && !query.Origin.NamesChecked {
+		return nil, errUnlisted
+	}
 	return newContentResult(entry), nil
 }
 
@@ -81,6 +84,8 @@ func readDirectory(view *machine.View, query *DirectoryQuery) (*protocol.ReadDir
 			err = newBusyError(header.Stat.Inode)
 		case header.State == EntryBusy || len(reply.Entries) == int(query.Request.Limit):
 			reply.More = true
+		case header.State == EntryLive && header.NeedsMetadata && !query.Origin.NamesChecked:
+			err = errUnlisted
 		case header.State == EntryLive:
 			reply.Entries = append(reply.Entries, protocol.DirectoryEntry{Name: location.Name, Stat: header.Stat})
 		}

@@ -25,14 +25,17 @@ const (
 
 // EntryHeader decodes the first fields of an Entry.
 type EntryHeader struct {
-	Stat  model.Stat
-	State EntryState
+	Stat          model.Stat
+	State         EntryState
+	NeedsMetadata bool
 }
 
 // Entry is a name and its inode.
 type Entry struct {
 	Stat  model.Stat
 	State EntryState
+	// NeedsMetadata marks an entry from a listing, whose kind and attributes are still defaults.
+	NeedsMetadata bool
 	// Invariant: the entry holds one reference to each distinct chunk; setExtents keeps it so.
 	Extents model.Extents
 	// Change counts the file-side changes of content and attributes, which need an export.

@@ -210,14 +210,15 @@ func (z *Directory) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Stat.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stat")
 		return
 	}
 	o = msgp.AppendUint8(o, uint8(z.State))
+	o = msgp.AppendBool(o, z.NeedsMetadata)
 	o, err = z.Extents.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Extents")
@@ -325,6 +326,14 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 			z.State = EntryState(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NeedsMetadata, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsMetadata")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -627,7 +636,7 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Entry) Msgsize() (s int) {
-	s = 1 + z.Stat.Msgsize() + msgp.Uint8Size + z.Extents.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	s = 3 + z.Stat.Msgsize() + msgp.Uint8Size + msgp.BoolSize + z.Extents.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	if z.Provisional == nil {
 		s += msgp.NilSize
 	} else {
@@ -664,14 +673,15 @@ func (z *Entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntryHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Stat.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stat")
 		return
 	}
 	o = msgp.AppendUint8(o, uint8(z.State))
+	o = msgp.AppendBool(o, z.NeedsMetadata)
 	return
 }
 
@@ -704,6 +714,14 @@ func (z *EntryHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NeedsMetadata, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsMetadata")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -718,7 +736,7 @@ func (z *EntryHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EntryHeader) Msgsize() (s int) {
-	s = 1 + z.Stat.Msgsize() + msgp.Uint8Size
+	s = 1 + z.Stat.Msgsize() + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 

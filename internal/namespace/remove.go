@@ -40,7 +40,7 @@ func beginRemoval(txn *machine.Txn, entry *Entry, removal *Removal) {
 func decideRemoval(txn *machine.Txn, removal *Removal) {
 	id := removal.Directory.Inode
 	directory, err := getDirectory(txn, id)
-	removal.Removed = err == nil && directory.Listed
+	removal.Removed = err == nil && directory.Listed && (!removal.IsPrune || getMarker(txn, id) == nil)
 	var hidden []*Entry
 	scanEntries(txn, id, "", func(location model.Location, value []byte) bool {
 		entry := decodeEntry(location, value)
@@ -74,6 +74,9 @@ func finishRemoval(txn *machine.Txn, removal *Removal) {
 		restoreEntry(txn, parent, entry)
 	}
 	switch {
+	case removal.IsPrune && removal.Removed:
+		onDirectoryPruned(txn, parent, entry.Stat.Inode)
+	case removal.IsPrune:
 	case removal.Move == nil:
 		finishRequest(txn, removal.ID, result)
 	case removal.Removed:

@@ -140,7 +140,6 @@ func relinkDirectory(txn *machine.Txn, move *Move) {
 	// The gateway read the record while it prepared the rename, so only a later rmdir can fail this.
 	if directory, err := getDirectory(txn, entry.Stat.Inode); err == nil && entry.RenameCount > directory.RenameCount {
 		directory.Location, directory.RenameCount = entry.location, entry.RenameCount
-		onDirectoryRelinked(txn, directory)
 		putDirectory(txn, directory)
 		sendTouch(txn, directory, 0)
 	}

@@ -1,28 +1,66 @@
 package namespace
 
-import "duplexfs.dev/duplexfs/internal/machine"
-
-func registerSync(*machine.Registry) {}
+import (
+	"duplexfs.dev/duplexfs/internal/keymap"
+	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/model"
+)
 
 // onEntryChanged runs before a file-side change is stored: a save, new attributes, a new symlink,
 // directory or conflict copy. entry.Change has been incremented. entry can be the root's.
-func onEntryChanged(_ *machine.Txn, _ *Directory, entry *Entry, host string) { entry.Sync.Host = host }
+func onEntryChanged(txn *machine.Txn, directory *Directory, entry *Entry, host string) {
+	entry.Sync.Host = host
+	switch {
+	case !entry.isDirectory():
+		markEntry(txn, directory, entry.location.Name)
+	case entry.Stat.Inode != model.RootDirectory:
+		sendMarkerChange(txn, entry)
+	}
+}
 
 // onEntryArrived runs on the target shard of a rename, before the entry is stored.
-func onEntryArrived(_ *machine.Txn, _ *Directory, entry *Entry, host string) { entry.Sync.Host = host }
+func onEntryArrived(txn *machine.Txn, directory *Directory, entry *Entry, host string) {
+	entry.Sync.Host = host
+	if entry.isDirectory() {
+		prefixUpdated.Send(txn, entry.Stat.Inode.Home(), makePrefixUpdate(directory, entry))
+	} else if !entry.Unsaved {
+		markEntry(txn, directory, entry.location.Name)
+	}
+}
 
 // onEntryLeft runs on the source shard of a rename that succeeded, before the old entry is deleted.
-func onEntryLeft(*machine.Txn, *Directory, *Entry) {}
+// The old key stays until the inode releases it, after its export under the new one.
+func onEntryLeft(txn *machine.Txn, directory *Directory, entry *Entry) {
+	queueEmptyCheck(txn, directory.ID, fileSide)
+	if entry.isDirectory() {
+		if !directory.Listed {
+			recordVacatedName(txn, directory, entry.location)
+		}
+		nameVacated.Send(txn, txn.Shard, new(entry.location))
+	}
+}
 
 // onEntryRestored runs when an entry stops being busy because its rename or rmdir failed.
-func onEntryRestored(*machine.Txn, *Directory, *Entry) {}
+func onEntryRestored(txn *machine.Txn, directory *Directory, entry *Entry) {
+	if entry.isDirectory() {
+		return
+	}
+	markEntry(txn, directory, entry.location.Name)
+	if component := keymap.DecodeName(entry.location.Name); keymap.IsAlias(entry.location.Name) && component != "" {
+		nameVacated.Send(txn, txn.Shard, &model.Location{Directory: directory.ID, Name: keymap.EncodeName(component)})
+	}
+}
 
 // onEntryUnlinked runs before the file side destroys an inode: unlink, rmdir or a rename over it.
-func onEntryUnlinked(*machine.Txn, *Directory, *Entry) {}
-
-// onDirectoryRelinked runs on the home of a renamed directory, before its record is stored with its
-// new Location and before the rename returns.
-func onDirectoryRelinked(*machine.Txn, *Directory) {}
+func onEntryUnlinked(txn *machine.Txn, directory *Directory, entry *Entry) {
+	releaseSource(txn, entry)
+	onEntryLeft(txn, directory, entry)
+}
 
 // onDirectoryRemoved runs on the home of an empty directory, before its record is deleted.
-func onDirectoryRemoved(*machine.Txn, *Directory) {}
+func onDirectoryRemoved(txn *machine.Txn, directory *Directory) {
+	if marker := getMarker(txn, directory.ID); marker != nil {
+		releaseSource(txn, marker)
+		deleteEntry(txn, marker)
+	}
+}

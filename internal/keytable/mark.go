@@ -1,0 +1,114 @@
+package keytable
+
+import (
+	"duplexfs.dev/duplexfs/internal/kv"
+	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/wire"
+)
+
+// KeyMarked is the event emitted for each mark of ClassOrdinary.
+type KeyMarked struct{ Key string }
+
+// MoveMarked is the event emitted for a batch with marks of ClassMove. They are too many for memory,
+// so the leader pages through them with ListMarks.
+type MoveMarked struct{}
+
+// SendNotices delivers notices to the shards of their keys, and takes ownership of them.
+func SendNotices(txn *machine.Txn, notices ...Notice) {
+	groupByShard(notices,
+		func(notice *Notice) machine.ShardID { return GetShard(notice.Key, txn.ShardCount) },
+		func(shard machine.ShardID, group []Notice) { noticesSent.Send(txn, shard, &NoticeBatch{group}) })
+}
+
+func applyNotices(txn *machine.Txn, batch *NoticeBatch) {
+	hasMoveMarks := false
+	for index := range batch.Notices {
+		notice := &batch.Notices[index]
+		record := getRecord(txn, notice.Key)
+		switch {
+		case notice.Released == "":
+		case notice.Released == record.Base.ID:
+			record.Released = true
+		case record.Delivery != nil && notice.Released == record.Delivery.Version.ID:
+			record.Delivery.Released = true
+		default:
+			continue
+		}
+		addMark(txn, record, notice)
+		putRecord(txn, notice.Key, record)
+		if record.Mark.Class == ClassMove {
+			hasMoveMarks = true
+		} else {
+			txn.Emit(KeyMarked{notice.Key})
+		}
+	}
+	if hasMoveMarks {
+		txn.Emit(MoveMarked{})
+	}
+}
+
+func addMark(txn *machine.Txn, record *Record, notice *Notice) {
+	switch {
+	case record.Mark == nil:
+		record.Mark = &Mark{Class: notice.Class}
+		indexMark(txn, notice.Class, notice.Key)
+	case notice.Class < record.Mark.Class:
+		unindexMark(txn, record.Mark.Class, notice.Key)
+		record.Mark.Class = notice.Class
+		indexMark(txn, notice.Class, notice.Key)
+	}
+	record.Mark.Count++
+	if notice.Directory != 0 {
+		record.Mark.Directory = notice.Directory
+	}
+}
+
+// clearMark removes the mark of record unless the key was marked again after count.
+func clearMark(txn *machine.Txn, key string, record *Record, count uint64) {
+	if record.Mark != nil && record.Mark.Count == count {
+		unindexMark(txn, record.Mark.Class, key)
+		record.Mark = nil
+	}
+}
+
+func indexMark(txn *machine.Txn, class Class, key string) {
+	txn.Set(makeMarkKey(class, key), []byte{1})
+	kv.Increment(txn, makeMarkCountKey(class))
+}
+
+func unindexMark(txn *machine.Txn, class Class, key string) {
+	txn.Delete(makeMarkKey(class, key))
+	kv.SetUint64(txn, makeMarkCountKey(class), kv.GetUint64(txn, makeMarkCountKey(class))-1)
+}
+
+func makeMarkKey(class Class, key string) []byte {
+	return append(append(make([]byte, 0, len(key)+3), tableMark, byte(class)), key...)
+}
+
+func makeMarkCountKey(class Class) []byte { return []byte{tableMarkCount, byte(class)} }
+
+func listMarks(view *machine.View, query *MarkQuery) (*KeyList, error) {
+	if kv.GetUint64(view, makeMarkCountKey(query.Class)) == 0 {
+		return nil, nil
+	}
+	return &KeyList{listIndex(view, makeMarkKey(query.Class, ""), query.After, query.Limit)}, nil
+}
+
+// listIndex returns up to limit object keys that sort after the key after, from the index at prefix.
+func listIndex(reader kv.Reader, prefix []byte, after string, limit int) []string {
+	var keys []string
+	end := kv.PrefixEnd(prefix)
+	reader.Scan(append(append(prefix, after...), 0), end, func(key, _ []byte) bool {
+		keys = append(keys, string(key[len(prefix):]))
+		return len(keys) < limit
+	})
+	return keys
+}
+
+func getStatistics(view *machine.View, _ *wire.Empty) (*Statistics, error) {
+	statistics := &Statistics{Generation: getGeneration(view)}
+	for class := range ClassCount {
+		statistics.MarkCounts[class] = kv.GetUint64(view, makeMarkCountKey(class))
+	}
+	return statistics, nil
+}

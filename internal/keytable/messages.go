@@ -1,0 +1,161 @@
+package keytable
+
+import (
+	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/model"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple KeyQuery RecordReply Transition Outcome TransitionBatch TransitionResults Import ImportBatch ImportResult ImportResults
+//msgp:vartuple Export ExportBatch Notice NoticeBatch MarkQuery KeyList RangeQuery KeyVersion RangeReply Reclamation Statistics
+//msgp:replace machine.ShardID with:uint32
+//msgp:replace Class with:uint8
+
+// KeyQuery is the request of GetRecord.
+type KeyQuery struct{ Key string }
+
+// RecordReply is the response of GetRecord. A key without a record has the zero Record.
+type RecordReply struct {
+	Record     Record
+	Generation uint64
+}
+
+// Transition is one step of a key. It applies only if the record still has Sequence and no
+// tombstone newer than Generation has been reclaimed, so a repeated or late step has no effect.
+// Exactly one of the other fields is set.
+type Transition struct {
+	Key        string
+	Sequence   uint64
+	Generation uint64
+	// Import delivers an observation of the bucket.
+	Import *Import
+	// Intent announces a write, and Outcome ends it.
+	Intent  *Intent
+	Outcome *Outcome
+	// ClearMark is the Count of a mark that needs no write.
+	ClearMark uint64
+}
+
+// Outcome is the result of the write that an Intent announced.
+type Outcome struct {
+	Applied bool
+	// Version is the new version. For a delete only its ID is set, to that of the delete marker.
+	Version Version
+}
+
+// TransitionBatch is the request of Apply. Its keys are distinct.
+type TransitionBatch struct{ Transitions []Transition }
+
+// TransitionResults says which transitions applied.
+type TransitionResults struct{ Applied []bool }
+
+// ImportMode says how an Import was observed.
+type ImportMode uint8
+
+// The import modes.
+const (
+	// ImportCurrent is the result of a HEAD request.
+	ImportCurrent ImportMode = iota
+	// ImportListed comes from the first listing of a directory. Its kind and attributes are defaults.
+	ImportListed
+	// ImportBuried is a version that a gateway write replaced unknowingly. It becomes a conflict copy.
+	ImportBuried
+	// ImportRestored is a version that a gateway delete removed unknowingly. It gets its name back
+	// if that is free.
+	ImportRestored
+)
+
+// Import delivers a version, or the absence of a key, to the entry at the key's path.
+type Import struct {
+	// Key is set by the key table.
+	Key string
+	// Directory is the directory of the key's prefix. It is 0 if neither that nor the key exists.
+	Directory  model.InodeID
+	Mode       ImportMode
+	Version    Version
+	Kind       model.Kind
+	Attributes model.Attributes
+	// WriteTime is an upper bound of when the version was written, on the bucket's clock.
+	WriteTime int64
+	// Previous is the base that Version follows. The key table sets it.
+	Previous model.VersionID
+}
+
+// ImportBatch is the payload of the message that carries imports.
+type ImportBatch struct {
+	Source  machine.ShardID
+	Imports []Import
+}
+
+// ImportResult is the namespace's answer to an Import. A refused import is observed again.
+type ImportResult struct {
+	Key      string
+	Accepted bool
+}
+
+// ImportResults is the payload of the answer to an ImportBatch.
+type ImportResults struct{ Results []ImportResult }
+
+// Export tells an inode that Object holds its Revision and the attributes of its Change.
+type Export struct {
+	File     model.FileRef
+	Change   uint64
+	Revision model.Revision
+	Object   model.ObjectRef
+	Class    Class
+}
+
+// ExportBatch is the payload of the message that carries exports.
+type ExportBatch struct{ Exports []Export }
+
+// Notice marks a key. With Released it does so only if that version is the key's base.
+type Notice struct {
+	Key       string
+	Class     Class
+	Directory model.InodeID
+	// Released is a version that no inode refers to any more.
+	Released model.VersionID
+}
+
+// NoticeBatch is the payload of the message that carries notices.
+type NoticeBatch struct{ Notices []Notice }
+
+// MarkQuery asks for up to Limit marked keys of Class that sort after After.
+type MarkQuery struct {
+	Class Class
+	After string
+	Limit int
+}
+
+// KeyList is the response of ListMarks.
+type KeyList struct{ Keys []string }
+
+// RangeQuery asks for up to Limit keys that are directly under Prefix, exist, and sort after After.
+type RangeQuery struct {
+	Prefix string
+	After  string
+	Limit  int
+}
+
+// KeyVersion is a key and the id of its base.
+type KeyVersion struct {
+	Key     string
+	Version model.VersionID
+}
+
+// RangeReply is the response of ListBases.
+type RangeReply struct{ Bases []KeyVersion }
+
+// Reclamation is the request and the response of Reclaim.
+type Reclamation struct {
+	Generation uint64
+	// After is the last key whose tombstone was examined. It is empty in the response if none remains.
+	After string
+}
+
+// Statistics is the response of GetStatistics.
+type Statistics struct {
+	Generation uint64
+	// MarkCounts is indexed by Class.
+	MarkCounts [2]uint64
+}

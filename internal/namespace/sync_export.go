@@ -1,0 +1,109 @@
+package namespace
+
+import (
+	"duplexfs.dev/duplexfs/internal/keymap"
+	"duplexfs.dev/duplexfs/internal/keytable"
+	"duplexfs.dev/duplexfs/internal/kv"
+	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/model"
+	"duplexfs.dev/duplexfs/internal/status"
+	"duplexfs.dev/duplexfs/internal/wire"
+)
+
+// RefersTo reports whether the inode's source is version of key.
+func (s *EntrySync) RefersTo(key string, version model.VersionID) bool {
+	return s.Source != nil && s.Source.Key == key && s.Source.Version == version
+}
+
+// HasExported reports whether the inode's changes up to change have been written to key.
+func (s *EntrySync) HasExported(key string, change uint64) bool {
+	return s.Source != nil && s.Source.Key == key && s.Change >= change
+}
+
+func markEntry(txn *machine.Txn, directory *Directory, name string) {
+	keytable.SendNotices(txn, keytable.Notice{Key: directory.GetKey(name, model.KindFile), Directory: directory.ID})
+}
+
+func markLocation(txn *machine.Txn, location *model.Location) (*wire.Empty, error) {
+	directory, err := getDirectory(txn, location.Directory)
+	if err == nil {
+		markEntry(txn, directory, location.Name)
+	}
+	return nil, err
+}
+
+func releaseSource(txn *machine.Txn, entry *Entry) {
+	if source := entry.Sync.Source; source != nil {
+		keytable.SendNotices(txn, keytable.Notice{Key: source.Key, Released: source.Version})
+		entry.Sync.Source = nil
+	}
+}
+
+// getPrefixDirectory returns the directory id. It fails with status.Stale unless that has prefix.
+func getPrefixDirectory(reader kv.Reader, id model.InodeID, prefix string) (*Directory, error) {
+	directory, err := getDirectory(reader, id)
+	if err == nil && directory.Prefix != prefix {
+		return nil, status.Errorf(status.Stale, "directory %d has prefix %q, not %q", id, directory.Prefix, prefix)
+	}
+	return directory, err
+}
+
+// findKeyEntry returns the directory of a key, the location of its file, and the entry there or nil.
+// It fails with status.Pending if that entry is busy.
+func findKeyEntry(reader kv.Reader, id model.InodeID, key string) (*Directory, model.Location, *Entry, error) {
+	prefix, component := keymap.SplitKey(key)
+	location := model.Location{Directory: id, Name: keymap.EncodeFileName(component)}
+	directory, err := getPrefixDirectory(reader, id, prefix)
+	if err != nil {
+		return nil, location, nil, err
+	}
+	entry := getEntry(reader, location)
+	if entry != nil && entry.isDirectory() {
+		location.Name = keymap.EncodeAlias(component)
+		entry = getEntry(reader, location)
+	}
+	if entry != nil && entry.State == EntryBusy {
+		return nil, location, nil, newBusyError(entry.Stat.Inode)
+	}
+	return directory, location, entry, nil
+}
+
+func getExportSource(view *machine.View, query *KeyLocation) (*ExportSource, error) {
+	directory, _, entry, err := findKeyEntry(view, query.Directory, query.Key)
+	if err != nil {
+		return nil, err
+	}
+	if !entry.isVisible() && query.Key == directory.Prefix {
+		if entry = getMarker(view, directory.ID); entry != nil {
+			entry.Stat.Kind = model.KindDirectory
+		}
+	}
+	if !entry.isVisible() || entry.Unsaved {
+		return nil, nil
+	}
+	return &ExportSource{
+		File: entry.getRef(), Change: entry.Change, Snapshot: model.Snapshot{Stat: entry.Stat, Extents: entry.Extents},
+		Sync: entry.Sync, NeedsMetadata: entry.NeedsMetadata,
+	}, nil
+}
+
+// ApplyExport moves the inode's reference to the exported version. If the inode has left, the
+// version is released instead.
+func (keyTablePeer) ApplyExport(txn *machine.Txn, export *keytable.Export) []keytable.Notice {
+	object := &export.Object
+	entry := getReferencedEntry(txn, export.File)
+	if entry == nil || entry.State != EntryLive {
+		return []keytable.Notice{{Key: object.Key, Released: object.Version}}
+	}
+	var notices []keytable.Notice
+	if previous := entry.Sync.Source; previous != nil && previous.Key != object.Key {
+		notices = append(notices, keytable.Notice{Key: previous.Key, Released: previous.Version, Class: export.Class})
+	}
+	if key := getParent(txn, entry).GetKey(entry.location.Name, model.KindFile); key != object.Key {
+		notices = append(notices, keytable.Notice{Key: key, Class: export.Class})
+	}
+	entry.Sync.Source, entry.Sync.Change, entry.Sync.Revision = object, export.Change, export.Revision
+	entry.ReferToExport(txn, export.Revision, object)
+	putEntry(txn, entry)
+	return notices
+}

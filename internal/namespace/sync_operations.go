@@ -1,0 +1,113 @@
+package namespace
+
+import (
+	"encoding/binary"
+
+	"duplexfs.dev/duplexfs/internal/keytable"
+	"duplexfs.dev/duplexfs/internal/kv"
+	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/model"
+	"duplexfs.dev/duplexfs/internal/protocol"
+	"duplexfs.dev/duplexfs/internal/wire"
+)
+
+const (
+	tableWalk        = 0x50 // directory: WalkInfo
+	tableEmptyCheck  = 0x51 // directory: side that removed an entry last
+	tableVacatedName = 0x52 // directory, name of a subdirectory that left an unlisted directory
+)
+
+// Operations of the reconcile workers.
+var (
+	// GetExportSource fails with status.Stale if the directory is gone or has another prefix.
+	GetExportSource = machine.NewQuery[KeyLocation, ExportSource](330, "namespace.get_export_source")
+	// MarkEntry marks the key that an entry has now.
+	MarkEntry = machine.NewCommand[model.Location, wire.Empty](331, "namespace.mark_entry")
+	// AddSubdirectories creates the implicit directories that are missing. It returns the id of each
+	// directory, or 0 where the parent is stale or is known not to have that subdirectory.
+	AddSubdirectories = machine.NewCommand[SubdirectoryBatch, DirectoryList](332, "namespace.add_subdirectories")
+	// ExtendCoverage records the start or the end of listings.
+	ExtendCoverage = machine.NewCommand[CoverageChange, wire.Empty](333, "namespace.extend_coverage")
+	// SetMetadata completes the entries that still have NeedsMetadata.
+	SetMetadata = machine.NewCommand[MetadataBatch, wire.Empty](334, "namespace.set_metadata")
+	// GetSummary returns the visible entry at a location, if there is one. The empty name is the
+	// directory's marker.
+	GetSummary = machine.NewQuery[model.Location, EntrySummaries](335, "namespace.get_summary")
+	// ListSummaries returns a page of visible entries, even of an unlisted directory.
+	ListSummaries = machine.NewQuery[protocol.ReadDirectoryRequest, EntrySummaries](336, "namespace.list_summaries")
+	// GetPrefixUpdate goes to the shard of a directory's entry, and UpdatePrefix to its home. Together
+	// they update a prefix before the parent's walk does.
+	GetPrefixUpdate = machine.NewQuery[model.FileRef, PrefixUpdate](337, "namespace.get_prefix_update")
+	UpdatePrefix    = machine.NewCommand[PrefixUpdate, wire.Empty](338, "namespace.update_prefix")
+	// AdvanceWalks marks the next batch of entries in moved directories.
+	AdvanceWalks = machine.NewCommand[WalkPosition, WalkPosition](339, "namespace.advance_walks")
+	// ListWalks returns unfinished walks.
+	ListWalks = machine.NewQuery[DirectoryPage, WalkList](340, "namespace.list_walks")
+	// ListEmptyChecks returns directories that may have become empty, for CheckEmptyDirectories.
+	ListEmptyChecks = machine.NewQuery[DirectoryPage, DirectoryList](341, "namespace.list_empty_checks")
+	// CheckEmptyDirectories gives each empty directory a marker, or removes it.
+	CheckEmptyDirectories = machine.NewCommand[DirectoryList, wire.Empty](342, "namespace.check_empty_directories")
+	// ListDirectories returns the directories whose home is the shard.
+	ListDirectories = machine.NewQuery[DirectoryPage, DirectoryRecords](343, "namespace.list_directories")
+)
+
+var (
+	prefixUpdated   = machine.NewMessage[PrefixUpdate](360, "namespace.prefix_updated")
+	markerChanged   = machine.NewMessage[Metadata](361, "namespace.marker_changed")
+	markerImported  = machine.NewMessage[Metadata](362, "namespace.marker_imported")
+	pruneRequested  = machine.NewMessage[model.FileRef](363, "namespace.prune_requested")
+	pruneDeferred   = machine.NewMessage[model.FileRef](365, "namespace.prune_deferred")
+	markerRequested = machine.NewMessage[model.FileRef](366, "namespace.marker_requested")
+	nameVacated     = machine.NewMessage[model.Location](364, "namespace.name_vacated")
+)
+
+// keyTablePeer implements keytable.Namespace.
+type keyTablePeer struct{}
+
+func registerSync(registry *machine.Registry) {
+	keytable.Register(registry, keyTablePeer{})
+
+	GetExportSource.Handle(registry, getExportSource)
+	MarkEntry.Handle(registry, markLocation)
+	AddSubdirectories.Handle(registry, addSubdirectories)
+	ExtendCoverage.Handle(registry, extendCoverage)
+	SetMetadata.Handle(registry, setMetadata)
+	GetSummary.Handle(registry, getSummary)
+	ListSummaries.Handle(registry, listSummaries)
+	GetPrefixUpdate.Handle(registry, getPrefixUpdate)
+	UpdatePrefix.Handle(registry, func(txn *machine.Txn, update *PrefixUpdate) (*wire.Empty, error) {
+		updatePrefix(txn, update)
+		return nil, nil
+	})
+	AdvanceWalks.Handle(registry, advanceWalks)
+	ListWalks.Handle(registry, listWalks)
+	ListEmptyChecks.Handle(registry, listEmptyChecks)
+	CheckEmptyDirectories.Handle(registry, checkEmptyDirectories)
+	ListDirectories.Handle(registry, listDirectories)
+
+	prefixUpdated.Handle(registry, updatePrefix)
+	markerChanged.Handle(registry, changeMarker)
+	markerImported.Handle(registry, applyMarkerAttributes)
+	pruneRequested.Handle(registry, beginPrune)
+	pruneDeferred.Handle(registry, queuePrune)
+	markerRequested.Handle(registry, requestMarker)
+	nameVacated.Handle(registry, restoreAliasName)
+}
+
+// scanDirectoryTable visits one page of a table that is keyed by directory id.
+func scanDirectoryTable(reader kv.Reader, table byte, page *DirectoryPage, visit func(model.InodeID, []byte)) {
+	rowCount := 0
+	reader.Scan(kv.MakeKey(table, uint64(page.After)+1), []byte{table + 1}, func(key, value []byte) bool {
+		visit(model.InodeID(binary.BigEndian.Uint64(key[1:])), value)
+		rowCount++
+		return rowCount < page.Limit
+	})
+}
+
+func listDirectories(view *machine.View, page *DirectoryPage) (*DirectoryRecords, error) {
+	records := &DirectoryRecords{}
+	scanDirectoryTable(view, tableDirectory, page, func(_ model.InodeID, value []byte) {
+		records.Directories = append(records.Directories, *kv.DecodeRecord[Directory](value))
+	})
+	return records, nil
+}
