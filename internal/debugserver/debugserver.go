@@ -18,7 +18,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/rpc"
 )
 
-const partitionPath = "/faults/partition"
+const partitionPath = "/partition"
 
 // NewHandler returns the common routes. With faultInjection, SetPartition applies to mux.
 func NewHandler(mux *rpc.Mux, faultInjection bool) *http.ServeMux {

@@ -29,8 +29,9 @@ type NodeReport struct {
 type ShardReport struct {
 	Shard machine.ShardID
 	Term  uint64
-	// Voters is sorted.
+	// Voters and Target, to which the voters converge, are sorted.
 	Voters []uint64
+	Target []uint64
 	// IsHealthy is set if the voters equal the target, and all are live and caught up.
 	IsHealthy bool
 }

@@ -173,13 +173,17 @@ func (z *PollRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
 	for za0001 := range z.Voters {
 		o = msgp.AppendUint64(o, z.Voters[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Target)))
+	for za0002 := range z.Target {
+		o = msgp.AppendUint64(o, z.Target[za0002])
 	}
 	o = msgp.AppendBool(o, z.IsHealthy)
 	return
@@ -235,6 +239,27 @@ func (z *ShardReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Target")
+			return
+		}
+		if cap(z.Target) >= int(zb0004) {
+			z.Target = (z.Target)[:zb0004]
+		} else {
+			z.Target = make([]uint64, zb0004)
+		}
+		for za0002 := range z.Target {
+			z.Target[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.IsHealthy, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "IsHealthy")
@@ -257,6 +282,6 @@ func (z *ShardReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardReport) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Target) * (msgp.Uint64Size)) + msgp.BoolSize
 	return
 }
