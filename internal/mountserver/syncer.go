@@ -5,6 +5,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/machine"
 	"duplexfs.dev/duplexfs/internal/model"
+	"duplexfs.dev/duplexfs/internal/protocol"
 )
 
 // Syncer is the gateway's connection to the bucket. Its methods work for a directory on any shard,
@@ -15,6 +16,11 @@ type Syncer interface {
 	CheckName(ctx context.Context, location model.Location) error
 	// ListDirectory returns once directory is listed. With refresh it lists the bucket again.
 	ListDirectory(ctx context.Context, directory model.InodeID, refresh bool) error
+	// PreparePage imports what a page of a listing lacks: the keys, or the attributes of their objects.
+	PreparePage(ctx context.Context, request *protocol.ReadDirectoryRequest) error
+	// NoteOpen schedules a rate-limited check of a name that is in use, which heals a lost event.
+	// It does not block.
+	NoteOpen(location model.Location)
 	// ImportSubtree returns once directory and all its descendants are listed.
 	ImportSubtree(ctx context.Context, directory model.InodeID) error
 	// AwaitExport returns once every change of file that preceded the call is in the bucket.

@@ -1,0 +1,100 @@
+// Package mountserver owns the gateway's side of package protocol. It authorizes and validates each
+// call, takes it through the namespace's steps, and keeps the leases that live in a leader's memory.
+package mountserver
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/chunkref"
+	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/model"
+	"duplexfs.dev/duplexfs/internal/namespace"
+	"duplexfs.dev/duplexfs/internal/pki"
+	"duplexfs.dev/duplexfs/internal/protocol"
+	"duplexfs.dev/duplexfs/internal/rpc"
+	"duplexfs.dev/duplexfs/internal/shard"
+)
+
+const allowedRoles = pki.RoleHost | pki.RoleNode | pki.RoleAdmin
+
+// ChunkStore stores the bytes of large saves.
+type ChunkStore interface {
+	Write(ctx context.Context, shard machine.ShardID, data []byte) (chunkref.Ref, error)
+	Pin(ctx context.Context, refs []chunkref.Ref) error
+}
+
+// ContentReader returns the bytes of an extent, or fails with status.DataLoss or status.Archived.
+type ContentReader interface {
+	ReadExtent(ctx context.Context, extent *model.Extent) ([]byte, error)
+}
+
+// Config holds the dependencies and settings of a Server.
+type Config struct {
+	Node          *shard.Node
+	Syncer        Syncer
+	Chunks        ChunkStore
+	Content       ContentReader
+	Root          namespace.RootSettings
+	LeaseDuration time.Duration
+	PinInterval   time.Duration
+}
+
+// Server answers mounts.
+type Server struct {
+	Config
+	terms [model.MaxShardCount + 1]atomic.Pointer[term]
+}
+
+// call is one request at the leader of its shard.
+type call struct {
+	*Server
+	term     *term
+	conn     *rpc.Conn
+	identity pki.Identity
+}
+
+// Register makes config.Node serve mounts once it runs.
+func Register(config Config) {
+	s := &Server{Config: config}
+	s.Node.OnLeader(s.runTerm)
+
+	handleAtLeader(s, protocol.AcquireLease, (*call).acquireLease)
+	handleAtLeader(s, protocol.RenewLease, (*call).renewLease)
+	handleAtLeader(s, protocol.ReleaseLease, (*call).releaseLease)
+	handleAtLeader(s, protocol.Lookup, (*call).lookupName)
+	handleAtLeader(s, protocol.GetFile, (*call).getFile)
+	handleAtLeader(s, protocol.ReadDirectory, (*call).readDirectory)
+	handleAtLeader(s, protocol.AwaitExport, (*call).awaitExport)
+	handleAtLeader(s, protocol.Create, (*call).createEntry)
+	handleAtLeader(s, protocol.Save, (*call).saveFile)
+	handleAtLeader(s, protocol.SetAttributes, (*call).setAttributes)
+	handleAtLeader(s, protocol.Remove, (*call).removeName)
+	handleAtLeader(s, protocol.Rename, (*call).renameEntry)
+	handleAtLeader(s, protocol.SetLock, (*call).setLock)
+	handleAtLeader(s, protocol.AwaitLock, (*call).awaitLock)
+	handleAtLeader(s, protocol.TestLock, (*call).testLock)
+
+	rpc.Handle(s.Node.Mux(), protocol.ReadExtent, allowedRoles, s.readExtent)
+	rpc.Handle(s.Node.Mux(), protocol.WriteChunk, allowedRoles, s.writeChunk)
+	rpc.Handle(s.Node.Mux(), protocol.PinChunks, allowedRoles, s.pinChunks)
+}
+
+func handleAtLeader[Request, Response any](s *Server, method rpc.Method[Request, Response], serve func(*call, context.Context, *Request) (*Response, error)) {
+	duration := callSeconds.WithLabelValues(method.Name)
+	rpc.Handle(s.Node.Mux(), method, allowedRoles, func(ctx context.Context, conn *rpc.Conn, request *Request) (*Response, error) {
+		term, err := s.getTerm(any(request).(protocol.Routed).GetShard())
+		if err != nil {
+			return nil, err
+		}
+		start := time.Now()
+		response, err := serve(&call{s, term, conn, conn.Identity()}, ctx, request)
+		duration.Observe(time.Since(start).Seconds())
+		return response, err
+	})
+}
+
+func makeOrigin(identity pki.Identity) namespace.Origin {
+	return namespace.Origin{Host: identity.Name, Prefix: identity.Prefix}
+}
