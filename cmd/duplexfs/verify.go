@@ -1,0 +1,115 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"duplexfs.dev/duplexfs/internal/devcluster"
+	"duplexfs.dev/duplexfs/internal/progress"
+	"duplexfs.dev/duplexfs/internal/verify"
+	"duplexfs.dev/duplexfs/internal/verify/check"
+	"duplexfs.dev/duplexfs/internal/verify/faults"
+	"duplexfs.dev/duplexfs/internal/verify/fileagent"
+	"duplexfs.dev/duplexfs/internal/verify/testbuild"
+)
+
+type verifyOptions struct {
+	verify.Config
+	clusterPath           string
+	faultPatterns         []string
+	runCount, parallelism int
+	isJSON                bool
+}
+
+func init() {
+	var options verifyOptions
+	command := &cobra.Command{
+		Use:   "verify",
+		Short: "Check the promises P1 to P7 under load and faults",
+		Long: `Runs clients on real mounts and on the S3 API, injects faults from a seed, and checks the
+recorded history against each promise. Each run starts its own local cluster. With --cluster it
+uses an existing one and injects nothing. The exit status is 1 if any run fails.
+
+Faults:
+  ` + strings.Join(faults.ListNames(), "\n  "),
+		Example: `  duplexfs verify --seed 7
+  duplexfs verify --runs 200 --parallel 4 --json
+  duplexfs verify --gateways 5 --faults gateway-destroy --require-no-errors
+  duplexfs verify --cluster /tmp/dev/cluster.json --duration 5m`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return runVerify(command.Context(), &options) },
+	}
+	flags := command.Flags()
+	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the first run")
+	flags.IntVar(&options.runCount, "runs", 1, "number of runs, with consecutive seeds")
+	flags.IntVar(&options.parallelism, "parallel", 1, "number of runs at a time")
+	flags.DurationVar(&options.Duration, "duration", time.Minute, "time under load and faults in each run")
+	flags.DurationVar(&options.ThinkTime, "think-time", 40*time.Millisecond, "mean delay of each client between its actions")
+	flags.DurationVar(&options.ConvergenceTimeout, "convergence-timeout", check.ConvergenceLimit, "time that both sides have to converge after the load")
+	flags.BoolVar(&options.RequireNoErrors, "require-no-errors", false, "treat each failed file operation as a violation")
+	flags.StringVar(&options.OutputDirectory, "dir", os.TempDir(), "directory for clusters, and for the history and logs of failed runs")
+	flags.BoolVar(&options.isJSON, "json", false, "print one JSON line per run, and the totals on the last line")
+	flags.StringVar(&options.clusterPath, "cluster", "", "cluster.json of an existing cluster whose mounts are on this machine")
+	flags.StringSliceVar(&options.faultPatterns, "faults", []string{"*"}, "names or glob patterns of the faults to inject, or none")
+	flags.DurationVar(&options.FaultInterval, "fault-interval", 10*time.Second, "mean time between two faults of one domain")
+	flags.IntVar(&options.Cluster.Gateways, "gateways", 3, "number of gateways")
+	flags.IntVar(&options.Cluster.Stores, "stores", 3, "number of store nodes")
+	flags.IntVar(&options.Cluster.Hosts, "hosts", 3, "number of mounts")
+	for _, name := range []string{"faults", "fault-interval", "gateways", "stores", "hosts"} {
+		command.MarkFlagsMutuallyExclusive("cluster", name)
+	}
+	command.AddCommand(&cobra.Command{
+		Use:     "build OUTPUT",
+		Short:   "Build, in a source checkout, the test executable that clock jumps and negative controls need",
+		Example: "  go run ./cmd/duplexfs verify build duplexfs-test\n  DUPLEXFS_SABOTAGE=fencing ./duplexfs-test verify --faults host-pause-lock-holder",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			return testbuild.BuildPackage(command.Context(), "duplexfs.dev/duplexfs/cmd/duplexfs", args[0])
+		},
+	})
+	rootCommand.AddCommand(command, &cobra.Command{
+		Use:    fileagent.Argument,
+		Hidden: true,
+		RunE:   func(*cobra.Command, []string) error { return fileagent.Serve() },
+	})
+}
+
+func runVerify(ctx context.Context, options *verifyOptions) (err error) {
+	if options.runCount < 1 || options.parallelism < 1 || options.Duration <= 0 || options.FaultInterval <= 0 || options.ThinkTime < 0 {
+		return fmt.Errorf("--runs %d, --parallel %d, --duration %s and --fault-interval %s must be positive, and --think-time %s must not be negative",
+			options.runCount, options.parallelism, options.Duration, options.FaultInterval, options.ThinkTime)
+	}
+	if options.Faults, err = faults.SelectKinds(options.faultPatterns); err != nil {
+		return err
+	}
+	if options.clusterPath != "" {
+		if options.Existing, err = devcluster.ReadInfo(options.clusterPath); err != nil {
+			return err
+		}
+	}
+	printResult := func(result interface{ WriteText(io.Writer) }) {
+		if options.isJSON {
+			_ = json.NewEncoder(os.Stdout).Encode(result)
+		} else {
+			result.WriteText(os.Stdout)
+		}
+	}
+	bar := progress.NewBar("verify", int64(options.runCount))
+	summary := verify.RunCampaign(ctx, options.Config, options.runCount, options.parallelism, func(report *verify.Report) {
+		printResult(report)
+		bar.Add(1)
+	})
+	bar.Finish()
+	printResult(summary)
+	if len(summary.FailedSeeds) > 0 {
+		return fmt.Errorf("seeds %v failed", summary.FailedSeeds)
+	}
+	return ctx.Err()
+}

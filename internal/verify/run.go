@@ -1,0 +1,220 @@
+// Package verify checks the promises P1 to P7 from outside. A run records the operations of real
+// clients while faults are injected, waits for both sides to converge, and checks the record.
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/clock"
+	"duplexfs.dev/duplexfs/internal/devcluster"
+	"duplexfs.dev/duplexfs/internal/verify/check"
+	"duplexfs.dev/duplexfs/internal/verify/faults"
+	"duplexfs.dev/duplexfs/internal/verify/fileagent"
+	"duplexfs.dev/duplexfs/internal/verify/history"
+	"duplexfs.dev/duplexfs/internal/verify/s3client"
+	"duplexfs.dev/duplexfs/internal/verify/testbuild"
+	"duplexfs.dev/duplexfs/internal/verify/workload"
+)
+
+const convergencePollInterval = 2 * time.Second
+
+// Config describes a run.
+type Config struct {
+	Seed uint64
+	// Duration is the time under load and faults.
+	Duration  time.Duration
+	ThinkTime time.Duration
+	// ConvergenceTimeout is the time that both sides have to converge once load and faults have ended.
+	ConvergenceTimeout time.Duration
+	// RequireNoErrors makes each failed file operation a violation.
+	RequireNoErrors bool
+	// OutputDirectory receives a subdirectory for each run, which is kept if the run fails.
+	OutputDirectory string
+
+	// Existing is a running cluster whose faults are injected by others. The fields below apply
+	// only if it is nil.
+	Existing *devcluster.Info
+	// Cluster is the cluster to start, without its Directory.
+	Cluster       devcluster.Config
+	Faults        []faults.Kind
+	FaultInterval time.Duration
+}
+
+// run is the state of one seed.
+type run struct {
+	Config
+	report   *Report
+	recorder *history.Recorder
+	// cluster and injector are nil for an existing cluster.
+	cluster  *devcluster.Cluster
+	injector *faults.Injector
+	clients  *workload.Workload
+	reader   *stateReader
+}
+
+// Run executes one seed. The current executable must call fileagent.Serve for fileagent.Argument.
+func Run(ctx context.Context, config Config) *Report {
+	r := &run{Config: config, report: &Report{Seed: config.Seed}}
+	if err := r.executeInDirectory(ctx); err != nil {
+		r.report.Error = err.Error()
+	}
+	if r.report.IsSuccessful() || ctx.Err() != nil {
+		_ = os.RemoveAll(r.report.Directory)
+		r.report.Directory = ""
+	}
+	return r.report
+}
+
+func (r *run) executeInDirectory(ctx context.Context) (err error) {
+	if err := os.MkdirAll(r.OutputDirectory, 0o755); err != nil {
+		return err
+	}
+	if r.report.Directory, err = os.MkdirTemp(r.OutputDirectory, fmt.Sprintf("duplexfs-seed-%d-", r.Seed)); err != nil {
+		return err
+	}
+	if r.Existing != nil {
+		return r.checkCluster(ctx, r.Existing)
+	}
+	config := r.Cluster
+	config.Directory, config.FaultInjection = r.report.Directory, true
+	config.Env = append([]string{testbuild.ClockVariable + "=" + r.getClockDirectory()}, config.Env...)
+	if err := os.Mkdir(r.getClockDirectory(), 0o700); err != nil {
+		return err
+	}
+	if r.cluster, err = devcluster.Start(ctx, config); err != nil {
+		return fmt.Errorf("start cluster: %w", err)
+	}
+	err = errors.Join(r.checkCluster(ctx, &r.cluster.Info), r.cluster.Stop())
+	for _, process := range r.cluster.ListProcesses() {
+		r.report.checkLogForPanic(process.LogPath)
+		if process.DataDirectory != "" {
+			err = errors.Join(err, process.WipeDisk()) // A campaign of failed runs must not fill the disk.
+		}
+	}
+	return err
+}
+
+func (r *run) getClockDirectory() string {
+	directory, _ := filepath.Abs(filepath.Join(r.report.Directory, "clocks"))
+	return directory
+}
+
+func (r *run) checkCluster(ctx context.Context, info *devcluster.Info) error {
+	if err := r.startClients(info); err != nil {
+		return fmt.Errorf("start clients: %w", err)
+	}
+	defer r.clients.Stop()
+	defer context.AfterFunc(ctx, r.clients.Stop)()
+
+	err := r.applyLoad(ctx)
+	r.report.summarizeLoad(r.recorder.GetHistory(), r.RequireNoErrors)
+	if err != nil {
+		return err
+	}
+	record, err := r.waitForConvergence(ctx)
+	if r.injector != nil {
+		for _, crash := range r.injector.GetCrashes() {
+			r.report.addViolation(check.Availability, crash)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	r.report.summarizeChecks(record)
+	if r.report.IsSuccessful() {
+		return nil
+	}
+	return writeHistory(filepath.Join(r.report.Directory, "history.txt"), r.report, record)
+}
+
+func (r *run) startClients(info *devcluster.Info) error {
+	if len(info.Mounts) == 0 {
+		return errors.New("the cluster has no mounts")
+	}
+	rootDirectory := fmt.Sprintf("verify-%d-%08x", r.Seed, rand.Uint32())
+	agent, err := fileagent.Start(info.Mounts[0].Path)
+	if err != nil {
+		return err
+	}
+	defer agent.Stop()
+	if err := agent.Mkdir(rootDirectory); err != nil {
+		return err
+	}
+	r.recorder, r.report.StartTime = history.NewRecorder(), time.Now()
+	r.reader = &stateReader{mounts: info.Mounts, rootDirectory: rootDirectory, bucket: s3client.New(info, rootDirectory+"/")}
+	r.clients, err = workload.Start(workload.Config{
+		Seed: r.Seed, Mounts: info.Mounts, RootDirectory: rootDirectory, Bucket: r.reader.bucket, Recorder: r.recorder, ThinkTime: r.ThinkTime,
+	})
+	return err
+}
+
+// applyLoad returns once every fault is repaired and every operation has returned.
+func (r *run) applyLoad(ctx context.Context) error {
+	schedule, cancel := context.WithTimeout(ctx, r.Duration)
+	defer cancel()
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { r.clients.Run(schedule) })
+	if r.cluster == nil {
+		r.recorder.RecordFault(history.Fault{Name: "external", End: r.recorder.Now() + r.Duration})
+		return nil
+	}
+	r.injector = faults.NewInjector(faults.Config{
+		Seed: r.Seed, Cluster: r.cluster, Recorder: r.recorder, Kinds: r.Faults, Interval: r.FaultInterval,
+		ClockDirectory: r.getClockDirectory(), RunWithUnsavedWrite: r.clients.RunWithUnsavedWrite,
+	})
+	err := r.injector.Run(ctx, schedule)
+	if err != nil {
+		cancel()
+		r.clients.Stop()
+	}
+	return err
+}
+
+// waitForConvergence reads both sides until they pass the checks of the final state. The last
+// attempt is the first that starts after ConvergenceTimeout. The history has no final state if
+// that attempt could not read it.
+func (r *run) waitForConvergence(ctx context.Context) (*history.History, error) {
+	start, isServing := time.Now(), false
+	for {
+		elapsed := time.Since(start)
+		r.report.ConvergenceSeconds = elapsed.Seconds()
+		if r.injector != nil {
+			if err := r.injector.RestartExitedProcesses(ctx); err != nil {
+				return nil, err
+			}
+		}
+		var serviceErr error
+		if !isServing {
+			serviceErr = r.clients.ProbeService()
+			isServing = serviceErr == nil
+		}
+		record := r.recorder.GetHistory()
+		state, readErr := r.reader.readState(ctx)
+		if readErr == nil {
+			record.Final = state
+		}
+		if elapsed >= r.ConvergenceTimeout {
+			if serviceErr != nil {
+				r.report.addViolation(check.Availability, "locks or saves fail after all faults have ended: "+serviceErr.Error())
+			}
+			if readErr != nil {
+				r.report.addViolation(check.Durability, "the final state is unreadable: "+readErr.Error())
+			}
+			return record, ctx.Err()
+		}
+		if isServing && readErr == nil && len(check.CheckFinalState(record).Violations) == 0 {
+			return record, nil
+		}
+		if err := clock.Sleep(ctx, min(convergencePollInterval, r.ConvergenceTimeout-time.Since(start))); err != nil {
+			return nil, err
+		}
+	}
+}

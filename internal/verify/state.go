@@ -1,0 +1,100 @@
+package verify
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"duplexfs.dev/duplexfs/internal/devcluster"
+	"duplexfs.dev/duplexfs/internal/verify/fileagent"
+	"duplexfs.dev/duplexfs/internal/verify/history"
+	"duplexfs.dev/duplexfs/internal/verify/payload"
+	"duplexfs.dev/duplexfs/internal/verify/s3client"
+)
+
+const (
+	downloadConcurrency = 8
+	bucketReadTimeout   = time.Minute
+)
+
+// stateReader reads every file on every mount and every version in the bucket.
+type stateReader struct {
+	mounts        []devcluster.MountInfo
+	rootDirectory string
+	bucket        *s3client.Client
+	// contentByVersion caches the payload.Content of each version, which is immutable.
+	contentByVersion sync.Map
+}
+
+func (r *stateReader) readState(ctx context.Context) (history.State, error) {
+	state := history.State{Mounts: map[string]map[string]payload.Content{}}
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		state.Versions, err = r.readVersions(ctx)
+		return err
+	})
+	for _, mount := range r.mounts {
+		files := map[string]payload.Content{}
+		state.Mounts[mount.Host] = files
+		group.Go(func() error {
+			if err := readTree(filepath.Join(mount.Path, r.rootDirectory), files); err != nil {
+				return fmt.Errorf("%s: %w", mount.Host, err)
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	return state, err
+}
+
+func readTree(directory string, files map[string]payload.Content) error {
+	agent, err := fileagent.Start(directory)
+	if err != nil {
+		return err
+	}
+	defer agent.Stop()
+	return agent.ReadTree(".", func(path string, data []byte) { files[path] = payload.Decode(data) })
+}
+
+func (r *stateReader) readVersions(ctx context.Context) (map[string][]history.Version, error) {
+	ctx, cancel := context.WithTimeout(ctx, bucketReadTimeout)
+	defer cancel()
+	listing, err := r.bucket.ListVersions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	delete(listing, "") // The object of the root directory.
+	versionsByKey := map[string][]history.Version{}
+	var group errgroup.Group
+	group.SetLimit(downloadConcurrency)
+	for key, listed := range listing {
+		versions := make([]history.Version, len(listed))
+		versionsByKey[key] = versions
+		for index, version := range listed {
+			versions[index] = history.Version{ID: version.ID, IsDeleteMarker: version.IsDeleteMarker}
+			if !version.IsDeleteMarker {
+				group.Go(func() error { return r.readContent(ctx, key, &versions[index]) })
+			}
+		}
+	}
+	return versionsByKey, group.Wait()
+}
+
+func (r *stateReader) readContent(ctx context.Context, key string, version *history.Version) error {
+	cacheKey := [2]string{key, version.ID}
+	if content, isCached := r.contentByVersion.Load(cacheKey); isCached {
+		version.Content = content.(payload.Content)
+		return nil
+	}
+	data, err := r.bucket.GetObject(ctx, key, version.ID)
+	if err != nil {
+		return fmt.Errorf("version %s of %s: %w", version.ID, key, err)
+	}
+	version.Content = payload.Decode(data)
+	r.contentByVersion.Store(cacheKey, version.Content)
+	return nil
+}
