@@ -29,6 +29,8 @@ type Topology struct {
 	Shards []Placement
 	// Revocations is sorted by serial.
 	Revocations []Revocation
+	// Scope names what the cluster serves, such as a bucket. A node with another scope does not start.
+	Scope string
 }
 
 // Member is one node.
@@ -57,8 +59,9 @@ type Placement struct {
 	Leader NodeID
 }
 
-// Revocation refuses one certificate.
+// Revocation refuses one certificate, or all certificates of a retired authority.
 type Revocation struct {
+	// Serial is a pki.Identity.Serial or a pki.Identity.Issuer.
 	Serial string
 	// NotAfter is the certificate's expiry in Unix seconds, after which the entry can be dropped.
 	NotAfter int64

@@ -73,6 +73,9 @@ func (r *Router) SetLocalNode(id NodeID) {
 	r.localID, r.localConn = id, rpc.NewLocalConn(r.mux, r.credentials.Identity())
 }
 
+// Credentials returns the credentials with which r connects.
+func (r *Router) Credentials() *pki.Credentials { return r.credentials }
+
 // Bulk returns a view of r with its own connections, so that large messages do not delay small ones.
 func (r *Router) Bulk() *Router { return r.bulk }
 

@@ -103,7 +103,7 @@ func (t *Topology) AuthorizePeer(identity pki.Identity) error {
 	if member := t.GetMember(identity.NodeID); member != nil && member.State == StateRemoved {
 		return newRemovedError(member.ID)
 	}
-	if t.IsRevoked(identity.Serial) {
+	if t.IsRevoked(identity.Serial) || t.IsRevoked(identity.Issuer) {
 		return status.Errorf(status.PermissionDenied, "certificate %s of %s is revoked", identity.Serial, identity.Name)
 	}
 	return nil

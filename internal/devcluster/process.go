@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -136,8 +137,10 @@ func (p *Process) start(ctx context.Context) error {
 	defer logFile.Close()
 
 	command := exec.Command(p.cluster.Config.Binary, p.Args...)
-	// The user's own AWS profile, token or endpoint must not reach the cluster's processes.
-	inherited := slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "AWS_") })
+	// The user's own AWS profile, token or endpoint must not reach the cluster's processes, nor the
+	// settings of a real deployment on this machine.
+	inherited := slices.DeleteFunc(os.Environ(), regexp.MustCompile(`^(AWS|DUPLEXFS_(GATEWAY|MOUNT|STORE))_`).MatchString)
+	inherited = append(inherited, "DUPLEXFS_CONFIG="+os.DevNull)
 	command.Env = slices.Concat(inherited, p.environment, p.cluster.Config.Env)
 	command.Stdout, command.Stderr = logFile, logFile
 	// A separate process group keeps Ctrl-C from stopping the gateways before the mounts.

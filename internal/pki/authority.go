@@ -81,6 +81,21 @@ func LoadAuthority(directory string) (*Authority, error) {
 	return &Authority{Certificate: pair.Leaf, key: pair.PrivateKey}, nil
 }
 
+// ParseAuthority is the inverse of Authority.Encode.
+func ParseAuthority(encoded []byte) (*Authority, error) {
+	pair, err := tls.X509KeyPair(encoded, encoded)
+	if err != nil {
+		return nil, fmt.Errorf("parse certificate authority: %w", err)
+	}
+	return &Authority{Certificate: pair.Leaf, key: pair.PrivateKey}, nil
+}
+
+// Encode returns the certificate and the private key as PEM.
+func (a *Authority) Encode() ([]byte, error) {
+	keyPEM, err := EncodeKey(a.key)
+	return append(EncodeCertificate(a.Certificate), keyPEM...), err
+}
+
 // Save writes ca.key and ca.crt to directory.
 func (a *Authority) Save(directory string) error {
 	keyPEM, err := EncodeKey(a.key)
@@ -139,4 +154,9 @@ func (a *Authority) signTemplate(template *x509.Certificate, publicKey crypto.Pu
 		return nil, fmt.Errorf("sign certificate %q: %w", template.Subject.CommonName, err)
 	}
 	return x509.ParseCertificate(der)
+}
+
+// GetValidity returns the validity with which SignKey made certificate.
+func GetValidity(certificate *x509.Certificate) time.Duration {
+	return certificate.NotAfter.Sub(certificate.NotBefore) - maxClockSkew
 }

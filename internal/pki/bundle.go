@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
 )
 
 // The file names of a TLS directory. AuthorityKeyFile exists only where certificates are issued.
@@ -50,10 +51,37 @@ func writeFiles(directory string, files ...pemFile) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
+	handle, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	defer handle.Close()
+	var owner unix.Stat_t
+	if err := unix.Fstat(int(handle.Fd()), &owner); err != nil {
+		return err
+	}
 	for _, file := range files {
-		if err := renameio.WriteFile(filepath.Join(directory, file.name), file.content, 0o600, renameio.WithTempDir(directory)); err != nil {
+		if err := writeFile(filepath.Join(directory, file.name), file.content, &owner); err != nil {
 			return fmt.Errorf("write %s in %s: %w", file.name, directory, err)
 		}
 	}
-	return nil
+	return handle.Sync()
+}
+
+// writeFile replaces path. Root gives the file to owner, so that a service account can still read it.
+func writeFile(path string, content []byte, owner *unix.Stat_t) error {
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }()
+	if _, err := file.Write(content); err != nil {
+		return err
+	}
+	if os.Geteuid() == 0 {
+		if err := file.Chown(int(owner.Uid), int(owner.Gid)); err != nil {
+			return err
+		}
+	}
+	return file.CloseAtomicallyReplace()
 }

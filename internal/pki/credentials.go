@@ -50,12 +50,36 @@ func (c *Credentials) Identity() Identity { return c.getCurrent().identity }
 // Certificate returns the current certificate, with Leaf and PrivateKey set.
 func (c *Credentials) Certificate() *tls.Certificate { return &c.getCurrent().certificate }
 
-// ServerConfig requires a client certificate that a trusted authority signed.
+// AuthorityPEM returns the trusted authorities.
+func (c *Credentials) AuthorityPEM() []byte { return c.getCurrent().source.AuthorityPEM }
+
+// Replace validates and saves new authorities and a new certificate for the same key. An empty
+// certificatePEM keeps the certificate.
+func (c *Credentials) Replace(authorityPEM, certificatePEM []byte) error {
+	if c.directory == "" {
+		return errors.New("the credentials have no TLS directory")
+	}
+	bundle := c.getCurrent().source
+	bundle.AuthorityPEM = authorityPEM
+	if len(certificatePEM) > 0 {
+		bundle.CertificatePEM = certificatePEM
+	}
+	if _, err := parseBundle(bundle); err != nil {
+		return err
+	}
+	return bundle.Save(c.directory)
+}
+
+// ServerConfig requires a client certificate that a trusted authority signed, except from a client
+// that uses NewEnrollmentConfig.
 func (c *Credentials) ServerConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
-		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			current := c.getCurrent()
+			if hello.ServerName == enrollmentServerName {
+				return current.newEnrollmentServerConfig(), nil
+			}
 			return &tls.Config{
 				MinVersion:                  tls.VersionTLS13,
 				Certificates:                []tls.Certificate{current.certificate},
@@ -93,6 +117,9 @@ func VerifyNode(certificate *x509.Certificate, authorities *x509.CertPool) error
 
 // GetPeerIdentity returns the identity of the other end of a completed handshake.
 func GetPeerIdentity(state tls.ConnectionState) (Identity, error) {
+	if len(state.PeerCertificates) == 0 && state.ServerName == enrollmentServerName {
+		return Identity{Role: RoleAnonymous}, nil
+	}
 	if len(state.PeerCertificates) == 0 {
 		return Identity{}, errors.New("the peer presented no certificate")
 	}

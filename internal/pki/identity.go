@@ -18,6 +18,8 @@ const (
 	RoleNode Role = 1 << iota
 	RoleHost
 	RoleAdmin
+	// RoleAnonymous is a peer without a certificate, which can only redeem a join token.
+	RoleAnonymous
 )
 
 var roleNames = map[Role]string{RoleNode: "node", RoleHost: "host", RoleAdmin: "admin"}
@@ -25,6 +27,9 @@ var roleNames = map[Role]string{RoleNode: "node", RoleHost: "host", RoleAdmin: "
 func (r Role) String() string {
 	if name, ok := roleNames[r]; ok {
 		return name
+	}
+	if r == RoleAnonymous {
+		return "anonymous"
 	}
 	return fmt.Sprintf("role(%d)", uint8(r))
 }
@@ -52,6 +57,8 @@ type Identity struct {
 
 	// Serial is the certificate's serial number in hexadecimal. It is ignored when issuing.
 	Serial string
+	// Issuer is the common name of the authority. It is ignored when issuing.
+	Issuer string
 }
 
 // identityScheme marks the URI subject alternative name that encodes an Identity.
@@ -95,6 +102,7 @@ func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 		ReadOnly:   query.Has("read_only"),
 		RootSquash: query.Has("root_squash"),
 		Serial:     certificate.SerialNumber.Text(16),
+		Issuer:     certificate.Issuer.CommonName,
 	}
 	if query.Has("node_id") {
 		if identity.NodeID, err = strconv.ParseUint(query.Get("node_id"), 10, 64); err != nil {

@@ -56,6 +56,7 @@ func TestHandshakeCarriesIdentity(t *testing.T) {
 	actual, err := performHandshake(t, issueCredentials(t, authority, nodeIdentity, time.Hour).ServerConfig(), client.ClientConfig())
 	require.NoError(t, err)
 	expected.Serial = client.Certificate().Leaf.SerialNumber.Text(16)
+	expected.Issuer = client.Certificate().Leaf.Issuer.CommonName
 	require.Equal(t, expected, actual)
 }
 

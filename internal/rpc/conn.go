@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net"
 	"sync"
@@ -73,6 +74,14 @@ func NewLocalConn(mux *Mux, identity pki.Identity) *Conn {
 
 // Identity returns the verified identity of the other end.
 func (c *Conn) Identity() pki.Identity { return c.identity }
+
+// Certificate returns the verified certificate of the other end, or nil if it is anonymous or local.
+func (c *Conn) Certificate() *x509.Certificate {
+	if c.IsLocal() || c.identity.Role == pki.RoleAnonymous {
+		return nil
+	}
+	return c.tls.ConnectionState().PeerCertificates[0]
+}
 
 // IsLocal reports whether both ends are in this process.
 func (c *Conn) IsLocal() bool { return c.socket == nil }

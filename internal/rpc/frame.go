@@ -76,6 +76,9 @@ func getPeerLimits(role pki.Role) peerLimits {
 	if role == pki.RoleNode {
 		return peerLimits{messageBytes: MaxMessageBytes, callCount: 1 << 16, callBytes: 512 << 20}
 	}
+	if role == pki.RoleAnonymous {
+		return peerLimits{messageBytes: 4096, valueCount: 64, callCount: 1, callBytes: 4096}
+	}
 	return peerLimits{messageBytes: 16 << 20, valueCount: 1 << 20, callCount: 1024, callBytes: 128 << 20}
 }
 

@@ -64,7 +64,7 @@ func (c *Conn) admitRequest(header frameHeader, payload []byte) error {
 	}
 	if len(c.served) >= c.limits.callCount || c.servedBytes+header.length > c.limits.callBytes {
 		c.mutex.Unlock()
-		if c.writer.queuedBytes.Load() > 8*maxQueuedBytes {
+		if c.writer.queuedBytes.Load() > int64(2*c.limits.callBytes) {
 			return errSendQueueFull // the peer sends requests and reads no responses
 		}
 		refusal := status.Errorf(status.Overloaded, "%s has more than %d calls or %d request bytes in flight",

@@ -20,6 +20,7 @@ const (
 	maxHandshakesPerAddress = 1024
 	// MaxConnectionsPerHost limits the connections of one host name to one node.
 	MaxConnectionsPerHost = 64
+	limitedRoles          = pki.RoleHost | pki.RoleAnonymous
 )
 
 // Server accepts connections. Set the exported fields before Serve.
@@ -79,10 +80,8 @@ func (s *Server) Reauthorize() {
 }
 
 func (s *Server) authorizeConn(conn *Conn) error {
-	for _, certificate := range conn.tls.ConnectionState().PeerCertificates {
-		if time.Now().After(certificate.NotAfter) {
-			return status.Errorf(status.PermissionDenied, "certificate %s expired at %s", conn.identity.Serial, certificate.NotAfter)
-		}
+	if certificate := conn.Certificate(); certificate != nil && time.Now().After(certificate.NotAfter) {
+		return status.Errorf(status.PermissionDenied, "certificate %s expired at %s", conn.identity.Serial, certificate.NotAfter)
 	}
 	if s.Authorize == nil {
 		return nil
@@ -112,7 +111,9 @@ func (s *Server) serveConn(tcpConn *net.TCPConn) error {
 	if err := writeHello(conn.tls, kindHello); err != nil {
 		return err
 	}
-	_ = tcpConn.SetDeadline(time.Time{})
+	if conn.identity.Role != pki.RoleAnonymous {
+		_ = tcpConn.SetDeadline(time.Time{})
+	}
 	conn.socket.buffersOutput = true
 	if kind == kindStream {
 		s.ServeStream(newStream(conn))
@@ -136,7 +137,11 @@ func (s *Server) acceptHandshake(tcpConn *net.TCPConn) (*Conn, error) {
 	if count > maxHandshakesPerAddress {
 		return nil, status.Errorf(status.Overloaded, "%s has more than %d handshakes in progress", address, maxHandshakesPerAddress)
 	}
-	return performHandshake(tcpConn, tls.Server, s.TLS, s.Mux)
+	conn, err := performHandshake(tcpConn, tls.Server, s.TLS, s.Mux)
+	if err == nil && conn.identity.Role == pki.RoleAnonymous {
+		conn.identity.Name = "anonymous peer at " + address
+	}
+	return conn, err
 }
 
 func (s *Server) addConn(conn *Conn) error {
@@ -145,7 +150,7 @@ func (s *Server) addConn(conn *Conn) error {
 	if err := s.authorizeConn(conn); err != nil {
 		return err
 	}
-	if conn.identity.Role == pki.RoleHost {
+	if conn.identity.Role&limitedRoles != 0 {
 		if s.hostConnCounts[conn.identity.Name] >= MaxConnectionsPerHost {
 			return status.Errorf(status.Overloaded, "host %s already has %d connections to this node", conn.identity.Name, MaxConnectionsPerHost)
 		}
@@ -159,7 +164,7 @@ func (s *Server) removeConn(conn *Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.conns, conn)
-	if conn.identity.Role == pki.RoleHost {
+	if conn.identity.Role&limitedRoles != 0 {
 		addCount(s.hostConnCounts, conn.identity.Name, -1)
 	}
 }

@@ -46,6 +46,8 @@ type Config struct {
 	DebugListen    string
 	FaultInjection bool
 
+	// Scope is the cluster.Topology.Scope that this node is configured for.
+	Scope string
 	// Registry holds the state machines. NewNode adds its own operations, so each node needs its
 	// own Registry. Others may be added until Run.
 	Registry *machine.Registry
@@ -145,4 +147,11 @@ func (c *Config) parseLayout() (*cluster.Topology, error) {
 		members = append(members, cluster.Member{ID: id, Address: address})
 	}
 	return placement.NewLayout(members, c.ShardCount, c.ReplicaCount), nil
+}
+
+func (c *Config) checkScope(topology *cluster.Topology) error {
+	if topology.Scope != c.Scope {
+		return fmt.Errorf("this node is configured for %q, but its cluster serves %q", c.Scope, topology.Scope)
+	}
+	return nil
 }

@@ -60,6 +60,9 @@ func (n *Node) followTopology(ctx context.Context, initial *cluster.Topology) er
 		if topology.ShardCount() != initial.ShardCount() {
 			return fmt.Errorf("--shards is %d, but the cluster has %d shards", initial.ShardCount(), topology.ShardCount())
 		}
+		if err := n.config.checkScope(topology); err != nil {
+			return err
+		}
 		if member := topology.GetMember(n.ID()); member != nil && member.State == cluster.StateRemoved {
 			return ErrRemoved
 		}

@@ -79,7 +79,10 @@ func NewNode(ctx context.Context, config Config) (*Node, error) {
 	if n.listener, err = net.Listen("tcp", config.Listen); err != nil {
 		return nil, errors.Join(fmt.Errorf("--listen: %w", err), n.fs.Close())
 	}
-	if err := n.initializeRouter(ctx); err != nil {
+	if err = n.initializeRouter(ctx); err == nil {
+		err = config.checkScope(n.router.Topology())
+	}
+	if err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
 	cluster.Register(config.Registry)
@@ -122,14 +125,19 @@ func (n *Node) initializeRouter(ctx context.Context) error {
 	n.router = cluster.NewRouter(seeds, n.credentials, n.Mux())
 	n.router.SetLocalNode(config.ID)
 
-	saved, err := loadTopology(config.DataDirectory, config.ID)
-	switch {
-	case err != nil:
+	topology, err := loadTopology(config.DataDirectory, config.ID)
+	if err != nil {
 		return err
-	case saved.ShardCount() > 0:
-		n.router.OfferTopology(saved)
-	case founder != nil:
-		n.router.OfferTopology(layout)
+	}
+	if topology.ShardCount() == 0 && founder != nil {
+		topology = layout
+	}
+	if topology.Version == 0 {
+		topology.Scope = config.Scope
+	}
+	switch {
+	case topology.ShardCount() > 0:
+		n.router.OfferTopology(topology)
 	case len(seeds) == 0:
 		return fmt.Errorf("--data-dir %s belongs to no cluster: run duplexfs init or duplexfs join, or set --join or --peers", config.DataDirectory)
 	default:
