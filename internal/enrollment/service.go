@@ -199,7 +199,7 @@ func (c call) issueCertificate(ctx context.Context, update *Holder, publicKey cr
 		return nil, err
 	}
 	slog.Info("certificate issued", "audit", true, "name", update.Grant.Name, "role", update.Grant.Role.String(), "serial", issued.Serial)
-	return &certificateReply{c.trustedPEM, pki.EncodeCertificate(certificate)}, nil
+	return &certificateReply{AuthorityPEM: c.trustedPEM, CertificatePEM: pki.EncodeCertificate(certificate)}, nil
 }
 
 func describeCertificate(certificate *x509.Certificate) cluster.Revocation {

@@ -4,36 +4,60 @@ import (
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/cluster"
-	"duplexfs.dev/duplexfs/internal/machine"
 )
 
-// balanceLeaders gives each shard an eligible leader that leads at most one shard more than the
-// shard's other eligible voters. The system shard carries no load, so it is not counted.
+// balanceLeaders gives each shard an eligible leader, and evens out the number of shards that each
+// node leads. The system shard carries no load, so it is not counted.
 func balanceLeaders(topology *cluster.Topology) {
-	leaderCounts := map[cluster.NodeID]int{}
-	for _, shard := range topology.Shards[1:] {
-		leaderCounts[shard.Leader]++
-	}
-	for hasChanged := true; hasChanged; {
-		hasChanged = false
-		for index := range topology.Shards {
-			shard := &topology.Shards[index]
-			eligible := listEligibleLeaders(topology, shard)
-			if len(eligible) == 0 {
-				continue
-			}
-			best := slices.MinFunc(eligible, func(a, b cluster.NodeID) int { return leaderCounts[a] - leaderCounts[b] })
-			isSystem := machine.ShardID(index) == machine.SystemShard
-			if slices.Contains(eligible, shard.Leader) && (isSystem || leaderCounts[shard.Leader] <= leaderCounts[best]+1) {
-				continue
-			}
-			if !isSystem {
-				leaderCounts[shard.Leader]--
-				leaderCounts[best]++
-			}
-			shard.Leader, hasChanged = best, true
+	for index := range topology.Shards {
+		shard := &topology.Shards[index]
+		if eligible := listEligibleLeaders(topology, shard); len(eligible) > 0 && !slices.Contains(eligible, shard.Leader) {
+			led := groupByLeader(topology)
+			shard.Leader = slices.MinFunc(eligible, func(a, b cluster.NodeID) int { return len(led[a]) - len(led[b]) })
 		}
 	}
+	for shiftLeadership(topology) {
+	}
+}
+
+func groupByLeader(topology *cluster.Topology) map[cluster.NodeID][]*cluster.Placement {
+	led := map[cluster.NodeID][]*cluster.Placement{}
+	for index := 1; index < len(topology.Shards); index++ {
+		shard := &topology.Shards[index]
+		led[shard.Leader] = append(led[shard.Leader], shard)
+	}
+	return led
+}
+
+// shiftLeadership searches breadth first for a chain of transfers from a node to one that leads at
+// least two shards fewer, and applies it. A chain is needed when the two nodes share no shard.
+func shiftLeadership(topology *cluster.Topology) bool {
+	led := groupByLeader(topology)
+	sources := topology.ListNodes()
+	slices.SortStableFunc(sources, func(a, b cluster.NodeID) int { return len(led[b]) - len(led[a]) })
+	// receives maps each visited node to the shard that it would take over. What a busier source
+	// has visited in vain is of no use to a later one.
+	receives := map[cluster.NodeID]*cluster.Placement{}
+	for _, source := range sources {
+		receives[source] = nil
+		for queue := []cluster.NodeID{source}; len(queue) > 0; queue = queue[1:] {
+			if node := queue[0]; len(led[node])+2 <= len(led[source]) {
+				for node != source {
+					shard := receives[node]
+					node, shard.Leader = shard.Leader, node
+				}
+				return true
+			}
+			for _, shard := range led[queue[0]] {
+				for _, next := range listEligibleLeaders(topology, shard) {
+					if _, isVisited := receives[next]; !isVisited {
+						receives[next], queue = shard, append(queue, next)
+					}
+				}
+			}
+		}
+	}
+	return false
 }
 
 // listEligibleLeaders returns the live voters that keep their replica. Impaired nodes are included

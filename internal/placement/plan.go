@@ -20,9 +20,13 @@ func NewLayout(members []cluster.Member, shardCount, replicaCount int) *cluster.
 		layout.AddMember(member)
 	}
 	for shard := range shardCount + 1 {
+		first := shard % len(members)
+		if remainder := shardCount + 1 - (shard - first); remainder < len(members) {
+			first = first * len(members) / remainder // the last, partial round is spread evenly
+		}
 		var replicas []cluster.NodeID
 		for offset := range min(replicaCount, len(members)) {
-			replicas = append(replicas, layout.Members[(shard+offset)%len(members)].ID)
+			replicas = append(replicas, layout.Members[(first+offset)%len(members)].ID)
 		}
 		leader := replicas[0]
 		slices.Sort(replicas)
@@ -66,7 +70,9 @@ func Plan(topology *cluster.Topology) {
 		p.repairShard(&topology.Shards[index], targetCount)
 	}
 	for index := range topology.Shards {
-		p.balanceShard(&topology.Shards[index])
+		p.spreadOverZones(&topology.Shards[index])
+	}
+	for p.moveFromBusiestNode() {
 	}
 	balanceLeaders(topology)
 }
@@ -164,29 +170,46 @@ func (p *planner) areAllUp(shard *cluster.Placement) bool {
 	return countMatches(shard.Replicas, p.topology.IsUp) == len(shard.Replicas)
 }
 
-// balanceShard moves at most one replica of a healthy shard. A move either improves the spread over
-// zones, or keeps it and narrows a difference in replica counts, so moves cannot cycle.
-func (p *planner) balanceShard(shard *cluster.Placement) {
-	if !shard.IsSettled() || !p.areAllUp(shard) {
-		return
-	}
-	var bestSource, bestDestination cluster.NodeID
-	bestZoneGain, bestLoadGain := 0, 0
-	for _, source := range shard.Voters {
-		p.removeReplica(shard, source)
-		if destination := p.findDestination(shard); destination != 0 && p.incomingCounts[destination] < maxIncomingMoves {
-			zoneGain := p.countInZone(shard, source) - p.countInZone(shard, destination)
-			loadGain := p.replicaCounts[source] - p.replicaCounts[destination]
-			if cmp.Or(zoneGain-bestZoneGain, loadGain-bestLoadGain) > 0 {
-				bestSource, bestDestination, bestZoneGain, bestLoadGain = source, destination, zoneGain, loadGain
+// spreadOverZones moves one replica of shard out of its fullest zone, if another zone has two fewer.
+func (p *planner) spreadOverZones(shard *cluster.Placement) {
+	source := slices.MaxFunc(shard.Replicas, func(a, b cluster.NodeID) int { return p.compareLoad(shard, a, b) })
+	p.tryMove(shard, source, func(destination cluster.NodeID) bool {
+		return p.countInZone(shard, destination) < p.countInZone(shard, source)
+	})
+}
+
+// moveFromBusiestNode makes one move that narrows a difference in replica counts without worsening
+// the spread over zones, so moves cannot cycle. It reports whether one exists.
+func (p *planner) moveFromBusiestNode() bool {
+	sources := slices.SortedStableFunc(slices.Values(p.candidates), func(a, b cluster.NodeID) int { return p.replicaCounts[b] - p.replicaCounts[a] })
+	for _, source := range sources {
+		if p.replicaCounts[source] <= p.replicaCounts[sources[len(sources)-1]]+1 {
+			break
+		}
+		for index := range p.topology.Shards {
+			shard := &p.topology.Shards[index]
+			if slices.Contains(shard.Replicas, source) &&
+				p.tryMove(shard, source, func(destination cluster.NodeID) bool { return p.compareLoad(shard, destination, source) < 0 }) {
+				return true
 			}
 		}
-		p.addReplica(shard, source)
 	}
-	if bestSource != 0 {
-		p.removeReplica(shard, bestSource)
-		p.addReplica(shard, bestDestination)
+	return false
+}
+
+// tryMove moves the replica on source to the best destination, if shard is healthy and isGain, which
+// sees shard without that replica, accepts the destination.
+func (p *planner) tryMove(shard *cluster.Placement, source cluster.NodeID, isGain func(destination cluster.NodeID) bool) bool {
+	if !shard.IsSettled() || !p.areAllUp(shard) {
+		return false
 	}
+	p.removeReplica(shard, source)
+	destination := p.findDestination(shard)
+	if destination == 0 || p.incomingCounts[destination] >= maxIncomingMoves || !isGain(destination) {
+		destination = source
+	}
+	p.addReplica(shard, destination)
+	return destination != source
 }
 
 func countMatches(ids []cluster.NodeID, matches func(cluster.NodeID) bool) int {
