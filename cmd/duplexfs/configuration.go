@@ -11,9 +11,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/config"
 )
 
-// writesConfiguration annotates the commands that create the configuration file instead of reading it.
-const writesConfiguration = "writes-configuration"
-
 var (
 	// sectionNames lists the commands that have a section in the configuration file.
 	sectionNames      = []string{"gateway", "mount", "store"}
@@ -31,8 +28,8 @@ func init() {
 func getConfigurationPath() string { return cmp.Or(configurationFlag, os.Getenv(config.PathVariable)) }
 
 func applyConfiguration(command *cobra.Command, _ []string) error {
-	if _, ok := command.Annotations[writesConfiguration]; ok || command.Flags().Lookup("tls-dir") == nil {
-		return nil
+	if command.Flags().Lookup("tls-dir") == nil {
+		return nil // no key applies to this command
 	}
 	sections := map[string]*pflag.FlagSet{}
 	section := ""

@@ -11,6 +11,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"net/url"
+	"os"
 	"path/filepath"
 	"time"
 )
@@ -159,4 +160,16 @@ func (a *Authority) signTemplate(template *x509.Certificate, publicKey crypto.Pu
 // GetValidity returns the validity with which SignKey made certificate.
 func GetValidity(certificate *x509.Certificate) time.Duration {
 	return certificate.NotAfter.Sub(certificate.NotBefore) - maxClockSkew
+}
+
+// CreateAuthority generates an authority and saves it in directory, which must not have one.
+func CreateAuthority(directory string) (*Authority, error) {
+	if _, err := os.Lstat(filepath.Join(directory, AuthorityFile)); err == nil {
+		return nil, fmt.Errorf("%s already has a certificate authority", directory)
+	}
+	authority, err := NewAuthority()
+	if err != nil {
+		return nil, err
+	}
+	return authority, authority.Save(directory)
 }

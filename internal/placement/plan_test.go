@@ -63,7 +63,7 @@ func TestLayoutNeedsNoMoves(t *testing.T) {
 func TestGrowthCopiesOnlyTheShareOfTheNewNode(t *testing.T) {
 	topology := newTopology(1, 1, 60)
 	for id := cluster.NodeID(2); id <= 20; id++ {
-		topology.AddMember(cluster.Member{ID: id})
+		topology.AddMember(cluster.Member{ID: id, Zone: "0"})
 		copyCount := planUntilStable(t, topology)
 		require.Equal(t, topology.CountReplicas(id), copyCount)
 		requireBalanced(t, topology)

@@ -3,8 +3,8 @@ package shard
 import (
 	"context"
 	"fmt"
+	"log/slog"
 
-	"duplexfs.dev/duplexfs/internal/cluster"
 	"duplexfs.dev/duplexfs/internal/kv"
 	"duplexfs.dev/duplexfs/internal/machine"
 	"duplexfs.dev/duplexfs/internal/pki"
@@ -76,24 +76,6 @@ func (n *Node) Call(ctx context.Context, shard machine.ShardID, id machine.Opera
 	return response, err
 }
 
-// Client is a machine.Caller for a tool outside the cluster. An admin certificate may run every
-// query, and the commands of the system shard.
-type Client struct {
-	*cluster.Router
-	// Registry supplies the response types.
-	Registry *machine.Registry
-}
-
-// Call implements machine.Caller.
-func (c Client) Call(ctx context.Context, shard machine.ShardID, id machine.OperationID, request wire.Message) (wire.Message, error) {
-	var response wire.Message
-	err := c.Route(ctx, shard, func(conn *rpc.Conn) (err error) {
-		response, err = executeRemotely(ctx, conn, c.Registry, shard, id, request)
-		return err
-	})
-	return response, err
-}
-
 func executeRemotely(ctx context.Context, conn *rpc.Conn, registry *machine.Registry,
 	shard machine.ShardID, id machine.OperationID, request wire.Message) (wire.Message, error) {
 	handler, err := registry.GetHandler(id)
@@ -124,6 +106,9 @@ func (n *Node) serveExecute(ctx context.Context, conn *rpc.Conn, encoded *execut
 		return nil, status.Errorf(status.PermissionDenied, "a certificate with role %s may not run %s on shard %d", role, handler.Name, encoded.Shard)
 	}
 	response, err := leader.Call(ctx, encoded.Shard, encoded.ID, request)
+	if handler.Apply != nil && encoded.Shard == machine.SystemShard {
+		slog.Info("cluster changed", "audit", true, "by", conn.Identity().Name, "operation", handler.Name, "request", request, "error", err)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -5,13 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
-	"sync"
 	"time"
 
-	"duplexfs.dev/duplexfs/internal/cluster"
 	"duplexfs.dev/duplexfs/internal/machine"
-	"duplexfs.dev/duplexfs/internal/placement"
 	"duplexfs.dev/duplexfs/internal/wire"
 )
 
@@ -46,38 +42,4 @@ func (n *Node) serveReadiness(writer http.ResponseWriter, request *http.Request)
 		return
 	}
 	fmt.Fprintln(writer, "ok")
-}
-
-// FetchReports returns the report of each node that answers.
-func FetchReports(ctx context.Context, router *cluster.Router) map[cluster.NodeID]*placement.NodeReport {
-	reports := map[cluster.NodeID]*placement.NodeReport{}
-	var mutex sync.Mutex
-	var group sync.WaitGroup
-	for _, id := range router.Topology().ListNodes() {
-		group.Go(func() {
-			if report, err := cluster.CallNode(ctx, router, id, FetchReport, &wire.Empty{}); err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				reports[id] = report
-			}
-		})
-	}
-	group.Wait()
-	return reports
-}
-
-// CountUnhealthyShards returns the number of shards that have no leader in reports, or a replica
-// that is moving, down or behind.
-func CountUnhealthyShards(topology *cluster.Topology, reports map[cluster.NodeID]*placement.NodeReport) int {
-	planned := topology.Clone() // includes the moves that the controller is about to start
-	placement.Plan(planned)
-	isHealthy := map[machine.ShardID]bool{}
-	for _, report := range reports {
-		for _, shard := range report.Shards {
-			if expected := planned.Shards[shard.Shard]; shard.IsHealthy && expected.IsSettled() && slices.Equal(shard.Voters, expected.Replicas) {
-				isHealthy[shard.Shard] = true
-			}
-		}
-	}
-	return len(topology.Shards) - len(isHealthy)
 }

@@ -1,0 +1,96 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"duplexfs.dev/duplexfs/internal/cluster"
+	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/progress"
+	"duplexfs.dev/duplexfs/internal/shard"
+)
+
+func init() {
+	group := newCommandGroup("node", "List, drain and remove gateways; add one with duplexfs join")
+	addSystemCommand(group, operationTimeout, listNodes, &cobra.Command{
+		Use: "list", Short: "List the gateways with their health, replicas and leaders", Example: "  duplexfs node list",
+	})
+	addSystemCommand(group, noTimeout, waitForShards, &cobra.Command{
+		Use:     "wait",
+		Short:   "Wait until every replica is in place, running and caught up",
+		Example: "  systemctl restart duplexfs-gateway && duplexfs node wait --timeout 10m",
+	})
+	addSystemCommand(group, noTimeout, newNodeAction(shard.Client.DrainNode), &cobra.Command{
+		Use: "drain ID", Short: "Move all data off a gateway", Example: "  duplexfs node drain 4", Args: cobra.ExactArgs(1),
+	})
+	addSystemCommand(group, operationTimeout, newNodeAction(func(client shard.Client, ctx context.Context, id cluster.NodeID, _ func(int)) error {
+		return client.SetNodeState(ctx, id, cluster.StateActive)
+	}), &cobra.Command{
+		Use: "undrain ID", Short: "Let a draining or drained gateway hold data again", Example: "  duplexfs node undrain 4", Args: cobra.ExactArgs(1),
+	})
+	addSystemCommand(group, noTimeout, newNodeAction(shard.Client.RemoveNode), &cobra.Command{
+		Use:   "remove ID",
+		Short: "Remove a gateway for good, running or dead",
+		Long: "Remove a gateway for good, once other gateways hold its data. If it is running, it exits.\n" +
+			"To replace a gateway, join the new one first.",
+		Example: "  duplexfs node remove 4",
+		Args:    cobra.ExactArgs(1),
+	})
+	addSystemCommand(group, noTimeout, setReplicaCount, &cobra.Command{
+		Use: "set-replicas COUNT", Short: "Change the number of replicas of every shard", Example: "  duplexfs node set-replicas 7", Args: cobra.ExactArgs(1),
+	})
+}
+
+func listNodes(ctx context.Context, call systemCall) error {
+	overview := shard.FetchOverview(ctx, call.client.Router)
+	return call.printReport(overview, func(output io.Writer) {
+		fmt.Fprintln(output, "ID\tADDRESS\tZONE\tSTATE\tHEALTH\tREPLICAS\tLEADERS")
+		for _, node := range overview.Nodes {
+			fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%s\t%d\t%d\n", node.ID, node.Address, node.Zone, node.State, node.Health, node.ReplicaCount, node.LeaderCount)
+		}
+		fmt.Fprintf(output, "%d of %d shards are healthy. Replicas per shard: %d.\n", overview.ShardCount-overview.UnhealthyCount, overview.ShardCount, overview.ReplicaCount)
+	})
+}
+
+// trackRemaining draws a progress bar from the counts of remaining shards that run reports.
+func trackRemaining(call systemCall, run func(report func(remaining int)) error) error {
+	total := call.client.ShardCount() + 1
+	bar := progress.NewBar("shards", int64(total))
+	defer bar.Finish()
+	return run(func(remaining int) { bar.Set(int64(min(total-remaining, total-1))) })
+}
+
+func waitForShards(ctx context.Context, call systemCall) error {
+	if err := trackRemaining(call, func(report func(int)) error { return call.client.WaitUntilHealthy(ctx, report) }); err != nil {
+		return err
+	}
+	return listNodes(ctx, call)
+}
+
+func newNodeAction(action func(shard.Client, context.Context, cluster.NodeID, func(int)) error) func(context.Context, systemCall) error {
+	return func(ctx context.Context, call systemCall) error {
+		id, err := strconv.ParseUint(call.arguments[0], 10, 64)
+		if err != nil {
+			return fmt.Errorf("node id %q is not a number: see duplexfs node list", call.arguments[0])
+		}
+		if err := trackRemaining(call, func(report func(int)) error { return action(call.client, ctx, id, report) }); err != nil {
+			return err
+		}
+		return listNodes(ctx, call)
+	}
+}
+
+func setReplicaCount(ctx context.Context, call systemCall) error {
+	count, err := strconv.Atoi(call.arguments[0])
+	if err != nil {
+		return fmt.Errorf("replica count %q is not a number", call.arguments[0])
+	}
+	if _, err := cluster.SetReplicaCount.Call(ctx, call.client, machine.SystemShard, &cluster.ReplicaCountRequest{ReplicaCount: count}); err != nil {
+		return err
+	}
+	return waitForShards(ctx, call)
+}
