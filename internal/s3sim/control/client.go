@@ -33,6 +33,17 @@ type Statistics struct {
 	QueuedEvents int64 `json:"queued_events"`
 }
 
+// AddRequests adds count to a counter of Requests.
+func (s *Statistics) AddRequests(accessKey, operation string, count int64) {
+	if s.Requests == nil {
+		s.Requests = map[string]map[string]int64{}
+	}
+	if s.Requests[accessKey] == nil {
+		s.Requests[accessKey] = map[string]int64{}
+	}
+	s.Requests[accessKey][operation] += count
+}
+
 // Client calls the admin API. It makes one attempt per call.
 type Client struct {
 	// Endpoint is the store's S3 endpoint, such as http://127.0.0.1:9000.

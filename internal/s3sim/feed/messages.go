@@ -1,0 +1,55 @@
+package feed
+
+import (
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/s3sim/objects"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:vartuple Handle Message receiveRequest receiveResponse Update updateRequest shardRequest eventCount
+//msgp:replace machine.ShardID with:uint32
+
+// Handle identifies a message. It stays valid across leader changes.
+type Handle struct {
+	Shard machine.ShardID
+	// ID is twice the event's number, plus 1 for an injected duplicate.
+	ID uint64
+}
+
+// Message is one delivery of an event.
+type Message struct {
+	Handle Handle
+	Event  objects.Event
+	// Time is when the event was committed, in Unix nanoseconds.
+	Time         int64
+	ReceiveCount int
+}
+
+// Update deletes a message, or hides it for Visibility from now.
+type Update struct {
+	Handle     Handle
+	IsDelete   bool
+	Visibility time.Duration
+}
+
+type shardRequest struct{ Shard machine.ShardID }
+
+type receiveRequest struct {
+	Shard      machine.ShardID
+	Limit      int
+	Visibility time.Duration
+}
+
+type receiveResponse struct {
+	Messages []Message
+	HasMore  bool
+}
+
+type updateRequest struct {
+	Shard   machine.ShardID
+	Updates []Update
+}
+
+type eventCount struct{ Count int64 }

@@ -1,0 +1,141 @@
+// Package feed owns the delivery of the simulated store's change events. Each shard's leader
+// schedules the events that were committed with its writes, and any node hands them to consumers.
+package feed
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/clock"
+	"duplexfs.dev/duplexfs/internal/cluster"
+	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/shard"
+)
+
+const (
+	receiveTimeout = time.Second
+	callTimeout    = 5 * time.Second
+	// minimumWait lets a short poll find a message, after the leader's next tick.
+	minimumWait = 3 * tickInterval
+)
+
+// Service is one node's part of the feed.
+type Service struct {
+	node      *shard.Node
+	getFaults func() *control.Faults
+	// terms is indexed by shard id, and holds the last term in which this node led the shard.
+	terms []atomic.Pointer[term]
+
+	// Each shard has one token. It is in readyShards while the shard is believed to have a visible
+	// message, with a Receive call that asks the shard, or with the shard's watcher.
+	readyShards chan machine.ShardID
+	// watchers is indexed by shard id minus 1.
+	watchers []chan struct{}
+}
+
+// NewService registers the feed on node.
+func NewService(node *shard.Node, getFaults func() *control.Faults) *Service {
+	service := &Service{
+		node:        node,
+		getFaults:   getFaults,
+		terms:       make([]atomic.Pointer[term], node.ShardCount()+1),
+		readyShards: make(chan machine.ShardID, node.ShardCount()),
+	}
+	for range node.ShardCount() {
+		service.watchers = append(service.watchers, make(chan struct{}, 1))
+	}
+	service.registerHandlers()
+	node.OnLeader(service.runTerm)
+	return service
+}
+
+// Run watches the shards for visible messages until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var watchers sync.WaitGroup
+	for index, token := range s.watchers {
+		watchers.Go(func() { s.watchShard(ctx, machine.ShardID(index+1), token) })
+	}
+	watchers.Wait()
+}
+
+func (s *Service) watchShard(ctx context.Context, id machine.ShardID, token <-chan struct{}) {
+	for ctx.Err() == nil {
+		if _, err := cluster.CallShard(ctx, s.node.Router(), id, waitMethod, &shardRequest{id}); err != nil {
+			_ = clock.Sleep(ctx, minimumWait)
+			continue
+		}
+		s.readyShards <- id
+		select {
+		case <-token:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Receive returns up to limit messages of one shard and hides them for visibility. It returns none
+// if none becomes visible within wait.
+func (s *Service) Receive(ctx context.Context, limit int, visibility, wait time.Duration) []Message {
+	timer := time.NewTimer(max(wait, minimumWait))
+	defer timer.Stop()
+	for {
+		select {
+		case id := <-s.readyShards:
+			if messages := s.receiveFromShard(ctx, &receiveRequest{id, limit, visibility}); len(messages) > 0 {
+				return messages
+			}
+		case <-timer.C:
+			return nil
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (s *Service) receiveFromShard(ctx context.Context, request *receiveRequest) []Message {
+	ctx, cancel := context.WithTimeout(ctx, receiveTimeout)
+	defer cancel()
+	response, err := cluster.CallShard(ctx, s.node.Router(), request.Shard, receiveMethod, request)
+	if err != nil {
+		response = &receiveResponse{}
+	}
+	if response.HasMore {
+		s.readyShards <- request.Shard
+	} else {
+		s.watchers[request.Shard-1] <- struct{}{}
+	}
+	return response.Messages
+}
+
+// ApplyUpdates deletes or hides messages. It ignores a message that is already deleted.
+func (s *Service) ApplyUpdates(ctx context.Context, updates []Update) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	byShard := map[machine.ShardID][]Update{}
+	for _, update := range updates {
+		byShard[update.Handle.Shard] = append(byShard[update.Handle.Shard], update)
+	}
+	var failure error
+	for id, updates := range byShard {
+		_, err := cluster.CallShard(ctx, s.node.Router(), id, updateMethod, &updateRequest{id, updates})
+		failure = errors.Join(failure, err)
+	}
+	return failure
+}
+
+// CountEvents returns the number of stored events. A deleted message counts for up to a second more.
+func (s *Service) CountEvents(ctx context.Context) (total int64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for id := machine.ShardID(1); int(id) <= s.node.ShardCount(); id++ {
+		response, err := cluster.CallShard(ctx, s.node.Router(), id, countMethod, &shardRequest{id})
+		if err != nil {
+			return 0, err
+		}
+		total += response.Count
+	}
+	return total, nil
+}

@@ -1,0 +1,199 @@
+package s3api
+
+import (
+	"bytes"
+	"crypto/md5"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"hash"
+	"io"
+	"net/http"
+	"os"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/s3sim/backend"
+	"duplexfs.dev/duplexfs/internal/s3sim/checksum"
+	"duplexfs.dev/duplexfs/internal/s3sim/objects"
+	"duplexfs.dev/duplexfs/internal/s3sim/s3error"
+)
+
+const (
+	// IdleTimeout is Amazon S3's limit on a request that makes no progress.
+	IdleTimeout = 20 * time.Second
+
+	maxUploadSize   = 5 << 30
+	maxDocumentSize = 8 << 20
+)
+
+// timedBody enforces IdleTimeout on a request body. It also counts the time for which this process
+// was paused, so that a pause cannot extend the life of a request.
+type timedBody struct {
+	body         io.Reader
+	writer       http.ResponseWriter
+	lastProgress time.Time
+	longestGap   time.Duration
+	hasEnded     bool
+}
+
+func (b *timedBody) Read(buffer []byte) (int, error) {
+	if b.hasEnded {
+		return 0, io.EOF
+	}
+	if err := http.NewResponseController(b.writer).SetReadDeadline(b.lastProgress.Add(IdleTimeout)); err != nil {
+		return 0, err
+	}
+	count, err := b.body.Read(buffer)
+	b.hasEnded = errors.Is(err, io.EOF)
+	b.recordProgress()
+	if b.longestGap > IdleTimeout || errors.Is(err, os.ErrDeadlineExceeded) {
+		err = backend.DescribeFailure(s3error.RequestTimeout)
+	}
+	return count, err
+}
+
+func (b *timedBody) recordProgress() {
+	now := time.Now()
+	b.longestGap, b.lastProgress = max(b.longestGap, now.Sub(b.lastProgress)), now
+}
+
+// getCommitDeadline returns the time after which the request must have no effect.
+func (b *timedBody) getCommitDeadline() time.Time {
+	return b.lastProgress.Add(IdleTimeout - b.longestGap)
+}
+
+// digests computes the ETag of a body and, if algorithm is not nil, its checksum.
+type digests struct {
+	algorithm *checksum.Algorithm
+	// hashes starts with MD5.
+	hashes []hash.Hash
+}
+
+func newDigests(algorithm *checksum.Algorithm) digests {
+	if algorithm == nil {
+		return digests{hashes: []hash.Hash{md5.New()}}
+	}
+	return digests{algorithm, []hash.Hash{md5.New(), algorithm.NewHash()}}
+}
+
+func (d digests) Write(data []byte) (int, error) {
+	for _, hash := range d.hashes {
+		hash.Write(data)
+	}
+	return len(data), nil
+}
+
+func (d digests) assignTo(version *objects.Version) {
+	version.Summary.ETag = hex.EncodeToString(d.hashes[0].Sum(nil))
+	if d.algorithm != nil {
+		version.Checksum = objects.Checksum{Algorithm: d.algorithm.Name, Digest: d.hashes[1].Sum(nil)}
+	}
+}
+
+// verifyDigests compares computed with the values that the request declares.
+func (x *exchange) verifyDigests(computed digests, trailer http.Header) error {
+	if values := x.request.Header["Content-Md5"]; values != nil {
+		expected, err := base64.StdEncoding.DecodeString(values[0])
+		if err != nil || len(expected) != md5.Size {
+			return s3error.InvalidDigest.Errorf("Content-MD5 is %q, expected 16 bytes in base64.", values[0])
+		}
+		if !bytes.Equal(expected, computed.hashes[0].Sum(nil)) {
+			return s3error.BadDigest.Errorf("The Content-MD5 header does not match the body.")
+		}
+	}
+	if computed.algorithm == nil {
+		return nil
+	}
+	name := computed.algorithm.Header
+	return compareChecksum(computed.algorithm, x.getHeader(name)+trailer.Get(name), encodeDigest(computed.hashes[1].Sum(nil)))
+}
+
+func compareChecksum(algorithm *checksum.Algorithm, declared, computed string) error {
+	if declared != computed {
+		return s3error.BadDigest.Errorf("The declared %s checksum %q does not match the computed %q.", algorithm.Name, declared, computed)
+	}
+	return nil
+}
+
+func encodeDigest(digest []byte) string { return base64.StdEncoding.EncodeToString(digest) }
+
+// getDeclaredAlgorithm returns the algorithm of the request's checksum header or trailer, or nil.
+func (x *exchange) getDeclaredAlgorithm() (*checksum.Algorithm, error) {
+	declared, err := x.parseAlgorithm("X-Amz-Trailer")
+	for _, algorithm := range checksum.Algorithms {
+		if x.request.Header[algorithm.Header] == nil {
+			continue
+		}
+		if declared != nil {
+			return nil, s3error.InvalidRequest.Errorf("Expected a single checksum, but got %s and %s.", declared.Name, algorithm.Name)
+		}
+		declared = algorithm
+	}
+	return declared, err
+}
+
+func (x *exchange) parseAlgorithm(header string) (*checksum.Algorithm, error) {
+	name := x.getHeader(header)
+	if name == "" {
+		return nil, nil
+	}
+	if algorithm := checksum.FindAlgorithm(name); algorithm != nil {
+		return algorithm, nil
+	}
+	return nil, s3error.InvalidRequest.Errorf("%s names the unsupported checksum %q.", header, name)
+}
+
+// readDocument reads and verifies a body that is not an upload.
+func (x *exchange) readDocument() error {
+	if x.request.ContentLength == 0 {
+		return nil
+	}
+	body, err := x.signature.OpenBody(x.request, &x.source)
+	if err != nil {
+		return err
+	}
+	if x.document, err = io.ReadAll(io.LimitReader(body, maxDocumentSize+1)); err != nil {
+		return err
+	}
+	if len(x.document) > maxDocumentSize {
+		return s3error.MaxMessageLengthExceeded.Errorf("The request body exceeds %d bytes.", maxDocumentSize)
+	}
+	var algorithm *checksum.Algorithm
+	// The checksum header of CompleteMultipartUpload describes the object, not the request body.
+	if !x.query.Has("uploadId") {
+		if algorithm, err = x.getDeclaredAlgorithm(); err != nil {
+			return err
+		}
+	}
+	computed := newDigests(algorithm)
+	_, _ = computed.Write(x.document)
+	return x.verifyDigests(computed, body.Trailer)
+}
+
+// receiveContent stores and verifies the body of an upload, and describes it in version.
+func (x *exchange) receiveContent(version *objects.Version, isPart bool) error {
+	body, err := x.signature.OpenBody(x.request, &x.source)
+	switch {
+	case err != nil:
+		return err
+	case body.Length < 0 || x.request.TransferEncoding == nil && x.getHeader("Content-Length") == "":
+		return s3error.MissingContentLength.Errorf("The request needs a Content-Length header.")
+	case body.Length > maxUploadSize:
+		return s3error.EntityTooLarge.Errorf("The upload has %d bytes, expected at most %d.", body.Length, maxUploadSize)
+	}
+	algorithm, err := x.getDeclaredAlgorithm()
+	if err != nil {
+		return err
+	}
+	computed := newDigests(algorithm)
+	payload := &backend.Payload{Reader: body, Size: body.Length, Hashes: computed.hashes, IsPart: isPart}
+	if version.Content, err = x.Backend.WriteContent(x.request.Context(), &objects.Name{Bucket: x.bucket.ID, Key: x.key}, payload); err != nil {
+		return err
+	}
+	if err := x.verifyDigests(computed, body.Trailer); err != nil {
+		return err
+	}
+	version.Summary.Size = body.Length
+	computed.assignTo(version)
+	return x.injectFaults(x.key)
+}

@@ -1,0 +1,161 @@
+// Package s3sim owns the assembly of the simulated store: a sharded, replicated and versioned object
+// store that is reached through the S3 and SQS wire protocols, with an admin API that injects faults.
+package s3sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"duplexfs.dev/duplexfs/internal/chunk"
+	"duplexfs.dev/duplexfs/internal/chunkref"
+	"duplexfs.dev/duplexfs/internal/clock"
+	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/s3sim/backend"
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/s3sim/fault"
+	"duplexfs.dev/duplexfs/internal/s3sim/feed"
+	"duplexfs.dev/duplexfs/internal/s3sim/objects"
+	"duplexfs.dev/duplexfs/internal/s3sim/s3api"
+	"duplexfs.dev/duplexfs/internal/s3sim/sigv4"
+	"duplexfs.dev/duplexfs/internal/s3sim/sqsapi"
+	"duplexfs.dev/duplexfs/internal/shard"
+)
+
+const (
+	maxHeaderBytes      = 16 << 10
+	keepAliveTimeout    = 5 * time.Minute
+	createRetryInterval = 200 * time.Millisecond
+)
+
+var errBucketExists = errors.New("the bucket exists")
+
+// Register adds the state machines of the store to registry.
+func Register(registry *machine.Registry) {
+	chunkref.Register(registry)
+	objects.Register(registry)
+}
+
+// Server is the store's part of one node.
+type Server struct {
+	config  Config
+	profile control.Faults
+	node    *shard.Node
+	chunks  *chunk.Store
+	s3      s3api.Handler
+	sqs     sqsapi.Handler
+}
+
+// NewServer adds the store to node, which is not running yet and whose registry went through Register.
+func NewServer(node *shard.Node, config Config) (server *Server, err error) {
+	server = &Server{config: config, node: node}
+	if server.profile, err = control.GetProfile(config.Profile); err != nil {
+		return nil, err
+	}
+	if server.chunks, err = chunk.Open(node); err != nil {
+		return nil, err
+	}
+	verifier := sigv4.NewVerifier(config.Region, config.Root.FindSecretKey)
+	injector := fault.NewInjector(server.getFaults, func() int { return node.Router().Topology().CountActiveNodes() })
+	server.s3 = s3api.Handler{
+		Region: config.Region, Verifier: verifier, Injector: injector,
+		Backend: backend.New(node, server.chunks), Catalog: backend.NewCatalog(node, server.announceRevision),
+	}
+	server.sqs = sqsapi.Handler{
+		Region: config.Region, Bucket: config.Bucket, Queue: config.Queue, Verifier: verifier, Injector: injector,
+		Feed: feed.NewService(node, server.getFaults),
+	}
+	server.registerAdminHandlers()
+	return server, nil
+}
+
+func (s *Server) getFaults() *control.Faults {
+	if faults := s.s3.Catalog.GetSettings().Faults; faults != nil {
+		return faults
+	}
+	return &s.profile
+}
+
+// Listen opens a TCP listener that other nodes on this machine can share. The kernel spreads
+// connections over the running nodes, so the endpoint outlives any one of them.
+func Listen(ctx context.Context, address string) (net.Listener, error) {
+	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) (err error) {
+		controlError := socket.Control(func(descriptor uintptr) {
+			err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
+		})
+		return errors.Join(controlError, err)
+	}}
+	config.SetMultipathTCP(false)
+	return config.Listen(ctx, "tcp", address)
+}
+
+// Serve serves S3, SQS and the admin API on listener until ctx ends.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel()
+	for _, run := range []func(context.Context){s.chunks.Run, s.s3.Backend.Run, s.s3.Catalog.Run, s.sqs.Feed.Run, s.createBucket} {
+		tasks.Go(func() { run(ctx) })
+	}
+
+	server := &http.Server{
+		ReadTimeout:    s3api.IdleTimeout,
+		IdleTimeout:    keepAliveTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		BaseContext:    func(net.Listener) context.Context { return ctx },
+		// Handlers use the node's files, so Serve outlasts every connection.
+		ConnState: func(_ net.Conn, state http.ConnState) {
+			switch state {
+			case http.StateNew:
+				tasks.Add(1)
+			case http.StateClosed:
+				tasks.Done()
+			}
+		},
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			switch {
+			case strings.HasPrefix(request.URL.Path, control.PathPrefix):
+				s.serveAdmin(writer, request)
+			case sqsapi.IsRequest(request):
+				s.sqs.Serve(ctx, writer, request)
+			default:
+				s.s3.Serve(ctx, writer, request)
+			}
+		}),
+	}
+	context.AfterFunc(ctx, func() { server.Close() })
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve on %s: %w", listener.Addr(), err)
+	}
+	return nil
+}
+
+// createBucket creates the configured bucket unless another node or an earlier run has.
+func (s *Server) createBucket(ctx context.Context) {
+	for {
+		err := s.s3.Catalog.Update(ctx, func(settings *backend.Settings) error {
+			existing := settings.Buckets[s.config.Bucket]
+			if existing == nil {
+				settings.AddBucket(s.config.Bucket, backend.Bucket{Versioning: objects.VersioningEnabled, HasFeed: true, Base: s.config.BaseLayer})
+				return nil
+			}
+			if s.config.BaseLayer.Count > 0 && existing.Base != s.config.BaseLayer {
+				slog.Warn("the bucket keeps the generated objects with which it was created", "existing", existing.Base, "requested", s.config.BaseLayer)
+			}
+			return errBucketExists
+		})
+		if err == nil || errors.Is(err, errBucketExists) || clock.Sleep(ctx, createRetryInterval) != nil {
+			return
+		}
+	}
+}
