@@ -97,3 +97,6 @@ func formatAWSEnvironment(region string, credentials control.Credentials) []stri
 		"AWS_REGION=" + region, "AWS_DEFAULT_REGION=" + region, "AWS_EC2_METADATA_DISABLED=true",
 	}
 }
+
+// IsStoreSimulated reports whether StoreAdmin can be used.
+func (i *Info) IsStoreSimulated() bool { return i.StoreProfile != "" }
