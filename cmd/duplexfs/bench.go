@@ -3,10 +3,8 @@ package main
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -73,19 +71,12 @@ func (t *benchTarget) runBenchmark(ctx context.Context, mountPaths []string, run
 	if t.infoPath != "" || len(mountPaths) > 0 {
 		return run(ctx, info)
 	}
-
-	config := t.buildConfig()
-	if config.Directory == "" {
-		if config.Directory, err = os.MkdirTemp("", "duplexfs-bench-"); err != nil {
-			return nil, err
-		}
-		defer os.RemoveAll(config.Directory)
-	}
-	if t.temporary, err = devcluster.Start(ctx, config); err != nil {
-		return nil, err
-	}
-	report, err = run(ctx, &t.temporary.Info)
-	return report, errors.Join(err, t.temporary.Stop())
+	err = devcluster.WithCluster(ctx, t.buildConfig(), func(cluster *devcluster.Cluster) (err error) {
+		t.temporary = cluster
+		report, err = run(ctx, &cluster.Info)
+		return err
+	})
+	return report, err
 }
 
 // printBenchReport returns the problems that report has recorded as an error.

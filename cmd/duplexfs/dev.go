@@ -27,7 +27,7 @@ func (f *devClusterFlags) addFlags(flags *pflag.FlagSet, defaultHosts, defaultSe
 	flags.StringVar(&f.config.StoreProfile, "store-profile", "local", "local (nothing injected) or s3 (15 ms per request; late, duplicated and reordered events)")
 	flags.IntVar(&f.layer.Count, "seed-objects", defaultSeedObjects, "generated documents that the bucket starts with; they use no disk")
 	flags.IntVar(&f.layer.SizeDivisor, "size-divisor", 64, "divides the sizes of generated documents, whose mean is 700 KB")
-	flags.BoolVar(&f.config.Profiling, "pprof", false, "serve pprof from each process, at its debug_address in cluster.json")
+	flags.BoolVar(&f.config.Profiling, "pprof", false, "serve pprof from each mount as from each node, at its debug_address in cluster.json")
 	flags.StringArrayVar(&f.config.GatewayArgs, "gateway-arg", nil, "extra argument for each gateway (repeatable)")
 	flags.StringArrayVar(&f.config.StoreArgs, "store-arg", nil, "extra argument for each store node (repeatable)")
 	flags.StringArrayVar(&f.config.MountArgs, "mount-arg", nil, "extra argument for each mount (repeatable)")

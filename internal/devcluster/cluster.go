@@ -73,6 +73,22 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	return cluster, nil
 }
 
+// WithCluster calls use between Start and Stop. If config.Directory is empty, the cluster runs in a
+// temporary directory that is deleted afterwards.
+func WithCluster(ctx context.Context, config Config, use func(*Cluster) error) (err error) {
+	if config.Directory == "" {
+		if config.Directory, err = os.MkdirTemp("", "duplexfs-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(config.Directory)
+	}
+	cluster, err := Start(ctx, config)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(cluster), cluster.Stop())
+}
+
 // InfoPath returns the path of cluster.json.
 func (c *Cluster) InfoPath() string { return c.joinPath(InfoFile) }
 
@@ -100,6 +116,9 @@ func (c *Cluster) RestartAll(ctx context.Context) error {
 		}
 	}
 	if err := startProcesses(ctx, c.Gateways, len(c.Gateways)); err != nil {
+		return err
+	}
+	if err := waitUntilReady(ctx, "the gateway cluster", c.Gateways, c.Gateways[0].CheckReady); err != nil {
 		return err
 	}
 	if err := startProcesses(ctx, c.Hosts, maxConcurrentMounts); err != nil {

@@ -35,7 +35,7 @@ type Config struct {
 	ExternalStore *ExternalStore
 	// FaultInjection enables disk and network faults, and makes Process.Kill lose unsynced writes.
 	FaultInjection bool
-	// Profiling gives each process a DebugAddress that serves pprof.
+	// Profiling gives each mount a DebugAddress that serves pprof.
 	Profiling bool
 
 	// Env is added to the environment of every process, and each list of arguments to the command

@@ -3,11 +3,9 @@ package devcluster
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"duplexfs.dev/duplexfs/internal/debugserver"
 	"duplexfs.dev/duplexfs/internal/disk"
 	"duplexfs.dev/duplexfs/internal/rpc"
 )
@@ -37,11 +36,7 @@ func (p *Process) SetDiskFault(faults disk.Faults) error {
 // SetBlockedPeers makes a running process drop its RPC traffic to and from the given processes,
 // until the next call or its next start. It needs Config.FaultInjection.
 func (p *Process) SetBlockedPeers(ctx context.Context, to, from []*Process) error {
-	body, err := json.Marshal(rpc.Partition{DropTo: listNames(to), DropFrom: listNames(from)})
-	if err != nil {
-		return err
-	}
-	return callHTTP(ctx, http.MethodPut, "http://"+p.DebugAddress+"/partition", body)
+	return debugserver.SetPartition(ctx, p.DebugAddress, rpc.Partition{DropTo: listNames(to), DropFrom: listNames(from)})
 }
 
 func listNames(processes []*Process) (names []string) {

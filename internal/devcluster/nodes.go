@@ -41,7 +41,7 @@ func (c *Cluster) defineProcess(subcommand string, authority *pki.Authority, ide
 	if c.Config.FaultInjection {
 		process.Args = append(process.Args, "--fault-injection")
 	}
-	if c.Config.Profiling || c.Config.FaultInjection {
+	if identity.Role == pki.RoleNode || c.Config.Profiling || c.Config.FaultInjection {
 		var err error
 		if process.DebugAddress, err = c.ReserveAddress(process.Name + "/debug"); err != nil {
 			return nil, err

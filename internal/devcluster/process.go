@@ -29,7 +29,7 @@ type Process struct {
 	Args         []string
 	LogPath      string
 	TLSDirectory string
-	DebugAddress string // With Config.Profiling.
+	DebugAddress string // Metrics and pprof. A mount has one only with Config.Profiling or Config.FaultInjection.
 
 	ID            int    // Nodes only.
 	Address       string // Nodes only: the RPC address.

@@ -1,7 +1,6 @@
 package devcluster
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"net/http"
@@ -37,9 +36,9 @@ func waitUntilReady(ctx context.Context, subject string, processes []*Process, c
 	}
 }
 
-// callHTTP returns an error unless the response has a 2xx status.
-func callHTTP(ctx context.Context, method, url string, body []byte) error {
-	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+// CheckReady returns nil if a node reports that every shard has a leader.
+func (p *Process) CheckReady(ctx context.Context) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.DebugAddress+"/readyz", nil)
 	if err != nil {
 		return err
 	}
@@ -49,8 +48,8 @@ func callHTTP(ctx context.Context, method, url string, body []byte) error {
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("%s %s: %s", method, url, response.Status)
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("GET %s: %s", request.URL, response.Status)
 	}
 	return nil
 }
