@@ -1,0 +1,78 @@
+package replication
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// A checkpoint starts after checkpointSegments segments or checkpointInterval, which bounds the replay at a restart.
+	checkpointSegments = 8
+	checkpointInterval = 20 * time.Second
+	// The log keeps minRetainedSegments for a future leader's followers, and up to
+	// maxRetainedSegments for a follower that is known to lag.
+	minRetainedSegments = 2
+	maxRetainedSegments = 64
+)
+
+type checkpointState struct {
+	isRunning bool
+	// These fields describe the start of the last checkpoint.
+	time    time.Duration
+	segment uint32
+}
+
+// tickCheckpoint makes the applied state durable from time to time, so that the log can be truncated.
+func (h *Host) tickCheckpoint() {
+	_, segment := h.storage.log.GetSegmentRange()
+	last := &h.checkpoint
+	if last.isRunning || segment < last.segment+checkpointSegments && h.now < last.time+checkpointInterval {
+		return
+	}
+	*last = checkpointState{isRunning: true, time: h.now, segment: segment}
+	flushedIndexes := map[*replica]uint64{}
+	for _, replica := range h.getReplicas() {
+		if replica.dispatchedIndex > replica.checkpointIndex {
+			flushedIndexes[replica] = 0
+		}
+	}
+	h.goroutines.Go(func() {
+		for replica := range flushedIndexes {
+			flushedIndexes[replica] = replica.partition.Flush()
+		}
+		if len(flushedIndexes) > 0 && h.storage.state.Sync(h.ctx) != nil {
+			return
+		}
+		h.postEvent(func() {
+			for replica, index := range flushedIndexes {
+				replica.checkpointIndex = max(replica.checkpointIndex, index)
+			}
+			last.isRunning = false
+			h.truncateLog()
+		})
+	})
+}
+
+func (h *Host) truncateLog() {
+	log := h.storage.log
+	_, last := log.GetSegmentRange()
+	oldestForFollowers := last - min(last, maxRetainedSegments)
+	oldest := last - min(last, minRetainedSegments)
+	for _, replica := range h.getReplicas() {
+		oldest = min(oldest, replica.log.getSegmentAfter(replica.checkpointIndex))
+		if replica.leadership != nil {
+			replica.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
+				needed := replica.log.getSegmentAfter(max(progress.Match, progress.PendingSnapshot))
+				oldest = min(oldest, max(needed, oldestForFollowers))
+			})
+		}
+	}
+	for _, replica := range h.getReplicas() {
+		replica.log.discardSegmentsBefore(oldest)
+	}
+	log.DropBefore(oldest)
+	first, _ := log.GetSegmentRange()
+	logSegmentCount.Set(float64(last - first + 1))
+}

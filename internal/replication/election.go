@@ -1,0 +1,124 @@
+package replication
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// supportDuration is how long after a leader's last frame its followers refuse other candidates.
+	supportDuration = 900 * time.Millisecond
+	// electionJitter spreads the first attempts of the followers of one leader.
+	electionJitter     = 200 * time.Millisecond
+	electionRetryDelay = 150 * time.Millisecond
+	maxElectionBackoff = 4
+)
+
+// support is a follower's promise not to vote while the node of its leader keeps sending frames.
+// Any frame renews it for all groups, so an idle group needs no heartbeats.
+type support struct {
+	peer         *peer
+	leader, term uint64
+	// epoch is peer.supportEpoch at the promise. It changes when the frames stop for supportDuration.
+	epoch       uint64
+	incarnation uint64
+}
+
+func (s *support) isActive() bool {
+	return s.peer != nil && s.peer.supportEpoch == s.epoch && s.peer.wasHeardRecently()
+}
+
+func (r *replica) supportLeader(sender *peer, message *raftpb.Message) {
+	if term := message.GetTerm(); term >= max(r.hardState.Term, r.support.term) {
+		r.support = support{sender, message.GetFrom(), term, sender.supportEpoch, sender.incarnation}
+		r.electionTime, r.failedElections = 0, 0
+		r.leaderHint.Store(sender.node)
+	}
+}
+
+// releaseSupport ends the promise if its leader sent message, which states that the lease is over.
+func (r *replica) releaseSupport(message *raftpb.Message) {
+	if r.support.leader == message.GetFrom() && r.support.term <= message.GetTerm() {
+		r.support.peer = nil
+	}
+}
+
+func (r *replica) checkLeader() {
+	r.host.sendControl(r.group, msgCheckLeader, r.id, r.support.leader, r.support.term)
+}
+
+// admitVoteRequest reports whether a vote for request would break no lease.
+func (r *replica) admitVoteRequest(request *raftpb.Message) bool {
+	host := r.host
+	switch {
+	case len(request.Context) > 0:
+		// This is a transfer: the leader of the previous term has revoked its lease.
+		if request.GetTerm() > r.support.term {
+			r.support.peer = nil
+		}
+	case r.leadership != nil:
+		return false
+	case r.support.isActive():
+		r.checkLeader()
+		return false
+	case host.now-host.startTime < supportDuration:
+		// The previous run of this process may have made a promise.
+		return false
+	}
+	if request.GetType() == raftpb.MsgVote && request.GetTerm() > r.hardState.Term {
+		r.electionTime = host.now + supportDuration/2
+	}
+	return true
+}
+
+func (r *replica) tickFollower() {
+	host := r.host
+	for _, remote := range r.remotes {
+		remote.peer.requireContact(memberPingInterval)
+	}
+	if r.support.isActive() {
+		if r.support.incarnation != r.support.peer.incarnation {
+			r.checkLeader()
+		}
+		return
+	}
+	r.leaderHint.Store(0)
+	if host.now-host.startTime < supportDuration || !r.isVerified() {
+		return
+	}
+	if r.electionTime == 0 {
+		r.electionTime = host.now - tickInterval/2 + rand.N(electionJitter)
+		if host.isDiskSlow() {
+			r.electionTime += supportDuration / 2
+		}
+	}
+	if host.now >= r.electionTime {
+		r.startElection()
+	}
+}
+
+func (r *replica) startElection() {
+	status := r.raft.BasicStatus()
+	lostTerm := status.GetTerm()
+	if status.RaftState == raft.StateCandidate {
+		// Votes wait for syncs, so slow disks need longer rounds.
+		r.failedElections = min(r.failedElections+1, maxElectionBackoff)
+		lostTerm--
+	}
+	delay := electionRetryDelay << r.failedElections
+	r.electionTime = r.host.now + delay + rand.N(delay)
+	for _, remote := range r.remotes {
+		r.host.sendControl(r.group, msgNotLeader, r.id, remote.ID, lostTerm)
+	}
+	if !r.host.isWriteStalled() {
+		r.stepLocal(raftpb.MsgHup)
+	}
+}
+
+// stepLocal triggers an action that Raft would otherwise take on its own timer.
+func (r *replica) stepLocal(kind raftpb.MessageType) {
+	r.stepRaft(&raftpb.Message{Type: &kind, From: new(raft.LocalAppendThread)})
+}

@@ -1,0 +1,57 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+)
+
+// GroupStatus describes a group as one of its replicas sees it.
+type GroupStatus struct {
+	Group GroupID
+	Term  uint64
+	// Leader is 0 if the replica knows no leader.
+	Leader   NodeID
+	IsLeader bool
+	Applied  uint64
+	// Target is the last argument of SetReplicas. Voters and Learners are sorted.
+	Target, Voters, Learners []NodeID
+	// Healthy is set on the leader if the voters equal the target, and all are live and caught up.
+	Healthy bool
+}
+
+// GetStatus describes each replica of this node, in the order of the groups.
+func (h *Host) GetStatus() []GroupStatus {
+	var groups []GroupStatus
+	// A closed host has no replicas.
+	_ = h.callOnLoop(func() error {
+		for _, replica := range h.getReplicas() {
+			groups = append(groups, replica.getStatus())
+		}
+		return nil
+	})
+	slices.SortFunc(groups, func(a, b GroupStatus) int { return cmp.Compare(a.Group, b.Group) })
+	return groups
+}
+
+func (r *replica) getStatus() GroupStatus {
+	group := GroupStatus{
+		Group:    r.group,
+		Term:     r.hardState.Term,
+		Leader:   r.leaderHint.Load(),
+		IsLeader: r.leadership != nil && r.leadership.isAnnounced,
+		Applied:  r.applier.appliedIndex.Load(),
+		Target:   slices.Clone(r.membership.Target),
+	}
+	for _, each := range r.membership.Members {
+		if each.IsLearner {
+			group.Learners = append(group.Learners, getNodeID(each.ID))
+		} else {
+			group.Voters = append(group.Voters, getNodeID(each.ID))
+		}
+	}
+	slices.Sort(group.Voters)
+	slices.Sort(group.Learners)
+	group.Healthy = group.IsLeader && r.membership.isAtTarget() &&
+		!slices.ContainsFunc(r.remotes, func(remote *remoteReplica) bool { return !r.isCaughtUp(remote) })
+	return group
+}

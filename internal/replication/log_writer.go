@@ -1,0 +1,131 @@
+package replication
+
+import (
+	"errors"
+	"log/slog"
+	"syscall"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"duplexfs.dev/duplexfs/internal/clock"
+	"duplexfs.dev/duplexfs/internal/replication/wal"
+)
+
+const (
+	// maxOpenBatchBytes is the backlog of unwritten log at which a node refuses entries.
+	maxOpenBatchBytes = 64 << 20
+	// A write of slowWriteDuration marks the disk as slow for slowDiskPenalty.
+	slowWriteDuration   = 400 * time.Millisecond
+	slowDiskPenalty     = 10 * time.Second
+	fullDiskRetryPeriod = 100 * time.Millisecond
+)
+
+// deferredResponses are Raft messages, or a callback, that wait until all earlier writes are durable.
+type deferredResponses struct {
+	replica  *replica
+	messages []*raftpb.Message
+	callback func()
+}
+
+// logWriter is the loop's side of group commit: one batch is written while the next one fills.
+type logWriter struct {
+	batches   chan *wal.Batch
+	isWriting bool
+	startTime time.Duration
+
+	openResponses, writingResponses []deferredResponses
+	// raftSequence is the last batch that holds Raft state, and durableSequence the last such batch
+	// that is durable. Other batches are not reported, so that idle nodes stop witnessing each other.
+	raftSequence, durableSequence uint64
+	writingHasRaftState           bool
+
+	slowUntil    time.Duration
+	isBacklogged bool
+}
+
+func newLogWriter() logWriter { return logWriter{batches: make(chan *wal.Batch, 1)} }
+
+func (h *Host) runWhenDurable(callback func()) {
+	h.writer.openResponses = append(h.writer.openResponses, deferredResponses{callback: callback})
+}
+
+// flushLog starts the next write. It reports whether it instead delivered responses that needed none.
+func (h *Host) flushLog() (delivered bool) {
+	writer, log := &h.writer, h.storage.log
+	writer.isBacklogged = writer.isWriting && log.GetOpenBytes() > maxOpenBatchBytes
+	if writer.isWriting || log.GetOpenBytes() == 0 && len(writer.openResponses) == 0 {
+		return false
+	}
+	writer.openResponses, writer.writingResponses = writer.writingResponses[:0], writer.openResponses
+	if log.GetOpenBytes() == 0 {
+		h.deliverResponses()
+		return true
+	}
+	logByteCount.Add(float64(log.GetOpenBytes()))
+	writer.isWriting, writer.startTime = true, h.now
+	writer.writingHasRaftState = writer.raftSequence == log.GetOpenSequence()
+	writer.batches <- log.Seal()
+	return false
+}
+
+func (h *Host) runLogWriter() {
+	for {
+		select {
+		case batch := <-h.writer.batches:
+			if h.writeBatch(batch) {
+				h.postEvent(func() { h.finishWrite(batch) })
+			}
+		case <-h.ctx.Done():
+			return
+		}
+	}
+}
+
+// writeBatch waits out a full disk. It returns false if the host closes first.
+func (h *Host) writeBatch(batch *wal.Batch) bool {
+	for attempt := 0; ; attempt++ {
+		err := batch.Write()
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+			h.storage.exitOnError(err)
+			return true
+		}
+		if attempt == 0 {
+			slog.Error("the disk is full; this node acknowledges nothing until space is free", "error", err.Error())
+		}
+		if clock.Sleep(h.ctx, fullDiskRetryPeriod) != nil {
+			return false
+		}
+	}
+}
+
+func (h *Host) finishWrite(batch *wal.Batch) {
+	writer := &h.writer
+	logSyncSeconds.Observe((h.now - writer.startTime).Seconds())
+	if h.isWriteStalled() {
+		writer.slowUntil = h.now + slowDiskPenalty
+	}
+	if writer.writingHasRaftState {
+		writer.durableSequence = batch.GetSequence()
+	}
+	writer.isWriting = false
+	h.storage.log.Release(batch)
+	h.deliverResponses()
+}
+
+func (h *Host) deliverResponses() {
+	for _, deferred := range h.writer.writingResponses {
+		if deferred.callback != nil {
+			deferred.callback()
+		} else {
+			deferred.replica.deliverResponses(deferred.messages)
+		}
+	}
+	clear(h.writer.writingResponses)
+}
+
+func (h *Host) isWriteStalled() bool {
+	return h.writer.isWriting && h.now-h.writer.startTime >= slowWriteDuration
+}
+
+func (h *Host) isDiskSlow() bool { return h.isWriteStalled() || h.now < h.writer.slowUntil }

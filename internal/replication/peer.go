@@ -1,0 +1,185 @@
+package replication
+
+import (
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// A node sends a frame at least this often to the followers of its groups, and to the other members.
+	leaderPingInterval = 150 * time.Millisecond
+	memberPingInterval = time.Second
+	// replyInterval is the silence after which a frame with flagNeedsReply is answered.
+	replyInterval = 100 * time.Millisecond
+	// A connection whose frames are not echoed for echoTimeout is replaced.
+	echoTimeout    = 3 * time.Second
+	redialInterval = 90 * time.Millisecond
+	// flushFrameBytes is the size at which a frame is sent before the end of the round.
+	flushFrameBytes = 256 << 10
+)
+
+// peer is what this node knows about another node. The loop owns every field but grant.
+type peer struct {
+	host  *Host
+	node  NodeID
+	grant atomic.Pointer[grant]
+
+	// disk and incarnation come from the last hello, and are 0 before the first.
+	disk, incarnation uint64
+	isDiskSlow        bool
+	witnesses         []witness
+	witnessesChanged  bool
+
+	// supportEpoch identifies a period in which no gap between the peer's frames exceeded supportDuration.
+	supportEpoch  uint64
+	lastHeardTime time.Duration
+	echo          time.Duration
+
+	inbound, outbound *connection
+	isDialing         bool
+	// dialTime is the end of the last connection attempt.
+	dialTime     time.Duration
+	lastSendTime time.Duration
+	sentSequence uint64
+	// pingInterval is the shortest interval that requireContact was given in this tick, or 0.
+	pingInterval time.Duration
+	needsReplies bool
+	// frame collects the messages of this round. If it is not nil, the peer is in Host.pendingPeers.
+	frame []byte
+}
+
+func (h *Host) getPeer(node NodeID) *peer {
+	p := h.peers[node]
+	if p == nil {
+		p = &peer{host: h, node: node, supportEpoch: newRandomID()}
+		p.grant.Store(&grant{})
+		if stored := getRegister[witnessList](h.storage.log, registerWitnesses|node); stored != nil {
+			p.witnesses = stored.Witnesses
+		}
+		h.peers[node] = p
+	}
+	return p
+}
+
+func (p *peer) wasHeardRecently() bool { return p.host.now-p.lastHeardTime <= supportDuration }
+
+// isLive reports whether frames have recently passed in both directions.
+func (p *peer) isLive() bool { return p.outbound != nil && p.host.now < p.grant.Load().expiry }
+
+// requireContact asks, for the current tick, that frames go to the peer at least every interval.
+func (p *peer) requireContact(interval time.Duration) {
+	if p.pingInterval == 0 || interval < p.pingInterval {
+		p.pingInterval = interval
+	}
+}
+
+func (p *peer) tick() {
+	host := p.host
+	p.saveWitnesses()
+	if p.outbound != nil && host.now-max(p.dialTime, p.grant.Load().expiry-leaseDuration) > echoTimeout {
+		p.closeOutbound()
+	}
+	if p.needsReplies = p.pingInterval > 0; p.needsReplies {
+		if p.sentSequence != host.writer.durableSequence {
+			p.requireContact(leaderPingInterval)
+		}
+		if p.outbound == nil || host.now-p.lastSendTime >= p.pingInterval {
+			p.openFrame()
+		}
+	}
+	p.pingInterval = 0
+}
+
+// openFrame ensures that this round sends a frame. Without a connection it dials and returns false.
+func (p *peer) openFrame() bool {
+	if p.outbound == nil {
+		p.startDial()
+		return false
+	}
+	if p.frame == nil {
+		p.frame = p.outbound.getBuffer()
+		p.host.pendingPeers = append(p.host.pendingPeers, p)
+	}
+	return true
+}
+
+// sendMessage drops message if there is no connection. Every protocol retries.
+func (p *peer) sendMessage(group GroupID, message *raftpb.Message) {
+	if p.openFrame() {
+		if p.frame = appendMessage(p.frame, group, message); len(p.frame) >= flushFrameBytes {
+			p.flushFrame()
+		}
+	}
+}
+
+func (h *Host) flushFrames() {
+	for _, peer := range h.pendingPeers {
+		peer.flushFrame()
+	}
+	h.pendingPeers = h.pendingPeers[:0]
+}
+
+func (p *peer) flushFrame() {
+	if p.frame == nil {
+		return
+	}
+	host := p.host
+	p.lastSendTime, p.sentSequence = host.now, host.writer.durableSequence
+	header := frameHeader{sendTime: host.now, echo: p.echo, supportEpoch: p.supportEpoch, logSequence: p.sentSequence}
+	if p.needsReplies {
+		header.flags |= flagNeedsReply
+	}
+	if host.isDiskSlow() {
+		header.flags |= flagSlowDisk
+	}
+	header.encodeInto(p.frame)
+	frameCount.Inc()
+	select {
+	case p.outbound.frames <- p.frame:
+		p.frame = nil
+	default:
+		p.closeOutbound()
+	}
+}
+
+func (p *peer) receiveFrame(source *connection, header frameHeader, messages []groupMessage) {
+	if p.inbound != source {
+		return
+	}
+	host := p.host
+	if !p.wasHeardRecently() {
+		p.supportEpoch++
+	}
+	p.lastHeardTime, p.echo, p.isDiskSlow = host.now, header.sendTime, header.flags&flagSlowDisk != 0
+	if header.echo != 0 {
+		p.grant.Store(&grant{header.supportEpoch, header.echo + leaseDuration})
+	}
+	p.recordWitness(header.logSequence)
+	if header.flags&flagNeedsReply != 0 && host.now-p.lastSendTime >= replyInterval {
+		p.openFrame()
+	}
+	for _, each := range messages {
+		host.receiveMessage(p, each.group, each.message)
+	}
+}
+
+func (p *peer) closeOutbound() {
+	if p.outbound != nil {
+		p.outbound.close()
+		p.outbound, p.frame = nil, nil
+	}
+}
+
+func (p *peer) closeInbound() {
+	if p.inbound != nil {
+		p.inbound.close()
+		p.inbound = nil
+	}
+}
+
+func (p *peer) disconnect() {
+	p.closeOutbound()
+	p.closeInbound()
+}

@@ -1,0 +1,94 @@
+package replication
+
+import (
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Control messages travel like Raft messages, but never reach Raft.
+const (
+	// msgNotLeader states that the sender does not lead, and never again will, in any term up to Term.
+	msgNotLeader raftpb.MessageType = 100 + iota
+	// msgCheckLeader asks for msgNotLeader if the receiver, which has led in Term, no longer does.
+	msgCheckLeader
+	// msgRemoved states that the receiver is no longer a member.
+	msgRemoved
+)
+
+// heartbeatContextBytes is the size of a heartbeat response's context: support epoch u64 | commit index u64.
+const heartbeatContextBytes = 16
+
+func (h *Host) sendControl(group GroupID, kind raftpb.MessageType, from, to, term uint64) {
+	h.getPeer(getNodeID(to)).sendMessage(group, &raftpb.Message{Type: &kind, From: &from, To: &to, Term: &term})
+}
+
+func (h *Host) receiveMessage(sender *peer, group GroupID, message *raftpb.Message) {
+	from, to, term := message.GetFrom(), message.GetTo(), message.GetTerm()
+	r := h.getReplicas()[group]
+	exists := r != nil && r.id == to
+	switch kind := message.GetType(); {
+	case kind == msgRemoved:
+		h.handleRemoval(group, to)
+	case kind == msgCheckLeader:
+		if !exists || r.leadership == nil || r.leadership.term != term {
+			h.sendControl(group, msgNotLeader, to, from, term)
+		}
+	case kind == msgNotLeader && r != nil:
+		r.releaseSupport(message)
+		r.notifyIfRemoved(from)
+	case exists:
+		if !r.stopped && r.isVerified() {
+			r.receiveMessage(sender, message)
+		}
+	// A replica that does not exist yet answers like an empty log, so that its leader sends a snapshot.
+	case kind == raftpb.MsgHeartbeat:
+		h.sendControl(group, raftpb.MsgHeartbeatResp, to, from, term)
+	case kind == raftpb.MsgApp:
+		sender.sendMessage(group, &raftpb.Message{
+			Type: raftpb.MsgAppResp.Enum(), From: message.To, To: message.From, Term: message.Term, Index: message.Index, Reject: new(true),
+		})
+	}
+}
+
+func (r *replica) receiveMessage(sender *peer, message *raftpb.Message) {
+	remote := r.findRemote(message.GetFrom())
+	if remote != nil && remote.isReplaced() {
+		return
+	}
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		r.supportLeader(sender, message)
+		if r.host.writer.isBacklogged {
+			return
+		}
+	case raftpb.MsgAppResp:
+		r.sendsProbes = r.sendsProbes || message.GetReject()
+	case raftpb.MsgHeartbeat:
+		// A leader sends no commit index beyond what this replica has acknowledged.
+		if r.processReady(); message.GetCommit() > r.log.getLastIndex() {
+			r.host.retireDisk(sender.node)
+			return
+		}
+		r.supportLeader(sender, message)
+		context := binary.LittleEndian.AppendUint64(make([]byte, 0, heartbeatContextBytes), sender.supportEpoch)
+		message.Context = binary.LittleEndian.AppendUint64(context, message.GetCommit())
+	case raftpb.MsgHeartbeatResp:
+		if remote != nil && len(message.Context) == heartbeatContextBytes && r.leadership != nil && r.leadership.term == message.GetTerm() {
+			r.recordSupport(remote, binary.LittleEndian.Uint64(message.Context))
+			remote.commitIndex = binary.LittleEndian.Uint64(message.Context[8:])
+		}
+		message.Context, r.sendsProbes = nil, true
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if !r.admitVoteRequest(message) {
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		r.releaseSupport(message)
+		r.electionTime = r.host.now + supportDuration
+	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+	default:
+		return
+	}
+	r.stepRaft(message)
+}
