@@ -39,3 +39,17 @@ func init() {
 	})
 	command.Flags().Uint32Var(&sizeMiB, "size-mib", 4096, "size of the file in MiB")
 }
+
+func init() {
+	var entryCount int
+	command := &cobra.Command{
+		Use:     "operations [MOUNT...]",
+		Short:   "Time ls -l, tar x, find, rm -r, mkdir, rename across directories and lock handover",
+		Example: "  duplexfs bench operations --entries 1000000",
+		Args:    cobra.ArbitraryArgs,
+	}
+	addBenchmark(command, 16, 0, func(ctx context.Context, info *devcluster.Info) (any, error) {
+		return files.RunOperations(ctx, info.GetMountPaths(), entryCount)
+	})
+	command.Flags().IntVar(&entryCount, "entries", 10_000, "files in the directory that ls -l lists; the other phases use at most 20,000")
+}

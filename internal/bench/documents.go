@@ -3,7 +3,6 @@ package bench
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"duplexfs.dev/duplexfs/internal/simdata"
 )
@@ -12,10 +11,9 @@ import (
 const ConflictMarker = ".conflict-"
 
 // CompareNames returns an error unless a mount's files and a sorted bucket listing have the same
-// names, apart from the bucket's directory markers. It modifies both slices.
+// names. It sorts fileNames.
 func CompareNames(fileNames, objectNames []string) error {
 	slices.Sort(fileNames)
-	objectNames = slices.DeleteFunc(objectNames, IsDirectoryMarker)
 	index := 0
 	for index < min(len(fileNames), len(objectNames)) && fileNames[index] == objectNames[index] {
 		index++
@@ -26,9 +24,6 @@ func CompareNames(fileNames, objectNames []string) error {
 	return fmt.Errorf("the mount lists %d names and the bucket %d; the first difference is %q against %q", len(fileNames), len(objectNames),
 		fileNames[index:min(index+1, len(fileNames))], objectNames[index:min(index+1, len(objectNames))])
 }
-
-// IsDirectoryMarker reports whether a result of Objects.ListKeys stands for a directory.
-func IsDirectoryMarker(suffix string) bool { return suffix == "" || strings.HasSuffix(suffix, "/") }
 
 // CheckDocument returns an error unless content, read from location, is intact and has the expected header.
 func CheckDocument(location string, content []byte, expected simdata.Header) error {

@@ -90,9 +90,9 @@ func (f File) Sync() error {
 	return callFileSystem("fsync", f.path, func() error { return unix.Fsync(f.descriptor) })
 }
 
-// Save writes data at the start of the file and calls fsync.
-func (f File) Save(data []byte) error {
-	if err := f.WriteAt(data, 0); err != nil {
+// Save is WriteAt and Sync.
+func (f File) Save(data []byte, offset int64) error {
+	if err := f.WriteAt(data, offset); err != nil {
 		return err
 	}
 	return f.Sync()
@@ -103,7 +103,7 @@ const CreateFlags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
 
 // CreateFile is open, write, fsync and close of a new file.
 func CreateFile(path string, data []byte) error {
-	return WithFile(path, CreateFlags, func(file File) error { return file.Save(data) })
+	return WithFile(path, CreateFlags, func(file File) error { return file.Save(data, 0) })
 }
 
 // ReadFile is open, File.ReadAll and close.

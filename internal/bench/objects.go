@@ -89,23 +89,31 @@ func (o Objects) GetObject(ctx context.Context, key string) (body []byte, err er
 	return body, err
 }
 
-// ListKeys returns the keys that start with prefix, without it, in byte order.
-func (o Objects) ListKeys(ctx context.Context, prefix string) (suffixes []string, err error) {
-	for query := (bucket.ListRequest{Prefix: prefix}); ; {
+// VisitObjects calls visit, in key order and until it fails, for each current object that query selects.
+func (o Objects) VisitObjects(ctx context.Context, query bucket.ListRequest, visit func(*bucket.Object) error) error {
+	for {
 		var page *bucket.Page
 		_, err := retryRequest(ctx, func() (err error) {
 			page, err = o.List(ctx, query)
 			return err
 		})
-		if err != nil {
-			return nil, err
+		for index := 0; err == nil && index < len(page.Versions); index++ {
+			err = visit(&page.Versions[index].Object)
 		}
-		for index := range page.Versions {
-			suffixes = append(suffixes, strings.TrimPrefix(page.Versions[index].Key, prefix))
-		}
-		if !page.IsTruncated {
-			return suffixes, nil
+		if err != nil || !page.IsTruncated {
+			return err
 		}
 		query.ContinuationToken = page.NextContinuationToken
 	}
+}
+
+// ListKeys returns the keys that start with prefix, without it and without directory markers, in byte order.
+func (o Objects) ListKeys(ctx context.Context, prefix string) (suffixes []string, err error) {
+	err = o.VisitObjects(ctx, bucket.ListRequest{Prefix: prefix}, func(object *bucket.Object) error {
+		if !strings.HasSuffix(object.Key, "/") {
+			suffixes = append(suffixes, strings.TrimPrefix(object.Key, prefix))
+		}
+		return nil
+	})
+	return suffixes, err
 }

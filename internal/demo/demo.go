@@ -109,7 +109,7 @@ func (t *tour) showConflict() error {
 			return err
 		}
 		t.printEvent("h0", "save %q", fileContent)
-		return file.Save([]byte(fileContent))
+		return file.Save([]byte(fileContent), 0)
 	})
 	if err == nil {
 		err = t.showContent(key, objectContent)

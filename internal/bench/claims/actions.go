@@ -139,7 +139,7 @@ func (e *execution) generateContent(header simdata.Header) []byte {
 // saveContent records the latency of write and fsync, plus the delay before the action started.
 func (e *execution) saveContent(file bench.File, content []byte, documentSize int) error {
 	start := e.getElapsed()
-	err := file.Save(content)
+	err := file.Save(content, 0)
 	if err == nil {
 		e.results.addBytes(fileSide, len(content))
 		e.results.recordSave(e.offset, e.queueDelay+e.getElapsed()-start, documentSize)

@@ -166,6 +166,6 @@ func (r *smallRun) editFile(worker, index int) error {
 		if err != nil {
 			return err
 		}
-		return file.Save(bench.EditDocument(content, r.getHeader(index, 1)))
+		return file.Save(bench.EditDocument(content, r.getHeader(index, 1)), 0)
 	})
 }
