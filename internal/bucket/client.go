@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -37,6 +38,8 @@ type Config struct {
 	WebhookListen string
 	// WebhookTokenFile holds the bearer token that webhook requests must carry.
 	WebhookTokenFile string
+	// RequireProbe makes every write fail with status.Unavailable until Probe has succeeded.
+	RequireProbe bool
 	// Credentials replaces the AWS credential chain.
 	Credentials aws.CredentialsProvider
 }
@@ -59,8 +62,9 @@ type Client struct {
 	queue        *endpoint // nil without Config.QueueURL
 	webhookToken string
 	// bucketPath is "/name" in path style and "" in virtual-hosted style.
-	bucketPath   string
-	capabilities Capabilities
+	bucketPath string
+	// capabilities is nil while a required probe is outstanding.
+	capabilities atomic.Pointer[Capabilities]
 }
 
 // Open validates config and resolves the credential chain. It sends no request to the store.
@@ -92,10 +96,12 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	client := &Client{
-		config:       config,
-		store:        newEndpoint(bucketURL, "s3", config),
-		bucketPath:   strings.TrimSuffix(bucketURL.Path, "/"),
-		capabilities: allCapabilities,
+		config:     config,
+		store:      newEndpoint(bucketURL, "s3", config),
+		bucketPath: strings.TrimSuffix(bucketURL.Path, "/"),
+	}
+	if !config.RequireProbe {
+		client.capabilities.Store(&allCapabilities)
 	}
 	if config.QueueURL != "" {
 		queueURL, err := parseHTTPURL("--queue-url", config.QueueURL)
@@ -141,8 +147,13 @@ func parseHTTPURL(flagName, value string) (*url.URL, error) {
 func (c *Client) GetPrefix() string { return c.config.Prefix }
 
 // GetLastContact returns the clock.Now() of the last response that showed the store to be serving,
-// or 0 if there was none.
-func (c *Client) GetLastContact() time.Duration { return time.Duration(c.store.lastContact.Load()) }
+// or 0 if there was none or a required probe is outstanding.
+func (c *Client) GetLastContact() time.Duration {
+	if c.capabilities.Load() == nil {
+		return 0
+	}
+	return time.Duration(c.store.lastContact.Load())
+}
 
 // Close closes the idle connections.
 func (c *Client) Close() {

@@ -38,11 +38,15 @@ type DeleteResult struct {
 // Delete adds a delete marker to key and returns its version id. It returns status.Stale if the
 // current object is absent or has another ETag.
 func (c *Client) Delete(ctx context.Context, key string, condition Condition) (model.VersionID, error) {
+	capabilities, err := c.GetCapabilities()
+	if err != nil {
+		return "", err
+	}
 	if !condition.Unconditional {
 		if condition.ETag == "" {
 			return "", status.Errorf(status.InvalidArgument, "conditional delete of %q has no ETag", key)
 		}
-		if !c.capabilities.ConditionalDelete {
+		if !capabilities.ConditionalDelete {
 			return c.deleteAndVerify(ctx, key, condition)
 		}
 	}
@@ -109,12 +113,16 @@ func (c *Client) removeVersion(ctx context.Context, key string, version model.Ve
 // DeleteObjects deletes up to MaxDeletionCount distinct keys, and returns a result for each. An error
 // applies to all of them. issuedAt is as in Condition.
 func (c *Client) DeleteObjects(ctx context.Context, deletions []Deletion, issuedAt time.Duration) ([]DeleteResult, error) {
+	capabilities, err := c.GetCapabilities()
+	if err != nil {
+		return nil, err
+	}
 	results := make([]DeleteResult, len(deletions))
 	var batch []Deletion
 	var singleIndexes []int
 	batchResults := make(map[string]*DeleteResult, len(deletions))
 	for index, deletion := range deletions {
-		if key := c.config.Prefix + deletion.Key; c.capabilities.ConditionalBatchDelete && isXMLSafe(key) {
+		if key := c.config.Prefix + deletion.Key; capabilities.ConditionalBatchDelete && isXMLSafe(key) {
 			batch = append(batch, Deletion{key, deletion.ETag})
 			batchResults[key] = &results[index]
 		} else {

@@ -90,7 +90,11 @@ func (u *MultipartUpload) CopyPart(ctx context.Context, number int, source *mode
 // Complete creates the version from parts, which are in order of their numbers. It returns
 // status.Unsupported without Capabilities.ConditionalComplete.
 func (u *MultipartUpload) Complete(ctx context.Context, parts []Part, condition Condition) (model.ObjectRef, error) {
-	if !u.client.capabilities.ConditionalComplete && !condition.Unconditional {
+	capabilities, err := u.client.GetCapabilities()
+	if err != nil {
+		return model.ObjectRef{}, err
+	}
+	if !capabilities.ConditionalComplete && !condition.Unconditional {
 		return model.ObjectRef{}, status.Errorf(status.Unsupported, "upload %q: the store ignores conditions on CompleteMultipartUpload", u.key)
 	}
 	body, err := xml.Marshal(struct {

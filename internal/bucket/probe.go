@@ -24,21 +24,26 @@ type Capabilities struct {
 	ConditionalBatchDelete bool
 }
 
-// allCapabilities are those of Amazon S3, which a Client assumes until Probe has run.
+// allCapabilities are those of Amazon S3, which a Client without Config.RequireProbe assumes.
 var allCapabilities = Capabilities{true, true, true, true}
 
-// GetCapabilities returns the result of Probe.
-func (c *Client) GetCapabilities() Capabilities { return c.capabilities }
+// GetCapabilities returns the result of Probe, or status.Unavailable while a required probe is outstanding.
+func (c *Client) GetCapabilities() (Capabilities, error) {
+	if capabilities := c.capabilities.Load(); capabilities != nil {
+		return *capabilities, nil
+	}
+	return Capabilities{}, status.Errorf(status.Unavailable, "bucket %q has not been probed yet", c.config.Bucket)
+}
 
 // Probe verifies that the bucket is versioned, and tests each condition on a scratch key, because
-// some stores ignore conditions silently. It must not run concurrently with other calls. It returns
+// some stores ignore conditions silently. It returns
 // status.Unsupported for a bucket that cannot be served safely; other errors may be transient.
 func (c *Client) Probe(ctx context.Context) error {
 	if err := c.CheckVersioning(ctx); err != nil {
 		return err
 	}
-	c.capabilities = allCapabilities
-	p := &prober{client: c, key: probePrefix + rand.Text()}
+	p := &prober{client: &Client{config: c.config, store: c.store, bucketPath: c.bucketPath}, key: probePrefix + rand.Text()}
+	p.client.capabilities.Store(&allCapabilities)
 	defer p.removeVersions(ctx)
 	var found Capabilities
 	var conditionalPut bool
@@ -63,7 +68,7 @@ func (c *Client) Probe(ctx context.Context) error {
 				"the store does not enforce If-Match and If-None-Match on PutObject, so an export could overwrite an object client's write")
 		}
 	}
-	c.capabilities = found
+	c.capabilities.Store(&found)
 	if found != allCapabilities {
 		slog.Warn("the store ignores some conditions; using safe equivalents", "capabilities", fmt.Sprintf("%+v", found))
 	}

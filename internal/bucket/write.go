@@ -66,6 +66,9 @@ func hashSegments(digest hash.Hash, segments [][]byte) []byte {
 
 // Put writes the concatenation of body to key. metadata may be nil.
 func (c *Client) Put(ctx context.Context, key string, metadata *Metadata, condition Condition, body ...[]byte) (model.ObjectRef, error) {
+	if _, err := c.GetCapabilities(); err != nil {
+		return model.ObjectRef{}, err
+	}
 	request := c.newRequest(putObject, key)
 	request.body = body
 	request.addChecksum("x-amz-checksum-crc32c", crc32.New(castagnoliTable))
@@ -82,7 +85,11 @@ func (c *Client) Put(ctx context.Context, key string, metadata *Metadata, condit
 // Copy writes the bytes and tags of source, at most 5 GB, to key. A nil metadata keeps the content
 // headers and user metadata of source. It returns status.Unsupported without Capabilities.ConditionalCopy.
 func (c *Client) Copy(ctx context.Context, key string, source *model.ObjectRef, metadata *Metadata, condition Condition) (model.ObjectRef, error) {
-	if !c.capabilities.ConditionalCopy && !condition.Unconditional {
+	capabilities, err := c.GetCapabilities()
+	if err != nil {
+		return model.ObjectRef{}, err
+	}
+	if !capabilities.ConditionalCopy && !condition.Unconditional {
 		return model.ObjectRef{}, status.Errorf(status.Unsupported, "copy to %q: the store ignores conditions on CopyObject", key)
 	}
 	request := c.newRequest(copyObject, key)

@@ -12,7 +12,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/chunkref"
 	"duplexfs.dev/duplexfs/internal/clock"
 	"duplexfs.dev/duplexfs/internal/model"
-	"duplexfs.dev/duplexfs/internal/status"
 )
 
 const (
@@ -63,10 +62,6 @@ func planParts(extents model.Extents, size uint64) []partPlan {
 }
 
 func (s *Service) uploadInParts(ctx context.Context, upload *Upload, metadata *bucket.Metadata) (model.ObjectRef, error) {
-	if !s.bucket.GetCapabilities().ConditionalComplete {
-		return model.ObjectRef{}, status.Errorf(status.Unsupported,
-			"export %q: a file of more than %d bytes needs a conditional CompleteMultipartUpload, which the store lacks", upload.Key, maxPutBytes)
-	}
 	defer s.startPinning(ctx, upload.Snapshot.Extents)()
 	multipart, err := s.bucket.CreateUpload(ctx, upload.Key, metadata)
 	if err != nil {

@@ -39,9 +39,13 @@ type Upload struct {
 // Upload creates at most one version, by PUT, server-side copy or multipart upload. Its errors are
 // those of package bucket, of ReadExtent and of Confirm.
 func (s *Service) Upload(ctx context.Context, upload *Upload) (model.ObjectRef, error) {
+	capabilities, err := s.bucket.GetCapabilities()
+	if err != nil {
+		return model.ObjectRef{}, err
+	}
 	size := upload.getSize()
 	source := findUnchangedObject(upload.Snapshot)
-	isCopy := source != nil && size <= maxCopyBytes && s.bucket.GetCapabilities().ConditionalCopy
+	isCopy := source != nil && size <= maxCopyBytes && capabilities.ConditionalCopy
 	metadata, err := s.buildMetadata(ctx, upload, source, !isCopy)
 	if err != nil {
 		return model.ObjectRef{}, err
@@ -55,6 +59,9 @@ func (s *Service) Upload(ctx context.Context, upload *Upload) (model.ObjectRef, 
 		return s.bucket.Copy(ctx, upload.Key, source, metadata, condition)
 	case size <= maxPutBytes:
 		return s.putObject(ctx, upload, metadata)
+	case !capabilities.ConditionalComplete:
+		return model.ObjectRef{}, status.Errorf(status.Unsupported,
+			"export %q: a file of more than %d bytes needs a conditional CompleteMultipartUpload, which the store lacks", upload.Key, maxPutBytes)
 	default:
 		return s.uploadInParts(ctx, upload, metadata)
 	}
