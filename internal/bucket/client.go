@@ -19,10 +19,12 @@ import (
 	awsconfig "github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/spf13/pflag"
+
+	"duplexfs.dev/duplexfs/internal/keymap"
 )
 
 // ReservedPrefix holds the gateway's probe and canary objects. It is never imported.
-const ReservedPrefix = ".duplexfs/"
+const ReservedPrefix = keymap.ReservedPrefix
 
 // Config selects a bucket and its change feeds.
 type Config struct {

@@ -24,6 +24,8 @@ const (
 	MaxNameBytes = 255
 	// MaxKeyBytes is the length limit of a key, including the prefix that the gateway serves.
 	MaxKeyBytes = 1024
+	// ReservedPrefix holds the objects of the gateway itself, and has no directory.
+	ReservedPrefix = ".duplexfs/"
 
 	escapeSuffix = "%s3key"
 	aliasSuffix  = "%s3object"

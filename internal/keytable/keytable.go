@@ -146,7 +146,8 @@ func putRecord(txn *machine.Txn, key string, record *Record) {
 }
 
 func (r *Record) isTombstone() bool {
-	return !r.Base.Exists() && r.Mark == nil && r.Intent == nil && r.Delivery == nil
+	// A record with rescued versions stays, because a scan would otherwise rescue them again.
+	return !r.Base.Exists() && r.Mark == nil && r.Intent == nil && r.Delivery == nil && (r.History == nil || len(r.History.Rescued) == 0)
 }
 
 func describeRecord(view *machine.View, query *KeyQuery) (*RecordReply, error) {
@@ -165,6 +166,9 @@ func listBases(view *machine.View, query *RangeQuery) (*RangeReply, error) {
 	}
 	reply := &RangeReply{}
 	view.Scan(start, end, func(key, value []byte) bool {
+		if query.Last != "" && string(key[headerLength:]) > query.Last {
+			return false
+		}
 		if base := kv.DecodeRecord[Record](value).Base; base.Exists() {
 			reply.Bases = append(reply.Bases, KeyVersion{Key: string(key[headerLength:]), Version: base.ID})
 		}
@@ -173,8 +177,8 @@ func listBases(view *machine.View, query *RangeQuery) (*RangeReply, error) {
 	return reply, nil
 }
 
-// groupByShard calls send once for each shard of items, in an order that depends only on items.
-func groupByShard[Item any](items []Item, getShard func(*Item) machine.ShardID, send func(machine.ShardID, []Item)) {
+// GroupByShard calls send once for each shard of items, in an order that depends only on items.
+func GroupByShard[Item any](items []Item, getShard func(*Item) machine.ShardID, send func(machine.ShardID, []Item)) {
 	if len(items) == 1 {
 		send(getShard(&items[0]), items)
 		return

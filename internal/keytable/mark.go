@@ -15,7 +15,7 @@ type MoveMarked struct{}
 
 // SendNotices delivers notices to the shards of their keys, and takes ownership of them.
 func SendNotices(txn *machine.Txn, notices ...Notice) {
-	groupByShard(notices,
+	GroupByShard(notices,
 		func(notice *Notice) machine.ShardID { return GetShard(notice.Key, txn.ShardCount) },
 		func(shard machine.ShardID, group []Notice) { noticesSent.Send(txn, shard, &NoticeBatch{group}) })
 }

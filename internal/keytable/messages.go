@@ -75,7 +75,7 @@ type Import struct {
 	Version    Version
 	Kind       model.Kind
 	Attributes model.Attributes
-	// WriteTime is an upper bound of when the version was written, on the bucket's clock.
+	// WriteTime is when the version was written, on the bucket's clock.
 	WriteTime int64
 	// Previous is the base that Version follows. The key table sets it.
 	Previous model.VersionID
@@ -134,7 +134,9 @@ type KeyList struct{ Keys []string }
 type RangeQuery struct {
 	Prefix string
 	After  string
-	Limit  int
+	// Last, if set, is the greatest key to return.
+	Last  string
+	Limit int
 }
 
 // KeyVersion is a key and the id of its base.

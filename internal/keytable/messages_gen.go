@@ -992,12 +992,13 @@ func (z *Outcome) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z RangeQuery) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *RangeQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Prefix)
 	o = msgp.AppendString(o, z.After)
+	o = msgp.AppendString(o, z.Last)
 	o = msgp.AppendInt(o, z.Limit)
 	return
 }
@@ -1027,6 +1028,14 @@ func (z *RangeQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Last, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.Limit, bts, err = msgp.ReadIntBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Limit")
@@ -1048,8 +1057,8 @@ func (z *RangeQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z RangeQuery) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.After) + msgp.IntSize
+func (z *RangeQuery) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.After) + msgp.StringPrefixSize + len(z.Last) + msgp.IntSize
 	return
 }
 

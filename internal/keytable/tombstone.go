@@ -3,11 +3,23 @@ package keytable
 import (
 	"duplexfs.dev/duplexfs/internal/kv"
 	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/status"
 )
 
 const reclaimBatchSize = 256
 
 func getGeneration(reader kv.Reader) uint64 { return kv.GetUint64(reader, []byte{tableGeneration}) }
+
+// isObservationExpired reports whether a tombstone from generation observed can have been reclaimed.
+func isObservationExpired(observed, current uint64) bool { return observed+1 < current }
+
+// CheckGeneration fails with status.Stale if a listing that began in generation is too old to apply.
+func CheckGeneration(reader kv.Reader, generation uint64) error {
+	if current := getGeneration(reader); isObservationExpired(generation, current) {
+		return status.Errorf(status.Stale, "the listing began in generation %d, and the key table is in generation %d", generation, current)
+	}
+	return nil
+}
 
 func makeTombstoneKey(generation uint64, key string) []byte {
 	return append(kv.MakeKey(tableTombstone, generation), key...)

@@ -5,7 +5,7 @@ import "duplexfs.dev/duplexfs/internal/machine"
 // The length limits of the lists in History.
 const (
 	maxSupersededCount = 4
-	maxRescuedCount    = 32
+	maxRescuedCount    = 4096
 	maxDeletionCount   = 32
 )
 
@@ -18,7 +18,7 @@ func (t table) applyTransitions(txn *machine.Txn, batch *TransitionBatch) (*Tran
 		transition := &batch.Transitions[index]
 		key := transition.Key
 		record := getRecord(txn, key)
-		isExpired := transition.Import != nil && transition.Generation+1 < generation
+		isExpired := transition.Import != nil && isObservationExpired(transition.Generation, generation)
 		if isExpired || record.Sequence != transition.Sequence || record.Delivery != nil || (record.Intent != nil) != (transition.Outcome != nil) {
 			continue
 		}
@@ -44,12 +44,12 @@ func (t table) applyTransitions(txn *machine.Txn, batch *TransitionBatch) (*Tran
 		putRecord(txn, key, record)
 		results.Applied[index] = true
 	}
-	groupByShard(imports,
+	GroupByShard(imports,
 		func(request *Import) machine.ShardID { return request.Directory.Home() },
 		func(shard machine.ShardID, group []Import) {
 			importsSent.Send(txn, shard, &ImportBatch{txn.Shard, group})
 		})
-	groupByShard(exports,
+	GroupByShard(exports,
 		func(export *Export) machine.ShardID { return export.File.Location.Directory.Home() },
 		func(shard machine.ShardID, group []Export) { exportsSent.Send(txn, shard, &ExportBatch{group}) })
 	return results, nil
@@ -71,6 +71,14 @@ func (t table) beginImport(txn *machine.Txn, key string, record *Record, request
 	}
 	record.acceptDelivery(&delivery)
 	return true
+}
+
+// AdoptListedKey gives a key that has never had a base the version of request, if namespace accepts
+// it. The key and its directory must be on this shard, and CheckGeneration must have passed.
+func AdoptListedKey(txn *machine.Txn, namespace Namespace, request *Import) {
+	if record := getRecord(txn, request.Key); record.Sequence == 0 && (table{namespace}).beginImport(txn, request.Key, record, request) {
+		putRecord(txn, request.Key, record)
+	}
 }
 
 func (t table) applyImports(txn *machine.Txn, batch *ImportBatch) {

@@ -18,6 +18,12 @@ func (d *Directory) GetKey(name string, kind model.Kind) string {
 
 // checkNewName refuses a name that could not be exported.
 func (d *Directory) checkNewName(name string, kind model.Kind) error {
+	if kind != model.KindDirectory && keymap.DecodeName(name) == "" {
+		return status.Errorf(status.InvalidArgument, "the key of file %q would be that of its directory", name)
+	}
+	if d.GetKey(name, kind) == keymap.ReservedPrefix {
+		return status.Errorf(status.InvalidArgument, "prefix %q is reserved for the gateway", keymap.ReservedPrefix)
+	}
 	return cmp.Or(d.CheckKeyLength(name, kind), keymap.ValidateName(name))
 }
 

@@ -63,6 +63,7 @@ func receiveMove(txn *machine.Txn, move *Move) {
 		move.Command.Request.Target = chooseConflictLocation(txn, directory, target.location.Name, move.Entry.Stat.Inode, move.Command.Origin.Host)
 		installConflictingMove(txn, directory, move, target.location.Name)
 	default:
+		onEntryReplaced(target, &move.Entry)
 		unlinkEntry(txn, directory, target)
 		installMove(txn, directory, move)
 	}

@@ -103,6 +103,7 @@ func (keyTablePeer) ApplyExport(txn *machine.Txn, export *keytable.Export) []key
 		notices = append(notices, keytable.Notice{Key: key, Class: export.Class})
 	}
 	entry.Sync.Source, entry.Sync.Change, entry.Sync.Revision = object, export.Change, export.Revision
+	entry.Sync.Replaced = nil
 	entry.ReferToExport(txn, export.Revision, object)
 	putEntry(txn, entry)
 	return notices

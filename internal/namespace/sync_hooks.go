@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"cmp"
+
 	"duplexfs.dev/duplexfs/internal/keymap"
 	"duplexfs.dev/duplexfs/internal/machine"
 	"duplexfs.dev/duplexfs/internal/model"
@@ -25,6 +27,13 @@ func onEntryArrived(txn *machine.Txn, directory *Directory, entry *Entry, host s
 		prefixUpdated.Send(txn, entry.Stat.Inode.Home(), makePrefixUpdate(directory, entry))
 	} else if !entry.Unsaved {
 		markEntry(txn, directory, entry.location.Name)
+	}
+}
+
+// onEntryReplaced runs before a rename of successor unlinks the file target.
+func onEntryReplaced(target, successor *Entry) {
+	if successor.Creator != 0 && successor.Stat.Kind == target.Stat.Kind {
+		successor.Sync.Replaced = cmp.Or(target.Sync.Replaced, target.Sync.Source)
 	}
 }
 

@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"time"
+
 	"duplexfs.dev/duplexfs/internal/keymap"
 	"duplexfs.dev/duplexfs/internal/keytable"
 	"duplexfs.dev/duplexfs/internal/machine"
@@ -10,12 +12,14 @@ import (
 // bucketHost is the host of a conflict copy whose content an object client wrote.
 const bucketHost = "bucket"
 
+// maxClockSkew is the difference between two clocks beyond which S3 rejects a signature.
+const maxClockSkew = 15 * time.Minute
+
 // ApplyImport makes the entry at the path of a key reflect a version. It refuses the import if the
 // directory has moved or the entry is busy.
 func (keyTablePeer) ApplyImport(txn *machine.Txn, request *keytable.Import) bool {
 	directory, location, entry, err := findKeyEntry(txn, request.Directory, request.Key)
-	// A listed directory can have been renamed since the listing resolved it. Events cover it.
-	if err != nil || request.Mode == keytable.ImportListed && directory.Listed {
+	if err != nil {
 		return false
 	}
 	isMarkerKey := request.Key == directory.Prefix
@@ -97,9 +101,8 @@ func replaceContent(txn *machine.Txn, directory *Directory, location model.Locat
 	} else if !wasVisible {
 		touchDirectory(txn, directory, entry)
 	}
-	if !directory.Listed && request.Previous == "" {
-		// The object can be much older than its discovery, and so must not count as a racing write.
-		entry.Imported = &Stamp{Time: request.WriteTime}
+	if !directory.Listed && request.Previous == "" && time.Duration(txn.Time-request.WriteTime) > maxClockSkew {
+		entry.Imported = nil // the discovery of an old object is not a write that a rename can race with
 	}
 	return entry
 }

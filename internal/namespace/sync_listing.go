@@ -4,10 +4,10 @@ import (
 	"math"
 
 	"duplexfs.dev/duplexfs/internal/keymap"
+	"duplexfs.dev/duplexfs/internal/keytable"
 	"duplexfs.dev/duplexfs/internal/kv"
 	"duplexfs.dev/duplexfs/internal/machine"
 	"duplexfs.dev/duplexfs/internal/model"
-	"duplexfs.dev/duplexfs/internal/protocol"
 	"duplexfs.dev/duplexfs/internal/status"
 	"duplexfs.dev/duplexfs/internal/wire"
 )
@@ -62,6 +62,10 @@ func addSubdirectory(txn *machine.Txn, batch *SubdirectoryBatch, subdirectory Su
 	if existing != nil {
 		relocateEntry(txn, existing, keymap.EncodeAlias(component))
 	}
+	if !parent.Covers(CoverageEvents) { // events must restore the subdirectory if the file side removes it
+		parent.Sync.Coverage |= CoverageEvents
+		putDirectory(txn, parent)
+	}
 	attributes := batch.Attributes
 	attributes.ModifyTime, attributes.AccessTime = txn.Time, txn.Time
 	entry := newDirectoryEntry(txn, parent, location.Name, attributes, isKnownAbsent)
@@ -76,25 +80,61 @@ func addSubdirectory(txn *machine.Txn, batch *SubdirectoryBatch, subdirectory Su
 	return entry.Stat.Inode, nil
 }
 
-func extendCoverage(txn *machine.Txn, change *CoverageChange) (*wire.Empty, error) {
-	for _, id := range change.Directories {
-		directory, err := getDirectory(txn, id)
-		if status.Is(err, status.Pending) {
-			return nil, err
-		}
-		if err != nil || directory.Covers(change.Coverage) && (directory.Listed || !change.Listed) {
+// applyListings can fail with status.Pending after some writes, which a repetition skips.
+func applyListings(txn *machine.Txn, batch *ListingBatch) (*wire.Empty, error) {
+	for index := range batch.Listings {
+		listing := &batch.Listings[index]
+		directory, err := getDirectory(txn, listing.Directory)
+		if status.Is(err, status.Stale) {
 			continue
 		}
-		directory.Sync.Coverage |= change.Coverage
-		if change.Listed {
+		// A listed directory can have been renamed since the listing began. Events cover it.
+		if err == nil && !directory.Listed && len(listing.Objects) > 0 {
+			directory, err = adoptObjects(txn, directory, batch, listing.Objects)
+		}
+		if err != nil {
+			return nil, err
+		}
+		becomesListed := listing.IsLast && !directory.Listed
+		if becomesListed {
 			setListed(txn, directory)
+			if len(listing.Objects) == 0 && txn.Get(kv.MakeKey(tableEmptyCheck, uint64(directory.ID))) == nil {
+				queueEmptyCheck(txn, directory.ID, objectSide)
+			}
 		}
-		if change.IsEmpty && txn.Get(kv.MakeKey(tableEmptyCheck, uint64(id))) == nil {
-			queueEmptyCheck(txn, id, objectSide)
+		if becomesListed || !directory.Covers(listing.Coverage) {
+			directory.Sync.Coverage |= listing.Coverage
+			putDirectory(txn, directory)
 		}
-		putDirectory(txn, directory)
 	}
 	return nil, nil
+}
+
+// adoptObjects imports the objects whose keys are new to the key table, and returns the updated directory.
+func adoptObjects(txn *machine.Txn, directory *Directory, batch *ListingBatch, objects []ListedObject) (*Directory, error) {
+	if err := keytable.CheckGeneration(txn, batch.Generation); err != nil {
+		return nil, err
+	}
+	request := keytable.Import{Directory: directory.ID, Mode: keytable.ImportListed, Kind: model.KindFile, Attributes: batch.Attributes}
+	for _, object := range objects {
+		request.Key, request.Version, request.WriteTime = directory.Prefix+object.Component, object.Version, object.WriteTime
+		request.Attributes.ModifyTime, request.Attributes.AccessTime = object.WriteTime, object.WriteTime
+		keytable.AdoptListedKey(txn, keyTablePeer{}, &request)
+	}
+	return getDirectory(txn, directory.ID)
+}
+
+func saveCheckpoint(txn *machine.Txn, checkpoint *ImportCheckpoint) (*wire.Empty, error) {
+	if key := kv.MakeKey(tableCheckpoint, uint64(checkpoint.Directory)); len(checkpoint.Ranges) == 0 {
+		txn.Delete(key)
+	} else {
+		kv.SetRecord(txn, key, checkpoint)
+	}
+	return nil, nil
+}
+
+func getCheckpoint(view *machine.View, query *ImportCheckpoint) (*ImportCheckpoint, error) {
+	return kv.GetRecord[ImportCheckpoint](view, kv.MakeKey(tableCheckpoint, uint64(query.Directory))), nil
 }
 
 func setListed(txn *machine.Txn, directory *Directory) {
@@ -140,11 +180,16 @@ func getSummary(view *machine.View, location *model.Location) (*EntrySummaries, 
 	return summaries, nil
 }
 
-func listSummaries(view *machine.View, request *protocol.ReadDirectoryRequest) (*EntrySummaries, error) {
-	summaries := &EntrySummaries{}
-	scanEntries(view, request.Directory, request.After, func(location model.Location, value []byte) bool {
-		summaries.addEntry(decodeEntry(location, value))
-		return len(summaries.Entries) < int(request.Limit)
+func listSummaries(view *machine.View, query *SummaryQuery) (*EntrySummaries, error) {
+	summaries, visitCount := &EntrySummaries{}, 0
+	scanEntries(view, query.Directory, query.After, func(location model.Location, value []byte) bool {
+		if !query.OnlyDirectories || kv.DecodeRecord[EntryHeader](value).Stat.Kind == model.KindDirectory {
+			summaries.addEntry(decodeEntry(location, value))
+		}
+		if visitCount++; visitCount == query.Limit {
+			summaries.Next = location.Name
+		}
+		return visitCount < query.Limit
 	})
 	return summaries, nil
 }

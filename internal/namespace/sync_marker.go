@@ -105,6 +105,11 @@ func checkEmptyDirectories(txn *machine.Txn, list *DirectoryList) (*wire.Empty, 
 	for _, id := range list.Directories {
 		key := kv.MakeKey(tableEmptyCheck, uint64(id))
 		remover := txn.Get(key)
+		if len(remover) == 1 { // the check takes two passes, so it waits for at least one interval
+			txn.Set(key, []byte{remover[0], 1})
+			txn.Emit(EmptyCheckQueued{})
+			continue
+		}
 		txn.Delete(key)
 		directory, err := getDirectory(txn, id)
 		if remover == nil || err != nil || !directory.Listed || getMarker(txn, id) != nil || hasVisibleEntry(txn, id) {

@@ -7,14 +7,15 @@ import (
 	"duplexfs.dev/duplexfs/internal/kv"
 	"duplexfs.dev/duplexfs/internal/machine"
 	"duplexfs.dev/duplexfs/internal/model"
-	"duplexfs.dev/duplexfs/internal/protocol"
 	"duplexfs.dev/duplexfs/internal/wire"
 )
 
 const (
-	tableWalk        = 0x50 // directory: WalkInfo
-	tableEmptyCheck  = 0x51 // directory: side that removed an entry last
-	tableVacatedName = 0x52 // directory, name of a subdirectory that left an unlisted directory
+	tableWalk         = 0x50 // directory: WalkInfo
+	tableEmptyCheck   = 0x51 // directory: side that removed an entry last
+	tableVacatedName  = 0x52 // directory, name of a subdirectory that left an unlisted directory
+	tableCheckpoint   = 0x53 // directory: ImportCheckpoint
+	tableScanPosition = 0x54 // DirectoryPage
 )
 
 // Operations of the reconcile workers.
@@ -26,15 +27,18 @@ var (
 	// AddSubdirectories creates the implicit directories that are missing. It returns the id of each
 	// directory, or 0 where the parent is stale or is known not to have that subdirectory.
 	AddSubdirectories = machine.NewCommand[SubdirectoryBatch, DirectoryList](332, "namespace.add_subdirectories")
-	// ExtendCoverage records the start or the end of listings.
-	ExtendCoverage = machine.NewCommand[CoverageChange, wire.Empty](333, "namespace.extend_coverage")
+	// ApplyListings records the start, the objects and the end of listings.
+	ApplyListings = machine.NewCommand[ListingBatch, wire.Empty](333, "namespace.apply_listings")
+	// SaveCheckpoint stores a checkpoint, or deletes it if it has no ranges. GetCheckpoint reads it.
+	SaveCheckpoint = machine.NewCommand[ImportCheckpoint, wire.Empty](344, "namespace.save_checkpoint")
+	GetCheckpoint  = machine.NewQuery[ImportCheckpoint, ImportCheckpoint](345, "namespace.get_checkpoint")
 	// SetMetadata completes the entries that still have NeedsMetadata.
 	SetMetadata = machine.NewCommand[MetadataBatch, wire.Empty](334, "namespace.set_metadata")
 	// GetSummary returns the visible entry at a location, if there is one. The empty name is the
 	// directory's marker.
 	GetSummary = machine.NewQuery[model.Location, EntrySummaries](335, "namespace.get_summary")
 	// ListSummaries returns a page of visible entries, even of an unlisted directory.
-	ListSummaries = machine.NewQuery[protocol.ReadDirectoryRequest, EntrySummaries](336, "namespace.list_summaries")
+	ListSummaries = machine.NewQuery[SummaryQuery, EntrySummaries](336, "namespace.list_summaries")
 	// GetPrefixUpdate goes to the shard of a directory's entry, and UpdatePrefix to its home. Together
 	// they update a prefix before the parent's walk does.
 	GetPrefixUpdate = machine.NewQuery[model.FileRef, PrefixUpdate](337, "namespace.get_prefix_update")
@@ -49,6 +53,9 @@ var (
 	CheckEmptyDirectories = machine.NewCommand[DirectoryList, wire.Empty](342, "namespace.check_empty_directories")
 	// ListDirectories returns the directories whose home is the shard.
 	ListDirectories = machine.NewQuery[DirectoryPage, DirectoryRecords](343, "namespace.list_directories")
+	// SaveScanPosition and GetScanPosition let a new leader continue the repair scan.
+	SaveScanPosition = machine.NewCommand[DirectoryPage, wire.Empty](346, "namespace.save_scan_position")
+	GetScanPosition  = machine.NewQuery[wire.Empty, DirectoryPage](347, "namespace.get_scan_position")
 )
 
 var (
@@ -70,7 +77,9 @@ func registerSync(registry *machine.Registry) {
 	GetExportSource.Handle(registry, getExportSource)
 	MarkEntry.Handle(registry, markLocation)
 	AddSubdirectories.Handle(registry, addSubdirectories)
-	ExtendCoverage.Handle(registry, extendCoverage)
+	ApplyListings.Handle(registry, applyListings)
+	SaveCheckpoint.Handle(registry, saveCheckpoint)
+	GetCheckpoint.Handle(registry, getCheckpoint)
 	SetMetadata.Handle(registry, setMetadata)
 	GetSummary.Handle(registry, getSummary)
 	ListSummaries.Handle(registry, listSummaries)
@@ -84,6 +93,13 @@ func registerSync(registry *machine.Registry) {
 	ListEmptyChecks.Handle(registry, listEmptyChecks)
 	CheckEmptyDirectories.Handle(registry, checkEmptyDirectories)
 	ListDirectories.Handle(registry, listDirectories)
+	SaveScanPosition.Handle(registry, func(txn *machine.Txn, page *DirectoryPage) (*wire.Empty, error) {
+		kv.SetRecord(txn, []byte{tableScanPosition}, page)
+		return nil, nil
+	})
+	GetScanPosition.Handle(registry, func(view *machine.View, _ *wire.Empty) (*DirectoryPage, error) {
+		return kv.GetRecord[DirectoryPage](view, []byte{tableScanPosition}), nil
+	})
 
 	prefixUpdated.Handle(registry, updatePrefix)
 	markerChanged.Handle(registry, changeMarker)

@@ -1,10 +1,14 @@
 package namespace
 
-import "duplexfs.dev/duplexfs/internal/model"
+import (
+	"duplexfs.dev/duplexfs/internal/keytable"
+	"duplexfs.dev/duplexfs/internal/model"
+)
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple EntrySync DirectorySync PrefixOrder PrefixUpdate KeyLocation ExportSource Subdirectory SubdirectoryBatch
-//msgp:vartuple DirectoryList CoverageChange Metadata MetadataBatch EntrySummary EntrySummaries WalkPosition WalkInfo WalkList DirectoryPage DirectoryRecords
+//msgp:vartuple DirectoryList ListedObject Listing ListingBatch KeyRange ImportCheckpoint SummaryQuery
+//msgp:vartuple Metadata MetadataBatch EntrySummary EntrySummaries WalkPosition WalkInfo WalkList DirectoryPage DirectoryRecords
 
 // EntrySync relates an inode to the bucket. It moves with the inode.
 type EntrySync struct {
@@ -16,6 +20,9 @@ type EntrySync struct {
 	// Change and Revision are the values that the entry had when it equalled Source.
 	Change   uint64
 	Revision model.Revision
+	// Replaced is the source of the file that a temporary file was renamed over. That is how editors
+	// save, so the next export inherits its metadata.
+	Replaced *model.ObjectRef
 }
 
 // Coverage says how much of the bucket a directory reflects. It only gains bits.
@@ -90,13 +97,48 @@ type SubdirectoryBatch struct {
 // DirectoryList is a list of directories.
 type DirectoryList struct{ Directories []model.InodeID }
 
-// CoverageChange is the request of ExtendCoverage.
-type CoverageChange struct {
-	Directories []model.InodeID
-	Coverage    Coverage
-	Listed      bool
-	// IsEmpty says that the listing found no key.
-	IsEmpty bool
+// ListedObject is the current version of a key in a listing.
+type ListedObject struct {
+	Component string
+	Version   keytable.Version
+	WriteTime int64
+}
+
+// Listing is a part of the first listing of one directory.
+type Listing struct {
+	Directory model.InodeID
+	Objects   []ListedObject
+	// Coverage is added to the directory's. IsLast makes the directory listed.
+	Coverage Coverage
+	IsLast   bool
+}
+
+// ListingBatch is the request of ApplyListings.
+type ListingBatch struct {
+	Listings []Listing
+	// Generation is the key table's generation before the bucket was asked.
+	Generation uint64
+	Attributes model.Attributes
+}
+
+// KeyRange is the keys above After, up to and including Last.
+type KeyRange struct {
+	After string
+	Last  string
+}
+
+// ImportCheckpoint is the remaining work of the import of a subtree.
+type ImportCheckpoint struct {
+	Directory model.InodeID
+	Ranges    []KeyRange
+}
+
+// SummaryQuery is the request of ListSummaries. It examines up to Limit entries after the name After.
+type SummaryQuery struct {
+	Directory       model.InodeID
+	After           string
+	Limit           int
+	OnlyDirectories bool
 }
 
 // Metadata completes an entry that came from a listing. A Kind of 0 keeps the defaults.
@@ -121,7 +163,11 @@ type EntrySummary struct {
 }
 
 // EntrySummaries is a list of entries in name order.
-type EntrySummaries struct{ Entries []EntrySummary }
+type EntrySummaries struct {
+	Entries []EntrySummary
+	// Next is the After of the next page, or empty.
+	Next string
+}
 
 // WalkPosition is the request and the response of AdvanceWalks.
 type WalkPosition struct {

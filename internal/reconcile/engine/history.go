@@ -1,0 +1,141 @@
+package engine
+
+import (
+	"context"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/bucket"
+	"duplexfs.dev/duplexfs/internal/keytable"
+	"duplexfs.dev/duplexfs/internal/model"
+	"duplexfs.dev/duplexfs/internal/sabotage"
+)
+
+// historyItem is a version or a delete marker in the history of a key.
+type historyItem struct {
+	keytable.Version
+	isMarker bool
+}
+
+// readHistory returns the history of key, newest first, down to the oldest of versions. If one of
+// them does not exist, that is the whole history.
+func (e *Engine) readHistory(ctx context.Context, key string, versions ...model.VersionID) ([]historyItem, error) {
+	var history []historyItem
+	remainingCount := len(versions)
+	err := e.Store.ScanHistory(ctx, key, func(version *bucket.Version) bool {
+		history = append(history, historyItem{keytable.NewVersion(&version.ObjectRef), version.IsDeleteMarker})
+		if slices.Contains(versions, version.Version) {
+			remainingCount--
+		}
+		return remainingCount > 0
+	})
+	return history, err
+}
+
+// resolveIntent records the outcome of a write whose reply was lost, or fails with ErrWritePending.
+func (e *Engine) resolveIntent(ctx context.Context, state keyState) error {
+	record := &state.Record
+	isSettled := e.Clock.Now() >= state.SettleTime
+	if record.Intent.IsDelete() && !isSettled {
+		return ErrWritePending // a delete marker has no metadata that could identify it earlier
+	}
+	history, err := e.readHistory(ctx, state.Name, record.Base.ID)
+	if err != nil {
+		return err
+	}
+	var written keytable.Version
+	if record.Intent.IsDelete() {
+		written = findDeleteMarker(history, record.Base.ETag)
+	} else if written, err = e.findExport(ctx, state.Name, history, record.Intent.ID, record.Intent.Size); err != nil {
+		return err
+	}
+	if !written.Exists() && !isSettled {
+		return ErrWritePending
+	}
+	return e.finishWrite(ctx, state, &keytable.Outcome{Applied: written.Exists(), Version: written})
+}
+
+// findDeleteMarker returns the newest marker that a delete with the condition etag can have created.
+// If an object client created it instead, the audit restores a deleted version, which loses no data.
+func findDeleteMarker(history []historyItem, etag string) keytable.Version {
+	for index := 1; index < len(history); index++ {
+		if history[index-1].isMarker && !history[index].isMarker && history[index].ETag == etag {
+			return history[index-1].Version
+		}
+	}
+	return keytable.Version{}
+}
+
+// findExport returns the oldest version in history with the export id. Any newer one is an object
+// client's copy of it.
+func (e *Engine) findExport(ctx context.Context, key string, history []historyItem, id string, size uint64) (keytable.Version, error) {
+	for _, item := range slices.Backward(history) {
+		if item.isMarker || item.Size != size {
+			continue
+		}
+		object, err := e.headObject(ctx, key, item.ID)
+		if found, _ := parseExportMetadata(object); err != nil || found == id {
+			return item.Version, err
+		}
+	}
+	return keytable.Version{}, nil
+}
+
+// auditVersions rescues each of announced that lies directly below a gateway write which did not
+// mean to replace it. S3 permits that if the ETags are equal or the version is a multipart upload.
+func (e *Engine) auditVersions(ctx context.Context, state keyState, announced []model.VersionID, current model.VersionID) error {
+	if state.Record.History == nil || sabotage.IsDisabled(sabotage.Audit) {
+		return nil
+	}
+	suspects := slices.DeleteFunc(slices.Clone(announced), func(version model.VersionID) bool {
+		return version == current || state.Record.Knows(version)
+	})
+	if len(suspects) == 0 {
+		return nil
+	}
+	auditCount.Inc()
+	history, err := e.readHistory(ctx, state.Name, suspects...)
+	for index := 1; err == nil && index < len(history); index++ {
+		above, suspect := history[index-1], history[index]
+		if !slices.Contains(suspects, suspect.ID) {
+			continue
+		}
+		var isBuried bool
+		if isBuried, err = e.isBuriedBy(ctx, state, above, suspect.ID); isBuried && err == nil {
+			mode := keytable.ImportBuried
+			if above.isMarker && index == 1 {
+				mode = keytable.ImportRestored
+			}
+			err = e.rescueVersion(ctx, state.Key, suspect.ID, mode)
+		}
+	}
+	return err
+}
+
+func (e *Engine) isBuriedBy(ctx context.Context, state keyState, above historyItem, suspect model.VersionID) (bool, error) {
+	if above.isMarker {
+		return state.Record.History.IsBuriedByDeletion(above.ID, suspect), nil
+	}
+	object, err := e.headObject(ctx, state.Name, above.ID)
+	id, replaced := parseExportMetadata(object)
+	if id == "" || replaced == suspect {
+		return false, err
+	}
+	history, err := e.readHistory(ctx, state.Name, replaced)
+	if err != nil {
+		return false, err
+	}
+	original, err := e.findExport(ctx, state.Name, history, id, above.Size)
+	return original.ID == above.ID, err
+}
+
+func (e *Engine) rescueVersion(ctx context.Context, key *Key, version model.VersionID, mode keytable.ImportMode) error {
+	state, err := e.readSettledState(ctx, key)
+	if err != nil {
+		return err
+	}
+	object, err := e.headObject(ctx, key.Name, version)
+	if object == nil {
+		return err
+	}
+	return e.deliverVersion(ctx, state, object, mode)
+}

@@ -1,0 +1,140 @@
+package engine
+
+import (
+	"context"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/bucket"
+	"duplexfs.dev/duplexfs/internal/keymap"
+	"duplexfs.dev/duplexfs/internal/keytable"
+	"duplexfs.dev/duplexfs/internal/model"
+	"duplexfs.dev/duplexfs/internal/namespace"
+)
+
+// IsEmpty reports whether there is no reason to check the key.
+func (h *Hints) IsEmpty() bool {
+	return len(h.Created) == 0 && len(h.Markers) == 0 && !h.HasOtherEvent && !h.IsForced && !h.NeedsExport
+}
+
+// Merge adds the reasons of other to h.
+func (h *Hints) Merge(other Hints) {
+	h.Created, h.Markers = appendMissing(h.Created, other.Created), appendMissing(h.Markers, other.Markers)
+	h.HasOtherEvent, h.IsForced = h.HasOtherEvent || other.HasOtherEvent, h.IsForced || other.IsForced
+	h.NeedsExport = h.NeedsExport || other.NeedsExport
+}
+
+func appendMissing(list, additions []model.VersionID) []model.VersionID {
+	for _, version := range additions {
+		if !slices.Contains(list, version) {
+			list = append(list, version)
+		}
+	}
+	return list
+}
+
+func (h *Hints) areKnownTo(record *keytable.Record) bool {
+	isUnknown := func(version model.VersionID) bool { return !record.Knows(version) }
+	return !h.IsForced && !h.HasOtherEvent && !slices.ContainsFunc(h.Created, isUnknown) && !slices.ContainsFunc(h.Markers, isUnknown)
+}
+
+// ImportKey returns once the effect of hints is durable: the namespace has the version that was
+// current at some time during the call, and every announced version that the gateway buried.
+func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
+	return e.repeatWhileStale(ctx, func() error {
+		state, err := e.readSettledState(ctx, key)
+		if err != nil || hints.areKnownTo(&state.Record) {
+			return err
+		}
+		isNew := state.Record.Sequence == 0
+		if isNew && !hints.IsForced {
+			if isCovered, err := e.checkCoverage(ctx, key.Name, &hints); err != nil || !isCovered {
+				return err
+			}
+		}
+		current, err := e.headObject(ctx, key.Name, "")
+		switch {
+		case err != nil:
+		case getVersionID(current) != state.Record.Base.ID:
+			err = e.deliverVersion(ctx, state, current, keytable.ImportCurrent)
+		case isNew && (len(hints.Markers) > 0 || hints.HasOtherEvent):
+			// The tombstone keeps a listing that began before the delete from importing the key.
+			err = e.advanceRecord(ctx, state, keytable.Transition{Import: &keytable.Import{}})
+		}
+		if err != nil {
+			return err
+		}
+		return e.auditVersions(ctx, state, hints.Created, getVersionID(current))
+	})
+}
+
+// deliverVersion imports object, or the absence of the key if object is nil. It resolves the path
+// after object was observed, so an object that was written after a rename stays at its key.
+func (e *Engine) deliverVersion(ctx context.Context, state keyState, object *bucket.Object, mode keytable.ImportMode) error {
+	prefix, _ := keymap.SplitKey(state.Name)
+	request, resolve := &keytable.Import{Mode: mode}, e.findDirectory
+	if object != nil {
+		request.Version, request.WriteTime = keytable.NewVersion(&object.ObjectRef), object.LastModified.UnixNano()
+		request.Kind, request.Attributes = e.getAttributes(object)
+		resolve = e.createDirectories
+	}
+	var err error
+	if request.Directory, err = resolve(ctx, prefix); err != nil {
+		return err
+	}
+	isAccepted, err := e.applyImport(ctx, state, request)
+	if err != nil {
+		return err
+	}
+	if !isAccepted {
+		return e.refreshForRetry(ctx, request.Directory)
+	}
+	importCount.Inc()
+	return nil
+}
+
+func (e *Engine) applyImport(ctx context.Context, state keyState, request *keytable.Import) (isAccepted bool, err error) {
+	isApplied, err := e.ApplyTransition(ctx, state.guardTransition(keytable.Transition{Import: request}))
+	if !isApplied || request.Directory == 0 || request.Directory.Home() == keytable.GetShard(state.Name, e.Caller.ShardCount()) {
+		return isApplied, err
+	}
+	answered, err := e.getRecord(ctx, state.Name)
+	if err != nil {
+		return false, err
+	}
+	if request.Mode == keytable.ImportCurrent {
+		return answered.Record.Base.ID == request.Version.ID, nil
+	}
+	return answered.Record.Knows(request.Version.ID), nil
+}
+
+// checkCoverage reports whether the events of a key without a record must be imported. They need not
+// be if its path ends in a directory that is not in use, whose first listing will find the key.
+func (e *Engine) checkCoverage(ctx context.Context, key string, hints *Hints) (bool, error) {
+	prefix, _ := keymap.SplitKey(key)
+	if e.CoveredPrefixes != nil {
+		if _, isCached := e.CoveredPrefixes.GetIfPresent(prefix); isCached {
+			return true, nil
+		}
+	}
+	id, missing, err := e.resolvePrefix(ctx, prefix)
+	for ; err == nil && id != 0; missing = missing[1:] {
+		var directory *namespace.Directory
+		if directory, err = e.getDirectory(ctx, id); err != nil {
+			return false, err
+		}
+		if !directory.Covers(namespace.CoverageEvents) {
+			if len(hints.Markers) > 0 || hints.HasOtherEvent {
+				return false, e.listIfEmpty(ctx, directory)
+			}
+			return false, nil
+		}
+		if len(missing) == 0 || len(hints.Created) == 0 || directory.Listed {
+			break
+		}
+		id, err = e.addSubdirectory(ctx, id, missing[0], true)
+	}
+	if err == nil && e.CoveredPrefixes != nil {
+		e.CoveredPrefixes.Set(prefix, struct{}{})
+	}
+	return true, err
+}

@@ -1,0 +1,177 @@
+package reconcile
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"duplexfs.dev/duplexfs/internal/bucket"
+	"duplexfs.dev/duplexfs/internal/clock"
+	"duplexfs.dev/duplexfs/internal/model"
+	"duplexfs.dev/duplexfs/internal/namespace"
+	"duplexfs.dev/duplexfs/internal/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/wire"
+)
+
+const (
+	// minScanPeriod is the least time between two scans of a directory.
+	minScanPeriod   = 15 * time.Second
+	minScanPageCost = 100
+	maxScanPageCost = 1000
+	// scanPageLength is the number of directories between two checkpoints.
+	scanPageLength = 256
+
+	// openedNameDelay is the time from the use of a name to its check. All uses meanwhile share it.
+	openedNameDelay       = 40 * time.Second
+	maxOpenedNameCount    = 500_000
+	openedNameConcurrency = 64
+)
+
+// scanDirectories compares each listed directory of the shard with the bucket, over and over.
+func (t *term) scanDirectories(ctx context.Context) error {
+	if t.leader.Shard == model.RootDirectory.Home() {
+		if err := t.listSmallRoot(ctx); err != nil {
+			return err
+		}
+	}
+	page, err := namespace.GetScanPosition.Call(ctx, t.leader, t.leader.Shard, &wire.Empty{})
+	for start := time.Now(); err == nil && clock.Sleep(ctx, minScanPeriod-time.Since(start)) == nil; {
+		start = time.Now()
+		err = t.finishScanPass(ctx, page)
+	}
+	return err
+}
+
+// listSmallRoot lists the root if that takes one request. In a new bucket every directory is then
+// imported from its events, and needs no listing of its own.
+func (t *term) listSmallRoot(ctx context.Context) error {
+	root, err := t.engine.GetCurrentDirectory(ctx, model.RootDirectory)
+	if err != nil || root.Listed {
+		return err
+	}
+	page, err := t.service.bucket.List(ctx, bucket.ListRequest{Delimiter: "/"})
+	if err != nil || page.IsTruncated {
+		return err
+	}
+	return t.service.ListDirectory(ctx, model.RootDirectory, false)
+}
+
+// finishScanPass scans the directories from page on, and resets page.
+func (t *term) finishScanPass(ctx context.Context, page *namespace.DirectoryPage) error {
+	s := t.service
+	repair := engine.Repair{
+		Engine: &t.engine, ImportKeys: s.importScannedKeys,
+		Throttle: func(ctx context.Context, itemCount int) error {
+			scannedVersionCount.Add(float64(itemCount))
+			return s.scanLimiter.WaitN(ctx, min(max(itemCount, minScanPageCost), maxScanPageCost))
+		},
+		NeedsAudit: func(key string, version model.VersionID) bool {
+			_, isAudited := s.auditedVersions.GetIfPresent(hashKeyVersion(key, version))
+			return !isAudited
+		},
+	}
+	for page.Limit = scanPageLength; ; {
+		records, err := namespace.ListDirectories.Call(ctx, t.leader, t.leader.Shard, page)
+		if err != nil {
+			return err
+		}
+		for _, directory := range records.Directories {
+			if !directory.Listed {
+				continue
+			}
+			if err := repair.ComparePrefix(ctx, directory.Prefix); err != nil {
+				if err := clock.Sleep(ctx, time.Second); err != nil {
+					return err
+				}
+				slog.Debug("the scan skips a directory", "prefix", directory.Prefix, "error", err)
+			}
+		}
+		previous := page.After
+		if page.After = 0; len(records.Directories) == page.Limit {
+			page.After = records.Directories[page.Limit-1].ID
+		}
+		if page.After != previous {
+			_, err = namespace.SaveScanPosition.Call(ctx, t.leader, t.leader.Shard, page)
+		}
+		if err != nil || page.After == 0 {
+			return err
+		}
+	}
+}
+
+func hashKeyVersion(key string, version model.VersionID) uint64 {
+	return xxhash.Sum64String(key + "\x00" + string(version))
+}
+
+// importScannedKeys is the engine.Importer of the scan. A key that fails waits for the next pass.
+func (s *Service) importScannedKeys(ctx context.Context, keys []engine.KeyHints) error {
+	if _, err := s.importOnce(ctx, keys, false); err != nil {
+		return ctx.Err()
+	}
+	for _, key := range keys {
+		for _, version := range key.Hints.Created {
+			s.auditedVersions.Set(hashKeyVersion(key.Key, version), struct{}{})
+		}
+	}
+	return nil
+}
+
+// openedNames is the queue of names whose check is due after openedNameDelay.
+type openedNames struct {
+	mutex   sync.Mutex
+	members map[model.Location]struct{}
+	queue   []openedName
+}
+
+type openedName struct {
+	location model.Location
+	dueTime  time.Duration
+}
+
+// NoteOpen schedules a check of a name that is in use, which heals a lost event. It does not block.
+func (s *Service) NoteOpen(location model.Location) {
+	names := &s.openedNames
+	names.mutex.Lock()
+	defer names.mutex.Unlock()
+	if _, isQueued := names.members[location]; isQueued || len(names.queue) >= maxOpenedNameCount {
+		return
+	}
+	if names.members == nil {
+		names.members = map[model.Location]struct{}{}
+	}
+	names.members[location] = struct{}{}
+	names.queue = append(names.queue, openedName{location, clock.Now() + openedNameDelay})
+}
+
+func (n *openedNames) takeDueName() (location model.Location, isDue bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if len(n.queue) == 0 || n.queue[0].dueTime > clock.Now() {
+		return location, false
+	}
+	location, n.queue = n.queue[0].location, n.queue[1:]
+	delete(n.members, location)
+	return location, true
+}
+
+func (s *Service) checkOpenedNames(ctx context.Context) {
+	var workers errgroup.Group
+	workers.SetLimit(openedNameConcurrency)
+	for clock.Sleep(ctx, 200*time.Millisecond) == nil {
+		for first, isDue := s.openedNames.takeDueName(); isDue; first, isDue = s.openedNames.takeDueName() {
+			workers.Go(func() error {
+				for location, isDue := first, true; isDue; location, isDue = s.openedNames.takeDueName() {
+					if engine.IgnoreStale(s.engine.CheckName(ctx, location, s.importKeys)) != nil {
+						s.NoteOpen(location)
+					}
+				}
+				return nil
+			})
+		}
+	}
+	_ = workers.Wait()
+}
