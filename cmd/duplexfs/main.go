@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"duplexfs.dev/duplexfs/internal/verify/fileagent"
 )
 
 // rootCommand is extended by the init function of each file in this package.
@@ -20,6 +22,7 @@ var rootCommand = &cobra.Command{
 }
 
 func main() {
+	fileagent.ServeIfRequested()
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	err := rootCommand.ExecuteContext(ctx)
 	stop()

@@ -16,7 +16,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/verify"
 	"duplexfs.dev/duplexfs/internal/verify/check"
 	"duplexfs.dev/duplexfs/internal/verify/faults"
-	"duplexfs.dev/duplexfs/internal/verify/fileagent"
 	"duplexfs.dev/duplexfs/internal/verify/testbuild"
 )
 
@@ -74,11 +73,7 @@ Faults:
 			return testbuild.BuildPackage(command.Context(), "duplexfs.dev/duplexfs/cmd/duplexfs", args[0])
 		},
 	})
-	rootCommand.AddCommand(command, &cobra.Command{
-		Use:    fileagent.Argument,
-		Hidden: true,
-		RunE:   func(*cobra.Command, []string) error { return fileagent.Serve() },
-	})
+	rootCommand.AddCommand(command)
 }
 
 func runVerify(ctx context.Context, options *verifyOptions) (err error) {

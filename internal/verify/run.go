@@ -59,7 +59,7 @@ type run struct {
 	reader   *stateReader
 }
 
-// Run executes one seed. The current executable must call fileagent.Serve for fileagent.Argument.
+// Run executes one seed. The current executable must call fileagent.ServeIfRequested.
 func Run(ctx context.Context, config Config) *Report {
 	r := &run{Config: config, report: &Report{Seed: config.Seed}}
 	if err := r.executeInDirectory(ctx); err != nil {

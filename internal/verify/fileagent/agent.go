@@ -37,9 +37,9 @@ type Agent struct {
 	decoder *gob.Decoder
 }
 
-// Start runs the current executable with Argument and attaches it to the mount at mountPath.
+// Start runs the current executable as an agent and attaches it to the mount at mountPath.
 func Start(mountPath string) (*Agent, error) {
-	command := exec.Command("/proc/self/exe", Argument)
+	command := exec.Command("/proc/self/exe", agentArgument)
 	// Preemption signals would interrupt blocking calls with EINTR.
 	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GODEBUG=asyncpreemptoff=1")
 	input, inputErr := command.StdinPipe()

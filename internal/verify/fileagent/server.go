@@ -10,13 +10,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
 
-// Argument is the command-line argument for which the executable must call Serve.
-const Argument = "file-agent"
+const agentArgument = "file-agent"
 
 type systemCall string
 
@@ -62,8 +63,19 @@ type Entry struct {
 	IsDirectory bool
 }
 
-// Serve executes the requests on standard input until it is closed.
-func Serve() error {
+// ServeIfRequested must be called first by every executable that calls Start. In a process that
+// Start created, it executes the requests on standard input until that is closed, and then exits.
+func ServeIfRequested() {
+	if !slices.Equal(os.Args[1:], []string{agentArgument}) {
+		return
+	}
+	if err := serveRequests(); err != nil {
+		log.Fatal(err)
+	}
+	os.Exit(0)
+}
+
+func serveRequests() error {
 	decoder, encoder := gob.NewDecoder(os.Stdin), gob.NewEncoder(os.Stdout)
 	state := server{root: -1}
 	for {
