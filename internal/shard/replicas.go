@@ -9,6 +9,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/cluster"
 	"duplexfs.dev/duplexfs/internal/placement"
+	"duplexfs.dev/duplexfs/internal/replication"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 	transferInterval = 3 * time.Second
 
 	handOffTimeout       = 3 * time.Second
-	handOffRetryInterval = 500 * time.Millisecond
+	handOffRetryInterval = 5 * time.Millisecond
 )
 
 // applyPlacement starts the changes that bring the led shards closer to the Topology.
@@ -31,7 +32,7 @@ func (n *Node) applyPlacement(reports []placement.ShardReport) {
 		}
 		if expected := topology.Shards[report.Shard]; !slices.Equal(report.Target, expected.Replicas) {
 			leader.startReplicaChange(expected.Replicas)
-		} else if expected.Leader != n.ID() && topology.IsUp(expected.Leader) && (report.IsHealthy || n.isImpaired.Load()) {
+		} else if expected.Leader != n.ID() && topology.IsUp(expected.Leader) {
 			leader.startTransfer(expected.Leader)
 		}
 	}
@@ -60,29 +61,25 @@ func (l *Leader) startTransfer(target cluster.NodeID) {
 	slog.Debug("transferring leadership", "shard", l.Shard, "target", target, "error", err)
 }
 
-// handOffLeadership spares the cluster an election timeout when this node stops.
+// handOffLeadership spares the cluster an election timeout when this node stops. Terms that begin
+// meanwhile are ignored, so that nodes which stop together do not pass shards back and forth.
 func (n *Node) handOffLeadership() {
 	n.isStopping.Store(true)
-	var lastAttempt time.Time
-	for start := time.Now(); time.Since(start) < handOffTimeout; time.Sleep(5 * time.Millisecond) {
-		topology := n.router.Topology()
-		isDue := time.Since(lastAttempt) > handOffRetryInterval
-		if isDue {
-			lastAttempt = time.Now()
-		}
-		remainingCount := 0
-		for _, group := range n.host.GetStatus() {
-			successors := slices.DeleteFunc(slices.Clone(group.Voters), func(id cluster.NodeID) bool { return id == n.ID() || !topology.IsUp(id) })
-			if !group.IsLeader || len(successors) == 0 {
-				continue
-			}
-			remainingCount++
-			if isDue {
-				_ = n.host.TransferLeader(group.Group, successors[rand.N(len(successors))])
-			}
-		}
-		if remainingCount == 0 {
-			return
+	groups := n.host.GetStatus()
+	for start := time.Now(); len(groups) > 0 && time.Since(start) < handOffTimeout; time.Sleep(handOffRetryInterval) {
+		groups = slices.DeleteFunc(groups, func(group replication.GroupStatus) bool { return !n.continueHandOff(group) })
+	}
+}
+
+// continueHandOff reports whether the term of group is still being handed to another voter.
+func (n *Node) continueHandOff(group replication.GroupStatus) bool {
+	if leader := n.leaders[group.Group].Load(); leader == nil || leader.Term != group.Term {
+		return false
+	}
+	for _, index := range rand.Perm(len(group.Voters)) {
+		if successor := group.Voters[index]; successor != n.ID() && n.host.TransferLeader(group.Group, successor) == nil {
+			return true
 		}
 	}
+	return false
 }
