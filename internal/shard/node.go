@@ -23,8 +23,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/machine"
 	"duplexfs.dev/duplexfs/internal/pki"
 	"duplexfs.dev/duplexfs/internal/placement"
+	"duplexfs.dev/duplexfs/internal/replication"
 	"duplexfs.dev/duplexfs/internal/rpc"
-	"duplexfs.dev/duplexfs/internal/shard/replication"
 )
 
 // Node is one member of a cluster, and a machine.Caller for all of its shards.
@@ -232,8 +232,8 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	stopServing()
 	n.router.Close()
-	n.host.Close()
-	err = tasks.Wait()
+	err = n.host.Close()
+	err = errors.Join(tasks.Wait(), err)
 	for shard := range n.leaders {
 		n.replaceLeader(machine.ShardID(shard), nil)
 	}

@@ -8,7 +8,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/disk"
 	"duplexfs.dev/duplexfs/internal/kv"
 	"duplexfs.dev/duplexfs/internal/machine"
-	"duplexfs.dev/duplexfs/internal/shard/replication"
+	"duplexfs.dev/duplexfs/internal/replication"
 	"duplexfs.dev/duplexfs/internal/wire"
 )
 
