@@ -82,7 +82,7 @@ func (r *Router) Bulk() *Router { return r.bulk }
 // Close closes every connection. Later calls fail with status.Unavailable.
 func (r *Router) Close() { r.cancel() }
 
-// Removed is closed when another node reports that the local node was removed from the cluster.
+// Removed is closed when r learns that the local node was removed from the cluster.
 func (r *Router) Removed() <-chan struct{} { return r.removed.Done() }
 
 // Topology returns the newest Topology that r has seen. It is empty before Connect.
@@ -110,6 +110,9 @@ func (r *Router) OfferTopology(topology *Topology) {
 		if shard >= len(previous.Shards) || previous.Shards[shard].Leader != placement.Leader {
 			r.leaders[shard].Store(placement.Leader)
 		}
+	}
+	if member := topology.GetMember(r.localID); member != nil && member.State == StateRemoved {
+		r.setRemoved()
 	}
 	r.topology.Store(topology)
 	close(r.changed)

@@ -106,7 +106,7 @@ func (c *controller) pollNode(ctx context.Context, id cluster.NodeID) {
 	for {
 		topology, changed := c.router.WatchTopology()
 		if topology.GetMember(id).State == cluster.StateRemoved {
-			return
+			return // the node learns of its removal when its peers refuse it
 		}
 		request := &PollRequest{}
 		if reportedVersion != topology.Version {

@@ -63,9 +63,6 @@ func (n *Node) followTopology(ctx context.Context, initial *cluster.Topology) er
 		if err := n.config.checkScope(topology); err != nil {
 			return err
 		}
-		if member := topology.GetMember(n.ID()); member != nil && member.State == cluster.StateRemoved {
-			return ErrRemoved
-		}
 		select {
 		case <-changed:
 		case <-time.After(reauthorizeInterval):
