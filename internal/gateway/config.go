@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"duplexfs.dev/duplexfs/internal/bucket"
+	"duplexfs.dev/duplexfs/internal/config"
+	"duplexfs.dev/duplexfs/internal/reconcile"
+	"duplexfs.dev/duplexfs/internal/shard"
+)
+
+// minLeaseDuration leaves a host time to renew across a leader change.
+const minLeaseDuration = 2 * time.Second
+
+// Config describes one gateway. AddFlags documents the fields.
+type Config struct {
+	Node              shard.Config
+	Bucket            bucket.Config
+	Sync              reconcile.Config
+	ContentCacheBytes int64
+	LeaseDuration     time.Duration
+}
+
+// AddFlags binds every setting of a gateway.
+func AddFlags(flags *pflag.FlagSet, c *Config) {
+	shard.AddFlags(flags, &c.Node)
+	bucket.AddFlags(flags, &c.Bucket)
+	reconcile.AddFlags(flags, &c.Sync)
+	config.BytesVar(flags, &c.ContentCacheBytes, "content-cache-size", 256<<20, "memory for cached object content")
+	flags.DurationVar(&c.LeaseDuration, "lease", 10*time.Second, "time without renewal after which a host is fenced and loses its locks")
+}
+
+func (c *Config) validate() error {
+	if c.LeaseDuration < minLeaseDuration {
+		return fmt.Errorf("--lease %v is below the minimum of %v", c.LeaseDuration, minLeaseDuration)
+	}
+	return c.Sync.Validate()
+}

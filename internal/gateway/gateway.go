@@ -1,0 +1,101 @@
+// Package gateway owns the assembly of a gateway process from its services.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"duplexfs.dev/duplexfs/internal/bucket"
+	"duplexfs.dev/duplexfs/internal/chunk"
+	"duplexfs.dev/duplexfs/internal/chunkref"
+	"duplexfs.dev/duplexfs/internal/clock"
+	"duplexfs.dev/duplexfs/internal/content"
+	"duplexfs.dev/duplexfs/internal/enrollment"
+	"duplexfs.dev/duplexfs/internal/keymap"
+	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/mountserver"
+	"duplexfs.dev/duplexfs/internal/namespace"
+	"duplexfs.dev/duplexfs/internal/reconcile"
+	"duplexfs.dev/duplexfs/internal/resolver"
+	"duplexfs.dev/duplexfs/internal/shard"
+	"duplexfs.dev/duplexfs/internal/status"
+)
+
+const probeRetryDelay = time.Second
+
+// Run serves until ctx ends or a service fails.
+func Run(ctx context.Context, config *Config) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	config.Bucket.RequireProbe = true
+	client, err := bucket.Open(ctx, config.Bucket)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+
+	config.Node.Scope = config.Bucket.Bucket + "/" + client.GetPrefix()
+	config.Node.Registry = machine.NewRegistry()
+	chunkref.Register(config.Node.Registry)
+	namespace.Register(config.Node.Registry)
+	node, err := shard.NewNode(ctx, config.Node)
+	if err != nil {
+		return err
+	}
+	return errors.Join(runServices(ctx, config, node, client), node.Close())
+}
+
+func runServices(ctx context.Context, config *Config, node *shard.Node, client *bucket.Client) error {
+	chunks, err := chunk.Open(node)
+	if err != nil {
+		return err
+	}
+	contents := content.NewService(client, chunks, config.ContentCacheBytes)
+	syncer := reconcile.New(config.Sync, reconcile.Dependencies{
+		Node: node, Bucket: client, Content: contents, Resolver: resolver.New(node.Router(), node.Mux()),
+	})
+	mountserver.Register(mountserver.Config{
+		Node: node, Syncer: syncer, Chunks: chunks, Content: contents,
+		Root:          namespace.RootSettings{Attributes: config.Sync.Defaults.Directory, KeyLimit: keymap.MaxKeyBytes - len(client.GetPrefix())},
+		LeaseDuration: config.LeaseDuration, PinInterval: chunk.PinInterval,
+	})
+	// A gateway that joins takes over these settings.
+	enrollment.Serve(node, map[string]string{
+		"bucket": config.Bucket.Bucket, "prefix": config.Bucket.Prefix, "region": config.Bucket.Region,
+		"s3-endpoint": config.Bucket.Endpoint, "queue-url": config.Bucket.QueueURL,
+	})
+
+	group, ctx := errgroup.WithContext(ctx)
+	// The other services outlive the node, which uses them while it hands over its shards.
+	serviceCtx, stopServices := context.WithCancel(context.WithoutCancel(ctx))
+	group.Go(func() error {
+		defer stopServices()
+		return node.Run(ctx)
+	})
+	group.Go(func() error { return probeBucket(ctx, client) })
+	group.Go(func() error { return syncer.Run(serviceCtx) })
+	group.Go(func() error {
+		enrollment.RunRenewal(ctx, node.Router())
+		return nil
+	})
+	chunks.Run(serviceCtx)
+	return group.Wait()
+}
+
+// probeBucket runs beside the node, so that a gateway without its bucket still counts for quorums.
+func probeBucket(ctx context.Context, client *bucket.Client) error {
+	for ctx.Err() == nil {
+		err := client.Probe(ctx)
+		if err == nil || status.Is(err, status.Unsupported) {
+			return err
+		}
+		slog.Warn("cannot probe the bucket; retrying", "error", err)
+		_ = clock.Sleep(ctx, probeRetryDelay)
+	}
+	return nil
+}
