@@ -69,6 +69,9 @@ func (s *testStream) Write(data []byte) (int, error) {
 	for s.cluster.isBlocked(s.direction) && !s.closed.Load() {
 		time.Sleep(testPollInterval)
 	}
+	if len(data) > frameHeaderBytes {
+		s.cluster.messageFrameCount.Add(1)
+	}
 	return s.Conn.Write(data)
 }
 
@@ -81,13 +84,15 @@ type testCluster struct {
 	t       testing.TB
 	nodes   map[NodeID]*testNode
 	layout  map[GroupID][]NodeID
+	targets map[GroupID][]NodeID
 	blocked sync.Map
-	history map[GroupID]*groupHistory
+	// messageFrameCount counts the writes that are more than an empty frame.
+	messageFrameCount atomic.Int64
+	history           map[GroupID]*groupHistory
 }
 
-// startCluster founds groupCount groups on nodes 1 to founderCount. Node 1 leads group 0, and so on.
-func startCluster(t *testing.T, nodeCount, founderCount, groupCount int) *testCluster {
-	t.Parallel()
+// newCluster assigns groupCount groups to nodes 1 to founderCount. Node 1 leads group 0, and so on.
+func newCluster(t testing.TB, nodeCount, founderCount, groupCount int) *testCluster {
 	c := &testCluster{t: t, nodes: map[NodeID]*testNode{}, layout: map[GroupID][]NodeID{}, history: map[GroupID]*groupHistory{}}
 	for group := range GroupID(groupCount) {
 		c.history[group] = &groupHistory{acknowledged: map[uint64]uint64{}}
@@ -95,9 +100,16 @@ func startCluster(t *testing.T, nodeCount, founderCount, groupCount int) *testCl
 			c.layout[group] = append(c.layout[group], NodeID((int(group)+offset)%founderCount+1))
 		}
 	}
+	c.targets = maps.Clone(c.layout)
 	for id := NodeID(1); id <= NodeID(nodeCount); id++ {
 		c.nodes[id] = &testNode{id: id, fs: vfs.NewCrashableMem()}
 	}
+	return c
+}
+
+func startCluster(t *testing.T, nodeCount, founderCount, groupCount int) *testCluster {
+	t.Parallel()
+	c := newCluster(t, nodeCount, founderCount, groupCount)
 	t.Cleanup(func() { c.stopNodes(c.listNodes()...) })
 	c.startNodes(c.listNodes()...)
 	c.waitUntilHealthy()
@@ -247,6 +259,7 @@ func (c *testCluster) moveLeader(group GroupID, id NodeID) (term uint64) {
 }
 
 func (c *testCluster) setReplicas(group GroupID, nodes ...NodeID) {
+	c.targets[group] = nodes
 	c.waitUntil("the target is committed", func() bool {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 		defer cancel()

@@ -110,11 +110,16 @@ func (r *replica) startElection() {
 	}
 	delay := electionRetryDelay << r.failedElections
 	r.electionTime = r.host.now + delay + rand.N(delay)
-	for _, remote := range r.remotes {
-		r.host.sendControl(r.group, msgNotLeader, r.id, remote.ID, lostTerm)
-	}
+	r.releaseFollowers(lostTerm)
 	if !r.host.isWriteStalled() {
 		r.stepLocal(raftpb.MsgHup)
+	}
+}
+
+// releaseFollowers ends the promises made to this replica up to term. It also asks whether this replica is still a member.
+func (r *replica) releaseFollowers(term uint64) {
+	for _, remote := range r.remotes {
+		r.host.sendControl(r.group, msgNotLeader, r.id, remote.ID, term)
 	}
 }
 

@@ -109,13 +109,17 @@ func Open(config Config) (*Host, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, 64<<20)
 	config.segmentBytes = cmp.Or(config.segmentBytes, 16<<20)
 	config.overlayBytes = cmp.Or(config.overlayBytes, 32<<20)
-	storage, recovered, err := openStorage(config)
+	ctx, cancel := context.WithCancel(context.Background())
+	storage, recovered, err := openStorage(ctx, config)
 	if err != nil {
+		cancel()
 		return nil, err
 	}
 	now := clock.Now()
 	host := &Host{
 		config:        config,
+		ctx:           ctx,
+		cancel:        cancel,
 		events:        eventQueue{wake: make(chan struct{}, 1)},
 		storage:       storage,
 		founded:       make(chan struct{}),
@@ -127,7 +131,6 @@ func Open(config Config) (*Host, error) {
 		writer:        newLogWriter(),
 		snapshotSlots: make(chan struct{}, maxOutgoingSnapshots),
 	}
-	host.ctx, host.cancel = context.WithCancel(context.Background())
 	host.replicas.Store(&map[GroupID]*replica{})
 	if err := host.startIncarnation(); err != nil {
 		return nil, errors.Join(err, host.Close())

@@ -14,7 +14,7 @@ import (
 
 const (
 	// These limits count ticks, so a process that wakes from a pause gets time to renew its leases.
-	maxTicksWithoutLease = 5
+	maxTicksWithoutLease = 3
 	transferTimeoutTicks = 10
 )
 
@@ -88,6 +88,8 @@ func (r *replica) tickLeader() {
 		// The first check clears the activity of every follower, so the second one steps down.
 		r.stepLocal(raftpb.MsgCheckQuorum)
 		r.stepLocal(raftpb.MsgCheckQuorum)
+		r.processReady()
+		r.releaseFollowers(current.term)
 		return
 	}
 	if needsHeartbeat {

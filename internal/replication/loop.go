@@ -62,6 +62,8 @@ func (h *Host) runLoop() {
 		case <-ticker.C:
 			tickIsDue = true
 		case <-h.ctx.Done():
+		}
+		if h.ctx.Err() != nil {
 			for _, replica := range h.getReplicas() {
 				replica.stop()
 			}

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -63,7 +64,7 @@ func getRegister[T any](log *wal.Log, key uint64) *T {
 	return nil
 }
 
-func openStorage(config Config) (*storage, []*storedReplica, error) {
+func openStorage(ctx context.Context, config Config) (*storage, []*storedReplica, error) {
 	s := &storage{fs: config.FS, directory: config.FS.PathJoin(config.Directory, storageDirectory)}
 	err := s.fs.MkdirAll(config.Directory, 0o700)
 	if err == nil {
@@ -72,13 +73,13 @@ func openStorage(config Config) (*storage, []*storedReplica, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("lock the data directory %s, which only one process can use: %w", config.Directory, err)
 	}
-	replicas, err := s.recoverReplicas(config)
+	replicas, err := s.recoverReplicas(ctx, config)
 	if isCorruption(err) {
 		slog.Error("the data directory is corrupted; its replicas will be rebuilt",
 			"error", err.Error(), "moved_to", s.directory+quarantineSuffix)
 		diskResetCount.Inc()
 		if err = s.quarantine(); err == nil {
-			replicas, err = s.recoverReplicas(config)
+			replicas, err = s.recoverReplicas(ctx, config)
 		}
 	}
 	if err == nil {
@@ -116,7 +117,7 @@ func (s *storage) exitOnError(err error) {
 	disk.ExitOnError("replication", err)
 }
 
-func (s *storage) recoverReplicas(config Config) (replicas []*storedReplica, err error) {
+func (s *storage) recoverReplicas(ctx context.Context, config Config) (replicas []*storedReplica, err error) {
 	if _, err := s.fs.Stat(s.fs.PathJoin(s.directory, corruptionMarker)); err == nil {
 		return nil, fmt.Errorf("%w: the previous run found a checksum mismatch", errInconsistent)
 	}
@@ -128,7 +129,7 @@ func (s *storage) recoverReplicas(config Config) (replicas []*storedReplica, err
 		return nil, err
 	}
 	var partitions map[uint32]state.Metadata
-	s.state, partitions, err = state.Open(state.Config{
+	s.state, partitions, err = state.Open(ctx, state.Config{
 		FS:           s.fs,
 		Directory:    s.fs.PathJoin(s.directory, "state"),
 		CacheBytes:   config.CacheBytes,

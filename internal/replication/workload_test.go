@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -153,26 +154,18 @@ func (c *testCluster) verifyReplicas() {
 	c.t.Helper()
 	c.waitUntilHealthy()
 	for group, history := range c.history {
-		replicaCount := 0
 		for id := range c.nodes {
-			host := c.getHost(id)
-			if host == nil {
+			if !slices.Contains(c.targets[group], id) {
+				c.waitUntil("a removed replica is deleted", func() bool { return c.getLocalCount(id, group) == 0 })
 				continue
 			}
-			c.waitUntil("a replica is current or deleted", func() bool {
-				return host.ReadLocal(group, func(kv.Reader) {}) != nil || c.getLocalCount(id, group) >= history.observedCount
-			})
 			numbers := map[uint64]uint64{}
-			err := host.ReadLocal(group, func(reader kv.Reader) {
+			require.NoError(c.t, c.getHost(id).ReadLocal(group, func(reader kv.Reader) {
 				kv.ScanPrefix(reader, []byte{tableRecords}, func(key, value []byte) bool {
 					numbers[binary.BigEndian.Uint64(value)] = binary.BigEndian.Uint64(key[1:])
 					return true
 				})
-			})
-			if err != nil {
-				continue
-			}
-			replicaCount++
+			}))
 			for number, command := range history.acknowledged {
 				require.Equal(c.t, number, numbers[command], "acknowledged record of group %d on node %d", group, id)
 			}
@@ -180,6 +173,5 @@ func (c *testCluster) verifyReplicas() {
 				require.Zero(c.t, numbers[command], "refused record of group %d on node %d", group, id)
 			}
 		}
-		require.Equal(c.t, len(c.layout[group]), replicaCount, "replicas of group %d", group)
 	}
 }

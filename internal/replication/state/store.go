@@ -48,6 +48,7 @@ type Config struct {
 
 // Store holds the partitions of a node. It is safe for concurrent use.
 type Store struct {
+	ctx      context.Context
 	config   Config
 	options  *pebble.Options
 	database *pebble.DB
@@ -71,9 +72,10 @@ func markCorruption(err error) error {
 	return err
 }
 
-// Open opens or creates the store, and returns the metadata of each stored partition.
-func Open(config Config) (*Store, map[uint32]Metadata, error) {
-	store := &Store{config: config, cache: newReadCache(int(config.CacheBytes / 4))}
+// Open opens or creates the store, and returns the metadata of each stored partition. Until ctx
+// ends, writes wait out a full disk.
+func Open(ctx context.Context, config Config) (*Store, map[uint32]Metadata, error) {
+	store := &Store{ctx: ctx, config: config, cache: newReadCache(int(config.CacheBytes / 4))}
 	store.options = store.buildOptions()
 	staging := store.getStagingDirectory()
 	err := errors.Join(config.FS.RemoveAll(staging), config.FS.MkdirAll(staging, 0o700))
@@ -98,7 +100,7 @@ func (s *Store) buildOptions() *pebble.Options {
 	config := s.config
 	logger := &databaseLogger{onFatalError: config.OnFatalError, errorLimit: rate.Sometimes{Interval: 5 * time.Second}}
 	options := &pebble.Options{
-		FS:                          config.FS,
+		FS:                          vfs.OnDiskFull(config.FS, s.waitForSpace),
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
 		CacheSize:                   config.CacheBytes - config.CacheBytes/4,
