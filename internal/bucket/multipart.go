@@ -90,7 +90,7 @@ func (u *MultipartUpload) CopyPart(ctx context.Context, number int, source *mode
 // Complete creates the version from parts, which are in order of their numbers. It returns
 // status.Unsupported without Capabilities.ConditionalComplete.
 func (u *MultipartUpload) Complete(ctx context.Context, parts []Part, condition Condition) (model.ObjectRef, error) {
-	capabilities, err := u.client.GetCapabilities()
+	capabilities, err := u.client.prepareWrite(ctx, u.key, condition)
 	if err != nil {
 		return model.ObjectRef{}, err
 	}

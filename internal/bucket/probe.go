@@ -22,10 +22,12 @@ type Capabilities struct {
 	ConditionalComplete    bool
 	ConditionalDelete      bool
 	ConditionalBatchDelete bool
+	// IfMatchNeedsObject means that If-Match fails on a key without a current object.
+	IfMatchNeedsObject bool
 }
 
 // allCapabilities are those of Amazon S3, which a Client without Config.RequireProbe assumes.
-var allCapabilities = Capabilities{true, true, true, true}
+var allCapabilities = Capabilities{true, true, true, true, true}
 
 // GetCapabilities returns the result of Probe, or status.Unavailable while a required probe is outstanding.
 func (c *Client) GetCapabilities() (Capabilities, error) {
@@ -58,6 +60,7 @@ func (c *Client) Probe(ctx context.Context) error {
 		{&found.ConditionalComplete, p.completeUpload, writeConditions},
 		{&found.ConditionalDelete, p.deleteObject, writeConditions[:1]},
 		{&found.ConditionalBatchDelete, p.deleteObjects, writeConditions[:1]},
+		{&found.IfMatchNeedsObject, p.putOverDeleteMarker, writeConditions[:1]},
 	} {
 		var err error
 		if *test.result, err = p.isEnforced(ctx, test.write, test.failures); err != nil {
@@ -125,6 +128,16 @@ func ignoreRefusal(err error) error {
 func (p *prober) putObject(ctx context.Context, _ *model.ObjectRef, condition Condition) error {
 	_, err := p.client.Put(ctx, p.key, nil, condition, []byte(rand.Text()))
 	return err
+}
+
+func (p *prober) putOverDeleteMarker(ctx context.Context, current *model.ObjectRef, condition Condition) error {
+	if condition.ETag == current.ETag {
+		return nil // putObject has covered the condition that holds
+	}
+	if err := p.deleteObject(ctx, current, Condition{Unconditional: true}); err != nil {
+		return err
+	}
+	return p.putObject(ctx, current, condition)
 }
 
 func (p *prober) copyObject(ctx context.Context, current *model.ObjectRef, condition Condition) error {

@@ -52,6 +52,18 @@ func (r *request) addCondition(condition Condition) {
 	}
 }
 
+// prepareWrite returns the capabilities. On a store whose If-Match passes for a deleted key it first
+// checks that key exists. A delete in the remaining interval is overwritten, which loses no bytes.
+func (c *Client) prepareWrite(ctx context.Context, key string, condition Condition) (Capabilities, error) {
+	capabilities, err := c.GetCapabilities()
+	if err == nil && !capabilities.IfMatchNeedsObject && condition.ETag != "" && !condition.Unconditional {
+		if _, err = c.Head(ctx, key, ""); status.Is(err, status.NotFound) {
+			err = status.Errorf(status.Stale, "write %q: the object to replace was deleted", key)
+		}
+	}
+	return capabilities, err
+}
+
 // addChecksum adds a header with the digest of the body, which the store verifies.
 func (r *request) addChecksum(name string, digest hash.Hash) {
 	r.addHeader(name, base64.StdEncoding.EncodeToString(hashSegments(digest, r.body)))
@@ -66,7 +78,7 @@ func hashSegments(digest hash.Hash, segments [][]byte) []byte {
 
 // Put writes the concatenation of body to key. metadata may be nil.
 func (c *Client) Put(ctx context.Context, key string, metadata *Metadata, condition Condition, body ...[]byte) (model.ObjectRef, error) {
-	if _, err := c.GetCapabilities(); err != nil {
+	if _, err := c.prepareWrite(ctx, key, condition); err != nil {
 		return model.ObjectRef{}, err
 	}
 	request := c.newRequest(putObject, key)
@@ -85,7 +97,7 @@ func (c *Client) Put(ctx context.Context, key string, metadata *Metadata, condit
 // Copy writes the bytes and tags of source, at most 5 GB, to key. A nil metadata keeps the content
 // headers and user metadata of source. It returns status.Unsupported without Capabilities.ConditionalCopy.
 func (c *Client) Copy(ctx context.Context, key string, source *model.ObjectRef, metadata *Metadata, condition Condition) (model.ObjectRef, error) {
-	capabilities, err := c.GetCapabilities()
+	capabilities, err := c.prepareWrite(ctx, key, condition)
 	if err != nil {
 		return model.ObjectRef{}, err
 	}
