@@ -173,7 +173,9 @@ func (c *connection) readResponse(request *request) (result *response, isReusabl
 	if err != nil {
 		return nil, false, err
 	}
-	return &response{parsed.StatusCode, parsed.Header, body}, !parsed.Close, nil
+	// MinIO closes the connection without notice after it has refused a request with a body.
+	isRefusedUpload := parsed.StatusCode >= http.StatusMultipleChoices && len(request.body) > 0
+	return &response{parsed.StatusCode, parsed.Header, body}, !parsed.Close && !isRefusedUpload, nil
 }
 
 func readBody(parsed *http.Response, destination []byte) ([]byte, error) {

@@ -62,7 +62,7 @@ func TestEditAndRenameKeepBytesMetadataAndTags(t *testing.T) {
 			require.Equal(t, original.ContentType, object.Metadata.ContentType)
 			require.Subset(t, object.Metadata.Headers, original.Headers)
 			require.Subset(t, object.Metadata.User, map[string]string{"claim": "a  b", "export": "new"})
-			require.NotContains(t, object.Metadata.User, "replaces")
+			require.Empty(t, object.Metadata.User["replaces"])
 			_, attributes := object.GetAttributes(model.Attributes{})
 			require.Equal(t, snapshot.Stat.Attributes, attributes)
 			encodedTags, err := service.bucket.GetTags(t.Context(), upload.Key, written.Version)

@@ -28,7 +28,7 @@ type Upload struct {
 	Origin *model.ObjectRef
 	// KeepAttributes inherits the file attributes too, instead of writing those of Snapshot.
 	KeepAttributes bool
-	// UserMetadata overrides the inherited items. An empty value removes one.
+	// UserMetadata overrides the inherited items. An empty value clears one.
 	UserMetadata map[string]string
 	Condition    bucket.Condition
 	// Confirm verifies that the caller is still entitled to write. It is called just before the
@@ -123,8 +123,9 @@ func (s *Service) buildMetadata(ctx context.Context, upload *Upload, source *mod
 		metadata.RemoveArchiveClass() // a save must stay readable
 	}
 	for name, value := range upload.UserMetadata {
-		if metadata.SetUser(name, value); value == "" {
-			delete(metadata.User, name)
+		// An item is cleared and not omitted, because a SeaweedFS copy keeps the omitted items.
+		if value != "" || metadata.User[name] != "" {
+			metadata.SetUser(name, value)
 		}
 	}
 	if !upload.KeepAttributes {
