@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"duplexfs.dev/duplexfs/internal/admin/web"
 	"duplexfs.dev/duplexfs/internal/bucket"
 	"duplexfs.dev/duplexfs/internal/config"
 	"duplexfs.dev/duplexfs/internal/reconcile"
@@ -20,6 +21,8 @@ type Config struct {
 	Node              shard.Config
 	Bucket            bucket.Config
 	Sync              reconcile.Config
+	Web               web.Config
+	AuditLog          string
 	ContentCacheBytes int64
 	LeaseDuration     time.Duration
 }
@@ -29,6 +32,8 @@ func AddFlags(flags *pflag.FlagSet, c *Config) {
 	shard.AddFlags(flags, &c.Node)
 	bucket.AddFlags(flags, &c.Bucket)
 	reconcile.AddFlags(flags, &c.Sync)
+	web.AddFlags(flags, &c.Web)
+	flags.StringVar(&c.AuditLog, "audit-log", "", "`file` that receives a JSON line for each conflict, fenced write and broken lock")
 	config.BytesVar(flags, &c.ContentCacheBytes, "content-cache-size", 256<<20, "memory for cached object content")
 	flags.DurationVar(&c.LeaseDuration, "lease", 10*time.Second, "time without renewal after which a host is fenced and loses its locks")
 }

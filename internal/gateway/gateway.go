@@ -9,6 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"duplexfs.dev/duplexfs/internal/admin"
+	"duplexfs.dev/duplexfs/internal/admin/web"
+	"duplexfs.dev/duplexfs/internal/auditlog"
 	"duplexfs.dev/duplexfs/internal/bucket"
 	"duplexfs.dev/duplexfs/internal/chunk"
 	"duplexfs.dev/duplexfs/internal/chunkref"
@@ -30,6 +33,9 @@ const probeRetryDelay = time.Second
 // Run serves until ctx ends or a service fails.
 func Run(ctx context.Context, config *Config) error {
 	if err := config.validate(); err != nil {
+		return err
+	}
+	if err := auditlog.Install(config.AuditLog); err != nil {
 		return err
 	}
 	config.Bucket.RequireProbe = true
@@ -56,14 +62,20 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 		return err
 	}
 	contents := content.NewService(client, chunks, config.ContentCacheBytes)
+	directories := resolver.New(node.Router(), node.Mux())
 	syncer := reconcile.New(config.Sync, reconcile.Dependencies{
-		Node: node, Bucket: client, Content: contents, Resolver: resolver.New(node.Router(), node.Mux()),
+		Node: node, Bucket: client, Content: contents, Resolver: directories,
 	})
 	mountserver.Register(mountserver.Config{
 		Node: node, Syncer: syncer, Chunks: chunks, Content: contents,
 		Root:          namespace.RootSettings{Attributes: config.Sync.Defaults.Directory, KeyLimit: keymap.MaxKeyBytes - len(client.GetPrefix())},
 		LeaseDuration: config.LeaseDuration, PinInterval: chunk.PinInterval,
 	})
+	(&admin.Server{Node: node, Bucket: client, Content: contents, Chunks: chunks, Syncer: syncer, Resolver: directories}).Register()
+	webServer, err := web.NewServer(config.Web, node)
+	if err != nil {
+		return err
+	}
 	// A gateway that joins takes over these settings.
 	enrollment.Serve(node, map[string]string{
 		"bucket": config.Bucket.Bucket, "prefix": config.Bucket.Prefix, "region": config.Bucket.Region,
@@ -78,6 +90,7 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 		return node.Run(ctx)
 	})
 	group.Go(func() error { return probeBucket(ctx, client) })
+	group.Go(func() error { return webServer.Run(serviceCtx) })
 	group.Go(func() error { return syncer.Run(serviceCtx) })
 	group.Go(func() error {
 		enrollment.RunRenewal(ctx, node.Router())

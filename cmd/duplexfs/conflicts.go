@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"io"
+	"path"
+
+	"github.com/spf13/cobra"
+
+	"duplexfs.dev/duplexfs/internal/admin"
+)
+
+func init() {
+	group := newCommandGroup("conflicts", "List, show and resolve conflict copies")
+	addSystemCommand(group, operationTimeout, listConflicts, &cobra.Command{
+		Use: "list [DIRECTORY]", Short: "List the unresolved conflict copies, newest first", Example: "  duplexfs conflicts list claims/2027", Args: cobra.MaximumNArgs(1),
+	})
+	addSystemCommand(group, operationTimeout, showConflict, &cobra.Command{
+		Use:     "show COPY",
+		Short:   "Show the cause of a conflict and the state of both files",
+		Example: "  duplexfs conflicts show claims/scan.conflict-20270107T184927Z-host12-7f3a.pdf",
+		Args:    cobra.ExactArgs(1),
+	})
+	options := &resolveOptions{}
+	resolve := addSystemCommand(group, operationTimeout, options.resolveConflict, &cobra.Command{
+		Use:     "resolve COPY --keep current|copy|both",
+		Short:   "Keep either side of a conflict, or both",
+		Long:    "Keep either side of a conflict, or both. Discarded content remains in the bucket's version history.",
+		Example: "  duplexfs conflicts resolve claims/scan.conflict-20270107T184927Z-host12-7f3a.pdf --keep both --name scan-2.pdf",
+		Args:    cobra.ExactArgs(1),
+	})
+	resolve.Flags().StringVar(&options.keep, "keep", "", "current deletes the copy; copy renames it over the original; both gives it an ordinary name")
+	resolve.Flags().StringVar(&options.name, "name", "", "new name of the copy under --keep both (default: its name with .kept- for .conflict-)")
+}
+
+func listConflicts(ctx context.Context, call systemCall) error {
+	conflicts, err := admin.NewClient(call.client.Router).ListConflicts(ctx, path.Join(call.arguments...))
+	if err != nil {
+		return err
+	}
+	return call.printReport(conflicts, func(output io.Writer) { admin.PrintConflicts(output, conflicts) })
+}
+
+func showConflict(ctx context.Context, call systemCall) error {
+	details, err := admin.NewClient(call.client.Router).GetConflict(ctx, call.arguments[0])
+	if err != nil {
+		return err
+	}
+	return call.printReport(details, details.Print)
+}
+
+type resolveOptions struct{ keep, name string }
+
+func (o *resolveOptions) resolveConflict(ctx context.Context, call systemCall) error {
+	resolution, err := admin.NewClient(call.client.Router).ResolveConflict(ctx, call.arguments[0], admin.Side(o.keep), o.name)
+	if err != nil {
+		return err
+	}
+	return call.printReport(resolution, resolution.Print)
+}

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"duplexfs.dev/duplexfs/internal/admin"
+	"duplexfs.dev/duplexfs/internal/progress"
+)
+
+func init() {
+	var options admin.CheckOptions
+	run := func(ctx context.Context, call systemCall) error { return compareSides(ctx, call, options) }
+	flags := addSystemCommand(rootCommand, noTimeout, run, &cobra.Command{
+		Use:   "fsck [PREFIX]",
+		Short: "Compare the file side with the bucket on a live cluster",
+		Long: "Compare the file side with the bucket on a live cluster, and exit with status 1 if they differ.\n" +
+			"A disagreement that ends or changes within --settle is a change in flight, not a difference. Nothing is repaired.",
+		Example: "  duplexfs fsck claims/2027 --content",
+		Args:    cobra.MaximumNArgs(1),
+	}).Flags()
+	flags.BoolVar(&options.CompareContent, "content", false, "compare version ids and every byte, instead of ETags and sizes")
+	flags.DurationVar(&options.SettleTime, "settle", time.Minute, "time for a change in flight to reach the other side")
+}
+
+func compareSides(ctx context.Context, call systemCall, options admin.CheckOptions) error {
+	bar := progress.NewBar("files", 0)
+	options.Path, options.ReportProgress = path.Join(call.arguments...), func(fileCount int) { bar.Set(int64(fileCount)) }
+	report, err := admin.NewClient(call.client.Router).Check(ctx, options)
+	bar.Finish()
+	if err != nil {
+		return err
+	}
+	if err := call.printReport(report, report.Print); err != nil || report.DifferenceCount == 0 {
+		return err
+	}
+	return fmt.Errorf("keys that differ between the file side and the bucket: %d", report.DifferenceCount)
+}

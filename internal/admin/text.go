@@ -1,0 +1,122 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/dustin/go-humanize"
+)
+
+// The functions of this file print tab-separated columns, which the caller aligns.
+
+// quoteText quotes text if it has a character that could act on a terminal or break a column.
+func quoteText[Text ~string](text Text) string {
+	if strings.ContainsFunc(string(text), func(character rune) bool { return !unicode.IsPrint(character) }) {
+		return strconv.Quote(string(text))
+	}
+	return cmp.Or(string(text), "-")
+}
+
+// Print writes s as text.
+func (s *Status) Print(output io.Writer) {
+	health := "healthy"
+	if !s.IsHealthy {
+		health = "degraded: " + strings.Join(s.Problems, "; ")
+	}
+	importLag := fmt.Sprintf("lag %.1f s", s.ImportLagSeconds)
+	if !s.HasFeed {
+		importLag = "no change feed"
+	}
+	fmt.Fprintf(output, "Health:\t%s\n", health)
+	fmt.Fprintf(output, "Shards:\t%d of %d healthy, %d replicas each\n", s.ShardCount-s.UnhealthyCount, s.ShardCount, s.ReplicaCount)
+	fmt.Fprintf(output, "Hosts:\t%d\n", s.HostCount)
+	fmt.Fprintf(output, "Import:\t%s, backlog %d\n", importLag, s.ImportBacklog)
+	fmt.Fprintf(output, "Export:\tlag %.1f s, backlog %d\n", s.ExportLagSeconds, s.ExportBacklog)
+	fmt.Fprintf(output, "Moves:\tbacklog %d\n", s.MoveBacklog)
+	fmt.Fprintf(output, "Chunks:\t%s on all gateways\n", humanize.IBytes(s.ChunkBytes))
+	fmt.Fprintln(output, "\nGATEWAY\tADDRESS\tSTATE\tHEALTH\tLEADERS")
+	for _, node := range s.Nodes {
+		fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%d\n", node.ID, node.Address, node.State, node.Health, node.LeaderCount)
+	}
+	if len(s.Moves) > 0 {
+		fmt.Fprintln(output, "\nMOVING TO\tQUEUED UP TO")
+	}
+	for _, move := range s.Moves {
+		fmt.Fprintf(output, "%s\t%s\n", quoteText(move.Prefix), quoteText(move.Cursor))
+	}
+	if len(s.StuckKeys) > 0 {
+		fmt.Fprintln(output, "\nSTUCK KEY\tFOR\tCAUSE")
+	}
+	for _, stuck := range s.StuckKeys {
+		fmt.Fprintf(output, "%s\t%.0f s\t%s\n", quoteText(stuck.Key), stuck.Seconds, quoteText(stuck.Cause))
+	}
+}
+
+// Print writes p as text.
+func (p *PathStatus) Print(output io.Writer) {
+	fmt.Fprintf(output, "Key:\t%s\nState:\t%s\n", quoteText(p.Key), p.State)
+	if !p.IsDirectory && p.State != StateAbsent {
+		fmt.Fprintf(output, "Size:\t%d\nFile version:\t%s\nBucket version:\t%s\n", p.Size, quoteText(p.FileVersion), quoteText(p.BucketVersion))
+	}
+}
+
+// Print writes d as text.
+func (d *ConflictDetails) Print(output io.Writer) {
+	fmt.Fprintf(output, "Cause:\t%s\nHost:\t%s\nTime:\t%s\n\nConflict copy\n", d.Cause, quoteText(d.Host), d.Time.Format(time.RFC3339))
+	d.Copy.Print(output)
+	fmt.Fprintln(output, "\nCurrent file")
+	d.Current.Print(output)
+}
+
+// Print writes r as text.
+func (r *Resolution) Print(output io.Writer) {
+	if r.Path == "" {
+		fmt.Fprintln(output, "Deleted the conflict copy.")
+	} else {
+		fmt.Fprintf(output, "Renamed the conflict copy to %s.\n", quoteText(r.Path))
+	}
+}
+
+// Print writes b as text.
+func (b *BrokenLocks) Print(output io.Writer) {
+	for _, host := range b.FencedHosts {
+		fmt.Fprintf(output, "Fenced host %s.\n", quoteText(host))
+	}
+}
+
+// Print writes r as text.
+func (r *CheckReport) Print(output io.Writer) {
+	if len(r.Differences) > 0 {
+		fmt.Fprintln(output, "KEY\tSTATE\tFILE VERSION\tBUCKET VERSION")
+	}
+	for _, difference := range r.Differences {
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", quoteText(difference.Key), difference.State, quoteText(difference.FileVersion), quoteText(difference.BucketVersion))
+	}
+	fmt.Fprintf(output, "Files: %d. Directories: %d (not fully imported: %d). Changes in flight: %d. Differences: %d.\n",
+		r.FileCount, r.DirectoryCount, r.UnlistedCount, r.InFlightCount, r.DifferenceCount)
+}
+
+// PrintConflicts writes conflicts as a table.
+func PrintConflicts(output io.Writer, conflicts []Conflict) {
+	fmt.Fprintln(output, "TIME\tCAUSE\tHOST\tSIZE\tCONFLICT COPY")
+	for _, conflict := range conflicts {
+		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\n", conflict.Time.Format(time.RFC3339), conflict.Cause, quoteText(conflict.Host), conflict.Size, quoteText(conflict.Path))
+	}
+}
+
+// PrintLocks writes locks as a table.
+func PrintLocks(output io.Writer, locks []Lock) {
+	fmt.Fprintln(output, "HOST\tPID\tMODE\tRANGE\tSTATE\tPATH")
+	for _, lock := range locks {
+		state := "held"
+		if lock.IsWaiting {
+			state = "waiting"
+		}
+		fmt.Fprintf(output, "%s\t%d\t%s\t%s\t%s\t%s\n", quoteText(lock.Host), lock.PID, lock.Mode, lock.Range, state, quoteText(lock.Path))
+	}
+}
