@@ -4,6 +4,7 @@ package clock
 import (
 	"context"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,8 +13,9 @@ import (
 // the wall clock it never jumps.
 func Now() time.Duration {
 	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
-		panic("clock_gettime(CLOCK_BOOTTIME): " + err.Error())
+	// An ordinary system call would wake the scheduler's monitor thread; see journal/rpc.md.
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0); errno != 0 {
+		panic("clock_gettime(CLOCK_BOOTTIME): " + errno.Error())
 	}
 	return time.Duration(now.Nano())
 }
