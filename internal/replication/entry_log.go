@@ -33,7 +33,9 @@ type entryLog struct {
 	baseIndex, baseTerm uint64
 	slots               []entrySlot
 	// No entry up to evictedIndex is cached.
-	evictedIndex uint64
+	evictedIndex  uint64
+	prefetched    []prefetchedRun
+	isPrefetching bool
 }
 
 func replayRecord(logs map[GroupID]*entryLog, record []byte, location wal.Location) {
@@ -42,13 +44,13 @@ func replayRecord(logs map[GroupID]*entryLog, record []byte, location wal.Locati
 		delete(logs, group)
 		return
 	}
-	index := binary.LittleEndian.Uint64(record[4:])
+	index, term := decodeEntryPosition(record)
 	log := logs[group]
 	if log == nil || index <= log.baseIndex || index > log.getLastIndex()+1 {
 		log = &entryLog{baseIndex: index - 1}
 		logs[group] = log
 	}
-	log.setSlot(index, entrySlot{term: binary.LittleEndian.Uint64(record[12:]), location: location})
+	log.setSlot(index, entrySlot{term: term, location: location})
 }
 
 func (l *entryLog) getLastIndex() uint64 { return l.baseIndex + uint64(len(l.slots)) }
@@ -111,11 +113,29 @@ func (l *entryLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) 
 	return &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit}, l.replica.membership.getConfState(), nil
 }
 
-// Entries implements raft.Storage.
+func readEntry(reader *wal.Reader, location wal.Location) (*raftpb.Entry, error) {
+	record, err := reader.Read(location)
+	if err != nil {
+		return nil, err
+	}
+	index, term := decodeEntryPosition(record)
+	return newEntry(index, term, raftpb.EntryType(record[entryHeaderBytes-1]), record[entryHeaderBytes:]), nil
+}
+
+func decodeEntryPosition(record []byte) (index, term uint64) {
+	return binary.LittleEndian.Uint64(record[4:]), binary.LittleEndian.Uint64(record[12:])
+}
+
+// Entries implements raft.Storage. Only a lagging follower needs applied entries, so the result ends
+// before the first of those that is not in memory. Other entries are read only after a restart,
+// which has left them in the page cache.
 func (l *entryLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if low <= l.baseIndex {
 		return nil, raft.ErrCompacted
 	}
+	storage := l.replica.host.storage
+	reader := storage.log.NewReader()
+	defer reader.Close()
 	entries := make([]*raftpb.Entry, 0, min(high-low, 256))
 	for index, byteCount := low, uint64(0); index < high; index++ {
 		slot := l.getSlot(index)
@@ -123,11 +143,15 @@ func (l *entryLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) 
 			break
 		}
 		entry := slot.cached
-		if entry == nil {
-			storage := l.replica.host.storage
-			record, err := storage.log.Read(slot.location)
+		if entry == nil && index > l.replica.dispatchedIndex {
+			var err error
+			entry, err = readEntry(&reader, slot.location)
 			storage.exitOnError(err)
-			entry = newEntry(index, slot.term, raftpb.EntryType(record[entryHeaderBytes-1]), record[entryHeaderBytes:])
+		} else if entry == nil {
+			if entry = l.findPrefetched(index); entry == nil {
+				l.startPrefetch(index)
+				break
+			}
 		}
 		entries = append(entries, entry)
 	}

@@ -113,6 +113,15 @@ func TestLogIsTruncatedAndALaggingFollowerGetsASnapshot(t *testing.T) {
 	c.verifyReplicas()
 }
 
+func TestLaggingFollowerCatchesUpFromTheLogOnDisk(t *testing.T) {
+	c := startCluster(t, 3, 3, 1)
+	c.stopNodes(3)
+	c.appendRecords(0, 3)
+	c.stopNodes(1, 2)
+	c.startNodes(1, 2, 3)
+	c.verifyReplicas()
+}
+
 func TestWipedFounderDoesNotFoundASecondCluster(t *testing.T) {
 	c := startCluster(t, 3, 3, 1)
 	c.stopNodes(1, 2, 3)

@@ -174,5 +174,6 @@ func (r *replica) tick() {
 		r.tickFollower()
 	}
 	r.notifyFormerMembers()
+	r.log.expirePrefetched(r.host.now)
 	r.applier.wakeIfQueued()
 }

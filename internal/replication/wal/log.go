@@ -8,13 +8,10 @@ package wal
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"iter"
 	"maps"
 	"math/rand/v2"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // ErrCorrupted marks the loss of bytes that were synced.
@@ -35,17 +32,13 @@ type Location struct {
 //  3. Batch.Write, which may run on another goroutine, makes it durable.
 //  4. Release returns its buffer. Only then may Seal be called again.
 type Log struct {
-	files        *segmentFiles
-	segmentBytes int
-	registers    map[uint64][]byte
+	files     *segmentFiles
+	registers map[uint64][]byte
 
 	open  *Batch
 	spare []byte
 	// firstSegment is the oldest segment that DropBefore has not released.
 	firstSegment uint32
-
-	reader        vfs.File
-	readerSegment uint32
 }
 
 // Append adds the record that consists of header followed by body.
@@ -84,16 +77,13 @@ func (l *Log) GetSegmentRange() (first, last uint32) { return l.firstSegment, l.
 // DropBefore releases the segments before segment. They are removed after the open batch is durable.
 func (l *Log) DropBefore(segment uint32) {
 	l.firstSegment = max(l.firstSegment, min(segment, l.open.segment))
-	if l.readerSegment < l.firstSegment {
-		l.closeReader()
-	}
 }
 
 // Seal returns the open batch and opens the next one.
 func (l *Log) Seal() *Batch {
 	sealed := l.open
 	sealed.firstSegment = l.firstSegment
-	if end := sealed.offset + alignUp(len(sealed.buffer)); end < l.segmentBytes {
+	if end := sealed.offset + alignUp(len(sealed.buffer)); end < l.files.segmentBytes {
 		l.openBatch(sealed.segment, sealed.salt, end, sealed.sequence+1)
 	} else {
 		l.openSegment(sealed.segment+1, sealed.sequence+1)
@@ -125,36 +115,5 @@ func (l *Log) openSegment(segment uint32, sequence uint64) {
 	}
 }
 
-// Read returns the record at location, whose batch must be durable. It returns ErrCorrupted if the
-// checksum differs.
-func (l *Log) Read(location Location) ([]byte, error) {
-	if l.reader == nil || l.readerSegment != location.Segment {
-		l.closeReader()
-		reader, err := l.files.fs.Open(l.files.getPath(location.Segment, segmentSuffix))
-		if err != nil {
-			return nil, err
-		}
-		l.reader, l.readerSegment = reader, location.Segment
-	}
-	record := make([]byte, location.Length)
-	if _, err := l.reader.ReadAt(record, int64(location.Offset)); err != nil {
-		return nil, fmt.Errorf("read segment %d at offset %d: %w", location.Segment, location.Offset, err)
-	}
-	if crc32.Checksum(record, castagnoli) != location.checksum {
-		return nil, fmt.Errorf("%w: checksum mismatch in segment %d at offset %d", ErrCorrupted, location.Segment, location.Offset)
-	}
-	return record, nil
-}
-
-func (l *Log) closeReader() {
-	if l.reader != nil {
-		l.reader.Close()
-		l.reader = nil
-	}
-}
-
 // Close discards the open batch. No Batch.Write may be running.
-func (l *Log) Close() error {
-	l.closeReader()
-	return l.files.closeCurrent()
-}
+func (l *Log) Close() error { return l.files.closeCurrent() }

@@ -55,8 +55,10 @@ func TestRecoveryReturnsExactlyTheWrittenBatches(t *testing.T) {
 				commitBatch(t, log)
 				durable = slices.DeleteFunc(append(durable, open...), func(record storedRecord) bool { return record.location.Segment < first })
 				open, durableRegisters = nil, maps.Clone(registers)
+				reader := log.NewReader()
+				defer reader.Close()
 				for _, record := range durable {
-					data, err := log.Read(record.location)
+					data, err := reader.Read(record.location)
 					require.NoError(t, err)
 					require.Equal(t, record.data, data)
 				}
@@ -125,6 +127,8 @@ func TestReadDetectsCorruptionAfterRecovery(t *testing.T) {
 	require.NoError(t, err)
 	defer log.Close()
 	corruptBatch(t, files, 1, 0)
-	_, err = log.Read(records[0].location)
+	reader := log.NewReader()
+	defer reader.Close()
+	_, err = reader.Read(records[0].location)
 	require.ErrorIs(t, err, ErrCorrupted)
 }

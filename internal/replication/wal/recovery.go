@@ -22,6 +22,7 @@ func Open(fs vfs.FS, directory string, segmentBytes int, visit func(record []byt
 	if err != nil {
 		return nil, err
 	}
+	files.segmentBytes = segmentBytes
 	replay := recovery{visit: visit, registers: map[uint64][]byte{}}
 	next := uint32(1)
 	for _, segment := range files.live {
@@ -36,7 +37,7 @@ func Open(fs vfs.FS, directory string, segmentBytes int, visit func(record []byt
 	for _, segment := range files.free {
 		next = max(next, segment+1)
 	}
-	log := &Log{files: files, segmentBytes: segmentBytes, registers: replay.registers, firstSegment: next}
+	log := &Log{files: files, registers: replay.registers, firstSegment: next}
 	if len(files.live) > 0 {
 		log.firstSegment = files.live[0]
 	}
