@@ -58,6 +58,11 @@ func MayStillApply(err error) bool {
 	return ok && failure.isOutcomeUnknown && failure.ServiceCode == ""
 }
 
+// NewTimeoutError returns the error of a write that was sent and not answered.
+func NewTimeoutError(message string) error {
+	return &Error{isOutcomeUnknown: true, status: status.Error{Code: status.Unavailable, Message: message}}
+}
+
 // newTransportError describes a request without a usable response.
 func newTransportError(request *request, wasSent bool, cause error) *Error {
 	return &Error{

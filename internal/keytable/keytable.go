@@ -40,6 +40,8 @@ var (
 	// Reclaim deletes a batch of the tombstones that are two generations old. Once none remains, it
 	// advances to the request's Generation if that is the next one.
 	Reclaim = machine.NewCommand[Reclamation, Reclamation](304, "keytable.reclaim")
+	// ListTombstonePrefixes returns the distinct prefixes in a page of the tombstones of a generation.
+	ListTombstonePrefixes = machine.NewQuery[Reclamation, PrefixPage](306, "keytable.list_tombstone_prefixes")
 	// GetStatistics returns the shard's counters.
 	GetStatistics = machine.NewQuery[wire.Empty, Statistics](305, "keytable.get_statistics")
 )
@@ -69,6 +71,7 @@ func Register(registry *machine.Registry, namespace Namespace) {
 	ListMarks.Handle(registry, listMarks)
 	ListBases.Handle(registry, listBases)
 	Reclaim.Handle(registry, reclaimTombstones)
+	ListTombstonePrefixes.Handle(registry, listTombstonePrefixes)
 	GetStatistics.Handle(registry, getStatistics)
 	noticesSent.Handle(registry, applyNotices)
 	importsSent.Handle(registry, t.applyImports)
@@ -105,11 +108,15 @@ func (r *Record) Knows(version model.VersionID) bool {
 		slices.ContainsFunc(r.History.Deletions, func(deletion Deletion) bool { return deletion.Marker == hash })
 }
 
-// IsBuriedByDeletion reports whether the gateway created marker to delete a version other than below.
-func (h *History) IsBuriedByDeletion(marker, below model.VersionID) bool {
-	return slices.ContainsFunc(h.Deletions, func(deletion Deletion) bool {
-		return deletion.Marker == hashVersion(marker) && deletion.Replaced != hashVersion(below)
-	})
+// FindBurial returns the deletion in which the gateway created marker to delete a version other than
+// below, or nil.
+func (h *History) FindBurial(marker, below model.VersionID) *Deletion {
+	for _, deletion := range h.Deletions {
+		if deletion.Marker == hashVersion(marker) && deletion.Replaced != hashVersion(below) {
+			return &deletion
+		}
+	}
+	return nil
 }
 
 func hashVersion(version model.VersionID) uint64 { return xxhash.Sum64String(string(version)) }

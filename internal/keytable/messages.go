@@ -7,7 +7,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple KeyQuery RecordReply Transition Outcome TransitionBatch TransitionResults Import ImportBatch ImportResult ImportResults
-//msgp:vartuple Export ExportBatch Notice NoticeBatch MarkQuery KeyList RangeQuery KeyVersion RangeReply Reclamation Statistics
+//msgp:vartuple Export ExportBatch Notice NoticeBatch MarkQuery KeyList RangeQuery KeyVersion RangeReply Reclamation PrefixPage Statistics
 //msgp:replace machine.ShardID with:uint32
 //msgp:replace Class with:uint8
 
@@ -41,6 +41,8 @@ type Outcome struct {
 	Applied bool
 	// Version is the new version. For a delete only its ID is set, to that of the delete marker.
 	Version Version
+	// IsInferred says that the outcome was read from the version history, because the reply was lost.
+	IsInferred bool
 }
 
 // TransitionBatch is the request of Apply. Its keys are distinct.
@@ -153,6 +155,13 @@ type Reclamation struct {
 	Generation uint64
 	// After is the last key whose tombstone was examined. It is empty in the response if none remains.
 	After string
+}
+
+// PrefixPage is the response of ListTombstonePrefixes.
+type PrefixPage struct {
+	Prefixes []string
+	// Next is the After of the next page, or empty.
+	Next string
 }
 
 // Statistics is the response of GetStatistics.

@@ -937,14 +937,15 @@ func (z *NoticeBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.Applied)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsInferred)
 	return
 }
 
@@ -973,6 +974,14 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsInferred, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsInferred")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -987,7 +996,80 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Outcome) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + z.Version.Msgsize()
+	s = 1 + msgp.BoolSize + z.Version.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PrefixPage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Prefixes)))
+	for za0001 := range z.Prefixes {
+		o = msgp.AppendString(o, z.Prefixes[za0001])
+	}
+	o = msgp.AppendString(o, z.Next)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PrefixPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Prefixes")
+			return
+		}
+		if cap(z.Prefixes) >= int(zb0002) {
+			z.Prefixes = (z.Prefixes)[:zb0002]
+		} else {
+			z.Prefixes = make([]string, zb0002)
+		}
+		for za0001 := range z.Prefixes {
+			z.Prefixes[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Prefixes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Next, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Next")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PrefixPage) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Prefixes {
+		s += msgp.StringPrefixSize + len(z.Prefixes[za0001])
+	}
+	s += msgp.StringPrefixSize + len(z.Next)
 	return
 }
 
@@ -1365,14 +1447,15 @@ func (z *Transition) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Outcome == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendBool(o, z.Outcome.Applied)
 		o, err = z.Outcome.Version.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Outcome", "Version")
 			return
 		}
+		o = msgp.AppendBool(o, z.Outcome.IsInferred)
 	}
 	o = msgp.AppendUint64(o, z.ClearMark)
 	return
@@ -1482,6 +1565,14 @@ func (z *Transition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0002--; zb0002 == 0 {
 					break
 				}
+				z.Outcome.IsInferred, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Outcome", "IsInferred")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
 				for ; zb0002 > 0; zb0002-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -1530,7 +1621,7 @@ func (z *Transition) Msgsize() (s int) {
 	if z.Outcome == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.BoolSize + z.Outcome.Version.Msgsize()
+		s += 1 + msgp.BoolSize + z.Outcome.Version.Msgsize() + msgp.BoolSize
 	}
 	s += msgp.Uint64Size
 	return

@@ -85,4 +85,6 @@ type History struct {
 type Deletion struct {
 	Marker   uint64
 	Replaced uint64
+	// IsInferred means that an object client can have created the marker instead.
+	IsInferred bool
 }

@@ -37,10 +37,11 @@ func (z Class) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Deletion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Marker)
 	o = msgp.AppendUint64(o, z.Replaced)
+	o = msgp.AppendBool(o, z.IsInferred)
 	return
 }
 
@@ -69,6 +70,14 @@ func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsInferred, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsInferred")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -83,7 +92,7 @@ func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Deletion) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -212,10 +221,11 @@ func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Deletions)))
 	for za0003 := range z.Deletions {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendUint64(o, z.Deletions[za0003].Marker)
 		o = msgp.AppendUint64(o, z.Deletions[za0003].Replaced)
+		o = msgp.AppendBool(o, z.Deletions[za0003].IsInferred)
 	}
 	return
 }
@@ -322,6 +332,14 @@ func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0005--; zb0005 == 0 {
 					break
 				}
+				z.Deletions[za0003].IsInferred, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deletions", za0003, "IsInferred")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
 				for ; zb0005 > 0; zb0005-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -348,7 +366,7 @@ func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *History) Msgsize() (s int) {
-	s = 1 + z.Inode.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Superseded) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Rescued) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Deletions) * (17 + msgp.Uint64Size + msgp.Uint64Size))
+	s = 1 + z.Inode.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Superseded) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Rescued) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Deletions) * (28 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize))
 	return
 }
 

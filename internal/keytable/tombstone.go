@@ -1,12 +1,18 @@
 package keytable
 
 import (
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/keymap"
 	"duplexfs.dev/duplexfs/internal/kv"
 	"duplexfs.dev/duplexfs/internal/machine"
 	"duplexfs.dev/duplexfs/internal/status"
 )
 
-const reclaimBatchSize = 256
+const (
+	reclaimBatchSize    = 256
+	tombstonePageLength = 2048
+)
 
 func getGeneration(reader kv.Reader) uint64 { return kv.GetUint64(reader, []byte{tableGeneration}) }
 
@@ -43,4 +49,18 @@ func reclaimTombstones(txn *machine.Txn, request *Reclamation) (*Reclamation, er
 	}
 	kv.SetUint64(txn, []byte{tableGeneration}, request.Generation)
 	return &Reclamation{Generation: request.Generation}, nil
+}
+
+func listTombstonePrefixes(view *machine.View, query *Reclamation) (*PrefixPage, error) {
+	page := &PrefixPage{}
+	keys := listIndex(view, makeTombstoneKey(query.Generation, ""), query.After, tombstonePageLength)
+	if len(keys) == tombstonePageLength {
+		page.Next = keys[len(keys)-1]
+	}
+	for index, key := range keys {
+		keys[index], _ = keymap.SplitKey(key)
+	}
+	slices.Sort(keys)
+	page.Prefixes = slices.Compact(keys)
+	return page, nil
 }

@@ -75,10 +75,13 @@ func (t table) beginImport(txn *machine.Txn, key string, record *Record, request
 
 // AdoptListedKey gives a key that has never had a base the version of request, if namespace accepts
 // it. The key and its directory must be on this shard, and CheckGeneration must have passed.
-func AdoptListedKey(txn *machine.Txn, namespace Namespace, request *Import) {
-	if record := getRecord(txn, request.Key); record.Sequence == 0 && (table{namespace}).beginImport(txn, request.Key, record, request) {
-		putRecord(txn, request.Key, record)
+func AdoptListedKey(txn *machine.Txn, namespace Namespace, request *Import) bool {
+	record := getRecord(txn, request.Key)
+	if record.Sequence != 0 || !(table{namespace}).beginImport(txn, request.Key, record, request) {
+		return false
 	}
+	putRecord(txn, request.Key, record)
+	return true
 }
 
 func (t table) applyImports(txn *machine.Txn, batch *ImportBatch) {
@@ -135,7 +138,7 @@ func finishWrite(txn *machine.Txn, key string, record *Record, outcome *Outcome,
 		record.History = &History{}
 	}
 	if intent.IsDelete() {
-		deletion := Deletion{Marker: hashVersion(outcome.Version.ID), Replaced: hashVersion(record.Base.ID)}
+		deletion := Deletion{Marker: hashVersion(outcome.Version.ID), Replaced: hashVersion(record.Base.ID), IsInferred: outcome.IsInferred}
 		record.History.Deletions = appendBounded(record.History.Deletions, deletion, maxDeletionCount)
 		record.setBase(Version{})
 		return exports

@@ -92,7 +92,10 @@ func getExportSource(view *machine.View, query *KeyLocation) (*ExportSource, err
 func (keyTablePeer) ApplyExport(txn *machine.Txn, export *keytable.Export) []keytable.Notice {
 	object := &export.Object
 	entry := getReferencedEntry(txn, export.File)
-	if entry == nil || entry.State != EntryLive {
+	if entry == nil { // the inode may only have moved between its name and its alias
+		_, _, entry, _ = findKeyEntry(txn, export.File.Location.Directory, object.Key)
+	}
+	if entry == nil || entry.Stat.Inode != export.File.Inode || entry.State != EntryLive {
 		return []keytable.Notice{{Key: object.Key, Released: object.Version}}
 	}
 	var notices []keytable.Notice

@@ -89,8 +89,9 @@ func applyListings(txn *machine.Txn, batch *ListingBatch) (*wire.Empty, error) {
 			continue
 		}
 		// A listed directory can have been renamed since the listing began. Events cover it.
+		hasAdopted := false
 		if err == nil && !directory.Listed && len(listing.Objects) > 0 {
-			directory, err = adoptObjects(txn, directory, batch, listing.Objects)
+			directory, hasAdopted, err = adoptObjects(txn, directory, batch, listing.Objects)
 		}
 		if err != nil {
 			return nil, err
@@ -98,7 +99,7 @@ func applyListings(txn *machine.Txn, batch *ListingBatch) (*wire.Empty, error) {
 		becomesListed := listing.IsLast && !directory.Listed
 		if becomesListed {
 			setListed(txn, directory)
-			if len(listing.Objects) == 0 && txn.Get(kv.MakeKey(tableEmptyCheck, uint64(directory.ID))) == nil {
+			if !hasAdopted && txn.Get(kv.MakeKey(tableEmptyCheck, uint64(directory.ID))) == nil {
 				queueEmptyCheck(txn, directory.ID, objectSide)
 			}
 		}
@@ -111,17 +112,18 @@ func applyListings(txn *machine.Txn, batch *ListingBatch) (*wire.Empty, error) {
 }
 
 // adoptObjects imports the objects whose keys are new to the key table, and returns the updated directory.
-func adoptObjects(txn *machine.Txn, directory *Directory, batch *ListingBatch, objects []ListedObject) (*Directory, error) {
+func adoptObjects(txn *machine.Txn, directory *Directory, batch *ListingBatch, objects []ListedObject) (_ *Directory, hasAdopted bool, err error) {
 	if err := keytable.CheckGeneration(txn, batch.Generation); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	request := keytable.Import{Directory: directory.ID, Mode: keytable.ImportListed, Kind: model.KindFile, Attributes: batch.Attributes}
 	for _, object := range objects {
 		request.Key, request.Version, request.WriteTime = directory.Prefix+object.Component, object.Version, object.WriteTime
 		request.Attributes.ModifyTime, request.Attributes.AccessTime = object.WriteTime, object.WriteTime
-		keytable.AdoptListedKey(txn, keyTablePeer{}, &request)
+		hasAdopted = keytable.AdoptListedKey(txn, keyTablePeer{}, &request) || hasAdopted
 	}
-	return getDirectory(txn, directory.ID)
+	directory, err = getDirectory(txn, directory.ID)
+	return directory, hasAdopted, err
 }
 
 func saveCheckpoint(txn *machine.Txn, checkpoint *ImportCheckpoint) (*wire.Empty, error) {
@@ -141,7 +143,10 @@ func setListed(txn *machine.Txn, directory *Directory) {
 	if directory.Sync.HasVacatedNames {
 		kv.DeletePrefix(txn, kv.MakeKey(tableVacatedName, uint64(directory.ID)), math.MaxInt)
 	}
-	directory.Listed, directory.Sync.HasVacatedNames = true, false
+	if remover := directory.Sync.LastRemover; remover != 0 && txn.Get(kv.MakeKey(tableEmptyCheck, uint64(directory.ID))) == nil {
+		queueEmptyCheck(txn, directory.ID, side(remover))
+	}
+	directory.Listed, directory.Sync.HasVacatedNames, directory.Sync.LastRemover = true, false, 0
 }
 
 // recordVacatedName keeps a listing from restoring a subdirectory whose keys are not yet deleted.

@@ -112,6 +112,10 @@ func checkEmptyDirectories(txn *machine.Txn, list *DirectoryList) (*wire.Empty, 
 		}
 		txn.Delete(key)
 		directory, err := getDirectory(txn, id)
+		if remover != nil && err == nil && !directory.Listed {
+			directory.Sync.LastRemover = remover[0]
+			putDirectory(txn, directory)
+		}
 		if remover == nil || err != nil || !directory.Listed || getMarker(txn, id) != nil || hasVisibleEntry(txn, id) {
 			continue
 		}

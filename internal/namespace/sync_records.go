@@ -49,6 +49,8 @@ type DirectorySync struct {
 	WalkCount uint64
 	// HasVacatedNames is set while tableVacatedName has rows of the directory.
 	HasVacatedNames bool
+	// LastRemover is the side of an empty check that waits for the first listing.
+	LastRemover uint8
 }
 
 // PrefixOrder orders the updates of one directory's prefix, which can come from several parents.

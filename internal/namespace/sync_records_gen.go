@@ -229,8 +229,8 @@ func (z *DirectoryRecords) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DirectorySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint8(o, uint8(z.Coverage))
 	// array header, size 2
 	o = append(o, 0x92)
@@ -238,6 +238,7 @@ func (z *DirectorySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Order.ParentWalkCount)
 	o = msgp.AppendUint64(o, z.WalkCount)
 	o = msgp.AppendBool(o, z.HasVacatedNames)
+	o = msgp.AppendUint8(o, z.LastRemover)
 	return
 }
 
@@ -312,6 +313,14 @@ func (z *DirectorySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LastRemover, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastRemover")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -326,7 +335,7 @@ func (z *DirectorySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DirectorySync) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 

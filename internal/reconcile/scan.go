@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -34,7 +35,8 @@ const (
 // scanDirectories compares each listed directory of the shard with the bucket, over and over.
 func (t *term) scanDirectories(ctx context.Context) error {
 	if t.leader.Shard == model.RootDirectory.Home() {
-		if err := t.listSmallRoot(ctx); err != nil {
+		// In a new bucket, every directory is then imported from its events and needs no listing.
+		if err := t.listSmallDirectory(ctx, model.RootDirectory); err != nil {
 			return err
 		}
 	}
@@ -46,44 +48,65 @@ func (t *term) scanDirectories(ctx context.Context) error {
 	return err
 }
 
-// listSmallRoot lists the root if that takes one request. In a new bucket every directory is then
-// imported from its events, and needs no listing of its own.
-func (t *term) listSmallRoot(ctx context.Context) error {
-	root, err := t.engine.GetCurrentDirectory(ctx, model.RootDirectory)
-	if err != nil || root.Listed {
+// listSmallDirectory lists a directory if that takes one request, so that the scan covers it.
+func (t *term) listSmallDirectory(ctx context.Context, id model.InodeID) error {
+	directory, err := t.engine.GetCurrentDirectory(ctx, id)
+	if err != nil || directory.Listed {
 		return err
 	}
-	page, err := t.service.bucket.List(ctx, bucket.ListRequest{Delimiter: "/"})
-	if err != nil || page.IsTruncated {
+	page, err := t.service.bucket.List(ctx, bucket.ListRequest{Prefix: directory.Prefix, Delimiter: "/"})
+	if err != nil {
 		return err
 	}
-	return t.service.ListDirectory(ctx, model.RootDirectory, false)
+	if !page.IsTruncated {
+		err = t.service.ListDirectory(ctx, id, true)
+	}
+	return cmp.Or(err, t.service.throttleScan(ctx, 3*max(minScanPageCost, len(page.Versions)+len(page.Prefixes))))
 }
 
-// finishScanPass scans the directories from page on, and resets page.
-func (t *term) finishScanPass(ctx context.Context, page *namespace.DirectoryPage) error {
+func (s *Service) throttleScan(ctx context.Context, itemCount int) error {
+	return s.scanLimiter.WaitN(ctx, min(max(itemCount, minScanPageCost), maxScanPageCost))
+}
+
+// scanRemovedDirectories runs beside scanDirectories, so that the tombstones of a large move do not delay that.
+func (t *term) scanRemovedDirectories(ctx context.Context) (err error) {
+	for err == nil && clock.Sleep(ctx, 2*minScanPeriod) == nil {
+		err = engine.IgnoreStale(t.newScan().CompareRemovedPrefixes(ctx, t.leader.Shard))
+	}
+	return err
+}
+
+func (t *term) newScan() *engine.Repair {
 	s := t.service
-	repair := engine.Repair{
+	return &engine.Repair{
 		Engine: &t.engine, ImportKeys: s.importScannedKeys,
 		Throttle: func(ctx context.Context, itemCount int) error {
 			scannedVersionCount.Add(float64(itemCount))
-			return s.scanLimiter.WaitN(ctx, min(max(itemCount, minScanPageCost), maxScanPageCost))
+			return s.throttleScan(ctx, itemCount)
 		},
 		NeedsAudit: func(key string, version model.VersionID) bool {
 			_, isAudited := s.auditedVersions.GetIfPresent(hashKeyVersion(key, version))
 			return !isAudited
 		},
 	}
+}
+
+// finishScanPass scans the directories from page on, and resets page.
+func (t *term) finishScanPass(ctx context.Context, page *namespace.DirectoryPage) error {
+	repair := t.newScan()
 	for page.Limit = scanPageLength; ; {
 		records, err := namespace.ListDirectories.Call(ctx, t.leader, t.leader.Shard, page)
 		if err != nil {
 			return err
 		}
 		for _, directory := range records.Directories {
-			if !directory.Listed {
-				continue
+			var err error
+			if directory.Listed {
+				err = repair.ComparePrefix(ctx, directory.Prefix)
+			} else if directory.Covers(namespace.CoverageEvents) {
+				err = t.listSmallDirectory(ctx, directory.ID)
 			}
-			if err := repair.ComparePrefix(ctx, directory.Prefix); err != nil {
+			if err != nil {
 				if err := clock.Sleep(ctx, time.Second); err != nil {
 					return err
 				}
@@ -165,7 +188,7 @@ func (s *Service) checkOpenedNames(ctx context.Context) {
 		for first, isDue := s.openedNames.takeDueName(); isDue; first, isDue = s.openedNames.takeDueName() {
 			workers.Go(func() error {
 				for location, isDue := first, true; isDue; location, isDue = s.openedNames.takeDueName() {
-					if engine.IgnoreStale(s.engine.CheckName(ctx, location, s.importKeys)) != nil {
+					if engine.IgnoreStale(s.engine.CheckName(ctx, location)) != nil {
 						s.NoteOpen(location)
 					}
 				}

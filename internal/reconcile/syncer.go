@@ -16,7 +16,7 @@ const exportPollInterval = 5 * time.Millisecond
 
 // CheckName returns once the entry at location reflects the bucket as of the call.
 func (s *Service) CheckName(ctx context.Context, location model.Location) error {
-	return s.nameChecks.Do(ctx, location, func() error { return s.engine.CheckName(ctx, location, s.importKeys) })
+	return s.nameChecks.Do(ctx, location, func() error { return s.engine.CheckName(ctx, location) })
 }
 
 // ListDirectory returns once directory is listed. With refresh it compares it with the bucket again.

@@ -96,6 +96,7 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 	group.Go(func() { t.repeatOnTrigger(ctx, t.emptyChecksPending, t.checkEmptyDirectories) })
 	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.reclaimTombstones) })
 	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.scanDirectories) })
+	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.scanRemovedDirectories) })
 	group.Go(t.scheduler.releaseDelayedExports)
 	group.Wait()
 	t.imports.waitForJobs()

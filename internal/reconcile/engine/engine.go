@@ -55,6 +55,8 @@ type Engine struct {
 	Defaults Defaults
 	// ApplyTransition runs keytable.Apply through Caller, possibly in a batch.
 	ApplyTransition func(context.Context, keytable.Transition) (bool, error)
+	// ImportKeys serves the procedures that file operations wait for.
+	ImportKeys Importer
 	// GenerateNonce returns a number that no other export has used.
 	GenerateNonce func() uint64
 	// CoveredPrefixes, if not nil, remembers prefixes whose events are imported.

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"duplexfs.dev/duplexfs/internal/bucket"
 	"duplexfs.dev/duplexfs/internal/keytable"
@@ -51,19 +52,26 @@ func (e *Engine) resolveIntent(ctx context.Context, state keyState) error {
 	if !written.Exists() && !isSettled {
 		return ErrWritePending
 	}
-	return e.finishWrite(ctx, state, &keytable.Outcome{Applied: written.Exists(), Version: written})
+	return e.finishWrite(ctx, state, &keytable.Outcome{Applied: written.Exists(), Version: written, IsInferred: true})
 }
 
 // findDeleteMarker returns the newest marker that a delete with the condition etag can have created.
-// If an object client created it instead, the audit restores a deleted version, which loses no data.
-func findDeleteMarker(history []historyItem, etag string) keytable.Version {
-	for index := 1; index < len(history); index++ {
-		if history[index-1].isMarker && !history[index].isMarker && history[index].ETag == etag {
-			return history[index-1].Version
+// If an object client created it instead, the audit makes a needless conflict copy, which loses no data.
+func findDeleteMarker(history []historyItem, etag string) (candidate keytable.Version) {
+	for _, item := range history {
+		switch {
+		case item.isMarker:
+			candidate = item.Version
+		case item.ETag == etag && candidate.Exists():
+			return candidate
+		case !isMultipartETag(item.ETag): // a multipart upload can have completed after the marker above it
+			candidate = keytable.Version{}
 		}
 	}
 	return keytable.Version{}
 }
+
+func isMultipartETag(etag string) bool { return strings.Contains(etag, "-") }
 
 // findExport returns the oldest version in history with the export id. Any newer one is an object
 // client's copy of it.
@@ -102,7 +110,7 @@ func (e *Engine) auditVersions(ctx context.Context, state keyState, announced []
 		var isBuried bool
 		if isBuried, err = e.isBuriedBy(ctx, state, above, suspect.ID); isBuried && err == nil {
 			mode := keytable.ImportBuried
-			if above.isMarker && index == 1 {
+			if above.isMarker && index == 1 && !state.Record.History.FindBurial(above.ID, suspect.ID).IsInferred {
 				mode = keytable.ImportRestored
 			}
 			err = e.rescueVersion(ctx, state.Key, suspect.ID, mode)
@@ -113,7 +121,7 @@ func (e *Engine) auditVersions(ctx context.Context, state keyState, announced []
 
 func (e *Engine) isBuriedBy(ctx context.Context, state keyState, above historyItem, suspect model.VersionID) (bool, error) {
 	if above.isMarker {
-		return state.Record.History.IsBuriedByDeletion(above.ID, suspect), nil
+		return state.Record.History.FindBurial(above.ID, suspect) != nil, nil
 	}
 	object, err := e.headObject(ctx, state.Name, above.ID)
 	id, replaced := parseExportMetadata(object)

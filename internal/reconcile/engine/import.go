@@ -122,6 +122,9 @@ func (e *Engine) checkCoverage(ctx context.Context, key string, hints *Hints) (b
 		if directory, err = e.getDirectory(ctx, id); err != nil {
 			return false, err
 		}
+		if key == directory.Prefix {
+			return true, nil // a marker holds the attributes of an entry in the parent
+		}
 		if !directory.Covers(namespace.CoverageEvents) {
 			if len(hints.Markers) > 0 || hints.HasOtherEvent {
 				return false, e.listIfEmpty(ctx, directory)

@@ -22,7 +22,7 @@ type Importer func(ctx context.Context, keys []KeyHints) error
 func forceKey(key string) KeyHints { return KeyHints{key, Hints{IsForced: true}} }
 
 // CheckName returns once the entry at location reflects the bucket as of the call.
-func (e *Engine) CheckName(ctx context.Context, location model.Location, importKeys Importer) error {
+func (e *Engine) CheckName(ctx context.Context, location model.Location) error {
 	directory, err := e.GetCurrentDirectory(ctx, location.Directory)
 	if err != nil {
 		return err
@@ -35,17 +35,17 @@ func (e *Engine) CheckName(ctx context.Context, location model.Location, importK
 	case entry != nil && entry.Stat.Kind == model.KindDirectory:
 		return e.fillMetadata(ctx, []namespace.EntrySummary{*entry})
 	case entry != nil:
-		return e.checkFile(ctx, key, entry, importKeys)
+		return e.checkFile(ctx, key, entry)
 	}
 	if err := e.extendCoverage(ctx, directory, namespace.CoverageEvents); err != nil {
 		return err
 	}
 	if !keymap.IsAlias(location.Name) && len(key) < directory.KeyLimit {
-		if err := e.probeSubdirectory(ctx, directory.ID, key+"/", importKeys); err != nil {
+		if err := e.probeSubdirectory(ctx, directory.ID, key+"/"); err != nil {
 			return err
 		}
 	}
-	if err := importKeys(ctx, []KeyHints{forceKey(key)}); err != nil {
+	if err := e.ImportKeys(ctx, []KeyHints{forceKey(key)}); err != nil {
 		return err
 	}
 	if entry, err = e.GetSummary(ctx, location); entry == nil {
@@ -56,7 +56,7 @@ func (e *Engine) CheckName(ctx context.Context, location model.Location, importK
 
 // checkFile waits for the key's worker only if there is something to import, so that a long export
 // or an unknown outcome does not delay an open.
-func (e *Engine) checkFile(ctx context.Context, key string, entry *namespace.EntrySummary, importKeys Importer) error {
+func (e *Engine) checkFile(ctx context.Context, key string, entry *namespace.EntrySummary) error {
 	current, err := e.headObject(ctx, key, "")
 	if err != nil {
 		return err
@@ -75,13 +75,13 @@ func (e *Engine) checkFile(ctx context.Context, key string, entry *namespace.Ent
 	id, _ := parseExportMetadata(current)
 	isOwnWrite := intent != nil && intent.ID == id && intent.IsDelete() == (current == nil)
 	if !isOwnWrite && reply.Record.Base.ID != getVersionID(current) {
-		return importKeys(ctx, []KeyHints{forceKey(key)})
+		return e.ImportKeys(ctx, []KeyHints{forceKey(key)})
 	}
 	return e.fillMetadata(ctx, []namespace.EntrySummary{*entry})
 }
 
 // probeSubdirectory creates the subdirectory of parent with prefix, if the bucket has keys for it.
-func (e *Engine) probeSubdirectory(ctx context.Context, parent model.InodeID, prefix string, importKeys Importer) error {
+func (e *Engine) probeSubdirectory(ctx context.Context, parent model.InodeID, prefix string) error {
 	keys, err := e.listFirstKeys(ctx, prefix, probeKeyCount)
 	if len(keys) == 0 {
 		return err
@@ -90,7 +90,7 @@ func (e *Engine) probeSubdirectory(ctx context.Context, parent model.InodeID, pr
 		return err
 	}
 	// The keys either await their deletion or have late events. Only the key table can tell.
-	return importKeys(ctx, keys)
+	return e.ImportKeys(ctx, keys)
 }
 
 func (e *Engine) listFirstKeys(ctx context.Context, prefix string, limit int) ([]KeyHints, error) {
@@ -144,7 +144,11 @@ func (e *Engine) headSource(ctx context.Context, entry *namespace.EntrySummary) 
 			return nil, IgnoreStale(err)
 		}
 		if !directory.Listed {
-			return e.headObject(ctx, directory.Prefix, "")
+			marker, err := e.headObject(ctx, directory.Prefix, "")
+			if marker != nil { // a chmod must replace the marker, and so needs its version
+				err = e.ImportKeys(ctx, []KeyHints{forceKey(marker.Key)})
+			}
+			return marker, err
 		}
 		if entry, err = e.GetSummary(ctx, model.Location{Directory: directory.ID}); entry == nil {
 			return nil, err

@@ -62,6 +62,9 @@ func (e *Engine) createDirectories(ctx context.Context, prefix string) (model.In
 		if id, err = e.addSubdirectory(ctx, parent, missing[0], false); err == nil && id == 0 {
 			return 0, e.refreshForRetry(ctx, parent)
 		}
+		if err == nil && len(missing) == 1 {
+			_, err = e.getDirectory(ctx, id) // waits until the record has reached its home
+		}
 	}
 	return id, err
 }

@@ -5,10 +5,10 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strings"
 
 	"duplexfs.dev/duplexfs/internal/bucket"
 	"duplexfs.dev/duplexfs/internal/keytable"
+	"duplexfs.dev/duplexfs/internal/machine"
 	"duplexfs.dev/duplexfs/internal/model"
 )
 
@@ -58,6 +58,41 @@ func (r *Repair) ComparePrefix(ctx context.Context, prefix string) error {
 	}
 }
 
+// CompareRemovedPrefixes repairs each prefix that has tombstones on shard and no directory. The scan
+// of directories would miss a version there that a delete buried and whose event was lost.
+func (r *Repair) CompareRemovedPrefixes(ctx context.Context, shard machine.ShardID) error {
+	current, err := r.Engine.getGeneration(ctx, shard)
+	var previous string
+	for query := (keytable.Reclamation{Generation: max(current, 1) - 1}); err == nil && query.Generation <= current; {
+		var page *keytable.PrefixPage
+		if page, err = keytable.ListTombstonePrefixes.Call(ctx, r.Engine.Caller, shard, &query); err != nil {
+			return err
+		}
+		var missing []string
+		for missing, err = r.selectMissingPrefixes(ctx, page.Prefixes); err == nil && len(missing) > 0; missing = missing[1:] {
+			if missing[0] != previous {
+				previous, err = missing[0], r.ComparePrefix(ctx, missing[0])
+			}
+		}
+		if query.After = page.Next; query.After == "" {
+			query.Generation++
+		}
+	}
+	return err
+}
+
+// selectMissingPrefixes returns those of prefixes that have no directory.
+func (r *Repair) selectMissingPrefixes(ctx context.Context, prefixes []string) (missing []string, err error) {
+	for _, prefix := range slices.DeleteFunc(prefixes, IsReserved) {
+		if id, err := r.Engine.findDirectory(ctx, prefix); err != nil {
+			return nil, err
+		} else if id == 0 {
+			missing = append(missing, prefix)
+		}
+	}
+	return missing, nil
+}
+
 // findDifferences returns the keys in the range of page whose current version is not their base.
 func (r *Repair) findDifferences(ctx context.Context, query *bucket.VersionsRequest, page *bucket.Page) ([]KeyHints, error) {
 	differences := make(map[string]model.VersionID, len(page.Versions))
@@ -98,15 +133,10 @@ func (r *Repair) findDifferences(ctx context.Context, query *bucket.VersionsRequ
 }
 
 func (r *Repair) repairSubdirectories(ctx context.Context, parent string, prefixes []string) error {
-	var missing []string
-	for _, prefix := range slices.DeleteFunc(prefixes, IsReserved) {
-		if id, err := r.Engine.findDirectory(ctx, prefix); err != nil {
-			return err
-		} else if id == 0 {
-			missing = append(missing, prefix)
-		}
+	missing, err := r.selectMissingPrefixes(ctx, prefixes)
+	if err == nil {
+		missing, err = r.Engine.selectLivePrefixes(ctx, parent, missing)
 	}
-	missing, err := r.Engine.selectLivePrefixes(ctx, parent, missing)
 	for ; err == nil && len(missing) > 0; missing = missing[1:] {
 		if r.Throttle != nil {
 			err = r.ComparePrefix(ctx, missing[0])
@@ -139,7 +169,7 @@ func (f *suspectFinder) appendSuspects(keys []KeyHints, page *bucket.Page, needs
 		}
 		suspect := f.newerVersions[version.ETag]
 		f.newerVersions[version.ETag] = version.Version
-		if strings.Contains(version.ETag, "-") {
+		if isMultipartETag(version.ETag) {
 			suspect = version.Version
 		}
 		if suspect != "" && needsAudit(version.Key, suspect) {

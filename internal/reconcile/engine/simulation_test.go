@@ -1,0 +1,179 @@
+package engine_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	firstSeed      = flag.Uint64("first-seed", 0, "first seed of TestRandomSchedulesKeepPromises")
+	seedCount      = flag.Uint64("seed-count", 5000, "number of seeds of TestRandomSchedulesKeepPromises")
+	programLength  = flag.Int("program-length", 2, "user operations in each program of TestAllSchedulesKeepPromises")
+	deviationLimit = flag.Int("deviation-limit", 1, "faults and preemptions in each schedule of TestAllSchedulesKeepPromises")
+)
+
+// scenario is the input of one simulation, other than its schedule.
+type scenario struct {
+	setup, program []operation
+	usersFirst     bool
+}
+
+// checkScenario returns an error with a trace if s violates a promise. Each chooser of newChooser
+// must make the same decisions.
+func checkScenario(s scenario, newChooser func() chooser) error {
+	for _, isTracing := range []bool{false, true} {
+		w := newWorld()
+		w.runUntilIdle(s.setup...)
+		w.chooser, w.usersFirst, w.isTracing = newChooser(), s.usersFirst, isTracing
+		w.runUntilIdle(s.program...)
+		if w.checkConvergence(); w.violation == nil && !isTracing {
+			break
+		} else if isTracing {
+			return fmt.Errorf("%s\nsetup %q, program %q: %w", strings.Join(w.trace[:min(len(w.trace), 600)], "\n"), s.setup, s.program, w.violation)
+		}
+	}
+	return nil
+}
+
+type randomChooser struct {
+	*rand.Rand
+	preemptionPercent, faultPercent, remainingFaultCount int
+}
+
+func (c *randomChooser) chooseAction(count int) int {
+	if c.IntN(100) >= c.preemptionPercent {
+		return 0
+	}
+	return c.IntN(count)
+}
+
+func (c *randomChooser) chooseFault(count int, isFrequent bool) int {
+	if c.remainingFaultCount == 0 || c.IntN(100) >= c.faultPercent || isFrequent && c.IntN(10) > 0 {
+		return 0
+	}
+	c.remainingFaultCount--
+	return 1 + c.IntN(count-1)
+}
+
+func generateScenario(random *rand.Rand) scenario {
+	pickOne := func(options []string) string { return options[random.IntN(len(options))] }
+	paths := strings.Fields(pickOne([]string{"a", "a b", "a d/a e/a", "d e d/a e/a", "d e d/s e/s d/s/a e/s/a d/a", "d d/a d/a/b d/a%s3object e d/%s3object"}))
+	verbs := strings.Fields(pickOne([]string{"", "rename rename", "REPEAT MULTIPART COPY", "rename rename REPEAT MULTIPART COPY"}) +
+		" save save remove PUT PUT DELETE chmod " + pickOne([]string{"", "mkdir list import stat"}))
+	pickPath := func(isKey bool) string {
+		path := pickOne(paths)
+		if isKey {
+			if path = strings.TrimSuffix(path, "%s3object"); random.IntN(8) == 0 {
+				path += "/"
+			}
+		}
+		return path
+	}
+	s := scenario{usersFirst: random.IntN(4) > 0}
+	for range random.IntN(5) {
+		s.setup = append(s.setup, operation(pickOne([]string{"PUT ", "PUT ", "PUT d/"})+pickPath(true)))
+	}
+	s.setup = slices.Insert(s.setup, random.IntN(len(s.setup)+1), operation(pickOne([]string{"stat .", "list .", "import ."})))
+	for range 2 + random.IntN(9) {
+		next := operation(pickOne(verbs))
+		isKey := next.isObjectSide()
+		if next == "rename" || next == "COPY" {
+			next += operation(" " + pickPath(isKey))
+		}
+		s.program = append(s.program, next+operation(" "+pickPath(isKey)))
+	}
+	return s
+}
+
+func TestRandomSchedulesKeepPromises(t *testing.T) {
+	group, ctx := errgroup.WithContext(t.Context())
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
+		group.Go(func() error {
+			err := checkScenario(generateScenario(rand.New(rand.NewPCG(seed, 0))), func() chooser {
+				random := rand.New(rand.NewPCG(seed, 1))
+				return &randomChooser{random, 5 + random.IntN(90), random.IntN(30), random.IntN(5)}
+			})
+			if err != nil {
+				return fmt.Errorf("%w (-first-seed %d)", err, seed)
+			}
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+}
+
+// deviation is a decision other than the default.
+type deviation struct{ position, choice int }
+
+// scriptedChooser makes the default decision except at its deviations, and records each number of options.
+type scriptedChooser struct {
+	deviations   []deviation
+	optionCounts []int
+}
+
+func (c *scriptedChooser) chooseFault(count int, _ bool) int { return c.chooseAction(count) }
+
+func (c *scriptedChooser) chooseAction(count int) (choice int) {
+	if len(c.deviations) > 0 && c.deviations[0].position == len(c.optionCounts) {
+		choice, c.deviations = c.deviations[0].choice, c.deviations[1:]
+	}
+	c.optionCounts = append(c.optionCounts, count)
+	return choice
+}
+
+// exploreSchedules checks the schedule with deviations, and every extension of it up to deviationLimit.
+func exploreSchedules(s scenario, deviations []deviation, scheduleCount *atomic.Int64) error {
+	var script *scriptedChooser
+	scheduleCount.Add(1)
+	err := checkScenario(s, func() chooser {
+		script = &scriptedChooser{deviations: deviations}
+		return script
+	})
+	if len(deviations) == *deviationLimit {
+		return err
+	}
+	for position, count := range script.optionCounts {
+		if len(deviations) == 0 || position > deviations[len(deviations)-1].position {
+			for choice := 1; choice < count && err == nil; choice++ {
+				err = exploreSchedules(s, append(slices.Clip(deviations), deviation{position, choice}), scheduleCount)
+			}
+		}
+	}
+	return err
+}
+
+func TestAllSchedulesKeepPromises(t *testing.T) {
+	operations := []operation{"save d/a", "remove d/a", "rename d/a b", "rename b d/a", "rename d e", "rename e d", "PUT d/a", "DELETE d/a", "REPEAT d/a", "MULTIPART d/a"}
+	programs := [][]operation{nil}
+	for range *programLength {
+		var longer [][]operation
+		for _, program := range programs {
+			for _, next := range operations {
+				longer = append(longer, append(slices.Clip(program), next))
+			}
+		}
+		programs = longer
+	}
+	var scheduleCount atomic.Int64
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, program := range programs {
+		for _, usersFirst := range []bool{false, true} {
+			group.Go(func() error {
+				return exploreSchedules(scenario{[]operation{"list .", "PUT d/a", "PUT b"}, program, usersFirst}, nil, &scheduleCount)
+			})
+		}
+	}
+	require.NoError(t, group.Wait())
+	t.Logf("%d programs, %d schedules", len(programs), scheduleCount.Load())
+}
