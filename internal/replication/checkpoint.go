@@ -32,17 +32,16 @@ func (h *Host) tickCheckpoint() {
 		return
 	}
 	*last = checkpointState{isRunning: true, time: h.now, segment: segment}
-	flushedIndexes := map[*replica]uint64{}
+	flushedIndexes, needsSync := map[*replica]uint64{}, false
 	for _, replica := range h.getReplicas() {
-		if replica.dispatchedIndex > replica.checkpointIndex {
-			flushedIndexes[replica] = 0
-		}
+		flushedIndexes[replica] = 0
+		needsSync = needsSync || replica.dispatchedIndex > replica.checkpointIndex
 	}
 	h.goroutines.Go(func() {
 		for replica := range flushedIndexes {
 			flushedIndexes[replica] = replica.partition.Flush()
 		}
-		if len(flushedIndexes) > 0 && h.storage.state.Sync(h.ctx) != nil {
+		if needsSync && h.storage.state.Sync(h.ctx) != nil {
 			return
 		}
 		h.postEvent(func() {

@@ -2,7 +2,7 @@ package state
 
 import (
 	"bytes"
-	"errors"
+	"encoding/binary"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,12 +22,35 @@ type pendingWrite struct {
 	startedAsSet bool
 }
 
+// sortedWrite holds the first 16 bytes of its key inline, which spares most comparisons two cache misses.
+type sortedWrite struct {
+	high, low uint64
+	*pendingWrite
+}
+
+func newSortedWrite(write *pendingWrite) sortedWrite {
+	var prefix [16]byte
+	copy(prefix[:], write.key)
+	return sortedWrite{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:]), write}
+}
+
+func (w sortedWrite) isLess(other sortedWrite) bool {
+	if w.high != other.high {
+		return w.high < other.high
+	}
+	if w.low != other.low {
+		return w.low < other.low
+	}
+	return w.key < other.key
+}
+
 // Partition is the state of one replica. It is safe for concurrent use.
 type Partition struct {
 	store *Store
 	id    uint32
 	// serial scopes the read cache, so that a reopened partition sees none of its old entries.
-	serial uint64
+	serial         uint64
+	lookups, scans iteratorPool
 
 	mutex    sync.RWMutex
 	closed   bool
@@ -35,7 +58,7 @@ type Partition struct {
 	dirty    bool
 	// Invariant: writes and sortedWrites hold the same elements.
 	writes       map[string]*pendingWrite
-	sortedWrites *btree.BTreeG[*pendingWrite]
+	sortedWrites *btree.BTreeG[sortedWrite]
 	overlayBytes int64
 }
 
@@ -47,10 +70,12 @@ func (s *Store) OpenPartition(id uint32, metadata Metadata) *Partition {
 		store:        s,
 		id:           id,
 		serial:       s.lastSerial.Add(1),
+		lookups:      newIteratorPool(s),
+		scans:        newIteratorPool(s),
 		metadata:     metadata,
 		dirty:        true,
 		writes:       map[string]*pendingWrite{},
-		sortedWrites: btree.NewG(16, func(a, b *pendingWrite) bool { return a.key < b.key }),
+		sortedWrites: btree.NewG(16, sortedWrite.isLess),
 	}
 }
 
@@ -82,7 +107,8 @@ func (p *Partition) Update(update func(kv.Txn, *Metadata)) bool {
 }
 
 // Flush moves the overlay into the database. It returns the Metadata.Index that the next Store.Sync
-// makes durable, or 0 if the partition is closed.
+// makes durable, or 0 if the partition is closed. Even an unchanged partition needs a periodic
+// Flush, which releases the obsolete files that its reads hold.
 func (p *Partition) Flush() uint64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -92,6 +118,7 @@ func (p *Partition) Flush() uint64 {
 	if p.dirty {
 		p.flushLocked()
 	}
+	p.closeIterators()
 	return p.metadata.Index
 }
 
@@ -107,11 +134,11 @@ func (p *Partition) Close() {
 }
 
 func (p *Partition) flushLocked() {
-	batch := p.store.database.NewBatch()
+	batch := p.store.database.NewBatchWithSize(int(p.overlayBytes) + len(p.metadata.Replica) + writeOverheadBytes)
 	defer batch.Close()
 	p.store.failOnError(batch.Set(makeKey(p.id, sectionMetadata, nil), p.metadata.encode(), nil))
 	storedKey := makeKey(p.id, sectionData, nil)
-	p.sortedWrites.Ascend(func(write *pendingWrite) bool {
+	p.sortedWrites.Ascend(func(write sortedWrite) bool {
 		storedKey = append(storedKey[:keyPrefixBytes], write.key...)
 		key := storedKey[keyPrefixBytes:]
 		switch {
@@ -130,8 +157,14 @@ func (p *Partition) flushLocked() {
 	p.clearOverlay()
 }
 
+func (p *Partition) closeIterators() {
+	p.lookups.closeIdle()
+	p.scans.closeIdle()
+}
+
 func (p *Partition) clearOverlay() {
-	p.writes = map[string]*pendingWrite{}
+	p.closeIterators()
+	p.writes = make(map[string]*pendingWrite, len(p.writes)/2)
 	p.sortedWrites.Clear(false)
 	p.store.overlayBytes.Add(-p.overlayBytes)
 	p.overlayBytes, p.dirty = 0, false
@@ -142,14 +175,20 @@ func (p *Partition) getStored(key []byte) []byte {
 	if value, found := p.store.cache.get(p.serial, key); found {
 		return value
 	}
-	value, closer, err := p.store.database.Get(makeKey(p.id, sectionData, key))
-	if !errors.Is(err, pebble.ErrNotFound) {
-		p.store.failOnError(err)
-		value = bytes.Clone(value)
-		p.store.failOnError(closer.Close())
+	var value []byte
+	iterator := p.lookups.acquire(p.id)
+	if iterator.SeekPrefixGE(makeKey(p.id, sectionData, key)) {
+		value = p.store.copyValue(iterator)
 	}
+	p.lookups.release(iterator)
 	p.store.cache.put(p.serial, key, value)
 	return value
+}
+
+func (s *Store) copyValue(iterator *pebble.Iterator) []byte {
+	value, err := iterator.ValueAndErr()
+	s.failOnError(err)
+	return bytes.Clone(value)
 }
 
 // transaction is a Partition whose mutex is held. It implements kv.Txn.
@@ -167,7 +206,7 @@ func (t *transaction) Set(key, value []byte) {
 	if write == nil {
 		write = &pendingWrite{key: string(key), startedAsSet: value != nil}
 		t.writes[write.key] = write
-		t.sortedWrites.ReplaceOrInsert(write)
+		t.sortedWrites.ReplaceOrInsert(newSortedWrite(write))
 		t.overlayBytes += int64(len(key) + writeOverheadBytes)
 	}
 	t.overlayBytes += int64(len(value) - len(write.value))
@@ -177,18 +216,18 @@ func (t *transaction) Set(key, value []byte) {
 func (t *transaction) Delete(key []byte) { t.Set(key, nil) }
 
 func (t *transaction) Scan(start, end []byte, visit func(key, value []byte) bool) {
-	bounds := pebble.IterOptions{LowerBound: makeKey(t.id, sectionData, start)}
+	var upperBound []byte
 	switch {
 	case end == nil:
-		bounds.UpperBound = makeKey(t.id, sectionEnd, nil)
+		upperBound = makeKey(t.id, sectionEnd, nil)
 	case bytes.Compare(start, end) < 0:
-		bounds.UpperBound = makeKey(t.id, sectionData, end)
+		upperBound = makeKey(t.id, sectionData, end)
 	default:
 		return
 	}
-	iterator, err := t.store.database.NewIter(&bounds)
-	t.store.failOnError(err)
-	defer func() { t.store.failOnError(iterator.Close()) }()
+	iterator := t.scans.acquire(t.id)
+	defer t.scans.release(iterator)
+	iterator.SetBounds(makeKey(t.id, sectionData, start), upperBound)
 	iterator.First()
 
 	// visitStoredBefore stops at the key of limit, and skips the stored value that limit replaces.
@@ -201,9 +240,7 @@ func (t *transaction) Scan(start, end []byte, visit func(key, value []byte) bool
 				}
 				break
 			}
-			value, err := iterator.ValueAndErr()
-			t.store.failOnError(err)
-			if !visit(key, bytes.Clone(value)) {
+			if !visit(key, t.store.copyValue(iterator)) {
 				return false
 			}
 		}
@@ -212,12 +249,12 @@ func (t *transaction) Scan(start, end []byte, visit func(key, value []byte) bool
 	}
 	proceed := true
 	var keyBuffer []byte
-	t.sortedWrites.AscendGreaterOrEqual(&pendingWrite{key: string(start)}, func(write *pendingWrite) bool {
+	t.sortedWrites.AscendGreaterOrEqual(newSortedWrite(&pendingWrite{key: string(start)}), func(write sortedWrite) bool {
 		if end != nil && write.key >= string(end) {
 			return false
 		}
 		keyBuffer = append(keyBuffer[:0], write.key...)
-		proceed = visitStoredBefore(write) && (write.value == nil || visit(keyBuffer, write.value))
+		proceed = visitStoredBefore(write.pendingWrite) && (write.value == nil || visit(keyBuffer, write.value))
 		return proceed
 	})
 	if proceed {

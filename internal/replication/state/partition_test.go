@@ -41,7 +41,11 @@ func TestPartitionAgreesWithAnInMemoryModel(t *testing.T) {
 			neighbor.Close()
 		}
 		partition := store.OpenPartition(7, Metadata{})
-		defer func() { require.NoError(t, store.Close()) }()
+		closeStore := func() {
+			partition.Close()
+			require.NoError(t, store.Close())
+		}
+		defer closeStore()
 		// versions[index] is the expected state at that index.
 		versions, durableIndex := []*kv.Memory{kv.NewMemory()}, uint64(0)
 		t.Repeat(map[string]func(*rapid.T){
@@ -87,7 +91,7 @@ func TestPartitionAgreesWithAnInMemoryModel(t *testing.T) {
 			},
 			"crash": func(t *rapid.T) {
 				fs = fs.CrashClone(vfs.CrashCloneCfg{})
-				require.NoError(t, store.Close())
+				closeStore()
 				var partitions map[uint32]Metadata
 				store, partitions = openStore(t, fs)
 				require.GreaterOrEqual(t, partitions[7].Index, durableIndex)
@@ -110,6 +114,7 @@ func TestOverlayAndReadCacheStayBounded(t *testing.T) {
 	store, _ := openStore(t, vfs.NewMem())
 	defer store.Close()
 	partition := store.OpenPartition(1, Metadata{})
+	defer partition.Close()
 	const keyCount = 50_000
 	for round := range uint64(2) {
 		for index := range uint64(keyCount) {

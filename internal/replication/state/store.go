@@ -100,10 +100,11 @@ func (s *Store) buildOptions() *pebble.Options {
 	config := s.config
 	logger := &databaseLogger{onFatalError: config.OnFatalError, errorLimit: rate.Sometimes{Interval: 5 * time.Second}}
 	options := &pebble.Options{
-		FS:                          vfs.OnDiskFull(config.FS, s.waitForSpace),
-		FormatMajorVersion:          pebble.FormatValueSeparation,
-		DisableWAL:                  true,
-		CacheSize:                   config.CacheBytes - config.CacheBytes/4,
+		FS:                 vfs.OnDiskFull(config.FS, s.waitForSpace),
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		DisableWAL:         true,
+		// Pebble subtracts its active and its spare memtable from the cache.
+		CacheSize:                   config.CacheBytes - config.CacheBytes/4 + 2*memtableBytes,
 		MemTableSize:                memtableBytes,
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
