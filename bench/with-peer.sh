@@ -43,8 +43,9 @@ mount_seaweedfs() {
   start_process weed server -dir="$directory" -ip="$ip" -ip.bind="$ip" -filer -filer.localSocket="$directory/filer.sock" \
     -master.port=$((port + 1)) -volume.port=$((port + 2)) -filer.port=$port \
     -master.telemetry=false -master.volumeSizeLimitMB=1024 -volume.max=32
-  wait_until curl --noproxy '*' -fsS -F file=ready "http://$ip:$port/ready"
-  sleep 5 # Writes fail while the filer reconnects to the newly elected master.
+  # The first upload creates the volumes. Concurrent writes fail until then.
+  head -c 1M /dev/urandom >"$directory/first"
+  wait_until curl --noproxy '*' -fsS -F "file=@$directory/first" "http://$ip:$port/first"
   for mount in "${mounts[@]}"; do
     mkdir "$mount.cache"
     start_process weed mount -filer="$ip:$port" -dir="$mount" -cacheDir="$mount.cache" -localSocket="$mount.sock"

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"os/exec"
 	"regexp"
@@ -78,8 +77,8 @@ func (p *Process) Kill() { p.terminate(syscall.SIGKILL) }
 // Stop sends SIGTERM and waits for the exit. After stopTimeout it sends SIGKILL.
 func (p *Process) Stop() { p.terminate(syscall.SIGTERM) }
 
-// Restart kills the process if it is running, starts it, and waits until a node accepts
-// connections or a mount is attached.
+// Restart kills the process if it is running, starts it, and waits until a node answers
+// its health check or a mount is attached.
 func (p *Process) Restart(ctx context.Context) error {
 	p.Kill()
 	if err := p.start(ctx); err != nil {
@@ -122,7 +121,7 @@ func (p *Process) terminate(signal syscall.Signal) {
 }
 
 func (p *Process) start(ctx context.Context) error {
-	deathSignal, checkReady := syscall.SIGKILL, p.checkListening
+	deathSignal, checkReady := syscall.SIGKILL, p.checkHealthy
 	if p.MountPath != "" {
 		// SIGTERM lets an orphaned mount unmount itself.
 		deathSignal, checkReady = syscall.SIGTERM, func(context.Context) error { return checkMounted(p.MountPath) }
@@ -168,12 +167,4 @@ func (p *Process) runCommand(command *exec.Cmd, started chan<- error) {
 	if err := command.Wait(); !current.isExitExpected.Load() {
 		slog.Warn("process exited", "process", p.Name, "error", err, "log", p.LogPath)
 	}
-}
-
-func (p *Process) checkListening(ctx context.Context) error {
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", p.Address)
-	if err != nil {
-		return err
-	}
-	return connection.Close()
 }

@@ -37,8 +37,12 @@ func waitUntilReady(ctx context.Context, subject string, processes []*Process, c
 }
 
 // CheckReady returns nil if a node reports that every shard has a leader.
-func (p *Process) CheckReady(ctx context.Context) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.DebugAddress+"/readyz", nil)
+func (p *Process) CheckReady(ctx context.Context) error { return p.checkEndpoint(ctx, "/readyz") }
+
+func (p *Process) checkHealthy(ctx context.Context) error { return p.checkEndpoint(ctx, "/healthz") }
+
+func (p *Process) checkEndpoint(ctx context.Context, path string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.DebugAddress+path, nil)
 	if err != nil {
 		return err
 	}
