@@ -1,0 +1,110 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"duplexfs.dev/duplexfs/internal/client"
+	"duplexfs.dev/duplexfs/internal/cluster"
+	"duplexfs.dev/duplexfs/internal/config"
+	"duplexfs.dev/duplexfs/internal/debugserver"
+	"duplexfs.dev/duplexfs/internal/enrollment"
+	"duplexfs.dev/duplexfs/internal/fusedev"
+	"duplexfs.dev/duplexfs/internal/fusefs"
+	"duplexfs.dev/duplexfs/internal/pki"
+	"duplexfs.dev/duplexfs/internal/rpc"
+)
+
+type mountFlags struct {
+	gateways       []string
+	tlsDirectory   string
+	consistency    string
+	debugAddress   string
+	faultInjection bool
+	logsRequests   bool
+	client         client.Config
+	kernel         fusedev.Options
+}
+
+func init() {
+	var options mountFlags
+	command := &cobra.Command{
+		Use:   "mount DIRECTORY",
+		Short: "Mount the bucket on this host",
+		Long: "Mount the bucket on DIRECTORY and stay in the foreground. SIGINT, SIGTERM or umount ends the mount.\n" +
+			"To mount in the background or from /etc/fstab, use mount -t duplexfs.",
+		Example: "  duplexfs mount /mnt/claims --gateways gw1:7400,gw2:7400,gw3:7400 --tls-dir /etc/duplexfs/tls",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return runMount(command.Context(), arguments[0], &options)
+		},
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&options.gateways, "gateways", nil, "addresses of one or more gateways")
+	flags.StringVar(&options.tlsDirectory, "tls-dir", "", "directory with this host's ca.crt, tls.crt and tls.key")
+	flags.StringVar(&options.client.Subdirectory, "subdirectory", "", "mount only this directory (default: the prefix of the certificate)")
+	flags.BoolVar(&options.kernel.ReadOnly, "read-only", false, "refuse every change")
+	flags.BoolVar(&options.kernel.NoExec, "noexec", false, "refuse to run programs from the mount")
+	flags.BoolVar(&options.kernel.AllowOther, "allow-other", os.Geteuid() == 0, "let every user access the mount, subject to permissions")
+	flags.StringVar(&options.consistency, "consistency", "standard", "standard, or strict: opens check the bucket, and opens and saves wait for their export")
+	flags.BoolVar(&options.client.ProcessWideLocks, "process-wide-locks", false, "a lock advances, and an unlock saves, every file that the process has open")
+	flags.DurationVar(&options.client.Timeout, "timeout", time.Minute, "how long an operation waits for the gateways before it fails with EIO")
+	config.BytesVar(flags, &options.client.CacheBytes, "cache-size", 32<<20, "memory for read-ahead and file content, besides the kernel's page cache")
+	flags.StringVar(&options.debugAddress, "debug-listen", "", "address that serves metrics and profiles")
+	flags.BoolVar(&options.logsRequests, "log-requests", false, "log every FUSE request")
+	flags.BoolVar(&options.faultInjection, "fault-injection", false, "accept partitions on --debug-listen (for tests)")
+	rootCommand.AddCommand(command)
+}
+
+func (f *mountFlags) validate() error {
+	switch {
+	case len(f.gateways) == 0 || f.tlsDirectory == "":
+		return errors.New("--gateways and --tls-dir are required")
+	case f.consistency != "standard" && f.consistency != "strict":
+		return fmt.Errorf("--consistency is %q, expected standard or strict", f.consistency)
+	case f.client.Timeout <= 0:
+		return fmt.Errorf("--timeout is %v, expected a positive duration", f.client.Timeout)
+	}
+	return nil
+}
+
+func runMount(ctx context.Context, directory string, options *mountFlags) error {
+	if err := options.validate(); err != nil {
+		return err
+	}
+	credentials, err := pki.LoadCredentials(options.tlsDirectory)
+	if err != nil {
+		return err
+	}
+	mux := rpc.NewMux()
+	stopDebugServer, err := debugserver.Start(options.debugAddress, debugserver.NewHandler(mux, options.faultInjection))
+	if err != nil {
+		return err
+	}
+	defer stopDebugServer()
+	router := cluster.NewRouter(options.gateways, credentials, mux)
+	defer router.Close()
+	options.client.Strict = options.consistency == "strict"
+	host, err := client.Connect(ctx, router, mux, options.client)
+	if err != nil {
+		return err
+	}
+	defer host.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go enrollment.RunRenewal(ctx, router)
+
+	options.kernel.ReadOnly = options.kernel.ReadOnly || host.IsReadOnly()
+	device, err := fusedev.Mount(directory, options.kernel)
+	if err != nil {
+		return err
+	}
+	slog.Info("mounted", "directory", directory, "host", credentials.Identity().Name)
+	return fusefs.Serve(ctx, device, host, options.logsRequests)
+}

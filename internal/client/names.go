@@ -1,0 +1,156 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/model"
+	"duplexfs.dev/duplexfs/internal/process"
+	"duplexfs.dev/duplexfs/internal/protocol"
+	"duplexfs.dev/duplexfs/internal/rpc"
+	"duplexfs.dev/duplexfs/internal/status"
+)
+
+var errNotFound = status.Errorf(status.NotFound, "no such file or directory")
+
+// LookupName returns what a handle would see if it opened location now. With needsContent, an open
+// that follows at once needs no request, whatever the size of the file.
+func (c *Client) LookupName(location model.Location, needsContent bool) (model.Stat, error) {
+	if stat, _, isTrusted := c.directories.Get(location); isTrusted {
+		return stat, nil
+	}
+	ctx := c.getContext()
+	if err := c.awaitSaves(ctx, location); err != nil {
+		return model.Stat{}, err
+	}
+	ticket := c.directories.BeginLookup(location)
+	reply, err := call(ctx, c, protocol.Lookup, &protocol.LookupRequest{Location: location, Lease: ticket.Version, CheckBucket: c.config.Strict, Content: needsContent})
+	if err != nil {
+		return model.Stat{}, err
+	}
+	c.directories.FinishLookup(ticket, &reply.Lease, &reply.Snapshot.Stat)
+	if !reply.Found {
+		return model.Stat{}, errNotFound
+	}
+	if reply.HasExtents {
+		c.recent.addSnapshot(&reply.Snapshot)
+	}
+	return c.observeStat(location, reply.Snapshot.Stat), nil
+}
+
+// GetLeasedDirectory returns the cached directory at location and how long it stays valid without
+// a recall. The duration is not positive if there is none.
+func (c *Client) GetLeasedDirectory(location model.Location) (model.Stat, time.Duration) {
+	stat, remaining, _ := c.directories.Get(location)
+	return stat, remaining
+}
+
+// GetStat is LookupName for an inode, which it follows through renames.
+func (c *Client) GetStat(ref model.FileRef) (model.Stat, error) {
+	reply, err := call(c.getContext(), c, protocol.GetFile, &protocol.GetFileRequest{File: ref})
+	if err != nil {
+		return model.Stat{}, err
+	}
+	return c.observeStat(reply.Location, reply.Snapshot.Stat), nil
+}
+
+// GetExtendedAttributes returns the user.* attributes of an inode.
+func (c *Client) GetExtendedAttributes(ref model.FileRef) ([]model.ExtendedAttribute, error) {
+	reply, err := call(c.getContext(), c, protocol.GetFile, &protocol.GetFileRequest{File: ref, ExtendedAttributes: true})
+	if err != nil {
+		return nil, err
+	}
+	return reply.ExtendedAttributes, nil
+}
+
+// ReadDirectory returns one page of a listing.
+func (c *Client) ReadDirectory(request *protocol.ReadDirectoryRequest) (*protocol.ReadDirectoryReply, error) {
+	return call(c.getContext(), c, protocol.ReadDirectory, request)
+}
+
+// ReadSymlink returns the target of the symlink that a lookup described with stat.
+func (c *Client) ReadSymlink(ref model.FileRef, stat model.Stat) ([]byte, error) {
+	handle, err := c.OpenFile(ref, &stat, OpenOptions{})
+	if err != nil {
+		return nil, err
+	}
+	defer handle.Release(0)
+	target := make([]byte, min(handle.GetStat().Size, maxSymlinkBytes))
+	_, err = handle.ReadAt(target, 0)
+	return target, err
+}
+
+const maxSymlinkBytes = 4095
+
+// CreateEntry makes a directory or a symlink.
+func (c *Client) CreateEntry(thread process.Thread, request *protocol.CreateRequest) (model.Stat, error) {
+	reply, err := mutateAs(c, thread, protocol.Create, request, &request.ID)
+	if err != nil {
+		return model.Stat{}, err
+	}
+	return reply.Snapshot.Stat, nil
+}
+
+// RemoveEntry is unlink and rmdir.
+func (c *Client) RemoveEntry(thread process.Thread, request *protocol.RemoveRequest) error {
+	_, err := mutateAs(c, thread, protocol.Remove, request, &request.ID)
+	if err == nil {
+		c.expireFilesAt(request.Location)
+	}
+	return err
+}
+
+// RenameEntry moves an entry.
+func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequest) error {
+	reply, err := mutateAs(c, thread, protocol.Rename, request, &request.ID)
+	if err != nil {
+		return err
+	}
+	stat := reply.Snapshot.Stat
+	c.expireFilesAt(request.Target)
+	c.observeStat(reply.Location, stat)
+	if stat.Kind == model.KindDirectory {
+		return nil
+	}
+	return c.awaitExport(c.getContext(), model.FileRef{Location: reply.Location, Inode: stat.Inode})
+}
+
+// SetAttributes changes attributes and returns the result as LookupName does.
+func (c *Client) SetAttributes(thread process.Thread, request *protocol.SetAttributesRequest) (model.Stat, error) {
+	reply, err := mutateAs(c, thread, protocol.SetAttributes, request, &request.ID)
+	if file := c.findFile(request.File.Inode); file != nil && request.Extended == nil && (err == nil || isGone(err)) {
+		if stat := file.applyAttributes(request); err != nil {
+			return stat, nil // an open file without a name keeps its attributes on this host only
+		}
+	}
+	if err != nil {
+		return model.Stat{}, err
+	}
+	return c.observeStat(reply.Location, reply.Snapshot.Stat), nil
+}
+
+// mutateAs sends a mutation that belongs to no handle.
+func mutateAs[Request any](c *Client, thread process.Thread,
+	method rpc.Method[Request, protocol.FileReply], request *Request, id *model.RequestID,
+) (*protocol.FileReply, error) {
+	ctx := c.getContext()
+	held, err := c.authorizeChange(ctx, thread)
+	if err != nil {
+		return nil, err
+	}
+	return mutate(ctx, c, held, method, request, id)
+}
+
+// awaitExport waits, under strict consistency, until the bucket has the saves of a file.
+func (c *Client) awaitExport(ctx context.Context, ref model.FileRef) error {
+	if !c.config.Strict {
+		return nil
+	}
+	if _, err := call(ctx, c, protocol.AwaitExport, &protocol.GetFileRequest{File: ref}); !isGone(err) {
+		return err
+	}
+	return nil
+}
+
+// isGone reports whether err says that an inode has no name.
+func isGone(err error) bool { return status.Is(err, status.NotFound) || status.Is(err, status.Stale) }

@@ -1,0 +1,205 @@
+package fusedev
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// MaxTransferBytes is the size limit of one READ or WRITE.
+	MaxTransferBytes = 1 << 20
+
+	headerRoomBytes    = 512
+	smallBufferBytes   = 8 << 10
+	largeBufferBytes   = MaxTransferBytes + headerRoomBytes
+	maxIdleWorkerCount = 32
+)
+
+// The opcodes that the loop treats specially, from linux/fuse.h.
+const (
+	opcodeForget      = 2
+	opcodeRead        = 15
+	opcodeRelease     = 18
+	opcodeGetXAttr    = 22
+	opcodeListXAttr   = 23
+	opcodeInit        = 26
+	opcodeReadDir     = 28
+	opcodeReleaseDir  = 29
+	opcodeIoctl       = 39
+	opcodeBatchForget = 42
+)
+
+var (
+	smallBuffers = newBufferPool(smallBufferBytes)
+	largeBuffers = newBufferPool(largeBufferBytes)
+)
+
+type buffer struct {
+	bytes []byte
+	pool  *sync.Pool
+}
+
+func newBufferPool(byteCount int) *sync.Pool {
+	pool := &sync.Pool{}
+	pool.New = func() any { return &buffer{make([]byte, byteCount), pool} }
+	return pool
+}
+
+func takeBuffer(byteCount int) *buffer {
+	pool := smallBuffers
+	if byteCount > smallBufferBytes {
+		pool = largeBuffers
+	}
+	taken := pool.Get().(*buffer)
+	taken.bytes = taken.bytes[:byteCount]
+	return taken
+}
+
+func (b *buffer) recycle() { b.pool.Put(b) }
+
+// Device is a mounted FUSE connection.
+type Device struct {
+	directory string
+	file      *os.File
+	conn      syscall.RawConn
+	server    *fuse.ProtocolServer
+	// capabilities is what the kernel offered. It is set before any other request is served.
+	capabilities uint64
+
+	requests        chan *buffer
+	idleWorkerCount atomic.Int32
+}
+
+func newDevice(directory string, file *os.File) (*Device, error) {
+	conn, err := file.SyscallConn()
+	return &Device{directory: directory, file: file, conn: conn, requests: make(chan *buffer)}, err
+}
+
+// HasCapability reports whether the kernel offers a fuse.CAP_ bit.
+func (d *Device) HasCapability(capability uint64) bool { return d.capabilities&capability != 0 }
+
+// Serve answers requests until the file system is unmounted, and unmounts it when ctx ends.
+// Forget, Release and ReleaseDir run on the loop, before any later request, and must not block.
+func (d *Device) Serve(ctx context.Context, fileSystem fuse.RawFileSystem, options fuse.MountOptions) error {
+	options.MaxWrite = MaxTransferBytes
+	options.Logger = slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn)
+	d.server = fuse.NewProtocolServer(fileSystem, &options)
+	defer d.file.Close()
+	defer close(d.requests)
+	defer context.AfterFunc(ctx, func() { _ = d.file.SetReadDeadline(time.Now()) })()
+
+	input := takeBuffer(largeBufferBytes)
+	var readErr error
+	readRequests := func(descriptor uintptr) (isFinished bool) {
+		for {
+			var byteCount int
+			if byteCount, readErr = unix.Read(int(descriptor), input.bytes); readErr == nil {
+				input = d.dispatchRequest(input, byteCount)
+			} else if !errors.Is(readErr, unix.EINTR) && !errors.Is(readErr, unix.ENOENT) {
+				return !errors.Is(readErr, unix.EAGAIN)
+			}
+		}
+	}
+	if d.conn.Read(readRequests) != nil {
+		// The poller reports an unmount as an error of its own, and ctx as a deadline.
+		_ = d.conn.Control(func(descriptor uintptr) { readRequests(descriptor) })
+	}
+	switch {
+	case errors.Is(readErr, unix.ENODEV):
+		return nil
+	case ctx.Err() != nil:
+		if err := detachMount(d.directory); err != nil {
+			slog.Warn("the mount could not be detached", "error", err)
+		}
+		return nil
+	}
+	return errors.Join(fmt.Errorf("read %s: %w", devicePath, readErr), detachMount(d.directory))
+}
+
+// dispatchRequest starts the request in the first byteCount bytes of input, and returns the buffer
+// for the next one.
+func (d *Device) dispatchRequest(input *buffer, byteCount int) *buffer {
+	request := input
+	if byteCount > smallBufferBytes {
+		request.bytes, input = input.bytes[:byteCount], takeBuffer(largeBufferBytes)
+	} else {
+		request = takeBuffer(byteCount)
+		copy(request.bytes, input.bytes)
+	}
+	switch viewRequest[fuse.InHeader](request).Opcode {
+	case opcodeInit:
+		clear(request.bytes[byteCount:smallBufferBytes]) // an older kernel sends fewer fields
+		d.capabilities = viewRequest[fuse.InitIn](request).Flags64()
+		d.answerRequest(request)
+	case opcodeForget, opcodeBatchForget, opcodeRelease, opcodeReleaseDir:
+		d.answerRequest(request)
+	default:
+		select {
+		case d.requests <- request:
+		default:
+			go d.runWorker(request) // bounded by the number of blocked callers
+		}
+	}
+	return input
+}
+
+// runWorker stays for further requests, so that its stack does not have to grow again.
+func (d *Device) runWorker(request *buffer) {
+	for request != nil {
+		d.answerRequest(request)
+		if request = nil; d.idleWorkerCount.Add(1) <= maxIdleWorkerCount {
+			request = <-d.requests
+		}
+		d.idleWorkerCount.Add(-1)
+	}
+}
+
+func (d *Device) answerRequest(request *buffer) {
+	defer request.recycle()
+	reply := takeBuffer(min(max(getPayloadLimit(request)+headerRoomBytes, smallBufferBytes), largeBufferBytes))
+	defer reply.recycle()
+	byteCount, code := d.server.HandleRequest([][]byte{request.bytes}, [][]byte{reply.bytes})
+	if !code.Ok() {
+		header := fuse.OutHeader{Length: outHeaderBytes, Status: -int32(code), Unique: viewRequest[fuse.InHeader](request).Unique}
+		byteCount = copy(reply.bytes, viewBytes(&header))
+	}
+	if byteCount > 0 {
+		_ = d.writeMessage(reply.bytes[:byteCount]) // fails if the caller or the mount is gone
+	}
+}
+
+func getPayloadLimit(request *buffer) int {
+	switch viewRequest[fuse.InHeader](request).Opcode {
+	case opcodeRead, opcodeReadDir:
+		return int(viewRequest[fuse.ReadIn](request).Size)
+	case opcodeGetXAttr, opcodeListXAttr:
+		return int(viewRequest[fuse.GetXAttrIn](request).Size)
+	case opcodeIoctl:
+		return int(viewRequest[fuse.IoctlIn](request).OutSize)
+	}
+	return 0
+}
+
+func (d *Device) writeMessage(message []byte) (writeErr error) {
+	if err := d.conn.Control(func(descriptor uintptr) { _, writeErr = unix.Write(int(descriptor), message) }); err != nil {
+		return err
+	}
+	return writeErr
+}
+
+func viewRequest[T any](request *buffer) *T { return (*T)(unsafe.Pointer(&request.bytes[0])) }
+
+func viewBytes[T any](value *T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
+}

@@ -1,0 +1,51 @@
+package fusedev
+
+import (
+	"encoding/binary"
+	"slices"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+const outHeaderBytes = uint32(unsafe.Sizeof(fuse.OutHeader{}))
+
+// An invalidation fails only if the kernel has nothing to invalidate, so its error is dropped.
+
+// InvalidateAttributes also makes the kernel discard the attributes of replies in flight. It does not block.
+func (d *Device) InvalidateAttributes(node uint64) {
+	_ = d.sendNotification(fuse.NOTIFY_INVAL_INODE, viewBytes(&fuse.NotifyInvalInodeOut{Ino: node, Off: -1}), nil)
+}
+
+// InvalidatePages writes back the dirty pages of node and drops every page. It waits for node's
+// READ and WRITE requests.
+func (d *Device) InvalidatePages(node uint64) {
+	_ = d.sendNotification(fuse.NOTIFY_INVAL_INODE, viewBytes(&fuse.NotifyInvalInodeOut{Ino: node}), nil)
+}
+
+// ExpireEntry makes the kernel look name up again. It waits for the operations in parent.
+func (d *Device) ExpireEntry(parent uint64, name string) {
+	d.notifyEntry(parent, name, fuse.EXPIRE_ONLY)
+}
+
+// DropEntry is ExpireEntry that also frees the entry, and its inode if that is unused.
+func (d *Device) DropEntry(parent uint64, name string) { d.notifyEntry(parent, name, 0) }
+
+func (d *Device) notifyEntry(parent uint64, name string, flags uint32) {
+	entry := fuse.NotifyInvalEntryOut{Parent: parent, NameLen: uint32(len(name)), Flags: flags}
+	_ = d.sendNotification(fuse.NOTIFY_INVAL_ENTRY, viewBytes(&entry), append([]byte(name), 0))
+}
+
+// PruneNodes makes the kernel forget those of nodes that are unused. It fails before Linux 6.18.
+func (d *Device) PruneNodes(nodes []uint64) error {
+	var payload []byte
+	for _, node := range nodes {
+		payload = binary.NativeEndian.AppendUint64(payload, node)
+	}
+	return d.sendNotification(fuse.NOTIFY_PRUNE, viewBytes(&fuse.NotifyPruneOut{Count: uint32(len(nodes))}), payload)
+}
+
+func (d *Device) sendNotification(code int32, body, payload []byte) error {
+	header := fuse.OutHeader{Length: outHeaderBytes + uint32(len(body)+len(payload)), Status: -code}
+	return d.writeMessage(slices.Concat(viewBytes(&header), body, payload))
+}

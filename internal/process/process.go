@@ -1,0 +1,71 @@
+// Package process owns what a mount learns about its callers from /proc.
+//
+// A caller is blocked in a file operation while it is inspected, so this package reads only files
+// that need none of its kernel locks, except where a function says otherwise.
+package process
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+)
+
+// Thread is a kernel thread id. It is 0 for the kernel and for callers outside this PID namespace.
+// The id of a process is that of its first thread.
+type Thread uint32
+
+// maxAncestorCount bounds a walk during which ids are reused.
+const maxAncestorCount = 64
+
+// IsSameProcess reports whether t and other are threads of one running process.
+func (t Thread) IsSameProcess(other Thread) bool {
+	if t == other {
+		return true
+	}
+	_, err := os.Stat(fmt.Sprintf("/proc/%d/task/%d", t, other))
+	return err == nil
+}
+
+// GetProcess returns the id of t's process, or 0 if t has ended.
+func (t Thread) GetProcess() Thread {
+	return Thread(readField(fmt.Sprintf("/proc/%d/status", t), "Tgid"))
+}
+
+// IsRunning reports whether t exists.
+func (t Thread) IsRunning() bool {
+	_, err := os.Stat(fmt.Sprintf("/proc/%d", t))
+	return err == nil
+}
+
+// IsDescendantOf reports whether t belongs to the process of ancestor or to one of its descendants.
+func (t Thread) IsDescendantOf(ancestor Thread) bool {
+	for count := 0; t != 0 && count < maxAncestorCount; count++ {
+		if t.IsSameProcess(ancestor) {
+			return true
+		}
+		t = Thread(readField(fmt.Sprintf("/proc/%d/status", t), "PPid"))
+	}
+	return false
+}
+
+// HasDescriptor reports whether t has a descriptor of a file whose inode number is inode. It must
+// not be called for a request that execve can make.
+func (t Thread) HasDescriptor(inode uint64) bool {
+	directory := fmt.Sprintf("/proc/%d/fdinfo/", t)
+	entries, _ := os.ReadDir(directory)
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return readField(directory+entry.Name(), "ino") == inode })
+}
+
+// readField returns the number on the line "name: number" of the file at path, or 0.
+func readField(path, name string) uint64 {
+	content, _ := os.ReadFile(path)
+	for line := range bytes.Lines(content) {
+		if text, found := bytes.CutPrefix(line, []byte(name+":")); found {
+			value, _ := strconv.ParseUint(string(bytes.TrimSpace(text)), 10, 64)
+			return value
+		}
+	}
+	return 0
+}
