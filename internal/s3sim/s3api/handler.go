@@ -81,10 +81,10 @@ func (x *exchange) serveRequest() (err error) {
 	if err := validateKey(x.key); err != nil {
 		return err
 	}
-	if x.signature, err = x.Verifier.Verify(x.request, x.query, string(control.S3), "", x.source.lastProgress); err != nil {
+	if x.operation, err = x.findOperation(); err != nil {
 		return err
 	}
-	if x.operation, err = x.findOperation(); err != nil {
+	if x.signature, err = x.Verifier.Verify(x.request, x.query, string(control.S3), "", x.source.lastProgress); err != nil {
 		return err
 	}
 	if err := x.rejectUnsupportedHeaders(); err != nil {

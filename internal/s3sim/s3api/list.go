@@ -52,7 +52,11 @@ func (x *exchange) startPage(root string, query backend.ListQuery) (*page, error
 		return nil, err
 	}
 	result := &page{newXMLWriter(root, xmlNamespace), entries, isTruncated, encoding != ""}
-	result.addText(bucketElement, x.bucketName).addText("Prefix", result.encodeKey(query.Prefix)).addOptionalText("Delimiter", result.encodeKey(query.Delimiter))
+	// AWS SDKs do not decode the Prefix of ListObjects.
+	if x.operation.name != "ListObjects" {
+		query.Prefix = result.encodeKey(query.Prefix)
+	}
+	result.addText(bucketElement, x.bucketName).addText("Prefix", query.Prefix).addOptionalText("Delimiter", result.encodeKey(query.Delimiter))
 	result.addNumber(limitElement, int64(query.Limit)).addOptionalText("EncodingType", encoding).addBool("IsTruncated", isTruncated)
 	return result, nil
 }

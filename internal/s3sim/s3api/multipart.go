@@ -180,9 +180,6 @@ func assembleVersion(found *objects.UploadResponse, listed []listedPart) (*objec
 			len(expected.Checksums) > 0 && expected.Checksums[0] != formatChecksum(found.Parts[index]) {
 			return nil, backend.DescribeFailure(s3error.InvalidPart)
 		}
-		if version.Checksum.IsComposite && len(expected.Checksums) == 0 {
-			return nil, s3error.InvalidRequest.Errorf("Part %d is listed without its %s checksum.", expected.PartNumber, version.Checksum.Algorithm)
-		}
 		part := found.Parts[index]
 		digest, _ := hex.DecodeString(part.Summary.ETag)
 		etagHash.Write(digest)
@@ -239,6 +236,11 @@ func (x *exchange) commitUpload(listed []listedPart) (*objects.Version, error) {
 	}
 	if err := x.verifyAssembledVersion(version); err != nil {
 		return nil, err
+	}
+	for _, part := range listed {
+		if version.Checksum.IsComposite && len(part.Checksums) == 0 {
+			return nil, s3error.InvalidRequest.Errorf("Part %d is listed without its %s checksum.", part.PartNumber, version.Checksum.Algorithm)
+		}
 	}
 	_, err = x.commitVersion(objects.CompleteUpload, objects.CreatedByUpload, version)
 	return version, err

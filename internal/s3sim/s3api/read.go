@@ -126,6 +126,9 @@ func (x *exchange) selectRange(version *objects.Version) (*byteRange, string, er
 
 // getObject serves GetObject and HeadObject.
 func (x *exchange) getObject() error {
+	if x.getHeader(encryptionHeader) != "" {
+		return s3error.InvalidArgument.Errorf("x-amz-server-side-encryption is not valid in a read request.")
+	}
 	withBody := x.request.Method == http.MethodGet
 	version, err := x.findObject(withBody)
 	if err != nil {

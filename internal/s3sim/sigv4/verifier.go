@@ -131,10 +131,10 @@ func parsePresignedURL(request *http.Request, query url.Values) (*Signature, err
 	if !query.Has("X-Amz-Algorithm") {
 		return nil, s3error.AccessDenied.Errorf("The request has no %s signature.", algorithm)
 	}
-	seconds, err := strconv.ParseUint(query.Get("X-Amz-Expires"), 10, 32)
+	seconds, err := strconv.ParseInt(query.Get("X-Amz-Expires"), 10, 32)
 	expiry := time.Duration(seconds) * time.Second
 	if err != nil || expiry > maxExpiry || query.Get("X-Amz-Algorithm") != algorithm {
-		return nil, s3error.AuthorizationQueryParametersError.Errorf("Expected X-Amz-Algorithm=%s and X-Amz-Expires from 0 to %.0f.", algorithm, maxExpiry.Seconds())
+		return nil, s3error.AuthorizationQueryParametersError.Errorf("Expected X-Amz-Algorithm=%s and an X-Amz-Expires of at most %.0f.", algorithm, maxExpiry.Seconds())
 	}
 	return &Signature{
 		credential:    query.Get("X-Amz-Credential"),
