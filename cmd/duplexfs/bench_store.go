@@ -18,7 +18,7 @@ func init() {
 	}
 	var target *benchTarget
 	target = addBenchmark(command, 0, 0, func(ctx context.Context, info *devcluster.Info) (any, error) {
-		config.SizeDivisor = target.config.BaseLayer.SizeDivisor
+		config.SizeDivisor = target.layer.SizeDivisor
 		return store.Run(ctx, info, config)
 	})
 	flags := command.Flags()

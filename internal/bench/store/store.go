@@ -65,6 +65,9 @@ func Run(ctx context.Context, info *devcluster.Info, config Config) (*Report, er
 	if config.ObjectCount < 0 || config.ObjectCount%deleteBatchSize != 0 || config.LargeSizeMiB < 0 || config.LargeSizeMiB<<20%partSize != 0 {
 		return nil, fmt.Errorf("--objects is %d and --large-mib is %d, expected multiples of %d and %d", config.ObjectCount, config.LargeSizeMiB, deleteBatchSize, partSize>>20)
 	}
+	if config.SizeDivisor < 1 {
+		return nil, fmt.Errorf("--size-divisor is %d, expected at least 1", config.SizeDivisor)
+	}
 	client, err := bench.OpenObjects(ctx, info)
 	if err != nil {
 		return nil, err
