@@ -41,8 +41,8 @@ type Outcome struct {
 	Applied bool
 	// Version is the new version. For a delete only its ID is set, to that of the delete marker.
 	Version Version
-	// IsInferred says that the outcome was read from the version history, because the reply was lost.
-	IsInferred bool
+	// CandidateMarkers replaces Version for a delete whose reply was lost.
+	CandidateMarkers []model.VersionID
 }
 
 // TransitionBatch is the request of Apply. Its keys are distinct.
@@ -58,6 +58,9 @@ type ImportMode uint8
 const (
 	// ImportCurrent is the result of a HEAD request.
 	ImportCurrent ImportMode = iota
+	// ImportAnnounced is ImportCurrent for a key that only events have named. In an unlisted directory,
+	// its first lookup must still ask whether a directory has its name.
+	ImportAnnounced
 	// ImportListed comes from the first listing of a directory. Its kind and attributes are defaults.
 	ImportListed
 	// ImportBuried is a version that a gateway write replaced unknowingly. It becomes a conflict copy.

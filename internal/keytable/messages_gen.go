@@ -4,6 +4,7 @@ package keytable
 
 import (
 	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/model"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -945,7 +946,14 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Version")
 		return
 	}
-	o = msgp.AppendBool(o, z.IsInferred)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CandidateMarkers)))
+	for za0001 := range z.CandidateMarkers {
+		o, err = z.CandidateMarkers[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "CandidateMarkers", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -974,10 +982,23 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsInferred, bts, err = msgp.ReadBoolBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsInferred")
+			err = msgp.WrapError(err, "CandidateMarkers")
 			return
+		}
+		if cap(z.CandidateMarkers) >= int(zb0002) {
+			z.CandidateMarkers = (z.CandidateMarkers)[:zb0002]
+		} else {
+			z.CandidateMarkers = make([]model.VersionID, zb0002)
+		}
+		for za0001 := range z.CandidateMarkers {
+			bts, err = z.CandidateMarkers[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CandidateMarkers", za0001)
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -996,7 +1017,10 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Outcome) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + z.Version.Msgsize() + msgp.BoolSize
+	s = 1 + msgp.BoolSize + z.Version.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.CandidateMarkers {
+		s += z.CandidateMarkers[za0001].Msgsize()
+	}
 	return
 }
 
@@ -1447,15 +1471,11 @@ func (z *Transition) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Outcome == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendBool(o, z.Outcome.Applied)
-		o, err = z.Outcome.Version.MarshalMsg(o)
+		o, err = z.Outcome.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Outcome", "Version")
+			err = msgp.WrapError(err, "Outcome")
 			return
 		}
-		o = msgp.AppendBool(o, z.Outcome.IsInferred)
 	}
 	o = msgp.AppendUint64(o, z.ClearMark)
 	return
@@ -1542,44 +1562,10 @@ func (z *Transition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Outcome == nil {
 				z.Outcome = new(Outcome)
 			}
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Outcome.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Outcome")
 				return
-			}
-			for zb0002 > 0 {
-				z.Outcome.Applied, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Outcome", "Applied")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				bts, err = z.Outcome.Version.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Outcome", "Version")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				z.Outcome.IsInferred, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Outcome", "IsInferred")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				for ; zb0002 > 0; zb0002-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1621,7 +1607,7 @@ func (z *Transition) Msgsize() (s int) {
 	if z.Outcome == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.BoolSize + z.Outcome.Version.Msgsize() + msgp.BoolSize
+		s += z.Outcome.Msgsize()
 	}
 	s += msgp.Uint64Size
 	return

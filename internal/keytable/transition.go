@@ -59,7 +59,7 @@ func (t table) applyTransitions(txn *machine.Txn, batch *TransitionBatch) (*Tran
 // entry is on this shard and refused the import.
 func (t table) beginImport(txn *machine.Txn, key string, record *Record, request *Import) bool {
 	request.Key, request.Previous = key, record.Base.ID
-	delivery := Delivery{Version: request.Version, IsRescue: request.Mode == ImportBuried || request.Mode == ImportRestored}
+	delivery := Delivery{Version: request.Version, IsRescue: request.Mode.IsRescue()}
 	record.Sequence++
 	switch {
 	case request.Directory == 0:
@@ -138,8 +138,14 @@ func finishWrite(txn *machine.Txn, key string, record *Record, outcome *Outcome,
 		record.History = &History{}
 	}
 	if intent.IsDelete() {
-		deletion := Deletion{Marker: hashVersion(outcome.Version.ID), Replaced: hashVersion(record.Base.ID), IsInferred: outcome.IsInferred}
-		record.History.Deletions = appendBounded(record.History.Deletions, deletion, maxDeletionCount)
+		markers, isInferred := outcome.CandidateMarkers, len(outcome.CandidateMarkers) > 0
+		if !isInferred {
+			markers = []model.VersionID{outcome.Version.ID}
+		}
+		for _, marker := range markers {
+			deletion := Deletion{Marker: hashVersion(marker), Replaced: hashVersion(record.Base.ID), IsInferred: isInferred}
+			record.History.Deletions = appendBounded(record.History.Deletions, deletion, maxDeletionCount)
+		}
 		record.setBase(Version{})
 		return exports
 	}
@@ -155,6 +161,9 @@ func (t table) applyExports(txn *machine.Txn, batch *ExportBatch) {
 	}
 	SendNotices(txn, notices...)
 }
+
+// IsRescue reports whether the version is not current, and so does not become the base.
+func (m ImportMode) IsRescue() bool { return m == ImportBuried || m == ImportRestored }
 
 // IsDelete reports whether the write is a delete.
 func (i *Intent) IsDelete() bool { return i.ID == "" }

@@ -24,7 +24,7 @@ func (keyTablePeer) ApplyImport(txn *machine.Txn, request *keytable.Import) bool
 	}
 	isMarkerKey := request.Key == directory.Prefix
 	isFile := request.Version.Exists() && (!isMarkerKey || request.Version.Size > 0)
-	if request.Mode == keytable.ImportBuried || request.Mode == keytable.ImportRestored {
+	if request.Mode.IsRescue() {
 		if isFile {
 			rescueVersion(txn, directory, location, entry, request)
 		} else if request.Mode == keytable.ImportRestored {
@@ -95,7 +95,8 @@ func replaceContent(txn *machine.Txn, directory *Directory, location model.Locat
 	entry.AddImportedRevision(txn, object)
 	entry.Change++
 	entry.Stat.Attributes, entry.Sync = request.Attributes, EntrySync{Source: object}
-	entry.NeedsMetadata = request.Mode == keytable.ImportListed
+	isUnchecked := request.Mode == keytable.ImportAnnounced && !directory.Listed && (!wasVisible || entry.NeedsMetadata)
+	entry.NeedsMetadata = request.Mode == keytable.ImportListed || isUnchecked
 	if request.Mode == keytable.ImportListed {
 		propagateTouch(txn, directory, 0, measureSuffix(directory, entry))
 	} else if !wasVisible {

@@ -2,11 +2,13 @@ package reconcile
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"duplexfs.dev/duplexfs/internal/clock"
+	"duplexfs.dev/duplexfs/internal/cluster"
 	"duplexfs.dev/duplexfs/internal/keymap"
 	"duplexfs.dev/duplexfs/internal/model"
 	"duplexfs.dev/duplexfs/internal/namespace"
@@ -17,8 +19,34 @@ import (
 
 const syncConcurrency = 32
 
+// ImportPrefix returns once every key below the directory at path is imported. It calls
+// reportProgress with the number of keys listed so far. If ctx ends, the import pauses.
+func ImportPrefix(ctx context.Context, router *cluster.Router, path string, reportProgress func(keyCount uint64)) error {
+	var earlierCount, currentCount uint64
+	for {
+		progress, err := cluster.CallShard(ctx, router, model.RootDirectory.Home(), ImportPath, &PathRequest{Path: path})
+		if err != nil {
+			return err
+		}
+		if progress.KeyCount < currentCount {
+			earlierCount += currentCount
+		}
+		currentCount = progress.KeyCount
+		if reportProgress(earlierCount + currentCount); progress.IsDone {
+			return nil
+		}
+	}
+}
+
+// AwaitAgreement returns once both sides have every change at or below path that preceded the call.
+func AwaitAgreement(ctx context.Context, router *cluster.Router, path string) error {
+	_, err := cluster.CallShard(ctx, router, model.RootDirectory.Home(), SyncPath, &PathRequest{Path: path})
+	return err
+}
+
 func splitPath(path string) ([]string, error) {
 	names := strings.FieldsFunc(path, func(r rune) bool { return r == '/' })
+	names = slices.DeleteFunc(names, func(name string) bool { return name == "." })
 	for _, name := range names {
 		if !keymap.IsCanonical(name) {
 			return nil, status.Errorf(status.InvalidArgument, "component %q of path %q maps to no object key", name, path)
@@ -43,7 +71,7 @@ func (s *Service) checkPath(ctx context.Context, names []string) (*namespace.Ent
 	return entry, err
 }
 
-func (s *Service) importPath(ctx context.Context, request *PathRequest) (*ImportProgress, error) {
+func (s *Service) serveImportPath(ctx context.Context, request *PathRequest) (*ImportProgress, error) {
 	names, err := splitPath(request.Path)
 	if err != nil {
 		return nil, err
@@ -58,7 +86,7 @@ func (s *Service) importPath(ctx context.Context, request *PathRequest) (*Import
 	return s.pollImport(ctx, entry.Stat.Inode)
 }
 
-func (s *Service) syncPath(ctx context.Context, request *PathRequest) (*wire.Empty, error) {
+func (s *Service) serveSyncPath(ctx context.Context, request *PathRequest) (*wire.Empty, error) {
 	names, err := splitPath(request.Path)
 	if err != nil {
 		return nil, err
@@ -71,10 +99,13 @@ func (s *Service) syncPath(ctx context.Context, request *PathRequest) (*wire.Emp
 	default:
 		err = s.AwaitExport(ctx, model.FileRef{Location: entry.Location, Inode: entry.Stat.Inode})
 	}
-	if err != nil {
-		return nil, err
+	if err == nil {
+		err = s.awaitDeletes(ctx, keymap.DecodePrefix(names))
 	}
-	return nil, s.awaitDeletes(ctx, keymap.DecodePrefix(names))
+	if status.Is(err, status.Unavailable) && ctx.Err() == nil { // the caller's router would retry without end
+		err = status.Errorf(status.Internal, "%v", err)
+	}
+	return nil, err
 }
 
 func (s *Service) syncSubtree(ctx context.Context, root model.InodeID) error {

@@ -33,10 +33,9 @@ import (
 var (
 	// FetchStatus describes the gateway and the shards that it leads.
 	FetchStatus = rpc.NewMethod[wire.Empty, NodeStatus](300, "reconcile.fetch_status")
-	// ImportPath starts or resumes the import of a directory's subtree, and replies within about a
-	// second. The import pauses soon after the last call.
+	// ImportPath is one poll of ImportPrefix.
 	ImportPath = rpc.NewMethod[PathRequest, ImportProgress](301, "reconcile.import_path")
-	// SyncPath replies once both sides have every change at or below a path that preceded the call.
+	// SyncPath is the call of AwaitAgreement.
 	SyncPath = rpc.NewMethod[PathRequest, wire.Empty](302, "reconcile.sync_path")
 )
 
@@ -120,8 +119,8 @@ func New(config Config, dependencies Dependencies) *Service {
 	}
 	mux, tools := node.Mux(), pki.RoleAdmin|pki.RoleNode
 	handleCall(mux, FetchStatus, tools, func(ctx context.Context, _ *wire.Empty) (*NodeStatus, error) { return s.GetStatus(ctx), nil })
-	handleCall(mux, ImportPath, tools, s.importPath)
-	handleCall(mux, SyncPath, tools, s.syncPath)
+	handleCall(mux, ImportPath, tools, s.serveImportPath)
+	handleCall(mux, SyncPath, tools, s.serveSyncPath)
 	handleCall(mux, submitHints, pki.RoleNode, s.serveHints)
 	handleCall(mux, pollImport, pki.RoleNode, s.serveImportPoll)
 	handleCall(mux, reportCanary, pki.RoleNode, s.serveCanary)

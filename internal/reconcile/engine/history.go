@@ -43,32 +43,33 @@ func (e *Engine) resolveIntent(ctx context.Context, state keyState) error {
 	if err != nil {
 		return err
 	}
-	var written keytable.Version
+	outcome := &keytable.Outcome{}
 	if record.Intent.IsDelete() {
-		written = findDeleteMarker(history, record.Base.ETag)
-	} else if written, err = e.findExport(ctx, state.Name, history, record.Intent.ID, record.Intent.Size); err != nil {
+		outcome.CandidateMarkers = findDeleteMarkers(history, record.Base.ETag)
+	} else if outcome.Version, err = e.findExport(ctx, state.Name, history, record.Intent.ID, record.Intent.Size); err != nil {
 		return err
 	}
-	if !written.Exists() && !isSettled {
+	if outcome.Applied = outcome.Version.Exists() || len(outcome.CandidateMarkers) > 0; !outcome.Applied && !isSettled {
 		return ErrWritePending
 	}
-	return e.finishWrite(ctx, state, &keytable.Outcome{Applied: written.Exists(), Version: written, IsInferred: true})
+	return e.finishWrite(ctx, state, outcome)
 }
 
-// findDeleteMarker returns the newest marker that a delete with the condition etag can have created.
-// If an object client created it instead, the audit makes a needless conflict copy, which loses no data.
-func findDeleteMarker(history []historyItem, etag string) (candidate keytable.Version) {
+// findDeleteMarkers returns the markers that a delete with the condition etag can have created. If an
+// object client created one instead, the audit can make a needless conflict copy, which loses no data.
+func findDeleteMarkers(history []historyItem, etag string) (markers []model.VersionID) {
+	var above model.VersionID
 	for _, item := range history {
 		switch {
 		case item.isMarker:
-			candidate = item.Version
-		case item.ETag == etag && candidate.Exists():
-			return candidate
+			above = item.ID
+		case item.ETag == etag && above != "":
+			markers, above = append(markers, above), ""
 		case !isMultipartETag(item.ETag): // a multipart upload can have completed after the marker above it
-			candidate = keytable.Version{}
+			above = ""
 		}
 	}
-	return keytable.Version{}
+	return markers
 }
 
 func isMultipartETag(etag string) bool { return strings.Contains(etag, "-") }

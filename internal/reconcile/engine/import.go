@@ -55,7 +55,11 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 		switch {
 		case err != nil:
 		case getVersionID(current) != state.Record.Base.ID:
-			err = e.deliverVersion(ctx, state, current, keytable.ImportCurrent)
+			mode := keytable.ImportAnnounced
+			if hints.IsForced {
+				mode = keytable.ImportCurrent
+			}
+			err = e.deliverVersion(ctx, state, current, mode)
 		case isNew && (len(hints.Markers) > 0 || hints.HasOtherEvent):
 			// The tombstone keeps a listing that began before the delete from importing the key.
 			err = e.advanceRecord(ctx, state, keytable.Transition{Import: &keytable.Import{}})
@@ -101,7 +105,7 @@ func (e *Engine) applyImport(ctx context.Context, state keyState, request *keyta
 	if err != nil {
 		return false, err
 	}
-	if request.Mode == keytable.ImportCurrent {
+	if !request.Mode.IsRescue() {
 		return answered.Record.Base.ID == request.Version.ID, nil
 	}
 	return answered.Record.Knows(request.Version.ID), nil

@@ -34,7 +34,7 @@ func (e *Engine) CheckName(ctx context.Context, location model.Location) error {
 		return err
 	case entry != nil && entry.Stat.Kind == model.KindDirectory:
 		return e.fillMetadata(ctx, []namespace.EntrySummary{*entry})
-	case entry != nil:
+	case entry != nil && (directory.Listed || !entry.NeedsMetadata):
 		return e.checkFile(ctx, key, entry)
 	}
 	if err := e.extendCoverage(ctx, directory, namespace.CoverageEvents); err != nil {

@@ -29,11 +29,11 @@ type oracle struct {
 	saved map[string]bool
 	// replacedFiles and replacedObjects hold the tokens that a user overwrote or deleted while they
 	// were visible on that user's side.
-	replacedFiles, replacedObjects map[string]bool
-	foreignVersions                map[*modelVersion]bool
-	conflictCount                  int
-	hasRename, hasEqualETags       bool
-	hasLostEvent                   bool
+	replacedFiles, replacedObjects   map[string]bool
+	foreignVersions                  map[*modelVersion]bool
+	conflictCount                    int
+	hasRename, hasEqualETags         bool
+	hasLostEvent, hasInferredOutcome bool
 }
 
 func newOracle(w *world) *oracle {
@@ -176,10 +176,12 @@ func (w *world) checkConvergence() {
 	tokens := slices.Collect(maps.Values(tree))
 	for _, token := range slices.Sorted(maps.Keys(o.saved)) {
 		isPresent, isReplaced := slices.Contains(tokens, token), o.replacedFiles[token] || o.replacedObjects[token]
+		// After a lost reply, an object client's delete marker can pass for the gateway's own.
+		isAmbiguous := o.hasInferredOutcome && strings.Contains(o.etags[token], "-")
 		switch {
 		case o.saved[token] && !isPresent && !isReplaced:
 			w.reportViolation("token %s is lost; the mount has %v", token, tree)
-		case token != "" && isPresent && (o.replacedFiles[token] || isReplaced && !o.hasRename && !o.hasEqualETags):
+		case token != "" && isPresent && (o.replacedFiles[token] || isReplaced && !o.hasRename && !o.hasEqualETags && !isAmbiguous):
 			w.reportViolation("token %s was replaced, but the mount has %v", token, tree)
 		}
 	}

@@ -200,6 +200,9 @@ func (w *world) newEngine(c caller) *engine.Engine {
 		Caller: c, Store: w.bucket, Resolver: w, Clock: w, IsSequential: true, ImportKeys: w.importKeys,
 		GenerateNonce: func() uint64 { w.nonce++; return w.nonce },
 		ApplyTransition: func(ctx context.Context, transition keytable.Transition) (bool, error) {
+			if transition.Outcome != nil && len(transition.Outcome.CandidateMarkers) > 0 {
+				w.oracle.hasInferredOutcome = true
+			}
 			batch := &keytable.TransitionBatch{Transitions: []keytable.Transition{transition}}
 			results, err := keytable.Apply.Call(ctx, c, c.shard, batch)
 			return err == nil && results.Applied[0], err
