@@ -25,7 +25,11 @@ func printStatus(ctx context.Context, call systemCall) error {
 		report := client.GetStatus(ctx)
 		return call.printReport(report, report.Print)
 	}
-	report, err := client.InspectPath(ctx, call.arguments[0])
+	path, err := convertPathArgument(call.arguments[0])
+	if err != nil {
+		return err
+	}
+	report, err := client.InspectPath(ctx, path)
 	if err != nil {
 		return err
 	}

@@ -17,16 +17,20 @@ func init() {
 		Use:   "sync PATH",
 		Short: "Wait until the mounts and the bucket agree on a file or a directory tree",
 		Long: "Return once both sides have every change at or below PATH that was saved before the command began.\n" +
-			"PATH is relative to the root of the file system, and need not exist. The command does not depend on\n" +
-			"the change feed, and fails if a key cannot be exported.",
+			"PATH is relative to the root of the file system, or absolute and inside a mount. It need not exist.\n" +
+			"The command does not depend on the change feed, and fails if a key cannot be exported.",
 		Example: "  duplexfs sync claims/2027/scan.pdf --cluster /tmp/dev/cluster.json\n  duplexfs sync / --timeout 10m",
 		Args:    cobra.ExactArgs(1),
 	})
 }
 
 func syncPath(ctx context.Context, call systemCall) error {
+	path, err := convertPathArgument(call.arguments[0])
+	if err != nil {
+		return err
+	}
 	bar, start := progress.NewBar("synchronizing", 0), time.Now()
-	err := reconcile.AwaitAgreement(ctx, call.client.Router, call.arguments[0])
+	err = reconcile.AwaitAgreement(ctx, call.client.Router, path)
 	bar.Finish()
 	if err != nil {
 		return err
@@ -34,6 +38,6 @@ func syncPath(ctx context.Context, call systemCall) error {
 	report := struct {
 		Path    string  `json:"path"`
 		Seconds float64 `json:"seconds"`
-	}{call.arguments[0], time.Since(start).Seconds()}
+	}{path, time.Since(start).Seconds()}
 	return call.printReport(report, func(output io.Writer) { fmt.Fprintf(output, "Both sides agree on %q.\n", report.Path) })
 }

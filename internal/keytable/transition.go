@@ -1,6 +1,9 @@
 package keytable
 
-import "duplexfs.dev/duplexfs/internal/machine"
+import (
+	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/model"
+)
 
 // The length limits of the lists in History.
 const (
