@@ -138,6 +138,7 @@ func Open(config Config) (*Host, error) {
 	host.restoreReplicas(recovered)
 	host.goroutines.Go(host.runLoop)
 	host.goroutines.Go(host.runLogWriter)
+	host.goroutines.Go(storage.state.RunScrub)
 	return host, nil
 }
 

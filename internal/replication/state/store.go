@@ -53,6 +53,8 @@ type Store struct {
 	options  *pebble.Options
 	database *pebble.DB
 	cache    *readCache
+	// scrubKey belongs to RunScrub once Open has returned.
+	scrubKey []byte
 
 	// isOpen is set once corruption can no longer be returned by Open.
 	isOpen         atomic.Bool
@@ -89,6 +91,9 @@ func Open(ctx context.Context, config Config) (*Store, map[uint32]Metadata, erro
 		return nil, nil, fmt.Errorf("%w: %w", ErrCorrupted, err)
 	}
 	partitions, err := store.listPartitions()
+	if err == nil {
+		err = store.scrubNext(openScrubBytes)
+	}
 	if err != nil {
 		return nil, nil, errors.Join(markCorruption(err), store.Close())
 	}
