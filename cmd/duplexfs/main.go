@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"duplexfs.dev/duplexfs/internal/fstab"
 	"duplexfs.dev/duplexfs/internal/verify/fileagent"
 )
 
@@ -24,7 +26,13 @@ var rootCommand = &cobra.Command{
 func main() {
 	fileagent.ServeIfRequested()
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
-	err := rootCommand.ExecuteContext(ctx)
+	var err error
+	if filepath.Base(os.Args[0]) == fstab.HelperName {
+		stop()
+		err = fstab.RunHelper(os.Args[1:])
+	} else {
+		err = rootCommand.ExecuteContext(ctx)
+	}
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "duplexfs:", err)

@@ -15,6 +15,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/config"
 	"duplexfs.dev/duplexfs/internal/debugserver"
 	"duplexfs.dev/duplexfs/internal/enrollment"
+	"duplexfs.dev/duplexfs/internal/fstab"
 	"duplexfs.dev/duplexfs/internal/fusedev"
 	"duplexfs.dev/duplexfs/internal/fusefs"
 	"duplexfs.dev/duplexfs/internal/pki"
@@ -28,6 +29,8 @@ type mountFlags struct {
 	debugAddress   string
 	faultInjection bool
 	logsRequests   bool
+	logPath        string
+	notifiesParent bool
 	client         client.Config
 	kernel         fusedev.Options
 }
@@ -59,6 +62,9 @@ func init() {
 	flags.StringVar(&options.debugAddress, "debug-listen", "", "address that serves metrics and profiles")
 	flags.BoolVar(&options.logsRequests, "log-requests", false, "log every FUSE request")
 	flags.BoolVar(&options.faultInjection, "fault-injection", false, "accept partitions on --debug-listen (for tests)")
+	flags.StringVar(&options.logPath, "log-file", "", "once mounted, append the log to this file instead of standard error")
+	flags.BoolVar(&options.notifiesParent, "notify-parent", false, "report readiness to "+fstab.HelperName)
+	_ = flags.MarkHidden("notify-parent")
 	rootCommand.AddCommand(command)
 }
 
@@ -99,12 +105,28 @@ func runMount(ctx context.Context, directory string, options *mountFlags) error 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go enrollment.RunRenewal(ctx, router)
+	return serveMount(ctx, host, directory, options)
+}
 
+func serveMount(ctx context.Context, host *client.Client, directory string, options *mountFlags) (err error) {
+	redirectLog := func() error { return nil }
+	if options.logPath != "" {
+		if redirectLog, err = fstab.OpenLog(options.logPath); err != nil {
+			return err
+		}
+	}
+	options.kernel.Source = fstab.FormatSource(options.gateways, host.Subdirectory())
 	options.kernel.ReadOnly = options.kernel.ReadOnly || host.IsReadOnly()
 	device, err := fusedev.Mount(directory, options.kernel)
 	if err != nil {
 		return err
 	}
-	slog.Info("mounted", "directory", directory, "host", credentials.Identity().Name)
+	if err = redirectLog(); err == nil && options.notifiesParent {
+		err = fstab.NotifyParent()
+	}
+	if err != nil {
+		slog.Warn("the mount could not leave its terminal", "error", err)
+	}
+	slog.Info("mounted", "source", options.kernel.Source, "directory", directory)
 	return fusefs.Serve(ctx, device, host, options.logsRequests)
 }

@@ -51,14 +51,15 @@ type Config struct {
 
 // Client is one host. It is safe for concurrent use.
 type Client struct {
-	config      Config
-	router      *cluster.Router
-	terms       protocol.Lease
-	root        model.FileRef
-	directories *dirlease.Cache
-	cache       *cache
-	recent      recentSnapshots
-	onRecall    atomic.Pointer[func(model.InodeID)]
+	config       Config
+	router       *cluster.Router
+	terms        protocol.Lease
+	root         model.FileRef
+	subdirectory string
+	directories  *dirlease.Cache
+	cache        *cache
+	recent       recentSnapshots
+	onRecall     atomic.Pointer[func(model.InodeID)]
 
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -131,6 +132,9 @@ func (c *Client) Close() {
 // Root returns the directory that c serves.
 func (c *Client) Root() model.FileRef { return c.root }
 
+// Subdirectory returns the path of Root, without a leading or trailing slash.
+func (c *Client) Subdirectory() string { return c.subdirectory }
+
 // IsReadOnly reports whether the host's certificate forbids changes.
 func (c *Client) IsReadOnly() bool { return c.terms.ReadOnly }
 
@@ -159,6 +163,7 @@ func (c *Client) findRoot() (model.FileRef, error) {
 		return model.FileRef{}, status.Errorf(status.PermissionDenied,
 			"subdirectory %q is outside prefix %q of the host's certificate", c.config.Subdirectory, c.terms.Prefix)
 	}
+	c.subdirectory = strings.Join(names, "/")
 	root := model.RootRef
 	for index, name := range names {
 		location := model.Location{Directory: root.Inode, Name: name}

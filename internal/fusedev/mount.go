@@ -26,6 +26,8 @@ const (
 
 // Options holds the options of the kernel's mount.
 type Options struct {
+	// Source is the first column of the mount table.
+	Source     string
 	ReadOnly   bool
 	NoExec     bool
 	AllowOther bool
@@ -87,7 +89,7 @@ func mountDirectly(directory string, options Options) (int, error) {
 		flags |= unix.MS_NOEXEC
 	}
 	data := append(options.listDriverOptions(), fmt.Sprintf("fd=%d,rootmode=%o,user_id=0,group_id=%d", descriptor, unix.S_IFDIR, os.Getegid()))
-	if err := unix.Mount(subtype, directory, "fuse."+subtype, flags, strings.Join(data, ",")); err != nil {
+	if err := unix.Mount(options.Source, directory, "fuse."+subtype, flags, strings.Join(data, ",")); err != nil {
 		return 0, errors.Join(err, unix.Close(descriptor))
 	}
 	return descriptor, nil
@@ -102,7 +104,7 @@ func mountWithHelper(directory string, options Options) (int, error) {
 	defer unix.Close(sockets[0])
 	helperSocket := os.NewFile(uintptr(sockets[1]), "helper socket")
 	defer helperSocket.Close()
-	data := append(options.listDriverOptions(), "fsname="+subtype, "subtype="+subtype)
+	data := append(options.listDriverOptions(), "fsname="+strings.NewReplacer(`\`, `\\`, ",", `\,`).Replace(options.Source), "subtype="+subtype)
 	if options.ReadOnly {
 		data = append(data, "ro")
 	}

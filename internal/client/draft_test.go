@@ -1,0 +1,91 @@
+package client
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"duplexfs.dev/duplexfs/internal/model"
+)
+
+func newSnapshot(revision model.Revision, content string) model.Snapshot {
+	size := uint64(len(content))
+	return model.Snapshot{
+		Stat:    model.Stat{Revision: revision, Size: size},
+		Extents: model.Extents{{Length: size, Revision: revision, Data: []byte(content)}},
+	}
+}
+
+func renderExtents(extents model.Extents, size uint64) []byte {
+	content := make([]byte, size)
+	for _, extent := range extents {
+		copy(content[extent.Offset:extent.End()], extent.Data)
+	}
+	return content
+}
+
+func TestReadsAndSaveRequestMatchByteModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const original = "the content of the base revision"
+		base, expected := newSnapshot(1, original), []byte(original)
+		handle := &Handle{client: &Client{}, file: &file{}, draft: newDraft(base)}
+		for step := range rapid.IntRange(1, 20).Draw(t, "steps") {
+			offset := rapid.IntRange(0, 50).Draw(t, "offset")
+			data := bytes.Repeat([]byte{byte(step + 1)}, rapid.IntRange(0, 10).Draw(t, "length"))
+			expected = append(expected, make([]byte, max(0, offset+len(data)-len(expected)))...)
+			if len(data) == 0 {
+				handle.setSize(uint64(offset))
+				expected = expected[:offset]
+			} else {
+				handle.appendToSegment(data, uint64(offset))
+				copy(expected[offset:], data)
+			}
+			actual := bytes.Repeat([]byte{0xff}, 100)
+			byteCount, err := handle.readContent(actual, 0)
+			require.NoError(t, err)
+			require.Equal(t, expected, actual[:byteCount])
+		}
+		require.Equal(t, newSnapshot(1, original), base)
+		if request := handle.newSaveRequest(false); request == nil {
+			require.Equal(t, original, string(expected))
+		} else {
+			require.Equal(t, expected, renderExtents(base.Extents.Clip(0, request.Retained).Overlay(request.Writes), request.Size))
+		}
+	})
+}
+
+func TestSequentialWritesFormOneExtent(t *testing.T) {
+	handle := &Handle{client: &Client{}, file: &file{}, draft: newDraft(model.Snapshot{})}
+	for range 1000 {
+		handle.appendToSegment([]byte("line\n"), AppendOffset)
+	}
+	require.Len(t, handle.extents, 1)
+}
+
+func TestRebaseNeverHidesNewerBytes(t *testing.T) {
+	base, newer := newSnapshot(1, "aaaa"), newSnapshot(2, "bb")
+	newer.Stat.Size, newer.Extents = 4, base.Extents.Overlay(newer.Extents)
+	for offset, expected := range map[uint64]string{1: "", 2: "bbXa", 4: "bbaaX"} {
+		edited := newDraft(base)
+		edited.addWrite(model.Extent{Offset: offset, Length: 1, Data: []byte("X")}, false)
+		rebased, isSafe := edited.rebaseOnto(newer)
+		if require.Equal(t, expected != "", isSafe); isSafe {
+			require.Equal(t, expected, string(renderExtents(rebased.extents, rebased.size)))
+		}
+	}
+}
+
+func TestCacheEvictsLeastRecentlyUsedAndForgetsFailures(t *testing.T) {
+	blocks := newCache(2 * (entryOverheadBytes + 1))
+	first, second, third := cacheKey{length: 1}, cacheKey{offset: 1, length: 1}, cacheKey{offset: 2, length: 1}
+	for _, key := range []cacheKey{first, second, first, third} {
+		blocks.reserveBlock(key)
+	}
+	require.False(t, blocks.hasBlock(second))
+	entry, isNew := blocks.reserveBlock(first)
+	require.False(t, isNew)
+	blocks.finishBlock(entry, nil, errNotFound)
+	require.False(t, blocks.hasBlock(first))
+}
