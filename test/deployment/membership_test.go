@@ -1,0 +1,75 @@
+package deployment
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestGrowReplaceAndShrinkUnderLoad(t *testing.T) {
+	s, first := newSite(t)
+	_, second := s.addGateway()
+	s.addGateway()
+	s.waitUntilHealthy()
+	stopAndCheck := startLoad(t, s.addHost("writer").startMount())
+
+	for range 4 {
+		s.operator, _ = s.addGateway()
+	}
+	overview := s.waitUntilHealthy()
+	require.Len(t, overview.Nodes, 7)
+	for _, node := range overview.Nodes {
+		// Zones restrict moves, so counts can differ by one within each zone and between each two.
+		require.InDelta(t, 5*float64(overview.ShardCount)/7, node.ReplicaCount, 3, "%+v", overview)
+	}
+
+	second.terminate(syscall.SIGKILL)
+	s.addGateway()
+	for _, id := range []string{"2", "1", "3"} { // the writer's configuration file names only these
+		s.operator.mustRun("", "node", "remove", id)
+	}
+	overview = s.waitUntilHealthy()
+	require.Len(t, overview.Nodes, 5)
+	for _, node := range overview.Nodes {
+		require.Equal(t, overview.ShardCount, node.ReplicaCount)
+	}
+	<-first.exited
+	require.Contains(t, first.log.String(), "removed from the cluster")
+	stopAndCheck(s.addHost("reader").startMount())
+}
+
+func TestRollingRestartFailsNoOperation(t *testing.T) {
+	s, first := newSite(t)
+	gateways := map[*machine]*daemon{s.operator: first}
+	for range 2 {
+		m, gateway := s.addGateway()
+		gateways[m] = gateway
+	}
+	s.waitUntilHealthy()
+	stopAndCheck := startLoad(t, s.addHost("writer").startMount())
+	for m, gateway := range gateways {
+		gateway.terminate(syscall.SIGTERM)
+		m.startDaemon("gateway")
+		s.waitUntilHealthy()
+	}
+	stopAndCheck(s.addHost("reader").startMount())
+}
+
+func TestSetupOverwritesNothingAndKeepsTheTokenAfterAMistake(t *testing.T) {
+	s, _ := newSite(t)
+	token := s.operator.mustRun("", "token", "create", "--role", "node")
+	m := s.newMachine()
+	_, err := m.runCommand(token, "join", s.operator.address, "--dir", m.directory)
+	require.ErrorContains(t, err, "--advertise is required")
+	_, err = m.runCommand(token, "join", s.operator.address, "--dir", s.operator.directory, "--advertise", m.address)
+	require.ErrorContains(t, err, "is not empty")
+	_, err = s.operator.runCommand(token, "join", s.operator.address, "--dir", m.directory, "--advertise", m.address)
+	require.ErrorContains(t, err, "already exists")
+	_, err = m.runCommand(token[:20], "join", s.operator.address)
+	require.ErrorContains(t, err, "malformed join token")
+	m.mustRun(token, "join", s.operator.address, "--dir", m.directory, "--advertise", m.address)
+
+	_, err = m.runCommand("", "gateway", "--prefix", "other")
+	require.ErrorContains(t, err, "but its cluster serves")
+}
