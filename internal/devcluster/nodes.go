@@ -61,7 +61,7 @@ func (c *Cluster) defineNodes(subcommand string, authority *pki.Authority, count
 			return nil, err
 		}
 		node.ID, node.DataDirectory = id, c.joinPath("data", node.Name)
-		if node.Address, err = c.reservePort(node.Name, c.state.NodeIP); err != nil {
+		if node.Address, err = c.reserveNodeAddress(node.Name); err != nil {
 			return nil, err
 		}
 		nodes, peers = append(nodes, node), append(peers, fmt.Sprintf("%d=%s", id, node.Address))

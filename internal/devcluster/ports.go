@@ -1,9 +1,11 @@
 package devcluster
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -29,14 +31,28 @@ func (c *Cluster) ReserveAddress(name string) (string, error) {
 	return c.reservePort(name, localhost)
 }
 
+// reserveNodeAddress waits for the port: after `dev` was killed, its nodes may still be exiting.
+func (c *Cluster) reserveNodeAddress(name string) (string, error) {
+	for deadline := time.Now().Add(stopTimeout); ; time.Sleep(pollInterval) {
+		address, err := c.reservePort(name, c.state.NodeIP)
+		if !errors.Is(err, unix.EADDRINUSE) || time.Now().After(deadline) {
+			return address, err
+		}
+	}
+}
+
 // reservePort binds a socket with SO_REUSEADDR and never listens on it. Linux then excludes the
 // port from automatic assignment, while a child process can listen on it, exit and listen again.
-func (c *Cluster) reservePort(name string, ip netip.Addr) (string, error) {
+func (c *Cluster) reservePort(name string, ip netip.Addr) (_ string, err error) {
 	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return "", fmt.Errorf("create a socket for %s: %w", name, err)
 	}
-	c.reservedSockets = append(c.reservedSockets, socket)
+	defer func() {
+		if err != nil {
+			unix.Close(socket)
+		}
+	}()
 	if err := unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1); err != nil {
 		return "", fmt.Errorf("set SO_REUSEADDR for %s: %w", name, err)
 	}
@@ -47,6 +63,7 @@ func (c *Cluster) reservePort(name string, ip netip.Addr) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("get the port of %s: %w", name, err)
 	}
+	c.reservedSockets = append(c.reservedSockets, socket)
 	c.state.Ports[name] = bound.(*unix.SockaddrInet4).Port
 	return fmt.Sprintf("%s:%d", ip, c.state.Ports[name]), nil
 }
