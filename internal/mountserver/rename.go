@@ -4,37 +4,67 @@ import (
 	"cmp"
 	"context"
 
+	"duplexfs.dev/duplexfs/internal/cluster"
+	"duplexfs.dev/duplexfs/internal/dirlease"
 	"duplexfs.dev/duplexfs/internal/model"
 	"duplexfs.dev/duplexfs/internal/namespace"
 	"duplexfs.dev/duplexfs/internal/protocol"
+	"duplexfs.dev/duplexfs/internal/rpc"
 	"duplexfs.dev/duplexfs/internal/status"
+	"duplexfs.dev/duplexfs/internal/wire"
 )
 
 func (c *call) renameEntry(ctx context.Context, request *protocol.RenameRequest) (*protocol.FileReply, error) {
 	if err := cmp.Or(c.checkLocation(request.Source), c.checkLocation(request.Target)); err != nil {
 		return nil, err
 	}
-	return c.runMutation(ctx, &mutation{
+	var replaced model.InodeID
+	reply, err := c.runMutation(ctx, &mutation{
 		operation: namespace.Rename.ID, command: &namespace.RenameCommand{Request: *request},
 		names: []model.Location{request.Source, request.Target},
-		prepare: func(ctx context.Context, directory model.InodeID) error {
+		prepare: func(ctx context.Context, directory model.InodeID) (err error) {
+			if replaced, err = c.listReplacedDirectory(ctx, request.Target); err != nil {
+				return err
+			}
 			return c.prepareDirectoryRename(ctx, directory, request.Target)
 		},
 	})
+	if err == nil && replaced != 0 {
+		recall := &dirlease.Recall{Shard: request.Target.Directory.Home(), Directory: replaced}
+		_, err = cluster.CallShard(ctx, c.Node.Router(), recall.Shard, recallReplaced, recall)
+	}
+	return reply, err
 }
 
-// prepareDirectoryRename imports the subtree and the directory that it replaces, and refuses a
-// rename that would make a key too long.
+// recallReplaced returns once no holder trusts its copy of a directory that a rename has replaced.
+var recallReplaced = rpc.NewMethod[dirlease.Recall, wire.Empty](460, "mountserver.recall_replaced")
+
+func (s *Server) recallReplacedDirectory(ctx context.Context, _ *rpc.Conn, recall *dirlease.Recall) (*wire.Empty, error) {
+	term, err := s.getTerm(recall.Shard)
+	if err != nil {
+		return nil, err
+	}
+	defer term.directories.EndChange(recall.Directory)
+	return nil, term.directories.BeginChange(ctx, recall.Directory)
+}
+
+// listReplacedDirectory imports the directory at target and returns its id, or 0 if there is none.
+func (c *call) listReplacedDirectory(ctx context.Context, target model.Location) (model.InodeID, error) {
+	result, err := c.findName(ctx, target, false)
+	if err != nil && !status.Is(err, status.NotFound) {
+		return 0, err
+	}
+	if err != nil || result.Reply.Snapshot.Stat.Kind != model.KindDirectory {
+		return 0, nil
+	}
+	id := result.Reply.Snapshot.Stat.Inode
+	return id, c.Syncer.ListDirectory(ctx, id, false)
+}
+
+// prepareDirectoryRename imports the subtree, and refuses a rename that would make a key too long.
 func (c *call) prepareDirectoryRename(ctx context.Context, id model.InodeID, target model.Location) error {
 	parent, err := c.getDirectory(ctx, makeOrigin(c.identity), target.Directory)
 	if err != nil {
-		return err
-	}
-	replaced, err := c.findName(ctx, target, false)
-	if err == nil && replaced.Reply.Snapshot.Stat.Kind == model.KindDirectory {
-		err = c.Syncer.ListDirectory(ctx, replaced.Reply.Snapshot.Stat.Inode, false)
-	}
-	if err != nil && !status.Is(err, status.NotFound) {
 		return err
 	}
 	if err := c.Syncer.ImportSubtree(ctx, id); err != nil {

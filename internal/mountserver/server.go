@@ -76,6 +76,7 @@ func Register(config Config) {
 	handleAtLeader(s, protocol.AwaitLock, (*call).awaitLock)
 	handleAtLeader(s, protocol.TestLock, (*call).testLock)
 
+	rpc.Handle(s.Node.Mux(), recallReplaced, pki.RoleNode, s.recallReplacedDirectory)
 	rpc.Handle(s.Node.Mux(), protocol.ReadExtent, allowedRoles, s.readExtent)
 	rpc.Handle(s.Node.Mux(), protocol.WriteChunk, allowedRoles, s.writeChunk)
 	rpc.Handle(s.Node.Mux(), protocol.PinChunks, allowedRoles, s.pinChunks)

@@ -98,9 +98,9 @@ func dropDeletedEntry(txn *machine.Txn, entry *Entry) {
 		return
 	}
 	deleteEntry(txn, entry)
-	if entry.RenameCount > 0 {
-		// An older record of this inode would otherwise send its handles in a cycle.
-		putForward(txn, entry.Stat.Inode, &Forward{Fate: FateDeleted})
+	// The older record of a renamed inode would send its handles in a cycle.
+	if entry.RenameCount > 0 || entry.Displaced != nil {
+		putForward(txn, entry.Stat.Inode, &Forward{Fate: FateDeleted, Displaced: entry.Displaced})
 	}
 }
 

@@ -27,7 +27,7 @@ func resolveFile(reader kv.Reader, origin *Origin, file model.FileRef) (resoluti
 	directory, err := openDirectory(reader, origin, file.Location.Directory)
 	switch {
 	case err != nil || entry.State == EntryHidden:
-		return resolution{}, err
+		return resolution{forward: Forward{Displaced: entry.Displaced}}, err
 	case entry.State == EntryBusy:
 		return resolution{}, newBusyError(file.Inode)
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple EntryHeader Entry Stamp WrittenRange Provisional Conflict Directory Forward LeaseRecord Waiter LockSet
+//msgp:vartuple EntryHeader Entry Stamp WrittenRange Provisional Conflict Displacement Directory Forward LeaseRecord Waiter LockSet
 //msgp:replace machine.ShardID with:uint32
 
 // EntryState says whether an entry can be used.
@@ -54,6 +54,7 @@ type Entry struct {
 	Imported    *Stamp
 	RenameCount uint64
 	Sync        EntrySync
+	Displaced   *Displacement
 
 	location             model.Location
 	isIndexedConflict    bool
@@ -89,6 +90,12 @@ type Conflict struct {
 	Host         string
 	Cause        string
 	Time         int64
+}
+
+// Displacement says that an import moved Revision of an inode to the conflict copy Copy.
+type Displacement struct {
+	Revision model.Revision
+	Copy     model.FileRef
 }
 
 // Directory is the record that a directory has on its home shard, beside its entries.
@@ -128,6 +135,8 @@ type Forward struct {
 	// Location and RenameCount are those after a rename.
 	Location    model.Location
 	RenameCount uint64
+	// Displaced is that of a deleted entry.
+	Displaced *Displacement
 }
 
 // LeaseRecord is a host lease as each shard knows it.

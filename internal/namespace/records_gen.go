@@ -208,10 +208,71 @@ func (z *Directory) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Displacement) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
+	}
+	o, err = z.Copy.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Copy")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Displacement) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Revision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Copy.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Copy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Displacement) Msgsize() (s int) {
+	s = 1 + z.Revision.Msgsize() + z.Copy.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.Stat.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stat")
@@ -297,6 +358,22 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Sync")
 		return
+	}
+	if z.Displaced == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Displaced.Revision.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Displaced", "Revision")
+			return
+		}
+		o, err = z.Displaced.Copy.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Displaced", "Copy")
+			return
+		}
 	}
 	return
 }
@@ -622,6 +699,51 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Displaced = nil
+		} else {
+			if z.Displaced == nil {
+				z.Displaced = new(Displacement)
+			}
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Displaced")
+				return
+			}
+			for zb0010 > 0 {
+				bts, err = z.Displaced.Revision.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Displaced", "Revision")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				bts, err = z.Displaced.Copy.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Displaced", "Copy")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				for ; zb0010 > 0; zb0010-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -667,6 +789,11 @@ func (z *Entry) Msgsize() (s int) {
 		s += 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size
 	}
 	s += msgp.Uint64Size + z.Sync.Msgsize()
+	if z.Displaced == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Displaced.Revision.Msgsize() + z.Displaced.Copy.Msgsize()
+	}
 	return
 }
 
@@ -799,8 +926,8 @@ func (z Fate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Forward) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint8(o, uint8(z.Fate))
 	o, err = z.Location.MarshalMsg(o)
 	if err != nil {
@@ -808,6 +935,22 @@ func (z *Forward) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.RenameCount)
+	if z.Displaced == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Displaced.Revision.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Displaced", "Revision")
+			return
+		}
+		o, err = z.Displaced.Copy.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Displaced", "Copy")
+			return
+		}
+	}
 	return
 }
 
@@ -848,6 +991,51 @@ func (z *Forward) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Displaced = nil
+		} else {
+			if z.Displaced == nil {
+				z.Displaced = new(Displacement)
+			}
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Displaced")
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Displaced.Revision.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Displaced", "Revision")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Displaced.Copy.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Displaced", "Copy")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -863,6 +1051,11 @@ func (z *Forward) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Forward) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size + z.Location.Msgsize() + msgp.Uint64Size
+	if z.Displaced == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Displaced.Revision.Msgsize() + z.Displaced.Copy.Msgsize()
+	}
 	return
 }
 

@@ -35,7 +35,7 @@ func saveFile(txn *machine.Txn, command *SaveCommand) (*Result, error) {
 			outcome = protocol.OutcomeApplied
 		}
 	case outcome == protocol.OutcomeConflict:
-		entry, err = saveConflictCopy(txn, command, entry)
+		entry, err = saveConflictCopy(txn, command, &file)
 	case outcome == protocol.OutcomeApplied, outcome == protocol.OutcomeMerged && !isEmptySave(request):
 		if err = publishWrites(txn, entry, request, outcome == protocol.OutcomeMerged); err == nil {
 			commitChange(txn, file.directory, entry, command.Origin.Host)
@@ -124,10 +124,30 @@ func publishWrites(txn *machine.Txn, entry *Entry, request *protocol.SaveRequest
 	return nil
 }
 
-// saveConflictCopy stores the base and the writes of a save under a new name. winner is the entry
-// that keeps the name, or nil.
-func saveConflictCopy(txn *machine.Txn, command *SaveCommand, winner *Entry) (*Entry, error) {
-	request := &command.Request
+// findDisplacedBase returns the conflict copy to which an import moved the base of a save, if nothing
+// has changed or renamed that copy since.
+func findDisplacedBase(txn *machine.Txn, command *SaveCommand, file *resolution) (resolution, bool) {
+	displaced := file.forward.Displaced
+	if file.entry != nil {
+		displaced = file.entry.Displaced
+	}
+	if displaced == nil || displaced.Revision != command.Request.Base {
+		return resolution{}, false
+	}
+	found, err := resolveFile(txn, &command.Origin, displaced.Copy)
+	return found, err == nil && found.entry != nil && found.entry.Stat.Revision == 1
+}
+
+// saveConflictCopy stores the base and the writes of a save under another name than that of file.
+func saveConflictCopy(txn *machine.Txn, command *SaveCommand, file *resolution) (*Entry, error) {
+	request, winner := &command.Request, file.entry
+	if existing, found := findDisplacedBase(txn, command, file); found {
+		if err := publishWrites(txn, existing.entry, request, false); err != nil {
+			return nil, err
+		}
+		commitChange(txn, existing.directory, existing.entry, command.Origin.Host)
+		return existing.entry, nil
+	}
 	base := request.BaseSnapshot
 	if base == nil {
 		return nil, status.Errorf(status.BaseRequired, "revision %d is no longer current", request.Base)

@@ -75,7 +75,7 @@ func moveToConflictCopy(txn *machine.Txn, directory *Directory, entry *Entry, ca
 	}
 	duplicate := createConflictCopy(txn, directory, entry.location.Name, content, host, cause)
 	duplicate.Sync.Source, duplicate.NeedsMetadata = entry.Sync.Source, entry.NeedsMetadata
-	entry.Sync.Source = nil
+	entry.Sync.Source, entry.Displaced = nil, &Displacement{entry.Stat.Revision, duplicate.getRef()}
 	putEntry(txn, duplicate)
 }
 
