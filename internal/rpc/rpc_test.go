@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -144,8 +145,14 @@ func TestStreamsAreForNodesOnly(t *testing.T) {
 	sent := bytes.Repeat([]byte("0123456"), 1<<20)
 	var group errgroup.Group
 	group.Go(func() error {
-		_, err := stream.Write(sent)
-		return err
+		for part := range slices.Chunk(sent, 100_000) {
+			if !stream.TryWrite(part) {
+				if _, err := stream.Write(part); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
 	})
 	received := make([]byte, len(sent))
 	_, err = io.ReadFull(stream, received)

@@ -56,7 +56,7 @@ func (s *Stream) Write(data []byte) (int, error) {
 	}
 	written := 0
 	for batch := range slices.Chunk(data, socketBatchBytes-tlsOverheadBytes) {
-		if err := s.writeBatch(batch); err != nil {
+		if err := s.finishBatch(s.startBatch(batch)); err != nil {
 			return written, err
 		}
 		written += len(batch)
@@ -64,16 +64,41 @@ func (s *Stream) Write(data []byte) (int, error) {
 	return written, nil
 }
 
-func (s *Stream) writeBatch(batch []byte) error {
-	output := acquireBuffer(len(batch) + tlsOverheadBytes)
-	defer output.release()
-	s.conn.socket.setOutput(output)
-	_, err := s.conn.tls.Write(batch)
-	s.conn.socket.setOutput(nil)
-	if err != nil {
-		return err
+// TryWrite sends data without blocking, which saves a caller that must not block the hand-off to a
+// writer goroutine. It returns false, having sent nothing, if data is large or an earlier write is
+// still in progress. A failure closes the stream.
+func (s *Stream) TryWrite(data []byte) bool {
+	if len(data) > socketBatchBytes-tlsOverheadBytes || s.conn.dropsFrame(true) || !s.writeMutex.TryLock() {
+		return false
 	}
-	if remainder := s.conn.socket.writeAvailable(output.data); len(remainder) > 0 {
+	finish := func(remainder []byte, err error) {
+		if s.finishBatch(remainder, err) != nil {
+			s.conn.Close()
+		}
+		s.writeMutex.Unlock()
+	}
+	if remainder, err := s.startBatch(data); len(remainder) > 0 {
+		go finish(remainder, err)
+	} else {
+		finish(nil, err)
+	}
+	return true
+}
+
+// startBatch encrypts batch and returns the part that the kernel did not accept at once.
+func (s *Stream) startBatch(batch []byte) (remainder []byte, err error) {
+	output := acquireBuffer(len(batch) + tlsOverheadBytes)
+	s.conn.socket.setOutput(output)
+	_, err = s.conn.tls.Write(batch)
+	s.conn.socket.setOutput(nil)
+	if remainder = s.conn.socket.writeAvailable(output.data); len(remainder) == 0 {
+		output.release()
+	}
+	return remainder, err
+}
+
+func (s *Stream) finishBatch(remainder []byte, err error) error {
+	if err == nil && len(remainder) > 0 {
 		_, err = s.Conn.Write(remainder)
 	}
 	return err
