@@ -68,6 +68,8 @@ const (
 	// ImportRestored is a version that a gateway delete removed unknowingly. It gets its name back
 	// if that is free.
 	ImportRestored
+	// ImportTrusted comes from the event of a new key, without a HEAD. Its kind and attributes are defaults.
+	ImportTrusted
 )
 
 // Import delivers a version, or the absence of a key, to the entry at the key's path.

@@ -19,8 +19,7 @@ func getGeneration(reader kv.Reader) uint64 { return kv.GetUint64(reader, []byte
 // isObservationExpired reports whether a tombstone from generation observed can have been reclaimed.
 func isObservationExpired(observed, current uint64) bool { return observed+1 < current }
 
-// CheckGeneration fails with status.Stale if a listing that began in generation is too old to apply.
-func CheckGeneration(reader kv.Reader, generation uint64) error {
+func checkGeneration(reader kv.Reader, generation uint64) error {
 	if current := getGeneration(reader); isObservationExpired(generation, current) {
 		return status.Errorf(status.Stale, "the listing began in generation %d, and the key table is in generation %d", generation, current)
 	}

@@ -76,17 +76,6 @@ func (t table) beginImport(txn *machine.Txn, key string, record *Record, request
 	return true
 }
 
-// AdoptListedKey gives a key that has never had a base the version of request, if namespace accepts
-// it. The key and its directory must be on this shard, and CheckGeneration must have passed.
-func AdoptListedKey(txn *machine.Txn, namespace Namespace, request *Import) bool {
-	record := getRecord(txn, request.Key)
-	if record.Sequence != 0 || !(table{namespace}).beginImport(txn, request.Key, record, request) {
-		return false
-	}
-	putRecord(txn, request.Key, record)
-	return true
-}
-
 func (t table) applyImports(txn *machine.Txn, batch *ImportBatch) {
 	results := make([]ImportResult, len(batch.Imports))
 	for index := range batch.Imports {

@@ -104,8 +104,13 @@ func measureSuffix(directory *Directory, entry *Entry) int {
 // exceeds its bound.
 func propagateTouch(txn *machine.Txn, directory *Directory, modifyTime int64, suffixLength int) {
 	if modifyTime == 0 && suffixLength <= directory.SuffixBound {
+		if !directory.Sync.HasHadEntry {
+			directory.Sync.HasHadEntry = true
+			putDirectory(txn, directory)
+		}
 		return
 	}
+	directory.Sync.HasHadEntry = true
 	directory.SuffixBound = max(directory.SuffixBound, (suffixLength+suffixBoundStep-1)/suffixBoundStep*suffixBoundStep)
 	putDirectory(txn, directory)
 	sendTouch(txn, directory, modifyTime)

@@ -48,30 +48,26 @@ func getPrefixDirectory(reader kv.Reader, id model.InodeID, prefix string) (*Dir
 	return directory, err
 }
 
-// findKeyEntry returns the directory of a key, the location of its file, and the entry there or nil.
-// It fails with status.Pending if that entry is busy.
-func findKeyEntry(reader kv.Reader, id model.InodeID, key string) (*Directory, model.Location, *Entry, error) {
-	prefix, component := keymap.SplitKey(key)
-	location := model.Location{Directory: id, Name: keymap.EncodeFileName(component)}
-	directory, err := getPrefixDirectory(reader, id, prefix)
-	if err != nil {
-		return nil, location, nil, err
-	}
+// findComponentEntry returns the location of the file whose key ends in component, and the entry there or nil.
+func findComponentEntry(reader kv.Reader, directory model.InodeID, component string) (model.Location, *Entry) {
+	location := model.Location{Directory: directory, Name: keymap.EncodeFileName(component)}
 	entry := getEntry(reader, location)
 	if entry != nil && entry.isDirectory() {
 		location.Name = keymap.EncodeAlias(component)
 		entry = getEntry(reader, location)
 	}
-	if entry != nil && entry.State == EntryBusy {
-		return nil, location, nil, newBusyError(entry.Stat.Inode)
-	}
-	return directory, location, entry, nil
+	return location, entry
 }
 
 func getExportSource(view *machine.View, query *KeyLocation) (*ExportSource, error) {
-	directory, _, entry, err := findKeyEntry(view, query.Directory, query.Key)
+	prefix, component := keymap.SplitKey(query.Key)
+	directory, err := getPrefixDirectory(view, query.Directory, prefix)
 	if err != nil {
 		return nil, err
+	}
+	_, entry := findComponentEntry(view, directory.ID, component)
+	if entry != nil && entry.State == EntryBusy {
+		return nil, newBusyError(entry.Stat.Inode)
 	}
 	if !entry.isVisible() && query.Key == directory.Prefix {
 		if entry = getMarker(view, directory.ID); entry != nil {
@@ -93,7 +89,8 @@ func (keyTablePeer) ApplyExport(txn *machine.Txn, export *keytable.Export) []key
 	object := &export.Object
 	entry := getReferencedEntry(txn, export.File)
 	if entry == nil { // the inode may only have moved between its name and its alias
-		_, _, entry, _ = findKeyEntry(txn, export.File.Location.Directory, object.Key)
+		_, component := keymap.SplitKey(object.Key)
+		_, entry = findComponentEntry(txn, export.File.Location.Directory, component)
 	}
 	if entry == nil || entry.Stat.Inode != export.File.Inode || entry.State != EntryLive {
 		return []keytable.Notice{{Key: object.Key, Released: object.Version}}

@@ -18,8 +18,17 @@ const maxClockSkew = 15 * time.Minute
 // ApplyImport makes the entry at the path of a key reflect a version. It refuses the import if the
 // directory has moved or the entry is busy.
 func (keyTablePeer) ApplyImport(txn *machine.Txn, request *keytable.Import) bool {
-	directory, location, entry, err := findKeyEntry(txn, request.Directory, request.Key)
+	prefix, component := keymap.SplitKey(request.Key)
+	directory, err := getPrefixDirectory(txn, request.Directory, prefix)
 	if err != nil {
+		return false
+	}
+	location, entry := findComponentEntry(txn, directory.ID, component)
+	return importVersion(txn, directory, location, entry, request)
+}
+
+func importVersion(txn *machine.Txn, directory *Directory, location model.Location, entry *Entry, request *keytable.Import) bool {
+	if entry != nil && entry.State == EntryBusy {
 		return false
 	}
 	isMarkerKey := request.Key == directory.Prefix
@@ -96,7 +105,7 @@ func replaceContent(txn *machine.Txn, directory *Directory, location model.Locat
 	entry.Change++
 	entry.Stat.Attributes, entry.Sync = request.Attributes, EntrySync{Source: object}
 	isUnchecked := request.Mode == keytable.ImportAnnounced && !directory.Listed && (!wasVisible || entry.NeedsMetadata)
-	entry.NeedsMetadata = request.Mode == keytable.ImportListed || isUnchecked
+	entry.NeedsMetadata = request.Mode == keytable.ImportListed || request.Mode == keytable.ImportTrusted || isUnchecked
 	if request.Mode == keytable.ImportListed {
 		propagateTouch(txn, directory, 0, measureSuffix(directory, entry))
 	} else if !wasVisible {

@@ -91,7 +91,7 @@ func applyListings(txn *machine.Txn, batch *ListingBatch) (*wire.Empty, error) {
 		// A listed directory can have been renamed since the listing began. Events cover it.
 		hasAdopted := false
 		if err == nil && !directory.Listed && len(listing.Objects) > 0 {
-			directory, hasAdopted, err = adoptObjects(txn, directory, batch, listing.Objects)
+			hasAdopted, err = adoptObjects(txn, directory, batch, listing.Objects)
 		}
 		if err != nil {
 			return nil, err
@@ -111,19 +111,38 @@ func applyListings(txn *machine.Txn, batch *ListingBatch) (*wire.Empty, error) {
 	return nil, nil
 }
 
-// adoptObjects imports the objects whose keys are new to the key table, and returns the updated directory.
-func adoptObjects(txn *machine.Txn, directory *Directory, batch *ListingBatch, objects []ListedObject) (_ *Directory, hasAdopted bool, err error) {
-	if err := keytable.CheckGeneration(txn, batch.Generation); err != nil {
-		return nil, false, err
+// adoptObjects imports those of objects whose keys are new to the key table. They are in key order.
+func adoptObjects(txn *machine.Txn, directory *Directory, batch *ListingBatch, objects []ListedObject) (hasAdopted bool, err error) {
+	first, last := objects[0].Component, objects[len(objects)-1].Component
+	keys, err := keytable.ReadListedRange(txn, directory.Prefix+first, directory.Prefix+last, batch.Generation)
+	if err != nil {
+		return false, err
 	}
+	areNamesFree := !directory.Sync.HasHadEntry || !hasEntryBetween(txn, directory.ID, first, last)
 	request := keytable.Import{Directory: directory.ID, Mode: keytable.ImportListed, Kind: model.KindFile, Attributes: batch.Attributes}
 	for _, object := range objects {
 		request.Key, request.Version, request.WriteTime = directory.Prefix+object.Component, object.Version, object.WriteTime
 		request.Attributes.ModifyTime, request.Attributes.AccessTime = object.WriteTime, object.WriteTime
-		hasAdopted = keytable.AdoptListedKey(txn, keyTablePeer{}, &request) || hasAdopted
+		hasAdopted = keys.AdoptKey(txn, &request, func() bool {
+			location := model.Location{Directory: directory.ID, Name: keymap.EncodeFileName(object.Component)}
+			var entry *Entry
+			if !areNamesFree || location.Name != object.Component {
+				location, entry = findComponentEntry(txn, directory.ID, object.Component)
+			}
+			return importVersion(txn, directory, location, entry, &request)
+		}) || hasAdopted
 	}
-	directory, err = getDirectory(txn, directory.ID)
-	return directory, hasAdopted, err
+	return hasAdopted, nil
+}
+
+func hasEntryBetween(reader kv.Reader, directory model.InodeID, first, last string) (found bool) {
+	start := makeLocationKey(tableEntry, model.Location{Directory: directory, Name: first})
+	end := makeLocationKey(tableEntry, model.Location{Directory: directory, Name: last + "\x00"})
+	reader.Scan(start, end, func(_, _ []byte) bool {
+		found = true
+		return false
+	})
+	return found
 }
 
 func saveCheckpoint(txn *machine.Txn, checkpoint *ImportCheckpoint) (*wire.Empty, error) {

@@ -51,6 +51,8 @@ type DirectorySync struct {
 	HasVacatedNames bool
 	// LastRemover is the side of an empty check that waits for the first listing.
 	LastRemover uint8
+	// HasHadEntry is false until an entry is added, which spares the first listing a scan.
+	HasHadEntry bool
 }
 
 // PrefixOrder orders the updates of one directory's prefix, which can come from several parents.

@@ -229,8 +229,8 @@ func (z *DirectoryRecords) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DirectorySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint8(o, uint8(z.Coverage))
 	// array header, size 2
 	o = append(o, 0x92)
@@ -239,6 +239,7 @@ func (z *DirectorySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.WalkCount)
 	o = msgp.AppendBool(o, z.HasVacatedNames)
 	o = msgp.AppendUint8(o, z.LastRemover)
+	o = msgp.AppendBool(o, z.HasHadEntry)
 	return
 }
 
@@ -321,6 +322,14 @@ func (z *DirectorySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasHadEntry, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasHadEntry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -335,7 +344,7 @@ func (z *DirectorySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DirectorySync) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size
+	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 

@@ -19,6 +19,10 @@ type Config struct {
 	Defaults    engine.Defaults
 	ExportDelay time.Duration
 	ScanRate    int
+	// TrustsEvents saves the HEAD of each new key. It is off because the first stat of such a key then
+	// waits for that HEAD, and because it relies on wall clocks. Turn it on if mounts never use most
+	// new keys. See journal/head-or-trust-events.md.
+	TrustsEvents bool
 }
 
 // NewConfig returns the default settings.
@@ -39,6 +43,7 @@ func AddFlags(flags *pflag.FlagSet, config *Config) {
 	flags.Var(newModeFlag(&file.Mode), "default-file-mode", "permissions of objects that have no file attributes")
 	flags.Var(newModeFlag(&directory.Mode), "default-directory-mode", "permissions of directories that have no file attributes")
 	flags.DurationVar(&config.ExportDelay, "export-delay", config.ExportDelay, "time from a file's first unexported save to its export; later saves share that version")
+	flags.BoolVar(&config.TrustsEvents, "trust-events", false, "import a new key from its event, and delay the HEAD until its first use; set it alike on all gateways")
 	flags.IntVar(&config.ScanRate, "scan-rate", config.ScanRate, "versions per second that this gateway lists to repair lost events; each request counts as at least 100")
 }
 

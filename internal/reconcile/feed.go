@@ -27,6 +27,8 @@ const (
 	// eventTimeout covers a failover, and is below the visibility timeout of the queue.
 	eventTimeout      = 8 * time.Second
 	hintRetryInterval = 100 * time.Millisecond
+	// maxTrustedEventAge ensures that the tombstone of any later delete still exists.
+	maxTrustedEventAge = generationInterval / 2
 )
 
 func (s *Service) newEventBatcher(shard machine.ShardID) *workqueue.Batcher[engine.KeyHints, string] {
@@ -45,10 +47,14 @@ func (s *Service) sendHints(ctx context.Context, request *HintRequest) ([]string
 	return reply.Failures, nil
 }
 
-func makeHints(event *bucket.Event) engine.Hints {
+func (s *Service) makeHints(event *bucket.Event) engine.Hints {
 	switch {
 	case event.Version != "" && event.Kind == bucket.EventCreated:
-		return engine.Hints{Created: []model.VersionID{event.Version}}
+		hints := engine.Hints{Created: []model.VersionID{event.Version}}
+		if s.config.TrustsEvents && event.ETag != "" && time.Since(event.Time) < maxTrustedEventAge {
+			hints.Trusted = &engine.Announcement{ETag: event.ETag, Size: event.Size, WriteTime: event.Time.UnixNano()}
+		}
+		return hints
 	case event.Version != "" && event.Kind == bucket.EventDeleteMarkerCreated:
 		return engine.Hints{Markers: []model.VersionID{event.Version}}
 	}
@@ -63,7 +69,7 @@ func (s *Service) handleEvents(ctx context.Context, events []bucket.Event) error
 		event := &events[index]
 		if !engine.IsReserved(event.Key) {
 			batcher := s.eventBatchers[keytable.GetShard(event.Key, s.node.ShardCount())]
-			futures = append(futures, batcher.Add(engine.KeyHints{Key: event.Key, Hints: makeHints(event)}))
+			futures = append(futures, batcher.Add(engine.KeyHints{Key: event.Key, Hints: s.makeHints(event)}))
 		} else if name, isCanary := strings.CutPrefix(event.Key, canaryPrefix); isCanary {
 			s.forwardCanary(ctx, name)
 		}

@@ -59,9 +59,9 @@ func (t *term) listSmallDirectory(ctx context.Context, id model.InodeID) error {
 		return err
 	}
 	if !page.IsTruncated {
-		err = t.service.ListDirectory(ctx, id, true)
+		err = t.service.ListDirectory(ctx, id, false)
 	}
-	return cmp.Or(err, t.service.throttleScan(ctx, 3*max(minScanPageCost, len(page.Versions)+len(page.Prefixes))))
+	return cmp.Or(err, t.service.throttleScan(ctx, 2*max(minScanPageCost, len(page.Versions)+len(page.Prefixes))))
 }
 
 func (s *Service) throttleScan(ctx context.Context, itemCount int) error {

@@ -101,8 +101,8 @@ func New(config Config, dependencies Dependencies) *Service {
 		config: config, node: node, bucket: dependencies.Bucket,
 		engine: &engine.Engine{
 			Caller: node, Store: newStore(dependencies.Bucket, dependencies.Content), Resolver: dependencies.Resolver,
-			Clock: bootClock{}, Defaults: config.Defaults, GenerateNonce: rand.Uint64,
-			CoveredPrefixes: otter.Must(&otter.Options[string, struct{}]{MaximumSize: 100_000}),
+			Clock: bootClock{}, Defaults: config.Defaults, GenerateNonce: rand.Uint64, TrustsEvents: config.TrustsEvents,
+			CoveredPrefixes: otter.Must(&otter.Options[string, bool]{MaximumSize: 100_000}),
 		},
 		terms:           make([]atomic.Pointer[term], node.ShardCount()+1),
 		interactivePool: workqueue.NewPool(interactiveConcurrency),

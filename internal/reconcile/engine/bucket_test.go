@@ -62,7 +62,7 @@ func (b *modelBucket) insertVersion(key string, index int, token, etag string, m
 	version.ObjectRef = model.ObjectRef{Key: key, Version: id, ETag: etag, Size: uint64(len(token))}
 	version.IsDeleteMarker, version.Metadata.User, version.LastModified = etag == "", metadata, time.Unix(0, b.world.simulator.Time)
 	b.histories[key] = slices.Insert(b.histories[key], index, version)
-	hints := engine.Hints{Created: []model.VersionID{id}}
+	hints := engine.Hints{Created: []model.VersionID{id}, Trusted: &engine.Announcement{ETag: etag, Size: version.Size}}
 	if version.IsDeleteMarker {
 		hints = engine.Hints{Markers: hints.Created}
 	}

@@ -59,8 +59,10 @@ type Engine struct {
 	ImportKeys Importer
 	// GenerateNonce returns a number that no other export has used.
 	GenerateNonce func() uint64
-	// CoveredPrefixes, if not nil, remembers prefixes whose events are imported.
-	CoveredPrefixes *otter.Cache[string, struct{}]
+	// CoveredPrefixes, if not nil, remembers prefixes whose events are imported, and whether they are listed.
+	CoveredPrefixes *otter.Cache[string, bool]
+	// TrustsEvents uses Hints.Trusted, and leaves the tombstones that make that safe.
+	TrustsEvents bool
 	// IsSequential keeps every request on the calling goroutine, for deterministic simulation.
 	IsSequential bool
 }

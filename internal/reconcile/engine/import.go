@@ -3,6 +3,8 @@ package engine
 import (
 	"context"
 	"slices"
+	"strings"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/bucket"
 	"duplexfs.dev/duplexfs/internal/keymap"
@@ -18,6 +20,9 @@ func (h *Hints) IsEmpty() bool {
 
 // Merge adds the reasons of other to h.
 func (h *Hints) Merge(other Hints) {
+	if len(h.Created) == 0 {
+		h.Trusted = other.Trusted
+	}
 	h.Created, h.Markers = appendMissing(h.Created, other.Created), appendMissing(h.Markers, other.Markers)
 	h.HasOtherEvent, h.IsForced = h.HasOtherEvent || other.HasOtherEvent, h.IsForced || other.IsForced
 	h.NeedsExport = h.NeedsExport || other.NeedsExport
@@ -37,6 +42,14 @@ func (h *Hints) areKnownTo(record *keytable.Record) bool {
 	return !h.IsForced && !h.HasOtherEvent && !slices.ContainsFunc(h.Created, isUnknown) && !slices.ContainsFunc(h.Markers, isUnknown)
 }
 
+func (h *Hints) getTrustedObject(key string) *bucket.Object {
+	if h.Trusted == nil || len(h.Created) != 1 || strings.HasSuffix(key, "/") || isMultipartETag(h.Trusted.ETag) {
+		return nil
+	}
+	ref := model.ObjectRef{Key: key, Version: h.Created[0], ETag: h.Trusted.ETag, Size: h.Trusted.Size}
+	return &bucket.Object{ObjectRef: ref, LastModified: time.Unix(0, h.Trusted.WriteTime)}
+}
+
 // ImportKey returns once the effect of hints is durable: the namespace has the version that was
 // current at some time during the call, and every announced version that the gateway buried.
 func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
@@ -46,9 +59,14 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 			return err
 		}
 		isNew := state.Record.Sequence == 0
-		if isNew && !hints.IsForced {
-			if isCovered, err := e.checkCoverage(ctx, key.Name, &hints); err != nil || !isCovered {
+		mayBeDeleted := len(hints.Markers) > 0 || hints.HasOtherEvent
+		if isNew && !hints.IsForced && (!e.TrustsEvents || !mayBeDeleted) {
+			isCovered, isListed, err := e.checkCoverage(ctx, key.Name, &hints)
+			if err != nil || !isCovered {
 				return err
+			}
+			if object := hints.getTrustedObject(key.Name); e.TrustsEvents && isListed && object != nil && state.Record.Mark == nil {
+				return e.deliverVersion(ctx, state, object, keytable.ImportTrusted)
 			}
 		}
 		current, err := e.headObject(ctx, key.Name, "")
@@ -60,8 +78,8 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 				mode = keytable.ImportCurrent
 			}
 			err = e.deliverVersion(ctx, state, current, mode)
-		case isNew && (len(hints.Markers) > 0 || hints.HasOtherEvent):
-			// The tombstone keeps a listing that began before the delete from importing the key.
+		case isNew && (mayBeDeleted || e.TrustsEvents):
+			// The tombstone keeps a listing or a trusted event from before the delete from importing the key.
 			err = e.advanceRecord(ctx, state, keytable.Transition{Import: &keytable.Import{}})
 		}
 		if err != nil {
@@ -113,35 +131,35 @@ func (e *Engine) applyImport(ctx context.Context, state keyState, request *keyta
 
 // checkCoverage reports whether the events of a key without a record must be imported. They need not
 // be if its path ends in a directory that is not in use, whose first listing will find the key.
-func (e *Engine) checkCoverage(ctx context.Context, key string, hints *Hints) (bool, error) {
+func (e *Engine) checkCoverage(ctx context.Context, key string, hints *Hints) (isCovered, isListed bool, err error) {
 	prefix, _ := keymap.SplitKey(key)
 	if e.CoveredPrefixes != nil {
-		if _, isCached := e.CoveredPrefixes.GetIfPresent(prefix); isCached {
-			return true, nil
+		if isListed, isCached := e.CoveredPrefixes.GetIfPresent(prefix); isCached && (isListed || !e.TrustsEvents) {
+			return true, isListed, nil
 		}
 	}
 	id, missing, err := e.resolvePrefix(ctx, prefix)
 	for ; err == nil && id != 0; missing = missing[1:] {
 		var directory *namespace.Directory
 		if directory, err = e.getDirectory(ctx, id); err != nil {
-			return false, err
+			return false, false, err
 		}
 		if key == directory.Prefix {
-			return true, nil // a marker holds the attributes of an entry in the parent
+			return true, false, nil // a marker holds the attributes of an entry in the parent
 		}
 		if !directory.Covers(namespace.CoverageEvents) {
 			if len(hints.Markers) > 0 || hints.HasOtherEvent {
-				return false, e.listIfEmpty(ctx, directory)
+				return false, false, e.listIfEmpty(ctx, directory)
 			}
-			return false, nil
+			return false, false, nil
 		}
-		if len(missing) == 0 || len(hints.Created) == 0 || directory.Listed {
+		if isListed = directory.Listed; len(missing) == 0 || len(hints.Created) == 0 || isListed {
 			break
 		}
 		id, err = e.addSubdirectory(ctx, id, missing[0], true)
 	}
 	if err == nil && e.CoveredPrefixes != nil {
-		e.CoveredPrefixes.Set(prefix, struct{}{})
+		e.CoveredPrefixes.Set(prefix, isListed)
 	}
-	return true, err
+	return true, isListed, err
 }

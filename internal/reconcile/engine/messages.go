@@ -3,7 +3,14 @@ package engine
 import "duplexfs.dev/duplexfs/internal/model"
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Hints KeyHints
+//msgp:vartuple Announcement Hints KeyHints
+
+// Announcement is what an event says about a new version.
+type Announcement struct {
+	ETag      string
+	Size      uint64
+	WriteTime int64
+}
 
 // Hints are the coalesced reasons to check one key.
 type Hints struct {
@@ -16,6 +23,8 @@ type Hints struct {
 	IsForced bool
 	// NeedsExport asks for the export of the key after its import, without the export delay.
 	NeedsExport bool
+	// Trusted, if set, describes Created[0]. It replaces the HEAD of a new key that has no other hint.
+	Trusted *Announcement
 }
 
 // KeyHints is a key and the reasons to check it.

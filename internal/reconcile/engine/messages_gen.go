@@ -8,10 +8,72 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z Announcement) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.ETag)
+	o = msgp.AppendUint64(o, z.Size)
+	o = msgp.AppendInt64(o, z.WriteTime)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Announcement) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ETag, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ETag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WriteTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WriteTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Announcement) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.ETag) + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Hints) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Created)))
 	for za0001 := range z.Created {
 		o, err = z.Created[za0001].MarshalMsg(o)
@@ -31,6 +93,15 @@ func (z *Hints) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HasOtherEvent)
 	o = msgp.AppendBool(o, z.IsForced)
 	o = msgp.AppendBool(o, z.NeedsExport)
+	if z.Trusted == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Trusted.ETag)
+		o = msgp.AppendUint64(o, z.Trusted.Size)
+		o = msgp.AppendInt64(o, z.Trusted.WriteTime)
+	}
 	return
 }
 
@@ -109,6 +180,59 @@ func (z *Hints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Trusted = nil
+		} else {
+			if z.Trusted == nil {
+				z.Trusted = new(Announcement)
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Trusted")
+				return
+			}
+			for zb0004 > 0 {
+				z.Trusted.ETag, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Trusted", "ETag")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Trusted.Size, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Trusted", "Size")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Trusted.WriteTime, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Trusted", "WriteTime")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -132,6 +256,11 @@ func (z *Hints) Msgsize() (s int) {
 		s += z.Markers[za0002].Msgsize()
 	}
 	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	if z.Trusted == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.Trusted.ETag) + msgp.Uint64Size + msgp.Int64Size
+	}
 	return
 }
 

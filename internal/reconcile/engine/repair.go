@@ -12,7 +12,10 @@ import (
 	"duplexfs.dev/duplexfs/internal/model"
 )
 
-const basePageLength = 1001
+const (
+	basePageLength       = 1001
+	auditedHistoryLength = 1000
+)
 
 // Repair compares directories of the bucket with the key table, and imports the differences.
 type Repair struct {
@@ -52,7 +55,8 @@ func (r *Repair) ComparePrefix(ctx context.Context, prefix string) error {
 			return err
 		}
 		query.KeyMarker, query.VersionMarker = page.NextKeyMarker, ""
-		if r.NeedsAudit != nil {
+		// One page of a long history is enough, since the next pass starts from its newest version again.
+		if r.NeedsAudit != nil && (len(page.Versions) < auditedHistoryLength || page.Versions[0].Key != page.NextKeyMarker) {
 			query.VersionMarker = page.NextVersionMarker
 		}
 	}

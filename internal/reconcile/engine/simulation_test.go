@@ -23,15 +23,15 @@ var (
 
 // scenario is the input of one simulation, other than its schedule.
 type scenario struct {
-	setup, program []operation
-	usersFirst     bool
+	setup, program           []operation
+	usersFirst, trustsEvents bool
 }
 
 // checkScenario returns an error with a trace if s violates a promise. Each chooser of newChooser
 // must make the same decisions.
 func checkScenario(s scenario, newChooser func() chooser) error {
 	for _, isTracing := range []bool{false, true} {
-		w := newWorld()
+		w := newWorld(s.trustsEvents)
 		w.runUntilIdle(s.setup...)
 		w.chooser, w.usersFirst, w.isTracing = newChooser(), s.usersFirst, isTracing
 		w.runUntilIdle(s.program...)
@@ -78,7 +78,7 @@ func generateScenario(random *rand.Rand) scenario {
 		}
 		return path
 	}
-	s := scenario{usersFirst: random.IntN(4) > 0}
+	s := scenario{usersFirst: random.IntN(4) > 0, trustsEvents: random.IntN(5) == 0}
 	for range random.IntN(5) {
 		s.setup = append(s.setup, operation(pickOne([]string{"PUT ", "PUT ", "PUT d/"})+pickPath(true)))
 	}
@@ -170,7 +170,7 @@ func TestAllSchedulesKeepPromises(t *testing.T) {
 	for _, program := range programs {
 		for _, usersFirst := range []bool{false, true} {
 			group.Go(func() error {
-				return exploreSchedules(scenario{[]operation{"list .", "PUT d/a", "PUT b"}, program, usersFirst}, nil, &scheduleCount)
+				return exploreSchedules(scenario{[]operation{"list .", "PUT d/a", "PUT b"}, program, usersFirst, false}, nil, &scheduleCount)
 			})
 		}
 	}

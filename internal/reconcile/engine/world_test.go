@@ -65,8 +65,9 @@ type world struct {
 	events  []engine.KeyHints
 	// program holds the user operations that have not started. With usersFirst they start as early as
 	// possible by default, and otherwise only after convergence.
-	program    []operation
-	usersFirst bool
+	program      []operation
+	usersFirst   bool
+	trustsEvents bool
 	// stateVersion counts the commands, so that a blocked actor retries only after a change.
 	stateVersion   int
 	hasWalks       bool
@@ -102,8 +103,8 @@ type task struct {
 	retryTime   time.Duration
 }
 
-func newWorld() *world {
-	w := &world{chooser: defaultChooser{}, simulator: machine.NewSimulator(registry, shardCount), now: time.Second}
+func newWorld(trustsEvents bool) *world {
+	w := &world{chooser: defaultChooser{}, simulator: machine.NewSimulator(registry, shardCount), now: time.Second, trustsEvents: trustsEvents}
 	w.bucket, w.oracle = newModelBucket(w), newOracle(w)
 	mustCall(w, namespace.CreateRoot.Operation, model.RootDirectory.Home(), &namespace.RootSettings{KeyLimit: keymap.MaxKeyBytes})
 	w.requestID.Epoch = mustCall(w, namespace.AcquireLease.Operation, 1, &namespace.LeaseRecord{Host: hostName}).Epoch
@@ -197,7 +198,7 @@ func (*world) Sleep(context.Context, time.Duration) error { return nil }
 
 func (w *world) newEngine(c caller) *engine.Engine {
 	return &engine.Engine{
-		Caller: c, Store: w.bucket, Resolver: w, Clock: w, IsSequential: true, ImportKeys: w.importKeys,
+		Caller: c, Store: w.bucket, Resolver: w, Clock: w, IsSequential: true, TrustsEvents: w.trustsEvents, ImportKeys: w.importKeys,
 		GenerateNonce: func() uint64 { w.nonce++; return w.nonce },
 		ApplyTransition: func(ctx context.Context, transition keytable.Transition) (bool, error) {
 			if transition.Outcome != nil && len(transition.Outcome.CandidateMarkers) > 0 {
