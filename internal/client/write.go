@@ -212,6 +212,7 @@ func (h *Handle) uploadSegment(ctx context.Context) error {
 			uploaded.ref = *ref
 		}
 		delete(file.segments, &uploaded.ref)
+		uploaded.data = nil // Extents keep the segment reachable through ref.
 	})
 	return nil
 }
