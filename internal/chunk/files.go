@@ -24,7 +24,7 @@ import (
 const (
 	// directoryName carries the version of the format.
 	directoryName = "chunks-v1"
-	blockBytes    = 64 << 10
+	blockBytes    = 16 << 10
 	checksumBytes = 4
 )
 

@@ -33,7 +33,8 @@ type Backend struct {
 	caller machine.Caller
 	chunks Chunks
 	// queues is indexed by shard id minus 1.
-	queues []chan *submission
+	queues []chan []*submission
+	intake *intake
 	// buffers limits the chunk buffers that uploads hold, in bytes.
 	buffers *semaphore.Weighted
 
@@ -48,13 +49,14 @@ func New(caller machine.Caller, chunks Chunks) *Backend {
 	backend := &Backend{
 		caller:        caller,
 		chunks:        chunks,
+		intake:        newIntake(),
 		buffers:       semaphore.NewWeighted(maxUploadBufferBytes),
 		markedParents: otter.Must(&otter.Options[directoryKey, struct{}]{MaximumSize: maxCachedDirectories}),
 		spread:        otter.Must(&otter.Options[directoryKey, struct{}]{MaximumSize: maxCachedDirectories}),
 		splits:        otter.Must(&otter.Options[directoryKey, *objects.Directory]{MaximumSize: maxCachedSplits}),
 	}
 	for range caller.ShardCount() {
-		backend.queues = append(backend.queues, make(chan *submission, queueCapacity))
+		backend.queues = append(backend.queues, make(chan []*submission, maxQueuedRounds))
 	}
 	return backend
 }
@@ -68,6 +70,7 @@ func (b *Backend) Run(ctx context.Context) {
 			sessions.Go(func() { b.runSession(ctx, machine.ShardID(index+1), queue, collecting) })
 		}
 	}
+	b.runRounds(ctx)
 	sessions.Wait()
 }
 

@@ -3,23 +3,15 @@ package backend
 import (
 	"context"
 	"maps"
-	"math/rand/v2"
 	"slices"
-	"sync"
 
 	"duplexfs.dev/duplexfs/internal/machine"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
 )
 
-const (
-	sessionsPerShard  = 2
-	queueCapacity     = 4096
-	maxBatchMutations = 1000
-	maxBatchBytes     = 1 << 20
-)
-
 // submission holds the mutations of one request for one shard.
 type submission struct {
+	shard     machine.ShardID
 	mutations []objects.Mutation
 	// indexes holds the position of each mutation in the request.
 	indexes []int
@@ -101,16 +93,14 @@ func (b *Backend) submitUnrouted(ctx context.Context, mutations []objects.Mutati
 		shard := b.getShard(&mutations[index].Name)
 		pending := submissions[shard]
 		if pending == nil {
-			pending = &submission{done: make(chan struct{})}
+			pending = &submission{shard: shard, done: make(chan struct{})}
 			submissions[shard] = pending
 		}
 		pending.mutations, pending.indexes = append(pending.mutations, mutations[index]), append(pending.indexes, index)
 	}
-	for shard, pending := range submissions {
-		select {
-		case b.queues[shard-1] <- pending:
-		case <-ctx.Done():
-			return ctx.Err()
+	for _, pending := range submissions {
+		if err := b.intake.addSubmission(pending); err != nil {
+			return err
 		}
 	}
 	for _, pending := range submissions {
@@ -127,43 +117,4 @@ func (b *Backend) submitUnrouted(ctx context.Context, mutations []objects.Mutati
 		}
 	}
 	return nil
-}
-
-// runSession sends one batch at a time to shard. The session that holds collecting fills its batch.
-func (b *Backend) runSession(ctx context.Context, shard machine.ShardID, queue <-chan *submission, collecting *sync.Mutex) {
-	session := rand.Uint64()
-	for sequence := uint64(1); ; sequence++ {
-		collecting.Lock()
-		submissions, mutations := b.collectBatch(ctx, queue)
-		collecting.Unlock()
-		if len(submissions) == 0 {
-			return
-		}
-		batch := &objects.Batch{Session: session, Sequence: sequence, Mutations: mutations}
-		response, err := call(ctx, b.caller, objects.Mutate.Operation, shard, batch)
-		offset := 0
-		for _, pending := range submissions {
-			if pending.err = err; err == nil {
-				pending.results = response.Results[offset:]
-				offset += len(pending.mutations)
-			}
-			close(pending.done)
-		}
-	}
-}
-
-// collectBatch waits for a submission and adds those that are queued. It returns none if ctx ends.
-func (b *Backend) collectBatch(ctx context.Context, queue <-chan *submission) (submissions []*submission, mutations []objects.Mutation) {
-	for byteCount := 0; len(submissions) == 0 || len(queue) > 0 && byteCount < maxBatchBytes && len(mutations) < maxBatchMutations; {
-		select {
-		case pending := <-queue:
-			submissions, mutations = append(submissions, pending), append(mutations, pending.mutations...)
-			for index := range pending.mutations {
-				byteCount += pending.mutations[index].Msgsize()
-			}
-		case <-ctx.Done():
-			return submissions, mutations
-		}
-	}
-	return submissions, mutations
 }

@@ -27,6 +27,7 @@ const (
 	tableParts       = 0x88 // upload rank, part number: Version
 	tableEvents      = 0x89 // first number: EventBatch
 	tableBodies      = 0x8a // body id: bytes
+	tableChunkUses   = 0x8b // chunk id: number of extents
 
 	counterRank          = 1
 	counterEvents        = 2

@@ -208,7 +208,7 @@ func (w *writer) retainContent(content *Content) {
 		content.Inline = nil
 	}
 	for _, extent := range content.Extents {
-		chunkref.Retain(w.txn, extent.Chunk)
+		retainChunk(w.txn, extent.Chunk)
 	}
 }
 
@@ -217,6 +217,26 @@ func (w *writer) releaseContent(content *Content) {
 		w.txn.Delete(kv.MakeKey(tableBodies, content.BodyID))
 	}
 	for _, extent := range content.Extents {
-		chunkref.Release(w.txn, extent.Chunk)
+		releaseChunk(w.txn, extent.Chunk)
 	}
+}
+
+func makeChunkKey(ref chunkref.Ref) []byte { return append([]byte{tableChunkUses}, ref.ID[:]...) }
+
+// retainChunk counts a use of ref. All uses on a shard share one reference, because many objects
+// share a pack and each reference is a message to the pack's shard.
+func retainChunk(txn *machine.Txn, ref chunkref.Ref) {
+	if kv.Increment(txn, makeChunkKey(ref)) == 1 {
+		chunkref.Retain(txn, ref)
+	}
+}
+
+func releaseChunk(txn *machine.Txn, ref chunkref.Ref) {
+	key := makeChunkKey(ref)
+	if useCount := kv.GetUint64(txn, key); useCount > 1 {
+		kv.SetUint64(txn, key, useCount-1)
+		return
+	}
+	txn.Delete(key)
+	chunkref.Release(txn, ref)
 }

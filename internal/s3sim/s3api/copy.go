@@ -98,9 +98,13 @@ func checkCopySize(size int64) error {
 	return nil
 }
 
-// copySourceBytes reads a range of source. Each block counts as progress of the request.
+// copySourceBytes reads a range of source. Each block counts as progress of the request, so the
+// chunks are pinned afterwards. Without this read, the commit deadline precedes their collection.
 func (x *exchange) copySourceBytes(writer io.Writer, source *objects.Version, selected byteRange) error {
-	return x.Backend.ReadContent(x.ctx, io.MultiWriter(writer, progressWriter{&x.source}), source, selected.offset, selected.length)
+	if err := x.Backend.ReadContent(x.ctx, io.MultiWriter(writer, progressWriter{&x.source}), source, selected.offset, selected.length); err != nil {
+		return err
+	}
+	return x.Backend.PinExtents(x.ctx, source.Content.Extents)
 }
 
 type progressWriter struct{ body *timedBody }
@@ -140,9 +144,6 @@ func (x *exchange) copyObject() error {
 			return err
 		}
 		computed.assignTo(version)
-	}
-	if err := x.Backend.PinExtents(x.ctx, version.Content.Extents); err != nil {
-		return err
 	}
 	summary, err := x.commitVersion(objects.Put, objects.CreatedByCopy, version)
 	if err != nil {
@@ -212,8 +213,5 @@ func (x *exchange) copyPartContent(part *objects.Version, algorithm *checksum.Al
 		// Clients treat the ETag of a copied part as opaque, so the bytes are not read.
 		part.Summary.ETag = fmt.Sprintf("%x", md5.Sum(fmt.Append(nil, source.Summary.ETag, selected)))
 	}
-	if err != nil {
-		return err
-	}
-	return x.Backend.PinExtents(x.ctx, part.Content.Extents)
+	return err
 }

@@ -1,0 +1,219 @@
+package backend
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"duplexfs.dev/duplexfs/internal/chunkref"
+	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/s3sim/objects"
+	"duplexfs.dev/duplexfs/internal/status"
+)
+
+// Mutations commit in rounds. A round writes the small bodies of all its requests as one chunk,
+// the pack, and then sends one batch to each shard. So the bytes pass through neither the Raft log
+// nor the database, and the requests share every message and fdatasync.
+const (
+	// A round waits for more requests once a node gets minDelayedRate of them per second. The wait
+	// grows with the rate, up to maxRoundDelay at maxDelayedRate.
+	minDelayedRate = 500
+	maxDelayedRate = 3000
+	maxRoundDelay  = 15 * time.Millisecond
+	rateWindow     = 100 * time.Millisecond
+
+	// A round that reaches either limit starts at once.
+	roundBytes     = 2 << 20
+	roundMutations = 256
+
+	// minPackBytes is the size below which a file costs more than bodies inside the commands.
+	minPackBytes = 48 << 10
+	packTimeout  = time.Second
+
+	maxPendingSubmissions = 16384
+	maxConcurrentRounds   = 8
+	maxQueuedRounds       = 4096
+	sessionsPerShard      = 2
+	maxBatchBytes         = 1 << 20
+)
+
+var errQueueFull = status.Errorf(status.Overloaded, "too many writes are waiting on this node")
+
+func (s *submission) countBytes() (byteCount int) {
+	for index := range s.mutations {
+		byteCount += s.mutations[index].Msgsize()
+	}
+	return byteCount
+}
+
+// intake holds the submissions of the next round.
+type intake struct {
+	// Each channel holds a token from when its condition becomes true.
+	nonEmpty, full chan struct{}
+
+	mutex                    sync.Mutex
+	submissions              []*submission
+	byteCount, mutationCount int
+}
+
+func newIntake() *intake {
+	return &intake{nonEmpty: make(chan struct{}, 1), full: make(chan struct{}, 1)}
+}
+
+func (i *intake) addSubmission(pending *submission) error {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if len(i.submissions) >= maxPendingSubmissions {
+		return errQueueFull
+	}
+	if i.submissions = append(i.submissions, pending); len(i.submissions) == 1 {
+		i.nonEmpty <- struct{}{}
+	}
+	i.byteCount, i.mutationCount = i.byteCount+pending.countBytes(), i.mutationCount+len(pending.mutations)
+	if (i.byteCount >= roundBytes || i.mutationCount >= roundMutations) && len(i.full) == 0 {
+		i.full <- struct{}{}
+	}
+	return nil
+}
+
+// takeRound waits for a submission, and up to delay for more. It returns nil if ctx ends.
+func (i *intake) takeRound(ctx context.Context, delay time.Duration) (round []*submission) {
+	select {
+	case <-i.nonEmpty:
+	case <-ctx.Done():
+		return nil
+	}
+	if delay > 0 {
+		select {
+		case <-i.full:
+		case <-time.After(delay):
+		}
+	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if len(i.full) > 0 {
+		<-i.full
+	}
+	round, i.submissions, i.byteCount, i.mutationCount = i.submissions, nil, 0, 0
+	return round
+}
+
+func computeRoundDelay(requestsPerSecond float64) time.Duration {
+	return time.Duration(float64(maxRoundDelay) * min((requestsPerSecond-minDelayedRate)/(maxDelayedRate-minDelayedRate), 1))
+}
+
+func (b *Backend) runRounds(ctx context.Context) {
+	var rounds errgroup.Group
+	rounds.SetLimit(maxConcurrentRounds)
+	var delay time.Duration
+	for windowStart, requestCount := time.Now(), 0; ctx.Err() == nil; {
+		round := b.intake.takeRound(ctx, delay)
+		rounds.Go(func() error {
+			b.packBodies(ctx, round)
+			b.distributeRound(round)
+			return nil
+		})
+		requestCount += len(round)
+		if elapsed := time.Since(windowStart); elapsed >= rateWindow {
+			delay = (delay + computeRoundDelay(float64(requestCount)/elapsed.Seconds())) / 2
+			windowStart, requestCount = time.Now(), 0
+		}
+	}
+	_ = rounds.Wait()
+}
+
+// packBodies replaces the inline bodies of round with extents of a pack. If the pack cannot be
+// written, the bodies stay inline, so one unavailable shard does not block the keys of the others.
+func (b *Backend) packBodies(ctx context.Context, round []*submission) {
+	var packed []*objects.Mutation
+	var bodies [][]byte
+	size := 0
+	for _, pending := range round {
+		mutation := &pending.mutations[0]
+		if mutation.Version == nil {
+			continue
+		}
+		if body := mutation.Version.Content.Inline; len(body) > 0 && size+len(body) <= chunkref.MaxSize {
+			packed, bodies, size = append(packed, mutation), append(bodies, body), size+len(body)
+		}
+	}
+	if size < minPackBytes {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, packTimeout)
+	defer cancel()
+	ref, err := b.chunks.Write(ctx, round[0].shard, bytes.Join(bodies, nil))
+	if err != nil {
+		return
+	}
+	extent := objects.Extent{Chunk: ref}
+	for index, mutation := range packed {
+		extent.Offset, extent.Length = extent.Offset+extent.Length, uint32(len(bodies[index]))
+		version := *mutation.Version
+		version.Content = objects.Content{Extents: []objects.Extent{extent}}
+		mutation.Version = &version
+	}
+}
+
+func (b *Backend) distributeRound(round []*submission) {
+	byShard := map[machine.ShardID][]*submission{}
+	for _, pending := range round {
+		byShard[pending.shard] = append(byShard[pending.shard], pending)
+	}
+	for shard, submissions := range byShard {
+		select {
+		case b.queues[shard-1] <- submissions:
+		default:
+			finishSubmissions(submissions, nil, errQueueFull)
+		}
+	}
+}
+
+// runSession sends one batch at a time to shard. The session that holds collecting fills its batch.
+func (b *Backend) runSession(ctx context.Context, shard machine.ShardID, queue <-chan []*submission, collecting *sync.Mutex) {
+	session := rand.Uint64()
+	for sequence := uint64(1); ; sequence++ {
+		collecting.Lock()
+		submissions := collectBatch(ctx, queue)
+		collecting.Unlock()
+		if len(submissions) == 0 {
+			return
+		}
+		batch := &objects.Batch{Session: session, Sequence: sequence, Mutations: make([]objects.Mutation, 0, len(submissions))}
+		for _, pending := range submissions {
+			batch.Mutations = append(batch.Mutations, pending.mutations...)
+		}
+		response, err := call(ctx, b.caller, objects.Mutate.Operation, shard, batch)
+		finishSubmissions(submissions, response, err)
+	}
+}
+
+// collectBatch waits for a round and adds those that are queued behind it, or returns if ctx ends.
+func collectBatch(ctx context.Context, queue <-chan []*submission) (batch []*submission) {
+	for byteCount := 0; len(batch) == 0 || len(queue) > 0 && byteCount < maxBatchBytes; {
+		select {
+		case submissions := <-queue:
+			for _, pending := range submissions {
+				batch, byteCount = append(batch, pending), byteCount+pending.countBytes()
+			}
+		case <-ctx.Done():
+			return batch
+		}
+	}
+	return batch
+}
+
+func finishSubmissions(submissions []*submission, response *objects.BatchResponse, err error) {
+	offset := 0
+	for _, pending := range submissions {
+		if pending.err = err; err == nil {
+			pending.results = response.Results[offset:]
+			offset += len(pending.mutations)
+		}
+		close(pending.done)
+	}
+}
