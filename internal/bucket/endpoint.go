@@ -63,7 +63,7 @@ func (e *endpoint) send(ctx context.Context, request *request) (*response, error
 	}
 	for attempt := 0; ; attempt++ {
 		response, err := e.sendOnce(ctx, request, retriedTimeout<<attempt)
-		if code := status.GetCode(err); (code != status.Unavailable && code != status.Overloaded) || attempt+1 == maxAttemptCount {
+		if !isTransient(err) || attempt+1 == maxAttemptCount {
 			return response, err
 		}
 		delay := firstRetryDelay << (2 * attempt)

@@ -63,6 +63,11 @@ func NewTimeoutError(message string) error {
 	return &Error{isOutcomeUnknown: true, status: status.Error{Code: status.Unavailable, Message: message}}
 }
 
+func isTransient(err error) bool {
+	code := status.GetCode(err)
+	return code == status.Unavailable || code == status.Overloaded
+}
+
 // newTransportError describes a request without a usable response.
 func newTransportError(request *request, wasSent bool, cause error) *Error {
 	return &Error{

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"log/slog"
 
+	"duplexfs.dev/duplexfs/internal/clock"
 	"duplexfs.dev/duplexfs/internal/model"
 	"duplexfs.dev/duplexfs/internal/status"
 )
 
 const (
-	probePrefix = ReservedPrefix + "probe/"
+	probePrefix         = ReservedPrefix + "probe/"
+	maxTestAttemptCount = 20
 	// mismatchedETag is well formed and belongs to no probe object.
 	mismatchedETag = `"00000000000000000000000000000000"`
 )
@@ -24,10 +26,12 @@ type Capabilities struct {
 	ConditionalBatchDelete bool
 	// IfMatchNeedsObject means that If-Match fails on a key without a current object.
 	IfMatchNeedsObject bool
+	// HeadCountsTags means that Object.TagCount is reliable.
+	HeadCountsTags bool
 }
 
 // allCapabilities are those of Amazon S3, which a Client without Config.RequireProbe assumes.
-var allCapabilities = Capabilities{true, true, true, true, true}
+var allCapabilities = Capabilities{true, true, true, true, true, true}
 
 // GetCapabilities returns the result of Probe, or status.Unavailable while a required probe is outstanding.
 func (c *Client) GetCapabilities() (Capabilities, error) {
@@ -63,7 +67,7 @@ func (c *Client) Probe(ctx context.Context) error {
 		{&found.IfMatchNeedsObject, p.putOverDeleteMarker, writeConditions[:1]},
 	} {
 		var err error
-		if *test.result, err = p.isEnforced(ctx, test.write, test.failures); err != nil {
+		if *test.result, err = retryTest(ctx, func() (bool, error) { return p.isEnforced(ctx, test.write, test.failures) }); err != nil {
 			return fmt.Errorf("probe bucket %q: %w", c.config.Bucket, err)
 		}
 		if !conditionalPut {
@@ -71,9 +75,13 @@ func (c *Client) Probe(ctx context.Context) error {
 				"the store does not enforce If-Match and If-None-Match on PutObject, so an export could overwrite an object client's write")
 		}
 	}
+	var err error
+	if found.HeadCountsTags, err = retryTest(ctx, func() (bool, error) { return p.isTagCountReported(ctx) }); err != nil {
+		return fmt.Errorf("probe bucket %q: %w", c.config.Bucket, err)
+	}
 	c.capabilities.Store(&found)
 	if found != allCapabilities {
-		slog.Warn("the store ignores some conditions; using safe equivalents", "capabilities", fmt.Sprintf("%+v", found))
+		slog.Warn("the store lacks some features of Amazon S3; using safe equivalents", "capabilities", fmt.Sprintf("%+v", found))
 	}
 	return nil
 }
@@ -91,6 +99,17 @@ func (c *Client) CheckVersioning(ctx context.Context) error {
 			c.config.Bucket, result.Status)
 	}
 	return nil
+}
+
+// retryTest repeats one test after a transient failure, so that the probe finishes on a store that
+// fails a share of all requests.
+func retryTest(ctx context.Context, test func() (bool, error)) (bool, error) {
+	for attempt := 1; ; attempt++ {
+		result, err := test()
+		if !isTransient(err) || attempt == maxTestAttemptCount || clock.Sleep(ctx, firstRetryDelay) != nil {
+			return result, err
+		}
+	}
 }
 
 type prober struct {
@@ -113,7 +132,21 @@ func (p *prober) isEnforced(ctx context.Context, write probeWrite, failures []Co
 		}
 	}
 	err = write(ctx, &current, Condition{ETag: current.ETag})
+	if status.Is(err, status.Stale) {
+		if object, headErr := p.client.Head(ctx, p.key, ""); headErr != nil || object.Version != current.Version {
+			return false, status.Errorf(status.Unavailable, "a delayed request of an earlier attempt changed the probe object")
+		}
+	}
 	return err == nil, ignoreRefusal(err)
+}
+
+// isTagCountReported is also true of a store without tags, whose count of 0 is right.
+func (p *prober) isTagCountReported(ctx context.Context) (bool, error) {
+	if _, err := p.client.Put(ctx, p.key, &Metadata{Tags: "probe=1"}, Condition{Unconditional: true}); err != nil {
+		return true, ignoreRefusal(err)
+	}
+	object, err := p.client.Head(ctx, p.key, "")
+	return err == nil && object.TagCount > 0, err
 }
 
 // ignoreRefusal keeps the errors that say nothing about a capability.

@@ -52,6 +52,12 @@ func (c *Client) ReadRange(ctx context.Context, source *model.ObjectRef, offset 
 	return err
 }
 
+// MayHaveTags reports whether GetTags can find any tag on a version that Head returned.
+func (c *Client) MayHaveTags(object *Object) bool {
+	capabilities, _ := c.GetCapabilities()
+	return object.TagCount > 0 || !capabilities.HeadCountsTags
+}
+
 // GetTags returns the tags of a version, in the form of Metadata.Tags.
 func (c *Client) GetTags(ctx context.Context, key string, version model.VersionID) (string, error) {
 	request := c.newRequest(getObjectTagging, key)

@@ -1,0 +1,101 @@
+package admin_test
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// renderPage returns the DOM that Chromium builds from url.
+func (f *fixture) renderPage(url string) string {
+	browser, err := exec.LookPath("chromium")
+	require.NoError(f.t, err, "this test needs the chromium package")
+	arguments := []string{
+		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
+		"--disable-sync", "--disable-dev-shm-usage", "--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+		"--user-data-dir=" + filepath.Join(f.Config.Directory, "browser"), "--dump-dom", url,
+	}
+	if os.Geteuid() == 0 { // Chromium's sandbox refuses to run as root
+		arguments = append(arguments, "--no-sandbox")
+	}
+	document, err := f.runProgram(browser, arguments...)
+	require.NoError(f.t, err)
+	return document
+}
+
+func (f *fixture) fetchPath(path string, prepare func(*http.Request)) (httpStatus int, body string) {
+	request, err := http.NewRequestWithContext(f.t.Context(), http.MethodGet, "http://"+f.Gateways[0].HTTPAddress+path, nil)
+	require.NoError(f.t, err)
+	if request.Close = true; prepare != nil {
+		prepare(request)
+	}
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(f.t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	require.NoError(f.t, err)
+	return response.StatusCode, string(content)
+}
+
+func (f *fixture) requireHTTPStatus(expected int, prepare func(*http.Request), paths ...string) {
+	f.t.Helper()
+	for _, path := range paths {
+		actual, body := f.fetchPath(path, prepare)
+		require.Equal(f.t, expected, actual, "%s: %s", path, body)
+	}
+}
+
+func TestPageShowsNamesAsTextAndAlertsUseExistingMetrics(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, smallCluster)
+	f.createConflict(`claims/<b>bold & "quoted".pdf`)
+	f.holdLock(0, "claims/<i>index.db", "true")
+
+	document := f.renderPage("http://" + f.Gateways[0].HTTPAddress)
+	require.Contains(t, document, "<td>"+f.Gateways[0].Address+"</td>")
+	require.Contains(t, document, `<td class="path">claims/&lt;i&gt;index.db</td><td>h0</td>`)
+	require.Contains(t, document, `<td class="path">claims/&lt;b&gt;bold &amp; "quoted".conflict-`)
+	require.Equal(t, 3, strings.Count(document, "<svg"))
+	require.NotContains(t, document, "NaN")
+
+	rules, err := os.ReadFile("../../deploy/prometheus/alerts.yml")
+	require.NoError(t, err)
+	_, metrics := f.fetchPath("/metrics", nil)
+	names := regexp.MustCompile(`duplexfs_\w+`).FindAllString(string(rules), -1)
+	require.NotEmpty(t, names)
+	for _, name := range names {
+		require.True(t, strings.Contains(metrics, "# TYPE "+name+" "), "the gateway has no metric %s", name)
+	}
+}
+
+func TestEndpointNeedsTokenOffLoopback(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, smallCluster)
+	f.requireHTTPStatus(http.StatusOK, nil, "/", "/metrics", "/healthz")
+	f.requireHTTPStatus(http.StatusForbidden, func(request *http.Request) { request.Host = "site.test" }, "/", "/metrics")
+
+	gateway := f.Gateways[0]
+	gateway.Stop()
+	arguments := gateway.Args
+	gateway.Args = append(arguments, "--http-listen", ":0")
+	require.Error(t, gateway.Restart(t.Context()))
+	require.Contains(t, gateway.ReadLogTail(5), "--http-token-file is required")
+
+	const token = "0123456789abcdef"
+	tokenFile := filepath.Join(t.TempDir(), "token")
+	require.NoError(t, os.WriteFile(tokenFile, []byte(token+"\n"), 0o600))
+	gateway.Args = append(arguments, "--http-token-file", tokenFile)
+	require.NoError(t, gateway.Restart(t.Context()))
+	f.requireHTTPStatus(http.StatusOK, nil, "/healthz", "/readyz")
+	f.requireHTTPStatus(http.StatusUnauthorized, nil, "/", "/metrics")
+	f.requireHTTPStatus(http.StatusUnauthorized, func(request *http.Request) { request.SetBasicAuth("", "wrong") }, "/")
+	f.requireHTTPStatus(http.StatusOK, func(request *http.Request) { request.Header.Set("Authorization", "Bearer "+token) }, "/metrics")
+	require.Contains(t, f.renderPage("http://operator:"+token+"@"+gateway.HTTPAddress), "<h2>Gateways</h2>")
+}
