@@ -137,7 +137,7 @@ func TestArchivedAndEncryptedObjects(t *testing.T) {
 	}
 	f.requireCommand("sync", "/")
 	require.Equal(t, "4", f.runScript(0, "stat -c %s archived"))
-	require.Contains(t, f.runScript(0, "! LC_ALL=C cat archived 2>&1"), "ERRNO")
+	require.Contains(t, f.runScript(0, "! LC_ALL=C cat archived 2>&1"), "No medium found")
 
 	f.runScript(0, "echo more >>edited; mv source renamed; echo new >archived")
 	f.requireCommand("drain")

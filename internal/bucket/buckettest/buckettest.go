@@ -2,10 +2,9 @@
 package buckettest
 
 import (
+	"cmp"
 	"crypto/rand"
-	"net/url"
 	"os"
-	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
@@ -15,10 +14,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/s3sim/s3simtest"
 )
 
-// ExternalStoreVariable names the environment variable that replaces the simulator. Its value has the
-// form http://ACCESS_KEY:SECRET_KEY@HOST:PORT/BUCKET. Tests write under a random prefix and do not clean up.
-const ExternalStoreVariable = "DUPLEXFS_TEST_BUCKET_URL"
-
 // MakeSimulatorConfig returns the configuration of a client of store, with its change feed.
 func MakeSimulatorConfig(store *s3simtest.Store) bucket.Config {
 	return bucket.Config{
@@ -27,28 +22,17 @@ func MakeSimulatorConfig(store *s3simtest.Store) bucket.Config {
 	}
 }
 
-// GetExternalConfig returns a new prefix of the external store, if one is configured.
-func GetExternalConfig(t testing.TB) (config bucket.Config, isConfigured bool) {
-	value := os.Getenv(ExternalStoreVariable)
-	if value == "" {
-		return config, false
-	}
-	address, err := url.Parse(value)
-	require.NoError(t, err, ExternalStoreVariable)
-	secretKey, _ := address.User.Password()
-	return bucket.Config{
-		Endpoint: address.Scheme + "://" + address.Host, Region: s3simtest.Region, Bucket: strings.Trim(address.Path, "/"), Prefix: rand.Text() + "/",
-		Credentials: credentials.NewStaticCredentialsProvider(address.User.Username(), secretKey, ""),
-	}, true
-}
-
-// Open returns a probed client of an empty prefix.
+// Open returns a probed client of an empty prefix. If TEST_S3_ENDPOINT is set, that is a random prefix
+// of TEST_S3_BUCKET, which is not cleaned up.
 func Open(t testing.TB) *bucket.Client {
-	config, isExternal := GetExternalConfig(t)
-	if !isExternal {
-		config = MakeSimulatorConfig(s3simtest.Start(t, s3simtest.Options{}))
+	endpoint := os.Getenv("TEST_S3_ENDPOINT")
+	if endpoint == "" {
+		return OpenConfig(t, MakeSimulatorConfig(s3simtest.Start(t, s3simtest.Options{})))
 	}
-	return OpenConfig(t, config)
+	return OpenConfig(t, bucket.Config{
+		Endpoint: endpoint, Region: cmp.Or(os.Getenv("TEST_S3_REGION"), s3simtest.Region), Bucket: os.Getenv("TEST_S3_BUCKET"), Prefix: rand.Text(),
+		Credentials: credentials.NewStaticCredentialsProvider(os.Getenv("TEST_S3_ACCESS_KEY"), os.Getenv("TEST_S3_SECRET_KEY"), ""),
+	})
 }
 
 // OpenConfig returns a probed client for config.
