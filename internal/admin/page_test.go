@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -93,7 +94,11 @@ func TestEndpointNeedsTokenOffLoopback(t *testing.T) {
 	require.NoError(t, os.WriteFile(tokenFile, []byte(token+"\n"), 0o600))
 	gateway.Args = append(arguments, "--http-token-file", tokenFile)
 	require.NoError(t, gateway.Restart(t.Context()))
-	f.requireHTTPStatus(http.StatusOK, nil, "/healthz", "/readyz")
+	f.requireHTTPStatus(http.StatusOK, nil, "/healthz")
+	require.Eventually(t, func() bool {
+		httpStatus, _ := f.fetchPath("/readyz", nil)
+		return httpStatus == http.StatusOK
+	}, conditionTimeout, 100*time.Millisecond)
 	f.requireHTTPStatus(http.StatusUnauthorized, nil, "/", "/metrics")
 	f.requireHTTPStatus(http.StatusUnauthorized, func(request *http.Request) { request.SetBasicAuth("", "wrong") }, "/")
 	f.requireHTTPStatus(http.StatusOK, func(request *http.Request) { request.Header.Set("Authorization", "Bearer "+token) }, "/metrics")

@@ -67,7 +67,7 @@ func computeChecksum(id chunkref.ID, blockIndex uint64, block []byte) uint32 {
 }
 
 // writeChunk returns once the file is durable. It replaces an existing file.
-func (f *fileStore) writeChunk(ref chunkref.Ref, data []byte) error {
+func (f *fileStore) writeChunk(ref chunkref.Ref, data []byte, bypassCache bool) error {
 	if err := f.createDirectory(ref.Shard); err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func (f *fileStore) writeChunk(ref chunkref.Ref, data []byte) error {
 		checksums = binary.BigEndian.AppendUint32(checksums, computeChecksum(ref.ID, uint64(offset/blockBytes), block))
 	}
 	temporaryPath := f.getTemporaryDirectory() + "/" + strconv.FormatUint(f.temporaryCount.Add(1), 10)
-	err := f.writeFile(temporaryPath, data, checksums)
+	err := f.writeFile(temporaryPath, data, checksums, bypassCache)
 	if err == nil {
 		err = f.fs.Rename(temporaryPath, f.getPath(ref))
 	}
@@ -100,13 +100,16 @@ func (f *fileStore) createDirectory(shard machine.ShardID) error {
 	return err
 }
 
-func (f *fileStore) writeFile(path string, segments ...[]byte) error {
+func (f *fileStore) writeFile(path string, data, checksums []byte, bypassCache bool) error {
 	file, err := f.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	for _, segment := range segments {
-		if err == nil {
+	if bypassCache {
+		data, err = writeDirect(file, data)
+	}
+	for _, segment := range [][]byte{data, checksums} {
+		if err == nil && len(segment) > 0 {
 			_, err = file.Write(segment)
 		}
 	}

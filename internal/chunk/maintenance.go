@@ -173,7 +173,7 @@ func (s *Store) repairChunk(ctx context.Context, ref chunkref.Ref) error {
 	defer cancel()
 	data, err := s.readAnyCopy(ctx, &loadRequest{ref, 0, uint64(ref.Size)})
 	if err == nil {
-		err = s.writeLocal(ctx, ref, data)
+		err = s.writeLocal(ctx, ref, data, false)
 	}
 	if err == nil {
 		repairedChunks.Inc()

@@ -125,14 +125,15 @@ func (s *Store) countFiles() int {
 	return fileCount
 }
 
-func (s *Store) serveStore(ctx context.Context, _ *rpc.Conn, request *storeRequest) (*wire.Empty, error) {
+func (s *Store) serveStore(ctx context.Context, conn *rpc.Conn, request *storeRequest) (*wire.Empty, error) {
 	if err := request.Ref.Validate(s.node.ShardCount()); err != nil {
 		return nil, err
 	}
-	return nil, s.writeLocal(ctx, request.Ref, request.Data)
+	return nil, s.writeLocal(ctx, request.Ref, request.Data, conn.IsLocal())
 }
 
-func (s *Store) writeLocal(ctx context.Context, ref chunkref.Ref, data []byte) error {
+// writeLocal keeps a large chunk in the page cache only on the node that originated it, which is about to export it.
+func (s *Store) writeLocal(ctx context.Context, ref chunkref.Ref, data []byte, isOrigin bool) error {
 	if len(data) != int(ref.Size) {
 		return status.Errorf(status.InvalidArgument, "chunk %s has %d bytes, expected %d", ref.ID, len(data), ref.Size)
 	}
@@ -140,7 +141,9 @@ func (s *Store) writeLocal(ctx context.Context, ref chunkref.Ref, data []byte) e
 		return err
 	}
 	defer s.diskWrites.Release(1)
-	if err := s.files.writeChunk(ref, data); err != nil {
+	// Fault injection buffers writes in unaligned memory.
+	bypassCache := !isOrigin && len(data) >= minDirectBytes && !s.node.Config().FaultInjection
+	if err := s.files.writeChunk(ref, data, bypassCache); err != nil {
 		code := status.Unavailable
 		if errors.Is(err, syscall.ENOSPC) {
 			code = status.NoSpace

@@ -192,7 +192,7 @@ func TestWipedNodeRebuildsItsCopies(t *testing.T) {
 
 func TestCorruptCopyIsNeverReturnedAndIsRepaired(t *testing.T) {
 	c := startCluster(t, 3)
-	data := makeRandomBytes(3 * blockBytes)
+	data := makeRandomBytes(minDirectBytes + 100)
 	ref := c.writeReferenced(1, data)
 	c.waitForCopies(ref, 3)
 
@@ -252,7 +252,7 @@ func TestWrittenChunkSurvivesPowerLoss(t *testing.T) {
 	files, err := openFileStore(memory, "/")
 	require.NoError(t, err)
 	ref := chunkref.Ref{Shard: 1, ID: chunkref.ID{1}, Size: 4}
-	require.NoError(t, files.writeChunk(ref, []byte("data")))
+	require.NoError(t, files.writeChunk(ref, []byte("data"), false))
 
 	files, err = openFileStore(memory.CrashClone(vfs.CrashCloneCfg{}), "/")
 	require.NoError(t, err)
