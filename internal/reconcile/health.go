@@ -101,12 +101,16 @@ func (s *Service) IsFeedStale() bool {
 	return !s.health.hasCanary.Load() || s.health.isFeedStale.Load()
 }
 
+func (s *Service) hasBucketContact() bool {
+	return !s.health.isBucketUnreachable.Load() && s.bucket.GetLastContact() != 0
+}
+
 // Admit waits while this node has no contact with the bucket and, if addsExport is set, while its
 // export backlog is too long.
 func (s *Service) Admit(ctx context.Context, shard machine.ShardID, addsExport bool) error {
 	for {
 		cause := "the gateway has no contact with the bucket"
-		if !s.health.isBucketUnreachable.Load() {
+		if s.hasBucketContact() {
 			if !addsExport || s.exportPool.EstimateDelay() < maxExportQueueDelay {
 				return nil
 			}

@@ -38,7 +38,7 @@ func newGauge(name, help string) prometheus.Gauge {
 
 // GetStatus describes this gateway and the shards that it leads.
 func (s *Service) GetStatus(ctx context.Context) *NodeStatus {
-	report := &NodeStatus{HasFeed: s.bucket.HasFeed(), IsFeedStale: s.IsFeedStale(), IsBucketReachable: !s.health.isBucketUnreachable.Load()}
+	report := &NodeStatus{HasFeed: s.bucket.HasFeed(), IsFeedStale: s.IsFeedStale(), IsBucketReachable: s.hasBucketContact()}
 	if report.HasFeed {
 		_, report.FeedLag = s.health.getLags()
 	}

@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"regexp"
@@ -10,8 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/bucket"
 	"duplexfs.dev/duplexfs/internal/keytable"
 	"duplexfs.dev/duplexfs/internal/kv"
+	"duplexfs.dev/duplexfs/internal/model"
 )
 
 var conflictSuffix = regexp.MustCompile(`\.conflict-\S+=`)
@@ -122,4 +125,37 @@ func TestImportedSubtreeNeedsNoListing(t *testing.T) {
 	}
 	w := runProgram(t, strings.Join(setup, "; ")+"; import .", "list d/1/1; rename d/2 d/x")
 	require.Zero(t, w.bucket.requestCounts["LIST"])
+}
+
+// interruptedStore advances the clock with each listing, and fails after remainingCount of them.
+type interruptedStore struct {
+	*modelBucket
+	remainingCount int
+}
+
+func (s *interruptedStore) ListVersions(ctx context.Context, query bucket.VersionsRequest) (*bucket.Page, error) {
+	if s.remainingCount--; s.remainingCount < 0 {
+		return nil, errThrottled
+	}
+	s.world.advanceClock()
+	return s.modelBucket.ListVersions(ctx, query)
+}
+
+func TestInterruptedImportResumesFromItsCheckpoint(t *testing.T) {
+	const keyCount = 30
+	w := newWorld(false)
+	for index := range keyCount {
+		w.runUntilIdle(operation(fmt.Sprintf("PUT %d/%d", index%4, index)))
+	}
+	var listedCounts []uint64
+	for _, pageCount := range []int{4, keyCount} {
+		procedures := w.newEngine(caller{world: w})
+		procedures.Store = &interruptedStore{w.bucket, pageCount}
+		job := procedures.NewSubtreeImport()
+		w.startActor("import", false, func() { _ = job.Run(background, model.RootDirectory) })
+		w.runUntilIdle()
+		listedCounts = append(listedCounts, job.GetKeyCount())
+	}
+	require.Equal(t, []uint64{12, keyCount - 12}, listedCounts)
+	require.Equal(t, convertToTree(w.readBucket()), w.readMount())
 }
