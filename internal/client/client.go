@@ -59,7 +59,6 @@ type Client struct {
 	directories  *dirlease.Cache
 	cache        *cache
 	recent       recentSnapshots
-	leasedFiles  fileLeases
 	onRecall     atomic.Pointer[func(model.InodeID)]
 
 	ctx      context.Context
@@ -98,7 +97,6 @@ func Connect(ctx context.Context, router *cluster.Router, mux *rpc.Mux, config C
 		prefetchSlots:  make(chan struct{}, maxPrefetchCount),
 		files:          map[model.InodeID]*file{},
 	}
-	rpc.Handle(mux, protocol.RecallFile, pki.RoleNode, c.leasedFiles.recallFile)
 	rpc.Handle(mux, protocol.RecallDirectory, pki.RoleNode, c.recallDirectory)
 	connectCtx, cancel := context.WithTimeout(ctx, config.Timeout)
 	defer cancel()

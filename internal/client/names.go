@@ -23,11 +23,6 @@ func (c *Client) LookupName(location model.Location, needsContent bool) (model.S
 	if err := c.awaitSaves(ctx, location); err != nil {
 		return model.Stat{}, err
 	}
-	leased, storeLease := c.leasedFiles.findOrReserve(location)
-	if leased != nil {
-		c.recent.addSnapshot(leased)
-		return c.observeStat(location, leased.Stat), nil
-	}
 	ticket := c.directories.BeginLookup(location)
 	reply, err := call(ctx, c, protocol.Lookup, &protocol.LookupRequest{Location: location, Lease: ticket.Version, CheckBucket: c.config.Strict, Content: needsContent})
 	if err != nil {
@@ -39,7 +34,6 @@ func (c *Client) LookupName(location model.Location, needsContent bool) (model.S
 	}
 	if reply.HasExtents {
 		c.recent.addSnapshot(&reply.Snapshot)
-		storeLease(&reply.Snapshot)
 	}
 	return c.observeStat(location, reply.Snapshot.Stat), nil
 }

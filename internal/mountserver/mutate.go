@@ -60,7 +60,6 @@ func (c *call) runMutation(ctx context.Context, m *mutation) (*protocol.FileRepl
 		case result.Step == namespace.StepRetry && result.Code == status.OK:
 			origin.Attempt, *location = result.NextAttempt, result.Reply.Location
 		case result.Code == status.OK:
-			c.term.files.awaitRecall(*location)
 			return &result.Reply, nil
 		default:
 			origin.Attempt, err = result.NextAttempt, result.GetError()

@@ -22,11 +22,7 @@ const (
 
 func (c *call) lookupName(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupReply, error) {
 	counter := c.term.directories.GetCounter()
-	if c.identity.Role == pki.RoleHost {
-		c.term.files.addHolder(request.Location, c.conn)
-	}
 	result, err := c.findName(ctx, request.Location, request.CheckBucket)
-	c.term.files.awaitRecall(request.Location)
 	if err != nil && !status.Is(err, status.NotFound) {
 		return nil, err
 	}

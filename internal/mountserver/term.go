@@ -28,7 +28,6 @@ type term struct {
 	leader      *shard.Leader
 	directories *dirlease.Table[*rpc.Conn]
 	leases      *leaseKeeper
-	files       fileLeases
 }
 
 func (s *Server) getTerm(id machine.ShardID) (*term, error) {
@@ -87,8 +86,6 @@ func (s *Server) loadTerm(ctx context.Context, t *term) error {
 
 func (t *term) handleEvent(event any) {
 	switch event := event.(type) {
-	case namespace.EntryChanged:
-		t.files.startRecall(model.Location(event))
 	case namespace.LeaseAcquired:
 		t.leases.addLease(event.Lease)
 	case namespace.LeaseEnded:

@@ -43,7 +43,6 @@ func scanEntries(reader kv.Reader, directory model.InodeID, after string, visit 
 
 // putEntry stores entry at entry.location.
 func putEntry(txn *machine.Txn, entry *Entry) {
-	txn.Emit(EntryChanged(entry.location))
 	kv.SetRecord(txn, makeLocationKey(tableEntry, entry.location), entry)
 	updateIndex(txn, tableConflictIndex, entry.location, &entry.isIndexedConflict, entry.Conflict != nil)
 	updateIndex(txn, tableProvisionalIndex, entry.location, &entry.isIndexedProvisional, entry.Provisional != nil)
@@ -51,7 +50,6 @@ func putEntry(txn *machine.Txn, entry *Entry) {
 
 // deleteEntry deletes the record only: the inode keeps its chunks and locks.
 func deleteEntry(txn *machine.Txn, entry *Entry) {
-	txn.Emit(EntryChanged(entry.location))
 	txn.Delete(makeLocationKey(tableEntry, entry.location))
 	updateIndex(txn, tableConflictIndex, entry.location, &entry.isIndexedConflict, false)
 	updateIndex(txn, tableProvisionalIndex, entry.location, &entry.isIndexedProvisional, false)
@@ -174,6 +172,3 @@ func (s *Stamp) isBefore(other *Stamp) bool {
 	}
 	return s.Time < other.Time
 }
-
-// EntryChanged is emitted for each write of an entry.
-type EntryChanged model.Location
