@@ -14,6 +14,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"duplexfs.dev/duplexfs/internal/governor"
 )
 
 const (
@@ -99,12 +101,13 @@ func (d *Device) Serve(ctx context.Context, fileSystem fuse.RawFileSystem, optio
 	defer close(d.requests)
 	defer context.AfterFunc(ctx, func() { _ = d.file.SetReadDeadline(time.Now()) })()
 
-	input := takeBuffer(largeBufferBytes)
+	input, runtimeGovernor := takeBuffer(largeBufferBytes), governor.New()
 	var readErr error
 	readRequests := func(descriptor uintptr) (isFinished bool) {
 		for {
 			var byteCount int
-			if byteCount, readErr = unix.Read(int(descriptor), input.bytes); readErr == nil {
+			if byteCount, readErr = transferNonblocking(unix.SYS_READ, descriptor, input.bytes); readErr == nil {
+				runtimeGovernor.NoteWork()
 				input = d.dispatchRequest(input, byteCount)
 			} else if !errors.Is(readErr, unix.EINTR) && !errors.Is(readErr, unix.ENOENT) {
 				return !errors.Is(readErr, unix.EAGAIN)
@@ -175,7 +178,7 @@ func (d *Device) answerRequest(request *buffer) {
 		byteCount = copy(reply.bytes, viewBytes(&header))
 	}
 	if byteCount > 0 {
-		_ = d.writeMessage(reply.bytes[:byteCount]) // fails if the caller or the mount is gone
+		d.writeNonblocking(reply.bytes[:byteCount])
 	}
 }
 
@@ -191,11 +194,18 @@ func getPayloadLimit(request *buffer) int {
 	return 0
 }
 
-func (d *Device) writeMessage(message []byte) (writeErr error) {
-	if err := d.conn.Control(func(descriptor uintptr) { _, writeErr = unix.Write(int(descriptor), message) }); err != nil {
-		return err
+// writeNonblocking drops the error, which means that the caller, the node or the mount is gone.
+func (d *Device) writeNonblocking(message []byte) {
+	_ = d.conn.Control(func(descriptor uintptr) { _, _ = transferNonblocking(unix.SYS_WRITE, descriptor, message) })
+}
+
+// transferNonblocking bypasses the scheduler, which would wake its monitor thread in an idle process.
+func transferNonblocking(trap, descriptor uintptr, data []byte) (int, error) {
+	byteCount, _, errno := unix.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)))
+	if errno != 0 {
+		return 0, errno
 	}
-	return writeErr
+	return int(byteCount), nil
 }
 
 func viewRequest[T any](request *buffer) *T { return (*T)(unsafe.Pointer(&request.bytes[0])) }

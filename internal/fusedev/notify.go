@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
 const outHeaderBytes = uint32(unsafe.Sizeof(fuse.OutHeader{}))
@@ -14,7 +15,7 @@ const outHeaderBytes = uint32(unsafe.Sizeof(fuse.OutHeader{}))
 
 // InvalidateAttributes also makes the kernel discard the attributes of replies in flight. It does not block.
 func (d *Device) InvalidateAttributes(node uint64) {
-	_ = d.sendNotification(fuse.NOTIFY_INVAL_INODE, viewBytes(&fuse.NotifyInvalInodeOut{Ino: node, Off: -1}), nil)
+	d.writeNonblocking(encodeNotification(fuse.NOTIFY_INVAL_INODE, viewBytes(&fuse.NotifyInvalInodeOut{Ino: node, Off: -1}), nil))
 }
 
 // InvalidatePages writes back the dirty pages of node and drops every page. It waits for node's
@@ -45,7 +46,16 @@ func (d *Device) PruneNodes(nodes []uint64) error {
 	return d.sendNotification(fuse.NOTIFY_PRUNE, viewBytes(&fuse.NotifyPruneOut{Count: uint32(len(nodes))}), payload)
 }
 
-func (d *Device) sendNotification(code int32, body, payload []byte) error {
+// sendNotification may block in the kernel.
+func (d *Device) sendNotification(code int32, body, payload []byte) (writeErr error) {
+	message := encodeNotification(code, body, payload)
+	if err := d.conn.Control(func(descriptor uintptr) { _, writeErr = unix.Write(int(descriptor), message) }); err != nil {
+		return err
+	}
+	return writeErr
+}
+
+func encodeNotification(code int32, body, payload []byte) []byte {
 	header := fuse.OutHeader{Length: outHeaderBytes + uint32(len(body)+len(payload)), Status: -code}
-	return d.writeMessage(slices.Concat(viewBytes(&header), body, payload))
+	return slices.Concat(viewBytes(&header), body, payload)
 }

@@ -1,0 +1,92 @@
+// Package governor sizes the Go runtime of a mount to its load.
+//
+// Most mounts are nearly idle. With more than one processor, each hand-off between goroutines then
+// wakes a second thread, which costs more than the request itself. A busy mount needs several
+// processors and a larger heap. See journal/mount-cpu.md.
+package governor
+
+import (
+	"math"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	sampleInterval    = 50 * time.Millisecond
+	maxProcessorCount = 12
+	// Processors are added above highUtilization of the current count, and removed below
+	// lowUtilization of the smaller count.
+	highUtilization = 0.7
+	lowUtilization  = 0.6
+	// The heap may grow by these amounts between collections.
+	idleHeadroomBytes = 10 << 20
+	busyHeadroomBytes = 32 << 20
+)
+
+// Governor is not safe for concurrent use.
+type Governor struct {
+	processorLimit int
+	processorCount int
+	gcPercent      int
+	sampleTime     time.Time
+	cpuTime        time.Duration
+	liveHeap       []metrics.Sample
+}
+
+// New takes over GOMAXPROCS and GOGC. It returns nil if the environment sets either.
+func New() *Governor {
+	if os.Getenv("GOMAXPROCS") != "" || os.Getenv("GOGC") != "" {
+		return nil
+	}
+	return &Governor{
+		processorLimit: min(runtime.GOMAXPROCS(1), maxProcessorCount), processorCount: 1,
+		sampleTime: time.Now(), cpuTime: getCPUTime(), liveHeap: []metrics.Sample{{Name: "/gc/heap/live:bytes"}},
+	}
+}
+
+// NoteWork is called for each request, so that an idle process needs no timer. g may be nil.
+func (g *Governor) NoteWork() {
+	if g == nil || time.Since(g.sampleTime) < sampleInterval {
+		return
+	}
+	now, cpuTime := time.Now(), getCPUTime()
+	usedCores := float64(cpuTime-g.cpuTime) / float64(now.Sub(g.sampleTime))
+	g.sampleTime, g.cpuTime = now, cpuTime
+	if count := min(chooseProcessorCount(g.processorCount, usedCores), g.processorLimit); count != g.processorCount {
+		g.processorCount = count
+		runtime.GOMAXPROCS(count)
+	}
+	metrics.Read(g.liveHeap)
+	percent := chooseGCPercent(g.liveHeap[0].Value.Uint64(), g.processorCount > 1)
+	if difference := percent - g.gcPercent; 4*max(difference, -difference) > percent { // each change stops the world
+		g.gcPercent = percent
+		debug.SetGCPercent(percent)
+	}
+}
+
+func chooseProcessorCount(current int, usedCores float64) int {
+	if usedCores > highUtilization*float64(current) {
+		return 2 * current
+	}
+	return max(1, min(current, int(math.Ceil(usedCores/lowUtilization))))
+}
+
+func chooseGCPercent(liveBytes uint64, isBusy bool) int {
+	const minHeapBytes, minPercent = 4 << 20, 10
+	liveBytes = max(liveBytes, minHeapBytes)
+	if isBusy {
+		return max(int(100*busyHeadroomBytes/liveBytes), 2*minPercent)
+	}
+	return max(int(100*idleHeadroomBytes/liveBytes), minPercent)
+}
+
+func getCPUTime() time.Duration {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only for invalid arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -1,0 +1,21 @@
+package governor
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestProcessorCountFollowsDemandAndSettles(t *testing.T) {
+	count := 1
+	for _, step := range []struct {
+		demandedCores float64
+		expected      int
+	}{{0.05, 1}, {0.65, 1}, {3.1, 6}, {1.1, 2}, {0.65, 2}, {0, 1}} {
+		for range 5 {
+			count = chooseProcessorCount(count, min(step.demandedCores, float64(count)))
+		}
+		require.Equal(t, step.expected, count)
+		require.Equal(t, count, chooseProcessorCount(count, step.demandedCores))
+	}
+}
