@@ -68,9 +68,9 @@ func (r *replica) dispatchCommitted(request *raftpb.Message) {
 	}
 	queuedBytes := r.applier.queuedBytes.Load()
 	if queuedBytes < maxApplyQueueBytes {
-		r.deliverResponses(request.Responses)
+		r.acknowledgeApplied(r.dispatchedIndex, request.Responses)
 	} else {
-		r.applier.enqueue(applyTask{kind: taskAcknowledge, responses: request.Responses})
+		r.applier.enqueue(applyTask{kind: taskAcknowledge, index: r.dispatchedIndex, responses: request.Responses})
 	}
 	if r.leadership == nil {
 		r.log.evictThrough(r.dispatchedIndex)
@@ -78,6 +78,11 @@ func (r *replica) dispatchCommitted(request *raftpb.Message) {
 	if r.leadership != nil || queuedBytes >= followerWakeBytes {
 		r.applier.wakeIfQueued()
 	}
+}
+
+func (r *replica) acknowledgeApplied(index uint64, responses []*raftpb.Message) {
+	r.acknowledgedIndex = max(r.acknowledgedIndex, index)
+	r.deliverResponses(responses)
 }
 
 func (r *replica) dispatchEntry(entry *raftpb.Entry) {
@@ -132,8 +137,8 @@ func (a *applier) run() {
 			case taskStartTerm, taskEndTerm:
 				r.host.config.StateMachine.SetLeadership(r.group, task.term, task.kind == taskStartTerm)
 			case taskAcknowledge:
-				responses := task.responses
-				r.host.postEvent(func() { r.deliverResponses(responses) })
+				applied, responses := task.index, task.responses
+				r.host.postEvent(func() { r.acknowledgeApplied(applied, responses) })
 			case taskExit:
 				return
 			}

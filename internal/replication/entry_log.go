@@ -80,8 +80,9 @@ func (h *Host) appendReset(group GroupID) {
 	h.storage.log.Append(binary.LittleEndian.AppendUint32(nil, uint32(group)), nil)
 }
 
-// evictThrough drops the cached entries up to index, which must be committed and durable.
+// evictThrough drops the cached entries up to index that Raft counts as applied.
 func (l *entryLog) evictThrough(index uint64) {
+	index = min(index, l.replica.acknowledgedIndex)
 	for l.evictedIndex = max(l.evictedIndex, l.baseIndex); l.evictedIndex < index; l.evictedIndex++ {
 		l.getSlot(l.evictedIndex + 1).cached = nil
 	}
@@ -143,7 +144,7 @@ func (l *entryLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) 
 			break
 		}
 		entry := slot.cached
-		if entry == nil && index > l.replica.dispatchedIndex {
+		if entry == nil && index > l.replica.acknowledgedIndex {
 			var err error
 			entry, err = readEntry(&reader, slot.location)
 			storage.exitOnError(err)

@@ -2,12 +2,15 @@ package replication
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/kv"
 	"duplexfs.dev/duplexfs/internal/status"
 )
 
@@ -119,6 +122,38 @@ func TestLaggingFollowerCatchesUpFromTheLogOnDisk(t *testing.T) {
 	c.appendRecords(0, 3)
 	c.stopNodes(1, 2)
 	c.startNodes(1, 2, 3)
+	c.verifyReplicas()
+}
+
+func TestReplicaWithAnApplyBacklogCanBeElected(t *testing.T) {
+	c := startCluster(t, 3, 3, 1)
+	unblocked := make(chan struct{})
+	unblock := sync.OnceFunc(func() { close(unblocked) })
+	defer unblock()
+	for id := range c.nodes {
+		blocked := make(chan struct{})
+		go func() { _ = c.getHost(id).ReadLocal(0, func(kv.Reader) { close(blocked); <-unblocked }) }()
+		<-blocked
+	}
+	var leader *runningNode
+	var term uint64
+	c.waitUntil("every applier has a backlog", func() bool {
+		// A blocked applier announces no term, so the status names the leader.
+		group := c.getHost(1).GetStatus()[0]
+		if group.Leader == 0 {
+			return false
+		}
+		leader, term = c.getHost(group.Leader), group.Term
+		leader.Submit(0, term, make([]byte, maxApplyQueueBytes/16))
+		return !slices.ContainsFunc(c.listNodes(), func(id NodeID) bool {
+			return c.getHost(id).getReplicas()[0].applier.queuedBytes.Load() < maxApplyQueueBytes
+		})
+	})
+	c.blockTraffic(leader.config.NodeID, true, true)
+	follower := c.getHost(leader.config.NodeID%3 + 1)
+	c.waitUntil("a follower has campaigned", func() bool { return follower.GetStatus()[0].Term > term })
+	unblock()
+	c.clearFaults()
 	c.verifyReplicas()
 }
 

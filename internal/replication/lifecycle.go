@@ -37,15 +37,16 @@ func (h *Host) restoreReplicas(recovered []*storedReplica) {
 func (h *Host) startReplica(stored *storedReplica) *replica {
 	applied := stored.metadata
 	r := &replica{
-		host:            h,
-		group:           stored.group,
-		id:              stored.record.ID,
-		disk:            stored.record.Disk,
-		partition:       h.storage.state.OpenPartition(uint32(stored.group), applied),
-		log:             stored.entries,
-		hardState:       stored.hardState,
-		checkpointIndex: applied.Index,
-		dispatchedIndex: applied.Index,
+		host:              h,
+		group:             stored.group,
+		id:                stored.record.ID,
+		disk:              stored.record.Disk,
+		partition:         h.storage.state.OpenPartition(uint32(stored.group), applied),
+		log:               stored.entries,
+		hardState:         stored.hardState,
+		checkpointIndex:   applied.Index,
+		dispatchedIndex:   applied.Index,
+		acknowledgedIndex: applied.Index,
 	}
 	r.hardState.Replica = r.id
 	r.hardState.Commit = max(r.hardState.Commit, applied.Index)

@@ -32,7 +32,9 @@ type replica struct {
 	remotes    []*remoteReplica
 	// Invariant: checkpointIndex <= dispatchedIndex <= the last durable index.
 	checkpointIndex, dispatchedIndex uint64
-	membershipTime                   time.Duration
+	// acknowledgedIndex is what Raft counts as applied. It trails dispatchedIndex while the applier lags.
+	acknowledgedIndex uint64
+	membershipTime    time.Duration
 	// formerMembers lists the removed replicas that this one has not notified yet.
 	formerMembers []uint64
 	leadership    *leadership
