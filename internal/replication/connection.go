@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync/atomic"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -18,7 +19,16 @@ const (
 	maxSpareBuffers = 4
 	readBufferBytes = 16 << 10
 	maxRecordBytes  = 16 << 20
+	// maxInlineFrameBytes bounds the time that the loop spends on encryption and copying.
+	maxInlineFrameBytes = 64 << 10
 )
+
+// nonblockingWriter is optionally implemented by the streams of Config.Dial. It spares small frames
+// the hand-off to the writer goroutine.
+type nonblockingWriter interface {
+	// TryWrite sends all of data and returns true, or sends nothing. It does not retain data.
+	TryWrite(data []byte) bool
+}
 
 // connection is a stream to a peer. After the hellos it carries frames from the dialer, or one snapshot.
 type connection struct {
@@ -29,6 +39,8 @@ type connection struct {
 	close  context.CancelFunc
 	frames chan []byte
 	spare  chan []byte
+	// queuedCount includes the frame that writeFrames is writing.
+	queuedCount atomic.Int32
 }
 
 func newConnection(ctx context.Context, stream net.Conn) *connection {
@@ -48,6 +60,31 @@ func (c *connection) getBuffer() []byte {
 	}
 }
 
+func (c *connection) recycleBuffer(frame []byte) {
+	if cap(frame) <= 2*maxMessageBytes {
+		select {
+		case c.spare <- frame:
+		default:
+		}
+	}
+}
+
+// sendFrame takes ownership of frame without blocking. It returns false if the queue is full.
+func (c *connection) sendFrame(frame []byte) bool {
+	writer, canTry := c.stream.(nonblockingWriter)
+	if canTry && len(frame) <= maxInlineFrameBytes && c.queuedCount.Load() == 0 && writer.TryWrite(frame) {
+		c.recycleBuffer(frame)
+		return true
+	}
+	c.queuedCount.Add(1)
+	select {
+	case c.frames <- frame:
+		return true
+	default:
+		return false
+	}
+}
+
 func (c *connection) writeFrames() {
 	defer c.close()
 	for {
@@ -56,9 +93,8 @@ func (c *connection) writeFrames() {
 			if _, err := c.stream.Write(frame); err != nil {
 				return
 			}
-			if len(c.spare) < maxSpareBuffers && cap(frame) <= 2*maxMessageBytes {
-				c.spare <- frame
-			}
+			c.queuedCount.Add(-1)
+			c.recycleBuffer(frame)
 		case <-c.ctx.Done():
 			return
 		}

@@ -12,7 +12,7 @@ const (
 	// supportDuration is how long after a leader's last frame its followers refuse other candidates.
 	supportDuration = 900 * time.Millisecond
 	// electionJitter spreads the first attempts of the followers of one leader.
-	electionJitter     = 200 * time.Millisecond
+	electionJitter     = 150 * time.Millisecond
 	electionRetryDelay = 150 * time.Millisecond
 	maxElectionBackoff = 4
 )
@@ -90,13 +90,20 @@ func (r *replica) tickFollower() {
 		return
 	}
 	if r.electionTime == 0 {
-		r.electionTime = host.now - tickInterval/2 + rand.N(electionJitter)
+		r.electionTime = host.now + rand.N(electionJitter)
 		if host.isDiskSlow() {
 			r.electionTime += supportDuration / 2
 		}
 	}
-	if host.now >= r.electionTime {
-		r.startElection()
+	if due := r.electionTime; due < host.now+tickInterval {
+		// Nodes tick in phase, so an election on a tick would often split the vote.
+		time.AfterFunc(max(due-host.now, rand.N(tickInterval/4)), func() {
+			host.postEvent(func() {
+				if r.processReady(); !r.stopped && r.electionTime == due {
+					r.startElection()
+				}
+			})
+		})
 	}
 }
 

@@ -74,6 +74,7 @@ type Host struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	events     eventQueue
+	pacer      pacer
 	storage    *storage
 	// replicas is replaced, never modified, and only by the loop.
 	replicas atomic.Pointer[map[GroupID]*replica]
@@ -121,6 +122,7 @@ func Open(config Config) (*Host, error) {
 		ctx:           ctx,
 		cancel:        cancel,
 		events:        eventQueue{wake: make(chan struct{}, 1)},
+		pacer:         pacer{timer: time.NewTimer(0)},
 		storage:       storage,
 		founded:       make(chan struct{}),
 		now:           now,

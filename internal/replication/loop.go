@@ -52,15 +52,17 @@ func (h *Host) callOnLoop(event func() error) error {
 
 // runLoop works in rounds. All groups share the one frame for each peer and the one log batch that a round produces.
 func (h *Host) runLoop() {
-	ticker := time.NewTicker(tickInterval)
+	ticker := time.NewTimer(getTickDelay())
 	defer ticker.Stop()
 	var events []func()
 	for {
 		tickIsDue := false
 		select {
 		case <-h.events.wake:
+		case <-h.pacer.timer.C:
 		case <-ticker.C:
 			tickIsDue = true
+			ticker.Reset(getTickDelay())
 		case <-h.ctx.Done():
 		}
 		if h.ctx.Err() != nil {
@@ -79,6 +81,7 @@ func (h *Host) runLoop() {
 			event()
 		}
 		clear(events)
+		h.releaseProposals()
 		h.processReadyReplicas()
 		if tickIsDue {
 			h.runTick()
@@ -88,6 +91,13 @@ func (h *Host) runLoop() {
 		}
 		h.flushFrames()
 	}
+}
+
+// getTickDelay aligns the ticks of all nodes, so that an idle node receives the frames of its peers in
+// one wake-up. The wall clock sets only the phase: the result is 0.5 to 1.5 times tickInterval.
+func getTickDelay() time.Duration {
+	now := time.Now()
+	return now.Round(tickInterval).Add(tickInterval).Sub(now)
 }
 
 func (h *Host) processReadyReplicas() {
@@ -100,6 +110,7 @@ func (h *Host) processReadyReplicas() {
 
 func (h *Host) runTick() {
 	h.tickCount++
+	h.pacer.tick()
 	h.tickFounding()
 	for _, replica := range h.getReplicas() {
 		if !replica.stopped {

@@ -136,12 +136,10 @@ func (p *peer) flushFrame() {
 	}
 	header.encodeInto(p.frame)
 	frameCount.Inc()
-	select {
-	case p.outbound.frames <- p.frame:
-		p.frame = nil
-	default:
+	if !p.outbound.sendFrame(p.frame) {
 		p.closeOutbound()
 	}
+	p.frame = nil
 }
 
 func (p *peer) receiveFrame(source *connection, header frameHeader, messages []groupMessage) {

@@ -86,7 +86,7 @@ func (r *replica) enqueueProposal(proposal *Proposal) error {
 	queue.proposals = append(queue.proposals, proposal)
 	queue.byteCount += commandHeaderBytes + len(proposal.command)
 	if len(queue.proposals) == 1 {
-		r.host.postEvent(r.proposeQueued)
+		r.host.scheduleProposals(r)
 	}
 	return nil
 }
@@ -130,6 +130,7 @@ func (r *replica) proposeEntry(proposals []*Proposal, byteCount int) error {
 	}
 	proposalCount.Add(float64(len(proposals)))
 	entryCount.Inc()
+	r.host.countCommands(len(proposals))
 	current.proposed = append(current.proposed, proposals)
 	r.markReady()
 	return nil

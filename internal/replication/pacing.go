@@ -1,0 +1,68 @@
+package replication
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	pacingInterval = 2 * time.Millisecond
+	// pacingThreshold is the number of commands in one tick from which a node paces. Only commands
+	// that overlap with other work count, so one sequential client is never delayed.
+	pacingThreshold = 40
+)
+
+// pacer decides when queued proposals enter the log. The frames, the sync and the wake-ups of one
+// round cost far more CPU time than a command does, so a busy node starts only one round of
+// proposals in each pacingInterval.
+type pacer struct {
+	mutex sync.Mutex
+	// replicas lists those with queued proposals.
+	replicas []*replica
+	// isHolding is set while timer is certain to wake the loop.
+	isHolding bool
+
+	// The remaining fields belong to the loop.
+	timer        *time.Timer
+	releaseTime  time.Duration
+	commandCount int
+	isBusy       bool
+}
+
+func (h *Host) scheduleProposals(r *replica) {
+	p := &h.pacer
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.replicas = append(p.replicas, r); !p.isHolding {
+		sendWakeup(h.events.wake)
+	}
+}
+
+// releaseProposals ends an interval early if a sync is due anyway. That aligns the rounds of the nodes, which then share syncs.
+func (h *Host) releaseProposals() {
+	p := &h.pacer
+	if remaining := p.releaseTime - h.now; remaining > pacingInterval/2 || remaining > 0 && len(h.readyReplicas) == 0 {
+		return
+	}
+	p.mutex.Lock()
+	replicas := p.replicas
+	p.replicas, p.isHolding = nil, p.isBusy && len(replicas) > 0
+	p.mutex.Unlock()
+	if p.releaseTime = 0; p.isHolding {
+		p.releaseTime = h.now + pacingInterval
+		p.timer.Reset(pacingInterval)
+	}
+	for _, replica := range replicas {
+		replica.proposeQueued()
+	}
+}
+
+func (h *Host) countCommands(count int) {
+	if count > 1 || h.writer.isWriting || len(h.readyReplicas) > 0 {
+		h.pacer.commandCount += count
+	}
+}
+
+func (p *pacer) tick() {
+	p.isBusy, p.commandCount = p.commandCount >= pacingThreshold, 0
+}
