@@ -39,7 +39,8 @@ type runningNode struct {
 	machine *journalMachine
 }
 
-// injectDiskFault limits a full disk to the log and the tables, because a failed manifest write ends the process.
+// injectDiskFault limits a full disk to the log and the tables, because other writes end the
+// process if they fail while the host closes.
 func (n *testNode) injectDiskFault(operation errorfs.Op) error {
 	switch operation.Kind {
 	case errorfs.OpFileSync, errorfs.OpFileSyncData:

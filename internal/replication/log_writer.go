@@ -1,14 +1,11 @@
 package replication
 
 import (
-	"errors"
-	"log/slog"
-	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"duplexfs.dev/duplexfs/internal/clock"
+	"duplexfs.dev/duplexfs/internal/disk"
 	"duplexfs.dev/duplexfs/internal/replication/wal"
 )
 
@@ -16,9 +13,8 @@ const (
 	// maxOpenBatchBytes is the backlog of unwritten log at which a node refuses entries.
 	maxOpenBatchBytes = 64 << 20
 	// A write of slowWriteDuration marks the disk as slow for slowDiskPenalty.
-	slowWriteDuration   = 400 * time.Millisecond
-	slowDiskPenalty     = 10 * time.Second
-	fullDiskRetryPeriod = 100 * time.Millisecond
+	slowWriteDuration = 400 * time.Millisecond
+	slowDiskPenalty   = 10 * time.Second
 )
 
 // deferredResponses are Raft messages, or a callback, that wait until all earlier writes are durable.
@@ -73,28 +69,12 @@ func (h *Host) runLogWriter() {
 	for {
 		select {
 		case batch := <-h.writer.batches:
-			if h.writeBatch(batch) {
+			if err := disk.RetryWhileFull(h.ctx, batch.Write); h.ctx.Err() == nil {
+				h.storage.exitOnError(err)
 				h.postEvent(func() { h.finishWrite(batch) })
 			}
 		case <-h.ctx.Done():
 			return
-		}
-	}
-}
-
-// writeBatch waits out a full disk. It returns false if the host closes first.
-func (h *Host) writeBatch(batch *wal.Batch) bool {
-	for attempt := 0; ; attempt++ {
-		err := batch.Write()
-		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
-			h.storage.exitOnError(err)
-			return true
-		}
-		if attempt == 0 {
-			slog.Error("the disk is full; this node acknowledges nothing until space is free", "error", err.Error())
-		}
-		if clock.Sleep(h.ctx, fullDiskRetryPeriod) != nil {
-			return false
 		}
 	}
 }

@@ -1,42 +1,68 @@
 package state
 
 import (
-	"errors"
-	"log/slog"
-	"syscall"
-	"time"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"duplexfs.dev/duplexfs/internal/clock"
+	"duplexfs.dev/duplexfs/internal/disk"
 )
 
-const (
-	spaceProbeBytes    = 1 << 20
-	spaceProbeInterval = 200 * time.Millisecond
-)
-
-// waitForSpace holds the writes of the database while the disk is full. Pebble would otherwise
-// retry a flush in a busy loop, and treat a failed manifest write as fatal.
-func (s *Store) waitForSpace() {
-	if s.ctx.Err() != nil || !s.isOpen.Load() {
-		return
-	}
-	slog.Error("the disk is full; the database waits until space is free", "directory", s.config.Directory)
-	for errors.Is(s.probeSpace(), syscall.ENOSPC) {
-		if clock.Sleep(s.ctx, spaceProbeInterval) != nil {
-			return
-		}
-	}
+// retryingFS makes the writes of an open database wait out a full disk. Pebble would otherwise retry
+// a flush in a busy loop, treat a failed manifest write as fatal, and panic on a failed blob write.
+type retryingFS struct {
+	vfs.FS
+	store *Store
 }
 
-func (s *Store) probeSpace() error {
-	fs := s.config.FS
-	path := fs.PathJoin(s.getStagingDirectory(), "probe")
-	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
+func (f retryingFS) retryOperation(operation func() error) error {
+	if !f.store.isOpen.Load() {
+		return operation()
 	}
-	_, err = file.Write(make([]byte, spaceProbeBytes))
-	return errors.Join(err, file.Close(), fs.Remove(path))
+	return disk.RetryWhileFull(f.store.ctx, operation)
+}
+
+func (f retryingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file := &retryingFile{fs: f, isBlob: strings.HasSuffix(path, ".blob")}
+	err := f.retryOperation(func() (err error) {
+		file.File, err = f.FS.Create(path, category)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+func (f retryingFS) Link(oldPath, newPath string) error {
+	return f.retryOperation(func() error { return f.FS.Link(oldPath, newPath) })
+}
+
+func (f retryingFS) Unwrap() vfs.FS { return f.FS }
+
+type retryingFile struct {
+	vfs.File
+	fs     retryingFS
+	isBlob bool
+}
+
+func (f *retryingFile) Write(data []byte) (writtenBytes int, err error) {
+	err = f.fs.retryOperation(func() error {
+		count, err := f.File.Write(data[writtenBytes:])
+		writtenBytes += count
+		return err
+	})
+	return writtenBytes, f.checkError(err)
+}
+
+// A failed sync may have discarded data, so it is never retried.
+func (f *retryingFile) Sync() error { return f.checkError(f.File.Sync()) }
+
+func (f *retryingFile) SyncData() error { return f.checkError(f.File.SyncData()) }
+
+func (f *retryingFile) checkError(err error) error {
+	if f.isBlob {
+		f.fs.store.failOnError(err)
+	}
+	return err
 }

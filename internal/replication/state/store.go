@@ -105,7 +105,7 @@ func (s *Store) buildOptions() *pebble.Options {
 	config := s.config
 	logger := &databaseLogger{onFatalError: config.OnFatalError, errorLimit: rate.Sometimes{Interval: 5 * time.Second}}
 	options := &pebble.Options{
-		FS:                 vfs.OnDiskFull(config.FS, s.waitForSpace),
+		FS:                 retryingFS{config.FS, s},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
 		// Pebble subtracts its active and its spare memtable from the cache.
