@@ -5,7 +5,6 @@ package s3sim
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -24,6 +23,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/s3sim/fault"
 	"duplexfs.dev/duplexfs/internal/s3sim/feed"
+	"duplexfs.dev/duplexfs/internal/s3sim/http1"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3api"
 	"duplexfs.dev/duplexfs/internal/s3sim/sigv4"
@@ -31,11 +31,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/shard"
 )
 
-const (
-	maxHeaderBytes      = 16 << 10
-	keepAliveTimeout    = 5 * time.Minute
-	createRetryInterval = 200 * time.Millisecond
-)
+const createRetryInterval = 200 * time.Millisecond
 
 var errBucketExists = errors.New("the bucket exists")
 
@@ -87,7 +83,7 @@ func (s *Server) getFaults() *control.Faults {
 
 // Listen opens a TCP listener that other nodes on this machine can share. The kernel spreads
 // connections over the running nodes, so the endpoint outlives any one of them.
-func Listen(ctx context.Context, address string) (net.Listener, error) {
+func Listen(ctx context.Context, address string) (*net.TCPListener, error) {
 	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) (err error) {
 		controlError := socket.Control(func(descriptor uintptr) {
 			err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
@@ -95,49 +91,31 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 		return errors.Join(controlError, err)
 	}}
 	config.SetMultipathTCP(false)
-	return config.Listen(ctx, "tcp", address)
+	listener, err := config.Listen(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return listener.(*net.TCPListener), nil
 }
 
 // Serve serves S3, SQS and the admin API on listener until ctx ends.
-func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	ctx, cancel := context.WithCancel(ctx)
+func (s *Server) Serve(ctx context.Context, listener *net.TCPListener) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	defer cancel()
 	for _, run := range []func(context.Context){s.chunks.Run, s.s3.Backend.Run, s.s3.Catalog.Run, s.sqs.Feed.Run, s.createBucket} {
 		tasks.Go(func() { run(ctx) })
 	}
 
-	server := &http.Server{
-		ReadTimeout:    s3api.IdleTimeout,
-		IdleTimeout:    keepAliveTimeout,
-		MaxHeaderBytes: maxHeaderBytes,
-		BaseContext:    func(net.Listener) context.Context { return ctx },
-		// Handlers use the node's files, so Serve outlasts every connection.
-		ConnState: func(_ net.Conn, state http.ConnState) {
-			switch state {
-			case http.StateNew:
-				tasks.Add(1)
-			case http.StateClosed:
-				tasks.Done()
-			}
-		},
-		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			switch {
-			case strings.HasPrefix(request.URL.Path, control.PathPrefix):
-				s.serveAdmin(writer, request)
-			case sqsapi.IsRequest(request):
-				s.sqs.Serve(ctx, writer, request)
-			default:
-				s.s3.Serve(ctx, writer, request)
-			}
-		}),
-	}
-	context.AfterFunc(ctx, func() { server.Close() })
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return fmt.Errorf("serve on %s: %w", listener.Addr(), err)
-	}
-	return nil
+	http1.Serve(ctx, listener, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch {
+		case strings.HasPrefix(request.URL.Path, control.PathPrefix):
+			s.serveAdmin(writer, request.WithContext(ctx))
+		case sqsapi.IsRequest(request):
+			s.sqs.Serve(ctx, writer, request)
+		default:
+			s.s3.Serve(ctx, writer, request)
+		}
+	}))
 }
 
 // createBucket creates the configured bucket unless another node or an earlier run has.

@@ -18,6 +18,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/clock"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/s3sim/http1"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3error"
 )
 
@@ -34,8 +35,8 @@ type Request struct {
 	Keys      []string
 
 	IsWrite, IsConditional bool
-	// Disconnected returns a channel that is closed when the client closes its connection.
-	Disconnected func() <-chan struct{}
+	// Writer identifies the connection. The Injector does not write to it.
+	Writer http.ResponseWriter
 }
 
 type counterKey struct{ accessKey, operation string }
@@ -112,28 +113,25 @@ func (i *Injector) applyRule(ctx context.Context, rule *control.Rule, request *R
 	case control.Disconnect:
 		return http.ErrAbortHandler
 	case control.Blackhole:
-		return errors.Join(i.waitForRemoval(ctx, rule, request.Disconnected()), http.ErrAbortHandler)
+		return errors.Join(i.waitForRemoval(ctx, rule, request), http.ErrAbortHandler)
 	case control.Delay, control.Hold:
 		i.heldCount.Add(1)
 		defer i.heldCount.Add(-1)
 		if rule.Action == control.Delay {
 			return clock.Sleep(ctx, rule.Delay)
 		}
-		return i.waitForRemoval(ctx, rule, nil)
+		return i.waitForRemoval(ctx, rule, request)
 	}
 	return nil
 }
 
-func (i *Injector) waitForRemoval(ctx context.Context, rule *control.Rule, abandoned <-chan struct{}) error {
-	ticker := time.NewTicker(holdPollInterval)
-	defer ticker.Stop()
+func (i *Injector) waitForRemoval(ctx context.Context, rule *control.Rule, request *Request) error {
 	for slices.ContainsFunc(i.GetFaults().Rules, func(other control.Rule) bool { return reflect.DeepEqual(&other, rule) }) {
-		select {
-		case <-ticker.C:
-		case <-abandoned:
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
+		if rule.Action == control.Blackhole && http1.IsDisconnected(request.Writer) {
+			break
+		}
+		if err := clock.Sleep(ctx, holdPollInterval); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -76,15 +76,26 @@ func (s *Service) watchShard(ctx context.Context, id machine.ShardID, token <-ch
 	}
 }
 
-// Receive returns up to limit messages of one shard and hides them for visibility. It returns none
-// if none becomes visible within wait.
-func (s *Service) Receive(ctx context.Context, limit int, visibility, wait time.Duration) []Message {
-	timer := time.NewTimer(max(wait, minimumWait))
+// Poll asks for up to Limit messages, which are then hidden for Visibility.
+type Poll struct {
+	Limit            int
+	Visibility, Wait time.Duration
+	// IsAbandoned reports whether the consumer has left.
+	IsAbandoned func() bool
+}
+
+// Receive returns messages of one shard, or none if none becomes visible within poll.Wait.
+func (s *Service) Receive(ctx context.Context, poll Poll) []Message {
+	timer := time.NewTimer(max(poll.Wait, minimumWait))
 	defer timer.Stop()
 	for {
 		select {
 		case id := <-s.readyShards:
-			if messages := s.receiveFromShard(ctx, &receiveRequest{id, limit, visibility}); len(messages) > 0 {
+			if poll.IsAbandoned() {
+				s.readyShards <- id
+				return nil
+			}
+			if messages := s.receiveFromShard(ctx, &receiveRequest{id, poll.Limit, poll.Visibility}); len(messages) > 0 {
 				return messages
 			}
 		case <-timer.C:

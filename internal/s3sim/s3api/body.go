@@ -14,39 +14,28 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/s3sim/backend"
 	"duplexfs.dev/duplexfs/internal/s3sim/checksum"
+	"duplexfs.dev/duplexfs/internal/s3sim/http1"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3error"
 )
 
 const (
-	// IdleTimeout is Amazon S3's limit on a request that makes no progress.
-	IdleTimeout = 20 * time.Second
-
 	maxUploadSize   = 5 << 30
 	maxDocumentSize = 8 << 20
 )
 
-// timedBody enforces IdleTimeout on a request body. It also counts the time for which this process
+// timedBody enforces http1.IdleTimeout on a request body. It also counts the time for which this process
 // was paused, so that a pause cannot extend the life of a request.
 type timedBody struct {
 	body         io.Reader
-	writer       http.ResponseWriter
 	lastProgress time.Time
 	longestGap   time.Duration
-	hasEnded     bool
 }
 
 func (b *timedBody) Read(buffer []byte) (int, error) {
-	if b.hasEnded {
-		return 0, io.EOF
-	}
-	if err := http.NewResponseController(b.writer).SetReadDeadline(b.lastProgress.Add(IdleTimeout)); err != nil {
-		return 0, err
-	}
 	count, err := b.body.Read(buffer)
-	b.hasEnded = errors.Is(err, io.EOF)
 	b.recordProgress()
-	if b.longestGap > IdleTimeout || errors.Is(err, os.ErrDeadlineExceeded) {
+	if b.longestGap > http1.IdleTimeout || errors.Is(err, os.ErrDeadlineExceeded) {
 		err = backend.DescribeFailure(s3error.RequestTimeout)
 	}
 	return count, err
@@ -59,7 +48,7 @@ func (b *timedBody) recordProgress() {
 
 // getCommitDeadline returns the time after which the request must have no effect.
 func (b *timedBody) getCommitDeadline() time.Time {
-	return b.lastProgress.Add(IdleTimeout - b.longestGap)
+	return b.lastProgress.Add(http1.IdleTimeout - b.longestGap)
 }
 
 // digests computes the ETag of a body and, if algorithm is not nil, its checksum.
@@ -187,7 +176,7 @@ func (x *exchange) receiveContent(version *objects.Version, isPart bool) error {
 	}
 	computed := newDigests(algorithm)
 	payload := &backend.Payload{Reader: body, Size: body.Length, Hashes: computed.hashes, IsPart: isPart}
-	if version.Content, err = x.Backend.WriteContent(x.request.Context(), &objects.Name{Bucket: x.bucket.ID, Key: x.key}, payload); err != nil {
+	if version.Content, err = x.Backend.WriteContent(x.ctx, &objects.Name{Bucket: x.bucket.ID, Key: x.key}, payload); err != nil {
 		return err
 	}
 	if err := x.verifyDigests(computed, body.Trailer); err != nil {

@@ -36,7 +36,7 @@ type Handler struct {
 // exchange is the state of one request and its response.
 type exchange struct {
 	*Handler
-	// ctx outlives the connection for a write, which a real store also completes without its client.
+	// ctx outlives the connection, because a real store also completes a write without its client.
 	ctx       context.Context
 	request   *http.Request
 	writer    http.ResponseWriter
@@ -59,10 +59,7 @@ type exchange struct {
 // Serve answers request. ctx ends when the server stops.
 func (h *Handler) Serve(ctx context.Context, writer http.ResponseWriter, request *http.Request) {
 	x := &exchange{Handler: h, ctx: ctx, request: request, writer: writer, requestID: strconv.FormatUint(rand.Uint64(), 16)}
-	x.source = timedBody{body: request.Body, writer: writer, lastProgress: time.Now(), hasEnded: request.ContentLength == 0}
-	if !x.isWrite() {
-		x.ctx = request.Context()
-	}
+	x.source = timedBody{body: request.Body, lastProgress: time.Now()}
 	x.setHeader("x-amz-request-id", x.requestID)
 	if err := x.serveRequest(); err != nil {
 		x.writeError(err)
@@ -122,7 +119,7 @@ func (x *exchange) injectFaults(keys ...string) (err error) {
 		AccessKey: x.signature.AccessKey, Service: control.S3, Operation: x.operation.name, Keys: keys,
 		IsWrite:       x.isWrite(),
 		IsConditional: x.isWrite() && (x.getHeader("If-Match") != "" || x.getHeader("If-None-Match") != ""),
-		Disconnected:  x.request.Context().Done,
+		Writer:        x.writer,
 	})
 	return err
 }
@@ -168,7 +165,7 @@ func (x *exchange) writeError(err error) {
 	if x.hasStatus || x.losesReply || errors.Is(err, http.ErrAbortHandler) {
 		panic(http.ErrAbortHandler)
 	}
-	if _, isExpected := errors.AsType[*s3error.Error](err); !isExpected && x.request.Context().Err() == nil {
+	if _, isExpected := errors.AsType[*s3error.Error](err); !isExpected && x.ctx.Err() == nil {
 		slog.Warn("request failed", "method", x.request.Method, "key", x.key, "error", err)
 	}
 	failure := s3error.Convert(err)

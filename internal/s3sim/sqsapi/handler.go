@@ -77,7 +77,7 @@ func (h *Handler) serveRequest(ctx context.Context, writer http.ResponseWriter, 
 	if serve == nil {
 		return nil, unsupportedOperation.Errorf("The simulated store does not implement %q.", name)
 	}
-	parsed := &parameters{host: request.Host}
+	parsed := &parameters{host: request.Host, writer: writer}
 	if err := json.Unmarshal(body, parsed); err != nil {
 		return nil, invalidParameterValue.Errorf("The request body is malformed: %v.", err)
 	}
@@ -85,12 +85,12 @@ func (h *Handler) serveRequest(ctx context.Context, writer http.ResponseWriter, 
 		return nil, queueDoesNotExist.Errorf("The queue %q does not exist.", parsed.QueueURL)
 	}
 	losesReply, err := h.Injector.Inject(ctx, &fault.Request{
-		AccessKey: accessKey, Service: control.SQS, Operation: name, Disconnected: request.Context().Done,
+		AccessKey: accessKey, Service: control.SQS, Operation: name, Writer: writer,
 	})
 	if err != nil {
 		return nil, err
 	}
-	response, err := serve(h, request.Context(), parsed)
+	response, err := serve(h, ctx, parsed)
 	if losesReply {
 		return nil, http.ErrAbortHandler
 	}

@@ -3,6 +3,7 @@ package sqsapi
 import (
 	"context"
 	"encoding/json"
+	"net/http"
 	"regexp"
 	"slices"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/feed"
+	"duplexfs.dev/duplexfs/internal/s3sim/http1"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3error"
 )
 
@@ -37,7 +39,8 @@ type parameters struct {
 
 	AttributeNames, MessageSystemAttributeNames []string
 
-	host string
+	host   string
+	writer http.ResponseWriter
 }
 
 type entry struct {
@@ -101,7 +104,11 @@ func (h *Handler) receiveMessages(ctx context.Context, request *parameters) ([]b
 	if err != nil {
 		return nil, err
 	}
-	return h.encodeMessages(h.Feed.Receive(ctx, limit, visibility, time.Duration(waitSeconds)*time.Second), request), nil
+	messages := h.Feed.Receive(ctx, feed.Poll{
+		Limit: limit, Visibility: visibility, Wait: time.Duration(waitSeconds) * time.Second,
+		IsAbandoned: func() bool { return http1.IsDisconnected(request.writer) },
+	})
+	return h.encodeMessages(messages, request), nil
 }
 
 func newSingleUpdate(isDelete bool) operation {
