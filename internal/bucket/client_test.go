@@ -183,6 +183,17 @@ func TestSignatureExpiresRelativeToIssueTimeOnTheStoresClock(t *testing.T) {
 	require.WithinRange(t, signingTime, storeTime.Add(-time.Hour-testTimeout), storeTime.Add(-time.Hour))
 }
 
+func TestHeadRecoversFromClockSkew(t *testing.T) {
+	client, _ := openMockClient(t, func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Date", "Tue, 01 May 2001 12:00:00 GMT")
+		if request.Header.Get("X-Amz-Date")[:8] != "20010501" {
+			writer.WriteHeader(http.StatusForbidden)
+		}
+	})
+	_, err := client.Head(t.Context(), "a", "")
+	require.NoError(t, err)
+}
+
 func TestLineBreakInMetadataIsRefused(t *testing.T) {
 	client, _ := openMockClient(t, func(http.ResponseWriter, *http.Request) { t.Error("the request was sent") })
 	_, err := client.Put(t.Context(), "a", &Metadata{ContentType: "text/plain\r\nx: y"}, Condition{})

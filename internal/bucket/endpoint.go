@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/xml"
 	"fmt"
@@ -91,12 +92,6 @@ func (e *endpoint) sendOnce(ctx context.Context, request *request, timeout time.
 	end := clock.Now()
 	request.operation.duration.Observe((end - start).Seconds())
 	if failure == nil {
-		e.observeDate(response.header.Get("Date"), end)
-		if response.httpStatus >= http.StatusMultipleChoices || hasEmbeddedError(request, response) {
-			failure = decodeResponseError(request, response)
-		}
-	}
-	if failure == nil {
 		e.lastContact.Store(int64(end))
 		return response, nil
 	}
@@ -125,28 +120,38 @@ func (e *endpoint) exchange(ctx context.Context, request *request, now, timeout 
 	if err != nil {
 		return nil, newTransportError(request, false, err)
 	}
-	if request.issuedAt != 0 {
-		now = request.issuedAt
-	}
-	connection.head = e.signer.appendHead(connection.head[:0], request, credentials, e.serverTime.Load().bootTime.Add(now))
+	defer e.pool.release(connection)
+	signingTime := cmp.Or(connection.serverTime, e.serverTime.Load()).bootTime.Add(cmp.Or(request.issuedAt, now))
+	connection.head = e.signer.appendHead(connection.head[:0], request, credentials, signingTime)
 	bodyBytes := request.countBodyBytes()
 	timeout += request.extraTimeout + time.Duration(bodyBytes+len(request.destination))*(time.Second/minBytesPerSecond)
-	response, err := e.pool.exchange(ctx, connection, request, timeout)
+	response, err := connection.exchange(ctx, request, timeout)
 	if err != nil {
 		return nil, newTransportError(request, true, err)
 	}
 	sentBytes.Add(float64(bodyBytes))
 	receivedBytes.Add(float64(len(response.body)))
-	return response, nil
+	connection.serverTime = e.observeDate(response.header.Get("Date"))
+	skew := connection.serverTime.bootTime.Add(now).Sub(signingTime)
+	if response.httpStatus < http.StatusMultipleChoices && !hasEmbeddedError(request, response) {
+		return response, nil
+	}
+	failure := decodeResponseError(request, response)
+	if response.httpStatus == http.StatusForbidden && skew.Abs() > signatureLifetime {
+		failure.status.Code = status.Unavailable // the response to HEAD has no body that could name the cause
+	}
+	return nil, failure
 }
 
-func (e *endpoint) observeDate(dateHeader string, now time.Duration) {
-	if dateHeader == e.serverTime.Load().dateHeader {
-		return
+func (e *endpoint) observeDate(dateHeader string) *timeSample {
+	sample := e.serverTime.Load()
+	if dateHeader != sample.dateHeader {
+		if date, err := http.ParseTime(dateHeader); err == nil {
+			sample = &timeSample{dateHeader, date.Add(-clock.Now())}
+			e.serverTime.Store(sample)
+		}
 	}
-	if date, err := http.ParseTime(dateHeader); err == nil {
-		e.serverTime.Store(&timeSample{dateHeader, date.Add(-now)})
-	}
+	return sample
 }
 
 // hasEmbeddedError detects the error document that S3 sends after it has committed to HTTP 200.

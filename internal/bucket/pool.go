@@ -41,13 +41,16 @@ type connectionPool struct {
 
 type connection struct {
 	net.Conn
-	socket    syscall.RawConn
-	reader    *bufio.Reader
-	head      []byte // request line and headers of the next request
-	idleSince time.Time
+	socket     syscall.RawConn
+	reader     *bufio.Reader
+	head       []byte // request line and headers of the next request
+	idleSince  time.Time
+	isReusable bool
+	// serverTime is kept per connection because the servers behind one address can disagree.
+	serverTime *timeSample
 }
 
-// acquire returns a connection that the caller must pass to exchange.
+// acquire returns a connection that the caller must release.
 func (p *connectionPool) acquire(ctx context.Context) (*connection, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -73,6 +76,10 @@ func (p *connectionPool) popIdle() *connection {
 }
 
 func (p *connectionPool) release(released *connection) {
+	if !released.isReusable {
+		released.Close()
+		return
+	}
 	released.idleSince = time.Now()
 	var evicted *connection
 	p.mutex.Lock()
@@ -122,19 +129,15 @@ func (c *connection) isOpen() bool {
 	return err == nil && errors.Is(peekErr, unix.EAGAIN) && c.reader.Buffered() == 0
 }
 
-// exchange sends connection.head and the body of request, reads the response, and releases connection.
-func (p *connectionPool) exchange(ctx context.Context, connection *connection, request *request, timeout time.Duration) (*response, error) {
-	_ = connection.SetDeadline(time.Now().Add(timeout))
-	stopWatching := context.AfterFunc(ctx, func() { _ = connection.SetDeadline(time.Unix(1, 0)) })
+// exchange sends c.head and the body of request, and reads the response.
+func (c *connection) exchange(ctx context.Context, request *request, timeout time.Duration) (*response, error) {
+	_ = c.SetDeadline(time.Now().Add(timeout))
+	stopWatching := context.AfterFunc(ctx, func() { _ = c.SetDeadline(time.Unix(1, 0)) })
 	// A server may refuse a request and close before it has read the body, so a response is
 	// read even after a write error.
-	writeErr := connection.writeRequest(request)
-	response, isReusable, err := connection.readResponse(request)
-	if stopWatching() && isReusable && writeErr == nil {
-		p.release(connection)
-	} else {
-		connection.Close()
-	}
+	writeErr := c.writeRequest(request)
+	response, isReusable, err := c.readResponse(request)
+	c.isReusable = stopWatching() && isReusable && writeErr == nil
 	if err != nil {
 		return nil, cmp.Or(ctx.Err(), writeErr, err)
 	}

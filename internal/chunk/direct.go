@@ -12,7 +12,7 @@ import (
 
 const (
 	// minDirectBytes is the size from which direct I/O saves CPU; see journal/chunks.md.
-	minDirectBytes  = 2 << 20
+	minDirectBytes  = 512 << 10
 	directAlignment = 4096
 )
 
