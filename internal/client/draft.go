@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"duplexfs.dev/duplexfs/internal/model"
+	"duplexfs.dev/duplexfs/internal/protocol"
 )
 
 // unsavedRevision marks the extents that a draft has written.
@@ -27,6 +28,9 @@ type draft struct {
 	isExtension bool
 	// isAppendOnly means that each change was an O_APPEND write.
 	isAppendOnly bool
+	// deferredMask selects the deferredAttributes that the next save sets.
+	deferredMask       protocol.AttributeMask
+	deferredAttributes model.Attributes
 }
 
 func newDraft(base model.Snapshot) draft {
@@ -114,7 +118,7 @@ func (d *draft) rebaseOnto(newer model.Snapshot) (draft, bool) {
 		result.setSize(max(result.size, d.size))
 	}
 	if result.isDirty {
-		result.modifyTime = d.modifyTime
+		result.modifyTime, result.deferredMask, result.deferredAttributes = d.modifyTime, d.deferredMask, d.deferredAttributes
 	}
 	return result, true
 }

@@ -15,6 +15,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster"
 	"duplexfs.dev/duplexfs/internal/machine"
 	"duplexfs.dev/duplexfs/internal/model"
+	"duplexfs.dev/duplexfs/internal/process"
 	"duplexfs.dev/duplexfs/internal/protocol"
 )
 
@@ -58,17 +59,43 @@ func (f *file) findVisibleWriter(revision model.Revision) *Handle {
 
 func (f *file) getVisibleStat(saved model.Stat) model.Stat {
 	if writer := f.findVisibleWriter(saved.Revision); writer != nil {
+		writer.deferredMask.Copy(&saved.Attributes, &writer.deferredAttributes)
 		saved.Size, saved.Attributes.ModifyTime = writer.size, writer.modifyTime
 	}
 	return saved
 }
 
-// applyAttributes keeps a later save from undoing an explicit modification time.
+// deferAttributes adds a change to the first save of a file that thread has created and written.
+// It spares tar and cp -a up to three commands per file.
+func (f *file) deferAttributes(thread process.Thread, request *protocol.SetAttributesRequest) (stat model.Stat, isDeferred bool) {
+	isEligible := func(handle *Handle) bool {
+		return handle.opener == thread && handle.base.Stat.Revision == 0 && handle.isVisibleToHost() && handle.writeLease.isTrusted()
+	}
+	creators := f.listHandles(isEligible)
+	if len(creators) == 0 || request.Extended != nil {
+		return stat, false
+	}
+	creator := creators[0]
+	creator.operation.Lock()
+	defer creator.operation.Unlock()
+	f.mutex.Lock()
+	if isDeferred = isEligible(creator) && creator.unresolved == nil; isDeferred {
+		creator.deferredMask |= request.Mask &^ protocol.SetModifyTime
+	}
+	f.mutex.Unlock()
+	if isDeferred {
+		stat = f.applyAttributes(request)
+	}
+	return stat, isDeferred
+}
+
+// applyAttributes keeps a later save from undoing request.
 func (f *file) applyAttributes(request *protocol.SetAttributesRequest) model.Stat {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	request.Mask.Copy(&f.newest.Attributes, &request.Attributes)
 	for _, handle := range f.handles {
+		request.Mask.Copy(&handle.deferredAttributes, &request.Attributes)
 		if request.Mask&protocol.SetModifyTime != 0 {
 			handle.modifyTime = request.Attributes.ModifyTime
 		}

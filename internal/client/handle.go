@@ -191,6 +191,9 @@ func (h *Handle) GetStat() model.Stat {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
 	stat := h.file.newest
+	for _, writer := range h.file.handles {
+		writer.deferredMask.Copy(&stat.Attributes, &writer.deferredAttributes)
+	}
 	if h.isDirty || stat.Revision != h.base.Stat.Revision || h.conflictCopy != nil {
 		stat.Attributes.ModifyTime = h.modifyTime
 	}
@@ -199,6 +202,13 @@ func (h *Handle) GetStat() model.Stat {
 		stat.Size, stat.Attributes.ModifyTime = h.preview.size, h.preview.modifyTime
 	}
 	return stat
+}
+
+// GetNewestRevision returns the newest revision of the file that a gateway has reported.
+func (h *Handle) GetNewestRevision() model.Revision {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	return h.file.newest.Revision
 }
 
 // IsUnlinked reports whether the file had no name when a gateway last reported on it.

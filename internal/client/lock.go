@@ -5,11 +5,17 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
+	"duplexfs.dev/duplexfs/internal/clock"
 	"duplexfs.dev/duplexfs/internal/model"
 	"duplexfs.dev/duplexfs/internal/process"
 	"duplexfs.dev/duplexfs/internal/protocol"
+	"duplexfs.dev/duplexfs/internal/status"
 )
+
+// releaseDelay is how long another host usually needs to send an unlock after a last close.
+const releaseDelay = 10 * time.Millisecond
 
 // ErrInterrupted is the result of a blocking lock request that was withdrawn.
 var ErrInterrupted = errors.New("the lock request was interrupted")
@@ -178,6 +184,10 @@ func (c *Client) requestLock(ctx context.Context, held *lease, request *protocol
 		request.WaiterID = c.waiterCount.Add(1)
 	}
 	reply, err := mutate(ctx, c, held, protocol.SetLock, request, &request.ID)
+	// The kernel reports the close that ends a flock only after close has returned.
+	if status.Is(err, status.WouldBlock) && request.Lock.Flock && clock.Sleep(ctx, releaseDelay) == nil {
+		reply, err = mutate(ctx, c, held, protocol.SetLock, request, &request.ID)
+	}
 	for err == nil && reply.Outcome == protocol.OutcomeQueued {
 		request.File.Location = reply.Location
 		reply, err = c.awaitLock(request, interrupt)

@@ -117,8 +117,14 @@ func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequ
 
 // SetAttributes changes attributes and returns the result as LookupName does.
 func (c *Client) SetAttributes(thread process.Thread, request *protocol.SetAttributesRequest) (model.Stat, error) {
+	file := c.findFile(request.File.Inode)
+	if file != nil {
+		if stat, isDeferred := file.deferAttributes(thread, request); isDeferred {
+			return stat, nil
+		}
+	}
 	reply, err := mutateAs(c, thread, protocol.SetAttributes, request, &request.ID)
-	if file := c.findFile(request.File.Inode); file != nil && request.Extended == nil && (err == nil || isGone(err)) {
+	if file != nil && request.Extended == nil && (err == nil || isGone(err)) {
 		if stat := file.applyAttributes(request); err != nil {
 			return stat, nil // an open file without a name keeps its attributes on this host only
 		}

@@ -102,6 +102,7 @@ func (h *Handle) newSaveRequest(needsBase bool) *protocol.SaveRequest {
 	request := &protocol.SaveRequest{
 		File: h.getSaveTarget(), Base: h.base.Stat.Revision, BaseSize: h.base.Stat.Size, Retained: h.retained, Size: h.size,
 		Writes: h.file.resolveSegments(h.listWrites()), ModifyTime: h.modifyTime, Append: h.isAppendOnly && h.hasWrites, Locked: h.isLocked(),
+		Mask: h.deferredMask, Attributes: h.deferredAttributes,
 	}
 	if needsBase {
 		request.BaseSnapshot = &model.Snapshot{Stat: h.base.Stat, Extents: h.base.Extents.Clip(0, h.retained)}

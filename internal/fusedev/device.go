@@ -26,10 +26,12 @@ const (
 	smallBufferBytes   = 8 << 10
 	largeBufferBytes   = MaxTransferBytes + headerRoomBytes
 	maxIdleWorkerCount = 32
+	lateReplyDelay     = 80 * time.Millisecond
 )
 
 // The opcodes that the loop treats specially, from linux/fuse.h.
 const (
+	opcodeLookup      = 1
 	opcodeForget      = 2
 	opcodeRead        = 15
 	opcodeRelease     = 18
@@ -172,6 +174,7 @@ func (d *Device) answerRequest(request *buffer) {
 	defer request.recycle()
 	reply := takeBuffer(min(max(getPayloadLimit(request)+headerRoomBytes, smallBufferBytes), largeBufferBytes))
 	defer reply.recycle()
+	startTime := time.Now()
 	byteCount, code := d.server.HandleRequest([][]byte{request.bytes}, [][]byte{reply.bytes})
 	if !code.Ok() {
 		header := fuse.OutHeader{Length: outHeaderBytes, Status: -int32(code), Unique: viewRequest[fuse.InHeader](request).Unique}
@@ -180,6 +183,23 @@ func (d *Device) answerRequest(request *buffer) {
 	if byteCount > 0 {
 		d.writeNonblocking(reply.bytes[:byteCount])
 	}
+	if viewRequest[fuse.InHeader](request).Opcode == opcodeLookup && byteCount > int(outHeaderBytes) && time.Since(startTime) > lateReplyDelay {
+		d.expireLateEntry(request, (*fuse.EntryOut)(unsafe.Pointer(&reply.bytes[outHeaderBytes])))
+	}
+}
+
+// expireLateEntry withdraws the timeouts of a slow reply. The kernel counts them from the reply's
+// arrival, and this process may have been paused after it computed them.
+func (d *Device) expireLateEntry(request *buffer, entry *fuse.EntryOut) {
+	if entry.EntryTimeout() == 0 {
+		return
+	}
+	parent, node := viewRequest[fuse.InHeader](request).NodeId, entry.NodeId
+	name := unix.ByteSliceToString(request.bytes[unsafe.Sizeof(fuse.InHeader{}):])
+	time.AfterFunc(time.Millisecond, func() {
+		d.ExpireEntry(parent, name)
+		d.InvalidateAttributes(node)
+	})
 }
 
 func getPayloadLimit(request *buffer) int {

@@ -34,8 +34,9 @@ type node struct {
 	// directory that this host has in flight.
 	useCount int32
 	// handle defines a file's size and pages while it is open.
-	handle     *client.Handle
-	isWritable bool
+	handle       *client.Handle
+	isWritable   bool
+	isExecutable bool
 	// isContended means that several processes open the file at once, so each lookup gets a new node.
 	isContended bool
 	// hasPages means that the kernel may have pages: those of stat's content if the node is not writable.

@@ -18,6 +18,8 @@ import (
 
 const (
 	statusStale = fuse.Status(syscall.ESTALE)
+	// openFlagExecute is the kernel's FMODE_EXEC.
+	openFlagExecute = 0x20
 	// retryLifetime bounds the record of a retry that failed without another request.
 	retryLifetime = 10 * time.Minute
 )
@@ -65,7 +67,9 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	target := fs.nodes[id]
 	_, isRetry := fs.retries[options.Thread]
 	delete(fs.retries, options.Thread)
-	if target.useCount > 0 && !isRetry {
+	// Running programs take no locks, so they share a handle. That keeps /proc/self/exe valid.
+	isSecondRun := target.handle != nil && target.isExecutable && input.Flags&openFlagExecute != 0
+	if target.useCount > 0 && !isRetry && !isSecondRun {
 		return fs.requestRetry(options.Thread)
 	}
 	target.useCount++
@@ -119,6 +123,7 @@ func (fs *fileSystem) addDescription(target *node, handle *client.Handle, flags 
 			fs.device.InvalidateAttributes(target.id)
 		}
 		target.handle, target.isWritable, target.hasPages, target.stat = handle, writes, keepsPages, stat
+		target.isExecutable = flags&openFlagExecute != 0
 		if target.isContended {
 			fs.setEntry(target.location, target)
 		}
@@ -201,10 +206,10 @@ func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 	delete(fs.descriptions, input.Fh)
 	target, handle := released.node, released.handle
 	if isLast := handle.Release(client.Description(input.Fh)); isLast && target.handle == handle {
-		target.hasPages = target.hasPages && !target.isWritable && handle.GetGeneration() == 0
-		if target.handle = nil; !target.hasPages {
-			target.stat.Revision = 0 // it may describe unsaved content or a conflict copy
-		}
+		newest := handle.GetNewestRevision()
+		target.handle, target.stat = nil, handle.GetStat()
+		target.hasPages = target.hasPages && !target.isWritable && handle.GetGeneration() == 0 && target.stat.Revision == newest
+		target.stat.Revision = newest // the oldest that the next open may return
 	}
 	target.dropUse()
 }

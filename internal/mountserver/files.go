@@ -25,6 +25,7 @@ func (c *call) saveFile(ctx context.Context, request *protocol.SaveRequest) (*pr
 		return nil, err
 	}
 	command := &namespace.SaveCommand{Request: *request}
+	c.restrictAttributes(&command.Request.Attributes)
 	if request.Unlock != nil {
 		unlock := *request.Unlock
 		unlock.Epoch, command.Request.Unlock = request.ID.Epoch, &unlock

@@ -2,7 +2,9 @@ package mountserver
 
 import (
 	"context"
+	"time"
 
+	"duplexfs.dev/duplexfs/internal/clock"
 	"duplexfs.dev/duplexfs/internal/keymap"
 	"duplexfs.dev/duplexfs/internal/machine"
 	"duplexfs.dev/duplexfs/internal/model"
@@ -15,6 +17,8 @@ import (
 
 const (
 	maxPageLength = 4096
+	// truncationWait is how long after the close of a bare truncation a lookup waits for it.
+	truncationWait = 100 * time.Millisecond
 	// Extents within these limits cost less than a second request, and are sent unasked.
 	maxUnaskedExtents     = 8
 	maxUnaskedInlineBytes = 32 << 10
@@ -23,6 +27,13 @@ const (
 func (c *call) lookupName(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupReply, error) {
 	counter := c.term.directories.GetCounter()
 	result, err := c.findName(ctx, request.Location, request.CheckBucket)
+	// The kernel reports a last close only after close has returned, so its save is probably in flight.
+	for delay := time.Millisecond; err == nil && result.TruncationTime != 0 && delay < truncationWait; delay *= 2 {
+		if time.Since(time.Unix(0, result.TruncationTime)) > truncationWait || clock.Sleep(ctx, delay) != nil {
+			break
+		}
+		result, err = c.findName(ctx, request.Location, false)
+	}
 	if err != nil && !status.Is(err, status.NotFound) {
 		return nil, err
 	}

@@ -88,6 +88,8 @@ type Result struct {
 	Message     string
 	Reply       protocol.FileReply
 	Lock        *model.Lock
+	// TruncationTime is the Provisional.Time of a truncation that is not published yet, or 0.
+	TruncationTime int64
 }
 
 // RootSettings is the request of CreateRoot.

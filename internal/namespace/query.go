@@ -13,6 +13,9 @@ func newContentResult(entry *Entry) *Result {
 	result := newResult(protocol.OutcomeApplied, entry)
 	result.Reply.Snapshot.Extents, result.Reply.HasExtents = entry.Extents, true
 	result.Reply.ExtendedAttributes = entry.ExtendedAttributes
+	if provisional := entry.Provisional; provisional != nil && provisional.Size != entry.Stat.Size {
+		result.TruncationTime = provisional.Time
+	}
 	return result
 }
 

@@ -82,6 +82,8 @@ type Provisional struct {
 	Publish  bool
 	Retained uint64
 	Size     uint64
+	// Time is when the descriptor was closed, in Unix nanoseconds.
+	Time int64
 }
 
 // Conflict records why a conflict copy exists.

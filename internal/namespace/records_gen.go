@@ -1288,8 +1288,8 @@ func (z *LockSet) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Provisional) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -1298,6 +1298,7 @@ func (z *Provisional) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Publish)
 	o = msgp.AppendUint64(o, z.Retained)
 	o = msgp.AppendUint64(o, z.Size)
+	o = msgp.AppendInt64(o, z.Time)
 	return
 }
 
@@ -1342,6 +1343,14 @@ func (z *Provisional) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1356,7 +1365,7 @@ func (z *Provisional) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Provisional) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Epoch.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 

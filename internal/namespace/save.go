@@ -84,7 +84,7 @@ func isDisjointFromNewer(entry *Entry, request *protocol.SaveRequest) bool {
 
 func recordProvisional(txn *machine.Txn, entry *Entry, request *protocol.SaveRequest) {
 	if entry != nil && entry.Stat.Kind == model.KindFile && entry.Stat.Revision == request.Base {
-		entry.Provisional = &Provisional{Epoch: request.ID.Epoch, Publish: true, Retained: request.Retained, Size: request.Size}
+		entry.Provisional = &Provisional{Epoch: request.ID.Epoch, Publish: true, Retained: request.Retained, Size: request.Size, Time: txn.Time}
 		putEntry(txn, entry)
 	}
 }
@@ -111,6 +111,7 @@ func publishWrites(txn *machine.Txn, entry *Entry, request *protocol.SaveRequest
 	floor, written := entry.MergeFloor, entry.Written
 	isMergeable := request.Locked && retained == entry.Stat.Size && !getLocks(txn, entry.Stat.Inode).isLockedEntirely()
 	addRevision(txn, entry, retained, writes, size)
+	request.Mask.Copy(&entry.Stat.Attributes, &request.Attributes)
 	entry.Stat.Attributes.ModifyTime = request.ModifyTime
 	if isMergeable {
 		for _, write := range writes {
@@ -167,6 +168,7 @@ func saveConflictCopy(txn *machine.Txn, command *SaveCommand, file *resolution) 
 		cause = CauseObjectWrite
 	}
 	content := model.Snapshot{Stat: model.Stat{Kind: model.KindFile, Attributes: base.Stat.Attributes, Size: request.Size}, Extents: extents}
+	request.Mask.Copy(&content.Stat.Attributes, &request.Attributes)
 	content.Stat.Attributes.ModifyTime = request.ModifyTime
 	return createConflictCopy(txn, directory, request.File.Location.Name, &content, command.Origin.Host, cause), nil
 }

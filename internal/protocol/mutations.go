@@ -44,6 +44,9 @@ type SaveRequest struct {
 	// If the file's directory is gone too, the save fails with status.Stale and the host sends it
 	// again with the nearest ancestor as File.Location.Directory.
 	BaseSnapshot *model.Snapshot
+	// Mask selects the Attributes that change with the content.
+	Mask       AttributeMask
+	Attributes model.Attributes
 	// Provisional makes a bare create or truncate durable without publishing it. The gateway
 	// publishes it if the lease ends before the content changes again. Writes must be empty.
 	Provisional bool

@@ -476,8 +476,8 @@ func (z *RenameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -521,6 +521,12 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "BaseSnapshot")
 			return
 		}
+	}
+	o = msgp.AppendUint8(o, uint8(z.Mask))
+	o, err = z.Attributes.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Attributes")
+		return
 	}
 	o = msgp.AppendBool(o, z.Provisional)
 	return
@@ -653,6 +659,26 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Mask")
+				return
+			}
+			z.Mask = AttributeMask(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Attributes.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Attributes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.Provisional, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Provisional")
@@ -686,7 +712,7 @@ func (z *SaveRequest) Msgsize() (s int) {
 	} else {
 		s += z.BaseSnapshot.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.Uint8Size + z.Attributes.Msgsize() + msgp.BoolSize
 	return
 }
 

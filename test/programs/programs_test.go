@@ -26,7 +26,7 @@ var scriptByName = map[string]string{
 		git -C $H2/clone fsck --strict; [ -z "$(git -C $H2/clone status --porcelain)" ]
 		[ "$(git -C $H0/clone show HEAD:a/f1)" = change ]; [ -z "$(find $H0 -name '*.conflict-*')" ]`,
 	"sed":     `echo draft > $H0/f; sed -i s/draft/final/ $H1/f; [ "$(cat $H0/f)" = final ]; [ "$(ls -A $H2)" = f ]`,
-	"execute": `cp "$(command -v bash)" $H0/bash; [ "$($H1/bash -c "$H1/bash -c 'echo nested'; true")" = nested ]`,
+	"execute": `cp "$(command -v bash)" $H0/bash; [ "$($H1/bash -c '$H1/bash -c true; readlink /proc/$$/exe; true')" = $H1/bash ]`,
 	"tail": `
 		echo first > $H0/log; tail -s 0.05 -f $H1/log > seen 2>&1 & trap "kill $!" EXIT
 		wait_until grep -q first seen; echo second >> $H0/log; echo third >> $H2/log; wait_until cmp -s seen $H0/log`,
