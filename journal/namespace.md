@@ -35,3 +35,9 @@ while any shard has no quorum, the locks of a dead host stay held.
 
 If an export replaced a file's extents only when no save had followed, a busy database would keep every chunk for ever. Each
 extent therefore records the revision that wrote it, and an export of revision R replaces every extent not newer than R.
+
+## Contended locks
+
+The first lock set encoded its waiters as a list of structs. At 1x on separate machines the most popular document collected
+thousands of waiters, and decoding them took 10% of a gateway's CPU (2.84 s of 29 s in a profile), in the shard's critical path.
+Waiters now have a fixed width and stay encoded, so an operation scans and copies bytes and allocates nothing per waiter.

@@ -38,8 +38,8 @@ func listLocks(view *machine.View, _ *wire.Empty) (*LockList, error) {
 		for _, lock := range locks.Held {
 			addLock(lock, false)
 		}
-		for _, waiter := range locks.Waiters {
-			addLock(waiter.Lock, true)
+		for waiter := range locks.getQueue().listWaiters() {
+			addLock(waiter.lock, true)
 		}
 	}
 	return list, nil

@@ -119,7 +119,11 @@ func dropReleasedLocks(reader kv.Reader, locks *LockSet) bool {
 	}
 	count := len(locks.Held) + len(locks.Waiters)
 	locks.Held = slices.DeleteFunc(locks.Held, isReleased)
-	locks.Waiters = slices.DeleteFunc(locks.Waiters, func(waiter Waiter) bool { return isReleased(waiter.Lock) })
+	for index := locks.getQueue().getLength() - 1; index >= 0; index-- {
+		if isReleased(locks.getQueue().getWaiter(index).lock) {
+			locks.Waiters = locks.getQueue().removeWaiter(index)
+		}
+	}
 	return len(locks.Held)+len(locks.Waiters) < count
 }
 

@@ -28,11 +28,6 @@ func getAllLocks(reader kv.Reader) []*LockSet {
 	return sets
 }
 
-// getSignal is specific to the waiter, so that a handover wakes one request and not the whole queue.
-func (w *Waiter) getSignal() machine.Signal {
-	return machine.Signal(uint64(w.Lock.Epoch)*0x9e3779b97f4a7c15 + w.ID)
-}
-
 // commitLocks grants what it can and stores the set.
 func commitLocks(txn *machine.Txn, locks *LockSet) {
 	for _, waiter := range locks.grantWaiters() {
@@ -82,11 +77,11 @@ func setLock(txn *machine.Txn, command *LockCommand) (*Result, error) {
 	result := granted
 	switch {
 	case request.Cancel:
-		if index := locks.findWaiter(request.ID.Epoch, request.WaiterID); index >= 0 {
-			locks.Waiters = slices.Delete(locks.Waiters, index, index+1)
+		if index := locks.getQueue().findWaiter(request.ID.Epoch, request.WaiterID); index >= 0 {
+			locks.Waiters = locks.getQueue().removeWaiter(index)
 			result = queued
 		}
-	case request.Lock.Mode != model.LockNone && len(locks.Held)+len(locks.Waiters) >= maxLocksPerFile:
+	case request.Lock.Mode != model.LockNone && len(locks.Held)+locks.getQueue().getLength() >= maxLocksPerFile:
 		return nil, status.Errorf(status.NoSpace, "the file has %d locks, which is the limit", maxLocksPerFile)
 	case request.WaiterID == 0 && locks.findConflict(request.Lock) != nil:
 		return nil, status.Errorf(status.WouldBlock, "another owner holds the lock")
@@ -96,7 +91,7 @@ func setLock(txn *machine.Txn, command *LockCommand) (*Result, error) {
 			unlock.Mode = model.LockNone
 			locks.setRange(unlock)
 		}
-		locks.Waiters = append(locks.Waiters, Waiter{request.WaiterID, request.Lock})
+		locks.Waiters = locks.getQueue().addWaiter(waiter{request.WaiterID, request.Lock})
 		result = queued
 	default:
 		locks.setRange(request.Lock)
@@ -122,8 +117,8 @@ func awaitLock(view *machine.View, command *LockCommand) (*Result, error) {
 	}
 	locks, granted, err := resolveLocks(view, command)
 	if locks != nil {
-		if index := locks.findWaiter(request.ID.Epoch, request.WaiterID); index >= 0 {
-			return nil, machine.NewPending(locks.Waiters[index].getSignal(), "the lock request is queued")
+		if index := locks.getQueue().findWaiter(request.ID.Epoch, request.WaiterID); index >= 0 {
+			return nil, machine.NewPending(locks.getQueue().getWaiter(index).getSignal(), "the lock request is queued")
 		}
 	}
 	return granted, err

@@ -27,12 +27,16 @@ func (s *LockSet) findConflict(request model.Lock) *model.Lock {
 
 // mustWait reports whether request is blocked by a holder or by one of the earlier waiters. An
 // owner that holds a lock does not queue behind waiters, which may be waiting for it.
-func (s *LockSet) mustWait(request model.Lock, earlier []Waiter) bool {
+func (s *LockSet) mustWait(request model.Lock, earlier waiterQueue) bool {
 	if s.findConflict(request) != nil {
 		return true
 	}
-	return slices.ContainsFunc(earlier, func(waiter Waiter) bool { return isConflicting(waiter.Lock, request) }) &&
-		!slices.ContainsFunc(s.Held, func(held model.Lock) bool { return hasSameOwner(held, request) })
+	for other := range earlier.listWaiters() {
+		if isConflicting(other.lock, request) {
+			return !slices.ContainsFunc(s.Held, func(held model.Lock) bool { return hasSameOwner(held, request) })
+		}
+	}
+	return false
 }
 
 // setRange gives the owner of request its mode on its range, splitting and joining as POSIX does.
@@ -63,22 +67,20 @@ func (s *LockSet) setRange(request model.Lock) {
 }
 
 // grantWaiters grants the requests that no longer have to wait, in order, and returns them.
-func (s *LockSet) grantWaiters() []Waiter {
-	var granted []Waiter
-	for index := 0; index < len(s.Waiters); index++ {
-		if waiter := s.Waiters[index]; !s.mustWait(waiter.Lock, s.Waiters[:index]) {
-			s.setRange(waiter.Lock)
-			granted = append(granted, waiter)
-			s.Waiters = slices.Delete(s.Waiters, index, index+1)
+func (s *LockSet) grantWaiters() []waiter {
+	var granted []waiter
+	for index := 0; index < s.getQueue().getLength(); index++ {
+		if next := s.getQueue().getWaiter(index); !s.mustWait(next.lock, s.Waiters[:index*waiterSize]) {
+			s.setRange(next.lock)
+			granted = append(granted, next)
+			s.Waiters = s.getQueue().removeWaiter(index)
 			index = -1 // a downgrade can unblock an earlier waiter
 		}
 	}
 	return granted
 }
 
-func (s *LockSet) findWaiter(epoch model.LeaseEpoch, id uint64) int {
-	return slices.IndexFunc(s.Waiters, func(waiter Waiter) bool { return waiter.ID == id && waiter.Lock.Epoch == epoch })
-}
+func (s *LockSet) getQueue() waiterQueue { return s.Waiters }
 
 // isLockedEntirely reports whether one owner holds every byte exclusively. s may be nil.
 func (s *LockSet) isLockedEntirely() bool {

@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple EntryHeader Entry Stamp WrittenRange Provisional Conflict Displacement Directory Forward LeaseRecord Waiter LockSet
+//msgp:vartuple EntryHeader Entry Stamp WrittenRange Provisional Conflict Displacement Directory Forward LeaseRecord LockSet
 //msgp:replace machine.ShardID with:uint32
 
 // EntryState says whether an entry can be used.
@@ -151,16 +151,11 @@ type LeaseRecord struct {
 	ConfirmedShards int
 }
 
-// Waiter is a queued lock request.
-type Waiter struct {
-	ID   uint64
-	Lock model.Lock
-}
-
 // LockSet holds the locks of one inode, on the shard of its entry.
 type LockSet struct {
 	File model.FileRef
 	// Invariant: no two of Held conflict, and the ranges of one owner do not overlap.
-	Held    []model.Lock
-	Waiters []Waiter
+	Held []model.Lock
+	// Waiters is a waiterQueue.
+	Waiters []byte `msg:",zerocopy"`
 }

@@ -1161,17 +1161,7 @@ func (z *LockSet) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Waiters)))
-	for za0002 := range z.Waiters {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, z.Waiters[za0002].ID)
-		o, err = z.Waiters[za0002].Lock.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Waiters", za0002, "Lock")
-			return
-		}
-	}
+	o = msgp.AppendBytes(o, z.Waiters)
 	return
 }
 
@@ -1213,49 +1203,10 @@ func (z *LockSet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		z.Waiters, bts, err = msgp.ReadBytesZC(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Waiters")
 			return
-		}
-		if cap(z.Waiters) >= int(zb0003) {
-			z.Waiters = (z.Waiters)[:zb0003]
-		} else {
-			z.Waiters = make([]Waiter, zb0003)
-		}
-		for za0002 := range z.Waiters {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Waiters", za0002)
-				return
-			}
-			for zb0004 > 0 {
-				z.Waiters[za0002].ID, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Waiters", za0002, "ID")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				bts, err = z.Waiters[za0002].Lock.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Waiters", za0002, "Lock")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1278,10 +1229,7 @@ func (z *LockSet) Msgsize() (s int) {
 	for za0001 := range z.Held {
 		s += z.Held[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Waiters {
-		s += 1 + msgp.Uint64Size + z.Waiters[za0002].Lock.Msgsize()
-	}
+	s += msgp.BytesPrefixSize + len(z.Waiters)
 	return
 }
 
@@ -1432,63 +1380,6 @@ func (z *Stamp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Stamp) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Waiter) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.ID)
-	o, err = z.Lock.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Lock")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Waiter) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Lock.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Lock")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Waiter) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Lock.Msgsize()
 	return
 }
 
