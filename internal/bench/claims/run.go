@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -69,6 +70,7 @@ func Run(ctx context.Context, config Config) (*Results, error) {
 	if err := g.waitForStart(ctx); err != nil {
 		return nil, err
 	}
+	slog.Info("starting the load", "seed", config.Seed, "duration", config.Duration)
 	g.applyLoad(ctx)
 	g.probes.Wait()
 	if err := g.checkFinalState(ctx); err != nil {
