@@ -125,18 +125,22 @@ func (g *clientGroup) runMutation(clientIndex int, kind mutationKind, target tar
 	return writer.writeDocument(target, kind.method, beforeSave)
 }
 
-// waitUntilVisible reads target on the other side until it shows write, or visibilityTimeout passes.
-func (g *clientGroup) waitUntilVisible(target target, write *history.Operation) {
+// waitUntilVisible reads target on the other side until it shows write, and reports whether that
+// happened within visibilityTimeout.
+func (g *clientGroup) waitUntilVisible(target target, write *history.Operation) bool {
 	if !isSuccessful(write) || write.Kind != history.Write {
-		return
+		return false
 	}
 	var reader documentClient = g.files[1]
 	if write.Side == history.File {
 		reader = g.objects[1]
 	}
-	for start := time.Now(); time.Since(start) < visibilityTimeout && reader.readDocument(target).Value != write.Value; {
-		time.Sleep(visibilityPollInterval)
+	for start := time.Now(); time.Since(start) < visibilityTimeout; time.Sleep(visibilityPollInterval) {
+		if reader.readDocument(target).Value == write.Value {
+			return true
+		}
 	}
+	return false
 }
 
 func isSuccessful(operation *history.Operation) bool {

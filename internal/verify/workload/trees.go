@@ -16,6 +16,8 @@ type tree struct {
 	root      string
 	directory string
 	entries   []*treeEntry
+	// hasObjectWriters is set if a PUT can make an old name reappear, which would block a rename back.
+	hasObjectWriters bool
 }
 
 type treeEntry struct {
@@ -33,24 +35,22 @@ func (g *clientGroup) runTree() {
 	g.scenarioCount++
 	owner := g.files[0]
 	t := &tree{clientGroup: g, root: fmt.Sprintf("tree/%s-%d", g.name, g.scenarioCount)}
-	t.directory = t.root + "/d0"
+	t.directory, t.hasObjectWriters = t.root+"/d0", owner.random.IntN(3) > 0
 	if !t.populateDirectory(chooseElement(owner.random, 3, 6, 6, 12, 12, 60)) {
 		return
 	}
-	// Object writers make the old name reappear, which would block a rename back.
-	hasObjectWriters := owner.random.IntN(3) > 0
 	for step := 1; step <= 3; step++ {
 		owner.sleepUpTo(chooseElement(owner.random, 0, 100*time.Millisecond, time.Second))
 		nameIndex := step
-		if !hasObjectWriters {
+		if !t.hasObjectWriters {
 			nameIndex %= 2
 		}
 		oldDirectory := t.directory
-		if !t.renameDirectory(fmt.Sprintf("%s/d%d", t.root, nameIndex), hasObjectWriters) {
+		if !t.renameDirectory(fmt.Sprintf("%s/d%d", t.root, nameIndex)) {
 			return
 		}
 		t.observeRename(oldDirectory)
-		if hasObjectWriters {
+		if t.hasObjectWriters {
 			t.mutateOldPrefix(oldDirectory)
 		}
 		if !t.mutateFiles() {
@@ -75,8 +75,8 @@ func (t *tree) populateDirectory(fileCount int) bool {
 		t.entries = append(t.entries, entry)
 		if !entry.isFileOnly {
 			write := t.objects[0].writeDocument(t.getTarget(entry), history.Put, func() {})
-			if index%4 == 0 {
-				t.waitUntilVisible(t.getTarget(entry), write)
+			if (!t.hasObjectWriters || index%4 == 0) && !t.waitUntilVisible(t.getTarget(entry), write) {
+				t.hasObjectWriters = true
 			}
 		} else if !isSuccessful(owner.writeDocument(t.getTarget(entry), history.Create, func() {})) {
 			return false
@@ -85,10 +85,10 @@ func (t *tree) populateDirectory(fileCount int) bool {
 	return true
 }
 
-func (t *tree) renameDirectory(newDirectory string, hasObjectWriters bool) bool {
+func (t *tree) renameDirectory(newDirectory string) bool {
 	var group sync.WaitGroup
 	for index, writer := range t.objects {
-		if hasObjectWriters {
+		if t.hasObjectWriters {
 			entry := chooseElement(writer.random, t.entries...)
 			entry.isFileOnly = false
 			kind := mutationKind{history.Object, chooseElement(writer.random, history.Put, history.Put, history.Multipart, "")}
