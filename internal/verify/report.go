@@ -42,8 +42,10 @@ type Report struct {
 	// StartTime is the wall-clock time from which the times in the history count.
 	StartTime time.Time `json:"start_time"`
 	Counts
-	Faults     []history.Fault   `json:"faults"`
-	Violations []check.Violation `json:"violations,omitempty"`
+	// LastDifference is why the comparison before the last one failed. It explains a slow convergence.
+	LastDifference string            `json:"last_difference,omitempty"`
+	Faults         []history.Fault   `json:"faults"`
+	Violations     []check.Violation `json:"violations,omitempty"`
 	// Error is the reason why the run did not finish.
 	Error string `json:"error,omitempty"`
 	// Directory has the history and the logs of a failed run.
@@ -120,6 +122,9 @@ func (r *Report) WriteText(output io.Writer) {
 		outcome = "FAILED"
 	}
 	fmt.Fprintf(output, "seed %d: %s, %s\n", r.Seed, outcome, r.Counts)
+	if r.ConvergenceSeconds > check.ConvergenceLimit.Seconds()/2 {
+		fmt.Fprintf(output, "  last difference: %s\n", r.LastDifference)
+	}
 	if r.IsSuccessful() {
 		return
 	}

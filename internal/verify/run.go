@@ -3,6 +3,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -210,7 +211,11 @@ func (r *run) waitForConvergence(ctx context.Context) (*history.History, error) 
 			}
 			return record, ctx.Err()
 		}
-		if isServing && readErr == nil && len(check.CheckFinalState(record).Violations) == 0 {
+		if err := cmp.Or(serviceErr, readErr); err != nil {
+			r.report.LastDifference = fmt.Sprintf("after %.0f s: %v", elapsed.Seconds(), err)
+		} else if violations := check.CheckFinalState(record).Violations; len(violations) > 0 {
+			r.report.LastDifference = fmt.Sprintf("after %.0f s, 1 of %d: %s", elapsed.Seconds(), len(violations), violations[0].Message)
+		} else {
 			return record, nil
 		}
 		if err := clock.Sleep(ctx, min(convergencePollInterval, r.ConvergenceTimeout-time.Since(start))); err != nil {

@@ -17,6 +17,7 @@ import (
 )
 
 const (
+	agentsPerMount      = 6
 	downloadConcurrency = 8
 	bucketReadTimeout   = time.Minute
 )
@@ -52,12 +53,37 @@ func (r *stateReader) readState(ctx context.Context) (history.State, error) {
 }
 
 func readTree(directory string, files map[string]payload.Content) error {
-	agent, err := fileagent.Start(directory)
+	var agents [agentsPerMount]*fileagent.Agent
+	for index := range agents {
+		var err error
+		if agents[index], err = fileagent.Start(directory); err != nil {
+			return err
+		}
+		defer agents[index].Stop()
+	}
+	paths, err := agents[0].ListTree(".")
 	if err != nil {
 		return err
 	}
-	defer agent.Stop()
-	return agent.ReadTree(".", func(path string, data []byte) { files[path] = payload.Decode(data) })
+	contents := make([]payload.Content, len(paths))
+	var group errgroup.Group
+	for firstIndex, agent := range agents {
+		group.Go(func() error {
+			for index := firstIndex; index < len(paths); index += len(agents) {
+				data, err := agent.ReadTreeEntry(paths[index])
+				if err != nil {
+					return err
+				}
+				contents[index] = payload.Decode(data)
+			}
+			return nil
+		})
+	}
+	err = group.Wait()
+	for index, path := range paths {
+		files[path] = contents[index]
+	}
+	return err
 }
 
 func (r *stateReader) readVersions(ctx context.Context) (map[string][]history.Version, error) {

@@ -112,6 +112,8 @@ func (c *checker) checkFinalPath(document *document) {
 		var expectedPaths []string
 		if write == last {
 			expectedPaths = []string{expectedPath}
+		} else if write.Side == history.Object {
+			continue // It may have stayed under an earlier prefix.
 		}
 		if paths := c.finalPaths[write.Value]; write.Kind == history.Write && !slices.Equal(paths, expectedPaths) {
 			c.reportViolation(Convergence, append(evidence, write), "write %d ends at paths %v, expected %v", write.Value, paths, expectedPaths)

@@ -180,17 +180,10 @@ func (a *Agent) WriteFile(path string, data []byte) error {
 	return errors.Join(file.WriteAll(data), file.Close())
 }
 
-// ReadTree calls visit with each path of ListTree and its content, which is nil for a directory.
-func (a *Agent) ReadTree(directory string, visit func(path string, data []byte)) error {
-	paths, err := a.ListTree(directory)
-	for _, path := range paths {
-		var data []byte
-		if !strings.HasSuffix(path, "/") {
-			if data, err = a.ReadFile(path); err != nil {
-				return err
-			}
-		}
-		visit(path, data)
+// ReadTreeEntry returns the content of a path from ListTree, which is nil for a directory.
+func (a *Agent) ReadTreeEntry(path string) ([]byte, error) {
+	if strings.HasSuffix(path, "/") {
+		return nil, nil
 	}
-	return err
+	return a.ReadFile(path)
 }

@@ -1,0 +1,83 @@
+package test
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log"
+	"os"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/devcluster"
+	"duplexfs.dev/duplexfs/internal/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/verify/fileagent"
+)
+
+var (
+	sharedClusterMutex sync.Mutex
+	sharedCluster      *devcluster.Cluster
+)
+
+func TestMain(m *testing.M) {
+	fileagent.ServeIfRequested()
+	devclustertest.Main(m)
+	if sharedCluster != nil {
+		if err := sharedCluster.Stop(); err != nil {
+			log.Fatal(err)
+		}
+		_ = os.RemoveAll(sharedCluster.Config.Directory)
+	}
+}
+
+func getExternalStore() *devcluster.ExternalStore {
+	if os.Getenv("TEST_S3_ENDPOINT") == "" {
+		return nil
+	}
+	return &devcluster.ExternalStore{
+		Endpoint:  os.Getenv("TEST_S3_ENDPOINT"),
+		Region:    cmp.Or(os.Getenv("TEST_S3_REGION"), "us-east-1"),
+		Bucket:    os.Getenv("TEST_S3_BUCKET"),
+		AccessKey: os.Getenv("TEST_S3_ACCESS_KEY"),
+		SecretKey: os.Getenv("TEST_S3_SECRET_KEY"),
+		QueueURL:  os.Getenv("TEST_S3_QUEUE_URL"),
+	}
+}
+
+func skipOnExternalStore(t *testing.T) {
+	if getExternalStore() != nil {
+		t.Skip("the test injects faults, which needs the simulated store")
+	}
+}
+
+// useSharedCluster gives a parallel test its own directory on the cluster that all tests without
+// process faults share.
+func useSharedCluster(t *testing.T) *fixture {
+	t.Parallel()
+	return newFixture(t, getSharedCluster(t))
+}
+
+func getSharedCluster(t *testing.T) *devcluster.Cluster {
+	sharedClusterMutex.Lock()
+	defer sharedClusterMutex.Unlock()
+	if sharedCluster == nil {
+		config := devcluster.Config{Binary: devclustertest.BuildBinary(t), Hosts: 3, ExternalStore: getExternalStore()}
+		var err error
+		config.Directory, err = os.MkdirTemp("", "duplexfs-shared-")
+		require.NoError(t, err)
+		if sharedCluster, err = devcluster.Start(context.Background(), config); err != nil {
+			require.NoError(t, errors.Join(err, os.RemoveAll(config.Directory)))
+		}
+	}
+	return sharedCluster
+}
+
+// startPrivateCluster gives a parallel test a cluster that it may break. A kill loses unsynced writes.
+func startPrivateCluster(t *testing.T, config devcluster.Config) *fixture {
+	skipOnExternalStore(t)
+	t.Parallel()
+	config.Hosts, config.FaultInjection = cmp.Or(config.Hosts, 2), true
+	return newFixture(t, devclustertest.Start(t, config))
+}
