@@ -38,7 +38,7 @@ func (c *checker) checkLinearizability(document *document) {
 	// A failed write that nobody observed can be ordered last, so the search omits it.
 	operations := filterOperations(slices.Concat(document.mutations, reads), func(operation *history.Operation) bool {
 		return operation.Side == history.File &&
-			(operation.IsAcknowledged() || isRead[operation.Value] || len(c.positions[operation.Value]) > 0)
+			(operation.IsAcknowledged() || isRead[operation.Value] || findFirstIndex(c.positions[operation.Value], operation.Path) >= 0)
 	})
 	promise := MutualExclusion
 	if document.workload == history.Register {

@@ -23,7 +23,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/verify/history"
 )
 
-const crashLogLines = 30
+const crashLogLines = 3
 
 // Config describes a schedule.
 type Config struct {
