@@ -41,7 +41,8 @@ func (g *generator) addKnown(values ...any) {
 }
 
 func (g *generator) fillValue(value reflect.Value) {
-	numbers := []uint64{0, 0, 0, 0, 1, 1, 2, 2, 3, 4, 100, 100, 1 << 33, math.MaxInt64, math.MaxUint64}
+	// Large values must be invalid as file sizes: the gateway exports a sparse file in full.
+	numbers := []uint64{0, 0, 0, 0, 1, 1, 2, 2, 3, 4, 100, 100, 1 << 16, 1 << 50, math.MaxInt64, math.MaxUint64}
 	number := numbers[g.random.IntN(len(numbers))]
 	switch known := g.known[value.Type()]; {
 	case value.Type() == reflect.TypeFor[model.RequestID]() && g.random.IntN(200) > 0:
