@@ -29,12 +29,12 @@ func init() {
 		RunE: func(command *cobra.Command, _ []string) error {
 			storeConfig.Root = control.Credentials{AccessKey: os.Getenv(control.AccessKeyVariable), SecretKey: os.Getenv(control.SecretKeyVariable)}
 			// Fewer shards than a gateway's default give larger batches.
-			nodeConfig.ShardCount = cmp.Or(nodeConfig.ShardCount, 2*len(nodeConfig.Peers))
+			nodeConfig.ShardCount = cmp.Or(nodeConfig.ShardCount, max(len(nodeConfig.Peers), 3))
 			return runStore(command.Context(), nodeConfig, storeConfig, address)
 		},
 	}
 	shard.AddFlags(command.Flags(), &nodeConfig)
-	command.Flags().Lookup("shards").Usage = "shard count, fixed when --peers founds the cluster (default: 2 per node)"
+	command.Flags().Lookup("shards").Usage = "shard count, fixed when --peers founds the cluster (default: 1 per node, at least 3)"
 	s3sim.AddFlags(command.Flags(), &storeConfig)
 	command.Flags().StringVar(&address, "s3-listen", "127.0.0.1:9000", "`host:port` for S3, SQS and the admin API; nodes on one machine can share it")
 	rootCommand.AddCommand(command)

@@ -28,13 +28,14 @@ type directoryKey struct {
 	name   string
 }
 
-// Backend is safe for concurrent use. Mutations wait until Run is running.
+// Backend is safe for concurrent use. Calls can wait until Run is running.
 type Backend struct {
 	caller machine.Caller
 	chunks Chunks
 	// queues is indexed by shard id minus 1.
 	queues []chan []*submission
-	intake *intake
+	writes *intake[*submission]
+	reads  *intake[*lookup]
 	// buffers limits the chunk buffers that uploads hold, in bytes.
 	buffers *semaphore.Weighted
 
@@ -49,7 +50,8 @@ func New(caller machine.Caller, chunks Chunks) *Backend {
 	backend := &Backend{
 		caller:        caller,
 		chunks:        chunks,
-		intake:        newIntake(),
+		writes:        newIntake[*submission](maxWriteDelay),
+		reads:         newIntake[*lookup](maxReadDelay),
 		buffers:       semaphore.NewWeighted(maxUploadBufferBytes),
 		markedParents: otter.Must(&otter.Options[directoryKey, struct{}]{MaximumSize: maxCachedDirectories}),
 		spread:        otter.Must(&otter.Options[directoryKey, struct{}]{MaximumSize: maxCachedDirectories}),
@@ -61,17 +63,18 @@ func New(caller machine.Caller, chunks Chunks) *Backend {
 	return backend
 }
 
-// Run sends batches of mutations until ctx ends.
+// Run sends batches until ctx ends.
 func (b *Backend) Run(ctx context.Context) {
-	var sessions sync.WaitGroup
+	var tasks sync.WaitGroup
 	for index, queue := range b.queues {
 		collecting := new(sync.Mutex)
 		for range sessionsPerShard {
-			sessions.Go(func() { b.runSession(ctx, machine.ShardID(index+1), queue, collecting) })
+			tasks.Go(func() { b.runSession(ctx, machine.ShardID(index+1), queue, collecting) })
 		}
 	}
-	b.runRounds(ctx)
-	sessions.Wait()
+	tasks.Go(func() { b.runReadRounds(ctx) })
+	b.runWriteRounds(ctx)
+	tasks.Wait()
 }
 
 func makeDirectoryKey(name *objects.Name) directoryKey {
@@ -100,22 +103,6 @@ func call[Request, Response any](ctx context.Context, caller machine.Caller, ope
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return operation.Call(ctx, caller, shard, request)
-}
-
-// GetVersion returns the selected object version or delete marker, or nil.
-func (b *Backend) GetVersion(ctx context.Context, request *objects.GetRequest) (*objects.Version, error) {
-	for {
-		response, err := call(ctx, b.caller, objects.GetVersion.Operation, b.getShard(&request.Name), request)
-		if err != nil {
-			return nil, err
-		}
-		if !response.IsMisrouted {
-			return response.Version, nil
-		}
-		if err := b.loadSplit(ctx, &request.Name); err != nil {
-			return nil, err
-		}
-	}
 }
 
 // GetUpload returns a multipart upload and some of its parts, or s3error.NoSuchUpload.

@@ -180,18 +180,35 @@ func (b *Backend) ReadContent(ctx context.Context, writer io.Writer, version *ob
 		return err
 	}
 
+	extents := SliceExtents(content.Extents, offset, length)
+	if len(extents) != 1 {
+		return b.streamExtents(ctx, writer, extents)
+	}
+	block, err := b.readExtent(ctx, extents[0])
+	if err == nil {
+		_, err = writer.Write(block)
+	}
+	return err
+}
+
+func (b *Backend) readExtent(ctx context.Context, extent objects.Extent) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return b.chunks.Read(ctx, extent.Chunk, uint64(extent.Offset), uint64(extent.Length))
+}
+
+// streamExtents reads ahead of writer.
+func (b *Backend) streamExtents(ctx context.Context, writer io.Writer, extents []objects.Extent) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	blocks := make(chan []byte, chunkReadAhead)
 	var readError, writeError error
 	go func() {
 		defer close(blocks)
-		for _, extent := range SliceExtents(content.Extents, offset, length) {
+		for _, extent := range extents {
 			var block []byte
-			if block, readError = b.chunks.Read(ctx, extent.Chunk, uint64(extent.Offset), uint64(extent.Length)); readError == nil {
-				readError = ctx.Err()
-			}
-			if readError != nil {
+			if block, readError = b.readExtent(ctx, extent); readError != nil {
 				return
 			}
 			blocks <- block

@@ -99,7 +99,7 @@ func (b *Backend) submitUnrouted(ctx context.Context, mutations []objects.Mutati
 		pending.mutations, pending.indexes = append(pending.mutations, mutations[index]), append(pending.indexes, index)
 	}
 	for _, pending := range submissions {
-		if err := b.intake.addSubmission(pending); err != nil {
+		if err := b.writes.addRequest(pending, len(pending.mutations), pending.countBytes()); err != nil {
 			return err
 		}
 	}

@@ -12,23 +12,13 @@ import (
 	"duplexfs.dev/duplexfs/internal/chunkref"
 	"duplexfs.dev/duplexfs/internal/machine"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
-	"duplexfs.dev/duplexfs/internal/status"
 )
 
 // Mutations commit in rounds. A round writes the small bodies of all its requests as one chunk,
 // the pack, and then sends one batch to each shard. So the bytes pass through neither the Raft log
 // nor the database, and the requests share every message and fdatasync.
 const (
-	// A round waits for more requests once a node gets minDelayedRate of them per second. The wait
-	// grows with the rate, up to maxRoundDelay at maxDelayedRate.
-	minDelayedRate = 500
-	maxDelayedRate = 3000
-	maxRoundDelay  = 15 * time.Millisecond
-	rateWindow     = 100 * time.Millisecond
-
-	// A round that reaches either limit starts at once.
-	roundBytes     = 2 << 20
-	roundMutations = 256
+	maxWriteDelay = 25 * time.Millisecond
 
 	// minPackBytes is the size below which a file costs more than bodies inside the commands.
 	minPackBytes = 48 << 10
@@ -41,8 +31,6 @@ const (
 	maxBatchBytes         = 1 << 20
 )
 
-var errQueueFull = status.Errorf(status.Overloaded, "too many writes are waiting on this node")
-
 func (s *submission) countBytes() (byteCount int) {
 	for index := range s.mutations {
 		byteCount += s.mutations[index].Msgsize()
@@ -50,78 +38,15 @@ func (s *submission) countBytes() (byteCount int) {
 	return byteCount
 }
 
-// intake holds the submissions of the next round.
-type intake struct {
-	// Each channel holds a token from when its condition becomes true.
-	nonEmpty, full chan struct{}
-
-	mutex                    sync.Mutex
-	submissions              []*submission
-	byteCount, mutationCount int
-}
-
-func newIntake() *intake {
-	return &intake{nonEmpty: make(chan struct{}, 1), full: make(chan struct{}, 1)}
-}
-
-func (i *intake) addSubmission(pending *submission) error {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if len(i.submissions) >= maxPendingSubmissions {
-		return errQueueFull
-	}
-	if i.submissions = append(i.submissions, pending); len(i.submissions) == 1 {
-		i.nonEmpty <- struct{}{}
-	}
-	i.byteCount, i.mutationCount = i.byteCount+pending.countBytes(), i.mutationCount+len(pending.mutations)
-	if (i.byteCount >= roundBytes || i.mutationCount >= roundMutations) && len(i.full) == 0 {
-		i.full <- struct{}{}
-	}
-	return nil
-}
-
-// takeRound waits for a submission, and up to delay for more. It returns nil if ctx ends.
-func (i *intake) takeRound(ctx context.Context, delay time.Duration) (round []*submission) {
-	select {
-	case <-i.nonEmpty:
-	case <-ctx.Done():
-		return nil
-	}
-	if delay > 0 {
-		select {
-		case <-i.full:
-		case <-time.After(delay):
-		}
-	}
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if len(i.full) > 0 {
-		<-i.full
-	}
-	round, i.submissions, i.byteCount, i.mutationCount = i.submissions, nil, 0, 0
-	return round
-}
-
-func computeRoundDelay(requestsPerSecond float64) time.Duration {
-	return time.Duration(float64(maxRoundDelay) * min((requestsPerSecond-minDelayedRate)/(maxDelayedRate-minDelayedRate), 1))
-}
-
-func (b *Backend) runRounds(ctx context.Context) {
+func (b *Backend) runWriteRounds(ctx context.Context) {
 	var rounds errgroup.Group
 	rounds.SetLimit(maxConcurrentRounds)
-	var delay time.Duration
-	for windowStart, requestCount := time.Now(), 0; ctx.Err() == nil; {
-		round := b.intake.takeRound(ctx, delay)
+	for round := range b.writes.takeRounds(ctx) {
 		rounds.Go(func() error {
 			b.packBodies(ctx, round)
 			b.distributeRound(round)
 			return nil
 		})
-		requestCount += len(round)
-		if elapsed := time.Since(windowStart); elapsed >= rateWindow {
-			delay = (delay + computeRoundDelay(float64(requestCount)/elapsed.Seconds())) / 2
-			windowStart, requestCount = time.Now(), 0
-		}
 	}
 	_ = rounds.Wait()
 }

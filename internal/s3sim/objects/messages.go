@@ -3,7 +3,7 @@ package objects
 import "duplexfs.dev/duplexfs/internal/s3sim/s3error"
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple Name Condition Mutation Result Batch BatchResponse session GetRequest GetResponse
+//msgp:vartuple Name Condition Mutation Result Batch BatchResponse session GetRequest GetResponse GetBatch GetBatchResponse
 //msgp:vartuple ListRequest ListEntry ListResponse UploadRequest UploadResponse Directory EventNumbers Catalog
 //msgp:replace s3error.Code with:string
 //msgp:replace Rank with:uint64
@@ -115,6 +115,12 @@ type GetResponse struct {
 	Version     *Version
 	IsMisrouted bool
 }
+
+// GetBatch holds the requests for one shard.
+type GetBatch struct{ Requests []*GetRequest }
+
+// GetBatchResponse has one response for each request.
+type GetBatchResponse struct{ Responses []GetResponse }
 
 // Listing selects what a ListRequest lists.
 type Listing uint8

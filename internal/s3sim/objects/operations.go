@@ -45,7 +45,7 @@ const CatalogShard machine.ShardID = 1
 // The operations.
 var (
 	Mutate       = machine.NewCommand[Batch, BatchResponse](200, "store.mutate")
-	GetVersion   = machine.NewQuery[GetRequest, GetResponse](201, "store.get_version")
+	GetVersions  = machine.NewQuery[GetBatch, GetBatchResponse](201, "store.get_versions")
 	ListEntries  = machine.NewQuery[ListRequest, ListResponse](202, "store.list_entries")
 	GetUpload    = machine.NewQuery[UploadRequest, UploadResponse](203, "store.get_upload")
 	GetDirectory = machine.NewQuery[Name, Directory](204, "store.get_directory")
@@ -59,7 +59,7 @@ var (
 // Register adds the operations of this package to registry.
 func Register(registry *machine.Registry) {
 	Mutate.Handle(registry, applyBatch)
-	GetVersion.Handle(registry, getVersion)
+	GetVersions.Handle(registry, getVersions)
 	ListEntries.Handle(registry, listEntries)
 	GetUpload.Handle(registry, getUpload)
 	GetDirectory.Handle(registry, func(view *machine.View, name *Name) (*Directory, error) {

@@ -18,15 +18,23 @@ func (s *Summary) GetSelector() Selector {
 	return Selector(s.Rank)
 }
 
-func getVersion(view *machine.View, request *GetRequest) (*GetResponse, error) {
+func getVersions(view *machine.View, batch *GetBatch) (*GetBatchResponse, error) {
+	responses := make([]GetResponse, len(batch.Requests))
+	for index, request := range batch.Requests {
+		responses[index] = getVersion(view, request)
+	}
+	return &GetBatchResponse{responses}, nil
+}
+
+func getVersion(view *machine.View, request *GetRequest) GetResponse {
 	version := findVersion(view, &request.Name, request.Selector)
 	if (version == nil || version == request.Name.Base) && isMisrouted(view, &request.Name) {
-		return &GetResponse{IsMisrouted: true}, nil
+		return GetResponse{IsMisrouted: true}
 	}
 	if version != nil && version.Content.BodyID != 0 && request.WithBody {
 		version.Content = Content{Inline: view.Get(kv.MakeKey(tableBodies, version.Content.BodyID))}
 	}
-	return &GetResponse{Version: version}, nil
+	return GetResponse{Version: version}
 }
 
 // findVersion returns the selected object version or delete marker, or nil.

@@ -1,0 +1,115 @@
+package backend
+
+import (
+	"context"
+	"iter"
+	"sync"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/status"
+)
+
+const (
+	// A round waits for more requests once a node gets minDelayedRate of them per second. The wait
+	// grows with the rate, up to its maximum at maxDelayedRate. See journal/store-cpu.md.
+	minDelayedRate = 300
+	maxDelayedRate = 1500
+	rateWindow     = 100 * time.Millisecond
+
+	// A round that reaches either limit starts at once.
+	roundBytes = 2 << 20
+	roundKeys  = 128
+
+	maxPendingRequests = 16384
+)
+
+var errQueueFull = status.Errorf(status.Overloaded, "too many requests are waiting on this node")
+
+// intake groups concurrent requests into rounds.
+type intake[Request any] struct {
+	maxDelay time.Duration
+	// nonEmpty holds the delay of the next round, from its first request.
+	nonEmpty chan time.Duration
+	// full holds a token once the next round has reached a limit.
+	full chan struct{}
+
+	mutex               sync.Mutex
+	requests            []Request
+	keyCount, byteCount int
+	delay               time.Duration
+	windowStart         time.Time
+	arrivalCount        int
+}
+
+func newIntake[Request any](maxDelay time.Duration) *intake[Request] {
+	return &intake[Request]{maxDelay: maxDelay, nonEmpty: make(chan time.Duration, 1), full: make(chan struct{}, 1), windowStart: time.Now()}
+}
+
+func (i *intake[Request]) recordArrivalLocked() {
+	i.arrivalCount++
+	if elapsed := time.Since(i.windowStart); elapsed >= rateWindow {
+		load := (float64(i.arrivalCount)/elapsed.Seconds() - minDelayedRate) / (maxDelayedRate - minDelayedRate)
+		i.delay = max(i.delay+time.Duration(float64(i.maxDelay)*min(load, 1)), 0) / 2
+		i.windowStart, i.arrivalCount = time.Now(), 0
+	}
+}
+
+// tryBypass counts a request and returns true if rounds do not wait at the current rate.
+func (i *intake[Request]) tryBypass() bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.delay > 0 {
+		return false
+	}
+	i.recordArrivalLocked()
+	return true
+}
+
+func (i *intake[Request]) addRequest(request Request, keyCount, byteCount int) error {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if len(i.requests) >= maxPendingRequests {
+		return errQueueFull
+	}
+	i.recordArrivalLocked()
+	if i.requests = append(i.requests, request); len(i.requests) == 1 {
+		i.nonEmpty <- i.delay
+	}
+	i.keyCount, i.byteCount = i.keyCount+keyCount, i.byteCount+byteCount
+	if (i.byteCount >= roundBytes || i.keyCount >= roundKeys) && len(i.full) == 0 {
+		i.full <- struct{}{}
+	}
+	return nil
+}
+
+// takeRounds yields each round, until ctx ends.
+func (i *intake[Request]) takeRounds(ctx context.Context) iter.Seq[[]Request] {
+	return func(yield func([]Request) bool) {
+		for {
+			select {
+			case delay := <-i.nonEmpty:
+				if !yield(i.takeRound(delay)) {
+					return
+				}
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+func (i *intake[Request]) takeRound(delay time.Duration) (round []Request) {
+	if delay > 0 {
+		select {
+		case <-i.full:
+		case <-time.After(delay):
+		}
+	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if len(i.full) > 0 {
+		<-i.full
+	}
+	round, i.requests, i.keyCount, i.byteCount = i.requests, nil, 0, 0
+	return round
+}
