@@ -164,6 +164,22 @@ func TestSecondSaveFromOneBaseBecomesConflictCopy(t *testing.T) {
 	f.waitForTree(tree{"same-host": "11..", "same-host.conflict": "2...", "other-host": "11..", "other-host.conflict": "2..."})
 }
 
+func TestLosingHandleSavesToSameCopyUntilItLocks(t *testing.T) {
+	f := useSharedCluster(t)
+	f.importObject("scan.pdf", "....")
+	file := f.hosts[0].startWrite("scan.pdf", os.O_RDWR, "1")
+	f.putObject("scan.pdf", "object")
+	require.NoError(t, file.Sync())
+	f.waitForTree(tree{"scan.pdf": "object", "scan.conflict.pdf": "1..."})
+	require.NoError(t, errors.Join(file.WriteAll([]byte("2")), file.Sync()))
+	f.waitForTree(tree{"scan.pdf": "object", "scan.conflict.pdf": "12.."})
+
+	require.NoError(t, file.Lock(exclusiveFlock))
+	requireHandleContent(t, file, "object")
+	require.NoError(t, errors.Join(file.WriteRange(0, []byte("O")), file.Close()))
+	f.waitForTree(tree{"scan.pdf": "Object", "scan.conflict.pdf": "12.."})
+}
+
 func TestConflictCopyOfLongestNameFitsTheLimit(t *testing.T) {
 	f := useSharedCluster(t)
 	name := "n" + strings.Repeat("é", 125) + ".pdf"

@@ -156,13 +156,25 @@ func (r *run) startClients(info *devcluster.Info) error {
 	return err
 }
 
-// applyLoad returns once every fault is repaired and every operation has returned.
+// applyLoad returns once every fault is repaired and every operation has returned. Clients that
+// are still blocked after ConvergenceTimeout are stopped, which fails the later service probe.
 func (r *run) applyLoad(ctx context.Context) error {
 	schedule, cancel := context.WithTimeout(ctx, r.Duration)
 	defer cancel()
 	var group sync.WaitGroup
-	defer group.Wait()
 	group.Go(func() { r.clients.Run(schedule) })
+	err := r.injectFaults(ctx, schedule)
+	if err != nil {
+		cancel()
+		r.clients.Stop()
+	}
+	<-schedule.Done()
+	defer time.AfterFunc(r.ConvergenceTimeout, r.clients.Stop).Stop()
+	group.Wait()
+	return err
+}
+
+func (r *run) injectFaults(ctx, schedule context.Context) error {
 	if r.cluster == nil {
 		r.recorder.RecordFault(history.Fault{Name: "external", End: r.recorder.Now() + r.Duration})
 		return nil
@@ -171,12 +183,7 @@ func (r *run) applyLoad(ctx context.Context) error {
 		Seed: r.Seed, Cluster: r.cluster, Recorder: r.recorder, Kinds: r.Faults, Interval: r.FaultInterval,
 		ClockDirectory: r.getClockDirectory(), RunWithUnsavedWrite: r.clients.RunWithUnsavedWrite,
 	})
-	err := r.injector.Run(ctx, schedule)
-	if err != nil {
-		cancel()
-		r.clients.Stop()
-	}
-	return err
+	return r.injector.Run(ctx, schedule)
 }
 
 // waitForConvergence reads both sides until they pass the checks of the final state. The last
