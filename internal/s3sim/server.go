@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"strings"
@@ -64,7 +65,7 @@ func NewServer(node *shard.Node, config Config) (server *Server, err error) {
 	injector := fault.NewInjector(server.getFaults, func() int { return node.Router().Topology().CountActiveNodes() })
 	server.s3 = s3api.Handler{
 		Region: config.Region, Verifier: verifier, Injector: injector,
-		Backend: backend.New(node, server.chunks), Catalog: backend.NewCatalog(node, server.announceRevision),
+		Backend: backend.New(node, server.chunks, server.choosePackShard), Catalog: backend.NewCatalog(node, server.announceRevision),
 	}
 	server.sqs = sqsapi.Handler{
 		Region: config.Region, Bucket: config.Bucket, Queue: config.Queue, Verifier: verifier, Injector: injector,
@@ -79,6 +80,14 @@ func (s *Server) getFaults() *control.Faults {
 		return faults
 	}
 	return &s.profile
+}
+
+// choosePackShard prefers a shard that this node leads, which saves one transfer of the pack.
+func (s *Server) choosePackShard() machine.ShardID {
+	if leaders := s.node.ListLeaders(); len(leaders) > 0 {
+		return leaders[rand.IntN(len(leaders))].Shard
+	}
+	return machine.ShardID(rand.IntN(s.node.ShardCount()) + 1)
 }
 
 // Listen opens a TCP listener that other nodes on this machine can share. The kernel spreads

@@ -30,8 +30,9 @@ type directoryKey struct {
 
 // Backend is safe for concurrent use. Calls can wait until Run is running.
 type Backend struct {
-	caller machine.Caller
-	chunks Chunks
+	caller       machine.Caller
+	chunks       Chunks
+	getPackShard func() machine.ShardID
 	// queues is indexed by shard id minus 1.
 	queues []chan []*submission
 	writes *intake[*submission]
@@ -45,10 +46,11 @@ type Backend struct {
 	splits        *otter.Cache[directoryKey, *objects.Directory]
 }
 
-// New returns a Backend for the shards of caller.
-func New(caller machine.Caller, chunks Chunks) *Backend {
+// New returns a Backend for the shards of caller. getPackShard selects the shard of each pack.
+func New(caller machine.Caller, chunks Chunks, getPackShard func() machine.ShardID) *Backend {
 	backend := &Backend{
 		caller:        caller,
+		getPackShard:  getPackShard,
 		chunks:        chunks,
 		writes:        newIntake[*submission](maxWriteDelay),
 		reads:         newIntake[*lookup](maxReadDelay),

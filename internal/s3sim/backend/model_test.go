@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"duplexfs.dev/duplexfs/internal/chunkref"
 	"duplexfs.dev/duplexfs/internal/machine"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3error"
@@ -38,6 +39,7 @@ func (c *repeatingCaller) Call(ctx context.Context, shard machine.ShardID, id ma
 func newCaller() *repeatingCaller {
 	registry := machine.NewRegistry()
 	objects.Register(registry)
+	chunkref.Register(registry)
 	return &repeatingCaller{Simulator: machine.NewSimulator(registry, shardCount), callCounts: map[machine.ShardID]int{}}
 }
 
@@ -48,7 +50,7 @@ type testContext interface {
 }
 
 func startBackend(t testContext, caller machine.Caller) *Backend {
-	backend := New(caller, nil)
+	backend := New(caller, &memoryChunks{caller: caller}, func() machine.ShardID { return 1 })
 	var running sync.WaitGroup
 	ctx := t.Context()
 	running.Go(func() { backend.Run(ctx) })

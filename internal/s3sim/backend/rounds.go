@@ -71,7 +71,7 @@ func (b *Backend) packBodies(ctx context.Context, round []*submission) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, packTimeout)
 	defer cancel()
-	ref, err := b.chunks.Write(ctx, round[0].shard, bytes.Join(bodies, nil))
+	ref, err := b.chunks.Write(ctx, b.getPackShard(), bytes.Join(bodies, nil))
 	if err != nil {
 		return
 	}
