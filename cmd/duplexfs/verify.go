@@ -53,6 +53,7 @@ Faults:
 	flags.DurationVar(&options.ThinkTime, "think-time", 40*time.Millisecond, "mean delay of each client between its actions")
 	flags.DurationVar(&options.ConvergenceTimeout, "convergence-timeout", check.ConvergenceLimit, "time that both sides have to converge after the load")
 	flags.BoolVar(&options.RequireNoErrors, "require-no-errors", false, "treat each failed file operation as a violation")
+	flags.BoolVar(&options.IsStrict, "strict", false, "use mounts with --consistency=strict, and check P4 across both sides")
 	flags.StringVar(&options.OutputDirectory, "dir", os.TempDir(), "directory for clusters, and for the history and logs of failed runs")
 	flags.BoolVar(&options.isJSON, "json", false, "print one JSON line per run, and the totals on the last line")
 	flags.StringVar(&options.clusterPath, "cluster", "", "cluster.json of an existing cluster whose mounts are on this machine")
@@ -61,7 +62,9 @@ Faults:
 	flags.IntVar(&options.Cluster.Gateways, "gateways", 3, "number of gateways")
 	flags.IntVar(&options.Cluster.Stores, "stores", 3, "number of store nodes")
 	flags.IntVar(&options.Cluster.Hosts, "hosts", 3, "number of mounts")
-	for _, name := range []string{"faults", "fault-interval", "gateways", "stores", "hosts"} {
+	flags.StringArrayVar(&options.Cluster.GatewayArgs, "gateway-arg", nil, "extra argument for each gateway (repeatable)")
+	flags.StringArrayVar(&options.Cluster.MountArgs, "mount-arg", nil, "extra argument for each mount (repeatable)")
+	for _, name := range []string{"gateway-arg", "mount-arg", "faults", "fault-interval", "gateways", "stores", "hosts"} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}
 	command.AddCommand(&cobra.Command{

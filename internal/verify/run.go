@@ -36,6 +36,8 @@ type Config struct {
 	ConvergenceTimeout time.Duration
 	// RequireNoErrors makes each failed file operation a violation.
 	RequireNoErrors bool
+	// IsStrict selects mounts with --consistency=strict, and checks P4 across both sides.
+	IsStrict bool
 	// OutputDirectory receives a subdirectory for each run, which is kept if the run fails.
 	OutputDirectory string
 
@@ -86,6 +88,9 @@ func (r *run) executeInDirectory(ctx context.Context) (err error) {
 	config := r.Cluster
 	config.Directory, config.FaultInjection = r.report.Directory, true
 	config.Env = append([]string{testbuild.ClockVariable + "=" + r.getClockDirectory()}, config.Env...)
+	if r.IsStrict {
+		config.MountArgs = append([]string{"--consistency=strict"}, config.MountArgs...)
+	}
 	if err := os.Mkdir(r.getClockDirectory(), 0o700); err != nil {
 		return err
 	}
@@ -128,6 +133,7 @@ func (r *run) checkCluster(ctx context.Context, info *devcluster.Info) error {
 	if err != nil {
 		return err
 	}
+	record.IsStrict = r.IsStrict
 	r.report.summarizeChecks(record)
 	if r.report.IsSuccessful() {
 		return nil

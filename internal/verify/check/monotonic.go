@@ -16,11 +16,11 @@ type observation struct {
 
 func (o *observation) isReadAfter(other *observation) bool { return other.first.Return < o.last.Call }
 
-func (c *checker) collectObservations(document *document, side history.Side) []*observation {
+func (c *checker) collectObservations(reads []*history.Operation) []*observation {
 	var observations []*observation
 	byValue := map[payload.WriteID]*observation{}
-	for _, read := range document.reads {
-		if read.Side != side || c.writes[read.Value] == nil {
+	for _, read := range reads {
+		if c.writes[read.Value] == nil {
 			continue
 		}
 		current := byValue[read.Value]
@@ -38,14 +38,17 @@ func (c *checker) collectObservations(document *document, side history.Side) []*
 }
 
 // checkMonotonicReads checks P4. All clients of one side count as one reader, because the promise
-// holds across hosts.
+// holds across hosts. With strict mounts, so do the clients of both sides together.
 func (c *checker) checkMonotonicReads(document *document) {
 	c.result.CheckCounts[MonotonicReads] += len(document.reads)
-	for _, side := range []history.Side{history.File, history.Object} {
-		observations := c.collectObservations(document, side)
+	for _, isObjectReader := range []bool{false, true} {
+		reads := filterOperations(document.reads, func(read *history.Operation) bool {
+			return isObjectReader == (read.Side == history.Object && !c.IsStrict)
+		})
+		observations := c.collectObservations(reads)
 		c.checkObservationOrder(document, observations)
-		for _, read := range document.reads {
-			if read.Side == side && (read.Value == history.Absent || read.Value == history.Empty) {
+		for _, read := range reads {
+			if read.Value == history.Absent || read.Value == history.Empty {
 				c.checkAbsence(document, read, observations)
 			}
 		}

@@ -30,6 +30,7 @@ const (
 	Delete Kind = "delete"
 	Rename Kind = "rename"
 	Mkdir  Kind = "mkdir"
+	Rmdir  Kind = "rmdir"
 	// Lock spans one lock from its request to its release.
 	Lock Kind = "lock"
 )
@@ -206,5 +207,7 @@ func (s *State) GetObjects() map[string]payload.Content {
 type History struct {
 	Operations []*Operation `json:"operations"`
 	Faults     []Fault      `json:"faults"`
-	Final      State        `json:"final"`
+	// IsStrict is set if the mounts use --consistency=strict.
+	IsStrict bool  `json:"is_strict"`
+	Final    State `json:"final"`
 }

@@ -20,6 +20,8 @@ type target struct {
 	recordIndex    int
 	// size fixes the size of a write. With 0 it is random.
 	size int
+	// temporaryDirectory holds the temporary file of a replacement. The default is the directory of path.
+	temporaryDirectory string
 }
 
 func newTarget(path string) target { return target{document: path, path: path} }

@@ -1,8 +1,11 @@
 package workload
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -68,7 +71,7 @@ func (c *fileClient) writeDocument(target target, method history.Method, beforeS
 	case history.AppendRecord:
 		flags = unix.O_WRONLY | unix.O_APPEND
 	case history.Replace:
-		path = fmt.Sprintf("%s.tmp%d", target.path, operation.Value)
+		path = fmt.Sprintf("%s/%s.tmp%d", cmp.Or(target.temporaryDirectory, filepath.Dir(path)), filepath.Base(path), operation.Value)
 	}
 	file, err := c.agent.Open(path, flags)
 	if isExcluded := (errors.Is(err, unix.ENOENT) && flags&unix.O_CREAT == 0) || (errors.Is(err, unix.EEXIST) && method == history.Create); isExcluded &&
@@ -124,17 +127,27 @@ func overwriteContent(file *fileagent.File, data []byte) error {
 // deleteDocument returns nil if the file is absent.
 func (c *fileClient) deleteDocument(target target) *history.Operation {
 	operation := c.startOperation(history.Delete, target)
-	err := c.agent.Unlink(target.path)
-	if errors.Is(err, unix.ENOENT) {
+	return c.finishUnlessExpected(operation, c.agent.Unlink(target.path), unix.ENOENT)
+}
+
+// renamePath returns nil if the rename fails with one of expectedErrors.
+func (c *fileClient) renamePath(oldPath, newPath string, expectedErrors ...error) *history.Operation {
+	operation := c.startOperation(history.Rename, newTarget(oldPath))
+	operation.NewPath = newPath
+	return c.finishUnlessExpected(operation, c.agent.Rename(oldPath, newPath), expectedErrors...)
+}
+
+// removeDirectory returns nil if an object client has added to the directory or removed it.
+func (c *fileClient) removeDirectory(path string) *history.Operation {
+	operation := c.startOperation(history.Rmdir, newTarget(path))
+	return c.finishUnlessExpected(operation, c.agent.Rmdir(path), unix.ENOTEMPTY, unix.ENOENT)
+}
+
+func (c *fileClient) finishUnlessExpected(operation *history.Operation, err error, expectedErrors ...error) *history.Operation {
+	if slices.ContainsFunc(expectedErrors, func(expected error) bool { return errors.Is(err, expected) }) {
 		return nil
 	}
 	return c.finishOperation(operation, err)
-}
-
-func (c *fileClient) renamePath(oldPath, newPath string) *history.Operation {
-	operation := c.startOperation(history.Rename, newTarget(oldPath))
-	operation.NewPath = newPath
-	return c.finishOperation(operation, c.agent.Rename(oldPath, newPath))
 }
 
 func (c *fileClient) createDirectory(path string) *history.Operation {

@@ -85,6 +85,7 @@ func (g *clientGroup) runRace() {
 	scenario := g.drawRace()
 	g.scenarioCount++
 	target := newTarget(fmt.Sprintf("race/d%d/%s-%d.dat", g.scenarioCount%raceDirectoryCount, g.name, g.scenarioCount))
+	target.temporaryDirectory = chooseElement(g.files[0].random, "", "race")
 	runStep := func(clientIndex int, kind mutationKind) {
 		mutation := g.runMutation(clientIndex, kind, target, g.files[clientIndex].delaySave)
 		if scenario.waitsForVisibility {

@@ -57,6 +57,7 @@ func (g *clientGroup) runTree() {
 			return
 		}
 	}
+	chooseElement(owner.random, t.removeSubdirectory, t.renameIntoEachOther, t.renameObjectPrefix, t.renameOpenFile)()
 }
 
 func (t *tree) populateDirectory(fileCount int) bool {
