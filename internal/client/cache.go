@@ -21,6 +21,8 @@ type cacheKey struct {
 type cacheEntry struct {
 	key       cacheKey
 	byteCount int64
+	// streamedBytes counts the bytes that sequential reads have taken. Guarded by cache.mutex.
+	streamedBytes int
 	// loaded is closed once data or err is set.
 	loaded chan struct{}
 	data   []byte
@@ -67,6 +69,18 @@ func (c *cache) finishBlock(entry *cacheEntry, data []byte, err error) {
 	}
 	entry.data, entry.err = data, err
 	close(entry.loaded)
+}
+
+// recordStreamed makes a block the next to be evicted once a stream has passed it. Otherwise it
+// would outlive the blocks that were prefetched for that stream.
+func (c *cache) recordStreamed(entry *cacheEntry, byteCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry.streamedBytes += byteCount
+	if element := c.elements[entry.key]; element != nil && entry.streamedBytes >= len(entry.data) {
+		entry.streamedBytes = 0
+		c.recency.MoveToBack(element)
+	}
 }
 
 func (c *cache) findEntry(key cacheKey) *cacheEntry {

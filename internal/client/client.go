@@ -18,6 +18,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster"
 	"duplexfs.dev/duplexfs/internal/dirlease"
 	"duplexfs.dev/duplexfs/internal/keymap"
+	"duplexfs.dev/duplexfs/internal/machine"
 	"duplexfs.dev/duplexfs/internal/model"
 	"duplexfs.dev/duplexfs/internal/pki"
 	"duplexfs.dev/duplexfs/internal/protocol"
@@ -72,6 +73,7 @@ type Client struct {
 	uploadSlots    chan struct{}
 	prefetchSlots  chan struct{}
 	bufferedBytes  atomic.Int64
+	streams        streamCounter
 
 	mutex     sync.Mutex
 	files     map[model.InodeID]*file
@@ -194,6 +196,12 @@ func (c *Client) getContext() context.Context {
 // call sends a protocol.Routed request to the leader of its shard.
 func call[Request, Response any](ctx context.Context, c *Client, method rpc.Method[Request, Response], request *Request) (*Response, error) {
 	return cluster.CallShard(ctx, c.router, any(request).(protocol.Routed).GetShard(), method, request)
+}
+
+// spreadShard returns the shard whose leader transfers one stripe of a file, so that a large file
+// uses several gateways and connections. Stripe 0 stays at home.
+func (c *Client) spreadShard(home machine.ShardID, stripe uint64) machine.ShardID {
+	return machine.ShardID(1 + (uint64(home)-1+stripe)%uint64(c.router.ShardCount()))
 }
 
 // isOutcomeUnknown reports whether a mutation that failed with err may have been applied.

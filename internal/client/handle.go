@@ -51,6 +51,8 @@ type Handle struct {
 	// isProvisional means that the bare create or truncation is durable. Guarded by operation.
 	isProvisional bool
 	uploads       sync.WaitGroup
+	// streamedCount counts the full segments that were uploaded. Guarded by operation.
+	streamedCount uint64
 
 	// The remaining fields are guarded by file.mutex.
 	draft

@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"sync"
+	"time"
 
+	"duplexfs.dev/duplexfs/internal/chunkref"
 	"duplexfs.dev/duplexfs/internal/cluster"
 	"duplexfs.dev/duplexfs/internal/model"
 	"duplexfs.dev/duplexfs/internal/protocol"
@@ -14,7 +17,7 @@ const (
 	// Sequential reads fetch large blocks, and random reads small ones.
 	largeBlockBytes  = 1 << 20
 	smallBlockBytes  = 64 << 10
-	maxPrefetchCount = 16
+	maxPrefetchCount = 64
 	// Blocks of at least minBulkBytes use the bulk connections, where they delay no lookup.
 	minBulkBytes = 256 << 10
 )
@@ -24,6 +27,32 @@ type readAhead struct {
 	runStart       uint64
 	nextOffset     uint64
 	prefetchOffset uint64
+	// countedSecond is when streamCounter last counted this reader.
+	countedSecond int64
+}
+
+// streamCounter estimates how many large files are being read, so that their windows fit the cache together.
+type streamCounter struct {
+	mutex                sync.Mutex
+	second               int64
+	count, previousCount uint64
+}
+
+func (s *streamCounter) countStream(stream *readAhead) uint64 {
+	second := time.Now().Unix()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if second != s.second {
+		if s.previousCount = 0; second == s.second+1 {
+			s.previousCount = s.count
+		}
+		s.second, s.count = second, 0
+	}
+	if stream.countedSecond != second {
+		stream.countedSecond = second
+		s.count++
+	}
+	return max(s.count, s.previousCount, 1)
 }
 
 // recordRead returns the range to prefetch after a read of [start, end).
@@ -72,7 +101,10 @@ func (h *Handle) readContent(buffer []byte, offset uint64) (int, error) {
 		file.mutex.Unlock()
 		return 0, nil
 	}
-	maxWindow := uint64(min(maxPrefetchCount*largeBlockBytes, c.config.CacheBytes/2))
+	maxWindow := uint64(min(maxPrefetchCount*largeBlockBytes, c.config.CacheBytes*3/4))
+	if size > 2*largeBlockBytes {
+		maxWindow /= c.streams.countStream(&h.readAhead)
+	}
 	isSequential, prefetchStart, prefetchEnd := h.readAhead.recordRead(offset, end, maxWindow)
 	parts, upcoming := file.resolveSegments(extents.Clip(offset, end)), file.resolveSegments(extents.Clip(prefetchStart, prefetchEnd))
 	reader := blockReader{client: c, file: h.getSaveTarget(), isSequential: isSequential}
@@ -133,6 +165,9 @@ func (r blockReader) copyExtent(target []byte, extent *model.Extent) error {
 			return block.err
 		}
 		byteCount := copy(target, block.data[sourceOffset-block.key.offset:])
+		if r.isSequential && len(block.data) == largeBlockBytes {
+			r.client.cache.recordStreamed(block, byteCount)
+		}
 		target, sourceOffset = target[byteCount:], sourceOffset+uint64(byteCount)
 	}
 	return nil
@@ -170,8 +205,12 @@ func (r blockReader) loadBlock(ctx context.Context, block *cacheEntry, extent *m
 	request := &protocol.ReadExtentRequest{
 		File: r.file, Extent: model.Extent{Length: key.length, Chunk: extent.Chunk, Object: extent.Object, SourceOffset: key.offset},
 	}
+	stripe := key.offset / chunkref.MaxSize
+	if extent.Chunk != nil && extent.Chunk.Size == chunkref.MaxSize {
+		stripe = extent.Offset / chunkref.MaxSize // the gateway that a sequential writer sent it to
+	}
 	var data []byte
-	reply, err := cluster.CallShard(ctx, router, request.GetShard(), protocol.ReadExtent, request)
+	reply, err := cluster.CallShard(ctx, router, r.client.spreadShard(request.GetShard(), stripe), protocol.ReadExtent, request)
 	if err == nil {
 		if data = reply.Data; uint64(len(data)) != key.length {
 			err = status.Errorf(status.DataLoss, "a read of %d bytes returned %d", key.length, len(data))

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"log/slog"
+	"os"
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/model"
@@ -11,12 +12,18 @@ import (
 )
 
 const (
-	// maxInlineSaveBytes is the largest save that travels inside its command.
-	maxInlineSaveBytes = model.MaxInlineBytes
 	// A handle whose base has grown beyond these limits asks for the gateway's shorter description.
 	maxBaseInlineBytes = 4 * model.MaxInlineBytes
 	maxBaseExtentCount = 1024
 )
+
+// maxInlineSaveBytes is the largest save that travels inside its command.
+var maxInlineSaveBytes = func() int {
+	if os.Getenv("DUPLEXFS_MOUNT_EXPERIMENT") == "no-inline" {
+		return 0
+	}
+	return model.MaxInlineBytes
+}()
 
 // Save publishes the unsaved changes atomically. It is fsync.
 func (h *Handle) Save() error { return h.saveChanges(h.client.getContext()) }
@@ -77,9 +84,8 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *model.Lock) (isUnlock
 
 // prepareSave uploads what cannot travel inline. It returns nil if there is nothing to publish.
 func (h *Handle) prepareSave(ctx context.Context, inlineLimit int, needsBase bool) (*protocol.SaveRequest, error) {
-	request := h.newSaveRequest(needsBase)
-	if request == nil || request.Writes.CountInlineBytes() <= inlineLimit && !slices.ContainsFunc(request.Writes, isChunkExtent) {
-		return request, nil
+	if h.canSaveInline(inlineLimit) {
+		return h.newSaveRequest(needsBase), nil
 	}
 	if err := h.uploadSegment(ctx); err != nil {
 		return nil, err
@@ -91,7 +97,17 @@ func (h *Handle) prepareSave(ctx context.Context, inlineLimit int, needsBase boo
 	return h.newSaveRequest(needsBase), nil
 }
 
-func isChunkExtent(extent model.Extent) bool { return extent.Chunk != nil }
+// canSaveInline reports whether the unsaved bytes are all in the open segment, and at most limit.
+func (h *Handle) canSaveInline(limit int) bool {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	for _, write := range h.listWrites() {
+		if limit -= int(write.Length); limit < 0 || h.openSegment == nil || write.Chunk != &h.openSegment.ref {
+			return h.isDiscarded
+		}
+	}
+	return true
+}
 
 func (h *Handle) newSaveRequest(needsBase bool) *protocol.SaveRequest {
 	h.file.mutex.Lock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/chunkref"
@@ -20,10 +21,12 @@ const (
 	MaxFileSize = 5 << 40
 
 	appendSaveDelay = 5 * time.Second
-	maxUploadCount  = 4
+	maxUploadCount  = 8
 	// Above maxBufferedBytes in all open segments, a segment is uploaded once it has minSegmentBytes.
 	maxBufferedBytes = 8 << 20
 	minSegmentBytes  = 256 << 10
+	// A segment that outgrows maxGrownSegmentBytes moves to a recycled buffer of the full size.
+	maxGrownSegmentBytes = 512 << 10
 	// A draft with more than maxExtentCount extents rewrites its densest compactedExtentCount.
 	maxExtentCount       = 32768
 	compactedExtentCount = 1024
@@ -40,7 +43,13 @@ type segment struct {
 	ref chunkref.Ref
 	// Invariant: data is only appended to, so slices of it never change.
 	data []byte
+	// isShared means that a slice of data may be in use, so its buffer cannot be recycled.
+	isShared bool
 }
+
+type segmentBuffer = [chunkref.MaxSize]byte
+
+var segmentBuffers = sync.Pool{New: func() any { return new(segmentBuffer) }}
 
 // WriteAt adds data to the unsaved changes.
 func (h *Handle) WriteAt(owner Owner, data []byte, offset uint64) error {
@@ -159,9 +168,6 @@ func (h *Handle) appendToSegment(data []byte, offset uint64) (byteCount int, isF
 	open := h.openSegment
 	if open == nil {
 		open = &segment{}
-		if h.isStreaming {
-			open.data = make([]byte, 0, chunkref.MaxSize)
-		}
 		if file.segments == nil {
 			file.segments = map[*chunkref.Ref]*segment{}
 		}
@@ -171,6 +177,9 @@ func (h *Handle) appendToSegment(data []byte, offset uint64) (byteCount int, isF
 	write := model.Extent{Offset: offset, Length: uint64(byteCount), Chunk: &open.ref, SourceOffset: uint64(len(open.data))}
 	if offset == AppendOffset {
 		write.Offset = h.size
+	}
+	if cap(open.data) < chunkref.MaxSize && (h.isStreaming || len(open.data)+byteCount > maxGrownSegmentBytes) {
+		open.data = append(segmentBuffers.Get().(*segmentBuffer)[:0], open.data...)
 	}
 	open.data = append(open.data, data[:byteCount]...)
 	h.addWrite(write, offset == AppendOffset)
@@ -200,9 +209,13 @@ func (h *Handle) uploadSegment(ctx context.Context) error {
 	file.mutex.Lock()
 	h.closeSegment()
 	file.mutex.Unlock()
+	stripe := h.streamedCount
+	if len(uploaded.data) == chunkref.MaxSize {
+		h.streamedCount++
+	}
 	h.uploads.Go(func() {
 		request := &protocol.WriteChunkRequest{Directory: directory, Data: uploaded.data}
-		ref, err := cluster.CallShard(c.getContext(), c.router.Bulk(), request.GetShard(), protocol.WriteChunk, request)
+		ref, err := cluster.CallShard(c.getContext(), c.router.Bulk(), c.spreadShard(request.GetShard(), stripe), protocol.WriteChunk, request)
 		if needsSlot {
 			<-c.uploadSlots
 		}
@@ -212,6 +225,9 @@ func (h *Handle) uploadSegment(ctx context.Context) error {
 			uploaded.ref = *ref
 		}
 		delete(file.segments, &uploaded.ref)
+		if err == nil && !uploaded.isShared && cap(uploaded.data) == chunkref.MaxSize {
+			segmentBuffers.Put((*segmentBuffer)(uploaded.data[:chunkref.MaxSize]))
+		}
 		uploaded.data = nil // Extents keep the segment reachable through ref.
 	})
 	return nil
@@ -240,6 +256,7 @@ func (f *file) resolveSegments(extents model.Extents) model.Extents {
 	for index := range extents {
 		if extent := &extents[index]; extent.Chunk != nil {
 			if buffered := f.segments[extent.Chunk]; buffered != nil {
+				buffered.isShared = true
 				extent.Data, extent.Chunk, extent.SourceOffset = buffered.data[extent.SourceOffset:][:extent.Length], nil, 0
 			}
 		}

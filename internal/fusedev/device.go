@@ -24,6 +24,7 @@ const (
 
 	headerRoomBytes    = 512
 	smallBufferBytes   = 8 << 10
+	mediumBufferBytes  = 128<<10 + headerRoomBytes
 	largeBufferBytes   = MaxTransferBytes + headerRoomBytes
 	maxIdleWorkerCount = 32
 	lateReplyDelay     = 80 * time.Millisecond
@@ -45,8 +46,9 @@ const (
 )
 
 var (
-	smallBuffers = newBufferPool(smallBufferBytes)
-	largeBuffers = newBufferPool(largeBufferBytes)
+	smallBuffers  = newBufferPool(smallBufferBytes)
+	mediumBuffers = newBufferPool(mediumBufferBytes)
+	largeBuffers  = newBufferPool(largeBufferBytes)
 )
 
 type buffer struct {
@@ -62,8 +64,10 @@ func newBufferPool(byteCount int) *sync.Pool {
 
 func takeBuffer(byteCount int) *buffer {
 	pool := smallBuffers
-	if byteCount > smallBufferBytes {
+	if byteCount > mediumBufferBytes {
 		pool = largeBuffers
+	} else if byteCount > smallBufferBytes {
+		pool = mediumBuffers
 	}
 	taken := pool.Get().(*buffer)
 	taken.bytes = taken.bytes[:byteCount]
@@ -136,7 +140,7 @@ func (d *Device) Serve(ctx context.Context, fileSystem fuse.RawFileSystem, optio
 // for the next one.
 func (d *Device) dispatchRequest(input *buffer, byteCount int) *buffer {
 	request := input
-	if byteCount > smallBufferBytes {
+	if byteCount > mediumBufferBytes/2 {
 		request.bytes, input = input.bytes[:byteCount], takeBuffer(largeBufferBytes)
 	} else {
 		request = takeBuffer(byteCount)
@@ -147,6 +151,9 @@ func (d *Device) dispatchRequest(input *buffer, byteCount int) *buffer {
 		clear(request.bytes[byteCount:smallBufferBytes]) // an older kernel sends fewer fields
 		d.capabilities = viewRequest[fuse.InitIn](request).Flags64()
 		d.answerRequest(request)
+		if !IsExperiment("short-read-ahead") {
+			raiseReadAhead(d.directory) // the reply to INIT would lower it again
+		}
 	case opcodeForget, opcodeBatchForget, opcodeRelease, opcodeReleaseDir:
 		d.answerRequest(request)
 	default:
@@ -214,9 +221,13 @@ func getPayloadLimit(request *buffer) int {
 	return 0
 }
 
-// writeNonblocking drops the error, which means that the caller, the node or the mount is gone.
-func (d *Device) writeNonblocking(message []byte) {
-	_ = d.conn.Control(func(descriptor uintptr) { _, _ = transferNonblocking(unix.SYS_WRITE, descriptor, message) })
+// writeNonblocking fails if the caller, the node or the mount is gone.
+func (d *Device) writeNonblocking(message []byte) (isWritten bool) {
+	_ = d.conn.Control(func(descriptor uintptr) {
+		_, err := transferNonblocking(unix.SYS_WRITE, descriptor, message)
+		isWritten = err == nil
+	})
+	return isWritten
 }
 
 // transferNonblocking bypasses the scheduler, which would wake its monitor thread in an idle process.

@@ -129,6 +129,15 @@ func mountWithHelper(directory string, options Options) (int, error) {
 	return 0, fmt.Errorf("%s sent no descriptor", fusermountProgram)
 }
 
+// raiseReadAhead lets the kernel send this mount full-sized READs instead of 128 KiB ones. Only root can.
+func raiseReadAhead(directory string) {
+	mounts, _ := mountinfo.GetMounts(mountinfo.SingleEntryFilter(directory))
+	if len(mounts) > 0 && mounts[0].FSType == "fuse."+subtype {
+		path := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", mounts[0].Major, mounts[0].Minor)
+		_ = os.WriteFile(path, fmt.Append(nil, 2*MaxTransferBytes>>10), 0)
+	}
+}
+
 func runHelper(helper *exec.Cmd) error {
 	if output, err := helper.CombinedOutput(); err != nil {
 		return fmt.Errorf("%s (package fuse3): %w: %s", fusermountProgram, err, bytes.TrimSpace(output))

@@ -24,6 +24,17 @@ func (d *Device) InvalidatePages(node uint64) {
 	_ = d.sendNotification(fuse.NOTIFY_INVAL_INODE, viewBytes(&fuse.NotifyInvalInodeOut{Ino: node}), nil)
 }
 
+// StorePages puts the whole content of an unused node in the page cache. fill produces its
+// byteCount bytes, at most MaxTransferBytes. The result is false if fill or the kernel refused.
+func (d *Device) StorePages(node uint64, byteCount int, fill func([]byte) bool) bool {
+	body := viewBytes(&fuse.NotifyStoreOut{Nodeid: node, Size: uint32(byteCount)})
+	message := takeBuffer(int(outHeaderBytes) + len(body) + byteCount)
+	defer message.recycle()
+	header := viewBytes(&fuse.OutHeader{Length: uint32(len(message.bytes)), Status: -fuse.NOTIFY_STORE_CACHE})
+	prefix := append(append(message.bytes[:0], header...), body...)
+	return fill(message.bytes[len(prefix):]) && d.writeNonblocking(message.bytes)
+}
+
 // ExpireEntry makes the kernel look name up again. It waits for the operations in parent.
 func (d *Device) ExpireEntry(parent uint64, name string) {
 	d.notifyEntry(parent, name, fuse.EXPIRE_ONLY)

@@ -10,6 +10,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/client"
 	"duplexfs.dev/duplexfs/internal/clock"
+	"duplexfs.dev/duplexfs/internal/fusedev"
 	"duplexfs.dev/duplexfs/internal/model"
 	"duplexfs.dev/duplexfs/internal/process"
 	"duplexfs.dev/duplexfs/internal/sabotage"
@@ -20,6 +21,7 @@ const (
 	statusStale = fuse.Status(syscall.ESTALE)
 	// openFlagExecute is the kernel's FMODE_EXEC.
 	openFlagExecute = 0x20
+	maxStoredBytes  = 128 << 10
 	// retryLifetime bounds the record of a retry that failed without another request.
 	retryLifetime = 10 * time.Minute
 )
@@ -83,6 +85,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 
 	fs.mutex.Unlock()
 	handle, err := fs.openHandle(input, &before, options, isShared)
+	isStored := err == nil && before.useCount == 1 && !options.Write && fs.storeSmallFile(&before, handle)
 	fs.mutex.Lock()
 
 	if code := fs.convertError(err); !code.Ok() {
@@ -91,8 +94,22 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 		}
 		return code
 	}
-	fs.addDescription(target, handle, input.Flags, out)
+	if fs.addDescription(target, handle, input.Flags, out); isStored {
+		target.hasPages, out.OpenFlags = true, out.OpenFlags|fuse.FOPEN_KEEP_CACHE
+	}
 	return fuse.OK
+}
+
+// storeSmallFile spares the first read of a small file its round trip. That read reports any error.
+func (fs *fileSystem) storeSmallFile(target *node, handle *client.Handle) bool {
+	stat := handle.GetStat()
+	if stat.Size == 0 || stat.Size > maxStoredBytes || target.hasPages && hasSameContent(stat, target.stat) || fusedev.IsExperiment("no-store") {
+		return false
+	}
+	return fs.device.StorePages(target.id, int(stat.Size), func(content []byte) bool {
+		byteCount, _ := handle.ReadAt(content, 0)
+		return byteCount == len(content)
+	})
 }
 
 func (fs *fileSystem) openHandle(input *fuse.OpenIn, target *node, options client.OpenOptions, isShared bool) (handle *client.Handle, err error) {
@@ -130,7 +147,7 @@ func (fs *fileSystem) addDescription(target *node, handle *client.Handle, flags 
 	}
 	// Direct writes name their process. Cached O_SYNC writes are followed by one FSYNC, however large.
 	canMapDirect := flags&syscall.O_ACCMODE == syscall.O_WRONLY || fs.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
-	isDirect := writes && flags&syscall.O_DSYNC == 0 && canMapDirect || handle != target.handle || sabotage.IsDisabled(sabotage.SnapshotReads)
+	isDirect := writes && flags&syscall.O_DSYNC == 0 && canMapDirect || handle != target.handle || sabotage.IsDisabled(sabotage.SnapshotReads) || fusedev.IsExperiment("direct")
 	if isDirect {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
