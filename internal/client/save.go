@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"log/slog"
-	"os"
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/model"
@@ -16,14 +15,6 @@ const (
 	maxBaseInlineBytes = 4 * model.MaxInlineBytes
 	maxBaseExtentCount = 1024
 )
-
-// maxInlineSaveBytes is the largest save that travels inside its command.
-var maxInlineSaveBytes = func() int {
-	if os.Getenv("DUPLEXFS_MOUNT_EXPERIMENT") == "no-inline" {
-		return 0
-	}
-	return model.MaxInlineBytes
-}()
 
 // Save publishes the unsaved changes atomically. It is fsync.
 func (h *Handle) Save() error { return h.saveChanges(h.client.getContext()) }
@@ -52,7 +43,7 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *model.Lock) (isUnlock
 	if err := h.prepareOperation(ctx); err != nil {
 		return false, err
 	}
-	inlineLimit, needsBase, isDirectoryGone := maxInlineSaveBytes, false, false
+	inlineLimit, needsBase, isDirectoryGone := model.MaxInlineBytes, false, false
 	for {
 		request, err := h.prepareSave(ctx, inlineLimit, needsBase)
 		if request == nil {
@@ -172,7 +163,7 @@ func (h *Handle) finishSave(request *protocol.SaveRequest, reply *protocol.FileR
 	for index := range saved.Extents {
 		if extent := &saved.Extents[index]; extent.Revision == unsavedRevision {
 			extent.Revision = saved.Stat.Revision
-			if h.openSegment != nil && len(h.openSegment.data) > maxInlineSaveBytes {
+			if h.openSegment != nil && len(h.openSegment.data) > model.MaxInlineBytes {
 				extent.Data = slices.Clone(extent.Data) // frees the overwritten bytes of the segment
 			}
 		}

@@ -151,9 +151,7 @@ func (d *Device) dispatchRequest(input *buffer, byteCount int) *buffer {
 		clear(request.bytes[byteCount:smallBufferBytes]) // an older kernel sends fewer fields
 		d.capabilities = viewRequest[fuse.InitIn](request).Flags64()
 		d.answerRequest(request)
-		if !IsExperiment("short-read-ahead") {
-			raiseReadAhead(d.directory) // the reply to INIT would lower it again
-		}
+		raiseReadAhead(d.directory) // the reply to INIT would lower it again
 	case opcodeForget, opcodeBatchForget, opcodeRelease, opcodeReleaseDir:
 		d.answerRequest(request)
 	default:

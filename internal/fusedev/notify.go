@@ -24,6 +24,11 @@ func (d *Device) InvalidatePages(node uint64) {
 	_ = d.sendNotification(fuse.NOTIFY_INVAL_INODE, viewBytes(&fuse.NotifyInvalInodeOut{Ino: node}), nil)
 }
 
+// RaiseSize sets the kernel's size of node, if that is smaller. It does not block.
+func (d *Device) RaiseSize(node, size uint64) {
+	d.writeNonblocking(encodeNotification(fuse.NOTIFY_STORE_CACHE, viewBytes(&fuse.NotifyStoreOut{Nodeid: node, Offset: size}), nil))
+}
+
 // StorePages puts the whole content of an unused node in the page cache. fill produces its
 // byteCount bytes, at most MaxTransferBytes. The result is false if fill or the kernel refused.
 func (d *Device) StorePages(node uint64, byteCount int, fill func([]byte) bool) bool {

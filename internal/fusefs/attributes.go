@@ -57,6 +57,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 		if err = target.handle.Refresh(); input.Flags()&fuse.FUSE_GETATTR_FH == 0 {
 			err = nil
 		}
+		fs.announceGrowth(&target)
 	case clock.Now()-target.replyTime > fileAttributeTimeout:
 		stat, err = fs.client.GetStat(target.getRef())
 	}
@@ -77,13 +78,16 @@ func (fs *fileSystem) replyAttributes(header *fuse.InHeader, stat *model.Stat, o
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	target, thread := fs.nodes[header.NodeId], getThread(header)
-	out.SetTimeout(fileAttributeTimeout)
+	out.SetTimeout(target.getFileTimeout())
 	switch {
 	case stat.Kind == model.KindDirectory:
 		target.stat = *stat
 		out.SetTimeout(fs.applyLease(target))
 	case target.handle != nil:
-		fs.updateFileStat(target, new(target.handle.GetStat()), thread)
+		announcedSize := target.stat.Size
+		if target.stat = target.handle.GetStat(); !target.isWritable {
+			target.stat.Size = min(target.stat.Size, announcedSize)
+		}
 	case target.useCount == 0 && stat.Kind == target.stat.Kind:
 		fs.updateFileStat(target, stat, thread)
 	}

@@ -65,7 +65,7 @@ func (fs *fileSystem) selectNode(location model.Location, stat *model.Stat, thre
 		return selected
 	case selected == nil || selected.stat.Inode != stat.Inode || selected.stat.Kind != stat.Kind:
 		selected = nil
-	case selected.useCount == 0, selected.handle != nil && hasSameContent(selected.handle.GetStat(), *stat):
+	case selected.useCount == 0, selected.isShowing(stat):
 		fs.updateFileStat(selected, stat, thread)
 	default:
 		selected = nil
@@ -75,6 +75,11 @@ func (fs *fileSystem) selectNode(location model.Location, stat *model.Stat, thre
 	}
 	fs.setEntry(location, selected)
 	return selected
+}
+
+// isShowing reports whether a lookup can return an open node without disturbing its cached reads.
+func (n *node) isShowing(stat *model.Stat) bool {
+	return n.handle != nil && hasSameContent(n.handle.GetStat(), *stat) && (n.isWritable || !n.hasChanged())
 }
 
 func hasSameContent(a, b model.Stat) bool {
@@ -89,7 +94,8 @@ func (fs *fileSystem) updateFileStat(target *node, stat *model.Stat, thread proc
 	target.hasPages = target.hasPages && (target.useCount > 0 || hasSameContent(target.stat, *stat))
 	target.stat = *stat
 	// Of two overlapping replies the kernel keeps the one that it applies first, which may be the older.
-	if thread != target.replyThread && clock.Now()-target.replyTime < maxReplyDelay {
+	if now := clock.Now(); target.useCount == 0 && thread != target.replyThread && now-target.replyTime < maxReplyDelay {
+		target.invalidationTime = now
 		fs.device.InvalidateAttributes(target.id)
 	}
 }
@@ -104,12 +110,19 @@ func (n *node) recordReply(thread process.Thread) {
 	n.replyTime, n.replyThread = now, thread
 }
 
+func (n *node) getFileTimeout() time.Duration {
+	if n.hasChanged() {
+		return 0
+	}
+	return fileAttributeTimeout
+}
+
 // fillEntry requires fs.mutex.
 func (fs *fileSystem) fillEntry(out *fuse.EntryOut, target *node, thread process.Thread) {
 	target.lookupCount++
 	target.recordReply(thread)
 	fs.recency.MoveToFront(target.element)
-	timeout := fileAttributeTimeout
+	timeout := target.getFileTimeout()
 	if target.stat.Kind == model.KindDirectory {
 		if timeout = fs.applyLease(target); fs.isEntryCacheable(target) {
 			out.SetEntryTimeout(timeout)

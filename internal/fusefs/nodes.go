@@ -29,12 +29,15 @@ type node struct {
 	// replyTime is when stat was last sent to the kernel, on clock.Now, and replyThread to whom.
 	replyTime   time.Duration
 	replyThread process.Thread
+	// invalidationTime is when the kernel last had reason to discard a reply, or 0.
+	invalidationTime time.Duration
 
 	// useCount counts a file's descriptions, including opens in progress, and the changes of a
 	// directory that this host has in flight.
 	useCount int32
 	// handle defines a file's size and pages while it is open.
 	handle       *client.Handle
+	watch        *changeWatch
 	isWritable   bool
 	isExecutable bool
 	// isContended means that several processes open the file at once, so each lookup gets a new node.

@@ -2,7 +2,6 @@ package fusefs
 
 import (
 	"maps"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/client"
 	"duplexfs.dev/duplexfs/internal/clock"
-	"duplexfs.dev/duplexfs/internal/fusedev"
 	"duplexfs.dev/duplexfs/internal/model"
 	"duplexfs.dev/duplexfs/internal/process"
 	"duplexfs.dev/duplexfs/internal/sabotage"
@@ -62,7 +60,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 		return code
 	}
 	options := newOpenOptions(header, input.Flags)
-	options.OnChange = func() { fs.device.InvalidateAttributes(id) }
+	watch := fs.watchChanges(&options)
 
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
@@ -85,7 +83,6 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 
 	fs.mutex.Unlock()
 	handle, err := fs.openHandle(input, &before, options, isShared)
-	isStored := err == nil && before.useCount == 1 && !options.Write && fs.storeSmallFile(&before, handle)
 	fs.mutex.Lock()
 
 	if code := fs.convertError(err); !code.Ok() {
@@ -94,21 +91,23 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 		}
 		return code
 	}
-	if fs.addDescription(target, handle, input.Flags, out); isStored {
-		target.hasPages, out.OpenFlags = true, out.OpenFlags|fuse.FOPEN_KEEP_CACHE
+	fs.addDescription(target, handle, watch, input.Flags, out)
+	if size := target.stat.Size; out.OpenFlags == 0 && !options.Write && !isShared && size > 0 && size <= maxStoredBytes {
+		fs.mutex.Unlock()
+		isStored := fs.storeContent(id, handle, int(size))
+		fs.mutex.Lock()
+		if isStored && !target.hasChanged() {
+			target.hasPages, out.OpenFlags = true, fuse.FOPEN_KEEP_CACHE
+		}
 	}
 	return fuse.OK
 }
 
-// storeSmallFile spares the first read of a small file its round trip. That read reports any error.
-func (fs *fileSystem) storeSmallFile(target *node, handle *client.Handle) bool {
-	stat := handle.GetStat()
-	if stat.Size == 0 || stat.Size > maxStoredBytes || target.hasPages && hasSameContent(stat, target.stat) || fusedev.IsExperiment("no-store") {
-		return false
-	}
-	return fs.device.StorePages(target.id, int(stat.Size), func(content []byte) bool {
+// storeContent spares the first read of a small file its round trip. That read reports any error.
+func (fs *fileSystem) storeContent(id uint64, handle *client.Handle, size int) bool {
+	return fs.device.StorePages(id, size, func(content []byte) bool {
 		byteCount, _ := handle.ReadAt(content, 0)
-		return byteCount == len(content)
+		return byteCount == size
 	})
 }
 
@@ -130,28 +129,23 @@ func (fs *fileSystem) openHandle(input *fuse.OpenIn, target *node, options clien
 }
 
 // addDescription requires fs.mutex, and that the description is counted in target.useCount.
-func (fs *fileSystem) addDescription(target *node, handle *client.Handle, flags uint32, out *fuse.OpenOut) {
+func (fs *fileSystem) addDescription(target *node, handle *client.Handle, watch *changeWatch, flags uint32, out *fuse.OpenOut) {
 	writes := getAccessMask(flags)&fuse.W_OK != 0
-	keepsPages := target.handle != nil
 	if target.handle == nil {
-		stat := handle.GetStat()
-		keepsPages = target.hasPages && hasSameContent(stat, target.stat)
-		if stat.Size != target.stat.Size && flags&syscall.O_TRUNC == 0 {
-			fs.device.InvalidateAttributes(target.id)
-		}
-		target.handle, target.isWritable, target.hasPages, target.stat = handle, writes, keepsPages, stat
-		target.isExecutable = flags&openFlagExecute != 0
+		fs.bindHandle(target, handle, watch, flags&syscall.O_TRUNC != 0)
+		target.isWritable, target.isExecutable = writes, flags&openFlagExecute != 0
 		if target.isContended {
 			fs.setEntry(target.location, target)
 		}
 	}
 	// Direct writes name their process. Cached O_SYNC writes are followed by one FSYNC, however large.
+	prefersDirect := writes && flags&syscall.O_DSYNC == 0 || !writes && target.hasChanged()
 	canMapDirect := flags&syscall.O_ACCMODE == syscall.O_WRONLY || fs.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
-	isDirect := writes && flags&syscall.O_DSYNC == 0 && canMapDirect || handle != target.handle || sabotage.IsDisabled(sabotage.SnapshotReads) || fusedev.IsExperiment("direct")
+	isDirect := prefersDirect && canMapDirect || handle != target.handle || sabotage.IsDisabled(sabotage.SnapshotReads)
 	if isDirect {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
-	if keepsPages {
+	if target.hasPages {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	}
 	fs.descriptionCount++
@@ -163,9 +157,8 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 	if code := fs.checkSquashedEntryChange(header, input.NodeId, name); !code.Ok() {
 		return code
 	}
-	var id atomic.Uint64
 	options := newOpenOptions(header, input.Flags)
-	options.OnChange = func() { fs.device.InvalidateAttributes(id.Load()) }
+	watch := fs.watchChanges(&options)
 	handle, err := fs.createOrOpen(input, location, options)
 
 	fs.mutex.Lock()
@@ -179,10 +172,9 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 	}
 	created := fs.addNode(location, new(handle.GetStat()))
 	created.useCount = 1
-	id.Store(created.id)
 	fs.setEntry(location, created)
 	fs.recordEntryChange(input.NodeId)
-	fs.addDescription(created, handle, input.Flags, &out.OpenOut)
+	fs.addDescription(created, handle, watch, input.Flags, &out.OpenOut)
 	fs.fillEntry(&out.EntryOut, created, options.Thread)
 	return fuse.OK
 }
@@ -224,7 +216,10 @@ func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 	target, handle := released.node, released.handle
 	if isLast := handle.Release(client.Description(input.Fh)); isLast && target.handle == handle {
 		newest := handle.GetNewestRevision()
-		target.handle, target.stat = nil, handle.GetStat()
+		if target.hasChanged() {
+			target.invalidationTime = clock.Now()
+		}
+		target.handle, target.watch, target.stat = nil, nil, handle.GetStat()
 		target.hasPages = target.hasPages && !target.isWritable && handle.GetGeneration() == 0 && target.stat.Revision == newest
 		target.stat.Revision = newest // the oldest that the next open may return
 	}

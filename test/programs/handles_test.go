@@ -2,7 +2,9 @@ package programs
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"strings"
@@ -20,6 +22,7 @@ func TestHandles(t *testing.T) {
 		"unsaved-visibility":       checkVisibilityOfUnsavedBytes,
 		"local-appenders":          checkLocalAppendersKeepTheirOrder,
 		"concurrent-opens":         checkConcurrentOpensSeeWholeRevisions,
+		"growing-log":              checkReadersOfGrowingLog,
 		"shared-mapping":           checkSharedMappingIsSaved,
 		"scattered-writes":         checkScatteredWrites,
 		"unlinked":                 checkUnlinkedFileStaysUsable,
@@ -100,6 +103,48 @@ func checkConcurrentOpensSeeWholeRevisions(s scenario) {
 	}
 	require.NoError(s, readers.Wait())
 	require.Equal(s, []string{"f"}, s.listNames())
+}
+
+// checkReadersOfGrowingLog fails if the kernel's size or last page lags behind a handle.
+func checkReadersOfGrowingLog(s scenario) {
+	const record, recordCount = "record\n", 300
+	s.writeFile(s.getPath(0, "log"), record)
+	var savedCount atomic.Int64
+	readers, ctx := errgroup.WithContext(s.Context())
+	for index := range 6 {
+		follower := s.openFile(s.getPath(0, "log"), os.O_RDONLY)
+		readers.Go(func() (err error) {
+			for content := []byte{}; len(content) < recordCount*len(record) && err == nil && ctx.Err() == nil; {
+				var minCount int64
+				var tail []byte
+				if index%2 == 0 {
+					minCount = savedCount.Load()
+					content, err = os.ReadFile(s.getPath(0, "log"))
+				} else {
+					tail, err = io.ReadAll(follower)
+					content = append(content, tail...)
+				}
+				if count := bytes.Count(content, []byte(record)); count*len(record) != len(content) || int64(count) < minCount {
+					return errors.Join(err, fmt.Errorf("read %d records in %d bytes after %d were saved", count, len(content), minCount))
+				}
+			}
+			return err
+		})
+	}
+	for count := 2; count <= recordCount; count++ {
+		appender := s.openFile(s.getPath(count%2, "log"), os.O_WRONLY|os.O_APPEND)
+		_, err := appender.WriteString(record)
+		require.NoError(s, errors.Join(err, appender.Close()))
+		savedCount.Store(int64(count))
+	}
+	require.NoError(s, readers.Wait())
+
+	// One read must suffice once the handle's attributes have timed out.
+	follower := s.openFile(s.getPath(2, "log"), os.O_RDONLY)
+	size := int64(len(s.readHandle(follower)))
+	s.runScript(`printf x >> $H0/log; sleep 0.2`)
+	_, err := follower.ReadAt(make([]byte, 1), size)
+	require.NoError(s, err)
 }
 
 func checkSharedMappingIsSaved(s scenario) {
