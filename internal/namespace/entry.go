@@ -29,6 +29,9 @@ func getEntry(reader kv.Reader, location model.Location) *Entry {
 func decodeEntry(location model.Location, value []byte) *Entry {
 	entry := kv.DecodeRecord[Entry](value)
 	entry.location = location
+	if entry.Sync.SourceIsFirstExtent {
+		entry.Sync.Source, entry.Sync.SourceIsFirstExtent = entry.Extents[0].Object, false
+	}
 	entry.isIndexedConflict, entry.isIndexedProvisional = entry.Conflict != nil, entry.Provisional != nil
 	return entry
 }
@@ -43,7 +46,12 @@ func scanEntries(reader kv.Reader, directory model.InodeID, after string, visit 
 
 // putEntry stores entry at entry.location.
 func putEntry(txn *machine.Txn, entry *Entry) {
+	source := entry.Sync.Source
+	if source != nil && len(entry.Extents) > 0 && entry.Extents[0].Object != nil && *entry.Extents[0].Object == *source {
+		entry.Sync.Source, entry.Sync.SourceIsFirstExtent = nil, true
+	}
 	kv.SetRecord(txn, makeLocationKey(tableEntry, entry.location), entry)
+	entry.Sync.Source, entry.Sync.SourceIsFirstExtent = source, false
 	updateIndex(txn, tableConflictIndex, entry.location, &entry.isIndexedConflict, entry.Conflict != nil)
 	updateIndex(txn, tableProvisionalIndex, entry.location, &entry.isIndexedProvisional, entry.Provisional != nil)
 }

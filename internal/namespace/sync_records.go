@@ -23,6 +23,8 @@ type EntrySync struct {
 	// Replaced is the source of the file that a temporary file was renamed over. That is how editors
 	// save, so the next export inherits its metadata.
 	Replaced *model.ObjectRef
+	// SourceIsFirstExtent replaces Source in a stored entry, which makes a clean one a third smaller.
+	SourceIsFirstExtent bool
 }
 
 // Coverage says how much of the bucket a directory reflects. It only gains bits.

@@ -529,8 +529,8 @@ func (z *EntrySummary) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Host)
 	if z.Source == nil {
 		o = msgp.AppendNil(o)
@@ -556,6 +556,7 @@ func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.SourceIsFirstExtent)
 	return
 }
 
@@ -630,6 +631,14 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SourceIsFirstExtent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SourceIsFirstExtent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -656,6 +665,7 @@ func (z *EntrySync) Msgsize() (s int) {
 	} else {
 		s += z.Replaced.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
