@@ -1974,13 +1974,14 @@ func (z *WalkList) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WalkPosition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Directory")
 		return
 	}
+	o = msgp.AppendString(o, z.MarkedKey)
 	return
 }
 
@@ -2001,6 +2002,14 @@ func (z *WalkPosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MarkedKey, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MarkedKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2015,6 +2024,6 @@ func (z *WalkPosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WalkPosition) Msgsize() (s int) {
-	s = 1 + z.Directory.Msgsize()
+	s = 1 + z.Directory.Msgsize() + msgp.StringPrefixSize + len(z.MarkedKey)
 	return
 }

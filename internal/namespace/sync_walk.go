@@ -76,6 +76,9 @@ func advanceWalks(txn *machine.Txn, position *WalkPosition) (*WalkPosition, erro
 			kv.SetRecord(txn, key, walk)
 		}
 	}
+	if len(w.notices) > 0 {
+		next.MarkedKey = w.notices[len(w.notices)/2].Key
+	}
 	keytable.SendNotices(txn, w.notices...)
 	return next, nil
 }

@@ -76,7 +76,9 @@ type task struct {
 	isRunning     bool
 	isInteractive bool
 	isCountedMove bool
-	failure       *failure
+	// needsReload means that loadMark skipped the key, so another pass must follow the task.
+	needsReload bool
+	failure     *failure
 }
 
 // failure describes the consecutive failures of a task.
@@ -244,6 +246,10 @@ func (s *scheduler) tryLoadMark(key string, class keytable.Class) bool {
 	if t.isDelayed || t.failure != nil && t.failure.needsExport {
 		return true
 	}
+	if t.isCountedMove && t.isRunning { // the mark is most likely the one that the worker is clearing
+		t.needsReload = true
+		return true
+	}
 	if class == keytable.ClassOrdinary {
 		t.recordMarkTime(clock.Now())
 	} else if !t.isCountedMove {
@@ -318,6 +324,10 @@ func (s *scheduler) runTask(t *task, pool *workqueue.Pool) {
 	}
 	s.mutex.Lock()
 	t.isRunning = false
+	if t.needsReload {
+		t.needsReload = false
+		s.requestLoad(keytable.ClassMove)
+	}
 	for _, waiter := range waiters {
 		waiter.setResult(err)
 	}
