@@ -75,12 +75,23 @@ func getExportSource(view *machine.View, query *KeyLocation) (*ExportSource, err
 		}
 	}
 	if !entry.isVisible() || entry.Unsaved {
-		return nil, nil
+		return &ExportSource{}, nil
 	}
 	return &ExportSource{
 		File: entry.getRef(), Change: entry.Change, Snapshot: model.Snapshot{Stat: entry.Stat, Extents: entry.Extents},
 		Sync: entry.Sync, NeedsMetadata: entry.NeedsMetadata,
 	}, nil
+}
+
+func getExportSources(view *machine.View, query *KeyLocations) (*ExportSources, error) {
+	reply := &ExportSources{Sources: make([]*ExportSource, len(query.Keys))}
+	for index := range query.Keys {
+		source, err := getExportSource(view, &query.Keys[index])
+		if err == nil && len(source.Snapshot.Extents) <= 1 && source.Snapshot.Extents.CountInlineBytes() == 0 {
+			reply.Sources[index] = source
+		}
+	}
+	return reply, nil
 }
 
 // ApplyExport moves the inode's reference to the exported version. If the inode has left, the

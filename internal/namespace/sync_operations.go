@@ -22,6 +22,8 @@ const (
 var (
 	// GetExportSource fails with status.Stale if the directory is gone or has another prefix.
 	GetExportSource = machine.NewQuery[KeyLocation, ExportSource](330, "namespace.get_export_source")
+	// GetExportSources is GetExportSource for many keys. It omits large entries, and never waits.
+	GetExportSources = machine.NewQuery[KeyLocations, ExportSources](348, "namespace.get_export_sources")
 	// MarkEntry marks the key that an entry has now.
 	MarkEntry = machine.NewCommand[model.Location, wire.Empty](331, "namespace.mark_entry")
 	// AddSubdirectories creates the implicit directories that are missing. It returns the id of each
@@ -75,6 +77,7 @@ func registerSync(registry *machine.Registry) {
 	keytable.Register(registry, keyTablePeer{})
 
 	GetExportSource.Handle(registry, getExportSource)
+	GetExportSources.Handle(registry, getExportSources)
 	MarkEntry.Handle(registry, markLocation)
 	AddSubdirectories.Handle(registry, addSubdirectories)
 	ApplyListings.Handle(registry, applyListings)

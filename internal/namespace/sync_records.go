@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple EntrySync DirectorySync PrefixOrder PrefixUpdate KeyLocation ExportSource Subdirectory SubdirectoryBatch
+//msgp:vartuple EntrySync DirectorySync PrefixOrder PrefixUpdate KeyLocation KeyLocations ExportSource ExportSources Subdirectory SubdirectoryBatch
 //msgp:vartuple DirectoryList ListedObject Listing ListingBatch KeyRange ImportCheckpoint SummaryQuery
 //msgp:vartuple Metadata MetadataBatch EntrySummary EntrySummaries WalkPosition WalkInfo WalkList DirectoryPage DirectoryRecords
 
@@ -84,6 +84,12 @@ type ExportSource struct {
 	Sync          EntrySync
 	NeedsMetadata bool
 }
+
+// KeyLocations is the request of GetExportSources.
+type KeyLocations struct{ Keys []KeyLocation }
+
+// ExportSources has one element for each requested key. It is nil if GetExportSource must be used.
+type ExportSources struct{ Sources []*ExportSource }
 
 // Subdirectory names the directory with Prefix, in Parent.
 type Subdirectory struct {

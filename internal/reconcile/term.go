@@ -19,6 +19,7 @@ import (
 const (
 	transitionBatchDelay  = 2 * time.Millisecond
 	transitionBatchLength = 256
+	sourceBatchDelay      = 10 * time.Millisecond
 	markPageLength        = 512
 	walkMarkLimit         = 2 * maxMoveCount
 	maxWalkPause          = 2 * time.Millisecond
@@ -81,6 +82,12 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 	t.engine.Caller = leader
 	t.engine.ApplyTransition = func(_ context.Context, transition keytable.Transition) (bool, error) {
 		return transitions.Add(transition).Wait(context.Background()) // the batch ends with the term
+	}
+	sources := workqueue.NewBatcher(sourceBatchDelay, transitionBatchLength, func(keys []string) ([]*namespace.ExportSource, error) {
+		return t.engine.ReadSources(ctx, keys)
+	})
+	t.engine.ReadMovedSource = func(_ context.Context, key string) (*namespace.ExportSource, error) {
+		return sources.Add(key).Wait(context.Background())
 	}
 	t.scheduler = newScheduler(ctx, s, &t.engine, func(class keytable.Class) { t.marksPending[class].fire() })
 	leader.Subscribe(t.receiveEvent)

@@ -17,6 +17,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/keytable"
 	"duplexfs.dev/duplexfs/internal/machine"
 	"duplexfs.dev/duplexfs/internal/model"
+	"duplexfs.dev/duplexfs/internal/namespace"
 	"duplexfs.dev/duplexfs/internal/status"
 )
 
@@ -55,6 +56,8 @@ type Engine struct {
 	Defaults Defaults
 	// ApplyTransition runs keytable.Apply through Caller, possibly in a batch.
 	ApplyTransition func(context.Context, keytable.Transition) (bool, error)
+	// ReadMovedSource runs ReadSources for one key, possibly in a batch.
+	ReadMovedSource func(ctx context.Context, key string) (*namespace.ExportSource, error)
 	// ImportKeys serves the procedures that file operations wait for.
 	ImportKeys Importer
 	// GenerateNonce returns a number that no other export has used.
@@ -83,6 +86,7 @@ var errChanged = status.Errorf(status.Stale, "the key or its directory changed d
 
 const (
 	maxAttemptCount    = 8
+	resolveConcurrency = 8
 	renamePollInterval = 10 * time.Millisecond
 )
 

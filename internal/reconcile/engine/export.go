@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -12,6 +14,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/content"
 	"duplexfs.dev/duplexfs/internal/keymap"
 	"duplexfs.dev/duplexfs/internal/keytable"
+	"duplexfs.dev/duplexfs/internal/machine"
 	"duplexfs.dev/duplexfs/internal/model"
 	"duplexfs.dev/duplexfs/internal/namespace"
 	"duplexfs.dev/duplexfs/internal/sabotage"
@@ -44,7 +47,13 @@ func (e *Engine) ExportKey(ctx context.Context, key *Key) error {
 		if err != nil || state.Record.Mark == nil {
 			return err
 		}
-		source, err := e.readSource(ctx, key.Name, state.Record.Mark.Directory)
+		var source *namespace.ExportSource
+		if state.Record.Mark.Class == keytable.ClassMove {
+			source, err = e.ReadMovedSource(ctx, key.Name)
+		}
+		if source == nil && err == nil {
+			source, err = e.readSource(ctx, key.Name, state.Record.Mark.Directory)
+		}
 		if err != nil {
 			return err
 		}
@@ -76,6 +85,48 @@ func (e *Engine) readSource(ctx context.Context, key string, changed model.Inode
 		return nil, e.refreshForRetry(ctx, id)
 	}
 	return source, err
+}
+
+// ReadSources returns the entry at the path of each of keys, with one resolution per prefix and one
+// query per shard. An element is nil if the key needs a read of its own.
+func (e *Engine) ReadSources(ctx context.Context, keys []string) ([]*namespace.ExportSource, error) {
+	indexesByPrefix := map[string][]int{}
+	for index, key := range keys {
+		prefix, _ := keymap.SplitKey(key)
+		indexesByPrefix[prefix] = append(indexesByPrefix[prefix], index)
+	}
+	prefixes, directories := slices.Sorted(maps.Keys(indexesByPrefix)), make([]model.InodeID, len(keys))
+	err := e.runConcurrently(ctx, len(prefixes), resolveConcurrency, func(ctx context.Context, prefixIndex int) error {
+		id, err := e.findDirectory(ctx, prefixes[prefixIndex])
+		for _, index := range indexesByPrefix[prefixes[prefixIndex]] {
+			directories[index] = id
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	sources := make([]*namespace.ExportSource, len(keys))
+	var resolved []int
+	for index, id := range directories {
+		if id == 0 {
+			sources[index] = &namespace.ExportSource{}
+		} else {
+			resolved = append(resolved, index)
+		}
+	}
+	getShard := func(index *int) machine.ShardID { return directories[*index].Home() }
+	return sources, runByShard(ctx, e, resolved, getShard, func(ctx context.Context, indexes []int) error {
+		query := &namespace.KeyLocations{}
+		for _, index := range indexes {
+			query.Keys = append(query.Keys, namespace.KeyLocation{Directory: directories[index], Key: keys[index]})
+		}
+		reply, err := namespace.GetExportSources.Call(ctx, e.Caller, getShard(&indexes[0]), query)
+		for replyIndex := 0; err == nil && replyIndex < len(indexes); replyIndex++ {
+			sources[indexes[replyIndex]] = reply.Sources[replyIndex]
+		}
+		return err
+	})
 }
 
 // markMovedEntry exports an entry that changed inside a moving tree before the walk reaches it.

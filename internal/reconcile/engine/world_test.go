@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -197,7 +198,7 @@ func (w *world) Now() time.Duration                       { return w.now }
 func (*world) Sleep(context.Context, time.Duration) error { return nil }
 
 func (w *world) newEngine(c caller) *engine.Engine {
-	return &engine.Engine{
+	e := &engine.Engine{
 		Caller: c, Store: w.bucket, Resolver: w, Clock: w, IsSequential: true, TrustsEvents: w.trustsEvents, ImportKeys: w.importKeys,
 		GenerateNonce: func() uint64 { w.nonce++; return w.nonce },
 		ApplyTransition: func(ctx context.Context, transition keytable.Transition) (bool, error) {
@@ -209,6 +210,11 @@ func (w *world) newEngine(c caller) *engine.Engine {
 			return err == nil && results.Applied[0], err
 		},
 	}
+	e.ReadMovedSource = func(ctx context.Context, key string) (*namespace.ExportSource, error) {
+		sources, err := e.ReadSources(ctx, []string{key})
+		return append(sources, nil)[0], err
+	}
+	return e
 }
 
 // electLeader starts a new term. The workers of the previous one keep running, as after a pause.
@@ -252,6 +258,11 @@ func (w *world) getTask(key string) *task {
 func (w *world) startActor(name string, isUser bool, run func()) {
 	a := &actor{name: name, blockedVersion: -1, isUser: isUser}
 	a.resume, a.stop = iter.Pull(func(yield func(struct{}) bool) {
+		defer func() { // iter.Pull would discard the stack
+			if cause := recover(); cause != nil {
+				w.reportViolation("%s panicked: %v\n%s", name, cause, debug.Stack())
+			}
+		}()
 		a.yield = yield
 		run()
 	})
