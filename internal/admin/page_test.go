@@ -20,7 +20,7 @@ func (f *fixture) renderPage(url string) string {
 	require.NoError(f.t, err, "this test needs the chromium package")
 	arguments := []string{
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
-		"--disable-sync", "--disable-dev-shm-usage", "--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+		"--disable-sync", "--disable-dev-shm-usage", "--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
 		"--user-data-dir=" + filepath.Join(f.Config.Directory, "browser"), "--dump-dom", url,
 	}
 	if os.Geteuid() == 0 { // Chromium's sandbox refuses to run as root
