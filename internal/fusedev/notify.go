@@ -24,9 +24,10 @@ func (d *Device) InvalidatePages(node uint64) {
 	_ = d.sendNotification(fuse.NOTIFY_INVAL_INODE, viewBytes(&fuse.NotifyInvalInodeOut{Ino: node}), nil)
 }
 
-// RaiseSize sets the kernel's size of node, if that is smaller. It does not block.
-func (d *Device) RaiseSize(node, size uint64) {
-	d.writeNonblocking(encodeNotification(fuse.NOTIFY_STORE_CACHE, viewBytes(&fuse.NotifyStoreOut{Nodeid: node, Offset: size}), nil))
+// RaiseSize sets the kernel's size of node, if that is smaller, by storing the file's last byte. It
+// waits for a READ of that byte.
+func (d *Device) RaiseSize(node, size uint64, lastByte byte) {
+	_ = d.sendNotification(fuse.NOTIFY_STORE_CACHE, viewBytes(&fuse.NotifyStoreOut{Nodeid: node, Offset: size - 1, Size: 1}), []byte{lastByte})
 }
 
 // StorePages puts the whole content of an unused node in the page cache. fill produces its

@@ -108,7 +108,10 @@ func (fs *fileSystem) setLock(input *fuse.LkIn, interrupt <-chan struct{}) fuse.
 	err := handle.SetLock(convertLock(input), client.LockOptions{
 		Thread: getThread(&input.InHeader), Description: client.Description(input.Fh), Interrupt: interrupt,
 	})
-	if handle.GetGeneration() != generation {
+	if handle.GetGeneration() != generation && handle == target.handle {
+		fs.mutex.Lock()
+		fs.nodes[target.id].stat = handle.GetStat()
+		fs.mutex.Unlock()
 		fs.device.InvalidatePages(target.id)
 	}
 	if code := fs.convertError(err); code != fuse.Status(syscall.ENOSPC) {

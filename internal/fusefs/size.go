@@ -53,6 +53,10 @@ func (fs *fileSystem) announceGrowth(before *node) {
 	if size <= before.stat.Size || before.handle.GetGeneration() == 0 {
 		return
 	}
+	var last [1]byte
+	if byteCount, _ := before.handle.ReadAt(last[:], size-1); byteCount == 0 {
+		return
+	}
 	fs.mutex.Lock()
 	target := fs.nodes[before.id]
 	isOpen := target.handle == before.handle
@@ -60,7 +64,7 @@ func (fs *fileSystem) announceGrowth(before *node) {
 	fs.mutex.Unlock()
 	if isOpen {
 		fs.device.InvalidatePages(before.id)
-		fs.device.RaiseSize(before.id, size)
+		fs.device.RaiseSize(before.id, size, last[0])
 	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
