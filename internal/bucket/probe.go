@@ -3,8 +3,10 @@ package bucket
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 
 	"duplexfs.dev/duplexfs/internal/clock"
 	"duplexfs.dev/duplexfs/internal/model"
@@ -132,6 +134,9 @@ func (p *prober) isEnforced(ctx context.Context, write probeWrite, failures []Co
 		}
 	}
 	err = write(ctx, &current, Condition{ETag: current.ETag})
+	if failure, isFailure := errors.AsType[*Error](err); isFailure && failure.HTTPStatus == http.StatusConflict {
+		return false, status.Errorf(status.Unavailable, "the store did not evaluate the condition: %v", err)
+	}
 	if status.Is(err, status.Stale) {
 		if object, headErr := p.client.Head(ctx, p.key, ""); headErr != nil || object.Version != current.Version {
 			return false, status.Errorf(status.Unavailable, "a delayed request of an earlier attempt changed the probe object")
