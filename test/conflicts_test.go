@@ -205,3 +205,31 @@ func TestAlternatingWritesLeaveNoConflictCopy(t *testing.T) {
 		f.waitForTree(tree{"scan.pdf": "file"})
 	}
 }
+
+func TestConcurrentTruncatingWritesOfEmptyFileKeepBothBodies(t *testing.T) {
+	f := useSharedCluster(t)
+	first := f.hosts[0].startWrite("report", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, "first body")
+	second := f.hosts[1].startWrite("report", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, "second")
+	require.NoError(t, errors.Join(first.Close(), second.Close()))
+	f.waitForTree(tree{"report": "first body", "report.conflict": "second"})
+}
+
+func TestAppendDoesNotMergeAcrossPut(t *testing.T) {
+	f := useSharedCluster(t)
+	f.importObject("log", "base")
+	file := f.hosts[0].startWrite("log", os.O_WRONLY|os.O_APPEND, "+file")
+	f.importObject("log", "object")
+	require.NoError(t, file.Close())
+	f.waitForTree(tree{"log": "object", "log.conflict": "base+file"})
+}
+
+func TestAttributeChangeDoesNotRevertUnseenPut(t *testing.T) {
+	f := useSharedCluster(t)
+	f.importObject("scan.pdf", "base")
+	release := f.holdExports("scan")
+	f.hosts[0].runScript("chmod 600 scan.pdf")
+	f.waitForHeldRequests(true)
+	f.putObject("scan.pdf", "object")
+	release()
+	f.waitForTree(tree{"scan.pdf": "object"})
+}

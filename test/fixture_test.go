@@ -69,8 +69,11 @@ func (f *fixture) startProcess(host int) *process {
 
 func (f *fixture) startProcessOnMount(mountPath string) *process {
 	directory := filepath.Join(mountPath, f.directory)
-	agent, err := fileagent.Start(directory)
-	require.NoError(f.t, err)
+	var agent *fileagent.Agent
+	f.waitUntil(func() (err error) {
+		agent, err = fileagent.Start(directory)
+		return err
+	})
 	f.t.Cleanup(agent.Stop)
 	return &process{agent, f.t, directory}
 }

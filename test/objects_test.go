@@ -157,3 +157,18 @@ func TestExactlyOneConcurrentConditionalPutSucceeds(t *testing.T) {
 	require.Len(t, expectedBodies, 2)
 	require.Equal(t, expectedBodies, f.readAllVersions()["key"])
 }
+
+func TestObjectCopyOfExportedFileIsImported(t *testing.T) {
+	f := useSharedCluster(t)
+	f.hosts[0].writeFile("scan.pdf", "first")
+	f.waitForObject("scan.pdf", "first")
+	source := fmt.Sprintf("%s/%s?versionId=%s", *f.bucket.Bucket, *f.bucket.GetFullKey("scan.pdf"), *f.headObject("scan.pdf").VersionId)
+	f.hosts[0].writeFile("scan.pdf", "second")
+	f.waitForObject("scan.pdf", "second")
+	// A copy keeps the metadata by which the gateway recognizes its own writes.
+	for _, key := range []string{"scan.pdf", "copy.pdf"} {
+		_, err := f.bucket.SDK.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: f.bucket.Bucket, Key: f.bucket.GetFullKey(key), CopySource: &source})
+		require.NoError(t, err)
+	}
+	f.waitForTree(tree{"scan.pdf": "first", "copy.pdf": "first"})
+}

@@ -27,10 +27,10 @@ var ErrTimeout = fmt.Errorf("system call did not return within %s", callTimeout)
 // Agent is a single-threaded process on one mount. Paths are relative to the mount's root.
 // Errors wrap the errno of the system call.
 type Agent struct {
-	mountPath string
-	command   *exec.Cmd
-	output    io.Closer
-	stopOnce  sync.Once
+	mountPath     string
+	command       *exec.Cmd
+	input, output io.Closer
+	stopOnce      sync.Once
 
 	mutex   sync.Mutex
 	encoder *gob.Encoder
@@ -50,7 +50,7 @@ func Start(mountPath string) (*Agent, error) {
 	if err := command.Start(); err != nil {
 		return nil, fmt.Errorf("start file agent: %w", err)
 	}
-	agent := &Agent{mountPath: mountPath, command: command, output: output, encoder: gob.NewEncoder(input), decoder: gob.NewDecoder(output)}
+	agent := &Agent{mountPath: mountPath, command: command, input: input, output: output, encoder: gob.NewEncoder(input), decoder: gob.NewDecoder(output)}
 	if err := agent.AttachMount(); err != nil {
 		agent.Stop()
 		return nil, err
@@ -62,7 +62,7 @@ func Start(mountPath string) (*Agent, error) {
 func (a *Agent) Stop() {
 	a.stopOnce.Do(func() {
 		_ = a.command.Process.Kill()
-		_ = a.output.Close()
+		_ = errors.Join(a.input.Close(), a.output.Close())
 		// A process inside a FUSE request exits only when the mount replies or ends.
 		go func() { _ = a.command.Wait() }()
 	})
