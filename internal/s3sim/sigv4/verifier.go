@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"net/http"
+	"net/mail"
 	"net/url"
 	"slices"
 	"strconv"
@@ -107,8 +108,8 @@ func parseSignature(request *http.Request, query url.Values) (*Signature, error)
 	}
 	signature := &Signature{timestamp: request.Header.Get("X-Amz-Date"), payloadHash: request.Header.Get("X-Amz-Content-Sha256")}
 	if signature.timestamp == "" {
-		if date, err := http.ParseTime(request.Header.Get("Date")); err == nil {
-			signature.timestamp = date.Format(timeFormat)
+		if date, err := mail.ParseDate(request.Header.Get("Date")); err == nil {
+			signature.timestamp = date.UTC().Format(timeFormat)
 		}
 	}
 	for field := range strings.SplitSeq(fields, ",") {
