@@ -11,10 +11,11 @@ const (
 	// A checkpoint starts after checkpointSegments segments or checkpointInterval, which bounds the replay at a restart.
 	checkpointSegments = 8
 	checkpointInterval = 20 * time.Second
-	// The log keeps minRetainedSegments for a future leader's followers, and up to
-	// maxRetainedSegments for a follower that is known to lag.
-	minRetainedSegments = 2
-	maxRetainedSegments = 64
+	// The log keeps minRetainedSegments for a future leader's followers, and more for a follower that is
+	// known to lag. A live follower may be receiving a snapshot, which is useless if the log moves past it.
+	minRetainedSegments     = 2
+	offlineFollowerSegments = 64
+	liveFollowerSegments    = 256
 )
 
 type checkpointState struct {
@@ -57,14 +58,17 @@ func (h *Host) tickCheckpoint() {
 func (h *Host) truncateLog() {
 	log := h.storage.log
 	_, last := log.GetSegmentRange()
-	oldestForFollowers := last - min(last, maxRetainedSegments)
 	oldest := last - min(last, minRetainedSegments)
 	for _, replica := range h.getReplicas() {
 		oldest = min(oldest, replica.log.getSegmentAfter(replica.checkpointIndex))
 		if replica.leadership != nil {
-			replica.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
+			replica.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+				limit := uint32(offlineFollowerSegments)
+				if remote := replica.findRemote(id); remote != nil && remote.isLive() && !remote.peer.isDiskSlow {
+					limit = liveFollowerSegments
+				}
 				needed := replica.log.getSegmentAfter(max(progress.Match, progress.PendingSnapshot))
-				oldest = min(oldest, max(needed, oldestForFollowers))
+				oldest = min(oldest, max(needed, last-min(last, limit)))
 			})
 		}
 	}

@@ -1,50 +1,20 @@
 package state
 
 import (
-	"bytes"
-	"encoding/binary"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/google/btree"
 
 	"duplexfs.dev/duplexfs/internal/kv"
 )
 
-// writeOverheadBytes estimates the memory of a pendingWrite beyond its key and value.
-const writeOverheadBytes = 112
-
-// pendingWrite is the newest value of a key in the overlay. A nil value is a deletion.
-type pendingWrite struct {
-	key   string
-	value []byte
-	// startedAsSet suggests that the database never held the key.
-	startedAsSet bool
-}
-
-// sortedWrite holds the first 16 bytes of its key inline, which spares most comparisons two cache misses.
-type sortedWrite struct {
-	high, low uint64
-	*pendingWrite
-}
-
-func newSortedWrite(write *pendingWrite) sortedWrite {
-	var prefix [16]byte
-	copy(prefix[:], write.key)
-	return sortedWrite{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:]), write}
-}
-
-func (w sortedWrite) isLess(other sortedWrite) bool {
-	if w.high != other.high {
-		return w.high < other.high
-	}
-	if w.low != other.low {
-		return w.low < other.low
-	}
-	return w.key < other.key
-}
-
 // Partition is the state of one replica. It is safe for concurrent use.
+//
+// A flush blocks neither reads nor updates:
+//
+//  1. The active overlay becomes the immutable flushing overlay.
+//  2. Its writes go to the database and the read cache. It hides those keys meanwhile.
+//  3. It is dropped, together with the iterators that predate step 2.
 type Partition struct {
 	store *Store
 	id    uint32
@@ -52,14 +22,14 @@ type Partition struct {
 	serial         uint64
 	lookups, scans iteratorPool
 
-	mutex    sync.RWMutex
-	closed   bool
-	metadata Metadata
-	dirty    bool
-	// Invariant: writes and sortedWrites hold the same elements.
-	writes       map[string]*pendingWrite
-	sortedWrites *btree.BTreeG[sortedWrite]
-	overlayBytes int64
+	// flushMutex is held throughout a flush, and is acquired before mutex.
+	flushMutex sync.Mutex
+	mutex      sync.RWMutex
+	// closed changes only with both mutexes held.
+	closed           bool
+	metadata         Metadata
+	dirty            bool
+	active, flushing *overlay
 }
 
 // OpenPartition returns the partition id, whose stored data must correspond to metadata. A new
@@ -67,15 +37,14 @@ type Partition struct {
 func (s *Store) OpenPartition(id uint32, metadata Metadata) *Partition {
 	s.partitionCount.Add(1)
 	return &Partition{
-		store:        s,
-		id:           id,
-		serial:       s.lastSerial.Add(1),
-		lookups:      newIteratorPool(s),
-		scans:        newIteratorPool(s),
-		metadata:     metadata,
-		dirty:        true,
-		writes:       map[string]*pendingWrite{},
-		sortedWrites: btree.NewG(16, sortedWrite.isLess),
+		store:    s,
+		id:       id,
+		serial:   s.lastSerial.Add(1),
+		lookups:  newIteratorPool(s),
+		scans:    newIteratorPool(s),
+		metadata: metadata,
+		dirty:    true,
+		active:   newOverlay(0),
 	}
 }
 
@@ -89,19 +58,30 @@ func (p *Partition) Read(read func(kv.Reader)) bool {
 	return !p.closed
 }
 
-// Update applies the changes of update atomically. It returns false, without a call, if the partition is closed.
+// Update applies the changes of update atomically. It returns false, without a call, if the
+// partition is closed. It waits for a flush only if the overlays have reached twice their limit.
 func (p *Partition) Update(update func(kv.Txn, *Metadata)) bool {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	if p.closed {
+		p.mutex.Unlock()
 		return false
 	}
-	bytesBefore := p.overlayBytes
+	bytesBefore := p.active.byteCount
 	update((*transaction)(p), &p.metadata)
 	p.dirty = true
-	totalBytes := p.store.overlayBytes.Add(p.overlayBytes - bytesBefore)
-	if totalBytes > p.store.config.OverlayBytes && p.overlayBytes*p.store.partitionCount.Load() >= p.store.config.OverlayBytes {
-		p.flushLocked()
+	ownBytes := p.active.byteCount
+	totalBytes := p.store.overlayBytes.Add(ownBytes - bytesBefore)
+	p.mutex.Unlock()
+
+	switch limit := p.store.config.OverlayBytes; {
+	case totalBytes <= limit || ownBytes*p.store.partitionCount.Load() < limit:
+	case totalBytes > 2*limit:
+		p.Flush()
+	case p.flushMutex.TryLock():
+		go func() {
+			defer p.flushMutex.Unlock()
+			p.flushLocked()
+		}()
 	}
 	return true
 }
@@ -110,35 +90,38 @@ func (p *Partition) Update(update func(kv.Txn, *Metadata)) bool {
 // makes durable, or 0 if the partition is closed. Even an unchanged partition needs a periodic
 // Flush, which releases the obsolete files that its reads hold.
 func (p *Partition) Flush() uint64 {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	p.flushMutex.Lock()
+	defer p.flushMutex.Unlock()
+	return p.flushLocked().Index
+}
+
+// flushLocked returns the metadata that the database now holds. The caller holds flushMutex.
+func (p *Partition) flushLocked() Metadata {
 	if p.closed {
-		return 0
+		return Metadata{}
 	}
-	if p.dirty {
-		p.flushLocked()
-	}
-	p.closeIterators()
-	return p.metadata.Index
-}
+	p.mutex.Lock()
+	flushing, metadata, dirty := p.active, p.metadata, p.dirty
+	p.active, p.flushing, p.dirty = newOverlay(len(flushing.writes)/2), flushing, false
+	p.mutex.Unlock()
 
-// Close waits for running calls and discards the overlay.
-func (p *Partition) Close() {
+	if dirty {
+		p.writeOverlay(flushing, metadata)
+	}
+
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !p.closed {
-		p.closed = true
-		p.store.partitionCount.Add(-1)
-		p.clearOverlay()
-	}
+	p.releaseOverlay(flushing)
+	p.flushing = nil
+	return metadata
 }
 
-func (p *Partition) flushLocked() {
-	batch := p.store.database.NewBatchWithSize(int(p.overlayBytes) + len(p.metadata.Replica) + writeOverheadBytes)
+func (p *Partition) writeOverlay(flushing *overlay, metadata Metadata) {
+	batch := p.store.database.NewBatchWithSize(int(flushing.byteCount) + len(metadata.Replica) + writeOverheadBytes)
 	defer batch.Close()
-	p.store.failOnError(batch.Set(makeKey(p.id, sectionMetadata, nil), p.metadata.encode(), nil))
+	p.store.failOnError(batch.Set(makeKey(p.id, sectionMetadata, nil), metadata.encode(), nil))
 	storedKey := makeKey(p.id, sectionData, nil)
-	p.sortedWrites.Ascend(func(write sortedWrite) bool {
+	for _, write := range flushing.listSorted() {
 		storedKey = append(storedKey[:keyPrefixBytes], write.key...)
 		key := storedKey[keyPrefixBytes:]
 		switch {
@@ -146,118 +129,30 @@ func (p *Partition) flushLocked() {
 			p.store.failOnError(batch.Set(storedKey, write.value, nil))
 		case write.startedAsSet && p.getStored(key) == nil:
 			// A short-lived key leaves no tombstone for scans to skip.
-			return true
+			continue
 		default:
 			p.store.failOnError(batch.Delete(storedKey, nil))
 		}
 		p.store.cache.put(p.serial, key, write.value)
-		return true
-	})
+	}
 	p.store.failOnError(batch.Commit(pebble.NoSync))
-	p.clearOverlay()
 }
 
-func (p *Partition) closeIterators() {
+func (p *Partition) releaseOverlay(released *overlay) {
+	p.store.overlayBytes.Add(-released.byteCount)
 	p.lookups.closeIdle()
 	p.scans.closeIdle()
 }
 
-func (p *Partition) clearOverlay() {
-	p.closeIterators()
-	p.writes = make(map[string]*pendingWrite, len(p.writes)/2)
-	p.sortedWrites.Clear(false)
-	p.store.overlayBytes.Add(-p.overlayBytes)
-	p.overlayBytes, p.dirty = 0, false
-}
-
-// getStored returns the value of key below the overlay.
-func (p *Partition) getStored(key []byte) []byte {
-	if value, found := p.store.cache.get(p.serial, key); found {
-		return value
-	}
-	var value []byte
-	iterator := p.lookups.acquire(p.id)
-	if iterator.SeekPrefixGE(makeKey(p.id, sectionData, key)) {
-		value = p.store.copyValue(iterator)
-	}
-	p.lookups.release(iterator)
-	p.store.cache.put(p.serial, key, value)
-	return value
-}
-
-func (s *Store) copyValue(iterator *pebble.Iterator) []byte {
-	value, err := iterator.ValueAndErr()
-	s.failOnError(err)
-	return bytes.Clone(value)
-}
-
-// transaction is a Partition whose mutex is held. It implements kv.Txn.
-type transaction Partition
-
-func (t *transaction) Get(key []byte) []byte {
-	if write := t.writes[string(key)]; write != nil {
-		return write.value
-	}
-	return (*Partition)(t).getStored(key)
-}
-
-func (t *transaction) Set(key, value []byte) {
-	write := t.writes[string(key)]
-	if write == nil {
-		write = &pendingWrite{key: string(key), startedAsSet: value != nil}
-		t.writes[write.key] = write
-		t.sortedWrites.ReplaceOrInsert(newSortedWrite(write))
-		t.overlayBytes += int64(len(key) + writeOverheadBytes)
-	}
-	t.overlayBytes += int64(len(value) - len(write.value))
-	write.value = value[:len(value):len(value)]
-}
-
-func (t *transaction) Delete(key []byte) { t.Set(key, nil) }
-
-func (t *transaction) Scan(start, end []byte, visit func(key, value []byte) bool) {
-	var upperBound []byte
-	switch {
-	case end == nil:
-		upperBound = makeKey(t.id, sectionEnd, nil)
-	case bytes.Compare(start, end) < 0:
-		upperBound = makeKey(t.id, sectionData, end)
-	default:
-		return
-	}
-	iterator := t.scans.acquire(t.id)
-	defer t.scans.release(iterator)
-	iterator.SetBounds(makeKey(t.id, sectionData, start), upperBound)
-	iterator.First()
-
-	// visitStoredBefore stops at the key of limit, and skips the stored value that limit replaces.
-	visitStoredBefore := func(limit *pendingWrite) bool {
-		for ; iterator.Valid(); iterator.Next() {
-			key := iterator.Key()[keyPrefixBytes:]
-			if limit != nil && string(key) >= limit.key {
-				if string(key) == limit.key {
-					continue
-				}
-				break
-			}
-			if !visit(key, t.store.copyValue(iterator)) {
-				return false
-			}
-		}
-		t.store.failOnError(iterator.Error())
-		return true
-	}
-	proceed := true
-	var keyBuffer []byte
-	t.sortedWrites.AscendGreaterOrEqual(newSortedWrite(&pendingWrite{key: string(start)}), func(write sortedWrite) bool {
-		if end != nil && write.key >= string(end) {
-			return false
-		}
-		keyBuffer = append(keyBuffer[:0], write.key...)
-		proceed = visitStoredBefore(write.pendingWrite) && (write.value == nil || visit(keyBuffer, write.value))
-		return proceed
-	})
-	if proceed {
-		visitStoredBefore(nil)
+// Close waits for running calls and flushes, and discards the overlay.
+func (p *Partition) Close() {
+	p.flushMutex.Lock()
+	defer p.flushMutex.Unlock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.closed {
+		p.store.partitionCount.Add(-1)
+		p.releaseOverlay(p.active)
+		p.closed, p.active = true, nil
 	}
 }

@@ -3,9 +3,12 @@ package state
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -110,6 +113,37 @@ func TestPartitionAgreesWithAnInMemoryModel(t *testing.T) {
 	})
 }
 
+func TestReadsAreConsistentDuringFlushes(t *testing.T) {
+	store, _ := openStore(t, vfs.NewMem())
+	defer store.Close()
+	partition := store.OpenPartition(1, Metadata{})
+	defer partition.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	var flusher sync.WaitGroup
+	flusher.Go(func() {
+		for ctx.Err() == nil {
+			partition.Flush()
+		}
+	})
+	defer flusher.Wait()
+	defer cancel()
+
+	model, random := kv.NewMemory(), rand.New(rand.NewPCG(1, 2))
+	for range 400 {
+		partition.Update(func(txn kv.Txn, _ *Metadata) {
+			for range 10 {
+				incremented, deleted := []byte{byte(random.IntN(50))}, []byte{byte(random.IntN(100))}
+				assert.Equal(t, kv.Increment(model, incremented), kv.Increment(txn, incremented))
+				model.Delete(deleted)
+				txn.Delete(deleted)
+			}
+		})
+		partition.Read(func(reader kv.Reader) {
+			require.Equal(t, listPairs(model, nil, nil, 0), listPairs(reader, nil, nil, 0))
+		})
+	}
+}
+
 func TestOverlayAndReadCacheStayBounded(t *testing.T) {
 	store, _ := openStore(t, vfs.NewMem())
 	defer store.Close()
@@ -121,7 +155,7 @@ func TestOverlayAndReadCacheStayBounded(t *testing.T) {
 			partition.Update(func(txn kv.Txn, _ *Metadata) {
 				require.Equal(t, round+1, kv.Increment(txn, kv.MakeKey(1, index, index, index)))
 			})
-			require.LessOrEqual(t, store.overlayBytes.Load(), store.config.OverlayBytes)
+			require.LessOrEqual(t, store.overlayBytes.Load(), 3*store.config.OverlayBytes)
 		}
 	}
 	for index := range store.cache.shards {

@@ -31,17 +31,17 @@ type Snapshot struct {
 
 // NewSnapshot returns the current content, which the caller must close.
 func (p *Partition) NewSnapshot() (*Snapshot, error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	p.flushMutex.Lock()
+	defer p.flushMutex.Unlock()
 	if p.closed {
 		return nil, fmt.Errorf("partition %d is closed", p.id)
 	}
-	p.flushLocked()
+	metadata := p.flushLocked()
 	iterator, err := p.store.database.NewIter(&pebble.IterOptions{
 		LowerBound: makeKey(p.id, sectionData, nil),
 		UpperBound: makeKey(p.id, sectionEnd, nil),
 	})
-	return &Snapshot{p.metadata, iterator}, err
+	return &Snapshot{metadata, iterator}, err
 }
 
 // Close releases the snapshot.

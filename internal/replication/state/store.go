@@ -40,7 +40,7 @@ type Config struct {
 	Directory string
 	// CacheBytes is divided between the block cache and the read cache.
 	CacheBytes int64
-	// OverlayBytes bounds the sum of the overlays.
+	// OverlayBytes is the sum of the overlays at which flushes start.
 	OverlayBytes int64
 	// OnFatalError is called when stored data cannot be read or written. It must not return.
 	OnFatalError func(error)

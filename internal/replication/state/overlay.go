@@ -1,0 +1,151 @@
+package state
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/google/btree"
+)
+
+// writeOverheadBytes estimates the memory of a pendingWrite beyond its key and value.
+const writeOverheadBytes = 112
+
+// pendingWrite is the newest value of a key in an overlay. A nil value is a deletion.
+type pendingWrite struct {
+	key   string
+	value []byte
+	// startedAsSet suggests that the database never held the key.
+	startedAsSet bool
+}
+
+// sortedWrite holds the first 16 bytes of its key inline, which spares many comparisons two cache misses.
+type sortedWrite struct {
+	high, low uint64
+	*pendingWrite
+}
+
+func newSortedWrite(write *pendingWrite) sortedWrite {
+	var prefix [16]byte
+	copy(prefix[:], write.key)
+	return sortedWrite{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:]), write}
+}
+
+func compareWrites(a, b sortedWrite) int {
+	if a.high != b.high {
+		return cmp.Compare(a.high, b.high)
+	}
+	if a.low != b.low {
+		return cmp.Compare(a.low, b.low)
+	}
+	return strings.Compare(a.key, b.key)
+}
+
+// overlay holds writes that are not in the database yet. set excludes all other calls, which may be concurrent.
+type overlay struct {
+	byKey     map[string]*pendingWrite
+	writes    []sortedWrite
+	byteCount int64
+
+	// tree holds a prefix of writes. Only a scan extends it, so a follower rarely pays for it.
+	treeMutex sync.Mutex
+	tree      *btree.BTreeG[sortedWrite]
+}
+
+func newOverlay(expectedCount int) *overlay {
+	return &overlay{
+		byKey: make(map[string]*pendingWrite, expectedCount),
+		tree:  btree.NewG(16, func(a, b sortedWrite) bool { return compareWrites(a, b) < 0 }),
+	}
+}
+
+func (o *overlay) set(key, value []byte) {
+	write := o.byKey[string(key)]
+	if write == nil {
+		write = &pendingWrite{key: string(key), startedAsSet: value != nil}
+		o.byKey[write.key] = write
+		o.writes = append(o.writes, newSortedWrite(write))
+		o.byteCount += int64(len(key) + writeOverheadBytes)
+	}
+	o.byteCount += int64(len(value) - len(write.value))
+	write.value = slices.Clip(value)
+}
+
+func (o *overlay) listSorted() []sortedWrite {
+	sorted := slices.Clone(o.writes)
+	slices.SortFunc(sorted, compareWrites)
+	return sorted
+}
+
+func (o *overlay) getTree() *btree.BTreeG[sortedWrite] {
+	o.treeMutex.Lock()
+	defer o.treeMutex.Unlock()
+	for _, write := range o.writes[o.tree.Len():] {
+		o.tree.ReplaceOrInsert(write)
+	}
+	return o.tree
+}
+
+// scanRange calls scanBelow, which scans the same range of the next older layer, and merges its
+// pairs with the overlay. Like scanBelow, it returns false if visit has stopped the scan.
+func (o *overlay) scanRange(start, end []byte, visit visitor, scanBelow func(visitor) bool) bool {
+	cursor := overlayCursor{tree: o.getTree(), end: end}
+	cursor.fillPage(string(start))
+	if len(cursor.page) == 0 {
+		return scanBelow(visit)
+	}
+	var keyBuffer []byte
+	visitNext := func() bool {
+		write := cursor.takeNext()
+		keyBuffer = append(keyBuffer[:0], write.key...)
+		return write.value == nil || visit(keyBuffer, write.value)
+	}
+	proceed := scanBelow(func(key, value []byte) bool {
+		for len(cursor.page) > 0 && cursor.page[0].key < string(key) {
+			if !visitNext() {
+				return false
+			}
+		}
+		if len(cursor.page) > 0 && cursor.page[0].key == string(key) {
+			return visitNext()
+		}
+		return visit(key, value)
+	})
+	for proceed && len(cursor.page) > 0 {
+		proceed = visitNext()
+	}
+	return proceed
+}
+
+type visitor = func(key, value []byte) bool
+
+const maxPageLength = 256
+
+// overlayCursor reads a range of a tree in pages of growing size. Invariant: page is empty only at the end.
+type overlayCursor struct {
+	tree       *btree.BTreeG[sortedWrite]
+	end        []byte
+	page       []*pendingWrite
+	pageLength int
+}
+
+func (c *overlayCursor) fillPage(start string) {
+	c.pageLength = min(2*c.pageLength+2, maxPageLength)
+	c.tree.AscendGreaterOrEqual(newSortedWrite(&pendingWrite{key: start}), func(write sortedWrite) bool {
+		if c.end != nil && write.key >= string(c.end) {
+			return false
+		}
+		c.page = append(c.page, write.pendingWrite)
+		return len(c.page) < c.pageLength
+	})
+}
+
+func (c *overlayCursor) takeNext() *pendingWrite {
+	write := c.page[0]
+	if c.page = c.page[1:]; len(c.page) == 0 {
+		c.fillPage(write.key + "\x00")
+	}
+	return write
+}

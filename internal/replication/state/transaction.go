@@ -1,0 +1,77 @@
+package state
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// transaction is a Partition whose mutex is held. It implements kv.Txn.
+type transaction Partition
+
+func (t *transaction) Get(key []byte) []byte {
+	if write := t.active.byKey[string(key)]; write != nil {
+		return write.value
+	}
+	if t.flushing != nil {
+		if write := t.flushing.byKey[string(key)]; write != nil {
+			return write.value
+		}
+	}
+	return (*Partition)(t).getStored(key)
+}
+
+func (t *transaction) Set(key, value []byte) { t.active.set(key, value) }
+
+func (t *transaction) Delete(key []byte) { t.active.set(key, nil) }
+
+func (t *transaction) Scan(start, end []byte, visit visitor) {
+	if end != nil && bytes.Compare(start, end) >= 0 {
+		return
+	}
+	scanStored := func(visit visitor) bool { return (*Partition)(t).scanStored(start, end, visit) }
+	t.active.scanRange(start, end, visit, func(visit visitor) bool {
+		if t.flushing == nil {
+			return scanStored(visit)
+		}
+		return t.flushing.scanRange(start, end, visit, scanStored)
+	})
+}
+
+// getStored returns the value of key below the overlays.
+func (p *Partition) getStored(key []byte) []byte {
+	value, found := p.store.cache.get(p.serial, key)
+	if found {
+		return value
+	}
+	iterator := p.lookups.acquire(p.id)
+	if iterator.SeekPrefixGE(makeKey(p.id, sectionData, key)) {
+		value = p.store.copyValue(iterator)
+	}
+	p.lookups.release(iterator)
+	p.store.cache.put(p.serial, key, value)
+	return value
+}
+
+// scanStored scans below the overlays. It returns false if visit has stopped the scan.
+func (p *Partition) scanStored(start, end []byte, visit visitor) bool {
+	upperBound := makeKey(p.id, sectionData, end)
+	if end == nil {
+		upperBound = makeKey(p.id, sectionEnd, nil)
+	}
+	iterator := p.scans.acquire(p.id)
+	defer p.scans.release(iterator)
+	iterator.SetBounds(makeKey(p.id, sectionData, start), upperBound)
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		if !visit(iterator.Key()[keyPrefixBytes:], p.store.copyValue(iterator)) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Store) copyValue(iterator *pebble.Iterator) []byte {
+	value, err := iterator.ValueAndErr()
+	s.failOnError(err)
+	return bytes.Clone(value)
+}
