@@ -139,3 +139,58 @@ func BenchmarkRead(b *testing.B) {
 		}
 	}
 }
+
+const keysPerFill = 100
+
+// fillMachine stores keysPerFill adjacent keys under each command, as the import of a directory does.
+type fillMachine struct{ insertMachine }
+
+func (fillMachine) Apply(txn kv.Txn, _ Position, command []byte) any {
+	for index := range uint64(keysPerFill) {
+		if key := kv.MakeKey(tableRecords, binary.BigEndian.Uint64(command), index); txn.Get(key) == nil {
+			txn.Set(key, command[:len(command)/keysPerFill])
+		}
+	}
+	return nil
+}
+
+// BenchmarkRestart fills one node with b.N keys, and reports its peak memory and the time from a
+// restart until every group has replayed its log and leads. Run it with -benchtime 50000000x.
+func BenchmarkRestart(b *testing.B) {
+	c, directory := newCluster(b, 1, 1, benchmarkGroupCount), b.TempDir()
+	openHost := func() *Host {
+		machine := &journalMachine{t: b}
+		host, err := Open(Config{NodeID: 1, Directory: directory, FS: vfs.Default, CacheBytes: 256 << 20, StateMachine: fillMachine{insertMachine{machine}}})
+		require.NoError(b, err)
+		c.nodes[1].running.Store(&runningNode{host, machine})
+		require.NoError(b, host.Bootstrap(b.Context(), c.layout))
+		for group := range c.layout {
+			c.moveLeader(group, 1)
+		}
+		return host
+	}
+	host := openHost()
+	var clients sync.WaitGroup
+	const clientCount = 4 * benchmarkGroupCount
+	for client := range clientCount {
+		clients.Go(func() {
+			group := GroupID(client % benchmarkGroupCount)
+			_, term := c.findLeader(group)
+			for range b.N / keysPerFill / clientCount {
+				command := make([]byte, 64*keysPerFill)
+				binary.BigEndian.PutUint64(command, rand.Uint64())
+				_, err := host.Propose(b.Context(), group, term, command)
+				assert.NoError(b, err)
+			}
+		})
+	}
+	clients.Wait()
+	b.StopTimer()
+	require.NoError(b, host.Close())
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	b.ReportMetric(float64(usage.Maxrss>>10), "peak-MiB")
+	start := time.Now()
+	defer openHost().Close()
+	b.ReportMetric(time.Since(start).Seconds(), "restart-s")
+}

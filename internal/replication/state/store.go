@@ -118,6 +118,11 @@ func (s *Store) buildOptions() *pebble.Options {
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		Logger:                      logger,
 		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+					logger.Errorf("%v", err)
+				}
+			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				if s.isOpen.Load() {
 					config.OnFatalError(fmt.Errorf("%w: %s: %w", ErrCorrupted, info.Path, info.Details))
