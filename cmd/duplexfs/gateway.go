@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"duplexfs.dev/duplexfs/internal/gateway"
+	"duplexfs.dev/duplexfs/internal/governor"
 )
 
 func init() {
@@ -15,7 +16,10 @@ func init() {
 		Example: `  duplexfs gateway --data-dir /var/lib/duplexfs --bucket claims --region eu-west-1 \
     --queue-url https://sqs.eu-west-1.amazonaws.com/111122223333/claims-events`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return gateway.Run(command.Context(), &config) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			defer governor.StartForNode()()
+			return gateway.Run(command.Context(), &config)
+		},
 	}
 	gateway.AddFlags(command.Flags(), &config)
 	rootCommand.AddCommand(command)

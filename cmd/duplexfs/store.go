@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"duplexfs.dev/duplexfs/internal/governor"
 	"duplexfs.dev/duplexfs/internal/machine"
 	"duplexfs.dev/duplexfs/internal/s3sim"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
@@ -30,6 +31,7 @@ func init() {
 			storeConfig.Root = control.Credentials{AccessKey: os.Getenv(control.AccessKeyVariable), SecretKey: os.Getenv(control.SecretKeyVariable)}
 			// Fewer shards than a gateway's default give larger batches.
 			nodeConfig.ShardCount = cmp.Or(nodeConfig.ShardCount, max(len(nodeConfig.Peers), 3))
+			defer governor.StartForNode()()
 			return runStore(command.Context(), nodeConfig, storeConfig, address)
 		},
 	}

@@ -15,9 +15,9 @@ import (
 // "store", "mount" or "generator".
 type Usage struct {
 	CPUSeconds map[string]float64 `json:"cpu_seconds"`
-	// MaxResidentMiB is the resident set of the largest process of each kind, and PeakResidentMiB
-	// its maximum since the process started.
-	MaxResidentMiB  map[string]uint64 `json:"max_resident_mib"`
+	// PrivateMiB is the resident anonymous memory of the largest process of each kind.
+	// PeakResidentMiB is its largest resident set so far, which includes the shared executable.
+	PrivateMiB      map[string]uint64 `json:"private_mib"`
 	PeakResidentMiB map[string]uint64 `json:"peak_resident_mib"`
 }
 
@@ -27,13 +27,13 @@ func NewUsage() Usage { return Usage{map[string]float64{}, map[string]uint64{}, 
 // Merge adds the processes of another machine.
 func (u Usage) Merge(other Usage) {
 	for kind, seconds := range other.CPUSeconds {
-		u.addProcesses(kind, seconds, other.MaxResidentMiB[kind], other.PeakResidentMiB[kind])
+		u.addProcesses(kind, seconds, other.PrivateMiB[kind], other.PeakResidentMiB[kind])
 	}
 }
 
-func (u Usage) addProcesses(kind string, cpuSeconds float64, residentMiB, peakResidentMiB uint64) {
+func (u Usage) addProcesses(kind string, cpuSeconds float64, privateMiB, peakResidentMiB uint64) {
 	u.CPUSeconds[kind] = ComputeRatio(u.CPUSeconds[kind]+cpuSeconds, 1)
-	u.MaxResidentMiB[kind] = max(u.MaxResidentMiB[kind], residentMiB)
+	u.PrivateMiB[kind] = max(u.PrivateMiB[kind], privateMiB)
 	u.PeakResidentMiB[kind] = max(u.PeakResidentMiB[kind], peakResidentMiB)
 }
 
@@ -62,7 +62,7 @@ func StartUsageMeter(info *devcluster.Info) *UsageMeter {
 func (m *UsageMeter) ReadUsage() Usage {
 	usage := NewUsage()
 	m.visitProcesses(func(pid int, cpuSeconds float64, status procfs.ProcStatus) {
-		usage.addProcesses(m.kindByPID[pid], cpuSeconds-m.initialCPUSeconds[pid], status.VmRSS>>20, status.VmHWM>>20)
+		usage.addProcesses(m.kindByPID[pid], cpuSeconds-m.initialCPUSeconds[pid], status.RssAnon>>20, status.VmHWM>>20)
 	})
 	return usage
 }

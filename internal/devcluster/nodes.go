@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"runtime"
 	"strconv"
 	"strings"
 
@@ -100,8 +99,6 @@ func (c *Cluster) defineStores() error {
 	}
 	for _, store := range c.Stores {
 		store.environment = []string{control.AccessKeyVariable + "=" + credentials.AccessKey, control.SecretKeyVariable + "=" + credentials.SecretKey}
-		// With a processor for every core, each request wakes another thread; see journal/store-cpu.md.
-		store.environment = append(store.environment, fmt.Sprint("GOMAXPROCS=", max(runtime.NumCPU()*3/(8*len(c.Stores)), 2)))
 		store.Args = append(store.Args, "--s3-listen", address, "--region", simulatedRegion, "--bucket", simulatedBucket,
 			"--queue", simulatedQueue, "--profile", c.Config.StoreProfile)
 		if layer.Count > 0 {

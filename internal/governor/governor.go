@@ -1,8 +1,8 @@
-// Package governor sizes the Go runtime of a mount to its load.
+// Package governor sizes the Go runtime of a mount or a node to its load.
 //
 // Most mounts are nearly idle. With more than one processor, each hand-off between goroutines then
 // wakes a second thread, which costs more than the request itself. A busy mount needs several
-// processors and a larger heap. See journal/mount-cpu.md.
+// processors and a larger heap. See journal/mount-cpu.md and journal/node-runtime.md.
 package governor
 
 import (
@@ -39,14 +39,18 @@ type Governor struct {
 }
 
 // New takes over GOMAXPROCS and GOGC. It returns nil if the environment sets either.
-func New() *Governor {
+func New() *Governor { return newGovernor(1, maxProcessorCount) }
+
+func newGovernor(processorCount, processorLimit int) *Governor {
 	if os.Getenv("GOMAXPROCS") != "" || os.Getenv("GOGC") != "" {
 		return nil
 	}
-	return &Governor{
-		processorLimit: min(runtime.GOMAXPROCS(1), maxProcessorCount), processorCount: 1,
-		sampleTime: time.Now(), cpuTime: getCPUTime(), liveHeap: []metrics.Sample{{Name: "/gc/heap/live:bytes"}},
+	g := &Governor{
+		processorLimit: min(runtime.GOMAXPROCS(0), processorLimit),
+		sampleTime:     time.Now(), cpuTime: getCPUTime(), liveHeap: []metrics.Sample{{Name: "/gc/heap/live:bytes"}},
 	}
+	g.setProcessorCount(processorCount)
+	return g
 }
 
 // NoteWork is called for each request, so that an idle process needs no timer. g may be nil.
@@ -54,15 +58,31 @@ func (g *Governor) NoteWork() {
 	if g == nil || time.Since(g.sampleTime) < sampleInterval {
 		return
 	}
+	g.setProcessorCount(chooseProcessorCount(g.processorCount, g.measureUsedCores()))
+	g.setGCPercent(chooseGCPercent(g.readLiveBytes(), g.processorCount > 1))
+}
+
+// measureUsedCores returns the average since the previous call.
+func (g *Governor) measureUsedCores() float64 {
 	now, cpuTime := time.Now(), getCPUTime()
 	usedCores := float64(cpuTime-g.cpuTime) / float64(now.Sub(g.sampleTime))
 	g.sampleTime, g.cpuTime = now, cpuTime
-	if count := min(chooseProcessorCount(g.processorCount, usedCores), g.processorLimit); count != g.processorCount {
+	return usedCores
+}
+
+func (g *Governor) readLiveBytes() uint64 {
+	metrics.Read(g.liveHeap)
+	return g.liveHeap[0].Value.Uint64()
+}
+
+func (g *Governor) setProcessorCount(count int) {
+	if count = min(count, g.processorLimit); count != g.processorCount {
 		g.processorCount = count
 		runtime.GOMAXPROCS(count)
 	}
-	metrics.Read(g.liveHeap)
-	percent := chooseGCPercent(g.liveHeap[0].Value.Uint64(), g.processorCount > 1)
+}
+
+func (g *Governor) setGCPercent(percent int) {
 	if difference := percent - g.gcPercent; 4*max(difference, -difference) > percent { // each change stops the world
 		g.gcPercent = percent
 		debug.SetGCPercent(percent)

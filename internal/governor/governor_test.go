@@ -19,3 +19,13 @@ func TestProcessorCountFollowsDemandAndSettles(t *testing.T) {
 		require.Equal(t, count, chooseProcessorCount(count, step.demandedCores))
 	}
 }
+
+func TestNodeProcessorCountGrowsFromSaturation(t *testing.T) {
+	const demandedCores = 12
+	count := minNodeProcessorCount
+	for range 5 {
+		count = chooseNodeProcessorCount(count, min(demandedCores, float64(count)))
+	}
+	require.Equal(t, 20, count)
+	require.Equal(t, minNodeProcessorCount, chooseNodeProcessorCount(count, 0))
+}

@@ -46,6 +46,7 @@ type Report struct {
 
 	Cores                map[string]float64 `json:"cores"`
 	CPUPerOperation      map[string]float64 `json:"cpu_us_per_file_operation"`
+	PrivateMiB           map[string]uint64  `json:"private_mib"`
 	PeakResidentMiB      map[string]uint64  `json:"peak_resident_mib"`
 	BucketRequests       map[string]int64   `json:"gateway_bucket_requests"`
 	WriteRequestsPerSave float64            `json:"bucket_writes_per_save"`
@@ -68,7 +69,8 @@ func (r *Results) BuildReport() *Report {
 		QueuedEventsTrend: computeTrend(r.Timeline, func(second Second) int64 { return second.QueuedEvents }),
 		LongestSlowPeriod: findLongestSlowPeriod(r.Timeline),
 		Actions:           map[string]bench.Latency{}, Cores: map[string]float64{}, CPUPerOperation: map[string]float64{},
-		PeakResidentMiB: r.Usage.PeakResidentMiB, BucketRequests: r.BucketRequests, FinalChecks: r.FinalChecks, Problems: &r.Problems,
+		PrivateMiB: r.Usage.PrivateMiB, PeakResidentMiB: r.Usage.PeakResidentMiB,
+		BucketRequests: r.BucketRequests, FinalChecks: r.FinalChecks, Problems: &r.Problems,
 	}
 	var counts [actionKindCount]int64
 	var operationCount, actionCount int64

@@ -19,7 +19,7 @@ const (
 	// Each kind of action has its own queue and workers, so that a contended lock delays no stat.
 	queueCapacity     = 1 << 16
 	fileWorkerCount   = 256
-	objectWorkerCount = 512
+	objectWorkerCount = 1024
 	// maxQueueDelay ends an overloaded run: an action that cannot start within it counts as failed.
 	maxQueueDelay = 30 * time.Second
 )

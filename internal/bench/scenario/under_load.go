@@ -46,10 +46,10 @@ func RunFailover(ctx context.Context, config claims.Config, killStore bool) (*cl
 // BadFeedReport holds the figures of RunBadFeed.
 type BadFeedReport struct {
 	*claims.Report
-	// GatewayResidentMiB is the memory of the largest gateway at the end of each fifth of the run.
-	GatewayResidentMiB []uint64 `json:"gateway_resident_mib"`
-	MaxQueuedEvents    int64    `json:"max_queued_events"`
-	OutageSeconds      float64  `json:"outage_seconds,omitempty"`
+	// GatewayPrivateMiB is the memory of the largest gateway at the end of each fifth of the run.
+	GatewayPrivateMiB []uint64 `json:"gateway_private_mib"`
+	MaxQueuedEvents   int64    `json:"max_queued_events"`
+	OutageSeconds     float64  `json:"outage_seconds,omitempty"`
 	// DrainSeconds is the time from the end of the outage until the queue holds no more than the
 	// injected delay explains, or -1 if the run ended first.
 	DrainSeconds int `json:"drain_seconds,omitempty"`
@@ -70,7 +70,7 @@ func RunBadFeed(ctx context.Context, config claims.Config, maxDelay, outage time
 	config.DuringLoad = func(loadCtx context.Context) error {
 		var sampler sync.WaitGroup
 		defer sampler.Wait()
-		sampler.Go(func() { report.GatewayResidentMiB = sampleGatewayMemory(loadCtx, config.Cluster, config.Duration/5) })
+		sampler.Go(func() { report.GatewayPrivateMiB = sampleGatewayMemory(loadCtx, config.Cluster, config.Duration/5) })
 		return errors.Join(setFeed(outage > 0), clock.Sleep(ctx, outage), setFeed(false))
 	}
 	results, err := claims.Run(ctx, config)
@@ -92,7 +92,7 @@ func sampleGatewayMemory(ctx context.Context, info *devcluster.Info, interval ti
 	meter := bench.StartUsageMeter(info)
 	for isRunning := true; isRunning; {
 		isRunning = clock.Sleep(ctx, interval) == nil
-		samples = append(samples, meter.ReadUsage().MaxResidentMiB["gateway"])
+		samples = append(samples, meter.ReadUsage().PrivateMiB["gateway"])
 	}
 	return samples
 }
