@@ -51,3 +51,21 @@ behind it, so bulk calls and Raft each have their own connections.
 A deadline per call costs a timer, and cannot tell a slow handler (a lock wait) from a dead peer. Instead a
 connection with outstanding calls counts 200 ms ticks without input, pings from the second, and fails its
 calls at the sixth. Ticks are counted, not timed, so a process that was itself paused does not blame its peer.
+
+## Tried on gateways, and not kept
+
+In a profile of `bench claims --load 0.1`, socket writes were 9% of gateway CPU and the Go scheduler 19%. Routing and the mailbox were below 3%.
+
+- **Running the handler on the read loop** saves the wake-up of a second thread: 68-73 µs per echo on the server, against 89-94 µs (three
+  runs side by side). That is 3 to 4% of a gateway's CPU per file operation. A lookup can wait for the disk, and would then hold up
+  that host's pings and lease renewals.
+- **Fewer processors.** Three clusters side by side at `--load 0.02`, on an overloaded machine, three runs each. It trades the latency limits for CPU:
+
+  | `GOMAXPROCS` | Gateway CPU per operation | `stat` p99 |
+  |---|---|---|
+  | 32 | 744-756 µs | 28-73 ms |
+  | 2 | 557-581 µs | 40-254 ms |
+  | 1 | 463-631 µs | 93-410 ms |
+
+- **`GOGC=400`** made no difference that could be told from the noise; background collection was 4% of the profile.
+- **Huge pages for the heap** (`MADV_COLLAPSE`) showed no clear gain, and one round of the calls took about 10 s.

@@ -17,7 +17,12 @@ import (
 	"duplexfs.dev/duplexfs/internal/shard"
 )
 
-const allowedRoles = pki.RoleHost | pki.RoleNode | pki.RoleAdmin
+const (
+	allowedRoles = pki.RoleHost | pki.RoleNode | pki.RoleAdmin
+	// These calls have small requests and large responses; see journal/host-fairness.md.
+	maxListingsPerHost = 16
+	maxReadsPerHost    = 64
+)
 
 // ChunkStore stores the bytes of large saves.
 type ChunkStore interface {
@@ -80,6 +85,8 @@ func Register(config Config) {
 	rpc.Handle(s.Node.Mux(), protocol.ReadExtent, allowedRoles, s.readExtent)
 	rpc.Handle(s.Node.Mux(), protocol.WriteChunk, allowedRoles, s.writeChunk)
 	rpc.Handle(s.Node.Mux(), protocol.PinChunks, allowedRoles, s.pinChunks)
+	s.Node.Mux().LimitHostConcurrency(protocol.ReadDirectory.ID, maxListingsPerHost)
+	s.Node.Mux().LimitHostConcurrency(protocol.ReadExtent.ID, maxReadsPerHost)
 }
 
 func handleAtLeader[Request, Response any](s *Server, method rpc.Method[Request, Response], serve func(*call, context.Context, *Request) (*Response, error)) {

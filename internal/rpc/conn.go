@@ -29,6 +29,7 @@ type Conn struct {
 	mux      *Mux
 	identity pki.Identity
 	limits   peerLimits
+	account  *account
 	socket   *socket // nil for an in-process connection
 	tls      *tls.Conn
 	writer   frameWriter
@@ -39,13 +40,12 @@ type Conn struct {
 	silentTicks atomic.Int32
 	droppedBy   atomic.Pointer[Partition]
 
-	mutex       sync.Mutex
-	closeError  error
-	lastCallID  uint32
-	calls       map[uint32]*pendingCall
-	probeTimer  *time.Timer // nil while idle
-	served      map[uint32]*servedRequest
-	servedBytes int
+	mutex      sync.Mutex
+	closeError error
+	lastCallID uint32
+	calls      map[uint32]*pendingCall
+	probeTimer *time.Timer // nil while idle
+	served     map[uint32]*servedRequest
 }
 
 type callResult struct {

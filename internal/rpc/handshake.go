@@ -84,6 +84,7 @@ func performHandshake(tcpConn *net.TCPConn, wrap func(net.Conn, *tls.Config) *tl
 		mux:       mux,
 		socket:    &socket{TCPConn: tcpConn, raw: raw},
 		done:      make(chan struct{}),
+		account:   &account{},
 		sendLimit: MaxMessageBytes,
 		calls:     map[uint32]*pendingCall{},
 		served:    map[uint32]*servedRequest{},

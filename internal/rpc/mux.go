@@ -27,11 +27,12 @@ type Mux struct {
 }
 
 type handler struct {
-	name         string
-	roles        pki.Role
-	requestCount prometheus.Counter
-	newRequest   func() wire.Message
-	serve        func(context.Context, *Conn, wire.Message) (wire.Message, error)
+	name            string
+	roles           pki.Role
+	hostConcurrency atomic.Int32 // 0 is unlimited
+	requestCount    prometheus.Counter
+	newRequest      func() wire.Message
+	serve           func(context.Context, *Conn, wire.Message) (wire.Message, error)
 }
 
 // NewMux returns a Mux without handlers.
@@ -56,6 +57,12 @@ func Handle[Request, Response any](mux *Mux, method Method[Request, Response], r
 			return wire.AsMessage(response), nil
 		},
 	})
+}
+
+// LimitHostConcurrency lets each host run at most limit calls of the registered method id at a time.
+// The others wait. It keeps one host's expensive calls from taking all CPU or memory.
+func (m *Mux) LimitHostConcurrency(id MethodID, limit int32) {
+	m.handlers[id].Load().hostConcurrency.Store(limit)
 }
 
 func (m *Mux) addHandler(id MethodID, added *handler) {

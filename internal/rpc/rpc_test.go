@@ -209,9 +209,9 @@ func TestHostOverItsLimitsDoesNotAffectOthers(t *testing.T) {
 		require.NoError(t, conn.sendFrame(frameHeader{kind: kindRequest, method: blockMethod.ID, callID: uint32(1000 + index)}, &wire.Empty{}))
 	}
 	f.waitForBlockedCount(limit)
-	_, err := echoMethod.Call(t.Context(), conn, &errorMessage{})
+	_, err := echoMethod.Call(t.Context(), f.dialServer(pki.RoleHost, "greedy"), &errorMessage{})
 	require.Equal(t, status.Overloaded, status.GetCode(err))
-	for range MaxConnectionsPerHost - 1 {
+	for range MaxConnectionsPerHost - 2 {
 		f.dialServer(pki.RoleHost, "greedy")
 	}
 	_, err = Dial(t.Context(), f.address, f.issueCredentials(pki.RoleHost, "greedy"), NewMux())
@@ -219,6 +219,24 @@ func TestHostOverItsLimitsDoesNotAffectOthers(t *testing.T) {
 
 	_, err = echoMethod.Call(t.Context(), f.dialServer(pki.RoleHost, "other"), &errorMessage{})
 	require.NoError(t, err)
+}
+
+func TestConcurrencyLimitIsPerHost(t *testing.T) {
+	f := newFixture(t)
+	f.server.Mux.LimitHostConcurrency(blockMethod.ID, 2)
+	var conns []*Conn
+	for index, name := range []string{"first", "first", "second"} {
+		conns = append(conns, f.dialServer(pki.RoleHost, name))
+		for callID := range uint32(5) {
+			require.NoError(t, conns[index].sendFrame(frameHeader{kind: kindRequest, method: blockMethod.ID, callID: callID}, &wire.Empty{}))
+		}
+		f.waitForBlockedCount([]int{2, 2, 4}[index])
+	}
+	conns[0].Close() // passes its slots to the other connection of its host
+	conns[2].Close()
+	f.waitForBlockedCount(2)
+	conns[1].Close()
+	f.waitForBlockedCount(0)
 }
 
 func TestRevocationClosesAndRefusesConnections(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"duplexfs.dev/duplexfs/internal/pki"
 	"duplexfs.dev/duplexfs/internal/status"
 	"duplexfs.dev/duplexfs/internal/wire"
 )
@@ -62,7 +63,7 @@ func (c *Conn) admitRequest(header frameHeader, payload []byte) error {
 		c.mutex.Unlock()
 		return fmt.Errorf("call id %d is in use", header.callID)
 	}
-	if len(c.served) >= c.limits.callCount || c.servedBytes+header.length > c.limits.callBytes {
+	if !c.account.tryReserve(header.length, c.limits) {
 		c.mutex.Unlock()
 		if c.writer.queuedBytes.Load() > int64(2*c.limits.callBytes) {
 			return errSendQueueFull // the peer sends requests and reads no responses
@@ -74,7 +75,6 @@ func (c *Conn) admitRequest(header frameHeader, payload []byte) error {
 	request := &servedRequest{conn: c, header: header, payload: payload}
 	request.ctx, request.cancel = context.WithCancel(context.Background())
 	c.served[header.callID] = request
-	c.servedBytes += header.length
 	c.mutex.Unlock()
 	startHandler(request)
 	return nil
@@ -84,6 +84,12 @@ func (c *Conn) serveRequest(request *servedRequest) {
 	callID := request.header.callID
 	var response wire.Message
 	handler, err := c.mux.getHandler(request.header.method, c.identity.Role)
+	if err == nil && c.identity.Role == pki.RoleHost && handler.hostConcurrency.Load() > 0 {
+		var slot <-chan struct{}
+		if slot, err = c.account.acquireSlot(request.ctx, handler, int(handler.hostConcurrency.Load())); err == nil {
+			defer func() { <-slot }() // after the response is queued, so the limit also bounds memory
+		}
+	}
 	if err == nil {
 		// A peer that reads no responses must not make handlers produce more of them.
 		err = c.writer.waitForSpace(request.ctx, nil)
@@ -95,8 +101,8 @@ func (c *Conn) serveRequest(request *servedRequest) {
 
 	c.mutex.Lock()
 	delete(c.served, callID)
-	c.servedBytes -= request.header.length
 	c.mutex.Unlock()
+	c.account.release(request.header.length)
 	request.cancel()
 
 	if isAwaited && err == nil {

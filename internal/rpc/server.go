@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -34,7 +35,7 @@ type Server struct {
 
 	mutex           sync.Mutex
 	conns           map[*Conn]struct{}
-	hostConnCounts  map[string]int
+	hostAccounts    map[string]*account
 	handshakeCounts map[string]int
 	refusalLog      rate.Sometimes
 }
@@ -42,7 +43,7 @@ type Server struct {
 // Serve accepts TCP connections until ctx ends. It then closes listener and every connection.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	s.mutex.Lock()
-	s.conns, s.hostConnCounts, s.handshakeCounts = map[*Conn]struct{}{}, map[string]int{}, map[string]int{}
+	s.conns, s.hostAccounts, s.handshakeCounts = map[*Conn]struct{}{}, map[string]*account{}, map[string]int{}
 	s.mutex.Unlock()
 	s.refusalLog.Interval = time.Second
 	var group sync.WaitGroup
@@ -151,10 +152,12 @@ func (s *Server) addConn(conn *Conn) error {
 		return err
 	}
 	if conn.identity.Role&limitedRoles != 0 {
-		if s.hostConnCounts[conn.identity.Name] >= MaxConnectionsPerHost {
+		conn.account = cmp.Or(s.hostAccounts[conn.identity.Name], conn.account)
+		if conn.account.connCount >= MaxConnectionsPerHost {
 			return status.Errorf(status.Overloaded, "host %s already has %d connections to this node", conn.identity.Name, MaxConnectionsPerHost)
 		}
-		addCount(s.hostConnCounts, conn.identity.Name, 1)
+		conn.account.connCount++
+		s.hostAccounts[conn.identity.Name] = conn.account
 	}
 	s.conns[conn] = struct{}{}
 	return nil
@@ -165,7 +168,9 @@ func (s *Server) removeConn(conn *Conn) {
 	defer s.mutex.Unlock()
 	delete(s.conns, conn)
 	if conn.identity.Role&limitedRoles != 0 {
-		addCount(s.hostConnCounts, conn.identity.Name, -1)
+		if conn.account.connCount--; conn.account.connCount == 0 {
+			delete(s.hostAccounts, conn.identity.Name)
+		}
 	}
 }
 
