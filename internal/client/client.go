@@ -169,7 +169,7 @@ func (c *Client) findRoot() (model.FileRef, error) {
 	root := model.RootRef
 	for index, name := range names {
 		location := model.Location{Directory: root.Inode, Name: name}
-		stat, err := c.LookupName(location, false)
+		stat, err := c.LookupName(location)
 		if err == nil && stat.Kind != model.KindDirectory {
 			err = status.Errorf(status.NotDirectory, "not a directory")
 		}

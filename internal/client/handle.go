@@ -27,8 +27,8 @@ type OpenOptions struct {
 	Thread   process.Thread
 	Write    bool
 	Truncate bool
-	// AllowUnlinked opens the revision that was just looked up even if the file has lost its name since.
-	AllowUnlinked bool
+	// Fallback, if not nil, is opened if the file has lost its name since it was looked up.
+	Fallback *model.Snapshot
 	// OnChange is called when the result of GetStat or Refresh changes other than by the handle's
 	// own write. It runs under a mutex and must not block.
 	OnChange func()
@@ -97,7 +97,7 @@ func (c *Client) OpenFile(ref model.FileRef, lookedUp *model.Stat, options OpenO
 		reply, err := call(ctx, c, protocol.GetFile, &protocol.GetFileRequest{File: ref, Content: true, CheckBucket: options.Write || c.config.Strict})
 		if err == nil {
 			ref.Location, snapshot = reply.Location, &reply.Snapshot
-		} else if !isGone(err) || !options.AllowUnlinked || snapshot == nil {
+		} else if snapshot = options.Fallback; snapshot == nil || !isGone(err) {
 			return nil, err
 		}
 	}

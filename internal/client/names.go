@@ -13,29 +13,38 @@ import (
 
 var errNotFound = status.Errorf(status.NotFound, "no such file or directory")
 
-// LookupName returns what a handle would see if it opened location now. With needsContent, an open
-// that follows at once needs no request, whatever the size of the file.
-func (c *Client) LookupName(location model.Location, needsContent bool) (model.Stat, error) {
-	if stat, _, isTrusted := c.directories.Get(location); isTrusted {
-		return stat, nil
+// LookupName returns what a handle would see if it opened location now.
+func (c *Client) LookupName(location model.Location) (model.Stat, error) {
+	stat, _, err := c.LookupContent(location, false)
+	return stat, err
+}
+
+// LookupContent is LookupName that, with needsContent, also returns a file's OpenOptions.Fallback.
+func (c *Client) LookupContent(location model.Location, needsContent bool) (stat model.Stat, content *model.Snapshot, err error) {
+	if cached, _, isTrusted := c.directories.Get(location); isTrusted {
+		return cached, nil, nil
 	}
 	ctx := c.getContext()
 	if err := c.awaitSaves(ctx, location); err != nil {
-		return model.Stat{}, err
+		return stat, nil, err
 	}
 	ticket := c.directories.BeginLookup(location)
-	reply, err := call(ctx, c, protocol.Lookup, &protocol.LookupRequest{Location: location, Lease: ticket.Version, CheckBucket: c.config.Strict, Content: needsContent})
+	request := &protocol.LookupRequest{Location: location, Lease: ticket.Version, CheckBucket: c.config.Strict, Content: needsContent}
+	reply, err := call(ctx, c, protocol.Lookup, request)
 	if err != nil {
-		return model.Stat{}, err
+		return stat, nil, err
 	}
 	c.directories.FinishLookup(ticket, &reply.Lease, &reply.Snapshot.Stat)
 	if !reply.Found {
-		return model.Stat{}, errNotFound
+		return stat, nil, errNotFound
 	}
-	if reply.HasExtents {
+	if reply.HasExtents && reply.Snapshot.Stat.Kind != model.KindDirectory {
 		c.recent.addSnapshot(&reply.Snapshot)
+		if needsContent {
+			content = &reply.Snapshot
+		}
 	}
-	return c.observeStat(location, reply.Snapshot.Stat), nil
+	return c.observeStat(location, reply.Snapshot.Stat), content, nil
 }
 
 // GetLeasedDirectory returns the cached directory at location and how long it stays valid without

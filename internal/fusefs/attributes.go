@@ -49,7 +49,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 	switch {
 	case stat.Kind == model.KindDirectory:
 		// Only a lookup renews the lease.
-		if stat, err = fs.client.LookupName(target.location, false); stat.Inode != target.stat.Inode && fs.convertError(err) != fuse.EIO {
+		if stat, err = fs.client.LookupName(target.location); stat.Inode != target.stat.Inode && fs.convertError(err) != fuse.EIO {
 			stat, err = fs.client.GetStat(target.getRef())
 		}
 	case target.handle != nil:

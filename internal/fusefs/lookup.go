@@ -32,7 +32,8 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	fs.mutex.Lock()
 	_, isRetry := fs.retries[thread]
 	fs.mutex.Unlock()
-	stat, err := fs.client.LookupName(location, isRetry)
+	isRetry = isRetry || thread == 0 // callers outside the PID namespace cannot be told apart
+	stat, content, err := fs.client.LookupContent(location, isRetry)
 
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
@@ -45,8 +46,9 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	case stat.Inode == fs.root:
 		return fuse.Status(syscall.ELOOP) // another host moved the mounted subdirectory below a former child
 	}
-	// Callers outside the PID namespace cannot be told apart, so they must never need a retry.
-	fs.fillEntry(out, fs.selectNode(location, &stat, thread, isRetry || thread == 0), thread)
+	selected := fs.selectNode(location, &stat, thread, isRetry)
+	selected.fallback = content
+	fs.fillEntry(out, selected, thread)
 	return fuse.OK
 }
 

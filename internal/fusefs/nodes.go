@@ -40,6 +40,8 @@ type node struct {
 	watch        *changeWatch
 	isWritable   bool
 	isExecutable bool
+	// fallback is the content that the lookup of a retried open found. That open cannot be retried again.
+	fallback *model.Snapshot
 	// isContended means that several processes open the file at once, so each lookup gets a new node.
 	isContended bool
 	// hasPages means that the kernel may have pages: those of stat's content if the node is not writable.

@@ -66,6 +66,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	defer fs.mutex.Unlock()
 	target := fs.nodes[id]
 	_, isRetry := fs.retries[options.Thread]
+	isRetry = isRetry || options.Thread == 0
 	delete(fs.retries, options.Thread)
 	// Running programs take no locks, so they share a handle. That keeps /proc/self/exe valid.
 	isSecondRun := target.handle != nil && target.isExecutable && input.Flags&openFlagExecute != 0
@@ -79,7 +80,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	if isShared {
 		before.handle.Retain()
 	}
-	options.AllowUnlinked = isRetry
+	options.Fallback, target.fallback = target.fallback, nil
 
 	fs.mutex.Unlock()
 	handle, err := fs.openHandle(input, &before, options, isShared)
@@ -188,7 +189,7 @@ func (fs *fileSystem) createOrOpen(input *fuse.CreateIn, location model.Location
 		if !status.Is(err, status.AlreadyExists) || input.Flags&syscall.O_EXCL != 0 {
 			return handle, err
 		}
-		stat, err := fs.client.LookupName(location, true)
+		stat, err := fs.client.LookupName(location)
 		if err == nil {
 			asMember, mask := fuse.Owner{Uid: caller.Uid, Gid: stat.Attributes.GID}, getAccessMask(input.Flags)
 			if stat.Kind != model.KindFile || !isPermitted(caller, stat.Attributes, mask) || !isPermitted(asMember, stat.Attributes, mask) {

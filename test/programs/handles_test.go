@@ -23,6 +23,8 @@ func TestHandles(t *testing.T) {
 		"local-appenders":          checkLocalAppendersKeepTheirOrder,
 		"concurrent-opens":         checkConcurrentOpensSeeWholeRevisions,
 		"growing-log":              checkReadersOfGrowingLog,
+		"long-lived-lockers":       checkLongLivedHandlesFollowLocks,
+		"replaced-name":            checkReplacedNameAlwaysOpens,
 		"shared-mapping":           checkSharedMappingIsSaved,
 		"scattered-writes":         checkScatteredWrites,
 		"unlinked":                 checkUnlinkedFileStaysUsable,
@@ -72,9 +74,49 @@ func checkLocalAppendersKeepTheirOrder(s scenario) {
 	require.Equal(s, []string{"f"}, s.listNames())
 }
 
+// makeContent returns content whose first byte determines its size and every other byte.
+func makeContent(sequence int) []byte {
+	return bytes.Repeat([]byte{byte(sequence)}, 1+sequence*7919%50000)
+}
+
+// advanceSequence checks the content of file under a lock and, with LOCK_EX, writes the next one.
+func advanceSequence(file *os.File, mode int) error {
+	if err := unix.Flock(int(file.Fd()), mode); err != nil {
+		return err
+	}
+	content, err := io.ReadAll(io.NewSectionReader(file, 0, 1<<20))
+	if len(content) == 0 || !bytes.Equal(content, makeContent(int(content[0]))) {
+		err = errors.Join(err, fmt.Errorf("read %d bytes that start with %.1x", len(content), content))
+	} else if mode == unix.LOCK_EX {
+		content = makeContent(int(content[0]) + 1)
+		_, err = file.WriteAt(content, 0)
+		err = errors.Join(err, file.Truncate(int64(len(content))))
+	}
+	return errors.Join(err, unix.Flock(int(file.Fd()), unix.LOCK_UN))
+}
+
+func checkLongLivedHandlesFollowLocks(s scenario) {
+	const turnCount = 50
+	s.writeFile(s.getPath(0, "f"), string(makeContent(0)))
+	var lockers errgroup.Group
+	for index := range 4 {
+		for flags, mode := range map[int]int{os.O_RDONLY: unix.LOCK_SH, os.O_RDWR: unix.LOCK_EX} {
+			file := s.openFile(s.getPath(index%2, "f"), flags)
+			lockers.Go(func() (err error) {
+				for turn := 0; turn < turnCount && err == nil; turn++ {
+					err = advanceSequence(file, mode)
+				}
+				return err
+			})
+		}
+	}
+	require.NoError(s, lockers.Wait())
+	require.Equal(s, makeContent(4*turnCount), []byte(s.readFile(s.getPath(2, "f"))))
+	require.Equal(s, []string{"f"}, s.listNames())
+}
+
 func checkConcurrentOpensSeeWholeRevisions(s scenario) {
 	const lastSequence = 120
-	makeContent := func(sequence int) []byte { return bytes.Repeat([]byte{byte(sequence)}, 1+sequence*7919%50000) }
 	s.writeFile(s.getPath(0, "f"), string(makeContent(0)))
 	var saved atomic.Int64
 	readers, ctx := errgroup.WithContext(s.Context())
@@ -103,6 +145,23 @@ func checkConcurrentOpensSeeWholeRevisions(s scenario) {
 	}
 	require.NoError(s, readers.Wait())
 	require.Equal(s, []string{"f"}, s.listNames())
+}
+
+func checkReplacedNameAlwaysOpens(s scenario) {
+	content := make([]byte, 40_000) // too large for the reply to a lookup
+	s.writeFile(s.getPath(0, "f"), string(content))
+	var workers errgroup.Group
+	for index := range 12 {
+		workers.Go(func() (err error) {
+			for turn := 0; turn < 60 && err == nil; turn++ {
+				temporary, path := s.getPath(index%3, fmt.Sprint("tmp", index)), s.getPath(index%3, "f")
+				_, err = os.ReadFile(path)
+				err = errors.Join(err, os.WriteFile(temporary, content, 0o644), os.Rename(temporary, path))
+			}
+			return err
+		})
+	}
+	require.NoError(s, workers.Wait())
 }
 
 // checkReadersOfGrowingLog fails if the kernel's size or last page lags behind a handle.
