@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"duplexfs.dev/duplexfs/internal/model"
@@ -52,6 +53,13 @@ type Page struct {
 
 // List calls ListObjectsV2.
 func (c *Client) List(ctx context.Context, query ListRequest) (*Page, error) {
+	if capabilities, _ := c.GetCapabilities(); !capabilities.FlatKeys {
+		return c.listWithoutDirectories(ctx, query)
+	}
+	return c.listObjects(ctx, query)
+}
+
+func (c *Client) listObjects(ctx context.Context, query ListRequest) (*Page, error) {
 	request := c.newListRequest(listObjects, query.Prefix, query.Delimiter, query.Limit)
 	request.addQuery("list-type", "2")
 	request.addQuery("continuation-token", query.ContinuationToken)
@@ -116,5 +124,6 @@ func (c *Client) fetchPage(ctx context.Context, request *request) (*Page, error)
 	if err != nil {
 		return nil, newTransportError(request, true, fmt.Errorf("decode the listing: %w", err))
 	}
+	slices.Sort(page.Prefixes) // a store with directories sorts them without their slash
 	return page, nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"path"
 
 	"duplexfs.dev/duplexfs/internal/clock"
 	"duplexfs.dev/duplexfs/internal/model"
@@ -20,7 +21,7 @@ const (
 	mismatchedETag = `"00000000000000000000000000000000"`
 )
 
-// Capabilities lists the calls on which the store enforces conditions. PutObject always does.
+// Capabilities lists the behaviours of Amazon S3 that another store can lack. A conditional PutObject is required.
 type Capabilities struct {
 	ConditionalCopy        bool
 	ConditionalComplete    bool
@@ -30,10 +31,13 @@ type Capabilities struct {
 	IfMatchNeedsObject bool
 	// HeadCountsTags means that Object.TagCount is reliable.
 	HeadCountsTags bool
+	// FlatKeys is false for a store that keeps directories of its own, and reports them as objects
+	// or as the common prefixes of no key.
+	FlatKeys bool
 }
 
 // allCapabilities are those of Amazon S3, which a Client without Config.RequireProbe assumes.
-var allCapabilities = Capabilities{true, true, true, true, true, true}
+var allCapabilities = Capabilities{true, true, true, true, true, true, true}
 
 // GetCapabilities returns the result of Probe, or status.Unavailable while a required probe is outstanding.
 func (c *Client) GetCapabilities() (Capabilities, error) {
@@ -50,7 +54,7 @@ func (c *Client) Probe(ctx context.Context) error {
 	if err := c.CheckVersioning(ctx); err != nil {
 		return err
 	}
-	p := &prober{client: &Client{config: c.config, store: c.store, bucketPath: c.bucketPath}, key: probePrefix + rand.Text()}
+	p := &prober{client: &Client{config: c.config, store: c.store, bucketPath: c.bucketPath}, key: probePrefix + rand.Text() + "/object"}
 	p.client.capabilities.Store(&allCapabilities)
 	defer p.removeVersions(ctx)
 	var found Capabilities
@@ -77,9 +81,11 @@ func (c *Client) Probe(ctx context.Context) error {
 				"the store does not enforce If-Match and If-None-Match on PutObject, so an export could overwrite an object client's write")
 		}
 	}
-	var err error
-	if found.HeadCountsTags, err = retryTest(ctx, func() (bool, error) { return p.isTagCountReported(ctx) }); err != nil {
-		return fmt.Errorf("probe bucket %q: %w", c.config.Bucket, err)
+	for result, test := range map[*bool]func(context.Context) (bool, error){&found.HeadCountsTags: p.isTagCountReported, &found.FlatKeys: p.hasFlatKeys} {
+		var err error
+		if *result, err = retryTest(ctx, func() (bool, error) { return test(ctx) }); err != nil {
+			return fmt.Errorf("probe bucket %q: %w", c.config.Bucket, err)
+		}
 	}
 	c.capabilities.Store(&found)
 	if found != allCapabilities {
@@ -152,6 +158,18 @@ func (p *prober) isTagCountReported(ctx context.Context) (bool, error) {
 	}
 	object, err := p.client.Head(ctx, p.key, "")
 	return err == nil && object.TagCount > 0, err
+}
+
+func (p *prober) hasFlatKeys(ctx context.Context) (bool, error) {
+	_, err := p.client.Head(ctx, path.Dir(p.key), "")
+	if !status.Is(err, status.NotFound) {
+		return false, err
+	}
+	if err := p.deleteObject(ctx, nil, Condition{Unconditional: true}); err != nil {
+		return false, err
+	}
+	page, err := p.client.List(ctx, ListRequest{Prefix: path.Dir(p.key), Delimiter: "/"})
+	return err == nil && len(page.Prefixes) == 0, err
 }
 
 // ignoreRefusal keeps the errors that say nothing about a capability.

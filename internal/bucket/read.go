@@ -16,7 +16,11 @@ func (c *Client) Head(ctx context.Context, key string, version model.VersionID) 
 	if err != nil {
 		return nil, err
 	}
-	return decodeObject(key, response.header), nil
+	object := decodeObject(key, response.header)
+	if err := c.rejectDirectory(ctx, object); err != nil {
+		return nil, err
+	}
+	return object, nil
 }
 
 // Get is Head with the whole body, which may have at most 256 MiB.

@@ -116,6 +116,20 @@ func TestListPagesThroughUnusualKeys(t *testing.T) {
 	require.Equal(t, expected, actual)
 }
 
+func TestPrefixIsNotAnObjectAndEndsWithItsLastKey(t *testing.T) {
+	client := buckettest.Open(t)
+	putObject(t, client, "kept/a", "body")
+	_, err := client.Delete(t.Context(), "removed/a", bucket.Condition{ETag: putObject(t, client, "removed/a", "body").ETag})
+	require.NoError(t, err)
+	for _, key := range []string{"kept", "kept/"} {
+		_, err := client.Head(t.Context(), key, "")
+		requireCode(t, status.NotFound, err)
+	}
+	page, err := client.List(t.Context(), bucket.ListRequest{Delimiter: "/", StartAfter: "kept"})
+	require.NoError(t, err)
+	require.Equal(t, []string{"kept/"}, page.Prefixes)
+}
+
 func TestDeleteObjectsReportsEachKey(t *testing.T) {
 	client := buckettest.Open(t)
 	var deletions []bucket.Deletion

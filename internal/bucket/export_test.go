@@ -1,0 +1,4 @@
+package bucket
+
+// SetCapabilities replaces the result of Probe.
+func (c *Client) SetCapabilities(capabilities Capabilities) { c.capabilities.Store(&capabilities) }
