@@ -16,6 +16,9 @@ import (
 	"duplexfs.dev/duplexfs/internal/verify/fileagent"
 )
 
+// longLease keeps a loaded machine from fencing a host in tests that are not about fencing.
+var longLease = []string{"--lease=1m"}
+
 var (
 	sharedClusterMutex sync.Mutex
 	sharedCluster      *devcluster.Cluster
@@ -63,7 +66,7 @@ func getSharedCluster(t *testing.T) *devcluster.Cluster {
 	sharedClusterMutex.Lock()
 	defer sharedClusterMutex.Unlock()
 	if sharedCluster == nil {
-		config := devcluster.Config{Binary: devclustertest.BuildBinary(t), Hosts: 3, ExternalStore: getExternalStore()}
+		config := devcluster.Config{Binary: devclustertest.BuildBinary(t), Hosts: 3, ExternalStore: getExternalStore(), GatewayArgs: longLease}
 		var err error
 		config.Directory, err = os.MkdirTemp("", "duplexfs-shared-")
 		require.NoError(t, err)

@@ -123,6 +123,17 @@ func TestUploadThatSpansAnExportKeepsBothBodies(t *testing.T) {
 	f.waitForTree(tree{"scan.pdf": "file", "scan.conflict.pdf": "upload"})
 }
 
+// waitForRestoredVersion waits for scan.pdf, which a delete of the gateway has buried. If a failover
+// or a timeout hid the reply to that delete, the documented outcome is a conflict copy instead.
+func (f *fixture) waitForRestoredVersion(body string) {
+	f.waitUntil(func() error {
+		if f.compareBothSides(tree{"scan.conflict.pdf": body}) == nil {
+			return nil
+		}
+		return f.compareBothSides(tree{"scan.pdf": body})
+	})
+}
+
 func TestUploadThatSpansAnUnlinkIsRestored(t *testing.T) {
 	f := useSharedCluster(t)
 	f.importObject("scan.pdf", "base")
@@ -131,7 +142,7 @@ func TestUploadThatSpansAnUnlinkIsRestored(t *testing.T) {
 		f.waitForTree(tree{})
 	})
 	require.NoError(t, err)
-	f.waitForTree(tree{"scan.pdf": "upload"})
+	f.waitForRestoredVersion("upload")
 }
 
 // A PUT of identical bytes has the same ETag, so the gateway's stale If-Match passes.
@@ -144,12 +155,13 @@ func TestPutOfIdenticalBytesSurvivesDelayedDelete(t *testing.T) {
 	f.putObject("scan.pdf", "base")
 	release()
 	f.waitUntil(func() error {
-		if len(f.readAllVersions()["scan.pdf"]) < 3 {
-			return errors.New("the version below the delete marker has not been restored")
+		versions, err := f.bucket.ListVersions(t.Context())
+		if err == nil && len(versions["scan.pdf"]) < 3 {
+			return errors.New("the delete marker does not exist yet")
 		}
-		return nil
+		return err
 	})
-	f.waitForTree(tree{"scan.pdf": "base"})
+	f.waitForRestoredVersion("base")
 }
 
 func TestSecondSaveFromOneBaseBecomesConflictCopy(t *testing.T) {

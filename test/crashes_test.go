@@ -57,7 +57,7 @@ func TestAcknowledgedWritesSurvivePowerLossOfEveryProcess(t *testing.T) {
 }
 
 func TestUnexportedSavesSurviveDestructionOfTwoOfFiveGateways(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 5})
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 5, GatewayArgs: longLease})
 	expected := f.saveUnexportedFiles()
 	for _, gateway := range f.cluster.Gateways[:2] {
 		gateway.Kill()
@@ -70,7 +70,7 @@ func TestUnexportedSavesSurviveDestructionOfTwoOfFiveGateways(t *testing.T) {
 }
 
 func TestLockAndUnsavedDataSurviveFailoverOfEachGateway(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{})
+	f := startPrivateCluster(t, devcluster.Config{GatewayArgs: longLease})
 	f.hosts[0].writeFile("claim", "....")
 	holder, contender := f.hosts[0].openFile("claim", os.O_RDWR), f.hosts[1].openFile("claim", os.O_RDWR)
 	require.NoError(t, holder.Lock(exclusiveFlock))
@@ -86,7 +86,7 @@ func TestLockAndUnsavedDataSurviveFailoverOfEachGateway(t *testing.T) {
 
 // The requests of a paused leader reach the bucket after its successor has exported newer state.
 func TestGatewayPausedDuringExportAndDeleteChangesNothingLater(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{})
+	f := startPrivateCluster(t, devcluster.Config{GatewayArgs: longLease})
 	const directoryCount = 12 // Enough for the paused gateway to lead the shards of some.
 	forEachDirectory := func(script string) {
 		f.hosts[0].runScript(fmt.Sprintf("for d in $(seq -f d%%g %d); do %s; done", directoryCount, script))

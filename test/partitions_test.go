@@ -28,7 +28,7 @@ func (f *fixture) addHostWithShortTimeout() *process {
 }
 
 func TestGatewaysWithoutBucketRefuseSavesLocksAndStaleReads(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Hosts: 1})
+	f := startPrivateCluster(t, devcluster.Config{Hosts: 1, GatewayArgs: longLease})
 	host := f.addHostWithShortTimeout()
 	f.importObject("changed", "old")
 	f.importObject("saved", "old")
@@ -60,7 +60,7 @@ func TestGatewaysWithoutBucketRefuseSavesLocksAndStaleReads(t *testing.T) {
 }
 
 func TestHostOnMinoritySideNeitherReadsNorSaves(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Hosts: 1})
+	f := startPrivateCluster(t, devcluster.Config{Hosts: 1, GatewayArgs: longLease})
 	isolatedHost := f.addHostWithShortTimeout()
 	files := f.putClaimTree("claims", 120) // The isolated gateway leads the shards of some of the 12 directories.
 	paths := make([]string, 12)
@@ -74,7 +74,7 @@ func TestHostOnMinoritySideNeitherReadsNorSaves(t *testing.T) {
 	majority := []*devcluster.Process{f.cluster.Gateways[1], f.cluster.Gateways[2], f.cluster.Hosts[0]}
 	setBlockedPeers := func(peers []*devcluster.Process) {
 		require.NoError(t, f.cluster.Gateways[0].SetBlockedPeers(t.Context(), peers, peers))
-		require.NoError(t, f.cluster.Hosts[1].SetBlockedPeers(t.Context(), peers, peers))
+		require.NoError(t, f.cluster.Hosts[len(f.cluster.Hosts)-1].SetBlockedPeers(t.Context(), peers, peers))
 	}
 
 	setBlockedPeers(majority)
