@@ -70,6 +70,7 @@ func TestRacesFollowTheConflictRule(t *testing.T) {
 		{"unlink of the last file", "list .; PUT d/a", "remove d/a", "d/="},
 		{"delete of the last key", "list .; PUT d/s/a", "DELETE d/s/a", ""},
 		{"recursive removal", "PUT d/s/a", "remove d/s/a; remove d/s; remove d; stat d", ""},
+		{"old name of a moving directory is free", "PUT d/a", "rename d e; mkdir d", "d/= e/a=1"},
 		{"file beside a directory", "list .; PUT d; PUT d/a", "save d%s3object; rename d e", "d=3 e/a=2"},
 		{"odd keys", "PUT a//b; PUT /c; PUT d/../e", "rename a f", "/c=2 d/../e=3 f//b=1"},
 	} {
