@@ -43,6 +43,8 @@ type Outcome struct {
 	Version Version
 	// CandidateMarkers replaces Version for a delete whose reply was lost.
 	CandidateMarkers []model.VersionID
+	// Nonce is that of the Intent.
+	Nonce uint64
 }
 
 // TransitionBatch is the request of Apply. Its keys are distinct.

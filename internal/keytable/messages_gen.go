@@ -938,8 +938,8 @@ func (z *NoticeBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBool(o, z.Applied)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
@@ -954,6 +954,7 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Nonce)
 	return
 }
 
@@ -1003,6 +1004,14 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Nonce")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1021,6 +1030,7 @@ func (z *Outcome) Msgsize() (s int) {
 	for za0001 := range z.CandidateMarkers {
 		s += z.CandidateMarkers[za0001].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

@@ -58,6 +58,8 @@ type Intent struct {
 	Change    uint64
 	Revision  model.Revision
 	Size      uint64
+	// Nonce identifies the attempt, whichever leader made it.
+	Nonce uint64
 }
 
 // Delivery is an Import that the namespace has not answered.

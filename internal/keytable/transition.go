@@ -40,6 +40,9 @@ func (t table) applyTransitions(txn *machine.Txn, batch *TransitionBatch) (*Tran
 			record.Intent = transition.Intent
 			record.Sequence++
 		case transition.Outcome != nil:
+			if transition.Outcome.Nonce != record.Intent.Nonce {
+				continue
+			}
 			exports = finishWrite(txn, key, record, transition.Outcome, exports)
 		default:
 			clearMark(txn, key, record, transition.ClearMark)

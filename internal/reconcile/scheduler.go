@@ -41,13 +41,15 @@ type keyWorker interface {
 // the keys that have work. Losing it loses nothing: marks are durable, and the event of a hint is
 // acknowledged only after its effect.
 type scheduler struct {
-	ctx     context.Context
-	service *Service
-	worker  keyWorker
+	// ctx ends with the term, and exportContext a little later.
+	ctx, exportContext context.Context
+	service            *Service
+	worker             keyWorker
 	// requestLoad asks for another pass of loadMark over the marks of a class.
 	requestLoad func(keytable.Class)
 	hasDelayed  trigger
 	hasCapacity [keytable.ClassCount]trigger
+	workers     sync.WaitGroup
 
 	mutex sync.Mutex
 	tasks map[string]*task
@@ -120,9 +122,9 @@ func (w hintWaiter) setResult(err error) {
 	}
 }
 
-func newScheduler(ctx context.Context, service *Service, worker keyWorker, requestLoad func(keytable.Class)) *scheduler {
+func newScheduler(ctx, exportContext context.Context, service *Service, worker keyWorker, requestLoad func(keytable.Class)) *scheduler {
 	return &scheduler{
-		ctx: ctx, service: service, worker: worker, requestLoad: requestLoad,
+		ctx: ctx, exportContext: exportContext, service: service, worker: worker, requestLoad: requestLoad,
 		hasDelayed: newTrigger(), hasCapacity: [...]trigger{newTrigger(), newTrigger()},
 		tasks: map[string]*task{}, settleTime: clock.Now() + bucket.WriteLifetime,
 	}
@@ -308,6 +310,8 @@ func (s *scheduler) runTask(t *task, pool *workqueue.Pool) {
 	if t.pool != pool || s.ctx.Err() != nil { // a more urgent pool took the task
 		return
 	}
+	s.workers.Add(1)
+	defer s.workers.Done()
 	hints, waiters := t.hints, t.waiters
 	t.pool, t.isRunning, t.hints, t.waiters, t.isInteractive = nil, true, engine.Hints{}, nil, false
 	isExport := hints.IsEmpty() && len(waiters) == 0 || hints.NeedsExport
@@ -320,7 +324,7 @@ func (s *scheduler) runTask(t *task, pool *workqueue.Pool) {
 		err = s.worker.ImportKey(s.ctx, &t.key, hints)
 	}
 	if isExport && err == nil {
-		err = s.worker.ExportKey(s.ctx, &t.key)
+		err = s.worker.ExportKey(s.exportContext, &t.key)
 	}
 	s.mutex.Lock()
 	t.isRunning = false
@@ -337,6 +341,14 @@ func (s *scheduler) runTask(t *task, pool *workqueue.Pool) {
 		s.recordSuccess(t, isExport)
 	}
 	s.dispatchTask(t)
+}
+
+// waitForWorkers must be called after ctx has ended.
+func (s *scheduler) waitForWorkers() {
+	s.mutex.Lock()
+	s.delayed = nil
+	s.mutex.Unlock() // no worker starts after this
+	s.workers.Wait()
 }
 
 func (s *scheduler) recordSuccess(t *task, isExport bool) {

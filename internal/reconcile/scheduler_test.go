@@ -36,7 +36,7 @@ func startScheduler(t *testing.T, worker fakeWorker) *scheduler {
 		*pool = workqueue.NewPool(4)
 		group.Go(func() { (*pool).Run(t.Context()) })
 	}
-	s := newScheduler(t.Context(), service, worker, func(keytable.Class) {})
+	s := newScheduler(t.Context(), t.Context(), service, worker, func(keytable.Class) {})
 	group.Go(s.releaseDelayedExports)
 	return s
 }

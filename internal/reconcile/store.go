@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/bucket"
@@ -34,10 +35,11 @@ func (s *store) Upload(ctx context.Context, upload *content.Upload) (model.Objec
 	return s.content.Upload(ctx, upload)
 }
 
-// Delete ignores the cancellation of ctx, because only the request's own error says whether its
-// outcome is known. The client bounds the request's duration.
 func (s *store) Delete(ctx context.Context, key string, condition bucket.Condition) (model.VersionID, error) {
-	result, err := s.deletes.Add(deletion{key, condition}).Wait(context.WithoutCancel(ctx))
+	result, err := s.deletes.Add(deletion{key, condition}).Wait(ctx)
+	if err != nil && ctx.Err() != nil { // the batch continues
+		return "", bucket.NewTimeoutError(fmt.Sprintf("delete %q: %v", key, err))
+	}
 	if err != nil {
 		return "", err
 	}

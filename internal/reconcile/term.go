@@ -23,6 +23,8 @@ const (
 	markPageLength        = 512
 	walkMarkLimit         = 2 * maxMoveCount
 	maxWalkPause          = 2 * time.Millisecond
+	// exportGracePeriod is how long the writes of a deposed leader have to finish and report their outcome.
+	exportGracePeriod = 3 * time.Second
 	// emptyCheckDelay lets `rm -r` remove a directory, and an import fill a new one, before the check.
 	emptyCheckDelay = time.Second
 	// generationInterval is the least lifetime of a tombstone.
@@ -72,16 +74,16 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 		service: s, leader: leader, engine: *s.engine,
 		marksPending: [...]trigger{newTrigger(), newTrigger()}, walksPending: newTrigger(), emptyChecksPending: newTrigger(),
 	}
-	transitions := workqueue.NewBatcher(transitionBatchDelay, transitionBatchLength, func(batch []keytable.Transition) ([]bool, error) {
-		results, err := keytable.Apply.Call(ctx, leader, leader.Shard, &keytable.TransitionBatch{Transitions: batch})
-		if err != nil {
-			return nil, err
-		}
-		return results.Applied, nil
-	})
+	exportContext, cancelExports := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelExports()
+	transitions, lateOutcomes := newTransitionBatcher(ctx, leader, leader.Shard), newTransitionBatcher(exportContext, s.node, leader.Shard)
 	t.engine.Caller = leader
 	t.engine.ApplyTransition = func(_ context.Context, transition keytable.Transition) (bool, error) {
-		return transitions.Add(transition).Wait(context.Background()) // the batch ends with the term
+		isApplied, err := transitions.Add(transition).Wait(context.Background()) // each batch ends with its context
+		if err != nil && transition.Outcome != nil {
+			return lateOutcomes.Add(transition).Wait(context.Background())
+		}
+		return isApplied, err
 	}
 	sources := workqueue.NewBatcher(sourceBatchDelay, transitionBatchLength, func(keys []string) ([]*namespace.ExportSource, error) {
 		return t.engine.ReadSources(ctx, keys)
@@ -89,7 +91,7 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 	t.engine.ReadMovedSource = func(_ context.Context, key string) (*namespace.ExportSource, error) {
 		return sources.Add(key).Wait(context.Background())
 	}
-	t.scheduler = newScheduler(ctx, s, &t.engine, func(class keytable.Class) { t.marksPending[class].fire() })
+	t.scheduler = newScheduler(ctx, exportContext, s, &t.engine, func(class keytable.Class) { t.marksPending[class].fire() })
 	leader.Subscribe(t.receiveEvent)
 	for previous := s.terms[leader.Shard].Load(); previous == nil || previous.leader.Term < leader.Term; previous = s.terms[leader.Shard].Load() {
 		s.terms[leader.Shard].CompareAndSwap(previous, t)
@@ -110,6 +112,18 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 	group.Go(t.scheduler.releaseDelayedExports)
 	group.Wait()
 	t.imports.waitForJobs()
+	defer time.AfterFunc(exportGracePeriod, cancelExports).Stop()
+	t.scheduler.waitForWorkers()
+}
+
+func newTransitionBatcher(ctx context.Context, caller machine.Caller, shard machine.ShardID) *workqueue.Batcher[keytable.Transition, bool] {
+	return workqueue.NewBatcher(transitionBatchDelay, transitionBatchLength, func(batch []keytable.Transition) ([]bool, error) {
+		results, err := keytable.Apply.Call(ctx, caller, shard, &keytable.TransitionBatch{Transitions: batch})
+		if err != nil {
+			return nil, err
+		}
+		return results.Applied, nil
+	})
 }
 
 func (t *term) receiveEvent(event any) {

@@ -54,7 +54,8 @@ type Engine struct {
 	Resolver Resolver
 	Clock    Clock
 	Defaults Defaults
-	// ApplyTransition runs keytable.Apply through Caller, possibly in a batch.
+	// ApplyTransition runs keytable.Apply through Caller, possibly in a batch. An Outcome holds in any
+	// term, so it may go to a later leader, which then need not wait for bucket.WriteLifetime.
 	ApplyTransition func(context.Context, keytable.Transition) (bool, error)
 	// ReadMovedSource runs ReadSources for one key, possibly in a batch.
 	ReadMovedSource func(ctx context.Context, key string) (*namespace.ExportSource, error)

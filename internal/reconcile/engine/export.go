@@ -154,16 +154,21 @@ func needsWrite(state keyState, source *namespace.ExportSource) bool {
 func (e *Engine) writeKey(ctx context.Context, state keyState, source *namespace.ExportSource) error {
 	record, stat := &state.Record, &source.Snapshot.Stat
 	intent := &keytable.Intent{MarkCount: record.Mark.Count, File: source.File, Change: source.Change, Revision: stat.Revision, Size: stat.Size}
-	if source.File.Inode != 0 {
-		intent.ID = fmt.Sprintf("%s%016x", formatKeyHash(state.Name), e.GenerateNonce())
+	if intent.Nonce = e.GenerateNonce(); source.File.Inode != 0 {
+		intent.ID = fmt.Sprintf("%s%016x", formatKeyHash(state.Name), intent.Nonce)
 	}
 	// The commit of the intent proves that this leader was entitled to write at IssuedAt.
 	condition := bucket.Condition{ETag: record.Base.ETag, IssuedAt: e.Clock.Now(), Unconditional: sabotage.IsDisabled(sabotage.ConditionalExport)}
-	if err := e.advanceRecord(ctx, state, keytable.Transition{Intent: intent}); err != nil {
-		return err
-	}
+	err := e.advanceRecord(ctx, state, keytable.Transition{Intent: intent})
 	record.Intent = intent
 	record.Sequence++
+	if IgnoreStale(err) != nil {
+		// The intent can have committed as the term ended. If this fails too, the next leader waits it out.
+		_ = e.finishWrite(ctx, state, &keytable.Outcome{})
+	}
+	if err != nil {
+		return err
+	}
 
 	version, writeErr := e.sendWrite(ctx, state, source, condition)
 	state.SettleTime = e.Clock.Now()
@@ -181,6 +186,7 @@ func (e *Engine) writeKey(ctx context.Context, state keyState, source *namespace
 }
 
 func (e *Engine) finishWrite(ctx context.Context, state keyState, outcome *keytable.Outcome) error {
+	outcome.Nonce = state.Record.Intent.Nonce
 	err := e.advanceRecord(ctx, state, keytable.Transition{Outcome: outcome})
 	if err == nil && outcome.Applied {
 		exportCount.Inc()

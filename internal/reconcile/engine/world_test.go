@@ -94,6 +94,8 @@ type leader struct {
 	engine     *engine.Engine
 	settleTime time.Duration
 	tasks      map[string]*task
+	// reportsOutcomes says whether the leader still reaches the shard after it is deposed.
+	reportsOutcomes bool
 }
 
 type task struct {
@@ -207,6 +209,9 @@ func (w *world) newEngine(c caller) *engine.Engine {
 			}
 			batch := &keytable.TransitionBatch{Transitions: []keytable.Transition{transition}}
 			results, err := keytable.Apply.Call(ctx, c, c.shard, batch)
+			if err != nil && transition.Outcome != nil && c.leader.reportsOutcomes {
+				results, err = keytable.Apply.Call(ctx, caller{world: w}, c.shard, batch)
+			}
 			return err == nil && results.Applied[0], err
 		},
 	}
@@ -484,8 +489,10 @@ func (w *world) runUntilIdle(program ...operation) {
 		}
 		w.simulator.Time++
 		actorCount := len(w.actors)
-		if shard := w.chooser.chooseFault(shardCount+1, true); shard > 0 {
-			w.electLeader(machine.ShardID(shard))
+		if fault := w.chooser.chooseFault(2*shardCount+1, true); fault > 0 {
+			shard := machine.ShardID((fault + 1) / 2)
+			w.leaders[shard].reportsOutcomes = fault%2 == 0
+			w.electLeader(shard)
 		} else {
 			actions[w.chooser.chooseAction(len(actions))]()
 		}
