@@ -7,7 +7,10 @@ import (
 )
 
 // KeyMarked is the event emitted for each mark of ClassOrdinary.
-type KeyMarked struct{ Key string }
+type KeyMarked struct {
+	Key           string
+	IsPlaceholder bool
+}
 
 // MoveMarked is the event emitted for a batch with marks of ClassMove. They are too many for memory,
 // so the leader pages through them with ListMarks.
@@ -39,7 +42,7 @@ func applyNotices(txn *machine.Txn, batch *NoticeBatch) {
 		if record.Mark.Class == ClassMove {
 			hasMoveMarks = true
 		} else {
-			txn.Emit(KeyMarked{notice.Key})
+			txn.Emit(KeyMarked{notice.Key, notice.IsPlaceholder})
 		}
 	}
 	if hasMoveMarks {

@@ -1,6 +1,8 @@
 package keytable
 
 import (
+	"time"
+
 	"duplexfs.dev/duplexfs/internal/machine"
 	"duplexfs.dev/duplexfs/internal/model"
 )
@@ -45,6 +47,8 @@ type Outcome struct {
 	CandidateMarkers []model.VersionID
 	// Nonce is that of the Intent.
 	Nonce uint64
+	// RemainingWait, if not 0, means that the outcome is still unknown. It updates the Intent.
+	RemainingWait time.Duration
 }
 
 // TransitionBatch is the request of Apply. Its keys are distinct.
@@ -124,6 +128,8 @@ type Notice struct {
 	Directory model.InodeID
 	// Released is a version that no inode refers to any more.
 	Released model.VersionID
+	// IsPlaceholder says that the entry is a new empty file, which programs often remove or fill soon.
+	IsPlaceholder bool
 }
 
 // NoticeBatch is the payload of the message that carries notices.

@@ -788,8 +788,8 @@ func (z MarkQuery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Notice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint8(o, uint8(z.Class))
 	o, err = z.Directory.MarshalMsg(o)
@@ -802,6 +802,7 @@ func (z *Notice) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Released")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsPlaceholder)
 	return
 }
 
@@ -850,6 +851,14 @@ func (z *Notice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsPlaceholder, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPlaceholder")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -864,7 +873,7 @@ func (z *Notice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Notice) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.Uint8Size + z.Directory.Msgsize() + z.Released.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.Uint8Size + z.Directory.Msgsize() + z.Released.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -938,8 +947,8 @@ func (z *NoticeBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBool(o, z.Applied)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
@@ -955,6 +964,7 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Nonce)
+	o = msgp.AppendDuration(o, z.RemainingWait)
 	return
 }
 
@@ -1012,6 +1022,14 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RemainingWait, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RemainingWait")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1030,7 +1048,7 @@ func (z *Outcome) Msgsize() (s int) {
 	for za0001 := range z.CandidateMarkers {
 		s += z.CandidateMarkers[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.DurationSize
 	return
 }
 

@@ -1,6 +1,10 @@
 package keytable
 
-import "duplexfs.dev/duplexfs/internal/model"
+import (
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/model"
+)
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Version Record Mark Intent Delivery History Deletion
@@ -60,6 +64,9 @@ type Intent struct {
 	Size      uint64
 	// Nonce identifies the attempt, whichever leader made it.
 	Nonce uint64
+	// RemainingWait, if not 0, bounds how much longer the write can take effect. So the wait does not
+	// start again with each leader.
+	RemainingWait time.Duration
 }
 
 // Delivery is an Import that the namespace has not answered.

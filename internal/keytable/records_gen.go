@@ -373,8 +373,8 @@ func (z *History) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Intent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendUint64(o, z.MarkCount)
 	o, err = z.File.MarshalMsg(o)
@@ -390,6 +390,7 @@ func (z *Intent) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Size)
 	o = msgp.AppendUint64(o, z.Nonce)
+	o = msgp.AppendDuration(o, z.RemainingWait)
 	return
 }
 
@@ -458,6 +459,14 @@ func (z *Intent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RemainingWait, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RemainingWait")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -472,7 +481,7 @@ func (z *Intent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Intent) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.ID) + msgp.Uint64Size + z.File.Msgsize() + msgp.Uint64Size + z.Revision.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.StringPrefixSize + len(z.ID) + msgp.Uint64Size + z.File.Msgsize() + msgp.Uint64Size + z.Revision.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize
 	return
 }
 

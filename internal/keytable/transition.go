@@ -122,6 +122,10 @@ func (r *Record) setBase(version Version) {
 
 // finishWrite ends the intent of record, and appends to exports what the namespace must be told.
 func finishWrite(txn *machine.Txn, key string, record *Record, outcome *Outcome, exports []Export) []Export {
+	if outcome.RemainingWait > 0 {
+		record.Intent.RemainingWait = outcome.RemainingWait
+		return exports
+	}
 	intent, class := record.Intent, record.Mark.Class
 	record.Intent = nil
 	record.Sequence++

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"duplexfs.dev/duplexfs/internal/keymap"
+	"duplexfs.dev/duplexfs/internal/keytable"
 	"duplexfs.dev/duplexfs/internal/machine"
 	"duplexfs.dev/duplexfs/internal/model"
 )
@@ -13,6 +14,9 @@ import (
 func onEntryChanged(txn *machine.Txn, directory *Directory, entry *Entry, host string) {
 	entry.Sync.Host = host
 	switch {
+	case entry.Stat.Kind == model.KindFile && entry.Stat.Size == 0 && entry.Sync.Source == nil && entry.location.Name != "":
+		key := directory.GetKey(entry.location.Name, model.KindFile)
+		keytable.SendNotices(txn, keytable.Notice{Key: key, Directory: directory.ID, IsPlaceholder: true})
 	case !entry.isDirectory():
 		markEntry(txn, directory, entry.location.Name)
 	case entry.Stat.Inode != model.RootDirectory:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/bucket"
@@ -23,6 +24,8 @@ const (
 	maxMoveCount = moveConcurrency + markPageLength
 	// exportTick rounds the export delay up, so that exports start in batches.
 	exportTick = 25 * time.Millisecond
+	// placeholderDelay is the least export delay of a new empty file, such as a lock file.
+	placeholderDelay = 10 * time.Second
 
 	minRetryDelay = 50 * time.Millisecond
 	maxRetryDelay = 2 * time.Second
@@ -46,10 +49,11 @@ type scheduler struct {
 	service            *Service
 	worker             keyWorker
 	// requestLoad asks for another pass of loadMark over the marks of a class.
-	requestLoad func(keytable.Class)
-	hasDelayed  trigger
-	hasCapacity [keytable.ClassCount]trigger
-	workers     sync.WaitGroup
+	requestLoad      func(keytable.Class)
+	hasDelayed       trigger
+	hasCapacity      [keytable.ClassCount]trigger
+	workers          sync.WaitGroup
+	placeholderCount atomic.Int64
 
 	mutex sync.Mutex
 	tasks map[string]*task
@@ -192,6 +196,18 @@ func (s *scheduler) addMark(key string) {
 			s.hasDelayed.fire()
 		}
 	}
+}
+
+// addPlaceholderMark is addMark with placeholderDelay.
+func (s *scheduler) addPlaceholderMark(key string) {
+	delay := placeholderDelay - s.service.config.ExportDelay
+	if s.placeholderCount.Add(1) > maxTaskCount {
+		delay = 0
+	}
+	time.AfterFunc(delay, func() {
+		s.placeholderCount.Add(-1)
+		s.addMark(key)
+	})
 }
 
 func (t *task) recordMarkTime(now time.Duration) {

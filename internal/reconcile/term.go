@@ -129,7 +129,11 @@ func newTransitionBatcher(ctx context.Context, caller machine.Caller, shard mach
 func (t *term) receiveEvent(event any) {
 	switch event := event.(type) {
 	case keytable.KeyMarked:
-		t.scheduler.addMark(event.Key)
+		if event.IsPlaceholder {
+			t.scheduler.addPlaceholderMark(event.Key)
+		} else {
+			t.scheduler.addMark(event.Key)
+		}
 	case keytable.MoveMarked:
 		t.marksPending[keytable.ClassMove].fire()
 	case namespace.WalkStarted:

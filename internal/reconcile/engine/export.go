@@ -172,10 +172,8 @@ func (e *Engine) writeKey(ctx context.Context, state keyState, source *namespace
 
 	version, writeErr := e.sendWrite(ctx, state, source, condition)
 	state.SettleTime = e.Clock.Now()
-	if bucket.MayStillApply(writeErr) {
+	if bucket.IsOutcomeUnknown(writeErr) { // even after a server error, the store can commit the write later
 		state.SettleTime += bucket.WriteLifetime
-	}
-	if bucket.IsOutcomeUnknown(writeErr) {
 		unknownOutcomeCount.Inc()
 		return writeErr
 	}

@@ -1,15 +1,20 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/bucket"
 	"duplexfs.dev/duplexfs/internal/keytable"
 	"duplexfs.dev/duplexfs/internal/model"
 	"duplexfs.dev/duplexfs/internal/sabotage"
 )
+
+// waitRecordInterval is how much of the wait for an unknown outcome a leader change can lose.
+const waitRecordInterval = 3 * time.Second
 
 // historyItem is a version or a delete marker in the history of a key.
 type historyItem struct {
@@ -35,7 +40,14 @@ func (e *Engine) readHistory(ctx context.Context, key string, versions ...model.
 // resolveIntent records the outcome of a write whose reply was lost, or fails with ErrWritePending.
 func (e *Engine) resolveIntent(ctx context.Context, state keyState) error {
 	record := &state.Record
-	isSettled := e.Clock.Now() >= state.SettleTime
+	now, recordedWait := e.Clock.Now(), cmp.Or(record.Intent.RemainingWait, bucket.WriteLifetime)
+	state.SettleTime = min(state.SettleTime, now+recordedWait)
+	isSettled := now >= state.SettleTime
+	if remaining := state.SettleTime - now; !isSettled && remaining < recordedWait-waitRecordInterval {
+		if err := e.finishWrite(ctx, state, &keytable.Outcome{RemainingWait: remaining}); err != nil {
+			return err
+		}
+	}
 	if record.Intent.IsDelete() && !isSettled {
 		return ErrWritePending // a delete marker has no metadata that could identify it earlier
 	}
