@@ -171,6 +171,8 @@ type Move struct {
 	Locks   *LockSet
 	// Ancestor is the next directory that the cycle check visits.
 	Ancestor model.InodeID
+	// StartTime is the source shard's time when the rename began.
+	StartTime int64
 }
 
 // MoveDecision returns the result of a rename to its source shard.

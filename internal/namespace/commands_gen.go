@@ -633,8 +633,8 @@ func (z *LockList) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Move) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Command.Origin.MarshalMsg(o)
@@ -666,6 +666,7 @@ func (z *Move) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Ancestor")
 		return
 	}
+	o = msgp.AppendInt64(o, z.StartTime)
 	return
 }
 
@@ -747,6 +748,14 @@ func (z *Move) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StartTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StartTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -767,7 +776,7 @@ func (z *Move) Msgsize() (s int) {
 	} else {
 		s += z.Locks.Msgsize()
 	}
-	s += z.Ancestor.Msgsize()
+	s += z.Ancestor.Msgsize() + msgp.Int64Size
 	return
 }
 

@@ -172,11 +172,3 @@ var (
 func makeStamp(txn *machine.Txn) *Stamp {
 	return &Stamp{Shard: txn.Shard, Index: txn.Index, Time: txn.Time}
 }
-
-// isBefore reports whether s is known to precede other.
-func (s *Stamp) isBefore(other *Stamp) bool {
-	if s.Shard == other.Shard {
-		return s.Index < other.Index
-	}
-	return s.Time < other.Time
-}

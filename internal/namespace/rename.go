@@ -36,7 +36,7 @@ func beginRename(txn *machine.Txn, command *RenameCommand) (*Result, error) {
 	if result := requirePreparation(&command.Origin, entry); result != nil {
 		return result, nil
 	}
-	move := &Move{Command: *command, Entry: *entry, Locks: getLocks(txn, entry.Stat.Inode), Ancestor: request.Target.Directory}
+	move := &Move{Command: *command, Entry: *entry, Locks: getLocks(txn, entry.Stat.Inode), Ancestor: request.Target.Directory, StartTime: txn.Time}
 	entry.State = EntryBusy
 	putEntry(txn, entry)
 	if move.changesAncestry() {
@@ -59,7 +59,7 @@ func receiveMove(txn *machine.Txn, move *Move) {
 		installMove(txn, directory, move)
 	case target.isDirectory():
 		beginRemoval(txn, target, &Removal{Move: move})
-	case losesToImport(txn, move, target):
+	case losesToImport(move, target, txn.Time):
 		move.Command.Request.Target = chooseConflictLocation(txn, directory, target.location.Name, move.Entry.Stat.Inode, move.Command.Origin.Host)
 		installConflictingMove(txn, directory, move, target.location.Name)
 	default:
@@ -92,11 +92,19 @@ func checkMoveTarget(txn *machine.Txn, move *Move) (*Directory, *Entry, error) {
 
 // losesToImport reports whether move would replace an object that was imported after the creation
 // of the temporary file that it renames.
-func losesToImport(txn *machine.Txn, move *Move, target *Entry) bool {
+func losesToImport(move *Move, target *Entry, now int64) bool {
 	source := &move.Entry
-	isFresh := source.Creator == move.Command.Request.ID.Epoch && time.Duration(txn.Time-source.Stat.ChangeTime) < temporaryFileAge
+	isFresh := source.Creator == move.Command.Request.ID.Epoch && time.Duration(move.StartTime-source.Stat.ChangeTime) < temporaryFileAge
 	holdsImport := target.Imported != nil && target.Stat.Revision == target.Stat.ImportRevision
-	return isFresh && holdsImport && !target.Imported.isBefore(source.Created)
+	if !isFresh || !holdsImport {
+		return false
+	}
+	if target.Imported.Shard == source.Created.Shard {
+		return target.Imported.Index >= source.Created.Index
+	}
+	// Each age is measured on one shard's clock, so skew between the two cancels out. The times
+	// themselves cover an import that followed the creation by less than the move's transit.
+	return target.Imported.Time >= source.Created.Time || now-target.Imported.Time <= move.StartTime-source.Created.Time
 }
 
 func installMove(txn *machine.Txn, directory *Directory, move *Move) {
