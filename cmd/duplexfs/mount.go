@@ -88,6 +88,10 @@ func runMount(ctx context.Context, directory string, options *mountFlags) error 
 	if err != nil {
 		return err
 	}
+	// Gateways answer a node's lookups without asking the bucket, which would hide unimported objects.
+	if credentials.Identity().Role == pki.RoleNode {
+		return fmt.Errorf("%s has a gateway's certificate: to mount on this machine, join it as a host with another --config", options.tlsDirectory)
+	}
 	mux := rpc.NewMux()
 	stopDebugServer, err := debugserver.Start(options.debugAddress, debugserver.NewHandler(mux, options.faultInjection))
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -51,7 +52,8 @@ func ConvertArguments(arguments []string) ([]string, error) {
 	}
 	converted := []string{"mount", "--log-file=" + defaultLogPath}
 	gateways, subdirectory, _ := strings.Cut(flags.Arg(0), ":/")
-	if gateways != "duplexfs" && gateways != "" { // otherwise the configuration file names them
+	// mount(8) makes the source absolute if the working directory has a file of that name.
+	if filepath.Base(gateways) != "duplexfs" && gateways != "" { // otherwise the configuration file names them
 		converted = append(converted, "--gateways="+gateways)
 	}
 	if subdirectory != "" {

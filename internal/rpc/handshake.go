@@ -37,6 +37,9 @@ func DialConfig(ctx context.Context, address string, config *tls.Config, role pk
 }
 
 func dialServer(ctx context.Context, address string, config *tls.Config, kind frameKind, mux *Mux) (*Conn, error) {
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		return nil, status.Errorf(status.InvalidArgument, "address %q is not of the form host:port", address)
+	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	tcpConn, err := new(net.Dialer).DialContext(ctx, "tcp", address)

@@ -25,6 +25,11 @@ func TestEachKindOfWrongCertificateIsRefused(t *testing.T) {
 	_, err = unrestricted.runCommand("", "node", "drain", "1")
 	require.ErrorContains(t, err, "role host may not call")
 
+	_, err = s.operator.runCommand("", "mount", s.operator.createMountPoint())
+	require.ErrorContains(t, err, "a gateway's certificate")
+	_, err = unrestricted.runCommand("", "mount", unrestricted.createMountPoint(), "--gateways", "127.0.0.1")
+	require.ErrorContains(t, err, "not of the form host:port")
+
 	// The foreign host trusts this cluster, so it is the gateway that refuses.
 	foreign := t.TempDir()
 	unrestricted.mustRun("", "certificate", "issue", t.TempDir(), foreign, "--new-ca", "--name", "foreign")
