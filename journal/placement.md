@@ -1,0 +1,37 @@
+# Placement, routing and leader hand-off
+
+## One topology, pushed by a controller
+
+Membership, placement and revocations are one versioned record on the system shard. Its leader polls each node once a second, sends
+the record if the node's copy is old, and reads back the voters of the shards that the node leads. Each leader then moves its own shard towards the target.
+
+Gossip and node-initiated heartbeats were considered, and not built. Polling costs one call per node per second and delivers a change, such as a revocation, at once.
+The controller is not on the path of any request: routers follow `NotLeader` hints, and fetch the record only when those fail.
+
+## The planner
+
+It is a pure function, so tests run it to a fixed point. They rejected two parts of the first version:
+
+| First version | Fault | Now |
+|---|---|---|
+| Shard *i* starts on nodes *i* to *i*+4 | 257 shards on 100 nodes needed 110 replica moves right after founding | The last, partial round is spread evenly: no moves |
+| A shard's leadership goes to its least busy voter | Stopped at 3 to 5 leaders per node (12 nodes, 3 zones) | Breadth-first search for a chain of transfers: 4 each |
+
+Growing from 1 to 20 nodes copies exactly the new node's share at each step. With zones, replica moves are single steps, and counts have been seen to differ by 2.
+Balance is by count. Under a skewed workload the gateway that leads the hottest shard does more work than the others.
+
+## Hand-off at shutdown
+
+24 writers call `fsync` every 30 ms in 24 directories while one of 3 gateways gets a signal. Three runs, data on tmpfs.
+
+| Signal | Slowest save |
+|---|---|
+| none | 9-19 ms |
+| SIGTERM (hand-off) | 13-19 ms |
+| SIGKILL | 1,037-1,199 ms |
+| SIGSTOP | 1,156-1,172 ms |
+
+## Removing a dead node
+
+`node remove` drains even a dead node before it locks it out. If a shard has no quorum without that node, the command waits,
+and the node can still come back. Locking it out first would have turned an outage into a loss.
