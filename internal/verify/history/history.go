@@ -101,10 +101,11 @@ type Operation struct {
 	Kind   Kind   `json:"kind"`
 	Method Method `json:"method,omitempty"`
 	// Document identifies the file, or the record of a Ranges file, across renames.
-	Document    string `json:"document"`
-	Path        string `json:"path"`
-	NewPath     string `json:"new_path,omitempty"`
-	RecordIndex int    `json:"record_index,omitempty"`
+	Document           string `json:"document"`
+	Path               string `json:"path"`
+	NewPath            string `json:"new_path,omitempty"`
+	TemporaryDirectory string `json:"temporary_directory,omitempty"`
+	RecordIndex        int    `json:"record_index,omitempty"`
 
 	Call time.Duration `json:"call"`
 	// Acquired is when open returned for a write, or when a lock was granted.
@@ -145,6 +146,7 @@ func (o *Operation) String() string {
 	}
 	appendField(o.NewPath != "", "to %s", o.NewPath)
 	appendField(o.Method != "", "(%s)", o.Method)
+	appendField(o.TemporaryDirectory != "", "from %s/", o.TemporaryDirectory)
 	appendField(o.Value > 0, "value=%d", o.Value)
 	appendField(o.Value == Absent, "value=%s", "absent")
 	appendField(o.Value == Empty, "value=%s", "empty")
@@ -169,6 +171,9 @@ type Fault struct {
 // BucketOutage is the name of the fault that disconnects every gateway from the bucket. Its Start
 // and End are inner bounds: it was in force during the whole interval.
 const BucketOutage = "bucket-outage"
+
+// GatewayClockJump is the name of the fault that shifts the wall clock of a gateway.
+const GatewayClockJump = "gateway-clock-jump"
 
 func (f Fault) String() string {
 	return fmt.Sprintf("[%9.4f %9.4f] fault %s %s", f.Start.Seconds(), f.End.Seconds(), f.Name, f.Target)

@@ -71,6 +71,7 @@ func (c *fileClient) writeDocument(target target, method history.Method, beforeS
 	case history.AppendRecord:
 		flags = unix.O_WRONLY | unix.O_APPEND
 	case history.Replace:
+		operation.TemporaryDirectory = target.temporaryDirectory
 		path = fmt.Sprintf("%s/%s.tmp%d", cmp.Or(target.temporaryDirectory, filepath.Dir(path)), filepath.Base(path), operation.Value)
 	}
 	file, err := c.agent.Open(path, flags)
