@@ -91,25 +91,25 @@ func TestCredentialChainReadsProfile(t *testing.T) {
 
 func TestWriteErrorsAreClassifiedAndNotRetried(t *testing.T) {
 	for _, test := range []struct {
-		httpStatus               int
-		serviceCode, message     string
-		expected                 status.Code
-		isUnknown, mayStillApply bool
+		httpStatus           int
+		serviceCode, message string
+		expected             status.Code
+		isUnknown            bool
 	}{
-		{412, "PreconditionFailed", "", status.Stale, false, false},
-		{409, "ConditionalRequestConflict", "", status.Stale, false, false},
-		{404, "NoSuchKey", "", status.Stale, false, false},
-		{404, "NoSuchVersion", "", status.DataLoss, false, false},
-		{404, "NoSuchBucket", "", status.InvalidArgument, false, false},
-		{403, "InvalidObjectState", "", status.Archived, false, false},
-		{403, "AccessDenied", "Access Denied", status.PermissionDenied, false, false},
-		{403, "AccessDenied", "Request has expired", status.Unavailable, false, false},
-		{503, "SlowDown", "", status.Overloaded, false, false},
-		{500, "InternalError", "", status.Unavailable, true, false},
-		{200, "InternalError", "", status.Unavailable, true, false},
-		{200, "PreconditionFailed", "", status.Stale, false, false},
-		{200, "", "", status.Unavailable, true, true},
-		{504, "", "", status.Unavailable, true, true},
+		{412, "PreconditionFailed", "", status.Stale, false},
+		{409, "ConditionalRequestConflict", "", status.Stale, false},
+		{404, "NoSuchKey", "", status.Stale, false},
+		{404, "NoSuchVersion", "", status.DataLoss, false},
+		{404, "NoSuchBucket", "", status.InvalidArgument, false},
+		{403, "InvalidObjectState", "", status.Archived, false},
+		{403, "AccessDenied", "Access Denied", status.PermissionDenied, false},
+		{403, "AccessDenied", "Request has expired", status.Unavailable, false},
+		{503, "SlowDown", "", status.Overloaded, false},
+		{500, "InternalError", "", status.Unavailable, true},
+		{200, "InternalError", "", status.Unavailable, true},
+		{200, "PreconditionFailed", "", status.Stale, false},
+		{200, "", "", status.Unavailable, true},
+		{504, "", "", status.Unavailable, true},
 	} {
 		var requestCount atomic.Int32
 		client, _ := openMockClient(t, func(writer http.ResponseWriter, _ *http.Request) {
@@ -119,7 +119,6 @@ func TestWriteErrorsAreClassifiedAndNotRetried(t *testing.T) {
 		_, err := client.Copy(t.Context(), "b", &model.ObjectRef{Key: "a", Version: "1"}, nil, Condition{})
 		require.Equal(t, test.expected, status.GetCode(err), "%+v", test)
 		require.Equal(t, test.isUnknown, IsOutcomeUnknown(err), "%+v", test)
-		require.Equal(t, test.mayStillApply, MayStillApply(err), "%+v", test)
 		require.EqualValues(t, 1, requestCount.Load())
 	}
 }
@@ -149,8 +148,8 @@ func TestCancelledWriteHasUnknownOutcomeOnlyIfSent(t *testing.T) {
 	})
 	for _, wasSent := range []bool{true, false} {
 		_, err := client.Put(ctx, "a", nil, Condition{})
+		require.Equal(t, wasSent, IsOutcomeUnknown(err))
 		require.ErrorIs(t, err, context.Canceled)
-		require.Equal(t, wasSent, MayStillApply(err))
 	}
 }
 

@@ -51,13 +51,6 @@ func IsOutcomeUnknown(err error) bool {
 	return ok && failure.isOutcomeUnknown
 }
 
-// MayStillApply reports whether the outcome is unknown and the store may still be working on the
-// request. It is false after an error document from the store itself, as opposed to a proxy's error.
-func MayStillApply(err error) bool {
-	failure, ok := errors.AsType[*Error](err)
-	return ok && failure.isOutcomeUnknown && failure.ServiceCode == ""
-}
-
 // NewTimeoutError returns the error of a write that was sent and not answered.
 func NewTimeoutError(message string) error {
 	return &Error{isOutcomeUnknown: true, status: status.Error{Code: status.Unavailable, Message: message}}
