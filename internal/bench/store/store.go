@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	workerCount     = 512
+	workerCount     = 1536
 	bulkWorkerCount = 8
 	deleteBatchSize = 1000
 	partSize        = 16 << 20

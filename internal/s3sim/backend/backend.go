@@ -37,8 +37,8 @@ type Backend struct {
 	queues []chan []*submission
 	writes *intake[*submission]
 	reads  *intake[*lookup]
-	// buffers limits the chunk buffers that uploads hold, in bytes.
-	buffers *semaphore.Weighted
+	// buffers and replicating limit the blocks that uploads hold and write, in bytes.
+	buffers, replicating *semaphore.Weighted
 
 	// The caches hold irreversible facts, so they need no invalidation.
 	markedParents *otter.Cache[directoryKey, struct{}] // marked, along with every ancestor
@@ -55,6 +55,7 @@ func New(caller machine.Caller, chunks Chunks, getPackShard func() machine.Shard
 		writes:        newIntake[*submission](maxWriteDelay),
 		reads:         newIntake[*lookup](maxReadDelay),
 		buffers:       semaphore.NewWeighted(maxUploadBufferBytes),
+		replicating:   semaphore.NewWeighted(maxReplicatingBytes),
 		markedParents: otter.Must(&otter.Options[directoryKey, struct{}]{MaximumSize: maxCachedDirectories}),
 		spread:        otter.Must(&otter.Options[directoryKey, struct{}]{MaximumSize: maxCachedDirectories}),
 		splits:        otter.Must(&otter.Options[directoryKey, *objects.Directory]{MaximumSize: maxCachedSplits}),

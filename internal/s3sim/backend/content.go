@@ -21,8 +21,11 @@ const (
 	// maxInlineSize is the largest body that travels inside a command.
 	maxInlineSize = 128 << 10
 
-	maxUploadBufferBytes = 96 << 20
-	chunkWritesPerUpload = 4
+	// A client that stalls holds a buffer until its request times out, so buffers are plentiful.
+	// Blocks in replication also occupy memory on the other replicas, so they have a lower limit.
+	maxUploadBufferBytes = 192 << 20
+	maxReplicatingBytes  = 32 << 20
+	chunkWritesPerUpload = 2
 	chunkReadAhead       = 1
 )
 
@@ -125,6 +128,10 @@ func (b *Backend) writeChunks(ctx context.Context, name *objects.Name, payload *
 				defer b.buffers.Release(size)
 				ctx, cancel := context.WithTimeout(ctx, callTimeout)
 				defer cancel()
+				if err := b.replicating.Acquire(ctx, size); err != nil {
+					return err
+				}
+				defer b.replicating.Release(size)
 				ref, err := b.chunks.Write(ctx, b.getShard(name), block)
 				mutex.Lock()
 				defer mutex.Unlock()
