@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"duplexfs.dev/duplexfs/internal/model"
+	"duplexfs.dev/duplexfs/internal/status"
 )
 
 // Head describes a version of key, or the current one if version is empty. It returns
@@ -53,6 +54,9 @@ func (c *Client) ReadRange(ctx context.Context, source *model.ObjectRef, offset 
 	}
 	request.destination = destination
 	_, err := c.store.send(ctx, request)
+	if status.Is(err, status.Stale) {
+		return status.Errorf(status.DataLoss, "the unversioned object %q was overwritten", source.Key)
+	}
 	return err
 }
 

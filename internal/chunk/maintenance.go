@@ -32,8 +32,6 @@ const (
 type inventory struct {
 	fileCount int
 	byteCount uint64
-	// hasRecords is false if this node has no readable replica of the shard.
-	hasRecords bool
 	// unrecorded holds the files without a local record. The replica may be behind, so they need not be garbage.
 	unrecorded refSet
 	// missing maps each record without an intact file to whether it is referenced.
@@ -59,7 +57,7 @@ func (s *Store) runPass(ctx context.Context) (inventoryTime time.Duration, failu
 		return 0, err
 	}
 	s.missedInLastPass, s.missedInThisPass = s.missedInThisPass, refSet{}
-	result, isComplete := Status{PassCount: s.GetStatus().PassCount}, true
+	var result Status
 	for shardID := machine.ShardID(1); int(shardID) <= topology.ShardCount(); shardID++ {
 		isHolder := slices.Contains(topology.Shards[shardID].ListHolders(), s.node.ID())
 		if !isHolder && !slices.Contains(shardsWithFiles, shardID) {
@@ -75,11 +73,7 @@ func (s *Store) runPass(ctx context.Context) (inventoryTime time.Duration, failu
 			result.MissingCount += s.repairChunks(ctx, found.missing)
 			err = s.removeSurplusFiles(ctx, topology, shardID, found.unrecorded, isHolder)
 		}
-		isComplete = isComplete && found != nil && found.hasRecords == isHolder
 		failures = errors.Join(failures, err)
-	}
-	if isComplete {
-		result.PassCount++
 	}
 	s.status.Store(&result)
 	storedBytes.Set(float64(result.ByteCount))
@@ -96,7 +90,11 @@ func (s *Store) takeInventory(shardID machine.ShardID, isHolder bool) (*inventor
 	for ref := range files {
 		found.byteCount += uint64(ref.Size)
 	}
-	found.hasRecords = isHolder && s.scanRecords(shardID, func(ref chunkref.Ref, referenceCount int64) {
+	if !isHolder {
+		return found, nil
+	}
+	// A replica that cannot be read yet counts as one that is behind.
+	_ = s.scanRecords(shardID, func(ref chunkref.Ref, referenceCount int64) {
 		if !files[ref] || s.isDamaged(ref) {
 			found.missing[ref] = referenceCount != 0
 		}
@@ -104,7 +102,7 @@ func (s *Store) takeInventory(shardID machine.ShardID, isHolder bool) (*inventor
 			found.unreferenced = append(found.unreferenced, ref)
 		}
 		delete(files, ref)
-	}) == nil
+	})
 	return found, nil
 }
 

@@ -32,6 +32,4 @@ type Status struct {
 	ByteCount uint64 `json:"byte_count"`
 	// MissingCount is the number of referenced chunks of which this node lacks an intact copy.
 	MissingCount int `json:"missing_count"`
-	// PassCount counts the finished passes that covered every shard of this node.
-	PassCount uint64 `json:"pass_count"`
 }

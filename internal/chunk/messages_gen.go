@@ -8,14 +8,13 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
+func (z Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt(o, z.FileCount)
 	o = msgp.AppendUint64(o, z.ByteCount)
 	o = msgp.AppendInt(o, z.MissingCount)
-	o = msgp.AppendUint64(o, z.PassCount)
 	return
 }
 
@@ -52,14 +51,6 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.PassCount, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "PassCount")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -73,8 +64,8 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Status) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.Uint64Size + msgp.IntSize + msgp.Uint64Size
+func (z Status) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.Uint64Size + msgp.IntSize
 	return
 }
 

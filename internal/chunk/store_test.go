@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"os"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -245,6 +246,19 @@ func TestDrainedNodeHandsOverItsOnlyCopies(t *testing.T) {
 	c.waitUntil("the node is drained", func() bool { return holder.Router().Topology().GetMember(holder.ID()).IsDrained })
 	c.StopNode(holder.ID())
 	c.requireContent(c.Nodes()[0].ID(), ref, 0, data)
+}
+
+type almostFullFS struct{ vfs.FS }
+
+func (almostFullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: maxReserveBytes + 3}, nil
+}
+
+func TestChunksLeaveReserveOnDisk(t *testing.T) {
+	files, err := openFileStore(almostFullFS{vfs.NewMem()}, "/")
+	require.NoError(t, err)
+	require.NoError(t, files.writeChunk(chunkref.Ref{Shard: 1, Size: 3}, make([]byte, 3), false))
+	require.ErrorIs(t, files.writeChunk(chunkref.Ref{Shard: 1, Size: 4}, make([]byte, 4), false), syscall.ENOSPC)
 }
 
 func TestWrittenChunkSurvivesPowerLoss(t *testing.T) {
