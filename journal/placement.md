@@ -35,3 +35,9 @@ Balance is by count. Under a skewed workload the gateway that leads the hottest 
 
 `node remove` drains even a dead node before it locks it out. If a shard has no quorum without that node, the command waits,
 and the node can still come back. Locking it out first would have turned an outage into a loss.
+
+## Idle cost
+
+100 gateways and 400 mounts first used 1.69 + 0.17 cores while idle. A trace showed that nearly every wake-up was a Raft heartbeat, with a second
+goroutine to write it. With `Stream.TryWrite`, which sends from the Raft loop, `bench idle` measured 1.27 + 0.10 cores. Each is one 20 s run, and other
+changes landed between them. Consecutive placement keeps each node to 8 Raft peers; a cluster that grew node by node, or that has zones, has more.

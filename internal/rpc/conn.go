@@ -36,6 +36,8 @@ type Conn struct {
 	done     chan struct{}
 	// sendLimit is the peer's limit on the size of this end's messages.
 	sendLimit int
+	// probeInterval is raised by tests that must not depend on the machine's load.
+	probeInterval time.Duration
 
 	silentTicks atomic.Int32
 	droppedBy   atomic.Pointer[Partition]
@@ -193,7 +195,7 @@ func (c *Conn) registerCall(call *pendingCall) (uint32, error) {
 	}
 	c.calls[c.lastCallID] = call
 	if c.probeTimer == nil {
-		c.probeTimer = time.AfterFunc(probeInterval, c.probePeer)
+		c.probeTimer = time.AfterFunc(c.probeInterval, c.probePeer)
 	}
 	return c.lastCallID, nil
 }
@@ -220,7 +222,7 @@ func (c *Conn) probePeer() {
 		c.mutex.Unlock()
 		return
 	}
-	c.probeTimer.Reset(probeInterval)
+	c.probeTimer.Reset(c.probeInterval)
 	ticks := c.silentTicks.Add(1)
 	var abandoned []uint32
 	if ticks >= unresponsiveTicks {

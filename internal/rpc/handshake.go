@@ -84,13 +84,14 @@ func performHandshake(tcpConn *net.TCPConn, wrap func(net.Conn, *tls.Config) *tl
 		return nil, err
 	}
 	conn := &Conn{
-		mux:       mux,
-		socket:    &socket{TCPConn: tcpConn, raw: raw},
-		done:      make(chan struct{}),
-		account:   &account{},
-		sendLimit: MaxMessageBytes,
-		calls:     map[uint32]*pendingCall{},
-		served:    map[uint32]*servedRequest{},
+		mux:           mux,
+		socket:        &socket{TCPConn: tcpConn, raw: raw},
+		done:          make(chan struct{}),
+		account:       &account{},
+		probeInterval: probeInterval,
+		sendLimit:     MaxMessageBytes,
+		calls:         map[uint32]*pendingCall{},
+		served:        map[uint32]*servedRequest{},
 	}
 	conn.writer.conn = conn
 	conn.tls = wrap(conn.socket, config)

@@ -82,6 +82,7 @@ func (f *fixture) dialServer(role pki.Role, name string) *Conn {
 	conn, err := Dial(f.t.Context(), f.address, f.issueCredentials(role, name), NewMux())
 	require.NoError(f.t, err)
 	f.t.Cleanup(conn.Close)
+	conn.probeInterval = time.Minute
 	return conn
 }
 
@@ -97,9 +98,6 @@ func TestConcurrentCallsGetTheirOwnResponses(t *testing.T) {
 			for index := range 23 {
 				request := &errorMessage{Message: strings.Repeat(string(rune('a'+worker)), 1<<index), Detail: uint64(index)}
 				response, err := echoMethod.Call(t.Context(), conn, request)
-				for status.Is(err, status.Unavailable) && !conn.IsClosed() { // an overloaded machine can delay pongs
-					response, err = echoMethod.Call(t.Context(), conn, request)
-				}
 				if err != nil {
 					return err
 				}
@@ -125,6 +123,7 @@ func TestServerCallsClient(t *testing.T) {
 	f := newFixture(t)
 	relay := NewMethod[errorMessage, errorMessage](9, "test.relay")
 	Handle(f.server.Mux, relay, pki.RoleHost, func(ctx context.Context, conn *Conn, _ *errorMessage) (*errorMessage, error) {
+		conn.probeInterval = time.Minute
 		return echoMethod.Call(ctx, conn, &errorMessage{Message: conn.Identity().Name})
 	})
 	conn := f.dialServer(pki.RoleHost, "host")
@@ -254,6 +253,7 @@ func TestPartitionFailsCalls(t *testing.T) {
 	for _, partition := range []Partition{{DropTo: []string{"host"}}, {DropFrom: []string{"host"}}} {
 		f := newFixture(t)
 		conn := f.dialServer(pki.RoleHost, "host")
+		conn.probeInterval = probeInterval
 		f.server.Mux.SetPartition(partition)
 		_, err := echoMethod.Call(t.Context(), conn, &errorMessage{})
 		require.Equal(t, status.Unavailable, status.GetCode(err))

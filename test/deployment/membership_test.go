@@ -73,3 +73,34 @@ func TestSetupOverwritesNothingAndKeepsTheTokenAfterAMistake(t *testing.T) {
 	_, err = m.runCommand("", "gateway", "--prefix", "other")
 	require.ErrorContains(t, err, "but its cluster serves")
 }
+
+func TestCrashesDuringRebalancingLoseNothing(t *testing.T) {
+	s, first := newSite(t)
+	machines, gateways := []*machine{s.operator}, []*daemon{first}
+	addGateway := func() {
+		m, gateway := s.addGateway()
+		machines, gateways = append(machines, m), append(gateways, gateway)
+	}
+	addGateway()
+	addGateway()
+	s.waitUntilHealthy()
+	stopAndCheck := startLoad(t, s.addHost("writer").startMount())
+	for index := range 3 {
+		addGateway()
+		gateways[index].terminate(syscall.SIGKILL)
+		gateways[index] = machines[index].startDaemon("gateway")
+	}
+	for _, gateway := range gateways {
+		gateway.terminate(syscall.SIGKILL)
+	}
+	for index, m := range machines {
+		gateways[index] = m.startDaemon("gateway")
+	}
+	s.operator = machines[5]
+	s.waitUntilHealthy()
+
+	gateways[0].terminate(syscall.SIGKILL)
+	s.operator.mustRun("", "node", "remove", "1")
+	require.Len(t, s.waitUntilHealthy().Nodes, 5)
+	stopAndCheck(s.addHost("reader").startMount())
+}
