@@ -80,6 +80,8 @@ func (r *replica) dispatchCommitted(request *raftpb.Message) {
 	}
 }
 
+func (r *replica) hasApplyBacklog() bool { return r.acknowledgedIndex < r.dispatchedIndex }
+
 func (r *replica) acknowledgeApplied(index uint64, responses []*raftpb.Message) {
 	r.acknowledgedIndex = max(r.acknowledgedIndex, index)
 	r.deliverResponses(responses)

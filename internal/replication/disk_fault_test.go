@@ -168,6 +168,19 @@ func TestLeaderWithAStalledDiskHandsOver(t *testing.T) {
 	}
 }
 
+func TestLeaderWithADegradedDiskHandsOver(t *testing.T) {
+	c := startCluster(t, 3, 3, 1)
+	c.moveLeader(0, 1)
+	c.nodes[1].syncDelay.Store(int64(slowWriteDuration / 2))
+	stopWorkload := c.startWorkload()
+	c.waitUntil("another node leads", func() bool {
+		leader, _ := c.findLeader(0)
+		return leader != nil && leader.config.NodeID != 1
+	})
+	stopWorkload()
+	c.verifyReplicas()
+}
+
 func (c *testCluster) clearFaults() {
 	c.blocked.Clear()
 	for _, node := range c.nodes {

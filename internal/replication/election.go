@@ -91,7 +91,7 @@ func (r *replica) tickFollower() {
 	}
 	if r.electionTime == 0 {
 		r.electionTime = host.now + rand.N(electionJitter)
-		if host.isDiskSlow() {
+		if host.isDiskSlow() || r.hasApplyBacklog() {
 			r.electionTime += supportDuration / 2
 		}
 	}

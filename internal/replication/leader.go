@@ -16,6 +16,7 @@ const (
 	// These limits count ticks, so a process that wakes from a pause gets time to renew its leases.
 	maxTicksWithoutLease = 3
 	transferTimeoutTicks = 10
+	maxDegradedTicks     = 15
 )
 
 // leadership is the state of one term in which a replica leads.
@@ -27,6 +28,7 @@ type leadership struct {
 	isLeaseRevoked       bool
 	ticksWithoutLease    int
 	transferTicks        int
+	degradedTicks        int
 	// previousTickIndex is dispatchedIndex at the previous tick. A follower that has reached it is caught up.
 	previousTickIndex uint64
 	// proposed holds the proposals of each command entry that is not committed yet, in log order.
@@ -97,13 +99,23 @@ func (r *replica) tickLeader() {
 		r.raft.Tick()
 		r.markReady()
 	}
-	if r.host.isWriteStalled() && r.hardState.Commit > r.dispatchedIndex {
-		// The followers have committed entries that the local disk holds up.
-		r.transferToAny()
-	}
+	r.transferIfDiskIsSlow()
 	r.reconcileMembership()
 	r.log.evictThrough(current.previousTickIndex)
 	current.previousTickIndex = r.dispatchedIndex
+}
+
+// transferIfDiskIsSlow hands over if the local disk holds up entries that the followers have
+// committed: at once for a stalled write, and otherwise when that is so on most ticks.
+func (r *replica) transferIfDiskIsSlow() {
+	host, current := r.host, r.leadership
+	if r.hardState.Commit == r.dispatchedIndex || !host.isWriteStalled() && host.writer.lastDuration < degradedWriteDuration {
+		current.degradedTicks = max(0, current.degradedTicks-1)
+	} else if current.degradedTicks++; current.degradedTicks > maxDegradedTicks || host.isWriteStalled() {
+		current.degradedTicks = 0
+		host.writer.slowUntil = host.now + slowDiskPenalty
+		r.transferToAny()
+	}
 }
 
 // isCaughtUp reports whether remote is live and lags by at most one tick. The replica must lead.
@@ -117,7 +129,7 @@ func (r *replica) isCaughtUp(remote *remoteReplica) (caughtUp bool) {
 }
 
 func (r *replica) canLead(remote *remoteReplica) bool {
-	return !remote.IsLearner && !remote.peer.isDiskSlow && r.isCaughtUp(remote)
+	return !remote.IsLearner && !remote.peer.isDiskSlow && remote.commitIndex != 0 && r.isCaughtUp(remote)
 }
 
 func (r *replica) startTransfer(remote *remoteReplica) {

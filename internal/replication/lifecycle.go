@@ -91,6 +91,7 @@ func (h *Host) startReplica(stored *storedReplica) *replica {
 	h.replicas.Store(&replicas)
 	replicaCount.Set(float64(len(replicas)))
 	delete(h.retired, r.group)
+	r.markReady()
 	return r
 }
 

@@ -10,8 +10,11 @@ import (
 )
 
 const (
-	// maxOpenBatchBytes is the backlog of unwritten log at which a node refuses entries.
+	// A node refuses entries while its unwritten batch exceeds one of these limits.
 	maxOpenBatchBytes = 64 << 20
+	maxOpenResponses  = 1 << 16
+	// degradedWriteDuration is slow if it persists while other nodes are faster.
+	degradedWriteDuration = 30 * time.Millisecond
 	// A write of slowWriteDuration marks the disk as slow for slowDiskPenalty.
 	slowWriteDuration = 400 * time.Millisecond
 	slowDiskPenalty   = 10 * time.Second
@@ -36,6 +39,7 @@ type logWriter struct {
 	raftSequence, durableSequence uint64
 	writingHasRaftState           bool
 
+	lastDuration time.Duration
 	slowUntil    time.Duration
 	isBacklogged bool
 }
@@ -49,7 +53,7 @@ func (h *Host) runWhenDurable(callback func()) {
 // flushLog starts the next write. It reports whether it instead delivered responses that needed none.
 func (h *Host) flushLog() (delivered bool) {
 	writer, log := &h.writer, h.storage.log
-	writer.isBacklogged = writer.isWriting && log.GetOpenBytes() > maxOpenBatchBytes
+	writer.isBacklogged = writer.isWriting && (log.GetOpenBytes() > maxOpenBatchBytes || len(writer.openResponses) > maxOpenResponses)
 	if writer.isWriting || log.GetOpenBytes() == 0 && len(writer.openResponses) == 0 {
 		return false
 	}
@@ -81,7 +85,8 @@ func (h *Host) runLogWriter() {
 
 func (h *Host) finishWrite(batch *wal.Batch) {
 	writer := &h.writer
-	logSyncSeconds.Observe((h.now - writer.startTime).Seconds())
+	writer.lastDuration = h.now - writer.startTime
+	logSyncSeconds.Observe(writer.lastDuration.Seconds())
 	if h.isWriteStalled() {
 		writer.slowUntil = h.now + slowDiskPenalty
 	}

@@ -71,8 +71,11 @@ func (r *replica) receiveMessage(sender *peer, message *raftpb.Message) {
 			return
 		}
 		r.supportLeader(sender, message)
-		context := binary.LittleEndian.AppendUint64(make([]byte, 0, heartbeatContextBytes), sender.supportEpoch)
-		message.Context = binary.LittleEndian.AppendUint64(context, message.GetCommit())
+		message.Context = make([]byte, heartbeatContextBytes)
+		binary.LittleEndian.PutUint64(message.Context, sender.supportEpoch)
+		if !r.hasApplyBacklog() {
+			binary.LittleEndian.PutUint64(message.Context[8:], message.GetCommit())
+		}
 	case raftpb.MsgHeartbeatResp:
 		if remote != nil && len(message.Context) == heartbeatContextBytes && r.leadership != nil && r.leadership.term == message.GetTerm() {
 			r.recordSupport(remote, binary.LittleEndian.Uint64(message.Context))

@@ -54,6 +54,7 @@ type remoteReplica struct {
 	member
 	peer *peer
 	// supportEpoch and commitIndex come from its last heartbeat response in this node's term as leader.
+	// commitIndex is 0 while it has an apply backlog.
 	supportEpoch, commitIndex uint64
 }
 

@@ -121,6 +121,19 @@ func TestDamageBeforeTheLastBatchIsCorruption(t *testing.T) {
 	require.ErrorIs(t, err, ErrCorrupted)
 }
 
+func TestSegmentThatIsAlsoListedAsFreeIsReusedOnce(t *testing.T) {
+	files := writeSampleLog(t)
+	require.NoError(t, vfs.Copy(files.fs, files.getPath(1, segmentSuffix), files.getPath(1, freeSuffix)))
+	require.NoError(t, vfs.Copy(files.fs, files.getPath(2, segmentSuffix), files.getPath(2, freeSuffix)))
+	log, _, err := openLog(files.fs, files.directory)
+	require.NoError(t, err)
+	defer log.Close()
+	log.DropBefore(3)
+	for range 20 {
+		commitBatch(t, log)
+	}
+}
+
 func TestReadDetectsCorruptionAfterRecovery(t *testing.T) {
 	files := writeSampleLog(t)
 	log, records, err := openLog(files.fs, files.directory)
