@@ -38,6 +38,7 @@ func createEntry(txn *machine.Txn, command *CreateCommand) (*Result, error) {
 	case model.KindFile:
 		entry.Unsaved, entry.Provisional = true, &Provisional{Epoch: request.ID.Epoch}
 		entry.Creator, entry.Created = request.ID.Epoch, makeStamp(txn)
+		entry.Created.Generation = GetGeneration(txn)
 	}
 	if existing != nil {
 		replaceHiddenEntry(txn, existing, entry)

@@ -66,6 +66,8 @@ type Stamp struct {
 	Shard machine.ShardID
 	Index uint64
 	Time  int64
+	// Generation is that of the forwarding records. Only Entry.Created has it.
+	Generation uint64
 }
 
 // WrittenRange is a range that a lock holder's save changed.

@@ -338,20 +338,20 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Created == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint32(o, uint32(z.Created.Shard))
-		o = msgp.AppendUint64(o, z.Created.Index)
-		o = msgp.AppendInt64(o, z.Created.Time)
+		o, err = z.Created.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Created")
+			return
+		}
 	}
 	if z.Imported == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint32(o, uint32(z.Imported.Shard))
-		o = msgp.AppendUint64(o, z.Imported.Index)
-		o = msgp.AppendInt64(o, z.Imported.Time)
+		o, err = z.Imported.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Imported")
+			return
+		}
 	}
 	o = msgp.AppendUint64(o, z.RenameCount)
 	o, err = z.Sync.MarshalMsg(o)
@@ -579,48 +579,10 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Created == nil {
 				z.Created = new(Stamp)
 			}
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Created.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Created")
 				return
-			}
-			for zb0006 > 0 {
-				{
-					var zb0007 uint32
-					zb0007, bts, err = msgp.ReadUint32Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Created", "Shard")
-						return
-					}
-					z.Created.Shard = machine.ShardID(zb0007)
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				z.Created.Index, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Created", "Index")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				z.Created.Time, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Created", "Time")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				for ; zb0006 > 0; zb0006-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -636,48 +598,10 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Imported == nil {
 				z.Imported = new(Stamp)
 			}
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Imported.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Imported")
 				return
-			}
-			for zb0008 > 0 {
-				{
-					var zb0009 uint32
-					zb0009, bts, err = msgp.ReadUint32Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Imported", "Shard")
-						return
-					}
-					z.Imported.Shard = machine.ShardID(zb0009)
-				}
-				if zb0008--; zb0008 == 0 {
-					break
-				}
-				z.Imported.Index, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Imported", "Index")
-					return
-				}
-				if zb0008--; zb0008 == 0 {
-					break
-				}
-				z.Imported.Time, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Imported", "Time")
-					return
-				}
-				if zb0008--; zb0008 == 0 {
-					break
-				}
-				for ; zb0008 > 0; zb0008-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -709,19 +633,19 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Displaced == nil {
 				z.Displaced = new(Displacement)
 			}
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Displaced")
 				return
 			}
-			for zb0010 > 0 {
+			for zb0006 > 0 {
 				bts, err = z.Displaced.Revision.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Displaced", "Revision")
 					return
 				}
-				if zb0010--; zb0010 == 0 {
+				if zb0006--; zb0006 == 0 {
 					break
 				}
 				bts, err = z.Displaced.Copy.UnmarshalMsg(bts)
@@ -729,10 +653,10 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Displaced", "Copy")
 					return
 				}
-				if zb0010--; zb0010 == 0 {
+				if zb0006--; zb0006 == 0 {
 					break
 				}
-				for ; zb0010 > 0; zb0010-- {
+				for ; zb0006 > 0; zb0006-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -781,12 +705,12 @@ func (z *Entry) Msgsize() (s int) {
 	if z.Created == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size
+		s += z.Created.Msgsize()
 	}
 	if z.Imported == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size
+		s += z.Imported.Msgsize()
 	}
 	s += msgp.Uint64Size + z.Sync.Msgsize()
 	if z.Displaced == nil {
@@ -1318,13 +1242,14 @@ func (z *Provisional) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Stamp) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Stamp) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendInt64(o, z.Time)
+	o = msgp.AppendUint64(o, z.Generation)
 	return
 }
 
@@ -1365,6 +1290,14 @@ func (z *Stamp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1378,8 +1311,8 @@ func (z *Stamp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Stamp) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size
+func (z *Stamp) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size
 	return
 }
 

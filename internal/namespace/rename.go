@@ -19,7 +19,7 @@ import (
 //  4. relinkDirectory, on a directory's home, records its new location.
 //  5. finishRename, on the source shard, deletes or restores the busy entry.
 
-// temporaryFileAge is how long after its last change a created file counts as a fresh temporary file.
+// temporaryFileAge is the least time after its last change for which a created file counts as temporary.
 const temporaryFileAge = 5 * time.Minute
 
 func beginRename(txn *machine.Txn, command *RenameCommand) (*Result, error) {
@@ -37,6 +37,9 @@ func beginRename(txn *machine.Txn, command *RenameCommand) (*Result, error) {
 		return result, nil
 	}
 	move := &Move{Command: *command, Entry: *entry, Locks: getLocks(txn, entry.Stat.Inode), Ancestor: request.Target.Directory, StartTime: txn.Time}
+	if entry.Created != nil && hasAged(txn, entry) {
+		move.Entry.Creator = 0
+	}
 	entry.State = EntryBusy
 	putEntry(txn, entry)
 	if move.changesAncestry() {
@@ -45,6 +48,12 @@ func beginRename(txn *machine.Txn, command *RenameCommand) (*Result, error) {
 		moveArrived.Send(txn, request.Target.Directory.Home(), move)
 	}
 	return &Result{Step: StepInProgress}, nil
+}
+
+// hasAged reports whether a created file is too old to be a temporary file. Generations advance on
+// the monotonic clock, so a jump of the wall clock alone cannot age a file.
+func hasAged(txn *machine.Txn, entry *Entry) bool {
+	return time.Duration(txn.Time-entry.Stat.ChangeTime) >= temporaryFileAge && GetGeneration(txn) >= entry.Created.Generation+2
 }
 
 func receiveMove(txn *machine.Txn, move *Move) {
@@ -94,9 +103,8 @@ func checkMoveTarget(txn *machine.Txn, move *Move) (*Directory, *Entry, error) {
 // of the temporary file that it renames.
 func losesToImport(move *Move, target *Entry, now int64) bool {
 	source := &move.Entry
-	isFresh := source.Creator == move.Command.Request.ID.Epoch && time.Duration(move.StartTime-source.Stat.ChangeTime) < temporaryFileAge
 	holdsImport := target.Imported != nil && target.Stat.Revision == target.Stat.ImportRevision
-	if !isFresh || !holdsImport {
+	if source.Creator != move.Command.Request.ID.Epoch || !holdsImport {
 		return false
 	}
 	if target.Imported.Shard == source.Created.Shard {
