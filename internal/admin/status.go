@@ -110,7 +110,7 @@ func (c *Client) GetStatus(ctx context.Context) *Status {
 			result.addProblem(true, "gateway %d does not answer", nodes[index])
 			continue
 		}
-		result.addProblem(!report.Sync.IsBucketReachable, "gateway %d has no contact with the bucket", nodes[index])
+		result.addProblem(!report.Sync.IsBucketReachable, "gateway %d has no contact with the bucket, or found its versioning suspended", nodes[index])
 		result.addReport(report)
 		for _, shardStatus := range report.Sync.Shards {
 			isReported[shardStatus.Shard] = true

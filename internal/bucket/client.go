@@ -66,7 +66,8 @@ type Client struct {
 	// bucketPath is "/name" in path style and "" in virtual-hosted style.
 	bucketPath string
 	// capabilities is nil while a required probe is outstanding.
-	capabilities atomic.Pointer[Capabilities]
+	capabilities  atomic.Pointer[Capabilities]
+	isUnversioned atomic.Bool
 }
 
 // Open validates config and resolves the credential chain. It sends no request to the store.
@@ -149,9 +150,9 @@ func parseHTTPURL(flagName, value string) (*url.URL, error) {
 func (c *Client) GetPrefix() string { return c.config.Prefix }
 
 // GetLastContact returns the clock.Now() of the last response that showed the store to be serving,
-// or 0 if there was none or a required probe is outstanding.
+// or 0 if there was none or writes are refused; see GetCapabilities.
 func (c *Client) GetLastContact() time.Duration {
-	if c.capabilities.Load() == nil {
+	if _, err := c.GetCapabilities(); err != nil {
 		return 0
 	}
 	return time.Duration(c.store.lastContact.Load())

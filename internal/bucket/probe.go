@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"path"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/clock"
 	"duplexfs.dev/duplexfs/internal/model"
@@ -15,8 +16,9 @@ import (
 )
 
 const (
-	probePrefix         = ReservedPrefix + "probe/"
-	maxTestAttemptCount = 20
+	probePrefix             = ReservedPrefix + "probe/"
+	versioningCheckInterval = 10 * time.Second
+	maxTestAttemptCount     = 20
 	// mismatchedETag is well formed and belongs to no probe object.
 	mismatchedETag = `"00000000000000000000000000000000"`
 )
@@ -39,12 +41,17 @@ type Capabilities struct {
 // allCapabilities are those of Amazon S3, which a Client without Config.RequireProbe assumes.
 var allCapabilities = Capabilities{true, true, true, true, true, true, true}
 
-// GetCapabilities returns the result of Probe, or status.Unavailable while a required probe is outstanding.
+// GetCapabilities returns the result of Probe. While a required probe is outstanding or versioning is
+// suspended, it and every write also return status.Unavailable.
 func (c *Client) GetCapabilities() (Capabilities, error) {
-	if capabilities := c.capabilities.Load(); capabilities != nil {
-		return *capabilities, nil
+	capabilities := c.capabilities.Load()
+	switch {
+	case capabilities == nil:
+		return Capabilities{}, status.Errorf(status.Unavailable, "bucket %q has not been probed yet", c.config.Bucket)
+	case c.isUnversioned.Load():
+		return *capabilities, status.Errorf(status.Unavailable, "versioning of bucket %q is suspended", c.config.Bucket)
 	}
-	return Capabilities{}, status.Errorf(status.Unavailable, "bucket %q has not been probed yet", c.config.Bucket)
+	return *capabilities, nil
 }
 
 // Probe verifies that the bucket is versioned, and tests each condition on a scratch key, because
@@ -94,7 +101,17 @@ func (c *Client) Probe(ctx context.Context) error {
 	return nil
 }
 
-// CheckVersioning returns status.Unsupported unless versioning is enabled.
+// MonitorVersioning calls CheckVersioning periodically until ctx ends.
+func (c *Client) MonitorVersioning(ctx context.Context) {
+	for clock.Sleep(ctx, versioningCheckInterval) == nil {
+		if err := c.CheckVersioning(ctx); status.Is(err, status.Unsupported) {
+			slog.Error("saves and exports are stopped until versioning is enabled again", "error", err)
+		}
+	}
+}
+
+// CheckVersioning returns status.Unsupported unless versioning is enabled, and then refuses writes
+// until a later call finds it enabled.
 func (c *Client) CheckVersioning(ctx context.Context) error {
 	request := c.newBucketRequest(getBucketVersioning, c.config.Bucket)
 	request.addSubresource("versioning")
@@ -102,6 +119,7 @@ func (c *Client) CheckVersioning(ctx context.Context) error {
 	if _, err := c.store.sendForXML(ctx, request, &result); err != nil {
 		return err
 	}
+	c.isUnversioned.Store(result.Status != "Enabled")
 	if result.Status != "Enabled" {
 		return status.Errorf(status.Unsupported, "bucket %q has versioning status %q, expected \"Enabled\": snapshot reads and conflict copies need old versions",
 			c.config.Bucket, result.Status)

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -162,6 +164,23 @@ func TestWritesWaitForRequiredProbe(t *testing.T) {
 	page, err := client.ListVersions(t.Context(), bucket.VersionsRequest{})
 	require.NoError(t, err)
 	require.Empty(t, page.Versions, "the probe must leave nothing behind")
+}
+
+func TestWritesStopWhileVersioningIsSuspended(t *testing.T) {
+	store := s3simtest.Start(t, s3simtest.Options{})
+	client := buckettest.OpenConfig(t, buckettest.MakeSimulatorConfig(store))
+	for _, step := range []struct {
+		versioning                   types.BucketVersioningStatus
+		expectedCheck, expectedWrite status.Code
+	}{{"Suspended", status.Unsupported, status.Unavailable}, {"Enabled", status.OK, status.OK}} {
+		_, err := store.S3.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+			Bucket: new(s3simtest.Bucket), VersioningConfiguration: &types.VersioningConfiguration{Status: step.versioning},
+		})
+		require.NoError(t, err)
+		requireCode(t, step.expectedCheck, client.CheckVersioning(t.Context()))
+		_, err = client.Put(t.Context(), "a", nil, bucket.Condition{})
+		requireCode(t, step.expectedWrite, err)
+	}
 }
 
 func TestQueueRedeliversEventsAfterHandlerError(t *testing.T) {

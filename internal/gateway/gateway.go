@@ -104,7 +104,11 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 func probeBucket(ctx context.Context, client *bucket.Client) error {
 	for ctx.Err() == nil {
 		err := client.Probe(ctx)
-		if err == nil || status.Is(err, status.Unsupported) {
+		if err == nil {
+			client.MonitorVersioning(ctx)
+			return nil
+		}
+		if status.Is(err, status.Unsupported) {
 			return err
 		}
 		slog.Warn("cannot probe the bucket; retrying", "error", err)
