@@ -1,6 +1,7 @@
 package keytable
 
 import (
+	"duplexfs.dev/duplexfs/internal/keymap"
 	"duplexfs.dev/duplexfs/internal/kv"
 	"duplexfs.dev/duplexfs/internal/machine"
 	"duplexfs.dev/duplexfs/internal/wire"
@@ -24,6 +25,13 @@ func SendNotices(txn *machine.Txn, notices ...Notice) {
 }
 
 func applyNotices(txn *machine.Txn, batch *NoticeBatch) {
+	var walked []string
+	for _, notice := range batch.Notices {
+		if notice.Class == ClassMove && notice.Released == "" {
+			walked = append(walked, notice.Key)
+		}
+	}
+	PrefetchRecords(txn, walked)
 	hasMoveMarks := false
 	for index := range batch.Notices {
 		notice := &batch.Notices[index]
@@ -47,6 +55,20 @@ func applyNotices(txn *machine.Txn, batch *NoticeBatch) {
 	}
 	if hasMoveMarks {
 		txn.Emit(MoveMarked{})
+	}
+}
+
+// PrefetchRecords reads the records of keys ahead, with one scan for each run of keys with one prefix.
+func PrefetchRecords(txn *machine.Txn, keys []string) {
+	for len(keys) > 0 {
+		var run [][]byte
+		for prefix, _ := keymap.SplitKey(keys[0]); len(keys) > 0; keys = keys[1:] {
+			if next, _ := keymap.SplitKey(keys[0]); next != prefix {
+				break
+			}
+			run = append(run, makeRecordKey(keys[0]))
+		}
+		kv.Prefetch(txn.Txn, run)
 	}
 }
 

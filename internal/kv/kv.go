@@ -26,6 +26,14 @@ type Txn interface {
 	Delete(key []byte)
 }
 
+// Prefetch tells reader that Get will soon be called for keys, which are mostly adjacent.
+// It changes no result.
+func Prefetch(reader Reader, keys [][]byte) {
+	if prefetcher, ok := reader.(interface{ Prefetch(keys [][]byte) }); ok {
+		prefetcher.Prefetch(keys)
+	}
+}
+
 // MakeKey returns table followed by each number in big-endian order, with spare capacity for a name.
 func MakeKey(table byte, numbers ...uint64) []byte {
 	key := append(make([]byte, 0, 64), table)

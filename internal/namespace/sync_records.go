@@ -193,7 +193,8 @@ type WalkPosition struct {
 type WalkInfo struct {
 	Prefix string
 	// Cursor is the last name that was marked.
-	Cursor string
+	Cursor         string
+	PreviousPrefix string
 }
 
 // WalkList is the response of ListWalks.

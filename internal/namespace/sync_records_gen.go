@@ -2011,10 +2011,11 @@ func (z *SummaryQuery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z WalkInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Prefix)
 	o = msgp.AppendString(o, z.Cursor)
+	o = msgp.AppendString(o, z.PreviousPrefix)
 	return
 }
 
@@ -2043,6 +2044,14 @@ func (z *WalkInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PreviousPrefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PreviousPrefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2057,7 +2066,7 @@ func (z *WalkInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z WalkInfo) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Cursor)
+	s = 1 + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Cursor) + msgp.StringPrefixSize + len(z.PreviousPrefix)
 	return
 }
 
@@ -2068,10 +2077,11 @@ func (z *WalkList) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Walks)))
 	for za0001 := range z.Walks {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendString(o, z.Walks[za0001].Prefix)
 		o = msgp.AppendString(o, z.Walks[za0001].Cursor)
+		o = msgp.AppendString(o, z.Walks[za0001].PreviousPrefix)
 	}
 	return
 }
@@ -2120,6 +2130,14 @@ func (z *WalkList) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0003--; zb0003 == 0 {
 					break
 				}
+				z.Walks[za0001].PreviousPrefix, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Walks", za0001, "PreviousPrefix")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
 				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -2148,7 +2166,7 @@ func (z *WalkList) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *WalkList) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Walks {
-		s += 1 + msgp.StringPrefixSize + len(z.Walks[za0001].Prefix) + msgp.StringPrefixSize + len(z.Walks[za0001].Cursor)
+		s += 1 + msgp.StringPrefixSize + len(z.Walks[za0001].Prefix) + msgp.StringPrefixSize + len(z.Walks[za0001].Cursor) + msgp.StringPrefixSize + len(z.Walks[za0001].PreviousPrefix)
 	}
 	return
 }

@@ -45,12 +45,13 @@ func updatePrefix(txn *machine.Txn, update *PrefixUpdate) {
 	if err != nil || !update.Order.isAfter(directory.Sync.Order) {
 		return
 	}
+	walk := &WalkInfo{Prefix: update.Prefix, PreviousPrefix: directory.Prefix}
 	directory.Prefix, directory.Sync.Order = update.Prefix, update.Order
 	directory.Sync.WalkCount++
 	directory.Sync.Coverage = CoverageAll // the renamed ancestor had CoverageSubtree
 	setListed(txn, directory)
 	putDirectory(txn, directory)
-	kv.SetRecord(txn, kv.MakeKey(tableWalk, uint64(directory.ID)), &WalkInfo{Prefix: directory.Prefix})
+	kv.SetRecord(txn, kv.MakeKey(tableWalk, uint64(directory.ID)), walk)
 	txn.Emit(WalkStarted{})
 }
 
@@ -89,16 +90,25 @@ func (w *walker) advanceWalk(directory *Directory, walk *WalkInfo) bool {
 		w.notices = append(w.notices, keytable.Notice{Key: directory.Prefix, Class: keytable.ClassMove})
 	}
 	var updates []*PrefixUpdate
+	var entryKeys [][]byte
+	var previousKeys []string
 	scanEntries(w.txn, directory.ID, walk.Cursor, func(location model.Location, value []byte) bool {
 		if kv.DecodeRecord[EntryHeader](value).Stat.Kind == model.KindDirectory {
 			updates = append(updates, makePrefixUpdate(directory, decodeEntry(location, value)))
 		} else {
+			entryKeys = append(entryKeys, makeLocationKey(tableEntry, location))
+			previousKeys = append(previousKeys, walk.PreviousPrefix+location.Name)
 			w.notices = append(w.notices, keytable.Notice{Key: directory.GetKey(location.Name, model.KindFile), Class: keytable.ClassMove})
 		}
 		walk.Cursor = location.Name
 		w.visitCount++
 		return w.visitCount < walkBatchSize
 	})
+	// The export of each file will soon change its entry and release its previous key.
+	kv.Prefetch(w.txn.Txn, entryKeys)
+	if model.GetPrefixShard(walk.PreviousPrefix, w.txn.ShardCount) == w.txn.Shard {
+		keytable.PrefetchRecords(w.txn, previousKeys)
+	}
 	for _, update := range updates {
 		prefixUpdated.Send(w.txn, update.Directory.Home(), update)
 	}

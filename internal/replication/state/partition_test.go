@@ -70,6 +70,15 @@ func TestPartitionAgreesWithAnInMemoryModel(t *testing.T) {
 				})
 				versions = append(versions, model)
 			},
+			"prefetch": func(t *rapid.T) {
+				prefetched := rapid.SliceOfN(keys, minPrefetchCount, 12).Draw(t, "keys")
+				partition.Read(func(reader kv.Reader) {
+					kv.Prefetch(reader, prefetched)
+					for _, key := range prefetched {
+						require.Equal(t, versions[len(versions)-1].Get(key), reader.Get(key))
+					}
+				})
+			},
 			"flush": func(*rapid.T) { partition.Flush() },
 			"sync": func(t *rapid.T) {
 				durableIndex = partition.Flush()

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -36,6 +37,36 @@ func (t *transaction) Scan(start, end []byte, visit visitor) {
 		}
 		return t.flushing.scanRange(start, end, visit, scanStored)
 	})
+}
+
+// minPrefetchCount is the number of lookups that cost more than one scan, which cannot use filters.
+const minPrefetchCount = 4
+
+// Prefetch fills the read cache with one scan; see kv.Prefetch. It gives up where keys are sparse.
+func (t *transaction) Prefetch(keys [][]byte) {
+	// A flush updates the cache for the keys of its overlay, and must not be overtaken.
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool {
+		return t.active.byKey[string(key)] != nil || t.flushing != nil && t.flushing.byKey[string(key)] != nil
+	})
+	slices.SortFunc(keys, bytes.Compare)
+	if keys = slices.CompactFunc(keys, bytes.Equal); len(keys) < minPrefetchCount {
+		return
+	}
+	rowLimit, end := 3*len(keys), append(slices.Clip(keys[len(keys)-1]), 0)
+	cacheRow := func(key, value []byte) bool {
+		for ; len(keys) > 0 && bytes.Compare(keys[0], key) < 0; keys = keys[1:] {
+			t.store.cache.put(t.serial, keys[0], nil)
+		}
+		if len(keys) > 0 && bytes.Equal(keys[0], key) {
+			t.store.cache.put(t.serial, key, value)
+			keys = keys[1:]
+		}
+		rowLimit--
+		return rowLimit > 0
+	}
+	if (*Partition)(t).scanStored(keys[0], end, cacheRow) {
+		cacheRow(end, nil)
+	}
 }
 
 // getStored returns the value of key below the overlays.
