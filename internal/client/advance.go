@@ -59,6 +59,11 @@ func (h *Handle) followAppends(ctx context.Context) error {
 	if snapshot == nil {
 		return err
 	}
+	if snapshot.Stat.Revision > h.GetStat().Revision {
+		if err := h.client.awaitExport(ctx, h.GetFileRef()); err != nil {
+			return err
+		}
+	}
 	h.operation.Lock()
 	defer h.operation.Unlock()
 	h.file.mutex.Lock()

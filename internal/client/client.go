@@ -60,7 +60,7 @@ type Client struct {
 	directories  *dirlease.Cache
 	cache        *cache
 	recent       recentSnapshots
-	onRecall     atomic.Pointer[func(model.InodeID)]
+	frontEnd     atomic.Pointer[FrontEnd]
 
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -143,14 +143,21 @@ func (c *Client) IsReadOnly() bool { return c.terms.ReadOnly }
 // IsRootSquashed reports whether the host's certificate treats root as an anonymous user.
 func (c *Client) IsRootSquashed() bool { return c.terms.RootSquash }
 
-// SetRecallHandler installs the function that drops a directory from the front end's own cache.
-// The directory changes once handler returns.
-func (c *Client) SetRecallHandler(handler func(model.InodeID)) { c.onRecall.Store(&handler) }
+// FrontEnd is the part of a front end that keeps its own state of directories.
+type FrontEnd interface {
+	// RecallDirectory drops a directory from the front end's caches. The directory changes once it returns.
+	RecallDirectory(model.InodeID)
+	// DescribeDirectory returns the last known state of a directory below Root.
+	DescribeDirectory(model.InodeID) (location model.Location, attributes model.Attributes, isKnown bool)
+}
+
+// SetFrontEnd installs frontEnd. A Client also works without one.
+func (c *Client) SetFrontEnd(frontEnd FrontEnd) { c.frontEnd.Store(&frontEnd) }
 
 func (c *Client) recallDirectory(_ context.Context, _ *rpc.Conn, recall *dirlease.Recall) (*wire.Empty, error) {
 	c.directories.ApplyRecall(recall)
-	if handler := c.onRecall.Load(); handler != nil {
-		(*handler)(recall.Directory)
+	if frontEnd := c.frontEnd.Load(); frontEnd != nil {
+		(*frontEnd).RecallDirectory(recall.Directory)
 	}
 	return nil, nil
 }
@@ -169,10 +176,7 @@ func (c *Client) findRoot() (model.FileRef, error) {
 	root := model.RootRef
 	for index, name := range names {
 		location := model.Location{Directory: root.Inode, Name: name}
-		stat, err := c.LookupName(location)
-		if err == nil && stat.Kind != model.KindDirectory {
-			err = status.Errorf(status.NotDirectory, "not a directory")
-		}
+		stat, err := c.lookupDirectory(location)
 		if err != nil {
 			return root, fmt.Errorf("subdirectory %q: %w", strings.Join(names[:index+1], "/"), err)
 		}

@@ -256,10 +256,16 @@ func (c *Client) isHolder(inode model.InodeID, lock model.Lock) bool {
 func (h *Handle) advanceAfterGrant(reply *protocol.FileReply, wasLocked bool, thread process.Thread) error {
 	ctx := h.client.getContext()
 	err := h.advanceToGranted(ctx, reply, wasLocked)
+	if err == nil && h.client.config.Strict {
+		err = h.advanceToNewest(ctx, wasLocked)
+	}
 	if h.client.config.ProcessWideLocks {
 		for _, other := range h.client.listHandles(func(other *Handle) bool { return other != h }) {
 			if err == nil && thread.IsSameProcess(other.opener) {
-				err = other.advanceToNewest(ctx, wasLocked)
+				other.file.mutex.Lock()
+				isLocked := other.isLocked()
+				other.file.mutex.Unlock()
+				err = other.advanceToNewest(ctx, wasLocked || isLocked)
 			}
 		}
 	}
@@ -291,20 +297,17 @@ func (h *Handle) advanceToNewest(ctx context.Context, wasLocked bool) error {
 	if err := h.prepareOperation(ctx); err != nil {
 		return err
 	}
-	h.file.mutex.Lock()
-	wasLocked = wasLocked || h.isLocked()
-	h.file.mutex.Unlock()
 	return h.fetchAndAdvance(ctx, wasLocked)
 }
 
 func (h *Handle) fetchAndAdvance(ctx context.Context, wasLocked bool) error {
-	reply, err := call(ctx, h.client, protocol.GetFile, &protocol.GetFileRequest{File: h.GetFileRef(), Content: true})
+	reply, err := call(ctx, h.client, protocol.GetFile, &protocol.GetFileRequest{File: h.GetFileRef(), Content: true, CheckBucket: h.client.config.Strict})
 	if err == nil {
 		h.advanceTo(&reply.Snapshot, wasLocked)
-	} else if isGone(err) {
-		return nil
+	} else if !isGone(err) {
+		return err
 	}
-	return err
+	return h.client.awaitExport(ctx, h.GetFileRef())
 }
 
 // saveGuardedHandles saves the handles other than h whose changes holder's locks protect.

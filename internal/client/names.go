@@ -11,6 +11,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/status"
 )
 
+const maxSymlinkBytes = 4095
+
 var errNotFound = status.Errorf(status.NotFound, "no such file or directory")
 
 // LookupName returns what a handle would see if it opened location now.
@@ -89,8 +91,6 @@ func (c *Client) ReadSymlink(ref model.FileRef, stat model.Stat) ([]byte, error)
 	return target, err
 }
 
-const maxSymlinkBytes = 4095
-
 // CreateEntry makes a directory or a symlink.
 func (c *Client) CreateEntry(thread process.Thread, request *protocol.CreateRequest) (model.Stat, error) {
 	reply, err := mutateAs(c, thread, protocol.Create, request, &request.ID)
@@ -98,6 +98,36 @@ func (c *Client) CreateEntry(thread process.Thread, request *protocol.CreateRequ
 		return model.Stat{}, err
 	}
 	return reply.Snapshot.Stat, nil
+}
+
+// restoreDirectory returns the directory at the last known path of lost, and creates it if necessary.
+func (c *Client) restoreDirectory(ctx context.Context, held *lease, lost model.InodeID) (model.InodeID, error) {
+	request, isKnown := &protocol.CreateRequest{Kind: model.KindDirectory}, false
+	if frontEnd := c.frontEnd.Load(); frontEnd != nil {
+		request.Location, request.Attributes, isKnown = (*frontEnd).DescribeDirectory(lost)
+	}
+	if !isKnown {
+		return 0, errNotFound
+	}
+	_, err := mutate(ctx, c, held, protocol.Create, request, &request.ID)
+	if status.Is(err, status.Stale) {
+		if request.Location.Directory, err = c.restoreDirectory(ctx, held, request.Location.Directory); err == nil {
+			_, err = mutate(ctx, c, held, protocol.Create, request, &request.ID)
+		}
+	}
+	if err != nil && !status.Is(err, status.AlreadyExists) {
+		return 0, err
+	}
+	stat, err := c.lookupDirectory(request.Location)
+	return stat.Inode, err
+}
+
+func (c *Client) lookupDirectory(location model.Location) (model.Stat, error) {
+	stat, err := c.LookupName(location)
+	if err == nil && stat.Kind != model.KindDirectory {
+		err = status.Errorf(status.NotDirectory, "not a directory")
+	}
+	return stat, err
 }
 
 // RemoveEntry is unlink and rmdir.

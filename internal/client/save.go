@@ -43,7 +43,8 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *model.Lock) (isUnlock
 	if err := h.prepareOperation(ctx); err != nil {
 		return false, err
 	}
-	inlineLimit, needsBase, isDirectoryGone := model.MaxInlineBytes, false, false
+	inlineLimit, needsBase := model.MaxInlineBytes, false
+	var copyDirectory model.InodeID // replaces a directory that is gone
 	for {
 		request, err := h.prepareSave(ctx, inlineLimit, needsBase)
 		if request == nil {
@@ -52,16 +53,23 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *model.Lock) (isUnlock
 		if request.File.Inode == h.GetFileRef().Inode {
 			request.Unlock = unlock
 		}
-		if isDirectoryGone {
-			request.File.Location.Directory, request.Unlock = h.client.root.Inode, nil
+		if copyDirectory != 0 {
+			request.File.Location.Directory, request.Unlock = copyDirectory, nil
+		}
+		if copyDirectory == h.client.root.Inode { // the lost directories no longer protect the content
+			request.Mask, request.Attributes.Mode = request.Mask|protocol.SetMode, 0o600
 		}
 		switch err := h.sendSave(ctx, request); {
 		case status.Is(err, status.TooLarge) && inlineLimit > 0:
 			inlineLimit = 0
 		case status.Is(err, status.BaseRequired) && !needsBase:
 			needsBase = true
-		case status.Is(err, status.Stale) && !isDirectoryGone:
-			isDirectoryGone = true
+		case status.Is(err, status.Stale) && copyDirectory != h.client.root.Inode && ctx.Err() == nil:
+			if copyDirectory, err = h.client.restoreDirectory(ctx, h.writeLease, request.File.Location.Directory); isOutcomeUnknown(err) {
+				return false, err
+			} else if err != nil {
+				copyDirectory = h.client.root.Inode
+			}
 		case err != nil:
 			return false, err
 		default:

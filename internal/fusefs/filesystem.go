@@ -55,7 +55,7 @@ func Serve(ctx context.Context, device *fusedev.Device, host *client.Client, log
 		listings:      map[uint64]*listing{},
 	}
 	fs.addRoot(host.Root())
-	host.SetRecallHandler(fs.recallDirectory)
+	host.SetFrontEnd(fs)
 	return device.Serve(ctx, fs, fuse.MountOptions{
 		Name:                 "duplexfs",
 		Debug:                logsRequests,

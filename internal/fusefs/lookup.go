@@ -146,8 +146,18 @@ func (fs *fileSystem) applyLease(directory *node) time.Duration {
 	return remaining
 }
 
-// recallDirectory drops a directory from the kernel's caches.
-func (fs *fileSystem) recallDirectory(directory model.InodeID) {
+// DescribeDirectory implements client.FrontEnd. The kernel keeps every ancestor of an open file.
+func (fs *fileSystem) DescribeDirectory(directory model.InodeID) (model.Location, model.Attributes, bool) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if found := fs.nodes[uint64(directory)]; found != nil {
+		return found.location, found.stat.Attributes, true
+	}
+	return model.Location{}, model.Attributes{}, false
+}
+
+// RecallDirectory implements client.FrontEnd.
+func (fs *fileSystem) RecallDirectory(directory model.InodeID) {
 	var recalled node
 	fs.mutex.Lock()
 	if found := fs.nodes[fs.getNodeID(directory)]; found != nil {
