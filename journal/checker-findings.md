@@ -1,0 +1,41 @@
+# What the checker found
+
+`duplexfs verify` and the tests in `test/` were written from the promises, before the first mount existed. This file lists each
+defect that they found, and each mistake of the checker itself.
+
+## Design
+
+| Question | Options | Choice |
+|---|---|---|
+| How to detect a lost write on a key that both sides write | Hot keys only: some later write can always explain the loss. Linearizability: the two sides are not linearizable by design. | Hot keys use only writes that record the value that they read. All other kinds of write run in pairs on a new key, so the final state shows the outcome. |
+| When a lock counts as held | Until unlock: a legal lease expiry looks like a violation. | Until the last successful `fsync` under it. Locked writes are also compare-and-swap steps, which catches a late write. |
+| Where clients run | Goroutines: POSIX locks and fencing are per process, and a fork blocks on a descriptor of a paused mount. | One child process per client, with paths relative to a descriptor of the mount, so that a dead mount cannot look like an empty directory. |
+| Clock jumps | `date -s` affects the machine. Time namespaces exclude the wall clock. A hook in product code misses libraries. | `go build -overlay` of the `time` package. |
+
+## Defects in the product
+
+| Promise | Symptom | Found by | Cause |
+|---|---|---|---|
+| P4 | A read of a log ended before acknowledged records | 46 of 112 seeds; needs no fault | An invalidation during a `GETATTR` makes the kernel discard that reply and keep the old size. |
+| P2 | A read of a log ended in 700 zero bytes | 2 of 112 seeds | The size grew while the cached last page kept its zero tail. |
+| P4, P5 | A read of a locked file returned a revision older than one already read | 6 of 112 seeds | A stale plain read in the client. |
+| P3 | A renamed file reappeared at its old path | seed 1093, graceful store restart | A 5xx reply was taken to mean that the write could no longer land. The gateway then imported its own export as foreign. |
+| P7 | A save was accepted 10 s into a bucket outage | seeds 4, 17, 1073 | A restarted gateway assumed contact with the bucket for its first 5 s. |
+| P6 | A losing handle's second save made a second conflict copy | `TestLosingHandleSavesToSameCopyUntilItLocks` | The first copy was made by the import, so the handle never learned of it. |
+| availability | Panic in an election after power loss | seeds 2, 12 | The log returned no entries while replay lagged. |
+| availability | A restarting gateway exited with "the store does not enforce If-Match" | 3 of 112 seeds | The probe took an injected 409 for a verdict on the condition. |
+| availability | Panic in Pebble's blob writer | the machine's real disk filled during three runs | Pebble dereferences nil after a write error on a blob file. |
+| availability | `open` and `rename` failed with `EACCES` | seed 5, store clock 22 hours off | A 403 for clock skew was treated as permanent. |
+
+## Mistakes of the checker
+
+Each was a report on a history that the promises permit.
+
+| Report | Why it was wrong | Change |
+|---|---|---|
+| A rename back failed with `ENOTEMPTY` | A PUT that is not yet imported may keep the old name alive. | A tree is renamed back only after all its PUTs are visible. |
+| An overwritten PUT survived a directory rename | It may stay under the old prefix while the next PUT goes to the new one. | Only replaced file-side writes must vanish. |
+| A failed sidecar rename was not linearizable | The export of its temporary file was taken as proof that the rename happened. | Only versions of the target key count. |
+
+The first run without `fsync` never ended: all gateways detected lost writes and stopped for good, and each client call took the
+full timeout. The wait for clients is now bounded.
