@@ -185,8 +185,8 @@ type EntrySummaries struct {
 type WalkPosition struct {
 	// Directory is the lowest id whose walk is advanced. It is 0 in the response after the last walk.
 	Directory model.InodeID
-	// MarkedKey is one of the keys that the command marked, if any.
-	MarkedKey string
+	// MarkedShards lists the shards on which the command causes marks.
+	MarkedShards []uint32
 }
 
 // WalkInfo describes a directory whose entries are being marked under a new prefix.

@@ -2181,7 +2181,10 @@ func (z *WalkPosition) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Directory")
 		return
 	}
-	o = msgp.AppendString(o, z.MarkedKey)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.MarkedShards)))
+	for za0001 := range z.MarkedShards {
+		o = msgp.AppendUint32(o, z.MarkedShards[za0001])
+	}
 	return
 }
 
@@ -2202,10 +2205,23 @@ func (z *WalkPosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.MarkedKey, bts, err = msgp.ReadStringBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "MarkedKey")
+			err = msgp.WrapError(err, "MarkedShards")
 			return
+		}
+		if cap(z.MarkedShards) >= int(zb0002) {
+			z.MarkedShards = (z.MarkedShards)[:zb0002]
+		} else {
+			z.MarkedShards = make([]uint32, zb0002)
+		}
+		for za0001 := range z.MarkedShards {
+			z.MarkedShards[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MarkedShards", za0001)
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2224,6 +2240,6 @@ func (z *WalkPosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WalkPosition) Msgsize() (s int) {
-	s = 1 + z.Directory.Msgsize() + msgp.StringPrefixSize + len(z.MarkedKey)
+	s = 1 + z.Directory.Msgsize() + msgp.ArrayHeaderSize + (len(z.MarkedShards) * (msgp.Uint32Size))
 	return
 }

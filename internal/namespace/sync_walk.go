@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"cmp"
+	"slices"
 
 	"duplexfs.dev/duplexfs/internal/keytable"
 	"duplexfs.dev/duplexfs/internal/kv"
@@ -77,9 +78,11 @@ func advanceWalks(txn *machine.Txn, position *WalkPosition) (*WalkPosition, erro
 			kv.SetRecord(txn, key, walk)
 		}
 	}
-	if len(w.notices) > 0 {
-		next.MarkedKey = w.notices[len(w.notices)/2].Key
+	for _, notice := range w.notices { // the previous key is on this shard, unless the directory has moved before
+		next.MarkedShards = append(next.MarkedShards, uint32(txn.Shard), uint32(keytable.GetShard(notice.Key, txn.ShardCount)))
 	}
+	slices.Sort(next.MarkedShards)
+	next.MarkedShards = slices.Compact(next.MarkedShards)
 	keytable.SendNotices(txn, w.notices...)
 	return next, nil
 }

@@ -21,8 +21,6 @@ const (
 	transitionBatchLength = 256
 	sourceBatchDelay      = 10 * time.Millisecond
 	markPageLength        = 512
-	walkMarkLimit         = 2 * maxMoveCount
-	maxWalkPause          = 2 * time.Millisecond
 	// exportGracePeriod is how long the writes of a deposed leader have to finish and report their outcome.
 	exportGracePeriod = 3 * time.Second
 	// emptyCheckDelay lets `rm -r` remove a directory, and an import fill a new one, before the check.
@@ -167,42 +165,6 @@ func (t *term) loadMarks(ctx context.Context, class keytable.Class) error {
 		}
 		if len(page.Keys) < query.Limit {
 			return clock.Sleep(ctx, 20*time.Millisecond) // each pass skips the deleted rows of the index again
-		}
-	}
-}
-
-// advanceWalks pauses after each command, so that other commands keep a share of the shard.
-func (t *term) advanceWalks(ctx context.Context) error {
-	markLimit := uint64(walkMarkLimit)
-	for position := new(namespace.WalkPosition); ; {
-		start := time.Now()
-		var err error
-		if position, err = namespace.AdvanceWalks.Call(ctx, t.leader, t.leader.Shard, position); err != nil || position.Directory == 0 {
-			return err
-		}
-		if err = clock.Sleep(ctx, min(time.Since(start), maxWalkPause)); err == nil && position.MarkedKey != "" {
-			markLimit, err = t.waitForMoveCapacity(ctx, keytable.GetShard(position.MarkedKey, t.leader.ShardCount()), markLimit)
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
-// waitForMoveCapacity waits until shard has at most markLimit marks of ClassMove, so that most marks
-// are cleared before they reach the storage engine. It returns the limit, which it raises while it
-// waits, because stuck keys keep their marks.
-func (t *term) waitForMoveCapacity(ctx context.Context, shard machine.ShardID, markLimit uint64) (uint64, error) {
-	for pollCount := 1; ; pollCount++ {
-		statistics, err := keytable.GetStatistics.Call(ctx, t.leader, shard, &wire.Empty{})
-		if err != nil || statistics.MarkCounts[keytable.ClassMove] <= markLimit {
-			return markLimit, err
-		}
-		if pollCount%200 == 0 {
-			markLimit *= 2
-		}
-		if err := clock.Sleep(ctx, 10*time.Millisecond); err != nil {
-			return 0, err
 		}
 	}
 }
