@@ -97,14 +97,6 @@ func ValidateName(name string) error {
 	return nil
 }
 
-// ValidateKeyLength returns status.NameTooLong if a key of byteCount bytes exceeds MaxKeyBytes.
-func ValidateKeyLength(byteCount int) error {
-	if byteCount > MaxKeyBytes {
-		return status.Errorf(status.NameTooLong, "object key would have %d bytes, the limit is %d", byteCount, MaxKeyBytes)
-	}
-	return nil
-}
-
 // SplitKey splits key after its last slash. The component of a directory marker is "".
 func SplitKey(key string) (prefix, component string) {
 	index := strings.LastIndexByte(key, '/') + 1

@@ -95,14 +95,14 @@ func (b *Backend) loadSplit(ctx context.Context, name *objects.Name) error {
 	if _, isLoaded := b.splits.GetIfPresent(key); isLoaded {
 		return nil
 	}
-	directory, err := call(ctx, b.caller, objects.GetDirectory.Operation, objects.GetHomeShard(name.Key, len(b.queues)), name)
+	directory, err := callShard(ctx, b.caller, objects.GetDirectory.Operation, objects.GetHomeShard(name.Key, len(b.queues)), name)
 	if err == nil {
 		b.splits.Set(key, directory)
 	}
 	return err
 }
 
-func call[Request, Response any](ctx context.Context, caller machine.Caller, operation machine.Operation[Request, Response], shard machine.ShardID, request *Request) (*Response, error) {
+func callShard[Request, Response any](ctx context.Context, caller machine.Caller, operation machine.Operation[Request, Response], shard machine.ShardID, request *Request) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return operation.Call(ctx, caller, shard, request)
@@ -111,7 +111,7 @@ func call[Request, Response any](ctx context.Context, caller machine.Caller, ope
 // GetUpload returns a multipart upload and some of its parts, or s3error.NoSuchUpload.
 func (b *Backend) GetUpload(ctx context.Context, request *objects.UploadRequest) (*objects.UploadResponse, error) {
 	for {
-		response, err := call(ctx, b.caller, objects.GetUpload.Operation, b.getShard(&request.Name), request)
+		response, err := callShard(ctx, b.caller, objects.GetUpload.Operation, b.getShard(&request.Name), request)
 		switch {
 		case err != nil:
 			return nil, err

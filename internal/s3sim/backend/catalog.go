@@ -106,7 +106,7 @@ func (c *Catalog) WaitForRevision(ctx context.Context, revision uint64) error {
 }
 
 func (c *Catalog) fetchSettings(ctx context.Context, minimumRevision uint64) (*Settings, error) {
-	stored, err := call(ctx, c.caller, objects.WaitForCatalog.Operation, objects.CatalogShard, &objects.Catalog{Revision: minimumRevision})
+	stored, err := callShard(ctx, c.caller, objects.WaitForCatalog.Operation, objects.CatalogShard, &objects.Catalog{Revision: minimumRevision})
 	if err != nil {
 		return nil, fmt.Errorf("read the bucket catalog: %w", err)
 	}
@@ -157,7 +157,7 @@ func (c *Catalog) Update(ctx context.Context, change func(*Settings) error) erro
 		if next.Data, err = json.Marshal(settings); err != nil {
 			return fmt.Errorf("encode the bucket catalog: %w", err)
 		}
-		_, err = call(ctx, c.caller, objects.ReplaceCatalog.Operation, objects.CatalogShard, next)
+		_, err = callShard(ctx, c.caller, objects.ReplaceCatalog.Operation, objects.CatalogShard, next)
 		if err == nil {
 			c.announce(ctx, next.Revision)
 			return c.WaitForRevision(ctx, next.Revision)

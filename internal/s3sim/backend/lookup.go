@@ -66,7 +66,7 @@ func (b *Backend) runLookups(ctx context.Context, shard machine.ShardID, lookups
 	for index, pending := range lookups {
 		batch.Requests[index] = pending.request
 	}
-	response, err := call(ctx, b.caller, objects.GetVersions.Operation, shard, batch)
+	response, err := callShard(ctx, b.caller, objects.GetVersions.Operation, shard, batch)
 	for index, pending := range lookups {
 		if pending.err = err; err == nil {
 			pending.response = response.Responses[index]

@@ -112,7 +112,7 @@ func (b *Backend) runSession(ctx context.Context, shard machine.ShardID, queue <
 		for _, pending := range submissions {
 			batch.Mutations = append(batch.Mutations, pending.mutations...)
 		}
-		response, err := call(ctx, b.caller, objects.Mutate.Operation, shard, batch)
+		response, err := callShard(ctx, b.caller, objects.Mutate.Operation, shard, batch)
 		finishSubmissions(submissions, response, err)
 	}
 }
