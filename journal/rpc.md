@@ -55,6 +55,8 @@ calls at the sixth. Ticks are counted, not timed, so a process that was itself p
 ## Tried on gateways, and not kept
 
 In a profile of `bench claims --load 0.1`, socket writes were 9% of gateway CPU and the Go scheduler 19%. Routing and the mailbox were below 3%.
+With the machine saturated, the scheduler fell to 1.5%: wake-ups cost CPU only while CPU is spare. Socket calls were then 11%, and
+the rest of `rpc` with TLS about 6%, so one `write` per response is what remains to be saved.
 
 - **Running the handler on the read loop** saves the wake-up of a second thread: 68-73 µs per echo on the server, against 89-94 µs (three
   runs side by side). That is 3 to 4% of a gateway's CPU per file operation. A lookup can wait for the disk, and would then hold up

@@ -184,3 +184,19 @@ func TestRotationLocksOutOnlyTheOldAuthority(t *testing.T) {
 	forged.AuthorityPEM = routers[0].Credentials().AuthorityPEM()
 	f.waitUntilRefused(f.newRouter(forged).Credentials())
 }
+
+func TestCertificateIsRenewedNearExpiryAndRefusedAfterIt(t *testing.T) {
+	f := newFixture(t, 1)
+	host := f.enrollHost("host")
+	credentials := host.Credentials()
+	setRemainingValidity := func(remaining time.Duration) {
+		certificate, err := f.Authority.SignKey(credentials.Identity(), credentials.Certificate().Leaf.PublicKey, remaining)
+		require.NoError(t, err)
+		require.NoError(t, credentials.Replace(credentials.AuthorityPEM(), pki.EncodeCertificate(certificate)))
+	}
+	setRemainingValidity(15 * time.Minute)
+	require.NoError(t, Renew(t.Context(), host, false))
+	require.Equal(t, time.Hour, pki.GetValidity(credentials.Certificate().Leaf))
+	setRemainingValidity(-time.Minute)
+	f.waitUntilRefused(credentials)
+}

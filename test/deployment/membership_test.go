@@ -104,3 +104,21 @@ func TestCrashesDuringRebalancingLoseNothing(t *testing.T) {
 	require.Len(t, s.waitUntilHealthy().Nodes, 5)
 	stopAndCheck(s.addHost("reader").startMount())
 }
+
+func TestDrainUndrainAndReplicaCount(t *testing.T) {
+	s, _ := newSite(t)
+	s.addGateway()
+	s.addGateway()
+	stopAndCheck := startLoad(t, s.addHost("writer").startMount())
+	admin := s.addHost("admin", "--role", "admin")
+	admin.mustRun("", "certificate", "renew")
+	require.Contains(t, admin.mustRun("", "node", "drain", "1"), "drained")
+	require.Zero(t, s.waitUntilHealthy().Nodes[0].ReplicaCount)
+	admin.mustRun("", "node", "undrain", "1")
+	require.Equal(t, 15, s.waitUntilHealthy().Nodes[0].ReplicaCount)
+	_, err := admin.runCommand("", "node", "set-replicas", "0")
+	require.ErrorContains(t, err, "not between 1 and")
+	admin.mustRun("", "node", "set-replicas", "2")
+	require.Equal(t, 10, s.waitUntilHealthy().Nodes[0].ReplicaCount)
+	stopAndCheck(s.addHost("reader").startMount())
+}
