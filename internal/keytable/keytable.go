@@ -25,6 +25,7 @@ const (
 	tableMarkCount  = 0x42 // class: row count of tableMark
 	tableTombstone  = 0x43 // generation, key
 	tableGeneration = 0x44
+	tableTickCount  = 0x45 // ticks in the current generation
 )
 
 // The operations of a shard's reconcile workers.
@@ -40,6 +41,8 @@ var (
 	// Reclaim deletes a batch of the tombstones that are two generations old. Once none remains, it
 	// advances to the request's Generation if that is the next one.
 	Reclaim = machine.NewCommand[Reclamation, Reclamation](304, "keytable.reclaim")
+	// Tick counts one interval of the current generation, so that its age survives leader changes.
+	Tick = machine.NewCommand[wire.Empty, Statistics](307, "keytable.tick")
 	// ListTombstonePrefixes returns the distinct prefixes in a page of the tombstones of a generation.
 	ListTombstonePrefixes = machine.NewQuery[Reclamation, PrefixPage](306, "keytable.list_tombstone_prefixes")
 	// GetStatistics returns the shard's counters.
@@ -71,6 +74,7 @@ func Register(registry *machine.Registry, namespace Namespace) {
 	ListMarks.Handle(registry, listMarks)
 	ListBases.Handle(registry, listBases)
 	Reclaim.Handle(registry, reclaimTombstones)
+	Tick.Handle(registry, countTick)
 	ListTombstonePrefixes.Handle(registry, listTombstonePrefixes)
 	GetStatistics.Handle(registry, getStatistics)
 	noticesSent.Handle(registry, applyNotices)

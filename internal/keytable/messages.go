@@ -182,4 +182,6 @@ type Statistics struct {
 	Generation uint64
 	// MarkCounts is indexed by Class.
 	MarkCounts [2]uint64
+	// TickCount is set only by Tick.
+	TickCount uint64
 }

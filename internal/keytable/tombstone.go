@@ -7,6 +7,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/kv"
 	"duplexfs.dev/duplexfs/internal/machine"
 	"duplexfs.dev/duplexfs/internal/status"
+	"duplexfs.dev/duplexfs/internal/wire"
 )
 
 const (
@@ -30,6 +31,10 @@ func makeTombstoneKey(generation uint64, key string) []byte {
 	return append(kv.MakeKey(tableTombstone, generation), key...)
 }
 
+func countTick(txn *machine.Txn, _ *wire.Empty) (*Statistics, error) {
+	return &Statistics{Generation: getGeneration(txn), TickCount: kv.Increment(txn, []byte{tableTickCount})}, nil
+}
+
 func reclaimTombstones(txn *machine.Txn, request *Reclamation) (*Reclamation, error) {
 	generation := getGeneration(txn)
 	if request.Generation != generation && request.Generation != generation+1 {
@@ -46,6 +51,7 @@ func reclaimTombstones(txn *machine.Txn, request *Reclamation) (*Reclamation, er
 	if len(keys) == reclaimBatchSize {
 		return &Reclamation{Generation: generation, After: keys[len(keys)-1]}, nil
 	}
+	txn.Delete([]byte{tableTickCount})
 	kv.SetUint64(txn, []byte{tableGeneration}, request.Generation)
 	return &Reclamation{Generation: request.Generation}, nil
 }

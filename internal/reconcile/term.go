@@ -27,6 +27,7 @@ const (
 	emptyCheckDelay = time.Second
 	// generationInterval is the least lifetime of a tombstone.
 	generationInterval = 10 * time.Minute
+	tickInterval       = 20 * time.Second
 )
 
 // trigger wakes one goroutine. Wake-ups that it has not consumed coalesce.
@@ -187,13 +188,16 @@ func (t *term) checkEmptyDirectories(ctx context.Context) error {
 
 // reclaimTombstones pauses while the feed is stale, because a late event can need a tombstone for its audit.
 func (t *term) reclaimTombstones(ctx context.Context) error {
-	for clock.Sleep(ctx, generationInterval) == nil {
+	for clock.Sleep(ctx, tickInterval) == nil {
 		if t.service.bucket.HasFeed() && t.service.IsFeedStale() {
 			continue
 		}
-		statistics, err := keytable.GetStatistics.Call(ctx, t.leader, t.leader.Shard, &wire.Empty{})
+		statistics, err := t.countTick(ctx)
 		if err != nil {
 			return err
+		}
+		if time.Duration(statistics.TickCount)*tickInterval < generationInterval {
+			continue
 		}
 		for request := (keytable.Reclamation{Generation: statistics.Generation + 1}); ; {
 			progress, err := keytable.Reclaim.Call(ctx, t.leader, t.leader.Shard, &request)
@@ -206,4 +210,17 @@ func (t *term) reclaimTombstones(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// countTick proposes keytable.Tick only if the shard has tombstones, so that an idle shard stays idle.
+func (t *term) countTick(ctx context.Context) (*keytable.Statistics, error) {
+	statistics, err := keytable.GetStatistics.Call(ctx, t.leader, t.leader.Shard, &wire.Empty{})
+	for age := uint64(0); err == nil && age <= min(statistics.Generation, 2); age++ {
+		var page *keytable.PrefixPage
+		page, err = keytable.ListTombstonePrefixes.Call(ctx, t.leader, t.leader.Shard, &keytable.Reclamation{Generation: statistics.Generation - age})
+		if err == nil && len(page.Prefixes) > 0 {
+			return keytable.Tick.Call(ctx, t.leader, t.leader.Shard, &wire.Empty{})
+		}
+	}
+	return statistics, err
 }

@@ -45,7 +45,13 @@ func (e *Engine) CheckName(ctx context.Context, location model.Location) error {
 			return err
 		}
 	}
-	if err := e.ImportKeys(ctx, []KeyHints{forceKey(key)}); err != nil {
+	reply, err := e.getRecord(ctx, key)
+	if err == nil && reply.Record.Intent != nil {
+		err = e.checkFile(ctx, key, &namespace.EntrySummary{})
+	} else if err == nil {
+		err = e.ImportKeys(ctx, []KeyHints{forceKey(key)})
+	}
+	if err != nil {
 		return err
 	}
 	if entry, err = e.GetSummary(ctx, location); entry == nil {

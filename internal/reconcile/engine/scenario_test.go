@@ -15,6 +15,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/keytable"
 	"duplexfs.dev/duplexfs/internal/kv"
 	"duplexfs.dev/duplexfs/internal/model"
+	"duplexfs.dev/duplexfs/internal/wire"
 )
 
 var conflictSuffix = regexp.MustCompile(`\.conflict-\S+=`)
@@ -110,6 +111,7 @@ func TestTombstonesAreReclaimedAfterTwoGenerations(t *testing.T) {
 	}
 	for generation, expected := range []int{6, 6, 0} {
 		for shard := range listShards() {
+			require.EqualValues(t, 1, mustCall(w, keytable.Tick.Operation, shard, &wire.Empty{}).TickCount)
 			mustCall(w, keytable.Reclaim.Operation, shard, &keytable.Reclamation{Generation: uint64(generation) + 1})
 		}
 		require.Equal(t, expected, countRows())
