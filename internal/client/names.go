@@ -56,6 +56,11 @@ func (c *Client) GetLeasedDirectory(location model.Location) (model.Stat, time.D
 	return stat, remaining
 }
 
+// DropDirectory removes a directory that is gone from the cache. An import removes one without a recall.
+func (c *Client) DropDirectory(ref model.FileRef) {
+	c.directories.ApplyRecall(&dirlease.Recall{Shard: ref.Location.Directory.Home(), Directory: ref.Inode})
+}
+
 // GetStat is LookupName for an inode, which it follows through renames.
 func (c *Client) GetStat(ref model.FileRef) (model.Stat, error) {
 	reply, err := call(c.getContext(), c, protocol.GetFile, &protocol.GetFileRequest{File: ref})
@@ -109,6 +114,7 @@ func (c *Client) restoreDirectory(ctx context.Context, held *lease, lost model.I
 	if !isKnown {
 		return 0, errNotFound
 	}
+	c.DropDirectory(model.FileRef{Location: request.Location, Inode: lost})
 	_, err := mutate(ctx, c, held, protocol.Create, request, &request.ID)
 	if status.Is(err, status.Stale) {
 		if request.Location.Directory, err = c.restoreDirectory(ctx, held, request.Location.Directory); err == nil {

@@ -12,6 +12,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/keymap"
 	"duplexfs.dev/duplexfs/internal/model"
 	"duplexfs.dev/duplexfs/internal/process"
+	"duplexfs.dev/duplexfs/internal/status"
 )
 
 const (
@@ -37,6 +38,11 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
+	if status.Is(err, status.Stale) {
+		parent := fs.nodes[header.NodeId]
+		fs.client.DropDirectory(parent.getRef())
+		go fs.expireEntry(parent.location)
+	}
 	switch code := fs.convertError(err); {
 	case code == fuse.ENOENT && len(name) > keymap.MaxNameBytes:
 		return fuse.Status(syscall.ENAMETOOLONG)
