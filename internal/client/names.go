@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/dirlease"
 	"duplexfs.dev/duplexfs/internal/model"
 	"duplexfs.dev/duplexfs/internal/process"
 	"duplexfs.dev/duplexfs/internal/protocol"

@@ -34,7 +34,9 @@ const (
 const (
 	opcodeLookup      = 1
 	opcodeForget      = 2
+	opcodeRename      = 12
 	opcodeRead        = 15
+	opcodeWrite       = 16
 	opcodeRelease     = 18
 	opcodeGetXAttr    = 22
 	opcodeListXAttr   = 23
@@ -43,6 +45,7 @@ const (
 	opcodeReleaseDir  = 29
 	opcodeIoctl       = 39
 	opcodeBatchForget = 42
+	opcodeRename2     = 45
 )
 
 var (
@@ -87,11 +90,17 @@ type Device struct {
 
 	requests        chan *buffer
 	idleWorkerCount atomic.Int32
+	active          activeRequests
+	// notifications is read-locked by each blocking notification, which needs the loop to keep running.
+	notifications sync.RWMutex
 }
 
 func newDevice(directory string, file *os.File) (*Device, error) {
 	conn, err := file.SyscallConn()
-	return &Device{directory: directory, file: file, conn: conn, requests: make(chan *buffer)}, err
+	return &Device{
+		directory: directory, file: file, conn: conn, requests: make(chan *buffer),
+		active: activeRequests{startTimes: map[*fuse.InHeader]time.Time{}},
+	}, err
 }
 
 // HasCapability reports whether the kernel offers a fuse.CAP_ bit.
@@ -105,7 +114,10 @@ func (d *Device) Serve(ctx context.Context, fileSystem fuse.RawFileSystem, optio
 	d.server = fuse.NewProtocolServer(fileSystem, &options)
 	defer d.file.Close()
 	defer close(d.requests)
-	defer context.AfterFunc(ctx, func() { _ = d.file.SetReadDeadline(time.Now()) })()
+	defer context.AfterFunc(ctx, func() {
+		d.notifications.Lock() // never unlocked
+		_ = d.file.SetReadDeadline(time.Now())
+	})()
 
 	input, runtimeGovernor := takeBuffer(largeBufferBytes), governor.New()
 	var readErr error
@@ -179,16 +191,17 @@ func (d *Device) answerRequest(request *buffer) {
 	defer request.recycle()
 	reply := takeBuffer(min(max(getPayloadLimit(request)+headerRoomBytes, smallBufferBytes), largeBufferBytes))
 	defer reply.recycle()
-	startTime := time.Now()
+	header, startTime := viewRequest[fuse.InHeader](request), time.Now()
+	d.active.addRequest(header, startTime)
+	defer d.active.removeRequest(header)
 	byteCount, code := d.server.HandleRequest([][]byte{request.bytes}, [][]byte{reply.bytes})
 	if !code.Ok() {
-		header := fuse.OutHeader{Length: outHeaderBytes, Status: -int32(code), Unique: viewRequest[fuse.InHeader](request).Unique}
-		byteCount = copy(reply.bytes, viewBytes(&header))
+		byteCount = copy(reply.bytes, viewBytes(&fuse.OutHeader{Length: outHeaderBytes, Status: -int32(code), Unique: header.Unique}))
 	}
 	if byteCount > 0 {
 		d.writeNonblocking(reply.bytes[:byteCount])
 	}
-	if viewRequest[fuse.InHeader](request).Opcode == opcodeLookup && byteCount > int(outHeaderBytes) && time.Since(startTime) > lateReplyDelay {
+	if header.Opcode == opcodeLookup && byteCount > int(outHeaderBytes) && time.Since(startTime) > lateReplyDelay {
 		d.expireLateEntry(request, (*fuse.EntryOut)(unsafe.Pointer(&reply.bytes[outHeaderBytes])))
 	}
 }

@@ -2,14 +2,20 @@ package fusedev
 
 import (
 	"encoding/binary"
+	"os"
 	"slices"
+	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
 
-const outHeaderBytes = uint32(unsafe.Sizeof(fuse.OutHeader{}))
+const (
+	// MaxEntryTimeout is the longest entry timeout that a file system may use.
+	MaxEntryTimeout = time.Second
+	outHeaderBytes  = uint32(unsafe.Sizeof(fuse.OutHeader{}))
+)
 
 // An invalidation fails only if the kernel has nothing to invalidate, so its error is dropped.
 
@@ -21,6 +27,11 @@ func (d *Device) InvalidateAttributes(node uint64) {
 // InvalidatePages writes back the dirty pages of node and drops every page. It waits for node's
 // READ and WRITE requests.
 func (d *Device) InvalidatePages(node uint64) {
+	for d.active.hasStalled(func(header *fuse.InHeader) bool {
+		return header.NodeId == node && (header.Opcode == opcodeRead || header.Opcode == opcodeWrite)
+	}) {
+		time.Sleep(stallPollInterval)
+	}
 	_ = d.sendNotification(fuse.NOTIFY_INVAL_INODE, viewBytes(&fuse.NotifyInvalInodeOut{Ino: node}), nil)
 }
 
@@ -50,6 +61,15 @@ func (d *Device) ExpireEntry(parent uint64, name string) {
 func (d *Device) DropEntry(parent uint64, name string) { d.notifyEntry(parent, name, 0) }
 
 func (d *Device) notifyEntry(parent uint64, name string, flags uint32) {
+	locksParent := func(header *fuse.InHeader) bool {
+		isRename := header.Opcode == opcodeRename || header.Opcode == opcodeRename2
+		return header.NodeId == parent || isRename && (*fuse.RenameIn)(unsafe.Pointer(header)).Newdir == parent
+	}
+	for startTime := time.Now(); d.active.hasStalled(locksParent); time.Sleep(stallPollInterval) {
+		if time.Since(startTime) > MaxEntryTimeout {
+			return
+		}
+	}
 	entry := fuse.NotifyInvalEntryOut{Parent: parent, NameLen: uint32(len(name)), Flags: flags}
 	_ = d.sendNotification(fuse.NOTIFY_INVAL_ENTRY, viewBytes(&entry), append([]byte(name), 0))
 }
@@ -65,6 +85,10 @@ func (d *Device) PruneNodes(nodes []uint64) error {
 
 // sendNotification may block in the kernel.
 func (d *Device) sendNotification(code int32, body, payload []byte) (writeErr error) {
+	if !d.notifications.TryRLock() {
+		return os.ErrClosed
+	}
+	defer d.notifications.RUnlock()
 	message := encodeNotification(code, body, payload)
 	if err := d.conn.Control(func(descriptor uintptr) { _, writeErr = unix.Write(int(descriptor), message) }); err != nil {
 		return err

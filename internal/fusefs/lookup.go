@@ -9,6 +9,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/client"
 	"duplexfs.dev/duplexfs/internal/clock"
 	"duplexfs.dev/duplexfs/internal/dirlease"
+	"duplexfs.dev/duplexfs/internal/fusedev"
 	"duplexfs.dev/duplexfs/internal/keymap"
 	"duplexfs.dev/duplexfs/internal/model"
 	"duplexfs.dev/duplexfs/internal/process"
@@ -133,7 +134,7 @@ func (fs *fileSystem) fillEntry(out *fuse.EntryOut, target *node, thread process
 	timeout := target.getFileTimeout()
 	if target.stat.Kind == model.KindDirectory {
 		if timeout = fs.applyLease(target); fs.isEntryCacheable(target) {
-			out.SetEntryTimeout(timeout)
+			out.SetEntryTimeout(min(timeout, fusedev.MaxEntryTimeout))
 		}
 	}
 	out.NodeId = target.id
