@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -18,10 +19,16 @@ import (
 	"duplexfs.dev/duplexfs/internal/rpc"
 )
 
-// Pause sends SIGSTOP and returns once every thread of the process has stopped.
+// Pause sends SIGSTOP and returns once every thread of the process has stopped, or after
+// signalTimeout: a thread of a mount can be in a notification that waits, uninterruptibly, for a
+// request that the stopped threads do not answer.
 func (p *Process) Pause() {
 	p.sendSignal(syscall.SIGSTOP)
-	for p.IsRunning() && unix.Waitid(unix.P_PID, p.PID(), new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil) == unix.EINTR {
+	for start := time.Now(); p.IsRunning() && time.Since(start) < signalTimeout; time.Sleep(time.Millisecond) {
+		var info unix.Siginfo
+		if unix.Waitid(unix.P_PID, p.PID(), &info, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT|unix.WNOHANG, nil) != nil || info.Signo != 0 {
+			return
+		}
 	}
 }
 

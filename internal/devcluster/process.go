@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	stopTimeout  = 15 * time.Second
-	pollInterval = 25 * time.Millisecond
+	signalTimeout = 3 * time.Second
+	stopTimeout   = 15 * time.Second
+	pollInterval  = 25 * time.Millisecond
 )
 
 // Process is one gateway, store node or mount. It keeps its identity, addresses and directories
@@ -111,6 +112,14 @@ func (p *Process) terminate(signal syscall.Signal) {
 	current.isExitExpected.Store(true)
 	p.sendSignal(signal)
 	p.Resume()
+	if p.MountPath != "" {
+		// A thread in a notification, as in Pause, cannot exit before the FUSE connection is aborted.
+		abortDelay := signalTimeout
+		if signal != syscall.SIGKILL {
+			abortDelay += stopTimeout
+		}
+		defer time.AfterFunc(abortDelay, func() { _ = syscall.Unmount(p.MountPath, syscall.MNT_FORCE) }).Stop()
+	}
 	select {
 	case <-current.exited:
 	case <-time.After(stopTimeout):
