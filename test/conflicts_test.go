@@ -245,3 +245,13 @@ func TestAttributeChangeDoesNotRevertUnseenPut(t *testing.T) {
 	release()
 	f.waitForTree(tree{"scan.pdf": "object"})
 }
+
+func TestConflictCopyStaysInDirectoryThatObjectDeleteEmptied(t *testing.T) {
+	f := useSharedCluster(t)
+	f.importObject("claims/17/scan.pdf", "base")
+	file := f.hosts[0].startWrite("claims/17/scan.pdf", os.O_WRONLY, "file")
+	f.deleteObject("claims/17/scan.pdf")
+	f.waitForTree(tree{})
+	require.NoError(t, file.Close())
+	f.waitForTree(tree{"claims/17/scan.conflict.pdf": "file"})
+}

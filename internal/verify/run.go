@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/clock"
@@ -167,8 +166,11 @@ func (r *run) startClients(info *devcluster.Info) error {
 func (r *run) applyLoad(ctx context.Context) error {
 	schedule, cancel := context.WithTimeout(ctx, r.Duration)
 	defer cancel()
-	var group sync.WaitGroup
-	group.Go(func() { r.clients.Run(schedule) })
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		r.clients.Run(schedule)
+	}()
 	err := r.injectFaults(ctx, schedule)
 	if err != nil {
 		cancel()
@@ -176,8 +178,21 @@ func (r *run) applyLoad(ctx context.Context) error {
 	}
 	<-schedule.Done()
 	defer time.AfterFunc(r.ConvergenceTimeout, r.clients.Stop).Stop()
-	group.Wait()
-	return err
+	for {
+		select {
+		case <-finished:
+			return err
+		case <-time.After(convergencePollInterval):
+			err = cmp.Or(err, r.repairCluster(ctx))
+		}
+	}
+}
+
+func (r *run) repairCluster(ctx context.Context) error {
+	if r.injector == nil {
+		return nil
+	}
+	return r.injector.RepairCluster(ctx)
 }
 
 func (r *run) injectFaults(ctx, schedule context.Context) error {
@@ -200,10 +215,8 @@ func (r *run) waitForConvergence(ctx context.Context) (*history.History, error) 
 	for {
 		elapsed := time.Since(start)
 		r.report.ConvergenceSeconds = elapsed.Seconds()
-		if r.injector != nil {
-			if err := r.injector.RestartExitedProcesses(ctx); err != nil {
-				return nil, err
-			}
+		if err := r.repairCluster(ctx); err != nil {
+			return nil, err
 		}
 		var serviceErr error
 		if !isServing {

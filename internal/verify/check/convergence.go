@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/verify/history"
@@ -88,7 +89,10 @@ func (c *checker) hasFaultBetween(start, end time.Duration) bool {
 // checkBucketOutages checks P7: gateways that cannot reach the bucket stop accepting saves.
 func (c *checker) checkBucketOutages() {
 	for _, fault := range c.Faults {
-		if fault.Name != history.BucketOutage {
+		// A store node that is paused or partitioned when the outage begins learns of it late.
+		if fault.Name != history.BucketOutage || slices.ContainsFunc(c.Faults, func(other history.Fault) bool {
+			return strings.HasPrefix(other.Name, "store-") && other.Start < fault.Start && fault.Start < other.End
+		}) {
 			continue
 		}
 		c.countCheck(PartitionSafety)

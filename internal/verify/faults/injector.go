@@ -111,12 +111,16 @@ func (i *Injector) runSequence(ctx, schedule context.Context, state *domainState
 	return nil
 }
 
-// RestartExitedProcesses acts as the operator after Run: it restarts each process that has exited.
-func (i *Injector) RestartExitedProcesses(ctx context.Context) (err error) {
+// RepairCluster removes the late effects of faults after Run. It restarts each process that has
+// exited, and clears the store's faults, because a request to set them can apply after it timed out.
+func (i *Injector) RepairCluster(ctx context.Context) (err error) {
 	for _, domain := range []Domain{Store, Gateway, Host} {
 		err = errors.Join(err, i.restartExitedProcesses(ctx, i.domains[domain]))
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return i.updateStoreFaults(ctx, func(faults *control.Faults) { *faults = control.Faults{} })
 }
 
 func (i *Injector) restartExitedProcesses(ctx context.Context, state *domainState) error {
