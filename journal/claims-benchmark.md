@@ -1,0 +1,49 @@
+# Turning the claims workload into a program
+
+The workload's definition leaves some things open. These are the choices, and what they do to the figures.
+
+## Who writes the popular documents
+
+With Zipf 1.1 over a million documents, the first one gets 12% of all draws. At load 1 that is 190 locked edits and 560
+overwriting PUTs per second. On one key nearly every edit would conflict, yet only 0.1% of the saves should race with a PUT.
+So rank modulo 3 decides whether a document is edited, overwritten or replaced, and the races are scheduled explicitly.
+Both sides still read every document, so the three hottest reads are of documents that change many times a second.
+
+Choosing the class by file name was rejected: whether the hottest document is edited would then depend on the seed.
+
+One consequence: the hottest lock is held for a lock round trip, a read and a save. At 190 edits per second and load, that
+must take under 5 ms at load 1 and under 1.3 ms at load 4, whatever the number of machines.
+
+## Where new keys go
+
+By Zipf, the hottest claim would gain 700,000 files in ten minutes and be listed 110 times a second. New keys therefore go
+to uniformly chosen claims, apart from the tenth for the intake directory. `bench hot-spot --kind directory` has the other extreme.
+
+## A bucket without a base layer
+
+Uploading a million documents takes 33 GB with three replicas. The schedule is a pure function of the seed, so the generator
+runs it once without I/O and uploads only what it will draw: about 26,000 documents for 30 s at load 0.1. The ranks still come
+from a million, but the gateways hold fewer entries. Such runs are called sparse.
+
+## Checking order without a log of every operation
+
+Each write's sequence number is its start on a logical clock, and one array holds its end. Each document has, per side, the
+latest start that the side has acknowledged or returned. A read is stale if it returns a write that ended before that. This
+costs 4 bytes per write and a few atomic operations per read. A retried PUT never ends, because its first attempt may still land.
+
+## What it found without any injected fault
+
+| Symptom | Cause |
+|---|---|
+| `cp` of 1 GiB left 1.1 GB resident in the mount; 190 MB after the fix | Extents pointed into uploaded segments and kept their bytes reachable. |
+| Under overload, reads returned a prefix of a document: 10 in a run with 4 hosts and 2,000 documents | The kernel's size of the node differed from the handle's. None in the same run after that was fixed. |
+| Under overload, `open` returned `ENOENT` for a name that is only ever replaced by rename | The file was replaced again between the lookup and the open of the kernel's single `ESTALE` retry. |
+
+The last two need many concurrent opens of one file on one host. `bench claims --hosts 4 --documents 2000 --load 0.4` shows them in seconds.
+
+## The generator's own cost
+
+It uses 160 to 220 µs of CPU per file operation. Two thirds of that is in the kernel: path walks, FUSE requests and the
+wake-ups that they cause, which any application pays. The S3 client is 19% and the Go scheduler 18%. Go's timers add up to
+1 ms to each latency, because latency counts from the scheduled start. Each kind of action has its own workers, so that
+waiters for the hottest lock cannot occupy them all.
