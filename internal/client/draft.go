@@ -24,6 +24,8 @@ type draft struct {
 	// isDirty means that there is something to publish, if only the file's existence.
 	isDirty   bool
 	hasWrites bool
+	// isTouched means that O_TRUNC found the file empty, which changes only modifyTime.
+	isTouched bool
 	// isExtension means that each change began at or after the size before it.
 	isExtension bool
 	// isAppendOnly means that each change was an O_APPEND write.

@@ -109,7 +109,7 @@ func (c *Client) OpenFile(ref model.FileRef, lookedUp *model.Stat, options OpenO
 		handle.file.mutex.Lock()
 		defer handle.file.mutex.Unlock()
 		handle.setSize(0)
-		handle.modifyTime = time.Now().UnixNano()
+		handle.modifyTime, handle.isTouched = time.Now().UnixNano(), !handle.isDirty
 	} else if err := handle.joinWriters(ctx); err != nil {
 		handle.Release(0)
 		return nil, err

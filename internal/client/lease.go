@@ -118,6 +118,7 @@ func mutate[Request any](ctx context.Context, c *Client, held *lease,
 // noteFencing fences the host if err says that held has expired.
 func (c *Client) noteFencing(held *lease, err error) {
 	if status.Is(err, status.Fenced) && !held.isExpired.Swap(true) {
+		fenceCounter.Inc()
 		slog.Warn("the lease expired: locked and writable handles fail until they are closed", "audit", true, "epoch", held.epoch)
 		c.requestRenewal()
 	}

@@ -216,5 +216,6 @@ func (r blockReader) loadBlock(ctx context.Context, block *cacheEntry, extent *m
 			err = status.Errorf(status.DataLoss, "a read of %d bytes returned %d", key.length, len(data))
 		}
 	}
+	fetchedBytesCounter.Add(float64(len(data)))
 	r.client.cache.finishBlock(block, data, err)
 }

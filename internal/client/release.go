@@ -9,6 +9,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/clock"
 	"duplexfs.dev/duplexfs/internal/model"
 	"duplexfs.dev/duplexfs/internal/process"
+	"duplexfs.dev/duplexfs/internal/protocol"
 	"duplexfs.dev/duplexfs/internal/status"
 )
 
@@ -30,7 +31,7 @@ func (h *Handle) Flush(thread process.Thread, owner Owner) error {
 	file.mutex.Lock()
 	isHolder := file.findHolder(owner, false) != nil
 	isWriter, hasUnknownWriter := slices.Contains(h.writers, owner), slices.Contains(h.writers, UnknownOwner)
-	isBare, hasFailed := h.isDirty && len(h.writers) == 0, h.failure != nil
+	isBare, isTouched, hasFailed := h.isDirty && len(h.writers) == 0, h.isTouched && !h.isDirty && file.newest.Size == 0, h.failure != nil
 	ref := file.ref
 	file.mutex.Unlock()
 	c.forgetLostLocks(func(lost lostLock) bool { return lost.handle == h && lost.owner == owner })
@@ -47,6 +48,19 @@ func (h *Handle) Flush(thread process.Thread, owner Owner) error {
 		return h.saveChanges(ctx)
 	case isBare && h.isOpenedBy(thread):
 		return h.saveProvisionally(ctx)
+	case isTouched:
+		return h.saveModifyTime(ctx)
+	}
+	return nil
+}
+
+func (h *Handle) saveModifyTime(ctx context.Context) error {
+	h.file.mutex.Lock()
+	h.isTouched = false
+	request := &protocol.SetAttributesRequest{File: h.file.ref, Mask: protocol.SetModifyTime, Attributes: model.Attributes{ModifyTime: h.modifyTime}}
+	h.file.mutex.Unlock()
+	if _, err := mutate(ctx, h.client, h.writeLease, protocol.SetAttributes, request, &request.ID); !isGone(err) {
+		return err
 	}
 	return nil
 }

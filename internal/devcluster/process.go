@@ -125,6 +125,9 @@ func (p *Process) terminate(signal syscall.Signal) {
 	case <-time.After(stopTimeout):
 		slog.Warn("process did not exit; sending SIGKILL", "process", p.Name, "timeout", stopTimeout)
 		p.sendSignal(syscall.SIGKILL)
+		if p.MountPath != "" {
+			_ = syscall.Unmount(p.MountPath, syscall.MNT_FORCE) // frees a thread that waits for the mount's own callers
+		}
 		<-current.exited
 	}
 }

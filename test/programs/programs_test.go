@@ -34,6 +34,7 @@ var scriptByName = map[string]string{
 		{ /bin/echo a; /bin/echo b >> /dev/stdout; } > $H0/f
 		[ "$(cat $H1/f)" = $'a\nb' ]; [ "$(ls $H1)" = f ]`,
 	"bare-truncation": `echo old > $H0/f; : > $H0/f; [ ! -s $H0/f ]; wait_until test ! -s $H1/f`,
+	"stamp":           `touch -d 2001-02-03 $H0/old $H0/stamp; : > $H1/stamp; [ $H2/stamp -nt $H2/old ]`,
 	"flock-counter": `
 		echo 0 > $H0/count
 		for host in $H0 $H0 $H1 $H2; do

@@ -1,0 +1,15 @@
+package client
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	fenceCounter = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "duplexfs_client_fences_total", Help: "Times that this host's lease expired.",
+	})
+	fetchedBytesCounter = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "duplexfs_client_fetched_bytes_total", Help: "Bytes of chunks and objects that this host fetched because no cache had them.",
+	})
+)
