@@ -30,6 +30,8 @@
 The last needed about 290,000 random programs. The system checker found one more: a 5xx response was taken as proof that the store had
 finished with a write. The store committed it later, and the gateway imported its own export. Every unknown outcome now waits.
 
+With two deviations, the exhaustive test ran 3,465,386 schedules of 100 programs without a violation, in 22 minutes on 4 cores.
+
 ## The simulation can fail
 
 Each mechanism was removed in turn, and the random test was run from seed 0.
