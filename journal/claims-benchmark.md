@@ -41,6 +41,10 @@ costs 4 bytes per write and a few atomic operations per read. A retried PUT neve
 
 The last two need many concurrent opens of one file on one host. `bench claims --hosts 4 --documents 2000 --load 0.4` shows them in seconds.
 
+One alarm was the benchmark's own mistake. With lost events, `bad-feed` reported 21 missing files. A lost event is repaired
+40 s after the first lookup of its name, but the final check counted from the end of the load, and its 128 workers reached
+some names only after waiting for others. It now looks every name up first and retries in the background.
+
 ## The generator's own cost
 
 It uses 160 to 220 µs of CPU per file operation. Two thirds of that is in the kernel: path walks, FUSE requests and the

@@ -9,8 +9,13 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"duplexfs.dev/duplexfs/internal/bench"
 )
+
+// maxRetriedCheckCount bounds the checks that wait in the background for the other side.
+const maxRetriedCheckCount = 4096
 
 // directoryCounts is what one generator has added to a directory.
 type directoryCounts struct{ NewFiles, ConflictCopies int }
@@ -18,14 +23,16 @@ type directoryCounts struct{ NewFiles, ConflictCopies int }
 // checkFinalState compares both sides with each other and with every acknowledged write.
 func (g *generator) checkFinalState(ctx context.Context) error {
 	deadline := time.Now().Add(g.config.ConvergenceTimeout)
+	var retries errgroup.Group
+	retries.SetLimit(maxRetriedCheckCount)
 	checkEach := func(description string, count int, check func(e *execution, index int) error) error {
 		g.results.FinalChecks += count
 		return bench.RunParallel(ctx, description, bulkWorkerCount, count, func(_, index int) error {
-			err := g.withExecution(ctx, action{random: uint64(index)}, func(e *execution) error {
-				return bench.WaitUntil(ctx, deadline, func() error { return check(e, index) })
-			})
-			if err != nil && ctx.Err() == nil {
-				g.results.Problems.AddViolation("P1, P3 or P6 in the final state", err)
+			attempt := func() error {
+				return g.withExecution(ctx, action{random: uint64(index)}, func(e *execution) error { return check(e, index) })
+			}
+			if attempt() != nil {
+				retries.Go(func() error { return g.retryCheck(ctx, deadline, attempt) })
 			}
 			return nil
 		})
@@ -54,7 +61,20 @@ func (g *generator) checkFinalState(ctx context.Context) error {
 			}
 			return err
 		}),
+		retries.Wait(),
 	)
+}
+
+// retryCheck records a violation if attempt, which has just failed, still fails after deadline.
+func (g *generator) retryCheck(ctx context.Context, deadline time.Time, attempt func() error) error {
+	// A lost event is repaired within the limit after the first lookup of its name, not after the write.
+	if repairDeadline := time.Now().Add(bench.ConvergenceLimit); g.losesEvents && repairDeadline.After(deadline) {
+		deadline = repairDeadline
+	}
+	if err := bench.WaitUntil(ctx, deadline, attempt); err != nil && ctx.Err() == nil {
+		g.results.Problems.AddViolation("P1, P3 or P6 in the final state", err)
+	}
+	return ctx.Err()
 }
 
 func (g *generator) collectExpectations() (writtenRanks []int, countsByDirectory map[string]directoryCounts) {

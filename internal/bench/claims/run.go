@@ -33,6 +33,7 @@ type generator struct {
 	// directories holds the intake directory and then the listed claims.
 	directories []string
 	results     *Results
+	losesEvents bool
 
 	start time.Time
 	// namePrefix starts the name of each file that this generator creates in this run.
@@ -62,7 +63,7 @@ func Run(ctx context.Context, config Config) (*Results, error) {
 	for _, mount := range config.Cluster.Mounts {
 		g.mounts = append(g.mounts, mount.Path+"/")
 	}
-	g.recordFeedDelay(ctx)
+	g.recordFeedFaults(ctx)
 	g.config.ConvergenceTimeout = cmp.Or(config.ConvergenceTimeout, bench.ConvergenceLimit+g.results.FeedDelay)
 	if err := g.prepareDocuments(ctx); err != nil {
 		return nil, fmt.Errorf("prepare the documents: %w", err)
@@ -82,10 +83,11 @@ func Run(ctx context.Context, config Config) (*Results, error) {
 
 func (g *generator) getElapsed() time.Duration { return time.Since(g.start) }
 
-func (g *generator) recordFeedDelay(ctx context.Context) {
+func (g *generator) recordFeedFaults(ctx context.Context) {
 	if g.config.Cluster.IsStoreSimulated() {
 		faults, _ := g.config.Cluster.StoreAdmin().GetFaults(ctx) // After an error, no delay is deducted.
 		g.results.FeedDelay = max(g.results.FeedDelay, faults.Feed.MaxDelay)
+		g.losesEvents = g.losesEvents || faults.Feed.LossRate > 0
 	}
 }
 
@@ -144,7 +146,7 @@ func (g *generator) applyLoad(ctx context.Context) {
 		g.results.BucketRequests = countRequests()
 	}
 	background.Wait()
-	g.recordFeedDelay(ctx)
+	g.recordFeedFaults(ctx)
 }
 
 func (g *generator) serveQueue(ctx context.Context, queue <-chan action) {
