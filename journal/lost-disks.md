@@ -23,6 +23,7 @@ nodes lose writes at once, as with disks that ignore syncs, the cluster stops bu
 | `duplexfs verify`, power loss | Panic in an election: the log withheld entries that the applier held but Raft did not count as applied | Track both indexes |
 | A real full disk | Pebble panics when a blob write fails. `vfs.OnDiskFull` retries only once | The file system retries until it succeeds |
 | Random faults with partly synced directories | A segment existed under its live and its free name, and was reused twice | Ignore the free name |
+| Losing 2 of 5 disks repeatedly: 1 failure in about 45 runs | A group was reported healthy before its followers knew that the last promotion had committed. Two more losses left them without a quorum of the old 4 voters | Announce the commit at once, and report health only after every follower confirms it |
 | Review | Unread corruption could accumulate on a majority | Scrub, the first 32 MiB before the node starts |
 
 One test was wrong: it counted replicas before a removed one had had its 2 s to be deleted. It now waits for the deletion, and

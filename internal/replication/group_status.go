@@ -15,7 +15,7 @@ type GroupStatus struct {
 	Applied  uint64
 	// Target is the last argument of SetReplicas. Voters and Learners are sorted.
 	Target, Voters, Learners []NodeID
-	// Healthy is set on the leader if the voters equal the target, and all are live and caught up.
+	// Healthy is set on the leader if the voters equal the target, and all know that, are live and are caught up.
 	Healthy bool
 }
 
@@ -52,6 +52,8 @@ func (r *replica) getStatus() GroupStatus {
 	slices.Sort(group.Voters)
 	slices.Sort(group.Learners)
 	group.Healthy = group.IsLeader && r.membership.isAtTarget() &&
-		!slices.ContainsFunc(r.remotes, func(remote *remoteReplica) bool { return !r.isCaughtUp(remote) })
+		!slices.ContainsFunc(r.remotes, func(remote *remoteReplica) bool {
+			return remote.maxCommitIndex < r.membershipIndex || !r.isCaughtUp(remote)
+		})
 	return group
 }

@@ -169,6 +169,9 @@ func (r *replica) applyMembershipChange(entry *raftpb.Entry) {
 	r.saveHardState()
 	if r.leadership != nil {
 		r.leadership.isChangingMembership = false
+		// Followers keep the old quorum until they learn of the commit.
+		r.sendsProbes = true
+		r.stepLocal(raftpb.MsgBeat)
 		slog.Info("membership changed", "group", r.group, "change", change.GetType().String(),
 			"member", getNodeID(change.GetNodeId()), "target", r.membership.Target)
 	}
@@ -186,7 +189,8 @@ func (r *replica) setMembership(next membership) {
 			remotes = append(remotes, remote)
 		}
 	}
-	r.membership, r.remotes, r.membershipTime = next, remotes, r.host.now
+	r.membership, r.remotes = next, remotes
+	r.membershipIndex, r.membershipTime = r.dispatchedIndex, r.host.now
 	r.publishLease()
 }
 

@@ -80,6 +80,7 @@ func (r *replica) receiveMessage(sender *peer, message *raftpb.Message) {
 		if remote != nil && len(message.Context) == heartbeatContextBytes && r.leadership != nil && r.leadership.term == message.GetTerm() {
 			r.recordSupport(remote, binary.LittleEndian.Uint64(message.Context))
 			remote.commitIndex = binary.LittleEndian.Uint64(message.Context[8:])
+			remote.maxCommitIndex = max(remote.maxCommitIndex, remote.commitIndex)
 		}
 		message.Context, r.sendsProbes = nil, true
 	case raftpb.MsgVote, raftpb.MsgPreVote:

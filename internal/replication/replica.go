@@ -34,7 +34,9 @@ type replica struct {
 	checkpointIndex, dispatchedIndex uint64
 	// acknowledgedIndex is what Raft counts as applied. It trails dispatchedIndex while the applier lags.
 	acknowledgedIndex uint64
-	membershipTime    time.Duration
+	// membershipIndex is at least the index of the last membership change.
+	membershipIndex uint64
+	membershipTime  time.Duration
 	// formerMembers lists the removed replicas that this one has not notified yet.
 	formerMembers []uint64
 	leadership    *leadership
@@ -56,6 +58,8 @@ type remoteReplica struct {
 	// supportEpoch and commitIndex come from its last heartbeat response in this node's term as leader.
 	// commitIndex is 0 while it has an apply backlog.
 	supportEpoch, commitIndex uint64
+	// maxCommitIndex is the highest commitIndex that it has reported.
+	maxCommitIndex uint64
 }
 
 // isReplaced reports whether the node now runs on a disk that does not hold this replica.
