@@ -3,6 +3,7 @@ package bucket
 import (
 	"context"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
@@ -43,6 +44,16 @@ func (c *Client) rejectDirectory(ctx context.Context, object *Object) error {
 		return status.Errorf(status.NotFound, "%q is a directory of the store and not an object", object.Key)
 	}
 	return err
+}
+
+// isBlockedByDirectory reports whether key is an absent directory marker for which If-None-Match
+// fails only because the store has a directory of its own there.
+func (c *Client) isBlockedByDirectory(ctx context.Context, key string, condition Condition) bool {
+	if capabilities, _ := c.GetCapabilities(); capabilities.FlatKeys || condition.Unconditional || condition.ETag != "" || !strings.HasSuffix(key, "/") {
+		return false
+	}
+	_, err := c.Head(ctx, key, "")
+	return status.Is(err, status.NotFound)
 }
 
 // listWithoutDirectories corrects two effects: starting after "d" skips "d/", and a directory stays a

@@ -88,6 +88,10 @@ func (c *Client) Put(ctx context.Context, key string, metadata *Metadata, condit
 	request.addMetadata(metadata)
 	request.addCondition(condition)
 	response, err := c.store.send(ctx, request)
+	if status.Is(err, status.Stale) && c.isBlockedByDirectory(ctx, key, condition) {
+		condition.Unconditional = true
+		return c.Put(ctx, key, metadata, condition, body...)
+	}
 	if err != nil {
 		return model.ObjectRef{}, err
 	}

@@ -1,0 +1,59 @@
+# The bucket client
+
+## Problem
+
+At peak load the gateways send about 15,000 HEAD requests a second, and the write protocol needs things that the AWS SDK
+hides: one attempt per write, a signature that expires, and knowing whether a request was sent at all.
+
+## CPU per request
+
+`go test -run '^$' -bench . -cpu 1 -count 3 ./internal/bucket`, on a shared 32-core VM. The request figures include a
+minimal server in the same process, which was 37% of the profile of this client's HEAD.
+
+| | AWS SDK, `encoding/xml` | This client |
+|---|---|---|
+| HEAD | 135 to 152 µs, 453 allocations | 33 to 34 µs, 42 allocations |
+| PUT of 4 KiB | 167 to 180 µs, 502 allocations | 30 to 38 µs, 52 allocations |
+| Decoding a page of 1,000 versions | 13.6 to 18.8 ms | 1.7 to 1.8 ms |
+
+The client signs into the connection's buffer and does all I/O in the calling goroutine. A property test compares its
+signatures with the SDK's. System calls are now 54% of the benchmark. Under `bench claims --load 0.15`, all bucket
+requests together were 8% of a gateway's CPU, so we stopped there: replacing `http.ReadResponse` could save 2% at most.
+The signer and the connection pool were not measured separately. The price is that HTTP proxies are not supported.
+
+`encoding/xml` would have held one core to about 70,000 listed keys a second, so listings have their own scanner.
+
+The SQS consumer adds a poller after each full batch and drops one after a partial batch. In that run it got 9.4 events per request.
+
+## Bounding the life of a write
+
+Signing at send time is not enough: a leader that is paused between its intent and its request would wake and sign a
+fresh one. The expiry is therefore counted from a clock reading taken before the intent was proposed. A multipart upload
+confirms its intent again before it completes.
+
+Signatures use the store's `Date` header plus the boot clock. The first version had one estimate per endpoint, and took
+a 403 on HEAD, which has no body, as a denial: under clock skew programs got `EACCES`. The estimate is now kept per
+connection, and a 403 with a skewed `Date` is retried.
+
+## What other stores did
+
+| Store | Observation | Response |
+|---|---|---|
+| MinIO | Ignores conditions on copy and delete | Probed; equivalents |
+| MinIO | `If-Match` passes on a deleted key | Probed; HEAD before the write |
+| MinIO | Closes the connection after a 412 without saying so, which gave the next write an unknown outcome | No reuse after a refused upload |
+| Both | Keep listing a prefix after its last key is deleted | Probed; each prefix is checked |
+| SeaweedFS | Answers HEAD for `d` and `d/` when only `d/x` exists, so mounts showed files that did not exist | Probed; checked by a listing |
+| SeaweedFS | `start-after=d` skips `d/`, so new directories were never found | Start just before, and filter |
+| SeaweedFS | `If-None-Match` fails for a marker where it has a directory of its own | Unconditional PUT of that marker |
+| SeaweedFS | A copy with `REPLACE` keeps the metadata that it omits | Stale items are cleared, not omitted |
+| SeaweedFS | A delete marker does not hide a directory marker | None: only a permanent delete removes it, which the gateway never sends |
+
+The probe's first version started over after any error, and took a 409 for a missing capability. Each test is now retried by itself.
+
+## Read against the API reference
+
+The source was the reference text in the AWS SDK for Go. A copy falls back to `STANDARD` unless the request names the
+storage class, so a rename reads the source's headers first. A ranged part copy needs a source above 5 MB, which the part
+planner respects. Object Lock needs a checksum on every upload. SQS may return fewer messages than it has, or no list.
+The tag count on HEAD depends on a permission, so it is probed.
