@@ -50,4 +50,5 @@ some names only after waiting for others. It now looks every name up first and r
 It uses 160 to 220 µs of CPU per file operation. Two thirds of that is in the kernel: path walks, FUSE requests and the
 wake-ups that they cause, which any application pays. The S3 client is 19% and the Go scheduler 18%. Go's timers add up to
 1 ms to each latency, because latency counts from the scheduled start. Each kind of action has its own workers, so that
-waiters for the hottest lock cannot occupy them all.
+waiters for the hottest lock cannot occupy them all. On separate machines that lock saturated and its waiters took all edit
+workers, so at most 16 edits of one document now run at once and the others wait in its queue.

@@ -14,7 +14,7 @@ const (
 	nodeUtilization = 0.6
 	// peakDecay halves the recent peak in 7 s, so that the processor count rarely changes.
 	peakDecay         = 0.98
-	nodeHeadroomBytes = 192 << 20
+	nodeHeadroomBytes = 224 << 20
 )
 
 // StartForNode governs a gateway or store process until stop is called.
@@ -52,6 +52,6 @@ func chooseNodeProcessorCount(current int, peakCores float64) int {
 }
 
 func chooseNodeGCPercent(liveBytes uint64) int {
-	const minPercent, maxPercent = 100, 400
+	const minPercent, maxPercent = 40, 400
 	return min(max(int(100*nodeHeadroomBytes/max(liveBytes, 1)), minPercent), maxPercent)
 }

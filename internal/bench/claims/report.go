@@ -41,6 +41,8 @@ type Report struct {
 	// Each trend holds the median of the second quarter of the run and that of the last quarter.
 	VisibilityTrendMs [2]int64 `json:"visibility_trend_ms"`
 	QueuedEventsTrend [2]int64 `json:"queued_events_trend"`
+	// OverrunMs is how long after the end of the schedule the last action finished.
+	OverrunMs int64 `json:"overrun_ms"`
 	// LongestSlowPeriod is the longest sequence of seconds that each missed the save or stat limit.
 	LongestSlowPeriod int `json:"longest_slow_period_seconds"`
 
@@ -67,6 +69,7 @@ func (r *Results) BuildReport() *Report {
 		FeedDelayMs:       r.FeedDelay.Milliseconds(),
 		VisibilityTrendMs: computeTrend(r.Timeline, func(second Second) int64 { return second.MaxVisibilityMs }),
 		QueuedEventsTrend: computeTrend(r.Timeline, func(second Second) int64 { return second.QueuedEvents }),
+		OverrunMs:         r.Elapsed.Milliseconds() - int64(1000*r.Parameters.DurationSeconds),
 		LongestSlowPeriod: findLongestSlowPeriod(r.Timeline),
 		Actions:           map[string]bench.Latency{}, Cores: map[string]float64{}, CPUPerOperation: map[string]float64{},
 		PrivateMiB: r.Usage.PrivateMiB, PeakResidentMiB: r.Usage.PeakResidentMiB,
@@ -122,6 +125,7 @@ func (r *Report) listMissedLimits() []string {
 	// A backlog has an upward trend if it grows by a quarter, plus a quarter of a second of work.
 	checkLimit("final visibility_trend_ms", float64(r.VisibilityTrendMs[1]), (5*r.VisibilityTrendMs[0]+time.Second.Milliseconds())/4)
 	checkLimit("final queued_events_trend", float64(r.QueuedEventsTrend[1]), (5*r.QueuedEventsTrend[0]+int64(r.PutRate+r.SaveRate))/4)
+	checkLimit("overrun_ms", float64(r.OverrunMs), time.Second.Milliseconds())
 	checkLimit("violations", float64(r.Violations), 0)
 	checkLimit("failed_operations", float64(r.FailedOperations), 0)
 	return missed

@@ -138,7 +138,13 @@ func MergeResults(parts []*Results) (*Results, error) {
 	if len(parts) != total.Parameters.Generators {
 		return nil, fmt.Errorf("got the results of %d generators, expected %d", len(parts), total.Parameters.Generators)
 	}
+	firstUsage := total.Usage // Its maps are nil if the file omits them.
+	total.Usage = bench.NewUsage()
+	total.Usage.Merge(firstUsage)
 	for index, part := range parts {
+		if part.Edits == nil || len(part.Timeline) == 0 {
+			return nil, fmt.Errorf("the results of generator %d have no Edits or no Timeline", part.GeneratorIndex)
+		}
 		if part.Parameters != total.Parameters || part.GeneratorIndex != index {
 			return nil, fmt.Errorf("got generator %d of run %+v, expected generator %d of run %+v", part.GeneratorIndex, part.Parameters, index, total.Parameters)
 		}

@@ -41,6 +41,7 @@ type generator struct {
 	history    *history
 	newFiles   [2]fileSet // By the side that created them.
 	racedRanks sync.Map
+	editQueues editQueues
 
 	nextSampleOffsets [2]atomic.Int64
 	probes            sync.WaitGroup
@@ -151,11 +152,22 @@ func (g *generator) applyLoad(ctx context.Context) {
 
 func (g *generator) serveQueue(ctx context.Context, queue <-chan action) {
 	for next := range queue {
-		if ctx.Err() == nil {
-			if err := g.withExecution(ctx, next, (*execution).measureAction); err != nil && ctx.Err() == nil {
-				g.results.Problems.AddFailure(err)
-			}
+		if next.kind != editAction {
+			g.runAction(ctx, next)
+			continue
 		}
+		for isAdmitted := g.editQueues.admitEdit(next); isAdmitted; next, isAdmitted = g.editQueues.finishEdit(next.rank) {
+			g.runAction(ctx, next)
+		}
+	}
+}
+
+func (g *generator) runAction(ctx context.Context, next action) {
+	if ctx.Err() != nil {
+		return
+	}
+	if err := g.withExecution(ctx, next, (*execution).measureAction); err != nil && ctx.Err() == nil {
+		g.results.Problems.AddFailure(err)
 	}
 }
 

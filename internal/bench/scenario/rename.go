@@ -90,7 +90,7 @@ func RunRename(ctx context.Context, info *devcluster.Info, config RenameConfig) 
 
 func (r *renameRun) createTree() error {
 	r.originalNames = make([]string, r.report.FileCount)
-	err := bench.RunParallel(r.ctx, "uploading", bulkWorkerCount, r.report.FileCount, func(_, index int) error {
+	err := bench.RunParallel(r.ctx, "uploading", uploadWorkerCount, r.report.FileCount, func(_, index int) error {
 		name := fmt.Sprintf("c%09d/d%d.pdf", index/simdata.DocumentsPerClaim, index%simdata.DocumentsPerClaim)
 		if r.report.IsFlat {
 			name = strings.Replace(name, "/", "-", 1)

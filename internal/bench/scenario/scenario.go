@@ -18,7 +18,10 @@ import (
 	"duplexfs.dev/duplexfs/internal/simdata"
 )
 
-const bulkWorkerCount = 256
+const (
+	bulkWorkerCount   = 256
+	uploadWorkerCount = 1024
+)
 
 // session gives a scenario access to both sides of a cluster.
 type session struct {

@@ -99,7 +99,7 @@ func RunImportBacklog(ctx context.Context, info *devcluster.Info, fileCount int)
 		if err != nil {
 			return nil, err
 		}
-		uploadErr := bench.RunParallel(ctx, "building the backlog", bulkWorkerCount, fileCount, func(_, index int) error {
+		uploadErr := bench.RunParallel(ctx, "building the backlog", uploadWorkerCount, fileCount, func(_, index int) error {
 			return s.putDocument(grid.getKey(index), index, smallFileSize)
 		})
 		report, err := s.measureThroughput(fileCount, func() error {
