@@ -186,7 +186,8 @@ func (f *fault) setTargets(processes ...*devcluster.Process) []*devcluster.Proce
 	return processes
 }
 
-func (f *fault) getMinoritySize() int { return (len(f.processes) - 1) / 2 }
+// getMinoritySize is at most 2, because a shard has at most 5 replicas by default.
+func (f *fault) getMinoritySize() int { return min(2, (len(f.processes)-1)/2) }
 
 func (f *fault) chooseProcess() *devcluster.Process {
 	return f.setTargets(f.processes[f.random.IntN(len(f.processes))])[0]
