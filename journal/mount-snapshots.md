@@ -38,6 +38,13 @@ The price of the page cache was correctness work. All four were found by the che
 - **An old revision after another handle closed.** The release reset the node's revision, which is the lower bound of the next open.
 - **`ENOENT` for a name that is constantly replaced.** The retried open lost the race again. Its lookup now keeps the content.
 
+With a 2 s timeout the checker found three more:
+
+- A handle whose save was merged, and which then failed to fetch the result, conflicted with its own write. It now fetches before its next save.
+  A dirty handle decides whether it can advance by comparing bytes, because an export makes every extent look changed.
+- A create that timed out but applied, and a new file whose upload failed, stayed on the mount without an object for as long as the lease lived.
+  The mount now withdraws both in the background.
+
 ## RELEASE arrives after close has returned
 
 FLUSH cannot tell the last close from any other, so `flock` locks and bare truncations end at RELEASE. On the same host, the request
@@ -54,4 +61,6 @@ thread's read. The default loses nothing and tears nothing, so it is the option 
 - A directory's entry stays in the kernel for the rest of its lease. The kernel applies a LOOKUP reply when the caller next runs, so a recall
   waits until 20 ms after the last reply. A caller that is descheduled for longer at that instant keeps the old entry for up to 0.9 s.
   Unhashing the entry would be exact, but breaks `getcwd` inside the directory.
-- Likewise, a reply that a caller applies more than 1 s late can displace a newer one.
+- An invalidation waits in the kernel, uninterruptibly, for the requests that hold its lock. It is not sent while one of them is stalled, but a mount that
+  is killed during a short wait stays until `umount -f`.
+- A reply that a caller applies more than 1 s late can displace a newer one.

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -133,8 +135,14 @@ func (h *Handle) replaceDraft(replacement draft) {
 	h.notifyChange()
 }
 
-// advanceTo moves h to newer, the newest revision when a lock was granted. It requires h.operation.
-func (h *Handle) advanceTo(newer *model.Snapshot, wasLocked bool) {
+// advanceTo moves h to newer, the newest revision when a lock was granted or a save was merged. It
+// stays behind if its unsaved writes would hide bytes that were saved since. It requires h.operation.
+func (h *Handle) advanceTo(newer *model.Snapshot, wasLocked bool) error {
+	hidesChanges, err := h.overwritesChanges(newer)
+	if err != nil {
+		return err
+	}
+	h.isBehindMerge = false
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
 	base := &h.base.Stat
@@ -148,11 +156,33 @@ func (h *Handle) advanceTo(newer *model.Snapshot, wasLocked bool) {
 		h.replaceDraft(h.draft)
 	case newer.Stat.Revision <= base.Revision:
 	case newer.Stat.ImportRevision > base.Revision && (wasLocked || h.isDirty && !h.isUnchanged()):
+	case hidesChanges, h.hasWrites && h.retained < base.Size:
 	default:
-		if rebased, isSafe := h.rebaseOnto(*newer); isSafe {
-			h.replaceDraft(rebased)
+		h.replaceDraft(h.rebaseOnto(*newer))
+	}
+	return nil
+}
+
+// overwritesChanges reports whether newer differs from h's base in a byte that h has written.
+func (h *Handle) overwritesChanges(newer *model.Snapshot) (bool, error) {
+	h.file.mutex.Lock()
+	overlaps, base := h.listOverlaps(newer), h.base
+	reader := blockReader{client: h.client, file: h.getSaveTarget()}
+	h.file.mutex.Unlock()
+	for _, overlap := range overlaps {
+		if overlap.End() > base.Stat.Size || newer.Stat.Inode != base.Stat.Inode {
+			return true, nil
+		}
+		for offset := overlap.Offset; offset < overlap.End(); offset += smallBlockBytes {
+			end := min(offset+smallBlockBytes, overlap.End())
+			before, after := make([]byte, end-offset), make([]byte, end-offset)
+			err := cmp.Or(reader.copyParts(before, offset, base.Extents.Clip(offset, end)), reader.copyParts(after, offset, newer.Extents.Clip(offset, end)))
+			if err != nil || !bytes.Equal(before, after) {
+				return true, err
+			}
 		}
 	}
+	return false, nil
 }
 
 func (p *preview) isCurrent() bool { return p.writer != nil && p.writer.isVisibleToHost() }

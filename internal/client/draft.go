@@ -96,23 +96,27 @@ func (d *draft) listWrites() (writes model.Extents) {
 	return writes
 }
 
-// rebaseOnto returns the changes of d applied to newer. The result is false if that could hide
-// bytes that were saved since the base of d.
-func (d *draft) rebaseOnto(newer model.Snapshot) (draft, bool) {
+// listOverlaps returns the parts of newer that d overwrites and that may have changed since its base.
+// An export makes every byte look changed.
+func (d *draft) listOverlaps(newer *model.Snapshot) (overlaps model.Extents) {
+	if d.isAppendOnly {
+		return nil
+	}
+	for _, write := range d.listWrites() {
+		overlaps = append(overlaps, newer.Extents.Clip(write.Offset, write.End())...)
+	}
+	return slices.DeleteFunc(overlaps, func(saved model.Extent) bool { return saved.Revision <= d.base.Stat.Revision })
+}
+
+// rebaseOnto returns the changes of d applied to newer.
+func (d *draft) rebaseOnto(newer model.Snapshot) draft {
 	result := newDraft(newer)
 	if d.retained < d.base.Stat.Size {
-		if d.hasWrites {
-			return result, false
-		}
 		result.setSize(min(d.retained, result.size))
 	}
 	for _, write := range d.listWrites() {
 		if d.isAppendOnly {
 			write.Offset = result.size
-		} else if slices.ContainsFunc(newer.Extents.Clip(write.Offset, write.End()), func(saved model.Extent) bool {
-			return saved.Revision > d.base.Stat.Revision
-		}) {
-			return result, false
 		}
 		result.addWrite(write, d.isAppendOnly)
 	}
@@ -122,7 +126,7 @@ func (d *draft) rebaseOnto(newer model.Snapshot) (draft, bool) {
 	if result.isDirty {
 		result.modifyTime, result.deferredMask, result.deferredAttributes = d.modifyTime, d.deferredMask, d.deferredAttributes
 	}
-	return result, true
+	return result
 }
 
 // replaceBaseExtents switches to another description of the base's bytes.

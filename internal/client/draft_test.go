@@ -64,16 +64,12 @@ func TestSequentialWritesFormOneExtent(t *testing.T) {
 	require.Len(t, handle.extents, 1)
 }
 
-func TestRebaseNeverHidesNewerBytes(t *testing.T) {
-	base, newer := newSnapshot(1, "aaaa"), newSnapshot(2, "bb")
-	newer.Stat.Size, newer.Extents = 4, base.Extents.Overlay(newer.Extents)
-	for offset, expected := range map[uint64]string{1: "", 2: "bbXa", 4: "bbaaX"} {
-		edited := newDraft(base)
-		edited.addWrite(model.Extent{Offset: offset, Length: 1, Data: []byte("X")}, false)
-		rebased, isSafe := edited.rebaseOnto(newer)
-		if require.Equal(t, expected != "", isSafe); isSafe {
-			require.Equal(t, expected, string(renderExtents(rebased.extents, rebased.size)))
-		}
+func TestDirtyHandleAdvancesUnlessItWouldHideNewerBytes(t *testing.T) {
+	for offset, expected := range map[uint64]string{1: "aXaa", 2: "bbXa", 4: "bbaaX"} {
+		handle := &Handle{file: &file{}, draft: newDraft(newSnapshot(1, "aaaa"))}
+		handle.addWrite(model.Extent{Offset: offset, Length: 1, Data: []byte("X")}, false)
+		require.NoError(t, handle.advanceTo(new(newSnapshot(2, "bbaa")), true))
+		require.Equal(t, expected, string(renderExtents(handle.extents, handle.size)))
 	}
 }
 

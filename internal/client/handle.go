@@ -48,6 +48,8 @@ type Handle struct {
 	operation sync.Mutex
 	// unresolved is a save whose outcome is unknown. It keeps its request slot. Guarded by operation.
 	unresolved *protocol.SaveRequest
+	// isBehindMerge means that h has not fetched the revision that its last save was merged into. Guarded by operation.
+	isBehindMerge bool
 	// isProvisional means that the bare create or truncation is durable. Guarded by operation.
 	isProvisional bool
 	uploads       sync.WaitGroup
@@ -125,8 +127,16 @@ func (c *Client) CreateFile(location model.Location, attributes model.Attributes
 		return nil, err
 	}
 	request := &protocol.CreateRequest{Location: location, Kind: model.KindFile, Attributes: attributes, Exclusive: true}
-	reply, err := mutate(ctx, c, held, protocol.Create, request, &request.ID)
-	if err != nil {
+	if request.ID, err = held.takeSlot(ctx); err != nil {
+		return nil, err
+	}
+	reply, err := call(ctx, c, protocol.Create, request)
+	if isOutcomeUnknown(err) {
+		c.abandonCreate(held, request)
+		return nil, err
+	}
+	held.freeSlot(request.ID)
+	if c.noteFencing(held, err); err != nil {
 		return nil, err
 	}
 	handle := c.addHandle(model.FileRef{Location: reply.Location, Inode: reply.Snapshot.Stat.Inode}, &reply.Snapshot, held, options)

@@ -287,8 +287,7 @@ func (h *Handle) advanceToGranted(ctx context.Context, reply *protocol.FileReply
 	if !reply.HasExtents && !isKnown {
 		return h.fetchAndAdvance(ctx, wasLocked)
 	}
-	h.advanceTo(&reply.Snapshot, wasLocked)
-	return nil
+	return h.advanceTo(&reply.Snapshot, wasLocked)
 }
 
 func (h *Handle) advanceToNewest(ctx context.Context, wasLocked bool) error {
@@ -303,8 +302,9 @@ func (h *Handle) advanceToNewest(ctx context.Context, wasLocked bool) error {
 func (h *Handle) fetchAndAdvance(ctx context.Context, wasLocked bool) error {
 	reply, err := call(ctx, h.client, protocol.GetFile, &protocol.GetFileRequest{File: h.GetFileRef(), Content: true, CheckBucket: h.client.config.Strict})
 	if err == nil {
-		h.advanceTo(&reply.Snapshot, wasLocked)
-	} else if !isGone(err) {
+		err = h.advanceTo(&reply.Snapshot, wasLocked)
+	}
+	if err != nil && !isGone(err) {
 		return err
 	}
 	return h.client.awaitExport(ctx, h.GetFileRef())

@@ -114,16 +114,9 @@ func (h *Handle) readContent(buffer []byte, offset uint64) (int, error) {
 		reader.prefetchExtents(parts[1:])
 	}
 	reader.prefetchExtents(upcoming)
-	position := offset
-	for index := range parts {
-		part := &parts[index]
-		clear(buffer[position-offset : part.Offset-offset])
-		if err := reader.copyExtent(buffer[part.Offset-offset:][:part.Length], part); err != nil {
-			return 0, err
-		}
-		position = part.End()
+	if err := reader.copyParts(buffer[:end-offset], offset, parts); err != nil {
+		return 0, err
 	}
-	clear(buffer[position-offset : end-offset])
 	return int(end - offset), nil
 }
 
@@ -152,6 +145,21 @@ func (r blockReader) locateBlock(extent *model.Extent, sourceOffset uint64) cach
 		}
 	}
 	return key
+}
+
+// copyParts fills buffer, which starts at offset, with parts and with zeros between them.
+func (r blockReader) copyParts(buffer []byte, offset uint64, parts model.Extents) error {
+	position := offset
+	for index := range parts {
+		part := &parts[index]
+		clear(buffer[position-offset : part.Offset-offset])
+		if err := r.copyExtent(buffer[part.Offset-offset:][:part.Length], part); err != nil {
+			return err
+		}
+		position = part.End()
+	}
+	clear(buffer[position-offset:])
+	return nil
 }
 
 func (r blockReader) copyExtent(target []byte, extent *model.Extent) error {

@@ -129,16 +129,42 @@ func (h *Handle) Release(description Description) (isLast bool) {
 	return isLast
 }
 
-// saveLastChanges also frees the slot of a save that a failed handle can no longer resolve.
+// saveLastChanges gives up a draft that can never be saved.
 func (h *Handle) saveLastChanges(ctx context.Context) error {
 	h.operation.Lock()
 	defer h.operation.Unlock()
 	_, err := h.publishDraft(ctx, nil)
-	if h.unresolved != nil && !isOutcomeUnknown(err) {
+	if err == nil || isOutcomeUnknown(err) {
+		return err
+	}
+	if h.unresolved != nil {
 		h.writeLease.freeSlot(h.unresolved.ID)
 		h.unresolved = nil
 	}
+	if len(h.file.listHandles(func(other *Handle) bool { return other != h && other.isDirty && other.failure == nil })) > 0 {
+		return err
+	}
+	return cmp.Or(h.client.abandonFile(ctx, h.writeLease, h.GetFileRef()), err)
+}
+
+// abandonFile keeps a created name that will never be saved from staying on the mount without an object.
+func (c *Client) abandonFile(ctx context.Context, held *lease, ref model.FileRef) (err error) {
+	if !held.isFenced() {
+		request := &protocol.SaveRequest{File: ref, Abandon: true}
+		_, err = mutate(ctx, c, held, protocol.Save, request, &request.ID)
+	}
 	return err
+}
+
+// abandonCreate takes over the slot of a create that timed out, and undoes the create if it applies.
+func (c *Client) abandonCreate(held *lease, request *protocol.CreateRequest) {
+	c.startRelease(&release{file: model.FileRef{Location: request.Location}, isSaving: true}, func(ctx context.Context) error {
+		reply, err := call(ctx, c, protocol.Create, request)
+		if err != nil {
+			return err
+		}
+		return c.abandonFile(ctx, held, model.FileRef{Location: reply.Location, Inode: reply.Snapshot.Stat.Inode})
+	}, func() { held.freeSlot(request.ID) })
 }
 
 // startRelease repeats attempt in the background until its outcome is known or c closes, and then calls finish.

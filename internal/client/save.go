@@ -43,6 +43,9 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *model.Lock) (isUnlock
 	if err := h.prepareOperation(ctx); err != nil {
 		return false, err
 	}
+	if err := h.followMerge(ctx); err != nil {
+		return false, err
+	}
 	inlineLimit, needsBase := model.MaxInlineBytes, false
 	var copyDirectory model.InodeID // replaces a directory that is gone
 	for {
@@ -148,16 +151,28 @@ func (h *Handle) resolveSave(ctx context.Context) error {
 	if h.client.noteFencing(h.writeLease, err); err != nil || request.Provisional {
 		return err
 	}
+	// The save is durable whatever these calls return.
 	if h.finishSave(request, reply) {
-		if newer, _ := h.fetchSnapshot(ctx, true); newer != nil && reply.Outcome == protocol.OutcomeMerged {
-			h.advanceTo(newer, true)
-		}
+		_, _ = h.fetchSnapshot(ctx, true)
 	}
+	_ = h.followMerge(ctx)
 	return nil
 }
 
-// finishSave makes the saved content h's base. It reports whether h should fetch the gateway's
-// extents. If that fails after a merge, h keeps its old revision, and later saves merge or conflict.
+// followMerge must succeed before the next save, which would otherwise conflict with the merged one.
+func (h *Handle) followMerge(ctx context.Context) error {
+	if !h.isBehindMerge {
+		return nil
+	}
+	newer, err := h.fetchSnapshot(ctx, true)
+	if newer == nil {
+		return err
+	}
+	return h.advanceTo(newer, true)
+}
+
+// finishSave makes the saved content h's base. After a merge that base keeps its old revision. It
+// reports whether the gateway has a much shorter description of the base.
 func (h *Handle) finishSave(request *protocol.SaveRequest, reply *protocol.FileReply) (needsExtents bool) {
 	file := h.file
 	file.mutex.Lock()
@@ -185,7 +200,7 @@ func (h *Handle) finishSave(request *protocol.SaveRequest, reply *protocol.FileR
 	if h.isDiverged = reply.Outcome == protocol.OutcomeMerged; h.isDiverged {
 		saved.Stat.Revision, saved.Stat.Size = request.Base, request.Size
 	}
-	h.draft = newDraft(saved)
+	h.draft, h.isBehindMerge = newDraft(saved), h.isDiverged
 	switch {
 	case reply.Outcome == protocol.OutcomeConflict:
 		slog.Warn("a save lost a race and is kept as a conflict copy", "name", request.File.Location.Name, "copy", reply.Location.Name)
@@ -193,6 +208,6 @@ func (h *Handle) finishSave(request *protocol.SaveRequest, reply *protocol.FileR
 		h.shareSave(request)
 	}
 	h.dropUnsavedState()
-	return h.isDiverged || saved.Extents.CountInlineBytes() > maxBaseInlineBytes ||
+	return saved.Extents.CountInlineBytes() > maxBaseInlineBytes ||
 		len(saved.Extents)/maxBaseExtentCount > previousExtentCount/maxBaseExtentCount
 }

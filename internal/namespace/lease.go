@@ -140,7 +140,11 @@ func settleProvisional(txn *machine.Txn, entry *Entry) {
 		}
 		host = lease.Host
 	}
-	directory := getParent(txn, entry)
+	applyProvisional(txn, entry, host)
+}
+
+func applyProvisional(txn *machine.Txn, entry *Entry, host string) {
+	provisional, directory := entry.Provisional, getParent(txn, entry)
 	if !provisional.Publish {
 		unlinkEntry(txn, directory, entry)
 		// No program asked for this removal, so another host's save to the inode must survive.

@@ -27,6 +27,11 @@ func saveFile(txn *machine.Txn, command *SaveCommand) (*Result, error) {
 	outcome := classifySave(&file, request)
 	entry := file.entry
 	switch {
+	case request.Abandon:
+		if entry != nil && entry.Provisional != nil && entry.Provisional.Epoch == request.ID.Epoch {
+			applyProvisional(txn, entry, command.Origin.Host)
+		}
+		return newResult(protocol.OutcomeUnlinked, nil), nil
 	case request.Provisional:
 		recordProvisional(txn, entry, request)
 		if entry == nil {

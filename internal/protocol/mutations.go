@@ -42,7 +42,7 @@ type SaveRequest struct {
 	Unlock *model.Lock
 	// BaseSnapshot is sent only after status.BaseRequired, under a new ID, to build the conflict copy.
 	// If the file's directory is gone too, the save fails with status.Stale and the host sends it
-	// again with the nearest ancestor as File.Location.Directory.
+	// again with an existing directory as File.Location.Directory.
 	BaseSnapshot *model.Snapshot
 	// Mask selects the Attributes that change with the content.
 	Mask       AttributeMask
@@ -50,6 +50,8 @@ type SaveRequest struct {
 	// Provisional makes a bare create or truncate durable without publishing it. The gateway
 	// publishes it if the lease ends before the content changes again. Writes must be empty.
 	Provisional bool
+	// Abandon says that the host will not save: its create or Provisional save is settled as if the lease had ended.
+	Abandon bool
 }
 
 // AttributeMask selects fields of model.Attributes.

@@ -476,8 +476,8 @@ func (z *RenameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -529,6 +529,7 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Provisional)
+	o = msgp.AppendBool(o, z.Abandon)
 	return
 }
 
@@ -687,6 +688,14 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Abandon, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Abandon")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -701,7 +710,7 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SaveRequest) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.File.Msgsize() + z.Base.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Writes.Msgsize() + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
+	s = 3 + z.ID.Msgsize() + z.File.Msgsize() + z.Base.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Writes.Msgsize() + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
 	if z.Unlock == nil {
 		s += msgp.NilSize
 	} else {
@@ -712,7 +721,7 @@ func (z *SaveRequest) Msgsize() (s int) {
 	} else {
 		s += z.BaseSnapshot.Msgsize()
 	}
-	s += msgp.Uint8Size + z.Attributes.Msgsize() + msgp.BoolSize
+	s += msgp.Uint8Size + z.Attributes.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
