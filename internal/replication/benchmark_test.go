@@ -102,7 +102,7 @@ func measureProposals(b *testing.B, commandBytes, clientCount int, thinkTime tim
 					return
 				}
 				start := time.Now()
-				if _, err := leader.Propose(b.Context(), group, term, command); !assert.NoError(b, err) {
+				if _, err := leader.SubmitPaced(group, term, command).Wait(b.Context()); !assert.NoError(b, err) {
 					return
 				}
 				latencies[index-1] = time.Since(start)
@@ -125,7 +125,7 @@ func BenchmarkPropose(b *testing.B) {
 				measureProposals(b, commandBytes, clientCount, 0)
 			})
 		}
-		b.Run(fmt.Sprintf("bytes=%d/paced", commandBytes), func(b *testing.B) {
+		b.Run(fmt.Sprintf("bytes=%d/think-time", commandBytes), func(b *testing.B) {
 			measureProposals(b, commandBytes, 500, 100*time.Millisecond)
 		})
 	}
@@ -179,7 +179,7 @@ func BenchmarkRestart(b *testing.B) {
 			for range b.N / keysPerFill / clientCount {
 				command := make([]byte, 64*keysPerFill)
 				binary.BigEndian.PutUint64(command, rand.Uint64())
-				_, err := host.Propose(b.Context(), group, term, command)
+				_, err := host.SubmitPaced(group, term, command).Wait(b.Context())
 				assert.NoError(b, err)
 			}
 		})

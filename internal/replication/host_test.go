@@ -50,9 +50,9 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 	leader, term := c.findLeader(0)
 	require.Equal(t, status.NotLeader, status.GetCode(c.tryAppend(leader, 0, term+1)))
 	require.Equal(t, status.NotLeader, status.GetCode(c.tryRead(leader, 0, term-1)))
-	_, err := leader.Propose(t.Context(), 7, term, []byte("unknown group"))
+	_, err := leader.Submit(7, term, []byte("unknown group")).Wait(t.Context())
 	require.Equal(t, status.NotLeader, status.GetCode(err))
-	_, err = leader.Propose(t.Context(), 0, term, make([]byte, MaxCommandBytes+1))
+	_, err = leader.Submit(0, term, make([]byte, MaxCommandBytes+1)).Wait(t.Context())
 	require.Equal(t, status.TooLarge, status.GetCode(err))
 	for _, nodes := range [][]NodeID{nil, {0}, {1, 1}, {1 << 32}} {
 		require.Equal(t, status.InvalidArgument, status.GetCode(leader.SetReplicas(t.Context(), 0, nodes)))

@@ -14,11 +14,12 @@ const (
 
 // pacer decides when queued proposals enter the log. The frames, the sync and the wake-ups of one
 // round cost far more CPU time than a command does, so a busy node starts only one round of
-// proposals in each pacingInterval.
+// paced proposals in each pacingInterval. An urgent proposal starts a round at once, for all of them.
 type pacer struct {
 	mutex sync.Mutex
 	// replicas lists those with queued proposals.
-	replicas []*replica
+	replicas  []*replica
+	hasUrgent bool
 	// isHolding is set while timer is certain to wake the loop.
 	isHolding bool
 
@@ -29,11 +30,14 @@ type pacer struct {
 	isBusy       bool
 }
 
-func (h *Host) scheduleProposals(r *replica) {
+func (h *Host) scheduleProposal(r *replica, isFirstOfReplica, isUrgent bool) {
 	p := &h.pacer
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.replicas = append(p.replicas, r); !p.isHolding {
+	if isFirstOfReplica {
+		p.replicas = append(p.replicas, r)
+	}
+	if p.hasUrgent = p.hasUrgent || isUrgent; isUrgent || !p.isHolding {
 		sendWakeup(h.events.wake)
 	}
 }
@@ -41,12 +45,15 @@ func (h *Host) scheduleProposals(r *replica) {
 // releaseProposals ends an interval early if a sync is due anyway. That aligns the rounds of the nodes, which then share syncs.
 func (h *Host) releaseProposals() {
 	p := &h.pacer
-	if remaining := p.releaseTime - h.now; remaining > pacingInterval/2 || remaining > 0 && len(h.readyReplicas) == 0 {
+	remaining := p.releaseTime - h.now
+	isDue := remaining <= 0 || remaining <= pacingInterval/2 && len(h.readyReplicas) > 0
+	p.mutex.Lock()
+	if !isDue && !p.hasUrgent {
+		p.mutex.Unlock()
 		return
 	}
-	p.mutex.Lock()
 	replicas := p.replicas
-	p.replicas, p.isHolding = nil, p.isBusy && len(replicas) > 0
+	p.replicas, p.hasUrgent, p.isHolding = nil, false, p.isBusy && len(replicas) > 0
 	p.mutex.Unlock()
 	if p.releaseTime = 0; p.isHolding {
 		p.releaseTime = h.now + pacingInterval

@@ -19,11 +19,12 @@ const (
 
 // Proposal is a command on its way into the log.
 type Proposal struct {
-	command []byte
-	term    uint64
-	result  any
-	err     error
-	done    chan struct{}
+	command  []byte
+	term     uint64
+	isUrgent bool
+	result   any
+	err      error
+	done     chan struct{}
 }
 
 // proposalQueue holds the proposals of a replica until the next round of the loop.
@@ -34,16 +35,20 @@ type proposalQueue struct {
 	closed    bool
 }
 
-// Propose is Submit followed by Proposal.Wait.
-func (h *Host) Propose(ctx context.Context, group GroupID, term uint64, command []byte) (any, error) {
-	return h.Submit(group, term, command).Wait(ctx)
-}
-
 // Submit proposes command, and takes ownership of it, without blocking. The command is applied in
 // term or never. Commands that are applied keep the order of their Submit calls.
 func (h *Host) Submit(group GroupID, term uint64, command []byte) *Proposal {
-	proposal := &Proposal{command: command, term: term, done: make(chan struct{})}
-	r, _, err := h.getLease(group, term)
+	return h.submitProposal(group, &Proposal{command: command, term: term, isUrgent: true})
+}
+
+// SubmitPaced is Submit for a command that may wait a few milliseconds to share a round with others.
+func (h *Host) SubmitPaced(group GroupID, term uint64, command []byte) *Proposal {
+	return h.submitProposal(group, &Proposal{command: command, term: term})
+}
+
+func (h *Host) submitProposal(group GroupID, proposal *Proposal) *Proposal {
+	proposal.done = make(chan struct{})
+	r, _, err := h.getLease(group, proposal.term)
 	if err == nil {
 		err = r.enqueueProposal(proposal)
 	}
@@ -85,9 +90,7 @@ func (r *replica) enqueueProposal(proposal *Proposal) error {
 	}
 	queue.proposals = append(queue.proposals, proposal)
 	queue.byteCount += commandHeaderBytes + len(proposal.command)
-	if len(queue.proposals) == 1 {
-		r.host.scheduleProposals(r)
-	}
+	r.host.scheduleProposal(r, len(queue.proposals) == 1, proposal.isUrgent)
 	return nil
 }
 

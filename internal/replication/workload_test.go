@@ -75,7 +75,7 @@ func (c *testCluster) tryAppend(host *runningNode, group GroupID, term uint64) e
 	command := make([]byte, 8+rand.IntN(1<<rand.IntN(13)))
 	binary.BigEndian.PutUint64(command, id)
 	countBefore := history.getObservedCount()
-	result, err := host.Propose(ctx, group, term, command)
+	result, err := host.Submit(group, term, command).Wait(ctx)
 
 	history.mutex.Lock()
 	defer history.mutex.Unlock()

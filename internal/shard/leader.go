@@ -105,7 +105,7 @@ func (l *Leader) runQuery(ctx context.Context, handler *machine.Handler, request
 }
 
 func (l *Leader) runCommand(ctx context.Context, id machine.OperationID, request wire.Message) (wire.Message, error) {
-	result, err := l.node.host.Propose(ctx, l.Shard, l.Term, encodeCommand(id, l.ShardCount(), request))
+	result, err := l.submitCommand(id, request).Wait(ctx)
 	if err != nil {
 		return nil, err
 	}

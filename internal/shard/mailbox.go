@@ -121,7 +121,7 @@ func (m *mailbox) flushOutboxes() {
 	}
 	m.mutex.Unlock()
 	for _, trim := range trims {
-		m.leader.node.host.Submit(m.leader.Shard, m.leader.Term, encodeCommand(machine.TrimOutbox.ID, m.leader.ShardCount(), &trim))
+		m.leader.submitCommand(machine.TrimOutbox.ID, &trim)
 	}
 }
 
