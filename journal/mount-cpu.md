@@ -21,6 +21,15 @@ average 70 to 80). Two runs.
 A fixed single processor caps a busy mount: 32,000 cached reads by 16 processes took 3.6 s, against 2.5 s with two
 processors and 2.9 to 3.2 s with the governor. TLS for large files needs several.
 
+The first governor kept a busy mount's processors 60 to 70% used, and callers queued. `bench small-files` (4 mounts, 6,000 files of 4 KiB,
+tmpfs, three alternating runs on a loaded machine; the ranges overlap):
+
+| | Creates/s | Cached reads/s | Locked edits/s | Mount CPU, s |
+|---|---|---|---|---|
+| 60 to 70% used | 3,900-6,700 | 10,200-32,400 | 2,900-3,900 | 11.2-12.9 |
+| **30% used** | 6,000-7,200 | 21,900-36,400 | 3,300-4,600 | 11.8-15.9 |
+| Always 32 processors | 5,200-6,400 | 20,200-36,300 | 2,700-4,900 | 18.4-21.2 |
+
 ## What is left
 
 The profile shows about 4 context switches per operation and no hot function: the switch takes 20%, waking the caller and the gateway 10%, and

@@ -19,10 +19,11 @@ import (
 const (
 	sampleInterval    = 50 * time.Millisecond
 	maxProcessorCount = 12
-	// Processors are added above highUtilization of the current count, and removed below
-	// lowUtilization of the smaller count.
-	highUtilization = 0.7
-	lowUtilization  = 0.6
+	// A mount becomes busy above busyCores and idle below idleCores. A busy one keeps its processors
+	// at targetUtilization, because callers wait whenever all are in use.
+	busyCores         = 0.7
+	idleCores         = 0.6
+	targetUtilization = 0.3
 	// The heap may grow by these amounts between collections.
 	idleHeadroomBytes = 10 << 20
 	busyHeadroomBytes = 32 << 20
@@ -90,10 +91,14 @@ func (g *Governor) setGCPercent(percent int) {
 }
 
 func chooseProcessorCount(current int, usedCores float64) int {
-	if usedCores > highUtilization*float64(current) {
-		return 2 * current
+	needed := int(math.Ceil(usedCores / targetUtilization))
+	switch {
+	case usedCores < idleCores, current == 1 && usedCores < busyCores:
+		return 1
+	case needed > current, 2*needed <= current:
+		return needed
 	}
-	return max(1, min(current, int(math.Ceil(usedCores/lowUtilization))))
+	return current
 }
 
 func chooseGCPercent(liveBytes uint64, isBusy bool) int {

@@ -11,7 +11,7 @@ func TestProcessorCountFollowsDemandAndSettles(t *testing.T) {
 	for _, step := range []struct {
 		demandedCores float64
 		expected      int
-	}{{0.05, 1}, {0.65, 1}, {3.1, 6}, {1.1, 2}, {0.65, 2}, {0, 1}} {
+	}{{0.05, 1}, {0.65, 1}, {3.1, 11}, {1.1, 4}, {0.65, 4}, {0, 1}} {
 		for range 5 {
 			count = chooseProcessorCount(count, min(step.demandedCores, float64(count)))
 		}
