@@ -33,6 +33,10 @@ Pacing, on `bench claims --load 0.4` with 32 mounts; one gateway, CPU from a 10 
 The host took CPU from the VM in some of these runs, so only the frame counts are firm. With 64 closed-loop clients, `BenchmarkPropose`
 made 35,000 commands/s without pacing, 29,000 at 2 ms and 15,000 at 4 ms. A contended lock is such a loop, so the interval is 2 ms.
 
+The mutations of a mount were later exempted, because export traffic can engage the pacer against a sequential client. On an overloaded
+machine, `bench operations --entries 600`, three alternating runs, showed no clear gain: lock handovers 364 to 376/s before and 280 to
+472/s after; `tar x` 135 to 173 files/s before and 143 to 183 after. The table above predates the exemption, whose CPU cost was not measured.
+
 ## State
 `BenchmarkPropose`, 200 bytes, 1,000 clients, 800,000 new keys; CPU for all three replicas:
 
