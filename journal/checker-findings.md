@@ -22,6 +22,11 @@ defect that they found, and each mistake of the checker itself.
 | P3 | A renamed file reappeared at its old path | seed 1093, graceful store restart | A 5xx reply was taken to mean that the write could no longer land. The gateway then imported its own export as foreign. |
 | P7 | A save was accepted 10 s into a bucket outage | seeds 4, 17, 1073 | A restarted gateway assumed contact with the bucket for its first 5 s. |
 | P6 | A losing handle's second save made a second conflict copy | `TestLosingHandleSavesToSameCopyUntilItLocks` | The first copy was made by the import, so the handle never learned of it. |
+| P5 | A save under a byte-range lock became a conflict copy | seeds 11401 and 11407, mount timeout 2 s | The fetch after a merged save timed out, so the handle's next save conflicted with its own write. |
+| P3 | An empty file stayed on the mounts, without a key | 8 of 20 seeds with a mount timeout of 1 or 2 s | A create that timed out but applied, or a new file whose upload failed, was removed only when the host's lease ended. |
+| P4 | On strict mounts, a GET returned an older version than a locked read had | seed 3166 with `--strict` | A handle that advanced at a lock did not wait for the export. |
+| P6 | A conflict copy landed in the root of the mount, outside its directory's permissions | `TestConflictCopyStaysInDirectoryThatObjectDeleteEmptied` | An API delete had removed the implicit directory. |
+| P6 | A temporary file could replace a racing PUT without a copy | review of the caveats | Two wall-clock comparisons decided the race. |
 | availability | Panic in an election after power loss | seeds 2, 12 | The log returned no entries while replay lagged. |
 | availability | A restarting gateway exited with "the store does not enforce If-Match" | 3 of 112 seeds | The probe took an injected 409 for a verdict on the condition. |
 | availability | Panic in Pebble's blob writer | the machine's real disk filled during three runs | Pebble dereferences nil after a write error on a blob file. |
@@ -36,6 +41,17 @@ Each was a report on a history that the promises permit.
 | A rename back failed with `ENOTEMPTY` | A PUT that is not yet imported may keep the old name alive. | A tree is renamed back only after all its PUTs are visible. |
 | An overwritten PUT survived a directory rename | It may stay under the old prefix while the next PUT goes to the new one. | Only replaced file-side writes must vanish. |
 | A failed sidecar rename was not linearizable | The export of its temporary file was taken as proof that the rename happened. | Only versions of the target key count. |
+| A save was accepted during a bucket outage | A store node that was paused when the outage began served the gateways after it resumed. | Such an outage is not checked. |
+| The cluster never recovered (seed 11500) | The bucket outage stayed in force, probably because a timed-out request to set it applied after the one that cleared it. | Faults are cleared repeatedly at the end. |
+
+One report was correct and is now a documented limit instead of a fix: with a gateway clock 45 s ahead, a temporary file from another
+directory became a conflict copy without a race (seed 3383). No data is lost, and the checker accepts it only around a gateway clock jump.
+
+Ten runs hung in the fault injector, which waited for every thread of a paused mount to stop. A thread inside a kernel notification
+cannot stop while the request that it waits for is unanswered.
+
+The default mount timeout of 60 s outlasts every fault, so default runs never reach the code that handles a timeout.
+`--mount-arg=--timeout=2s` found three defects in its first 14 runs.
 
 The first run without `fsync` never ended: all gateways detected lost writes and stopped for good, and each client call took the
 full timeout. The wait for clients is now bounded.

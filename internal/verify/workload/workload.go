@@ -177,12 +177,16 @@ func (w *Workload) Stop() {
 // data, and then lets the process save. It does not call action if the lock or the write fails.
 func (w *Workload) RunWithUnsavedWrite(host int, action func()) {
 	probe := w.probes[host]
+	_ = probe.agent.AttachMount() // The host may have been remounted. The open below records a failure.
 	probe.runCriticalSection(chooseElement(probe.random, lockedFiles...), sync.OnceFunc(action))
 }
 
 // ProbeService checks that every host can take each exclusive lock, and can save.
 func (w *Workload) ProbeService() error {
 	for _, probe := range w.probes {
+		if err := probe.agent.AttachMount(); err != nil {
+			return fmt.Errorf("%s: %w", probe.name, err)
+		}
 		for _, document := range append([]guardedDocument{{lockPath: smallRangesPath, lock: fileagent.Lock{Kind: fileagent.POSIX}}}, lockedFiles...) {
 			file, err := probe.agent.Open(document.lockPath, os.O_RDWR)
 			if err == nil {
@@ -190,7 +194,6 @@ func (w *Workload) ProbeService() error {
 				err = errors.Join(file.Lock(document.lock), file.Unlock(document.lock), file.Close())
 			}
 			if err != nil {
-				_ = probe.agent.AttachMount()
 				return fmt.Errorf("%s: %w", probe.name, err)
 			}
 		}
