@@ -130,6 +130,9 @@ func TestPrefixIsNotAnObjectAndEndsWithItsLastKey(t *testing.T) {
 	page, err := client.List(t.Context(), bucket.ListRequest{Delimiter: "/", StartAfter: "kept"})
 	require.NoError(t, err)
 	require.Equal(t, []string{"kept/"}, page.Prefixes)
+
+	_, err = client.Put(t.Context(), "kept/", nil, bucket.Condition{})
+	require.NoError(t, err, "a prefix must not count as an existing directory marker")
 }
 
 func TestDeleteObjectsReportsEachKey(t *testing.T) {

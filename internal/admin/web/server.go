@@ -48,7 +48,7 @@ func NewServer(config Config, node *shard.Node) (*Server, error) {
 	if config.Listen == "" {
 		return s, nil
 	}
-	address, token, err := config.resolve()
+	address, token, err := config.resolveAddressAndToken()
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +59,7 @@ func NewServer(config Config, node *shard.Node) (*Server, error) {
 	return s, nil
 }
 
-func (c Config) resolve() (address *net.TCPAddr, token string, err error) {
+func (c Config) resolveAddressAndToken() (address *net.TCPAddr, token string, err error) {
 	if address, err = net.ResolveTCPAddr("tcp", c.Listen); err != nil {
 		return nil, "", fmt.Errorf("--http-listen: %w", err)
 	}
