@@ -59,9 +59,12 @@ func consumeEvents(t *testing.T, clients s3simtest.Clients) map[string]bool {
 			deletion.Entries = append(deletion.Entries, types.DeleteMessageBatchRequestEntry{Id: message.MessageId, ReceiptHandle: message.ReceiptHandle})
 		}
 		if len(deletion.Entries) > 0 {
-			deleted, err := clients.SQS.DeleteMessageBatch(ctx, deletion)
-			require.NoError(t, err)
-			require.Len(t, deleted.Successful, len(deletion.Entries))
+			// A deletion fails while its shard has no leader, and these clients do not retry.
+			require.EventuallyWithT(t, func(collect *assert.CollectT) {
+				deleted, err := clients.SQS.DeleteMessageBatch(ctx, deletion)
+				require.NoError(collect, err)
+				require.Len(collect, deleted.Successful, len(deletion.Entries))
+			}, waitTimeout, pollInterval)
 		}
 	}
 }
