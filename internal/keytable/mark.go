@@ -13,9 +13,8 @@ type KeyMarked struct {
 	IsPlaceholder bool
 }
 
-// MoveMarked is the event emitted for a batch with marks of ClassMove. They are too many for memory,
-// so the leader pages through them with ListMarks.
-type MoveMarked struct{}
+// MoveMarked is the event emitted for the marks of ClassMove in a batch.
+type MoveMarked struct{ Keys []string }
 
 // SendNotices delivers notices to the shards of their keys, and takes ownership of them.
 func SendNotices(txn *machine.Txn, notices ...Notice) {
@@ -32,7 +31,7 @@ func applyNotices(txn *machine.Txn, batch *NoticeBatch) {
 		}
 	}
 	PrefetchRecords(txn, walked)
-	hasMoveMarks := false
+	var moved []string
 	for index := range batch.Notices {
 		notice := &batch.Notices[index]
 		record := getRecord(txn, notice.Key)
@@ -48,13 +47,13 @@ func applyNotices(txn *machine.Txn, batch *NoticeBatch) {
 		addMark(txn, record, notice)
 		putRecord(txn, notice.Key, record)
 		if record.Mark.Class == ClassMove {
-			hasMoveMarks = true
+			moved = append(moved, notice.Key)
 		} else {
 			txn.Emit(KeyMarked{notice.Key, notice.IsPlaceholder})
 		}
 	}
-	if hasMoveMarks {
-		txn.Emit(MoveMarked{})
+	if len(moved) > 0 {
+		txn.Emit(MoveMarked{moved})
 	}
 }
 

@@ -21,7 +21,7 @@ const (
 	// maxFailingCount bounds the tasks that wait for a retry, so that they never exclude other keys.
 	maxFailingCount = 10_000
 	// maxMoveCount bounds the queued and running exports of ClassMove of a shard.
-	maxMoveCount = moveConcurrency + markPageLength
+	maxMoveCount = 2 * walkMarkLimit
 	// exportTick rounds the export delay up, so that exports start in batches.
 	exportTick = 25 * time.Millisecond
 	// placeholderDelay is the least export delay of a new empty file, such as a lock file.
@@ -82,9 +82,7 @@ type task struct {
 	isRunning     bool
 	isInteractive bool
 	isCountedMove bool
-	// needsReload means that loadMark skipped the key, so another pass must follow the task.
-	needsReload bool
-	failure     *failure
+	failure       *failure
 }
 
 // failure describes the consecutive failures of a task.
@@ -244,6 +242,16 @@ func (s *scheduler) releaseDueExports() time.Duration {
 	return 0
 }
 
+// addMoveMarks schedules the export of keys at once. It does not block.
+func (s *scheduler) addMoveMarks(keys []string) {
+	for _, key := range keys {
+		if !s.tryLoadMark(key, keytable.ClassMove) {
+			s.requestLoad(keytable.ClassMove)
+			return
+		}
+	}
+}
+
 // loadMark schedules the export of a key from the key table at once. It waits for capacity.
 func (s *scheduler) loadMark(key string, class keytable.Class) error {
 	for !s.tryLoadMark(key, class) {
@@ -262,10 +270,6 @@ func (s *scheduler) tryLoadMark(key string, class keytable.Class) bool {
 	}
 	t := s.getOrAddTask(key)
 	if t.isDelayed || t.failure != nil && t.failure.needsExport {
-		return true
-	}
-	if t.isCountedMove && t.isRunning { // the mark is most likely the one that the worker is clearing
-		t.needsReload = true
 		return true
 	}
 	if class == keytable.ClassOrdinary {
@@ -344,10 +348,6 @@ func (s *scheduler) runTask(t *task, pool *workqueue.Pool) {
 	}
 	s.mutex.Lock()
 	t.isRunning = false
-	if t.needsReload {
-		t.needsReload = false
-		s.requestLoad(keytable.ClassMove)
-	}
 	for _, waiter := range waiters {
 		waiter.setResult(err)
 	}

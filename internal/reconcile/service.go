@@ -51,7 +51,7 @@ const (
 	interactiveConcurrency = 256
 	importConcurrency      = 1024
 	exportConcurrency      = 512
-	moveConcurrency        = 1024
+	moveConcurrency        = 2048
 )
 
 // Dependencies are the parts of the gateway that a Service uses.

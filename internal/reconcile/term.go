@@ -134,7 +134,7 @@ func (t *term) receiveEvent(event any) {
 			t.scheduler.addMark(event.Key)
 		}
 	case keytable.MoveMarked:
-		t.marksPending[keytable.ClassMove].fire()
+		t.scheduler.addMoveMarks(event.Keys)
 	case namespace.WalkStarted:
 		t.walksPending.fire()
 	case namespace.EmptyCheckQueued:
@@ -165,7 +165,7 @@ func (t *term) loadMarks(ctx context.Context, class keytable.Class) error {
 			}
 		}
 		if len(page.Keys) < query.Limit {
-			return clock.Sleep(ctx, 20*time.Millisecond) // each pass skips the deleted rows of the index again
+			return clock.Sleep(ctx, 100*time.Millisecond) // each pass skips the deleted rows of the index again
 		}
 	}
 }

@@ -12,10 +12,11 @@ import (
 )
 
 const (
-	// walkMarkLimit is divided among the shards that a batch marks. Each gets at least moveConcurrency.
-	walkMarkLimit    = 8 * moveConcurrency
-	walkPollInterval = 10 * time.Millisecond
-	stalledPollCount = 200
+	// walkMarkLimit is divided among the shards that a batch marks. Each gets at least minShardMarkLimit.
+	walkMarkLimit     = 8192
+	minShardMarkLimit = 1024
+	walkPollInterval  = 10 * time.Millisecond
+	stalledPollCount  = 200
 )
 
 // advanceWalks stays only a little ahead of the exports, so that most marks are cleared before they
@@ -29,7 +30,7 @@ func (t *term) advanceWalks(ctx context.Context) error {
 		}
 		position.Directory = next.Directory
 		for _, shard := range next.MarkedShards {
-			limit := uint64(max(moveConcurrency, walkMarkLimit/len(next.MarkedShards)))
+			limit := uint64(max(minShardMarkLimit, walkMarkLimit/len(next.MarkedShards)))
 			if stuckCounts[shard], err = t.waitForMoveCapacity(ctx, machine.ShardID(shard), limit, stuckCounts[shard]); err != nil {
 				return err
 			}

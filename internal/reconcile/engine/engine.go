@@ -87,7 +87,7 @@ var errChanged = status.Errorf(status.Stale, "the key or its directory changed d
 
 const (
 	maxAttemptCount    = 8
-	resolveConcurrency = 8
+	resolveConcurrency = 32
 	renamePollInterval = 10 * time.Millisecond
 )
 

@@ -461,8 +461,8 @@ func (w *world) receiveEvents() {
 		case keytable.KeyMarked:
 			w.getTask(event.Key).needsExport = true
 		case keytable.MoveMarked:
-			for shard := range listShards() {
-				w.loadMarks(shard, keytable.ClassMove)
+			for _, key := range event.Keys {
+				w.getTask(key).needsExport = true
 			}
 		case namespace.WalkStarted:
 			w.hasWalks = true
