@@ -22,8 +22,10 @@ const (
 	dialTimeout = 3 * time.Second
 	// maxIdleTime is below the idle timeout of any known store, so that a write rarely meets a
 	// closing connection, which would leave its outcome unknown.
-	maxIdleTime  = 4 * time.Second
-	maxIdleCount = 1024
+	maxIdleTime = 4 * time.Second
+	// maxIdleCount exceeds the concurrency of a gateway. Below that, each burst of requests would
+	// close connections and open new ones, until no ephemeral port is left.
+	maxIdleCount = 8192
 	// maxResponseBytes bounds a response body that has no destination buffer.
 	maxResponseBytes = 256 << 20
 	// maxCoalescedBytes is the largest request body that is copied, to share a TLS record with the head.
