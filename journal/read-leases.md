@@ -39,3 +39,12 @@ Validate at the shard. Leases make a tight loop on one file 3.5 to 5 times faste
   instant between a write and its event. The benchmark's checker failed two of its six runs; the one that was examined was a stale read (P4).
 
 Validation is cheap because the leader answers from its own lease, without a Raft round trip.
+
+## What validation costs `ls -l`
+
+`ls -l` makes one round trip per entry: 1,700 to 5,800 entries/s on a loaded machine. Answering from the listing would be faster, but a `stat`
+could then return a revision older than one that its caller has seen elsewhere.
+
+On a new cluster it ran at only 360 to 850 entries/s. Just-saved files were the wrong guess. Until a gateway has seen its first feed canary, each lookup also
+sends a HEAD, and with 2 s rounds that lasted up to 4 s. The first rounds now take 50 ms: `bench operations --entries 300` went from
+389-462 to 3,696-5,818 entries/s (three alternating runs).

@@ -27,6 +27,10 @@ const (
 	canaryInterval      = 2 * time.Second
 	admitPollInterval   = 20 * time.Millisecond
 
+	// Every lookup checks the bucket until the first canary arrives, so the first rounds are short.
+	startupCanaryInterval = 50 * time.Millisecond
+	startupCanaryCount    = 60
+
 	// A canary is a delete marker, so that no listing of objects shows it. Its name holds the id of
 	// the process that sent it and that process's clock.
 	canaryPrefix     = bucket.ReservedPrefix + "canary/"
@@ -154,7 +158,7 @@ func (s *Service) monitorBucket(ctx context.Context) {
 func (s *Service) monitorFeed(ctx context.Context) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	for h := &s.health; s.bucket.HasFeed(); {
+	for h, round := &s.health, 0; s.bucket.HasFeed(); round++ {
 		requests.Go(func() {
 			if s.terms[canaryShard].Load() != nil {
 				s.sendCanary(ctx)
@@ -162,7 +166,11 @@ func (s *Service) monitorFeed(ctx context.Context) {
 				s.forwardCanary(ctx, "")
 			}
 		})
-		if clock.Sleep(ctx, canaryInterval) != nil {
+		interval := canaryInterval
+		if round < startupCanaryCount && !h.hasCanary.Load() {
+			interval = startupCanaryInterval
+		}
+		if clock.Sleep(ctx, interval) != nil {
 			return
 		}
 		_, lag := h.getLags()
