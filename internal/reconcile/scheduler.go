@@ -82,7 +82,9 @@ type task struct {
 	isRunning     bool
 	isInteractive bool
 	isCountedMove bool
-	failure       *failure
+	// isExportNext keeps a stream of hints from starving a due export.
+	isExportNext bool
+	failure      *failure
 }
 
 // failure describes the consecutive failures of a task.
@@ -332,12 +334,17 @@ func (s *scheduler) runTask(t *task, pool *workqueue.Pool) {
 	}
 	s.workers.Add(1)
 	defer s.workers.Done()
-	hints, waiters := t.hints, t.waiters
-	t.pool, t.isRunning, t.hints, t.waiters, t.isInteractive = nil, true, engine.Hints{}, nil, false
+	var hints engine.Hints
+	var waiters []hintWaiter
+	if t.pool, t.isRunning = nil, true; !t.isExportNext {
+		hints, waiters = t.hints, t.waiters
+		t.hints, t.waiters, t.isInteractive = engine.Hints{}, nil, false
+	}
 	isExport := hints.IsEmpty() && len(waiters) == 0 || hints.NeedsExport
 	if isExport {
 		t.needsExport, t.nextMarkTime = false, 0
 	}
+	t.isExportNext = t.needsExport
 	s.mutex.Unlock()
 	var err error
 	if !hints.IsEmpty() {

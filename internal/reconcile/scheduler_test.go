@@ -127,3 +127,20 @@ func TestMoveHasBoundedMemoryAndDoesNotDelaySaves(t *testing.T) {
 	}
 	waitUntil(t, func() bool { return movedCount.Load() == keyCount && s.countTasks() == 0 })
 }
+
+func TestContinuousHintsDoNotStarveAnExport(t *testing.T) {
+	var s *scheduler
+	var isExported atomic.Bool
+	s = startScheduler(t, fakeWorker{
+		importKey: func(key string, _ engine.Hints) error {
+			if !isExported.Load() {
+				s.submitHints(announceVersion(key, "v1"), false, 0)
+			}
+			return nil
+		},
+		exportKey: func(string) error { isExported.Store(true); return nil },
+	})
+	s.submitHints(announceVersion("a", "v1"), false, 0)
+	s.addMark("a")
+	waitUntil(t, func() bool { return isExported.Load() && s.countTasks() == 0 })
+}
