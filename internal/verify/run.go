@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"duplexfs.dev/duplexfs/internal/clock"
 	"duplexfs.dev/duplexfs/internal/devcluster"
 	"duplexfs.dev/duplexfs/internal/verify/check"
 	"duplexfs.dev/duplexfs/internal/verify/faults"
@@ -23,7 +22,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/verify/workload"
 )
 
-const convergencePollInterval = 2 * time.Second
+const repairInterval = 2 * time.Second
 
 // Config describes a run.
 type Config struct {
@@ -182,7 +181,7 @@ func (r *run) applyLoad(ctx context.Context) error {
 		select {
 		case <-finished:
 			return err
-		case <-time.After(convergencePollInterval):
+		case <-time.After(repairInterval):
 			err = cmp.Or(err, r.repairCluster(ctx))
 		}
 	}
@@ -205,47 +204,4 @@ func (r *run) injectFaults(ctx, schedule context.Context) error {
 		ClockDirectory: r.getClockDirectory(), RunWithUnsavedWrite: r.clients.RunWithUnsavedWrite,
 	})
 	return r.injector.Run(ctx, schedule)
-}
-
-// waitForConvergence reads both sides until they pass the checks of the final state. The last
-// attempt is the first that starts after ConvergenceTimeout. The history has no final state if
-// that attempt could not read it.
-func (r *run) waitForConvergence(ctx context.Context) (*history.History, error) {
-	start, isServing := time.Now(), false
-	for {
-		elapsed := time.Since(start)
-		r.report.ConvergenceSeconds = elapsed.Seconds()
-		if err := r.repairCluster(ctx); err != nil {
-			return nil, err
-		}
-		var serviceErr error
-		if !isServing {
-			serviceErr = r.clients.ProbeService()
-			isServing = serviceErr == nil
-		}
-		record := r.recorder.GetHistory()
-		state, readErr := r.reader.readState(ctx)
-		if readErr == nil {
-			record.Final = state
-		}
-		if elapsed >= r.ConvergenceTimeout {
-			if serviceErr != nil {
-				r.report.addViolation(check.Availability, "locks or saves fail after all faults have ended: "+serviceErr.Error())
-			}
-			if readErr != nil {
-				r.report.addViolation(check.Durability, "the final state is unreadable: "+readErr.Error())
-			}
-			return record, ctx.Err()
-		}
-		if err := cmp.Or(serviceErr, readErr); err != nil {
-			r.report.LastDifference = fmt.Sprintf("after %.0f s: %v", elapsed.Seconds(), err)
-		} else if violations := check.CheckFinalState(record).Violations; len(violations) > 0 {
-			r.report.LastDifference = fmt.Sprintf("after %.0f s, 1 of %d: %s", elapsed.Seconds(), len(violations), violations[0].Message)
-		} else {
-			return record, nil
-		}
-		if err := clock.Sleep(ctx, min(convergencePollInterval, r.ConvergenceTimeout-time.Since(start))); err != nil {
-			return nil, err
-		}
-	}
 }

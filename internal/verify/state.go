@@ -1,15 +1,18 @@
 package verify
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"duplexfs.dev/duplexfs/internal/devcluster"
+	"duplexfs.dev/duplexfs/internal/verify/check"
 	"duplexfs.dev/duplexfs/internal/verify/fileagent"
 	"duplexfs.dev/duplexfs/internal/verify/history"
 	"duplexfs.dev/duplexfs/internal/verify/payload"
@@ -50,6 +53,27 @@ func (r *stateReader) readState(ctx context.Context) (history.State, error) {
 	}
 	err := group.Wait()
 	return state, err
+}
+
+// skipEqualPaths removes the leading violations whose file is now equal on both sides, or that name
+// no file. It returns an error if any remain.
+func (r *stateReader) skipEqualPaths(ctx context.Context, violations []check.Violation) ([]check.Violation, error) {
+	agent, err := fileagent.Start(filepath.Join(r.mounts[0].Path, r.rootDirectory))
+	if err != nil {
+		return violations, err
+	}
+	defer agent.Stop()
+	for index, violation := range violations {
+		if violation.Path == "" || strings.HasSuffix(violation.Path, "/") {
+			continue
+		}
+		file, fileErr := agent.ReadFile(violation.Path)
+		object, objectErr := r.bucket.GetObject(ctx, violation.Path, "")
+		if (fileErr == nil) != (objectErr == nil) || !bytes.Equal(file, object) {
+			return violations[index:], fmt.Errorf("%s still differs", violation.Path)
+		}
+	}
+	return nil, nil
 }
 
 func readTree(directory string, files map[string]payload.Content) error {

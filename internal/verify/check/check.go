@@ -37,6 +37,8 @@ type Violation struct {
 	Promise    Promise              `json:"promise"`
 	Message    string               `json:"message"`
 	Operations []*history.Operation `json:"operations,omitempty"`
+	// Path is set if the violation is a difference between the two sides.
+	Path string `json:"path,omitempty"`
 }
 
 // Result is the outcome of the checks.
@@ -182,7 +184,7 @@ func (c *checker) countCheck(promise Promise) { c.result.CheckCounts[promise]++ 
 
 func (c *checker) reportViolation(promise Promise, evidence []*history.Operation, format string, arguments ...any) {
 	evidence = slices.Compact(slices.SortedFunc(slices.Values(evidence), history.CompareCalls))
-	c.result.Violations = append(c.result.Violations, Violation{promise, fmt.Sprintf(format, arguments...), evidence})
+	c.result.Violations = append(c.result.Violations, Violation{Promise: promise, Message: fmt.Sprintf(format, arguments...), Operations: evidence})
 }
 
 func listOperations(operations ...*history.Operation) []*history.Operation { return operations }

@@ -26,6 +26,7 @@ func (c *checker) checkConvergence() {
 			reported[path] = true
 			c.reportViolation(Convergence, c.getLastMutations(path), "%s did not converge: %s has %v, the bucket has %v",
 				path, host, fileContent, objectContent)
+			c.result.Violations[len(c.result.Violations)-1].Path = path
 		}
 	}
 	for host, files := range c.Final.Mounts {
