@@ -41,7 +41,7 @@ Each was a report on a history that the promises permit.
 | A rename back failed with `ENOTEMPTY` | A PUT that is not yet imported may keep the old name alive. | A tree is renamed back only after all its PUTs are visible. |
 | An overwritten PUT survived a directory rename | It may stay under the old prefix while the next PUT goes to the new one. | Only replaced file-side writes must vanish. |
 | A failed sidecar rename was not linearizable | The export of its temporary file was taken as proof that the rename happened. | Only versions of the target key count. |
-| A save was accepted during a bucket outage | A store node that was paused when the outage began served the gateways after it resumed. | Such an outage is not checked. |
+| A save was accepted during a bucket outage | A store node that was down when the outage began did not get the rule, and served the gateways. In seed 10013 the save's own `open`, which checks the bucket, took 67 ms. | Such an outage is not checked. |
 | The cluster never recovered (seed 11500) | The bucket outage stayed in force, probably because a timed-out request to set it applied after the one that cleared it. | Faults are cleared repeatedly at the end. |
 
 One report was correct and is now a documented limit instead of a fix: with a gateway clock 45 s ahead, a temporary file from another

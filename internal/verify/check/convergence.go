@@ -14,6 +14,8 @@ const (
 	// outageLimit is the documented 5 s after which a shard without the bucket refuses saves, plus
 	// a tolerance for requests that were in flight when the outage began.
 	outageLimit = 8 * time.Second
+	// storeRejoinTime is how long after a fault the other store nodes may still count a node as down.
+	storeRejoinTime = 5 * time.Second
 	// evidenceLimit bounds the operations that are reported as the context of a final state.
 	evidenceLimit = 6
 )
@@ -90,9 +92,9 @@ func (c *checker) hasFaultBetween(start, end time.Duration) bool {
 // checkBucketOutages checks P7: gateways that cannot reach the bucket stop accepting saves.
 func (c *checker) checkBucketOutages() {
 	for _, fault := range c.Faults {
-		// A store node that is paused or partitioned when the outage begins learns of it late.
+		// A store node that is down when the outage begins learns of it late.
 		if fault.Name != history.BucketOutage || slices.ContainsFunc(c.Faults, func(other history.Fault) bool {
-			return strings.HasPrefix(other.Name, "store-") && other.Start < fault.Start && fault.Start < other.End
+			return strings.HasPrefix(other.Name, "store-") && other.Start < fault.Start && fault.Start < other.End+storeRejoinTime
 		}) {
 			continue
 		}
