@@ -55,3 +55,13 @@ The default mount timeout of 60 s outlasts every fault, so default runs never re
 
 The first run without `fsync` never ended: all gateways detected lost writes and stopped for good, and each client call took the
 full timeout. The wait for clients is now bounded.
+
+The check of P3 was too lenient at first. A comparison of all files took up to 25 s on loaded machines, and a run passed if the first
+one after 60 s found nothing. The service probe also reattached only one remounted host per comparison, which looked like 50 s of export
+lag. The probe now runs first, only differing paths are polled, and the passing comparison must start within 60 s.
+
+## Reviews of changed fault tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `verifyReplicas` in `internal/replication` | It counted replicas before a removed one was deleted. It now waits for the deletion. | At least as strict about data: each target node, not any three nodes, must have every acknowledged record and no refused one. An empty replica left on another node would pass. |
