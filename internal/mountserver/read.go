@@ -58,13 +58,13 @@ func (c *call) findName(ctx context.Context, location model.Location, checkBucke
 	query.Origin.NamesChecked = skipsBucket
 	home := location.Directory.Home()
 	result, err := namespace.Lookup.Call(ctx, c.term.leader, home, query)
-	isAnswered := err == nil || status.Is(err, status.NotFound)
-	needsCheck := status.Is(err, status.Unlisted) || isAnswered && !skipsBucket && (checkBucket || c.Syncer.IsFeedStale())
-	if !needsCheck {
+	needsCheck := status.Is(err, status.Unlisted)
+	if !skipsBucket && (err == nil || status.Is(err, status.NotFound)) {
 		// A mount can open a file with the reply to any lookup.
-		if isAnswered && !skipsBucket && (err != nil || result.Reply.Snapshot.Stat.Kind != model.KindDirectory) {
-			c.Syncer.NoteOpen(location)
-		}
+		isDirectory := err == nil && result.Reply.Snapshot.Stat.Kind == model.KindDirectory
+		needsCheck = checkBucket || c.Syncer.IsFeedStale() || !isDirectory && !c.Syncer.NoteOpen(location)
+	}
+	if !needsCheck {
 		return result, err
 	}
 	if err := c.Syncer.CheckName(ctx, location); err != nil {

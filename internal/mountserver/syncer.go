@@ -19,8 +19,8 @@ type Syncer interface {
 	// PreparePage imports what a page of a listing lacks: the keys, or the attributes of their objects.
 	PreparePage(ctx context.Context, request *protocol.ReadDirectoryRequest) error
 	// NoteOpen schedules a rate-limited check of a name that is in use, which heals a lost event.
-	// It does not block.
-	NoteOpen(location model.Location)
+	// It does not block, and reports false if the caller must use CheckName instead.
+	NoteOpen(location model.Location) bool
 	// ImportSubtree returns once directory and all its descendants are listed.
 	ImportSubtree(ctx context.Context, directory model.InodeID) error
 	// AwaitExport returns once every change of file that preceded the call is in the bucket.

@@ -27,9 +27,12 @@ const (
 	scanPageLength = 256
 
 	// openedNameDelay is the time from the use of a name to its check. All uses meanwhile share it.
-	openedNameDelay       = 40 * time.Second
-	maxOpenedNameCount    = 500_000
-	openedNameConcurrency = 64
+	openedNameDelay = 40 * time.Second
+	// Above earlyOpenedNameCount names are checked before they are due. maxOpenedNameCount is small
+	// enough for a full queue to drain within the rest of 60 s.
+	earlyOpenedNameCount  = 30_000
+	maxOpenedNameCount    = 40_000
+	openedNameConcurrency = 256
 )
 
 // scanDirectories compares each listed directory of the shard with the bucket, over and over.
@@ -156,24 +159,26 @@ type openedName struct {
 }
 
 // NoteOpen schedules a check of a name that is in use, which heals a lost event. It does not block.
-func (s *Service) NoteOpen(location model.Location) {
+// It reports false if the checks are behind, and the caller must then check the name itself.
+func (s *Service) NoteOpen(location model.Location) bool {
 	names := &s.openedNames
 	names.mutex.Lock()
 	defer names.mutex.Unlock()
 	if _, isQueued := names.members[location]; isQueued || len(names.queue) >= maxOpenedNameCount {
-		return
+		return isQueued
 	}
 	if names.members == nil {
 		names.members = map[model.Location]struct{}{}
 	}
 	names.members[location] = struct{}{}
 	names.queue = append(names.queue, openedName{location, clock.Now() + openedNameDelay})
+	return true
 }
 
 func (n *openedNames) takeDueName() (location model.Location, isDue bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if len(n.queue) == 0 || n.queue[0].dueTime > clock.Now() {
+	if len(n.queue) == 0 || n.queue[0].dueTime > clock.Now() && len(n.queue) <= earlyOpenedNameCount {
 		return location, false
 	}
 	location, n.queue = n.queue[0].location, n.queue[1:]
@@ -188,8 +193,13 @@ func (s *Service) checkOpenedNames(ctx context.Context) {
 		for first, isDue := s.openedNames.takeDueName(); isDue; first, isDue = s.openedNames.takeDueName() {
 			workers.Go(func() error {
 				for location, isDue := first, true; isDue; location, isDue = s.openedNames.takeDueName() {
-					if engine.IgnoreStale(s.engine.CheckName(ctx, location)) != nil {
-						s.NoteOpen(location)
+					for engine.IgnoreStale(s.engine.CheckName(ctx, location)) != nil {
+						if clock.Sleep(ctx, time.Second) != nil {
+							return nil
+						}
+						if s.NoteOpen(location) {
+							break
+						}
 					}
 				}
 				return nil
