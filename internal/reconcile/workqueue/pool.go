@@ -32,14 +32,6 @@ func (p *Pool) Submit(job func()) {
 	p.startJobs()
 }
 
-// SetLimit changes how many jobs run at a time.
-func (p *Pool) SetLimit(limit int) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.limit = limit
-	p.startJobs()
-}
-
 // EstimateDelay returns how long a new job would wait, given the duration of recent jobs.
 func (p *Pool) EstimateDelay() time.Duration {
 	p.mutex.Lock()
