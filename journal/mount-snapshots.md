@@ -45,6 +45,9 @@ With a 2 s timeout the checker found three more:
 - A create that timed out but applied, and a new file whose upload failed, stayed on the mount without an object for as long as the lease lived.
   The mount now withdraws both in the background.
 
+A scratch file that stayed open for minutes after its unlink came back as a conflict copy, because the gateway had reclaimed the record of the unlink.
+The mount's periodic check of writable handles now learns of it in time.
+
 ## RELEASE arrives after close has returned
 
 FLUSH cannot tell the last close from any other, so `flock` locks and bare truncations end at RELEASE. On the same host, the request

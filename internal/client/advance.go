@@ -10,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/clock"
 	"duplexfs.dev/duplexfs/internal/model"
 	"duplexfs.dev/duplexfs/internal/protocol"
+	"duplexfs.dev/duplexfs/internal/status"
 )
 
 // RefreshInterval is how long a handle may miss what another host has appended.
@@ -88,7 +89,7 @@ func (h *Handle) fetchSnapshot(ctx context.Context, needsExtents bool) (*model.S
 	if err != nil && !isGone(err) {
 		return nil, err
 	}
-	if h.recordReply(request, reply) && !reply.HasExtents && !request.Content {
+	if h.recordReply(request, reply, err) && !reply.HasExtents && !request.Content {
 		return h.fetchSnapshot(ctx, true)
 	}
 	if reply == nil || !reply.HasExtents {
@@ -97,13 +98,16 @@ func (h *Handle) fetchSnapshot(ctx context.Context, needsExtents bool) (*model.S
 	return &reply.Snapshot, nil
 }
 
-// recordReply takes a nil reply for a file without a name. It reports whether reply extends h.
-func (h *Handle) recordReply(request *protocol.GetFileRequest, reply *protocol.FileReply) bool {
+// recordReply takes the result of request, where err says that the file has no name. It reports whether reply extends h.
+func (h *Handle) recordReply(request *protocol.GetFileRequest, reply *protocol.FileReply, err error) bool {
 	file := h.file
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
 	isOriginal := request.File.Inode == file.ref.Inode
-	if reply == nil {
+	if err != nil {
+		if status.GetDetail(err) == protocol.DetailUnlinked && request.File.Inode == h.getSaveTarget().Inode {
+			h.isDiscarded = true
+		}
 		file.isUnlinked, file.checkTime = file.isUnlinked || isOriginal, clock.Now()
 		return false
 	}

@@ -8,6 +8,8 @@ import (
 	"pgregory.net/rapid"
 
 	"duplexfs.dev/duplexfs/internal/model"
+	"duplexfs.dev/duplexfs/internal/protocol"
+	"duplexfs.dev/duplexfs/internal/status"
 )
 
 func newSnapshot(revision model.Revision, content string) model.Snapshot {
@@ -70,6 +72,15 @@ func TestDirtyHandleAdvancesUnlessItWouldHideNewerBytes(t *testing.T) {
 		handle.addWrite(model.Extent{Offset: offset, Length: 1, Data: []byte("X")}, false)
 		require.NoError(t, handle.advanceTo(new(newSnapshot(2, "bbaa")), true))
 		require.Equal(t, expected, string(renderExtents(handle.extents, handle.size)))
+	}
+}
+
+func TestOnlyAnUnlinkByAFileProgramDiscardsWrites(t *testing.T) {
+	for detail, isSaved := range map[uint64]bool{0: true, protocol.DetailUnlinked: false} {
+		handle := &Handle{client: &Client{}, file: &file{}, draft: newDraft(newSnapshot(1, "base"))}
+		handle.appendToSegment([]byte("scratch"), 0)
+		handle.recordReply(&protocol.GetFileRequest{}, nil, &status.Error{Code: status.NotFound, Detail: detail})
+		require.Equal(t, isSaved, handle.newSaveRequest(false) != nil)
 	}
 }
 

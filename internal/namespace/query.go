@@ -7,6 +7,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/machine"
 	"duplexfs.dev/duplexfs/internal/model"
 	"duplexfs.dev/duplexfs/internal/protocol"
+	"duplexfs.dev/duplexfs/internal/status"
 )
 
 func newContentResult(entry *Entry) *Result {
@@ -54,6 +55,9 @@ func getFile(view *machine.View, query *FileQuery) (*Result, error) {
 	file, err := resolveFile(view, &query.Origin, query.File)
 	if redirect := file.getRedirect(); err != nil || redirect != nil {
 		return redirect, err
+	}
+	if file.entry == nil && file.forward.Fate == FateUnlinked {
+		return nil, &status.Error{Code: status.NotFound, Message: "the file was unlinked", Detail: protocol.DetailUnlinked}
 	}
 	if file.entry == nil {
 		return nil, errNotFound

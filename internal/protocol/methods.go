@@ -37,6 +37,10 @@ var (
 	AwaitExport = rpc.NewMethod[GetFileRequest, wire.Empty](414, "mount.await_export")
 )
 
+// DetailUnlinked is the Detail of GetFile's status.NotFound if a file program removed the name. The
+// gateway forgets this after several Lease.PinInterval, so the host must stop saving the file.
+const DetailUnlinked = 1
+
 // Chunks. Both calls may go to any gateway.
 var (
 	// WriteChunk returns once the bytes are durable. A later save refers to them.

@@ -43,6 +43,7 @@ type Error struct {
 	Code    Code
 	Message string
 	// Detail is the leader's node id (or 0) for NotLeader, and the signal to wait for with Pending.
+	// A method may define it for other codes.
 	Detail uint64
 }
 
