@@ -43,9 +43,7 @@ mount_seaweedfs() {
   start_process weed server -dir="$directory" -ip="$ip" -ip.bind="$ip" -filer -filer.localSocket="$directory/filer.sock" \
     -master.port=$((port + 1)) -volume.port=$((port + 2)) -filer.port=$port \
     -master.telemetry=false -master.volumeSizeLimitMB=1024 -volume.max=32
-  # The first upload creates the volumes. Concurrent writes fail until then.
-  head -c 1M /dev/urandom >"$directory/first"
-  wait_until curl --noproxy '*' -fsS -F "file=@$directory/first" "http://$ip:$port/first"
+  wait_until curl --noproxy '*' -fsS "http://$ip:$port/"
   for mount in "${mounts[@]}"; do
     mkdir "$mount.cache"
     start_process weed mount -filer="$ip:$port" -dir="$mount" -cacheDir="$mount.cache" -localSocket="$mount.sock"
@@ -86,4 +84,6 @@ juicefs-redis)
   ;;
 esac
 for mount in "${mounts[@]}"; do wait_until mountpoint -q "$mount"; done
+# The first write through a SeaweedFS mount can fail.
+for mount in "${mounts[@]}"; do wait_until dd if=/dev/urandom of="$mount/warm-up-$RANDOM" bs=1M count=1 conv=fsync; done
 "$@" "${mounts[@]}"

@@ -1,0 +1,39 @@
+# Targets missed on one machine
+
+The figures are in `docs/performance.md`.
+
+## Claims: 0.2x instead of 1x
+
+1x on 32 cores allows 533 µs of CPU per file operation for everything. The system needs 1,470 at 0.2x. Tail latency passes
+its limit at about 20 busy cores. A system-wide `perf` profile at 0.15x, close to the baseline, as shares of each kind of process
+(they overlap):
+
+| Process | In the kernel | Largest parts |
+|---|---|---|
+| Gateway | 33% | Go scheduler 19%, applying commands 15%, TCP sends 10%, allocation 10%, import and export workers 9%, state reads 8% |
+| Store | 35% | HTTP connections 26%, Go scheduler 16%, allocation 10%, TCP sends 9%, applying commands 9% |
+| Mount | 50% | Go scheduler and epoll 25%, LOOKUP 22%, FUSE replies 12% |
+| Generator | 65% | FUSE requests 23%, S3 client 19%, Go scheduler 18% |
+
+The top two symbols in each are the kernel's wake-up and context switch. No function of the project exceeds 3% by itself. With
+400 mounts each one handles a request every few milliseconds, so nothing batches there, and its directory leases have usually expired.
+
+What was tried is in [node-runtime.md](node-runtime.md), [mount-cpu.md](mount-cpu.md), [store-cpu.md](store-cpu.md),
+[replication-cpu.md](replication-cpu.md), [read-leases.md](read-leases.md) and [head-or-trust-events.md](head-or-trust-events.md).
+The store, the mounts and the generator together already exceed the budget, so a free gateway would not reach 1x either.
+The largest step left in the gateway is to stop applying every import on three replicas, since the bucket can supply it again.
+
+Disk space is a second limit. Ten minutes at 1x add 330 GB to a versioned bucket with 3 replicas, and the machine had 79 GB
+free. The longest run at 0.2x took 3 minutes. The bad feed at 15,000 PUT/s for 10 minutes was not run for the same reason.
+
+## Small files: not twice the faster peer
+
+A create with `fsync` is two commits on three replicas, and its export, the store's three replicas and the returning event run
+on the same cores. The peers that come close write one copy. A repeated read asks the shard's leader at each open, as P4
+requires, while JuiceFS answers from the kernel's caches; [read-leases.md](read-leases.md) has that alternative.
+These phases were not profiled separately.
+
+## Rename of 3 million files: 246 s instead of 150 s
+
+The run used 1.23 ms of gateway CPU and 0.84 ms of store CPU per file, 26 cores in all. 150 s would need 1.3 ms together.
+[directory-move.md](directory-move.md) has the profile and the designs.
