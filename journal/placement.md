@@ -41,3 +41,10 @@ and the node can still come back. Locking it out first would have turned an outa
 100 gateways and 400 mounts first used 1.69 + 0.17 cores while idle. A trace showed that nearly every wake-up was a Raft heartbeat, with a second
 goroutine to write it. With `Stream.TryWrite`, which sends from the Raft loop, `bench idle` measured 1.27 + 0.10 cores. Each is one 20 s run, and other
 changes landed between them. Consecutive placement keeps each node to 8 Raft peers; a cluster that grew node by node, or that has zones, has more.
+
+## A shard that stayed without a leader
+
+`TestCrashesDuringRebalancingLoseNothing` once hung in `node remove`. One shard's leader had been killed just after it removed a member, and that member deleted
+its replica 2 s later. The explanation that fits the logs: the member did not know of its removal, won the election, and was then told to delete its replica. Its followers
+kept their promise not to vote, because any frame from its node renews that promise. `TestFollowersAbandonDeletedLeaderOnLiveNode` reproduces that end state.
+A follower now asks a leader that is not a member whether it still leads at each tick, and any leader every 5 s.

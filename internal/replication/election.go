@@ -15,6 +15,8 @@ const (
 	electionJitter     = 150 * time.Millisecond
 	electionRetryDelay = 150 * time.Millisecond
 	maxElectionBackoff = 4
+	// leaderCheckTicks is the period at which a follower asks whether its leader still leads.
+	leaderCheckTicks = 50
 )
 
 // support is a follower's promise not to vote while the node of its leader keeps sending frames.
@@ -80,7 +82,8 @@ func (r *replica) tickFollower() {
 		remote.peer.requireContact(memberPingInterval)
 	}
 	if r.support.isActive() {
-		if r.support.incarnation != r.support.peer.incarnation {
+		// Support follows the leader's node, so it would outlast a replica that was deleted while it led.
+		if r.support.incarnation != r.support.peer.incarnation || r.findRemote(r.support.leader) == nil || host.tickCount%leaderCheckTicks == 0 {
 			r.checkLeader()
 		}
 		return
