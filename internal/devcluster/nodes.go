@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"strconv"
 	"strings"
 
@@ -127,6 +128,7 @@ func (c *Cluster) defineGateways() (err error) {
 		}
 		gateway.Args = append(gateway.Args, "--http-listen", gateway.HTTPAddress, "--s3-endpoint", c.Info.S3Endpoint,
 			"--region", c.Info.Region, "--bucket", c.Info.Bucket, "--prefix="+c.Info.Prefix, "--queue-url="+c.Info.QueueURL)
+		gateway.Args = append(gateway.Args, "--default-uid", strconv.Itoa(os.Getuid()), "--default-gid", strconv.Itoa(os.Getgid()))
 		gateway.Args = append(gateway.Args, c.Config.GatewayArgs...)
 	}
 	c.Info.AdminTLSDirectory = c.joinPath("tls", "admin")

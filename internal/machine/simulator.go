@@ -13,9 +13,10 @@ import (
 type Simulator struct {
 	// States is indexed by ShardID.
 	States []*kv.Memory
-	// Term and Time are passed to each command; a test may change them.
-	Term uint64
-	Time int64
+	// Term, Time and Uptime are passed to each command; a test may change them.
+	Term   uint64
+	Time   int64
+	Uptime int64
 	// Events holds every emitted event until the test clears it.
 	Events []any
 
@@ -66,7 +67,7 @@ func (s *Simulator) Call(_ context.Context, shard ShardID, id OperationID, reque
 // Update runs apply as one log entry of shard.
 func (s *Simulator) Update(shard ShardID, apply func(*Txn)) {
 	s.index++
-	txn := s.registry.NewTxn(s.States[shard], LogPosition{shard, s.ShardCount(), s.Term, s.index, s.Time})
+	txn := s.registry.NewTxn(s.States[shard], LogPosition{shard, s.ShardCount(), s.Term, s.index, s.Time, s.Uptime})
 	apply(txn)
 	s.Events = append(s.Events, txn.Events...)
 }

@@ -25,6 +25,8 @@ type LogPosition struct {
 	Index uint64
 	// Time is the proposer's wall clock in Unix nanoseconds. It can jump in either direction.
 	Time int64
+	// Uptime is the proposer's boot clock in nanoseconds. It is comparable only within one Term.
+	Uptime int64
 }
 
 // Signal names a condition that an operation waits for. Collisions only cause spurious retries.

@@ -171,8 +171,8 @@ type Move struct {
 	Locks   *LockSet
 	// Ancestor is the next directory that the cycle check visits.
 	Ancestor model.InodeID
-	// StartTime is the source shard's time when the rename began.
-	StartTime int64
+	// Departure is the stamp of the command that began the rename.
+	Departure *Stamp
 }
 
 // MoveDecision returns the result of a rename to its source shard.

@@ -666,7 +666,15 @@ func (z *Move) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Ancestor")
 		return
 	}
-	o = msgp.AppendInt64(o, z.StartTime)
+	if z.Departure == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Departure.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Departure")
+			return
+		}
+	}
 	return
 }
 
@@ -748,10 +756,21 @@ func (z *Move) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.StartTime, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "StartTime")
-			return
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Departure = nil
+		} else {
+			if z.Departure == nil {
+				z.Departure = new(Stamp)
+			}
+			bts, err = z.Departure.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Departure")
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -776,7 +795,12 @@ func (z *Move) Msgsize() (s int) {
 	} else {
 		s += z.Locks.Msgsize()
 	}
-	s += z.Ancestor.Msgsize() + msgp.Int64Size
+	s += z.Ancestor.Msgsize()
+	if z.Departure == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Departure.Msgsize()
+	}
 	return
 }
 

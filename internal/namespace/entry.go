@@ -168,7 +168,3 @@ var (
 	errNotDirectory = status.Errorf(status.NotDirectory, "the entry is not a directory")
 	errNotEmpty     = status.Errorf(status.NotEmpty, "the directory is not empty")
 )
-
-func makeStamp(txn *machine.Txn) *Stamp {
-	return &Stamp{Shard: txn.Shard, Index: txn.Index, Time: txn.Time}
-}

@@ -61,13 +61,15 @@ type Entry struct {
 	isIndexedProvisional bool
 }
 
-// Stamp orders two commands: exactly on one shard, and by wall clock across shards.
+// Stamp orders two commands: exactly on one shard, and by age across shards.
 type Stamp struct {
 	Shard machine.ShardID
 	Index uint64
 	Time  int64
 	// Generation is that of the forwarding records. Only Entry.Created has it.
 	Generation uint64
+	Term       uint64
+	Uptime     int64
 }
 
 // WrittenRange is a range that a lock holder's save changed.

@@ -36,7 +36,7 @@ func beginRename(txn *machine.Txn, command *RenameCommand) (*Result, error) {
 	if result := requirePreparation(&command.Origin, entry); result != nil {
 		return result, nil
 	}
-	move := &Move{Command: *command, Entry: *entry, Locks: getLocks(txn, entry.Stat.Inode), Ancestor: request.Target.Directory, StartTime: txn.Time}
+	move := &Move{Command: *command, Entry: *entry, Locks: getLocks(txn, entry.Stat.Inode), Ancestor: request.Target.Directory, Departure: makeStamp(txn)}
 	if entry.Created != nil && hasAged(txn, entry) {
 		move.Entry.Creator = 0
 	}
@@ -68,7 +68,7 @@ func receiveMove(txn *machine.Txn, move *Move) {
 		installMove(txn, directory, move)
 	case target.isDirectory():
 		beginRemoval(txn, target, &Removal{Move: move})
-	case losesToImport(move, target, txn.Time):
+	case losesToImport(move, target, makeStamp(txn)):
 		move.Command.Request.Target = chooseConflictLocation(txn, directory, target.location.Name, move.Entry.Stat.Inode, move.Command.Origin.Host)
 		installConflictingMove(txn, directory, move, target.location.Name)
 	default:
@@ -101,18 +101,11 @@ func checkMoveTarget(txn *machine.Txn, move *Move) (*Directory, *Entry, error) {
 
 // losesToImport reports whether move would replace an object that was imported after the creation
 // of the temporary file that it renames.
-func losesToImport(move *Move, target *Entry, now int64) bool {
+func losesToImport(move *Move, target *Entry, arrival *Stamp) bool {
 	source := &move.Entry
 	holdsImport := target.Imported != nil && target.Stat.Revision == target.Stat.ImportRevision
-	if source.Creator != move.Command.Request.ID.Epoch || !holdsImport {
-		return false
-	}
-	if target.Imported.Shard == source.Created.Shard {
-		return target.Imported.Index >= source.Created.Index
-	}
-	// Each age is measured on one shard's clock, so skew between the two cancels out. The times
-	// themselves cover an import that followed the creation by less than the move's transit.
-	return target.Imported.Time >= source.Created.Time || now-target.Imported.Time <= move.StartTime-source.Created.Time
+	return source.Creator == move.Command.Request.ID.Epoch && holdsImport &&
+		!isImportOlder(target.Imported, source.Created, move.Departure, arrival)
 }
 
 func installMove(txn *machine.Txn, directory *Directory, move *Move) {

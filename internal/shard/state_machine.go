@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/clock"
 	"duplexfs.dev/duplexfs/internal/disk"
 	"duplexfs.dev/duplexfs/internal/kv"
 	"duplexfs.dev/duplexfs/internal/machine"
@@ -13,10 +14,10 @@ import (
 )
 
 // A command in the log is, big-endian: the format version (1 byte), the operation id (2), the shard
-// count (2), the proposer's time (8) and the encoded request.
+// count (2), the proposer's wall clock (8) and boot clock (8), and the encoded request.
 const (
 	commandVersion     = 1
-	commandHeaderBytes = 13
+	commandHeaderBytes = 21
 )
 
 func encodeCommand(id machine.OperationID, shardCount int, request wire.Message) []byte {
@@ -24,6 +25,7 @@ func encodeCommand(id machine.OperationID, shardCount int, request wire.Message)
 	command = binary.BigEndian.AppendUint16(command, uint16(id))
 	command = binary.BigEndian.AppendUint16(command, uint16(shardCount))
 	command = binary.BigEndian.AppendUint64(command, uint64(time.Now().UnixNano()))
+	command = binary.BigEndian.AppendUint64(command, uint64(clock.Now()))
 	return wire.Append(command, request)
 }
 
@@ -48,6 +50,7 @@ func (m *stateMachine) Apply(state kv.Txn, position replication.Position, comman
 		Term:       position.Term,
 		Index:      position.Index,
 		Time:       int64(binary.BigEndian.Uint64(command[5:])),
+		Uptime:     int64(binary.BigEndian.Uint64(command[13:])),
 	})}
 	result.response, result.err = result.txn.Apply(id, command[commandHeaderBytes:])
 	return result
