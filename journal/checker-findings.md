@@ -27,6 +27,8 @@ defect that they found, and each mistake of the checker itself.
 | P4 | On strict mounts, a GET returned an older version than a locked read had | seed 3166 with `--strict` | A handle that advanced at a lock did not wait for the export. |
 | P6 | A conflict copy landed in the root of the mount, outside its directory's permissions | `TestConflictCopyStaysInDirectoryThatObjectDeleteEmptied` | An API delete had removed the implicit directory. |
 | P6 | A temporary file could replace a racing PUT without a copy | review of the caveats | Two wall-clock comparisons decided the race. |
+| P6 | A temporary file from another directory replaced a racing PUT, without a copy | seeds 20086 and 30092 | The first fix cancelled constant skew, but not a clock that jumps back around the import. Ages now use the leader's boot clock, unless the leader has changed. |
+| P6 | The same, without a clock fault | seed 30024; `TestTemporaryFileLosesToPutAfterItsHostWasFenced` | A file counted as temporary only under the lease that created it, and that lease expired before the rename. |
 | leak | An open file that was unlinked minutes before its close reached the bucket as a conflict copy | a one-off test that kept handles open for 17 minutes | Once the forwarding record was reclaimed, an unlink looked like an API delete. |
 | availability | Panic in an election after power loss | seeds 2, 12 | The log returned no entries while replay lagged. |
 | availability | A restarting gateway exited with "the store does not enforce If-Match" | 3 of 112 seeds | The probe took an injected 409 for a verdict on the condition. |
