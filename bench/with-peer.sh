@@ -3,7 +3,7 @@
 #
 #   bench/with-peer.sh seaweedfs|juicefs-etcd|juicefs-redis ./duplexfs bench small-files
 #
-# The peer's programs must be on PATH. Each uses its default settings, with telemetry off.
+# The peer's programs must be on PATH. Telemetry is off, and Redis syncs every write.
 set -euo pipefail
 peer=${1:?usage: with-peer.sh seaweedfs|juicefs-etcd|juicefs-redis COMMAND...}
 shift

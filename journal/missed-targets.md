@@ -37,3 +37,11 @@ These phases were not profiled separately.
 
 The run used 1.23 ms of gateway CPU and 0.84 ms of store CPU per file, 26 cores in all. 150 s would need 1.3 ms together.
 [directory-move.md](directory-move.md) has the profile and the designs.
+
+## Runs that gave no figures
+
+SeaweedFS failed its first write in all three side-by-side rounds, because `bench/with-peer.sh` did not yet warm it up through a mount.
+
+A last comparison of `ce8348e` with the baseline was discarded. The VM's cores waited for their host about as long as they ran, or
+longer, and the claims runs of both commits timed out. The phases that finished gave 21,000 to 24,700 imports/s, 3,700 to 5,600
+exports/s, 680 to 1,370 creates/s (baseline 1,530), 2,300 to 2,500 entries/s for `ls -l`, and 550 to 620 lock handovers/s.
