@@ -74,6 +74,15 @@ func TestPutBetweenTemporaryFileAndRenameKeepsBothBodies(t *testing.T) {
 	f.waitForTree(tree{"imported": "object", "imported.conflict": "file", "pending": "object", "pending.conflict": "file"})
 }
 
+// Another host stands for the same host after its lease has expired.
+func TestTemporaryFileRenamedUnderAnotherLeaseKeepsBothBodies(t *testing.T) {
+	f := useSharedCluster(t)
+	f.hosts[0].writeFile("scan.tmp", "file")
+	f.importObject("scan", "object")
+	require.NoError(t, f.hosts[1].Rename("scan.tmp", "scan"))
+	f.waitForTree(tree{"scan": "object", "scan.conflict": "file"})
+}
+
 func TestDeleteAgainstUnexportedSaveLeavesOnlyConflictCopy(t *testing.T) {
 	f := useSharedCluster(t)
 	f.importObject("scan.pdf", "base")

@@ -104,7 +104,7 @@ func checkMoveTarget(txn *machine.Txn, move *Move) (*Directory, *Entry, error) {
 func losesToImport(move *Move, target *Entry, arrival *Stamp) bool {
 	source := &move.Entry
 	holdsImport := target.Imported != nil && target.Stat.Revision == target.Stat.ImportRevision
-	return source.Creator == move.Command.Request.ID.Epoch && holdsImport &&
+	return source.Creator != 0 && holdsImport &&
 		!isImportOlder(target.Imported, source.Created, move.Departure, arrival)
 }
 
