@@ -293,10 +293,10 @@ func (s *scheduler) dispatchTask(t *task) {
 		return
 	case t.isInteractive:
 		pool = s.service.interactivePool
+	case t.needsExport && t.markTime != 0: // a save must not wait behind an import backlog
+		pool = s.service.exportPool
 	case !t.hints.IsEmpty() || len(t.waiters) > 0:
 		pool = s.service.importPool
-	case t.needsExport && t.markTime != 0:
-		pool = s.service.exportPool
 	case t.needsExport:
 		pool = s.service.movePool
 	default:

@@ -113,6 +113,7 @@ func New(config Config, dependencies Dependencies) *Service {
 		auditedVersions: otter.Must(&otter.Options[uint64, struct{}]{MaximumSize: 100_000}),
 	}
 	s.engine.ImportKeys = s.importKeys
+	s.engine.EnableAuditCache()
 	s.health.initialize()
 	for id := range machine.ShardID(node.ShardCount() + 1) {
 		s.eventBatchers = append(s.eventBatchers, s.newEventBatcher(id))

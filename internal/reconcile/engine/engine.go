@@ -65,6 +65,8 @@ type Engine struct {
 	GenerateNonce func() uint64
 	// CoveredPrefixes, if not nil, remembers prefixes whose events are imported, and whether they are listed.
 	CoveredPrefixes *otter.Cache[string, bool]
+
+	exportMetadata *otter.Cache[versionKey, exportMetadata]
 	// TrustsEvents uses Hints.Trusted, and leaves the tombstones that make that safe.
 	TrustsEvents bool
 	// IsSequential keeps every request on the calling goroutine, for deterministic simulation.

@@ -115,6 +115,7 @@ func (e *Engine) auditVersions(ctx context.Context, state keyState, announced []
 	}
 	auditCount.Inc()
 	history, err := e.readHistory(ctx, state.Name, suspects...)
+	e.prefetchExportMetadata(ctx, state.Name, history, suspects)
 	for index := 1; err == nil && index < len(history); index++ {
 		above, suspect := history[index-1], history[index]
 		if !slices.Contains(suspects, suspect.ID) {
@@ -136,16 +137,15 @@ func (e *Engine) isBuriedBy(ctx context.Context, state keyState, above historyIt
 	if above.isMarker {
 		return state.Record.History.FindBurial(above.ID, suspect) != nil, nil
 	}
-	object, err := e.headObject(ctx, state.Name, above.ID)
-	id, replaced := parseExportMetadata(object)
-	if id == "" || replaced == suspect {
+	export, err := e.getExportMetadata(ctx, state.Name, above.ID)
+	if export.id == "" || export.replaced == suspect {
 		return false, err
 	}
-	history, err := e.readHistory(ctx, state.Name, replaced)
+	history, err := e.readHistory(ctx, state.Name, export.replaced)
 	if err != nil {
 		return false, err
 	}
-	original, err := e.findExport(ctx, state.Name, history, id, above.Size)
+	original, err := e.findExport(ctx, state.Name, history, export.id, above.Size)
 	return original.ID == above.ID, err
 }
 
