@@ -99,3 +99,17 @@ func TestSharedLockOfKilledHostExpires(t *testing.T) {
 		require.NoError(t, f.hosts[1].openFile(string(kind), os.O_RDWR).Lock(fileagent.Lock{Kind: kind}))
 	}
 }
+
+func TestTemporaryFileLosesToPutAfterItsHostWasFenced(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{})
+	f.hosts[0].writeFile("scan.tmp", "file")
+	f.hosts[0].writeFile("lock", "base")
+	require.NoError(t, f.startProcess(0).openFile("lock", os.O_RDWR).Lock(exclusiveFlock))
+	f.importObject("scan.pdf", "object")
+
+	f.cluster.Hosts[0].Pause()
+	require.NoError(t, f.hosts[1].openFile("lock", os.O_RDWR).Lock(exclusiveFlock)) // Granted once the lease has expired.
+	f.cluster.Hosts[0].Resume()
+	f.waitUntil(func() error { return f.hosts[0].Rename("scan.tmp", "scan.pdf") })
+	f.waitForTree(tree{"lock": "base", "scan.pdf": "object", "scan.conflict.pdf": "file"})
+}
