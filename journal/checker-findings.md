@@ -68,3 +68,8 @@ lag. The probe now runs first, only differing paths are polled, and the passing 
 | Test | Change | Verdict |
 |---|---|---|
 | `verifyReplicas` in `internal/replication` | It counted replicas before a removed one was deleted. It now waits for the deletion. | At least as strict about data: each target node, not any three nodes, must have every acknowledged record and no refused one. An empty replica left on another node would pass. |
+
+## After the two temporary-file fixes
+
+The campaign of 252 seeds had 3 violations of P6. With both fixes, at `afaa87b`, the 200 new seeds from 50000 had none, in 2,897,463
+operations. At the earlier rate, 200 seeds would pass by chance about one time in ten, so the regression tests are the stronger evidence.
