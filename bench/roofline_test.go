@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"duplexfs.dev/duplexfs/internal/simdata"
+	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
 )
 
 func readCPUNanoseconds(b *testing.B) int64 {

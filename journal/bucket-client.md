@@ -7,7 +7,7 @@ hides: one attempt per write, a signature that expires, and knowing whether a re
 
 ## CPU per request
 
-`go test -run '^$' -bench . -cpu 1 -count 3 ./internal/bucket`, on a shared 32-core VM. The request figures include a
+`go test -run '^$' -bench . -cpu 1 -count 3 ./internal/gateway/bucket`, on a shared 32-core VM. The request figures include a
 minimal server in the same process, which was 37% of the profile of this client's HEAD.
 
 | | AWS SDK, `encoding/xml` | This client |

@@ -67,7 +67,7 @@ lag. The probe now runs first, only differing paths are polled, and the passing 
 
 | Test | Change | Verdict |
 |---|---|---|
-| `verifyReplicas` in `internal/replication` | It counted replicas before a removed one was deleted. It now waits for the deletion. | At least as strict about data: each target node, not any three nodes, must have every acknowledged record and no refused one. An empty replica left on another node would pass. |
+| `verifyReplicas` in `internal/cluster/replication` | It counted replicas before a removed one was deleted. It now waits for the deletion. | At least as strict about data: each target node, not any three nodes, must have every acknowledged record and no refused one. An empty replica left on another node would pass. |
 
 ## After the two temporary-file fixes
 

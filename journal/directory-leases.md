@@ -13,5 +13,5 @@ several directory lookups. A longer lease would let a paused host delay a rename
 Only the chosen design was built; the table is arithmetic. Its cost is that the leader does not know exactly who has cached what.
 A 2 KiB filter per holder and shard keeps `rm -r` on one host from calling all 400.
 
-Two races needed explicit handling, and each has a test in `internal/dirlease`: a recall that overtakes the reply which it revokes,
+Two races needed explicit handling, and each has a test in `internal/api/dirlease`: a recall that overtakes the reply which it revokes,
 and a rename that completes between the leader's read and its grant.

@@ -16,7 +16,7 @@ average 70 to 80). Two runs.
 | Ordinary system calls, 1 processor | 453, 462 | 24, 21 |
 | Raw system calls on `/dev/fuse`, 32 processors | 489, 472 | 37, 35 |
 | Raw system calls, 1 processor | 296, 290 | 24, 21 |
-| **Raw system calls, processors follow the load** (`internal/governor`) | 309, 294 | 26, 21 |
+| **Raw system calls, processors follow the load** (`internal/platform/governor`) | 309, 294 | 26, 21 |
 
 A fixed single processor caps a busy mount: 32,000 cached reads by 16 processes took 3.6 s, against 2.5 s with two
 processors and 2.9 to 3.2 s with the governor. TLS for large files needs several.

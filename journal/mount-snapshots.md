@@ -34,7 +34,7 @@ The price of the page cache was correctness work. All four were found by the che
 - **Early end of file on growing logs.** The first version invalidated a node's attributes at each change. The kernel discards any
   reply that is in flight during an invalidation, including the GETATTR that carries the new size.
 - **Zeros at the end of a log.** The size grew while the page with the old end was still cached.
-  Both are fixed by the three rules in `internal/fusefs/size.go`. An empty NOTIFY_STORE does not raise the size; it takes one byte.
+  Both are fixed by the three rules in `internal/mount/fusefs/size.go`. An empty NOTIFY_STORE does not raise the size; it takes one byte.
 - **An old revision after another handle closed.** The release reset the node's revision, which is the lower bound of the next open.
 - **`ENOENT` for a name that is constantly replaced.** The retried open lost the race again. Its lookup now keeps the content.
 

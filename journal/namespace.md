@@ -1,6 +1,6 @@
 # Namespace: operations across shards, retries and fencing
 
-These choices were made by reasoning and checked by property tests (`internal/namespace`). The rejected options were not built.
+These choices were made by reasoning and checked by property tests (`internal/gateway/state/namespace`). The rejected options were not built.
 
 ## Operations that span shards
 

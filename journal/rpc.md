@@ -12,7 +12,7 @@ All three use mutual TLS 1.3 and the same MessagePack codec.
 
 - **gRPC unary**, with static flow-control windows so that no bandwidth probe is sent.
 - **gRPC stream**: one bidirectional stream per connection, with call ids on top.
-- **Frames** (`internal/rpc`): a 12-byte header. The caller encrypts and writes from its own goroutine.
+- **Frames** (`internal/platform/rpc`): a 12-byte header. The caller encrypts and writes from its own goroutine.
   Frames that arrive during a write share the next one. A write that would block moves to a goroutine.
 
 The benchmark is `bench/rpccompare` in commit `b32b0bb`: an echo between real processes, every response

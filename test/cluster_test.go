@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"duplexfs.dev/duplexfs/internal/devcluster"
-	"duplexfs.dev/duplexfs/internal/devcluster/devclustertest"
-	"duplexfs.dev/duplexfs/internal/verify/fileagent"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
 // longLease keeps a loaded machine from fencing a host in tests that are not about fencing.

@@ -132,7 +132,7 @@ func TestUploadThatSpansAnExportKeepsBothBodies(t *testing.T) {
 	f.waitForTree(tree{"scan.pdf": "file", "scan.conflict.pdf": "upload"})
 }
 
-// waitForRestoredVersion waits for scan.pdf, which a delete of the gateway has buried. If a failover
+// waitForRestoredVersion waits for scan.pdf, which a delete of the gateway has shadowed. If a failover
 // or a timeout hid the reply to that delete, the documented outcome is a conflict copy instead.
 func (f *fixture) waitForRestoredVersion(body string) {
 	f.waitUntil(func() error {

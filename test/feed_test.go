@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"duplexfs.dev/duplexfs/internal/devcluster"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
-	"duplexfs.dev/duplexfs/internal/verify/check"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/verify/check"
 )
 
 // changeObjectsUnderFeedFault returns the state of the bucket after an overwrite, a delete and two new keys.

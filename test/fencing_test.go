@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"duplexfs.dev/duplexfs/internal/devcluster"
-	"duplexfs.dev/duplexfs/internal/verify/fileagent"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
 func TestPausedLockHolderIsFenced(t *testing.T) {

@@ -18,11 +18,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"duplexfs.dev/duplexfs/internal/devcluster"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
-	"duplexfs.dev/duplexfs/internal/verify/fileagent"
-	"duplexfs.dev/duplexfs/internal/verify/payload"
-	"duplexfs.dev/duplexfs/internal/verify/s3client"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
+	"duplexfs.dev/duplexfs/internal/testing/verify/payload"
+	"duplexfs.dev/duplexfs/internal/testing/verify/s3client"
 )
 
 const (

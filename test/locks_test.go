@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"duplexfs.dev/duplexfs/internal/verify/fileagent"
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
 var (

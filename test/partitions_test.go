@@ -10,10 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"duplexfs.dev/duplexfs/internal/devcluster"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
-	"duplexfs.dev/duplexfs/internal/verify/check"
-	"duplexfs.dev/duplexfs/internal/verify/fileagent"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/verify/check"
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
 // addHostWithShortTimeout returns a process whose calls fail after 2 s instead of blocking. On a

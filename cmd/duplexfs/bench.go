@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"duplexfs.dev/duplexfs/internal/bench"
-	"duplexfs.dev/duplexfs/internal/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/bench"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
 var benchCommand = &cobra.Command{

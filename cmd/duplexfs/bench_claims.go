@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"duplexfs.dev/duplexfs/internal/bench/claims"
-	"duplexfs.dev/duplexfs/internal/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/bench/claims"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
 const defaultClaimsDocuments = 1_000_000

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"duplexfs.dev/duplexfs/internal/bench/claims"
-	"duplexfs.dev/duplexfs/internal/bench/scenario"
-	"duplexfs.dev/duplexfs/internal/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/bench/claims"
+	"duplexfs.dev/duplexfs/internal/testing/bench/scenario"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
 func init() {

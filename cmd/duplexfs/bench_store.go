@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"duplexfs.dev/duplexfs/internal/bench/store"
-	"duplexfs.dev/duplexfs/internal/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/bench/store"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
 func init() {

@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
-	"duplexfs.dev/duplexfs/internal/enrollment"
-	"duplexfs.dev/duplexfs/internal/machine"
-	"duplexfs.dev/duplexfs/internal/pki"
-	"duplexfs.dev/duplexfs/internal/progress"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/platform/progress"
+	"duplexfs.dev/duplexfs/internal/security/enrollment"
 )
 
 func init() {
@@ -71,7 +71,7 @@ func revokeCertificate(ctx context.Context, call systemCall, isSerial bool) erro
 		}
 		request = &enrollment.RevokeRequest{Serial: serial.Text(16)}
 	}
-	revoked, err := enrollment.Revoke.Call(ctx, call.client, machine.SystemShard, request)
+	revoked, err := enrollment.Revoke.Call(ctx, call.client, statemachine.SystemShard, request)
 	if err != nil {
 		return err
 	}

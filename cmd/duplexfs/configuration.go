@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"duplexfs.dev/duplexfs/internal/config"
+	"duplexfs.dev/duplexfs/internal/platform/config"
 )
 
 var (

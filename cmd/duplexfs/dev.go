@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"duplexfs.dev/duplexfs/internal/devcluster"
-	"duplexfs.dev/duplexfs/internal/simdata"
+	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
 // devClusterFlags describes a local cluster, for `dev` and for benchmarks that start their own.

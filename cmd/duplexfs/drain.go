@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"duplexfs.dev/duplexfs/internal/admin"
-	"duplexfs.dev/duplexfs/internal/progress"
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
+	"duplexfs.dev/duplexfs/internal/platform/progress"
 )
 
 func init() {

@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"duplexfs.dev/duplexfs/internal/gateway"
-	"duplexfs.dev/duplexfs/internal/governor"
+	"duplexfs.dev/duplexfs/internal/platform/governor"
 )
 
 func init() {

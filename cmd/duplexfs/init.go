@@ -8,10 +8,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"duplexfs.dev/duplexfs/internal/bucket"
-	"duplexfs.dev/duplexfs/internal/config"
-	"duplexfs.dev/duplexfs/internal/setup"
-	"duplexfs.dev/duplexfs/internal/shard"
+	"duplexfs.dev/duplexfs/internal/cluster/shard"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/platform/config"
+	"duplexfs.dev/duplexfs/internal/security/bootstrap"
 )
 
 func init() {
@@ -26,11 +26,11 @@ func init() {
 			"    --queue-url https://sqs.us-east-1.amazonaws.com/111122223333/claims-events",
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			return options.printResult(setup.InitializeCluster(options.buildOptions(), shardCount, replicaCount))
+			return options.printResult(bootstrap.InitializeCluster(options.buildOptions(), shardCount, replicaCount))
 		},
 	}
 	options.addFlags(command)
-	command.Flags().IntVar(&shardCount, "shards", setup.DefaultShardCount, "shard count, fixed for the life of the cluster; at least twice the most gateways that you expect")
+	command.Flags().IntVar(&shardCount, "shards", bootstrap.DefaultShardCount, "shard count, fixed for the life of the cluster; at least twice the most gateways that you expect")
 	command.Flags().IntVar(&replicaCount, "replicas", shard.DefaultReplicaCount, "replicas of each shard, given enough gateways")
 	rootCommand.AddCommand(command)
 }
@@ -52,12 +52,12 @@ func (o *setupOptions) addFlags(command *cobra.Command) {
 	bucket.AddFlags(&o.gatewayFlags, &bucket.Config{})
 	flags := command.Flags()
 	flags.AddFlagSet(&o.gatewayFlags)
-	flags.StringVar(&o.directory, "dir", "", "`directory` for tls/ and data/ (default: "+setup.DefaultGatewayDirectory+" on a gateway, otherwise that of --config)")
+	flags.StringVar(&o.directory, "dir", "", "`directory` for tls/ and data/ (default: "+bootstrap.DefaultGatewayDirectory+" on a gateway, otherwise that of --config)")
 	flags.BoolVar(&o.output.printsJSON, "json", false, "print JSON")
 }
 
-func (o *setupOptions) buildOptions() setup.Options {
-	options := setup.Options{ConfigPath: cmp.Or(getConfigurationPath(), config.DefaultPath), Directory: o.directory, Gateway: map[string]string{}}
+func (o *setupOptions) buildOptions() bootstrap.Options {
+	options := bootstrap.Options{ConfigPath: cmp.Or(getConfigurationPath(), config.DefaultPath), Directory: o.directory, Gateway: map[string]string{}}
 	o.gatewayFlags.VisitAll(func(flag *pflag.Flag) {
 		if flag.Changed {
 			options.Gateway[flag.Name] = flag.Value.String()
@@ -66,7 +66,7 @@ func (o *setupOptions) buildOptions() setup.Options {
 	return options
 }
 
-func (o *setupOptions) printResult(result *setup.Result, err error) error {
+func (o *setupOptions) printResult(result *bootstrap.Result, err error) error {
 	if err != nil {
 		return err
 	}

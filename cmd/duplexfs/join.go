@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"duplexfs.dev/duplexfs/internal/enrollment"
-	"duplexfs.dev/duplexfs/internal/setup"
+	"duplexfs.dev/duplexfs/internal/security/bootstrap"
+	"duplexfs.dev/duplexfs/internal/security/enrollment"
 )
 
 const tokenVariable = "DUPLEXFS_TOKEN"
@@ -35,7 +35,7 @@ func init() {
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), operationTimeout)
 			defer cancel()
-			return options.printResult(setup.JoinCluster(ctx, options.buildOptions(), strings.Split(arguments[0], ","), token, name))
+			return options.printResult(bootstrap.JoinCluster(ctx, options.buildOptions(), strings.Split(arguments[0], ","), token, name))
 		},
 	}
 	options.addFlags(command)

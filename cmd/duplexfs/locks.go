@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"duplexfs.dev/duplexfs/internal/admin"
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
 )
 
 func init() {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"duplexfs.dev/duplexfs/internal/fstab"
-	"duplexfs.dev/duplexfs/internal/verify/fileagent"
+	"duplexfs.dev/duplexfs/internal/mount/fstab"
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
 // rootCommand is extended by the init function of each file in this package.

@@ -10,16 +10,16 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"duplexfs.dev/duplexfs/internal/client"
-	"duplexfs.dev/duplexfs/internal/cluster"
-	"duplexfs.dev/duplexfs/internal/config"
-	"duplexfs.dev/duplexfs/internal/debugserver"
-	"duplexfs.dev/duplexfs/internal/enrollment"
-	"duplexfs.dev/duplexfs/internal/fstab"
-	"duplexfs.dev/duplexfs/internal/fusedev"
-	"duplexfs.dev/duplexfs/internal/fusefs"
-	"duplexfs.dev/duplexfs/internal/pki"
-	"duplexfs.dev/duplexfs/internal/rpc"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/mount/client"
+	"duplexfs.dev/duplexfs/internal/mount/fstab"
+	"duplexfs.dev/duplexfs/internal/mount/fusedev"
+	"duplexfs.dev/duplexfs/internal/mount/fusefs"
+	"duplexfs.dev/duplexfs/internal/platform/config"
+	"duplexfs.dev/duplexfs/internal/platform/debugserver"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/security/enrollment"
 )
 
 type mountFlags struct {
@@ -98,7 +98,7 @@ func runMount(ctx context.Context, directory string, options *mountFlags) error 
 		return err
 	}
 	defer stopDebugServer()
-	router := cluster.NewRouter(options.gateways, credentials, mux)
+	router := membership.NewRouter(options.gateways, credentials, mux)
 	defer router.Close()
 	options.client.Strict = options.consistency == "strict"
 	host, err := client.Connect(ctx, router, mux, options.client)

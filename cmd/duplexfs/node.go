@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"duplexfs.dev/duplexfs/internal/cluster"
-	"duplexfs.dev/duplexfs/internal/machine"
-	"duplexfs.dev/duplexfs/internal/progress"
-	"duplexfs.dev/duplexfs/internal/shard"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/shard"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/progress"
 )
 
 func init() {
@@ -27,8 +27,8 @@ func init() {
 	addSystemCommand(group, noTimeout, newNodeAction(shard.Client.DrainNode), &cobra.Command{
 		Use: "drain ID", Short: "Move all data off a gateway", Example: "  duplexfs node drain 4", Args: cobra.ExactArgs(1),
 	})
-	addSystemCommand(group, operationTimeout, newNodeAction(func(client shard.Client, ctx context.Context, id cluster.NodeID, _ func(int)) error {
-		return client.SetNodeState(ctx, id, cluster.StateActive)
+	addSystemCommand(group, operationTimeout, newNodeAction(func(client shard.Client, ctx context.Context, id membership.NodeID, _ func(int)) error {
+		return client.SetNodeState(ctx, id, membership.StateActive)
 	}), &cobra.Command{
 		Use: "undrain ID", Short: "Let a draining or drained gateway hold data again", Example: "  duplexfs node undrain 4", Args: cobra.ExactArgs(1),
 	})
@@ -71,7 +71,7 @@ func waitForShards(ctx context.Context, call systemCall) error {
 	return listNodes(ctx, call)
 }
 
-func newNodeAction(action func(shard.Client, context.Context, cluster.NodeID, func(int)) error) func(context.Context, systemCall) error {
+func newNodeAction(action func(shard.Client, context.Context, membership.NodeID, func(int)) error) func(context.Context, systemCall) error {
 	return func(ctx context.Context, call systemCall) error {
 		id, err := strconv.ParseUint(call.arguments[0], 10, 64)
 		if err != nil {
@@ -89,7 +89,7 @@ func setReplicaCount(ctx context.Context, call systemCall) error {
 	if err != nil {
 		return fmt.Errorf("replica count %q is not a number", call.arguments[0])
 	}
-	if _, err := cluster.SetReplicaCount.Call(ctx, call.client, machine.SystemShard, &cluster.ReplicaCountRequest{ReplicaCount: count}); err != nil {
+	if _, err := membership.SetReplicaCount.Call(ctx, call.client, statemachine.SystemShard, &membership.ReplicaCountRequest{ReplicaCount: count}); err != nil {
 		return err
 	}
 	return waitForShards(ctx, call)

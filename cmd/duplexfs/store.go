@@ -8,11 +8,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"duplexfs.dev/duplexfs/internal/governor"
-	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/cluster/shard"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/governor"
 	"duplexfs.dev/duplexfs/internal/s3sim"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
-	"duplexfs.dev/duplexfs/internal/shard"
 )
 
 func init() {
@@ -46,7 +46,7 @@ func runStore(ctx context.Context, nodeConfig shard.Config, storeConfig s3sim.Co
 	if err := storeConfig.Validate(); err != nil {
 		return err
 	}
-	nodeConfig.Registry = machine.NewRegistry()
+	nodeConfig.Registry = statemachine.NewRegistry()
 	s3sim.Register(nodeConfig.Registry)
 	node, err := shard.NewNode(ctx, nodeConfig)
 	if err != nil {

@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"duplexfs.dev/duplexfs/internal/cluster"
-	"duplexfs.dev/duplexfs/internal/enrollment"
-	"duplexfs.dev/duplexfs/internal/machine"
-	"duplexfs.dev/duplexfs/internal/shard"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/shard"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/security/enrollment"
 )
 
 // The defaults of --timeout, for commands that take one step and for those that wait for the cluster.
@@ -53,8 +53,8 @@ func addSystemCommand(group *cobra.Command, timeout time.Duration, run func(cont
 			return err
 		}
 		defer router.Close()
-		registry := machine.NewRegistry()
-		cluster.Register(registry)
+		registry := statemachine.NewRegistry()
+		membership.Register(registry)
 		enrollment.Register(registry)
 		return run(ctx, systemCall{options, shard.Client{Router: router, Registry: registry}, arguments})
 	}

@@ -9,11 +9,11 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"duplexfs.dev/duplexfs/internal/cluster"
-	"duplexfs.dev/duplexfs/internal/enrollment"
-	"duplexfs.dev/duplexfs/internal/machine"
-	"duplexfs.dev/duplexfs/internal/pki"
-	"duplexfs.dev/duplexfs/internal/wire"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+	"duplexfs.dev/duplexfs/internal/security/enrollment"
 )
 
 func init() {
@@ -27,7 +27,7 @@ func init() {
 			return err
 		}
 		request := &enrollment.TokenRequest{Grant: grant, UseCount: useCount, LifetimeSeconds: int64(lifetime / time.Second)}
-		reply, err := cluster.CallShard(ctx, call.client.Router, machine.SystemShard, enrollment.CreateToken, request)
+		reply, err := membership.CallShard(ctx, call.client.Router, statemachine.SystemShard, enrollment.CreateToken, request)
 		if err != nil {
 			return err
 		}
@@ -43,7 +43,7 @@ func init() {
 	flags.DurationVar(&lifetime, "ttl", time.Hour, "time after which the token expires")
 
 	addSystemCommand(group, operationTimeout, func(ctx context.Context, call systemCall) error {
-		if _, err := enrollment.RevokeTokens.Call(ctx, call.client, machine.SystemShard, &wire.Empty{}); err != nil {
+		if _, err := enrollment.RevokeTokens.Call(ctx, call.client, statemachine.SystemShard, &wire.Empty{}); err != nil {
 			return err
 		}
 		return call.printReport(struct{}{}, func(output io.Writer) { fmt.Fprintln(output, "All join tokens are revoked.") })

@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"duplexfs.dev/duplexfs/internal/cluster"
-	"duplexfs.dev/duplexfs/internal/devcluster"
-	"duplexfs.dev/duplexfs/internal/pki"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
 const connectTimeout = 10 * time.Second
@@ -35,7 +35,7 @@ func (o *toolOptions) addFlags(flags *pflag.FlagSet) {
 }
 
 // connectRouter returns a connected router, which the caller closes.
-func (o *toolOptions) connectRouter(ctx context.Context) (*cluster.Router, error) {
+func (o *toolOptions) connectRouter(ctx context.Context) (*membership.Router, error) {
 	if o.clusterFile != "" {
 		info, err := devcluster.ReadInfo(o.clusterFile)
 		if err != nil {
@@ -50,7 +50,7 @@ func (o *toolOptions) connectRouter(ctx context.Context) (*cluster.Router, error
 	if err != nil {
 		return nil, err
 	}
-	router := cluster.NewRouter(o.gateways, credentials, nil)
+	router := membership.NewRouter(o.gateways, credentials, nil)
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	if err := router.Connect(ctx); err != nil {

@@ -11,12 +11,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"duplexfs.dev/duplexfs/internal/devcluster"
-	"duplexfs.dev/duplexfs/internal/progress"
-	"duplexfs.dev/duplexfs/internal/verify"
-	"duplexfs.dev/duplexfs/internal/verify/check"
-	"duplexfs.dev/duplexfs/internal/verify/faults"
-	"duplexfs.dev/duplexfs/internal/verify/testbuild"
+	"duplexfs.dev/duplexfs/internal/platform/progress"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/verify"
+	"duplexfs.dev/duplexfs/internal/testing/verify/check"
+	"duplexfs.dev/duplexfs/internal/testing/verify/faults"
+	"duplexfs.dev/duplexfs/internal/testing/verify/testbuild"
 )
 
 type verifyOptions struct {
@@ -70,7 +70,7 @@ Faults:
 	command.AddCommand(&cobra.Command{
 		Use:     "build OUTPUT",
 		Short:   "Build, in a source checkout, the test executable that clock jumps and negative controls need",
-		Example: "  go run ./cmd/duplexfs verify build duplexfs-test\n  DUPLEXFS_SABOTAGE=fencing ./duplexfs-test verify --faults host-pause-lock-holder",
+		Example: "  go run ./cmd/duplexfs verify build duplexfs-test\n  DUPLEXFS_FAILPOINT=fencing ./duplexfs-test verify --faults host-pause-lock-holder",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			return testbuild.BuildPackage(command.Context(), "duplexfs.dev/duplexfs/cmd/duplexfs", args[0])

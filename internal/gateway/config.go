@@ -6,11 +6,11 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"duplexfs.dev/duplexfs/internal/admin/web"
-	"duplexfs.dev/duplexfs/internal/bucket"
-	"duplexfs.dev/duplexfs/internal/config"
-	"duplexfs.dev/duplexfs/internal/reconcile"
-	"duplexfs.dev/duplexfs/internal/shard"
+	"duplexfs.dev/duplexfs/internal/cluster/shard"
+	"duplexfs.dev/duplexfs/internal/gateway/admin/web"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
+	"duplexfs.dev/duplexfs/internal/platform/config"
 )
 
 // minLeaseDuration leaves a host time to renew across a leader change.

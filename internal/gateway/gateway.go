@@ -9,23 +9,23 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"duplexfs.dev/duplexfs/internal/admin"
-	"duplexfs.dev/duplexfs/internal/admin/web"
-	"duplexfs.dev/duplexfs/internal/auditlog"
-	"duplexfs.dev/duplexfs/internal/bucket"
-	"duplexfs.dev/duplexfs/internal/chunk"
-	"duplexfs.dev/duplexfs/internal/chunkref"
-	"duplexfs.dev/duplexfs/internal/clock"
-	"duplexfs.dev/duplexfs/internal/content"
-	"duplexfs.dev/duplexfs/internal/enrollment"
-	"duplexfs.dev/duplexfs/internal/keymap"
-	"duplexfs.dev/duplexfs/internal/machine"
-	"duplexfs.dev/duplexfs/internal/mountserver"
-	"duplexfs.dev/duplexfs/internal/namespace"
-	"duplexfs.dev/duplexfs/internal/reconcile"
-	"duplexfs.dev/duplexfs/internal/resolver"
-	"duplexfs.dev/duplexfs/internal/shard"
-	"duplexfs.dev/duplexfs/internal/status"
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/cluster/chunk"
+	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
+	"duplexfs.dev/duplexfs/internal/cluster/shard"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
+	"duplexfs.dev/duplexfs/internal/gateway/admin/web"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/content"
+	"duplexfs.dev/duplexfs/internal/gateway/mountserver"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
+	"duplexfs.dev/duplexfs/internal/gateway/resolver"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/security/auditlog"
+	"duplexfs.dev/duplexfs/internal/security/enrollment"
 )
 
 const probeRetryDelay = time.Second
@@ -46,7 +46,7 @@ func Run(ctx context.Context, config *Config) error {
 	defer client.Close()
 
 	config.Node.Scope = config.Bucket.Bucket + "/" + client.GetPrefix()
-	config.Node.Registry = machine.NewRegistry()
+	config.Node.Registry = statemachine.NewRegistry()
 	chunkref.Register(config.Node.Registry)
 	namespace.Register(config.Node.Registry)
 	node, err := shard.NewNode(ctx, config.Node)

@@ -8,13 +8,13 @@ import (
 	"sync"
 	"time"
 
-	"duplexfs.dev/duplexfs/internal/cluster"
-	"duplexfs.dev/duplexfs/internal/pki"
-	"duplexfs.dev/duplexfs/internal/rpc"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
 	"duplexfs.dev/duplexfs/internal/s3sim/backend"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3error"
-	"duplexfs.dev/duplexfs/internal/wire"
 )
 
 const broadcastTimeout = 5 * time.Second
@@ -35,14 +35,14 @@ func (s *Server) registerAdminHandlers() {
 }
 
 // callAllNodes returns the responses of the nodes that answer within broadcastTimeout.
-func callAllNodes[Request, Response any](ctx context.Context, router *cluster.Router, method rpc.Method[Request, Response], request *Request) (responses []*Response) {
+func callAllNodes[Request, Response any](ctx context.Context, router *membership.Router, method rpc.Method[Request, Response], request *Request) (responses []*Response) {
 	ctx, cancel := context.WithTimeout(ctx, broadcastTimeout)
 	defer cancel()
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, node := range router.Topology().ListNodes() {
 		calls.Go(func() {
-			if response, err := cluster.CallNode(ctx, router, node, method, request); err == nil {
+			if response, err := membership.CallNode(ctx, router, node, method, request); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				responses = append(responses, response)

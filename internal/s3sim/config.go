@@ -8,8 +8,8 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3api"
+	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
 	"duplexfs.dev/duplexfs/internal/s3sim/sqsapi"
-	"duplexfs.dev/duplexfs/internal/simdata"
 )
 
 // Config holds the settings that every node of a store must share. AddFlags documents the fields.

@@ -18,7 +18,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3simtest"
-	"duplexfs.dev/duplexfs/internal/simdata"
+	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
 )
 
 const (

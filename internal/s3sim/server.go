@@ -16,10 +16,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"duplexfs.dev/duplexfs/internal/chunk"
-	"duplexfs.dev/duplexfs/internal/chunkref"
-	"duplexfs.dev/duplexfs/internal/clock"
-	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/cluster/chunk"
+	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
+	"duplexfs.dev/duplexfs/internal/cluster/shard"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/s3sim/backend"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/s3sim/fault"
@@ -29,7 +30,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/s3sim/s3api"
 	"duplexfs.dev/duplexfs/internal/s3sim/sigv4"
 	"duplexfs.dev/duplexfs/internal/s3sim/sqsapi"
-	"duplexfs.dev/duplexfs/internal/shard"
 )
 
 const createRetryInterval = 200 * time.Millisecond
@@ -37,7 +37,7 @@ const createRetryInterval = 200 * time.Millisecond
 var errBucketExists = errors.New("the bucket exists")
 
 // Register adds the state machines of the store to registry.
-func Register(registry *machine.Registry) {
+func Register(registry *statemachine.Registry) {
 	chunkref.Register(registry)
 	objects.Register(registry)
 }
@@ -83,11 +83,11 @@ func (s *Server) getFaults() *control.Faults {
 }
 
 // choosePackShard prefers a shard that this node leads, which saves one transfer of the pack.
-func (s *Server) choosePackShard() machine.ShardID {
+func (s *Server) choosePackShard() statemachine.ShardID {
 	if leaders := s.node.ListLeaders(); len(leaders) > 0 {
 		return leaders[rand.IntN(len(leaders))].Shard
 	}
-	return machine.ShardID(rand.IntN(s.node.ShardCount()) + 1)
+	return statemachine.ShardID(rand.IntN(s.node.ShardCount()) + 1)
 }
 
 // Listen opens a TCP listener that other nodes on this machine can share. The kernel spreads

@@ -19,9 +19,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"duplexfs.dev/duplexfs/internal/devcluster"
-	"duplexfs.dev/duplexfs/internal/devcluster/devclustertest"
-	"duplexfs.dev/duplexfs/internal/shard"
+	"duplexfs.dev/duplexfs/internal/cluster/shard"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 const waitTimeout = 5 * time.Minute

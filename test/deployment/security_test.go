@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"duplexfs.dev/duplexfs/internal/pki"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
 )
 
 func TestEachKindOfWrongCertificateIsRefused(t *testing.T) {

@@ -9,14 +9,15 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"duplexfs.dev/duplexfs/internal/cluster"
-	"duplexfs.dev/duplexfs/internal/devcluster"
-	"duplexfs.dev/duplexfs/internal/devcluster/devclustertest"
-	"duplexfs.dev/duplexfs/internal/model"
-	"duplexfs.dev/duplexfs/internal/pki"
-	"duplexfs.dev/duplexfs/internal/protocol"
-	"duplexfs.dev/duplexfs/internal/rpc"
-	"duplexfs.dev/duplexfs/internal/status"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 func TestMain(m *testing.M) { devclustertest.Main(m) }
@@ -29,7 +30,7 @@ func startCluster(t *testing.T) *devcluster.Cluster {
 // host speaks the mount protocol directly.
 type host struct {
 	t        *testing.T
-	router   *cluster.Router
+	router   *membership.Router
 	epoch    model.LeaseEpoch
 	sequence uint64
 }
@@ -40,9 +41,9 @@ func newHost(t *testing.T, c *devcluster.Cluster, identity pki.Identity) *host {
 	require.NoError(t, err)
 	credentials, err := pki.NewCredentials(bundle)
 	require.NoError(t, err)
-	h := &host{t: t, router: cluster.NewRouter(c.Info.GetGatewayAddresses(), credentials, nil)}
+	h := &host{t: t, router: membership.NewRouter(c.Info.GetGatewayAddresses(), credentials, nil)}
 	t.Cleanup(h.router.Close)
-	h.epoch = mustCall(h, protocol.AcquireLease, &protocol.AcquireLeaseRequest{Shard: 1}).Epoch
+	h.epoch = mustCall(h, mountrpc.AcquireLease, &protocol.AcquireLeaseRequest{Shard: 1}).Epoch
 	return h
 }
 
@@ -50,7 +51,7 @@ func newHost(t *testing.T, c *devcluster.Cluster, identity pki.Identity) *host {
 func callGateway[Request, Response any](h *host, timeout time.Duration, method rpc.Method[Request, Response], request *Request) (*Response, error) {
 	ctx, cancel := context.WithTimeout(h.t.Context(), timeout)
 	defer cancel()
-	return cluster.CallShard(ctx, h.router, 1, method, request)
+	return membership.CallShard(ctx, h.router, 1, method, request)
 }
 
 func mustCall[Request, Response any](h *host, method rpc.Method[Request, Response], request *Request) *Response {
@@ -76,7 +77,7 @@ func (h *host) newCreate(directory model.InodeID, name string, kind model.Kind) 
 }
 
 func (h *host) createEntry(directory model.InodeID, name string, kind model.Kind) model.FileRef {
-	reply := mustCall(h, protocol.Create, h.newCreate(directory, name, kind))
+	reply := mustCall(h, mountrpc.Create, h.newCreate(directory, name, kind))
 	return model.FileRef{Location: reply.Location, Inode: reply.Snapshot.Stat.Inode}
 }
 
@@ -92,6 +93,6 @@ func (h *host) newLock(file model.FileRef, mode model.LockMode) *protocol.LockRe
 func (h *host) createTree(name string) (directory, file model.FileRef) {
 	directory = h.createEntry(model.RootDirectory, name, model.KindDirectory)
 	file = h.createEntry(directory.Inode, "file", model.KindFile)
-	mustCall(h, protocol.Save, h.newSave(file, model.Extent{Length: 4, Data: []byte("data")}))
+	mustCall(h, mountrpc.Save, h.newSave(file, model.Extent{Length: 4, Data: []byte("data")}))
 	return directory, file
 }

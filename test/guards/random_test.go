@@ -10,10 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"duplexfs.dev/duplexfs/internal/model"
-	"duplexfs.dev/duplexfs/internal/pki"
-	"duplexfs.dev/duplexfs/internal/protocol"
-	"duplexfs.dev/duplexfs/internal/rpc"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
 )
 
 var (
@@ -92,14 +93,14 @@ func TestRandomRequestsDoNotStopTheGateway(t *testing.T) {
 	c := startCluster(t)
 	g := &generator{newHost(t, c, pki.Identity{Name: "host"}), rand.New(rand.NewPCG(*seed, 0)), map[reflect.Type][]reflect.Value{}}
 	directory, file := g.createTree("tree")
-	chunk := mustCall(g.host, protocol.WriteChunk, &protocol.WriteChunkRequest{Directory: directory.Inode, Data: []byte("data")})
+	chunk := mustCall(g.host, mountrpc.WriteChunk, &protocol.WriteChunkRequest{Directory: directory.Inode, Data: []byte("data")})
 	g.addKnown(model.RootRef, model.RootDirectory, model.RootParent, directory, directory.Inode, file, file.Inode, *chunk,
 		model.Extent{Length: 4, Chunk: chunk}, model.Extent{Offset: 1, Length: 1, Data: []byte("x")})
 	senders := []func() any{
-		newSender(g, protocol.Create), newSender(g, protocol.Create), newSender(g, protocol.Save), newSender(g, protocol.Save),
-		newSender(g, protocol.SetAttributes), newSender(g, protocol.Remove), newSender(g, protocol.Rename), newSender(g, protocol.SetLock),
-		newSender(g, protocol.TestLock), newSender(g, protocol.Lookup), newSender(g, protocol.GetFile), newSender(g, protocol.ReadDirectory),
-		newSender(g, protocol.ReadExtent), newSender(g, protocol.PinChunks),
+		newSender(g, mountrpc.Create), newSender(g, mountrpc.Create), newSender(g, mountrpc.Save), newSender(g, mountrpc.Save),
+		newSender(g, mountrpc.SetAttributes), newSender(g, mountrpc.Remove), newSender(g, mountrpc.Rename), newSender(g, mountrpc.SetLock),
+		newSender(g, mountrpc.TestLock), newSender(g, mountrpc.Lookup), newSender(g, mountrpc.GetFile), newSender(g, mountrpc.ReadDirectory),
+		newSender(g, mountrpc.ReadExtent), newSender(g, mountrpc.PinChunks),
 	}
 	for index := range *requestCount {
 		request := senders[g.random.IntN(len(senders))]()

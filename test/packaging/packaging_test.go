@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"duplexfs.dev/duplexfs/internal/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
 const nobodyID = 65534

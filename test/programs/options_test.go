@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"duplexfs.dev/duplexfs/internal/devcluster/devclustertest"
-	"duplexfs.dev/duplexfs/internal/pki"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 func TestOptions(t *testing.T) {

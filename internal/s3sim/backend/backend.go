@@ -10,7 +10,7 @@ import (
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
 
-	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3error"
 )
@@ -30,9 +30,9 @@ type directoryKey struct {
 
 // Backend is safe for concurrent use. Calls can wait until Run is running.
 type Backend struct {
-	caller       machine.Caller
+	caller       statemachine.Caller
 	chunks       Chunks
-	getPackShard func() machine.ShardID
+	getPackShard func() statemachine.ShardID
 	// queues is indexed by shard id minus 1.
 	queues []chan []*submission
 	writes *intake[*submission]
@@ -47,7 +47,7 @@ type Backend struct {
 }
 
 // New returns a Backend for the shards of caller. getPackShard selects the shard of each pack.
-func New(caller machine.Caller, chunks Chunks, getPackShard func() machine.ShardID) *Backend {
+func New(caller statemachine.Caller, chunks Chunks, getPackShard func() statemachine.ShardID) *Backend {
 	backend := &Backend{
 		caller:        caller,
 		getPackShard:  getPackShard,
@@ -72,7 +72,7 @@ func (b *Backend) Run(ctx context.Context) {
 	for index, queue := range b.queues {
 		collecting := new(sync.Mutex)
 		for range sessionsPerShard {
-			tasks.Go(func() { b.runSession(ctx, machine.ShardID(index+1), queue, collecting) })
+			tasks.Go(func() { b.runSession(ctx, statemachine.ShardID(index+1), queue, collecting) })
 		}
 	}
 	tasks.Go(func() { b.runReadRounds(ctx) })
@@ -85,7 +85,7 @@ func makeDirectoryKey(name *objects.Name) directoryKey {
 }
 
 // getShard returns the shard of name, or its home shard if this node has not seen the split yet.
-func (b *Backend) getShard(name *objects.Name) machine.ShardID {
+func (b *Backend) getShard(name *objects.Name) statemachine.ShardID {
 	directory, _ := b.splits.GetIfPresent(makeDirectoryKey(name))
 	return directory.GetShard(name.Key, len(b.queues))
 }
@@ -102,7 +102,7 @@ func (b *Backend) loadSplit(ctx context.Context, name *objects.Name) error {
 	return err
 }
 
-func callShard[Request, Response any](ctx context.Context, caller machine.Caller, operation machine.Operation[Request, Response], shard machine.ShardID, request *Request) (*Response, error) {
+func callShard[Request, Response any](ctx context.Context, caller statemachine.Caller, operation statemachine.Operation[Request, Response], shard statemachine.ShardID, request *Request) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return operation.Call(ctx, caller, shard, request)

@@ -9,13 +9,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"duplexfs.dev/duplexfs/internal/clock"
-	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3error"
-	"duplexfs.dev/duplexfs/internal/simdata"
-	"duplexfs.dev/duplexfs/internal/status"
+	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
 )
 
 const catalogRetryInterval = 100 * time.Millisecond
@@ -67,13 +67,13 @@ type Settings struct {
 // Catalog keeps a node's copy of the Settings. A node that is cut off keeps its last copy, so bucket
 // configuration is eventually consistent under faults, as in Amazon S3.
 type Catalog struct {
-	caller   machine.Caller
+	caller   statemachine.Caller
 	announce func(ctx context.Context, revision uint64)
 	settings atomic.Pointer[Settings]
 }
 
 // NewCatalog returns an empty Catalog. announce makes every reachable node call WaitForRevision.
-func NewCatalog(caller machine.Caller, announce func(ctx context.Context, revision uint64)) *Catalog {
+func NewCatalog(caller statemachine.Caller, announce func(ctx context.Context, revision uint64)) *Catalog {
 	catalog := &Catalog{caller: caller, announce: announce}
 	catalog.settings.Store(&Settings{})
 	return catalog

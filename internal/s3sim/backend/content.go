@@ -9,12 +9,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"duplexfs.dev/duplexfs/internal/chunkref"
-	"duplexfs.dev/duplexfs/internal/clock"
-	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3error"
-	"duplexfs.dev/duplexfs/internal/simdata"
+	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
 )
 
 const (
@@ -31,7 +31,7 @@ const (
 
 // Chunks is the part of chunk.Store that the backend uses.
 type Chunks interface {
-	Write(ctx context.Context, shard machine.ShardID, data []byte) (chunkref.Ref, error)
+	Write(ctx context.Context, shard statemachine.ShardID, data []byte) (chunkref.Ref, error)
 	Read(ctx context.Context, ref chunkref.Ref, offset, length uint64) ([]byte, error)
 	Pin(ctx context.Context, refs []chunkref.Ref) error
 }

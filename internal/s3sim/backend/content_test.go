@@ -15,21 +15,21 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"duplexfs.dev/duplexfs/internal/chunkref"
-	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3error"
-	"duplexfs.dev/duplexfs/internal/simdata"
+	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
 )
 
 // memoryChunks keeps the bytes in memory and the records in the real state machine.
 type memoryChunks struct {
-	caller     machine.Caller
+	caller     statemachine.Caller
 	data       sync.Map
 	writeError error
 }
 
-func (m *memoryChunks) Write(ctx context.Context, shard machine.ShardID, data []byte) (chunkref.Ref, error) {
+func (m *memoryChunks) Write(ctx context.Context, shard statemachine.ShardID, data []byte) (chunkref.Ref, error) {
 	ref := chunkref.Ref{Shard: shard, ID: md5.Sum(data), Size: uint32(len(data))}
 	m.data.Store(ref, data)
 	_, err := chunkref.Create.Call(ctx, m.caller, shard, &ref)
@@ -47,7 +47,7 @@ func (c *repeatingCaller) countReferences() (total int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.DeliverAll()
-	chunkref.Scan(&machine.View{Reader: c.States[1], Shard: 1}, chunkref.ID{}, func(_ chunkref.Ref, count int64) bool {
+	chunkref.Scan(&statemachine.View{Reader: c.States[1], Shard: 1}, chunkref.ID{}, func(_ chunkref.Ref, count int64) bool {
 		total += count
 		return true
 	})

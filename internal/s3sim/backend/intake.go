@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"duplexfs.dev/duplexfs/internal/status"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
 )
 
@@ -140,7 +140,7 @@ func (c *baseCursor) subtract(stored *objects.ListEntry) {
 
 // shardCursor iterates over the entries of one shard.
 type shardCursor struct {
-	shard machine.ShardID
+	shard statemachine.ShardID
 	// request reads the next page. Its Start is empty after the last page.
 	request  objects.ListRequest
 	entries  []objects.ListEntry
@@ -179,7 +179,7 @@ func (b *Backend) openCursors(ctx context.Context, request objects.ListRequest) 
 		var fetches errgroup.Group
 		for index := range cursors {
 			if cursors[index] == nil {
-				cursors[index] = &shardCursor{shard: machine.ShardID(index + 1), request: request}
+				cursors[index] = &shardCursor{shard: statemachine.ShardID(index + 1), request: request}
 				fetches.Go(func() error { return b.fetchPage(ctx, cursors[index]) })
 			}
 		}

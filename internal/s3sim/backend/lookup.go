@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
 )
 
@@ -48,7 +48,7 @@ func (b *Backend) runReadRounds(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for round := range b.reads.takeRounds(ctx) {
-		byShard := map[machine.ShardID][]*lookup{}
+		byShard := map[statemachine.ShardID][]*lookup{}
 		for _, pending := range round {
 			shard := b.getShard(&pending.request.Name)
 			byShard[shard] = append(byShard[shard], pending)
@@ -61,7 +61,7 @@ func (b *Backend) runReadRounds(ctx context.Context) {
 	}
 }
 
-func (b *Backend) runLookups(ctx context.Context, shard machine.ShardID, lookups []*lookup) {
+func (b *Backend) runLookups(ctx context.Context, shard statemachine.ShardID, lookups []*lookup) {
 	batch := &objects.GetBatch{Requests: make([]*objects.GetRequest, len(lookups))}
 	for index, pending := range lookups {
 		batch.Requests[index] = pending.request

@@ -11,24 +11,24 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"duplexfs.dev/duplexfs/internal/chunkref"
-	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3error"
-	"duplexfs.dev/duplexfs/internal/simdata"
-	"duplexfs.dev/duplexfs/internal/wire"
+	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
 )
 
 const shardCount = 5
 
 // repeatingCaller runs each operation twice, as a retry after a lost reply does, and counts calls.
 type repeatingCaller struct {
-	*machine.Simulator
+	*statemachine.Simulator
 	mutex      sync.Mutex
-	callCounts map[machine.ShardID]int
+	callCounts map[statemachine.ShardID]int
 }
 
-func (c *repeatingCaller) Call(ctx context.Context, shard machine.ShardID, id machine.OperationID, request wire.Message) (wire.Message, error) {
+func (c *repeatingCaller) Call(ctx context.Context, shard statemachine.ShardID, id statemachine.OperationID, request wire.Message) (wire.Message, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.callCounts[shard]++
@@ -37,10 +37,10 @@ func (c *repeatingCaller) Call(ctx context.Context, shard machine.ShardID, id ma
 }
 
 func newCaller() *repeatingCaller {
-	registry := machine.NewRegistry()
+	registry := statemachine.NewRegistry()
 	objects.Register(registry)
 	chunkref.Register(registry)
-	return &repeatingCaller{Simulator: machine.NewSimulator(registry, shardCount), callCounts: map[machine.ShardID]int{}}
+	return &repeatingCaller{Simulator: statemachine.NewSimulator(registry, shardCount), callCounts: map[statemachine.ShardID]int{}}
 }
 
 type testContext interface {
@@ -49,8 +49,8 @@ type testContext interface {
 	Cleanup(func())
 }
 
-func startBackend(t testContext, caller machine.Caller) *Backend {
-	backend := New(caller, &memoryChunks{caller: caller}, func() machine.ShardID { return 1 })
+func startBackend(t testContext, caller statemachine.Caller) *Backend {
+	backend := New(caller, &memoryChunks{caller: caller}, func() statemachine.ShardID { return 1 })
 	var running sync.WaitGroup
 	ctx := t.Context()
 	running.Go(func() { backend.Run(ctx) })
@@ -172,7 +172,7 @@ func TestSmallDirectoryIsListedByOneShard(t *testing.T) {
 
 	clear(caller.callCounts)
 	require.Len(t, listAllPages(t, backend, bucket, ListQuery{Prefix: "claims/1/", Delimiter: "/", Limit: 1000}), 101)
-	require.Equal(t, map[machine.ShardID]int{objects.GetHomeShard("claims/1/", shardCount): 1}, caller.callCounts)
+	require.Equal(t, map[statemachine.ShardID]int{objects.GetHomeShard("claims/1/", shardCount): 1}, caller.callCounts)
 	require.Len(t, listAllPages(t, backend, bucket, ListQuery{Prefix: "claims/", Delimiter: "/", Limit: 7}), 100)
 }
 
@@ -185,7 +185,7 @@ func TestLargeDirectorySplitsWithoutLosingKeys(t *testing.T) {
 	upload, err := backend.Mutate(t.Context(), create)
 	require.NoError(t, err)
 	putKeys(t, backend, bucket, "flat/%04d", keyCount)
-	for shard := range machine.ShardID(shardCount) {
+	for shard := range statemachine.ShardID(shardCount) {
 		require.Greater(t, caller.callCounts[shard+1], 200)
 	}
 

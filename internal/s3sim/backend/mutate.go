@@ -5,13 +5,13 @@ import (
 	"maps"
 	"slices"
 
-	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
 )
 
 // submission holds the mutations of one request for one shard.
 type submission struct {
-	shard     machine.ShardID
+	shard     statemachine.ShardID
 	mutations []objects.Mutation
 	// indexes holds the position of each mutation in the request.
 	indexes []int
@@ -85,7 +85,7 @@ func (b *Backend) submitAll(ctx context.Context, mutations []objects.Mutation) (
 
 // submitUnrouted applies each mutation whose result is Misrouted, and replaces that result.
 func (b *Backend) submitUnrouted(ctx context.Context, mutations []objects.Mutation, results []objects.Result) error {
-	submissions := map[machine.ShardID]*submission{}
+	submissions := map[statemachine.ShardID]*submission{}
 	for index := range mutations {
 		if results[index].Code != objects.Misrouted {
 			continue

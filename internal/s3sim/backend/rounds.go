@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"duplexfs.dev/duplexfs/internal/chunkref"
-	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
 )
 
@@ -85,7 +85,7 @@ func (b *Backend) packBodies(ctx context.Context, round []*submission) {
 }
 
 func (b *Backend) distributeRound(round []*submission) {
-	byShard := map[machine.ShardID][]*submission{}
+	byShard := map[statemachine.ShardID][]*submission{}
 	for _, pending := range round {
 		byShard[pending.shard] = append(byShard[pending.shard], pending)
 	}
@@ -99,7 +99,7 @@ func (b *Backend) distributeRound(round []*submission) {
 }
 
 // runSession sends one batch at a time to shard. The session that holds collecting fills its batch.
-func (b *Backend) runSession(ctx context.Context, shard machine.ShardID, queue <-chan []*submission, collecting *sync.Mutex) {
+func (b *Backend) runSession(ctx context.Context, shard statemachine.ShardID, queue <-chan []*submission, collecting *sync.Mutex) {
 	session := rand.Uint64()
 	for sequence := uint64(1); ; sequence++ {
 		collecting.Lock()

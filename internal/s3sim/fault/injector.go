@@ -16,7 +16,7 @@ import (
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/time/rate"
 
-	"duplexfs.dev/duplexfs/internal/clock"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/s3sim/http1"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3error"

@@ -5,14 +5,14 @@ import (
 	"sync"
 	"time"
 
-	"duplexfs.dev/duplexfs/internal/clock"
-	"duplexfs.dev/duplexfs/internal/machine"
-	"duplexfs.dev/duplexfs/internal/pki"
-	"duplexfs.dev/duplexfs/internal/rpc"
+	"duplexfs.dev/duplexfs/internal/cluster/shard"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
-	"duplexfs.dev/duplexfs/internal/shard"
-	"duplexfs.dev/duplexfs/internal/status"
-	"duplexfs.dev/duplexfs/internal/wire"
 )
 
 const (
@@ -33,7 +33,7 @@ type term struct {
 	leader *shard.Leader
 }
 
-func (s *Service) getTerm(id machine.ShardID) (*term, error) {
+func (s *Service) getTerm(id statemachine.ShardID) (*term, error) {
 	leader, err := s.node.GetLeader(id)
 	if err != nil {
 		return nil, err
@@ -67,7 +67,7 @@ func (s *Service) registerHandlers() {
 			return nil, err
 		}
 		response := &eventCount{}
-		return response, leader.Read(ctx, func(view *machine.View) { response.Count = objects.CountEvents(view) })
+		return response, leader.Read(ctx, func(view *statemachine.View) { response.Count = objects.CountEvents(view) })
 	})
 }
 
@@ -101,7 +101,7 @@ func (s *Service) runTerm(ctx context.Context, leader *shard.Leader) {
 	for clock.Sleep(ctx, tickInterval-clock.Now()%tickInterval) == nil {
 		var batches []*objects.EventBatch
 		limit := current.getLoadLimit()
-		if leader.ReadLocal(func(view *machine.View) { batches, nextNumber = objects.ReadEvents(view, nextNumber, limit) }) == nil {
+		if leader.ReadLocal(func(view *statemachine.View) { batches, nextNumber = objects.ReadEvents(view, nextNumber, limit) }) == nil {
 			current.advance(clock.Now(), time.Now().UnixNano(), s.getFaults().Feed, batches)
 		}
 	}

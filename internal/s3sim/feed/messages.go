@@ -3,17 +3,17 @@ package feed
 import (
 	"time"
 
-	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:vartuple Handle Message receiveRequest receiveResponse Update updateRequest shardRequest eventCount
-//msgp:replace machine.ShardID with:uint32
+//msgp:replace statemachine.ShardID with:uint32
 
 // Handle identifies a message. It stays valid across leader changes.
 type Handle struct {
-	Shard machine.ShardID
+	Shard statemachine.ShardID
 	// ID is twice the event's number, plus 1 for an injected duplicate.
 	ID uint64
 }
@@ -34,10 +34,10 @@ type Update struct {
 	Visibility time.Duration
 }
 
-type shardRequest struct{ Shard machine.ShardID }
+type shardRequest struct{ Shard statemachine.ShardID }
 
 type receiveRequest struct {
-	Shard      machine.ShardID
+	Shard      statemachine.ShardID
 	Limit      int
 	Visibility time.Duration
 }
@@ -48,7 +48,7 @@ type receiveResponse struct {
 }
 
 type updateRequest struct {
-	Shard   machine.ShardID
+	Shard   statemachine.ShardID
 	Updates []Update
 }
 

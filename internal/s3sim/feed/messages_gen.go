@@ -3,7 +3,7 @@
 package feed
 
 import (
-	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -33,7 +33,7 @@ func (z *Handle) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Shard")
 				return
 			}
-			z.Shard = machine.ShardID(zb0002)
+			z.Shard = statemachine.ShardID(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -106,7 +106,7 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Handle", "Shard")
 					return
 				}
-				z.Handle.Shard = machine.ShardID(zb0003)
+				z.Handle.Shard = statemachine.ShardID(zb0003)
 			}
 			if zb0002--; zb0002 == 0 {
 				break
@@ -209,7 +209,7 @@ func (z *Update) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Handle", "Shard")
 					return
 				}
-				z.Handle.Shard = machine.ShardID(zb0003)
+				z.Handle.Shard = statemachine.ShardID(zb0003)
 			}
 			if zb0002--; zb0002 == 0 {
 				break
@@ -338,7 +338,7 @@ func (z *receiveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Shard")
 				return
 			}
-			z.Shard = machine.ShardID(zb0002)
+			z.Shard = statemachine.ShardID(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -479,7 +479,7 @@ func (z *shardRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Shard")
 				return
 			}
-			z.Shard = machine.ShardID(zb0002)
+			z.Shard = statemachine.ShardID(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -535,7 +535,7 @@ func (z *updateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Shard")
 				return
 			}
-			z.Shard = machine.ShardID(zb0002)
+			z.Shard = statemachine.ShardID(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break

@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"duplexfs.dev/duplexfs/internal/clock"
-	"duplexfs.dev/duplexfs/internal/cluster"
-	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/shard"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
-	"duplexfs.dev/duplexfs/internal/shard"
 )
 
 const (
@@ -32,7 +32,7 @@ type Service struct {
 
 	// Each shard has one token. It is in readyShards while the shard is believed to have a visible
 	// message, with a Receive call that asks the shard, or with the shard's watcher.
-	readyShards chan machine.ShardID
+	readyShards chan statemachine.ShardID
 	// watchers is indexed by shard id minus 1.
 	watchers []chan struct{}
 }
@@ -43,7 +43,7 @@ func NewService(node *shard.Node, getFaults func() *control.Faults) *Service {
 		node:        node,
 		getFaults:   getFaults,
 		terms:       make([]atomic.Pointer[term], node.ShardCount()+1),
-		readyShards: make(chan machine.ShardID, node.ShardCount()),
+		readyShards: make(chan statemachine.ShardID, node.ShardCount()),
 	}
 	for range node.ShardCount() {
 		service.watchers = append(service.watchers, make(chan struct{}, 1))
@@ -57,14 +57,14 @@ func NewService(node *shard.Node, getFaults func() *control.Faults) *Service {
 func (s *Service) Run(ctx context.Context) {
 	var watchers sync.WaitGroup
 	for index, token := range s.watchers {
-		watchers.Go(func() { s.watchShard(ctx, machine.ShardID(index+1), token) })
+		watchers.Go(func() { s.watchShard(ctx, statemachine.ShardID(index+1), token) })
 	}
 	watchers.Wait()
 }
 
-func (s *Service) watchShard(ctx context.Context, id machine.ShardID, token <-chan struct{}) {
+func (s *Service) watchShard(ctx context.Context, id statemachine.ShardID, token <-chan struct{}) {
 	for ctx.Err() == nil {
-		if _, err := cluster.CallShard(ctx, s.node.Router(), id, waitMethod, &shardRequest{id}); err != nil {
+		if _, err := membership.CallShard(ctx, s.node.Router(), id, waitMethod, &shardRequest{id}); err != nil {
 			_ = clock.Sleep(ctx, minimumWait)
 			continue
 		}
@@ -109,7 +109,7 @@ func (s *Service) Receive(ctx context.Context, poll Poll) []Message {
 func (s *Service) receiveFromShard(ctx context.Context, request *receiveRequest) []Message {
 	ctx, cancel := context.WithTimeout(ctx, receiveTimeout)
 	defer cancel()
-	response, err := cluster.CallShard(ctx, s.node.Router(), request.Shard, receiveMethod, request)
+	response, err := membership.CallShard(ctx, s.node.Router(), request.Shard, receiveMethod, request)
 	if err != nil {
 		response = &receiveResponse{}
 	}
@@ -125,13 +125,13 @@ func (s *Service) receiveFromShard(ctx context.Context, request *receiveRequest)
 func (s *Service) ApplyUpdates(ctx context.Context, updates []Update) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	byShard := map[machine.ShardID][]Update{}
+	byShard := map[statemachine.ShardID][]Update{}
 	for _, update := range updates {
 		byShard[update.Handle.Shard] = append(byShard[update.Handle.Shard], update)
 	}
 	var failure error
 	for id, updates := range byShard {
-		_, err := cluster.CallShard(ctx, s.node.Router(), id, updateMethod, &updateRequest{id, updates})
+		_, err := membership.CallShard(ctx, s.node.Router(), id, updateMethod, &updateRequest{id, updates})
 		failure = errors.Join(failure, err)
 	}
 	return failure
@@ -141,8 +141,8 @@ func (s *Service) ApplyUpdates(ctx context.Context, updates []Update) error {
 func (s *Service) CountEvents(ctx context.Context) (total int64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	for id := machine.ShardID(1); int(id) <= s.node.ShardCount(); id++ {
-		response, err := cluster.CallShard(ctx, s.node.Router(), id, countMethod, &shardRequest{id})
+	for id := statemachine.ShardID(1); int(id) <= s.node.ShardCount(); id++ {
+		response, err := membership.CallShard(ctx, s.node.Router(), id, countMethod, &shardRequest{id})
 		if err != nil {
 			return 0, err
 		}

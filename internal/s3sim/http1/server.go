@@ -16,7 +16,7 @@ import (
 	"sync"
 	"time"
 
-	"duplexfs.dev/duplexfs/internal/clock"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
 const (

@@ -1,9 +1,9 @@
 package objects
 
 import (
-	"duplexfs.dev/duplexfs/internal/kv"
-	"duplexfs.dev/duplexfs/internal/machine"
-	"duplexfs.dev/duplexfs/internal/wire"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
 // String returns the eventName of an S3 notification.
@@ -24,7 +24,7 @@ func (w *writer) addEvent(mutation *Mutation, name EventName, summary Summary) {
 	}
 }
 
-func appendEvents(txn *machine.Txn, events []Event) {
+func appendEvents(txn *statemachine.Txn, events []Event) {
 	if len(events) == 0 {
 		return
 	}
@@ -33,7 +33,7 @@ func appendEvents(txn *machine.Txn, events []Event) {
 	kv.SetUint64(txn, makeCounterKey(counterEvents), firstNumber+uint64(len(events)))
 }
 
-func deleteEvents(txn *machine.Txn, request *EventNumbers) (*wire.Empty, error) {
+func deleteEvents(txn *statemachine.Txn, request *EventNumbers) (*wire.Empty, error) {
 	deletedCount := kv.GetUint64(txn, makeCounterKey(counterDeletedEvents))
 	for _, number := range request.Numbers {
 		key := kv.MakeKey(tableEvents, number)

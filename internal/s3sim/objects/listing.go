@@ -6,8 +6,8 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
-	"duplexfs.dev/duplexfs/internal/kv"
-	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
 )
 
 const (
@@ -29,7 +29,7 @@ func MakePositionAfter(listing Listing, key string, rank Rank) string {
 	return string(append(appendOrder([]byte(key), rank), 0))
 }
 
-func listEntries(view *machine.View, request *ListRequest) (*ListResponse, error) {
+func listEntries(view *statemachine.View, request *ListRequest) (*ListResponse, error) {
 	response := &ListResponse{}
 	if GetHomeShard(request.Prefix, view.ShardCount) == view.Shard {
 		response.IsSpread = getDirectory(view, request.Bucket, request.Prefix) != nil

@@ -7,11 +7,11 @@ import (
 	"encoding/binary"
 	"time"
 
-	"duplexfs.dev/duplexfs/internal/kv"
-	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3error"
-	"duplexfs.dev/duplexfs/internal/status"
-	"duplexfs.dev/duplexfs/internal/wire"
 )
 
 // Object keys contain no NUL byte, so NUL ends a key without changing the order of keys.
@@ -36,33 +36,33 @@ const (
 	// sessionLifetime exceeds the time for which a copy of a batch can be in transit.
 	sessionLifetime = 7 * 24 * time.Hour
 
-	catalogSignal machine.Signal = tableCatalog << 56
+	catalogSignal statemachine.Signal = tableCatalog << 56
 )
 
 // CatalogShard holds the Catalog.
-const CatalogShard machine.ShardID = 1
+const CatalogShard statemachine.ShardID = 1
 
 // The operations.
 var (
-	Mutate       = machine.NewCommand[Batch, BatchResponse](200, "store.mutate")
-	GetVersions  = machine.NewQuery[GetBatch, GetBatchResponse](201, "store.get_versions")
-	ListEntries  = machine.NewQuery[ListRequest, ListResponse](202, "store.list_entries")
-	GetUpload    = machine.NewQuery[UploadRequest, UploadResponse](203, "store.get_upload")
-	GetDirectory = machine.NewQuery[Name, Directory](204, "store.get_directory")
-	DeleteEvents = machine.NewCommand[EventNumbers, wire.Empty](205, "store.delete_events")
+	Mutate       = statemachine.NewCommand[Batch, BatchResponse](200, "store.mutate")
+	GetVersions  = statemachine.NewQuery[GetBatch, GetBatchResponse](201, "store.get_versions")
+	ListEntries  = statemachine.NewQuery[ListRequest, ListResponse](202, "store.list_entries")
+	GetUpload    = statemachine.NewQuery[UploadRequest, UploadResponse](203, "store.get_upload")
+	GetDirectory = statemachine.NewQuery[Name, Directory](204, "store.get_directory")
+	DeleteEvents = statemachine.NewCommand[EventNumbers, wire.Empty](205, "store.delete_events")
 	// WaitForCatalog returns the catalog once its revision is at least that of the request.
-	WaitForCatalog = machine.NewQuery[Catalog, Catalog](206, "store.wait_for_catalog")
+	WaitForCatalog = statemachine.NewQuery[Catalog, Catalog](206, "store.wait_for_catalog")
 	// ReplaceCatalog stores the next revision of the catalog, or fails with status.Stale.
-	ReplaceCatalog = machine.NewCommand[Catalog, wire.Empty](207, "store.replace_catalog")
+	ReplaceCatalog = statemachine.NewCommand[Catalog, wire.Empty](207, "store.replace_catalog")
 )
 
 // Register adds the operations of this package to registry.
-func Register(registry *machine.Registry) {
+func Register(registry *statemachine.Registry) {
 	Mutate.Handle(registry, applyBatch)
 	GetVersions.Handle(registry, getVersions)
 	ListEntries.Handle(registry, listEntries)
 	GetUpload.Handle(registry, getUpload)
-	GetDirectory.Handle(registry, func(view *machine.View, name *Name) (*Directory, error) {
+	GetDirectory.Handle(registry, func(view *statemachine.View, name *Name) (*Directory, error) {
 		return getDirectory(view, name.Bucket, name.Key), nil
 	})
 	DeleteEvents.Handle(registry, deleteEvents)
@@ -89,7 +89,7 @@ func makeCounterKey(counter byte) []byte { return []byte{tableCounters, counter}
 
 // writer applies the mutations of one batch.
 type writer struct {
-	txn      *machine.Txn
+	txn      *statemachine.Txn
 	lastRank Rank
 	events   []Event
 }
@@ -99,7 +99,7 @@ func (w *writer) allocateRank() Rank {
 	return w.lastRank
 }
 
-func applyBatch(txn *machine.Txn, batch *Batch) (*BatchResponse, error) {
+func applyBatch(txn *statemachine.Txn, batch *Batch) (*BatchResponse, error) {
 	sessionKey := kv.MakeKey(tableSessions, batch.Session)
 	switch previous := kv.GetRecord[session](txn, sessionKey); {
 	case previous == nil:
@@ -153,7 +153,7 @@ func (w *writer) applyMutation(mutation *Mutation) Result {
 	}
 }
 
-func deleteExpiredSessions(txn *machine.Txn) {
+func deleteExpiredSessions(txn *statemachine.Txn) {
 	var expired [][]byte
 	kv.ScanPrefix(txn, []byte{tableSessions}, func(key, value []byte) bool {
 		if txn.Time-kv.DecodeRecord[session](value).Time > int64(sessionLifetime) {
@@ -173,15 +173,15 @@ func getCatalog(reader kv.Reader) *Catalog {
 	return &Catalog{}
 }
 
-func waitForCatalog(view *machine.View, minimum *Catalog) (*Catalog, error) {
+func waitForCatalog(view *statemachine.View, minimum *Catalog) (*Catalog, error) {
 	catalog := getCatalog(view)
 	if catalog.Revision < minimum.Revision {
-		return nil, machine.NewPending(catalogSignal, "the catalog is unchanged")
+		return nil, statemachine.NewPending(catalogSignal, "the catalog is unchanged")
 	}
 	return catalog, nil
 }
 
-func replaceCatalog(txn *machine.Txn, next *Catalog) (*wire.Empty, error) {
+func replaceCatalog(txn *statemachine.Txn, next *Catalog) (*wire.Empty, error) {
 	current := getCatalog(txn)
 	if current.Revision == next.Revision && bytes.Equal(current.Data, next.Data) {
 		return nil, nil

@@ -1,6 +1,6 @@
 package objects
 
-import "duplexfs.dev/duplexfs/internal/chunkref"
+import "duplexfs.dev/duplexfs/internal/cluster/chunkref"
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:vartuple Summary Version Pair Checksum Part Content Extent Generated Event EventBatch

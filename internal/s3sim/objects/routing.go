@@ -10,8 +10,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"duplexfs.dev/duplexfs/internal/kv"
-	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3error"
 )
 
@@ -37,19 +37,19 @@ const Misrouted s3error.Code = "Misrouted"
 func GetDirectoryName(key string) string { return key[:strings.LastIndexByte(key, '/')+1] }
 
 // GetHomeShard returns the home shard of the directory of key.
-func GetHomeShard(key string, shardCount int) machine.ShardID {
-	return machine.HashShard(GetDirectoryName(key), shardCount)
+func GetHomeShard(key string, shardCount int) statemachine.ShardID {
+	return statemachine.HashShard(GetDirectoryName(key), shardCount)
 }
 
 // GetShard returns the shard of key, a key in the directory d. d may be nil.
-func (d *Directory) GetShard(key string, shardCount int) machine.ShardID {
+func (d *Directory) GetShard(key string, shardCount int) statemachine.ShardID {
 	if d != nil && d.IsSplit {
 		hash := hashResident(key)
 		_, isResident := sort.Find(len(d.Residents)/4, func(index int) int {
 			return cmp.Compare(hash, binary.BigEndian.Uint32(d.Residents[4*index:]))
 		})
 		if !isResident {
-			return machine.HashShard(key, shardCount)
+			return statemachine.HashShard(key, shardCount)
 		}
 	}
 	return GetHomeShard(key, shardCount)
@@ -61,19 +61,19 @@ func getDirectory(reader kv.Reader, bucket BucketID, key string) *Directory {
 	return kv.GetRecord[Directory](reader, makeKey(tableDirectories, bucket, GetDirectoryName(key)))
 }
 
-func isMisrouted(view *machine.View, name *Name) bool {
+func isMisrouted(view *statemachine.View, name *Name) bool {
 	return GetHomeShard(name.Key, view.ShardCount) == view.Shard &&
 		getDirectory(view.Reader, name.Bucket, name.Key).GetShard(name.Key, view.ShardCount) != view.Shard
 }
 
-func markParent(txn *machine.Txn, directory *Name) {
+func markParent(txn *statemachine.Txn, directory *Name) {
 	if key := directory.makeKey(tableDirectories); txn.Get(key) == nil {
 		kv.SetRecord(txn, key, &Directory{})
 	}
 }
 
 // splitIfLarge splits the directory of name if it is large. It checks a sample of the writes.
-func splitIfLarge(txn *machine.Txn, name *Name, rank Rank) {
+func splitIfLarge(txn *statemachine.Txn, name *Name, rank Rank) {
 	// Fibonacci hashing keeps the sample from locking onto a periodic workload.
 	if uint64(rank)*0x9e3779b97f4a7c15 > 1<<64/splitCheckInterval || GetHomeShard(name.Key, txn.ShardCount) != txn.Shard {
 		return

@@ -1,8 +1,8 @@
 package objects
 
 import (
-	"duplexfs.dev/duplexfs/internal/kv"
-	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3error"
 )
 
@@ -23,7 +23,7 @@ func listParts(reader kv.Reader, upload Rank, marker, limit int) (parts []*Versi
 	return parts
 }
 
-func getUpload(view *machine.View, request *UploadRequest) (*UploadResponse, error) {
+func getUpload(view *statemachine.View, request *UploadRequest) (*UploadResponse, error) {
 	upload := kv.GetRecord[Version](view, request.Name.makeUploadKey(request.Upload))
 	if upload == nil {
 		return &UploadResponse{IsMisrouted: isMisrouted(view, &request.Name)}, nil

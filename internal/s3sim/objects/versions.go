@@ -3,11 +3,11 @@ package objects
 import (
 	"slices"
 
-	"duplexfs.dev/duplexfs/internal/chunkref"
-	"duplexfs.dev/duplexfs/internal/kv"
-	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3error"
-	"duplexfs.dev/duplexfs/internal/wire"
 )
 
 // GetSelector returns the selector that names the version s.
@@ -18,7 +18,7 @@ func (s *Summary) GetSelector() Selector {
 	return Selector(s.Rank)
 }
 
-func getVersions(view *machine.View, batch *GetBatch) (*GetBatchResponse, error) {
+func getVersions(view *statemachine.View, batch *GetBatch) (*GetBatchResponse, error) {
 	responses := make([]GetResponse, len(batch.Requests))
 	for index, request := range batch.Requests {
 		responses[index] = getVersion(view, request)
@@ -26,7 +26,7 @@ func getVersions(view *machine.View, batch *GetBatch) (*GetBatchResponse, error)
 	return &GetBatchResponse{responses}, nil
 }
 
-func getVersion(view *machine.View, request *GetRequest) GetResponse {
+func getVersion(view *statemachine.View, request *GetRequest) GetResponse {
 	version := findVersion(view, &request.Name, request.Selector)
 	if (version == nil || version == request.Name.Base) && isMisrouted(view, &request.Name) {
 		return GetResponse{IsMisrouted: true}
@@ -203,7 +203,7 @@ func hasNewerVersion(reader kv.Reader, name *Name, rank Rank) bool {
 }
 
 // hasMissingChunk reports whether a chunk of this shard was collected before content could retain it.
-func hasMissingChunk(txn *machine.Txn, content *Content) bool {
+func hasMissingChunk(txn *statemachine.Txn, content *Content) bool {
 	return slices.ContainsFunc(content.Extents, func(extent Extent) bool { return chunkref.Check(txn, extent.Chunk) != nil })
 }
 
@@ -233,13 +233,13 @@ func makeChunkKey(ref chunkref.Ref) []byte { return append([]byte{tableChunkUses
 
 // retainChunk counts a use of ref. All uses on a shard share one reference, because many objects
 // share a pack and each reference is a message to the pack's shard.
-func retainChunk(txn *machine.Txn, ref chunkref.Ref) {
+func retainChunk(txn *statemachine.Txn, ref chunkref.Ref) {
 	if kv.Increment(txn, makeChunkKey(ref)) == 1 {
 		chunkref.Retain(txn, ref)
 	}
 }
 
-func releaseChunk(txn *machine.Txn, ref chunkref.Ref) {
+func releaseChunk(txn *statemachine.Txn, ref chunkref.Ref) {
 	key := makeChunkKey(ref)
 	if useCount := kv.GetUint64(txn, key); useCount > 1 {
 		kv.SetUint64(txn, key, useCount-1)

@@ -15,12 +15,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"duplexfs.dev/duplexfs/internal/cluster"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/shard"
+	"duplexfs.dev/duplexfs/internal/cluster/shard/shardtest"
 	"duplexfs.dev/duplexfs/internal/s3sim"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
-	"duplexfs.dev/duplexfs/internal/shard"
-	"duplexfs.dev/duplexfs/internal/shard/shardtest"
-	"duplexfs.dev/duplexfs/internal/simdata"
+	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
 )
 
 // The settings of every test store.
@@ -44,7 +44,7 @@ type Store struct {
 	Root    control.Credentials
 	Cluster *shardtest.Cluster
 
-	listeners map[cluster.NodeID]net.Listener
+	listeners map[membership.NodeID]net.Listener
 }
 
 // Clients holds clients for one node. They do not retry.
@@ -59,7 +59,7 @@ type Clients struct {
 // Start returns a store that is ready. Each start of a node gets a new port.
 func Start(t testing.TB, options Options) *Store {
 	t.Helper()
-	store := &Store{Root: control.GenerateCredentials(), listeners: map[cluster.NodeID]net.Listener{}}
+	store := &Store{Root: control.GenerateCredentials(), listeners: map[membership.NodeID]net.Listener{}}
 	config := s3sim.Config{Region: Region, Bucket: Bucket, Queue: Queue, Profile: "local", BaseLayer: options.BaseLayer, Root: store.Root}
 	require.NoError(t, config.Validate())
 	store.Cluster = shardtest.Start(t, shardtest.Options{
@@ -82,7 +82,7 @@ func Start(t testing.TB, options Options) *Store {
 }
 
 // NewClients returns clients that call node with keys.
-func (s *Store) NewClients(node cluster.NodeID, keys control.Credentials) Clients {
+func (s *Store) NewClients(node membership.NodeID, keys control.Credentials) Clients {
 	endpoint := "http://" + s.listeners[node].Addr().String()
 	config := aws.Config{
 		Region:       Region,

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"duplexfs.dev/duplexfs/internal/machine"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/s3sim/feed"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
 )
@@ -60,7 +60,7 @@ func parseReceiptHandle(text string) (feed.Handle, error) {
 	if err != nil || len(encoded) != receiptHandleSize {
 		return feed.Handle{}, receiptHandleIsInvalid.Errorf("The receipt handle %q is not valid.", text)
 	}
-	return feed.Handle{Shard: machine.ShardID(binary.BigEndian.Uint32(encoded)), ID: binary.BigEndian.Uint64(encoded[8:])}, nil
+	return feed.Handle{Shard: statemachine.ShardID(binary.BigEndian.Uint32(encoded)), ID: binary.BigEndian.Uint64(encoded[8:])}, nil
 }
 
 // appendNotification appends the S3 event notification of message to body.

@@ -1,0 +1,159 @@
+// Package dirlease owns the coherence of cached directory lookups.
+//
+// A holder (a mount or an importer) has one short lease per shard, which covers every directory
+// entry that it has cached from that shard. Each lookup reply renews the lease and lists the
+// directories that changed, so a busy holder never looks up a directory twice. Before a directory
+// is renamed, removed or given new attributes, the leader recalls it from each holder or waits for
+// that holder's lease to end.
+package dirlease
+
+import (
+	"sync"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+const (
+	// Duration is how long the leader honours a lease, and so the longest that a paused holder
+	// delays a directory rename.
+	Duration = time.Second
+	// trustedDuration leaves a margin for clock drift.
+	trustedDuration = Duration * 9 / 10
+)
+
+// Cache is the holder's side. It is safe for concurrent use.
+type Cache struct {
+	capacity  int
+	onDropped func(model.Location, model.InodeID)
+
+	mutex      sync.RWMutex
+	shards     map[statemachine.ShardID]*shardCache
+	entryCount int
+}
+
+type shardCache struct {
+	version     Version
+	expiry      time.Duration
+	recallCount uint64
+	stats       map[model.Location]model.Stat
+	locations   map[model.InodeID]model.Location
+}
+
+// Ticket records the state of a lease when a lookup is sent.
+type Ticket struct {
+	// Version goes in the request.
+	Version Version
+
+	location    model.Location
+	sendTime    time.Duration
+	recallCount uint64
+}
+
+// NewCache returns a cache of at most capacity directories. onDropped, if not nil, is called for
+// each entry that is invalidated or evicted. It runs under the cache's lock and must not block.
+func NewCache(capacity int, onDropped func(model.Location, model.InodeID)) *Cache {
+	return &Cache{capacity: capacity, onDropped: onDropped, shards: map[statemachine.ShardID]*shardCache{}}
+}
+
+// Get returns the directory at location and the remaining time of its lease. The result is false if
+// it is not cached or the lease has ended. The times in the Stat are those of its last lookup.
+func (c *Cache) Get(location model.Location) (model.Stat, time.Duration, bool) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	shard := c.shards[location.Directory.Home()]
+	if shard == nil {
+		return model.Stat{}, 0, false
+	}
+	stat, found := shard.stats[location]
+	if !found {
+		return stat, 0, false
+	}
+	remaining := shard.expiry - clock.Now()
+	return stat, remaining, remaining > 0
+}
+
+// BeginLookup must be called before the lookup of location is sent.
+func (c *Cache) BeginLookup(location model.Location) Ticket {
+	ticket := Ticket{location: location, sendTime: clock.Now()}
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if shard := c.shards[location.Directory.Home()]; shard != nil {
+		ticket.Version, ticket.recallCount = shard.version, shard.recallCount
+	}
+	return ticket
+}
+
+// FinishLookup applies the grant of a reply, and caches stat if the grant permits.
+func (c *Cache) FinishLookup(ticket Ticket, grant *Grant, stat *model.Stat) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	shard := c.getShard(ticket.location.Directory.Home())
+	switch {
+	case grant.Reset, grant.Version.Incarnation != shard.version.Incarnation, ticket.Version.Counter > shard.version.Counter:
+		for directory := range shard.locations {
+			c.dropDirectory(shard, directory)
+		}
+		shard.expiry = 0
+	case grant.Version.Counter < shard.version.Counter:
+		return
+	default:
+		for _, directory := range grant.Changed {
+			c.dropDirectory(shard, directory)
+		}
+	}
+	shard.version = grant.Version
+	shard.expiry = max(shard.expiry, ticket.sendTime+trustedDuration)
+	if grant.Cacheable && ticket.recallCount == shard.recallCount {
+		c.addDirectory(shard, ticket.location, stat)
+	}
+}
+
+// ApplyRecall drops the recalled directory. The holder replies to the recall afterwards.
+func (c *Cache) ApplyRecall(recall *Recall) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	shard := c.getShard(recall.Shard)
+	shard.recallCount++
+	c.dropDirectory(shard, recall.Directory)
+}
+
+func (c *Cache) getShard(id statemachine.ShardID) *shardCache {
+	shard := c.shards[id]
+	if shard == nil {
+		shard = &shardCache{stats: map[model.Location]model.Stat{}, locations: map[model.InodeID]model.Location{}}
+		c.shards[id] = shard
+	}
+	return shard
+}
+
+func (c *Cache) addDirectory(shard *shardCache, location model.Location, stat *model.Stat) {
+	if previous := shard.stats[location].Inode; previous != stat.Inode {
+		c.dropDirectory(shard, previous)
+		c.dropDirectory(shard, stat.Inode)
+		if c.entryCount >= c.capacity {
+			for victim := range shard.locations {
+				c.dropDirectory(shard, victim)
+				break
+			}
+		}
+		shard.locations[stat.Inode] = location
+		c.entryCount++
+	}
+	shard.stats[location] = *stat
+}
+
+func (c *Cache) dropDirectory(shard *shardCache, directory model.InodeID) {
+	location, found := shard.locations[directory]
+	if !found {
+		return
+	}
+	delete(shard.locations, directory)
+	delete(shard.stats, location)
+	c.entryCount--
+	if c.onDropped != nil {
+		c.onDropped(location, directory)
+	}
+}

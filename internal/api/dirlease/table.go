@@ -1,0 +1,153 @@
+package dirlease
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+const (
+	// maxLogLength bounds the changes that a grant lists. A holder that is further behind is reset.
+	maxLogLength = 1024
+	// holderRetention is how long an idle holder can resume without a reset.
+	holderRetention = 5 * time.Minute
+	filterWordCount = 256
+)
+
+// Table is the leader's side, for one term of one shard. H identifies a holder's connection.
+// It is safe for concurrent use.
+type Table[H comparable] struct {
+	recall func(context.Context, H, model.InodeID) error
+	// previousExpiry is when every lease of earlier leaders has ended.
+	previousExpiry time.Duration
+	counter        atomic.Uint64
+
+	mutex sync.Mutex
+	// Invariant: log ends with the change whose number is counter.
+	log      []model.InodeID
+	changing map[model.InodeID]int
+	holders  map[H]*holder
+}
+
+type holder struct {
+	incarnation uint64
+	expiry      time.Duration
+	// filter has a bit for each directory that the holder may have cached, which spares most recalls.
+	filter [filterWordCount]uint64
+}
+
+// NewTable returns the table of a new leader. recall returns nil once the holder has dropped the directory.
+func NewTable[H comparable](recall func(context.Context, H, model.InodeID) error) *Table[H] {
+	return &Table[H]{recall: recall, previousExpiry: clock.Now() + Duration, changing: map[model.InodeID]int{}, holders: map[H]*holder{}}
+}
+
+// GetCounter must be called before the read whose result is passed to Grant.
+func (t *Table[H]) GetCounter() uint64 { return t.counter.Load() }
+
+// Grant renews the lease of key after a linearizable read. directory is the directory that the read
+// found, or 0, and readCounter is the result of GetCounter before that read.
+func (t *Table[H]) Grant(key H, known Version, directory model.InodeID, readCounter uint64) Grant {
+	expiry := clock.Now() + Duration
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	record := t.holders[key]
+	if record == nil {
+		record = &holder{incarnation: rand.Uint64() | 1}
+		t.holders[key] = record
+	}
+	record.expiry = max(record.expiry, expiry)
+	grant := Grant{Version: Version{record.incarnation, t.counter.Load()}}
+	changed, isComplete := t.getChangesAfter(known.Counter)
+	if grant.Reset = !isComplete || known.Incarnation != record.incarnation; !grant.Reset {
+		grant.Changed = slices.Clone(changed)
+	}
+	if directory != 0 && t.changing[directory] == 0 {
+		changed, isComplete = t.getChangesAfter(readCounter)
+		grant.Cacheable = isComplete && !slices.Contains(changed, directory)
+		word, bit := hashDirectory(directory)
+		record.filter[word] |= bit
+	}
+	return grant
+}
+
+// BeginChange returns once no holder trusts its copy of directory. Nobody can cache it again until
+// the caller calls EndChange, which it must do even after an error, and only once the change can no
+// longer be applied in this term.
+func (t *Table[H]) BeginChange(ctx context.Context, directory model.InodeID) error {
+	word, bit := hashDirectory(directory)
+	var recalls sync.WaitGroup
+	t.mutex.Lock()
+	t.changing[directory]++
+	t.appendChange(directory)
+	now := clock.Now()
+	for key, record := range t.holders {
+		if remaining := record.expiry - now; remaining > 0 && record.filter[word]&bit != 0 {
+			recalls.Go(func() {
+				lease, cancel := context.WithTimeout(ctx, remaining)
+				defer cancel()
+				if t.recall(lease, key, directory) != nil {
+					<-lease.Done()
+				}
+			})
+		}
+	}
+	t.mutex.Unlock()
+	recalls.Wait()
+	if remaining := t.previousExpiry - clock.Now(); remaining > 0 {
+		return clock.Sleep(ctx, remaining)
+	}
+	return ctx.Err()
+}
+
+// EndChange undoes BeginChange.
+func (t *Table[H]) EndChange(directory model.InodeID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.changing[directory]--; t.changing[directory] == 0 {
+		delete(t.changing, directory)
+	}
+	t.appendChange(directory)
+}
+
+// RecordChange makes holders drop directory at their next renewal, so within Duration.
+func (t *Table[H]) RecordChange(directory model.InodeID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.appendChange(directory)
+}
+
+// DropIdleHolders frees the records of holders that have not renewed for a long time.
+func (t *Table[H]) DropIdleHolders() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := clock.Now()
+	for key, record := range t.holders {
+		if now-record.expiry > holderRetention {
+			delete(t.holders, key)
+		}
+	}
+}
+
+func (t *Table[H]) appendChange(directory model.InodeID) {
+	t.log = append(t.log[max(0, len(t.log)-maxLogLength+1):], directory)
+	t.counter.Add(1)
+}
+
+func (t *Table[H]) getChangesAfter(counter uint64) (changed []model.InodeID, isComplete bool) {
+	count := t.counter.Load() - counter
+	if count > uint64(len(t.log)) {
+		return nil, false
+	}
+	return t.log[len(t.log)-int(count):], true
+}
+
+func hashDirectory(directory model.InodeID) (word int, bit uint64) {
+	hash := uint64(directory) * 0x9e3779b97f4a7c15
+	return int(hash >> 56 % filterWordCount), 1 << (hash >> 50 % 64)
+}

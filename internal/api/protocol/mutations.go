@@ -1,0 +1,114 @@
+package protocol
+
+import "duplexfs.dev/duplexfs/internal/api/model"
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple CreateRequest SaveRequest AttributeChange SetAttributesRequest RemoveRequest RenameRequest LockRequest
+
+// CreateRequest makes an inode. A new file is not exported before its first save. It has revision
+// 0, unless it takes over the inode of a locked file whose object was deleted.
+type CreateRequest struct {
+	ID         model.RequestID
+	Location   model.Location
+	Kind       model.Kind
+	Attributes model.Attributes
+	// Exclusive makes an existing file an error. It is implied for other kinds.
+	Exclusive     bool
+	SymlinkTarget string
+}
+
+// SaveRequest publishes the changes that a handle made to revision Base.
+//
+// The new content is the first Retained bytes of the base, overlaid with Writes and extended with
+// zeros to Size. Retained is the base's size unless the handle truncated below it.
+type SaveRequest struct {
+	ID       model.RequestID
+	File     model.FileRef
+	Base     model.Revision
+	BaseSize uint64
+	Retained uint64
+	Size     uint64
+	// Writes are inline (at most model.MaxInlineBytes in total) or chunk extents. If the file
+	// already holds too many inline bytes, the save fails with status.TooLarge and the host sends
+	// it again, under a new ID, with chunk extents only.
+	Writes     model.Extents
+	ModifyTime int64
+	// Append marks writes of an O_APPEND handle, all at or after BaseSize. They move to the end of
+	// a newer revision.
+	Append bool
+	// Locked marks writes of a lock holder. They merge with other holders' writes to disjoint ranges.
+	Locked bool
+	// Unlock, if set, is an unlock or downgrade of File that applies atomically after the save.
+	Unlock *model.Lock
+	// BaseSnapshot is sent only after status.BaseRequired, under a new ID, to build the conflict copy.
+	// If the file's directory is gone too, the save fails with status.Stale and the host sends it
+	// again with an existing directory as File.Location.Directory.
+	BaseSnapshot *model.Snapshot
+	// Mask selects the Attributes that change with the content.
+	Mask       AttributeMask
+	Attributes model.Attributes
+	// Provisional makes a bare create or truncate durable without publishing it. The gateway
+	// publishes it if the lease ends before the content changes again. Writes must be empty.
+	Provisional bool
+	// Abandon says that the host will not save: its create or Provisional save is settled as if the lease had ended.
+	Abandon bool
+}
+
+// AttributeMask selects fields of model.Attributes.
+type AttributeMask uint8
+
+// The bits of AttributeMask.
+const (
+	SetMode AttributeMask = 1 << iota
+	SetUID
+	SetGID
+	SetModifyTime
+	SetAccessTime
+)
+
+// AttributeChange sets or removes an extended attribute. MustCreate fails with
+// status.AlreadyExists; Remove and MustReplace fail with status.NotFound.
+type AttributeChange struct {
+	Attribute   model.ExtendedAttribute
+	Remove      bool
+	MustCreate  bool
+	MustReplace bool
+}
+
+// SetAttributesRequest changes the fields of Attributes that Mask selects.
+type SetAttributesRequest struct {
+	ID         model.RequestID
+	File       model.FileRef
+	Mask       AttributeMask
+	Attributes model.Attributes
+	Extended   *AttributeChange
+}
+
+// RemoveRequest removes a name.
+type RemoveRequest struct {
+	ID          model.RequestID
+	Location    model.Location
+	IsDirectory bool
+}
+
+// RenameRequest moves the entry at Source to Target.
+type RenameRequest struct {
+	ID        model.RequestID
+	Source    model.Location
+	Target    model.Location
+	NoReplace bool
+}
+
+// LockRequest changes the locks of one owner. The gateway sets Lock.Epoch from ID.
+type LockRequest struct {
+	ID   model.RequestID
+	File model.FileRef
+	Lock model.Lock
+	// WaiterID, if not 0, queues a request that conflicts. It is unique within the lease.
+	WaiterID uint64
+	// Cancel withdraws the request with WaiterID. If that was granted first, the reply says so.
+	// The reply to a concurrent AwaitLock is then meaningless.
+	Cancel bool
+	// KnownRevision is the revision whose extents the host has.
+	KnownRevision model.Revision
+}

@@ -1,0 +1,133 @@
+package protocol
+
+import (
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/dirlease"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple AcquireLeaseRequest Lease LeaseRequest LookupRequest LookupReply GetFileRequest FileReply
+//msgp:vartuple ReadDirectoryRequest DirectoryEntry ReadDirectoryReply ReadExtentRequest Bytes WriteChunkRequest PinChunksRequest
+//msgp:replace statemachine.ShardID with:uint32
+
+// AcquireLeaseRequest asks for a new lease epoch.
+type AcquireLeaseRequest struct{ Shard statemachine.ShardID }
+
+// Lease is a host's lease, and the limits of its certificate.
+type Lease struct {
+	Epoch    model.LeaseEpoch
+	Duration time.Duration
+	// PinInterval is how often the host calls PinChunks, and GetFile for each file that is open for
+	// writing or locked. Unpinned chunks and forwarding records are reclaimed after several intervals.
+	PinInterval time.Duration
+	Host        string
+	// Prefix ("" or "a/b/") is the subtree that the host may use. Its ancestors permit only the
+	// lookups that lead to it.
+	Prefix     string
+	ReadOnly   bool
+	RootSquash bool
+}
+
+// LeaseRequest names a lease.
+type LeaseRequest struct{ Epoch model.LeaseEpoch }
+
+// LookupRequest asks for the entry at Location.
+type LookupRequest struct {
+	Location model.Location
+	// Lease is the Version of the dirlease.Ticket.
+	Lease dirlease.Version
+	// CheckBucket imports the key's current version first.
+	CheckBucket bool
+	// Content asks for the extents. Without it they are returned only if they are few and small.
+	Content bool
+}
+
+// LookupReply is the answer to a LookupRequest.
+type LookupReply struct {
+	Found      bool
+	Snapshot   model.Snapshot
+	HasExtents bool
+	Lease      dirlease.Grant
+}
+
+// GetFileRequest asks for the current state of an inode. Its options are those of LookupRequest.
+type GetFileRequest struct {
+	File               model.FileRef
+	CheckBucket        bool
+	Content            bool
+	ExtendedAttributes bool
+}
+
+// Outcome says what a call did.
+type Outcome uint8
+
+// The outcomes.
+const (
+	// OutcomeApplied means that the call did what it asked. After a save, the new revision is the
+	// base with the writes applied.
+	OutcomeApplied Outcome = iota
+	// OutcomeExisted means that a create without Exclusive found a file, and changed nothing.
+	OutcomeExisted
+	// OutcomeMerged means that the writes were applied to a newer revision than their base.
+	OutcomeMerged
+	// OutcomeConflict means that the content is saved in the conflict copy that the reply describes.
+	OutcomeConflict
+	// OutcomeUnlinked means that the inode has no name: a save was discarded as POSIX specifies, or
+	// a lock was granted. The reply has no Snapshot.
+	OutcomeUnlinked
+	// OutcomeQueued means that a lock request waits. In reply to Cancel it means not granted.
+	OutcomeQueued
+)
+
+// FileReply describes an inode after a call.
+type FileReply struct {
+	Outcome            Outcome
+	Location           model.Location
+	Snapshot           model.Snapshot
+	HasExtents         bool
+	ExtendedAttributes []model.ExtendedAttribute
+}
+
+// ReadDirectoryRequest asks for up to Limit entries whose names sort after After.
+type ReadDirectoryRequest struct {
+	Directory model.InodeID
+	After     string
+	Limit     uint32
+}
+
+// DirectoryEntry is one entry of a listing.
+type DirectoryEntry struct {
+	Name string
+	Stat model.Stat
+}
+
+// ReadDirectoryReply is one page of a listing.
+type ReadDirectoryReply struct {
+	Entries []DirectoryEntry
+	More    bool
+}
+
+// ReadExtentRequest asks for the bytes of a chunk or object extent of File, clipped to at most
+// chunkref.MaxSize bytes.
+type ReadExtentRequest struct {
+	File   model.FileRef
+	Extent model.Extent
+}
+
+// Bytes is file content.
+type Bytes struct {
+	Data []byte `msg:",zerocopy"`
+}
+
+// WriteChunkRequest stores at most chunkref.MaxSize bytes for a file in Directory.
+type WriteChunkRequest struct {
+	Directory model.InodeID
+	Data      []byte `msg:",zerocopy"`
+}
+
+// PinChunksRequest lists the chunks that a host's open handles refer to.
+type PinChunksRequest struct{ Chunks []chunkref.Ref }

@@ -1,0 +1,72 @@
+package chunk
+
+import (
+	"context"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+// Read returns length verified bytes of a chunk from offset. It returns status.DataLoss if no node has
+// them, and status.Unavailable if only a node that does not answer could have them.
+func (s *Store) Read(ctx context.Context, ref chunkref.Ref, offset, length uint64) ([]byte, error) {
+	request := &loadRequest{ref, offset, length}
+	if err := s.validateRange(request); err != nil {
+		return nil, err
+	}
+	data, err := s.readAnyCopy(ctx, request)
+	if err != nil {
+		// One search can miss a chunk that moves from a later node to an earlier one.
+		data, err = s.readAnyCopy(ctx, request)
+	}
+	if status.Is(err, status.Unavailable) {
+		if collected, _ := s.findCollected(ctx, ref.Shard, []chunkref.Ref{ref}); len(collected) > 0 {
+			return nil, status.Errorf(status.DataLoss, "chunk %s was reclaimed", ref.ID)
+		}
+	}
+	return data, err
+}
+
+func (s *Store) readAnyCopy(ctx context.Context, request *loadRequest) ([]byte, error) {
+	data, failure := s.readLocal(request)
+	if failure == nil {
+		return data, nil
+	}
+	for _, node := range s.listSources(request.Ref.Shard) {
+		response, err := membership.CallNode(ctx, s.node.Router().Bulk(), node, loadMethod, request)
+		if err == nil {
+			s.lastSource[request.Ref.Shard].Store(node)
+			return response.Data, nil
+		}
+		if !status.Is(err, status.NotFound) {
+			failure = err
+		}
+	}
+	if status.Is(failure, status.NotFound) {
+		return nil, status.Errorf(status.DataLoss, "no node has an intact copy of chunk %s", request.Ref.ID)
+	}
+	return nil, status.Errorf(status.Unavailable, "read chunk %s: %v", request.Ref.ID, failure)
+}
+
+// listSources returns every other node, those that are likeliest to answer with a chunk of shardID first.
+func (s *Store) listSources(shardID statemachine.ShardID) []membership.NodeID {
+	topology := s.node.Router().Topology()
+	lastSource := s.lastSource[shardID].Load()
+	getRank := func(node membership.NodeID) int {
+		switch {
+		case !topology.IsUp(node):
+			return 3
+		case node == lastSource:
+			return 0
+		case slices.Contains(topology.Shards[shardID].Voters, node):
+			return 1
+		}
+		return 2
+	}
+	nodes := slices.DeleteFunc(topology.ListNodes(), func(node membership.NodeID) bool { return node == s.node.ID() })
+	slices.SortFunc(nodes, func(left, right membership.NodeID) int { return getRank(left) - getRank(right) })
+	return nodes
+}

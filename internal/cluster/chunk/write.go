@@ -1,0 +1,152 @@
+package chunk
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const writeRetryDelay = 100 * time.Millisecond
+
+// Write stores 1 to chunkref.MaxSize bytes and takes ownership of data. It returns once they are
+// durable on a majority of the replicas of shardID, and retries until then or until ctx ends. It
+// returns status.NoSpace if too many disks are full. The new chunk is unreferenced.
+func (s *Store) Write(ctx context.Context, shardID statemachine.ShardID, data []byte) (chunkref.Ref, error) {
+	ref := chunkref.Ref{Shard: shardID, Size: uint32(min(len(data), chunkref.MaxSize+1))}
+	if err := ref.Validate(s.node.ShardCount()); err != nil {
+		return chunkref.Ref{}, err
+	}
+	rand.Read(ref.ID[:])
+	if _, err := chunkref.Create.Call(ctx, s.node, shardID, &ref); err != nil {
+		return chunkref.Ref{}, err
+	}
+	if err := s.replicate(ctx, &storeRequest{ref, data}); err != nil {
+		return chunkref.Ref{}, err
+	}
+	return ref, nil
+}
+
+type replicaState uint8
+
+const (
+	replicaIdle replicaState = iota
+	replicaSending
+	replicaStored
+	replicaFull
+)
+
+type storeResult struct {
+	node membership.NodeID
+	err  error
+}
+
+// quorumWrite is the progress of one chunk towards its replicas.
+type quorumWrite struct {
+	states       map[membership.NodeID]replicaState
+	results      chan storeResult
+	sendingCount int
+}
+
+// hasQuorum reports whether isCounted holds for a majority of the present and of the future replicas.
+func (w *quorumWrite) hasQuorum(placement *membership.Placement, isCounted func(replicaState) bool) bool {
+	for _, nodes := range [][]membership.NodeID{placement.Voters, placement.Replicas} {
+		count := 0
+		for _, node := range nodes {
+			if isCounted(w.states[node]) {
+				count++
+			}
+		}
+		if count <= len(nodes)/2 {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *quorumWrite) recordResult(result storeResult) {
+	w.sendingCount--
+	switch status.GetCode(result.err) {
+	case status.OK:
+		w.states[result.node] = replicaStored
+	case status.NoSpace:
+		w.states[result.node] = replicaFull
+	default:
+		w.states[result.node] = replicaIdle
+	}
+}
+
+func (s *Store) replicate(ctx context.Context, request *storeRequest) error {
+	sendContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	write := &quorumWrite{states: map[membership.NodeID]replicaState{}, results: make(chan storeResult)}
+	retry := time.NewTicker(writeRetryDelay)
+	defer retry.Stop()
+	placement := s.sendToReplicas(sendContext, write, request)
+	var lastErr error
+	for !write.hasQuorum(placement, func(state replicaState) bool { return state == replicaStored }) {
+		select {
+		case result := <-write.results:
+			if write.recordResult(result); result.err != nil {
+				lastErr = result.err
+			}
+			if status.Is(result.err, status.NoSpace) && !write.hasQuorum(placement, func(state replicaState) bool { return state != replicaFull }) {
+				cancel()
+				return result.err
+			}
+		case <-retry.C:
+			placement = s.sendToReplicas(sendContext, write, request)
+		case <-ctx.Done():
+			cancel()
+			return fmt.Errorf("%w: %w", ctx.Err(), status.Errorf(status.Unavailable, "no majority stored the chunk; last error: %v", lastErr))
+		}
+	}
+	s.finishInBackground(write, int64(len(request.Data)), cancel)
+	return nil
+}
+
+// sendToReplicas starts a transfer to each replica that neither has the chunk nor is receiving it.
+func (s *Store) sendToReplicas(ctx context.Context, write *quorumWrite, request *storeRequest) *membership.Placement {
+	router := s.node.Router().Bulk()
+	placement := &router.Topology().Shards[request.Ref.Shard]
+	for _, node := range placement.ListHolders() {
+		if state := write.states[node]; state == replicaSending || state == replicaStored {
+			continue
+		}
+		write.states[node] = replicaSending
+		write.sendingCount++
+		go func() {
+			_, err := membership.CallNode(ctx, router, node, storeMethod, request)
+			select {
+			case write.results <- storeResult{node, err}:
+			case <-ctx.Done():
+			}
+		}()
+	}
+	return placement
+}
+
+// finishInBackground lets the transfers beyond the majority finish, within maxLaggingBytes, and then
+// calls cancel. A replica whose transfer is cancelled fetches the chunk in its next maintenance pass.
+func (s *Store) finishInBackground(write *quorumWrite, byteCount int64, cancel context.CancelFunc) {
+	if write.sendingCount == 0 || !s.laggingBytes.TryAcquire(byteCount) {
+		cancel()
+		return
+	}
+	go func() {
+		defer s.laggingBytes.Release(byteCount)
+		defer cancel()
+		timeout := time.After(remoteRequestTimeout)
+		for range write.sendingCount {
+			select {
+			case <-write.results:
+			case <-timeout:
+				return
+			}
+		}
+	}()
+}

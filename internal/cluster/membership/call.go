@@ -1,0 +1,133 @@
+package membership
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const (
+	// immediateRetryCount covers a failed leader, a follower with a hint, and the new leader.
+	immediateRetryCount = 2
+	maxRetryDelay       = 64 * time.Millisecond
+)
+
+var retryCounter = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "duplexfs_router_retries_total",
+	Help: "Calls repeated because a node was not the leader, was unavailable or was overloaded.",
+})
+
+// CallNode makes one attempt to call node.
+func CallNode[Request, Response any](ctx context.Context, router *Router, node NodeID,
+	method rpc.Method[Request, Response], request *Request) (*Response, error) {
+	conn, err := router.GetConn(ctx, node)
+	if err != nil {
+		return nil, err
+	}
+	return method.Call(ctx, conn, request)
+}
+
+// CallShard calls the leader of shard, with the retries of Router.Route.
+func CallShard[Request, Response any](ctx context.Context, router *Router, shard statemachine.ShardID,
+	method rpc.Method[Request, Response], request *Request) (*Response, error) {
+	var response *Response
+	err := router.Route(ctx, shard, func(conn *rpc.Conn) (err error) {
+		response, err = method.Call(ctx, conn, request)
+		return err
+	})
+	return response, err
+}
+
+// GetLeader returns the node that most recently answered for shard.
+func (r *Router) GetLeader(shard statemachine.ShardID) NodeID { return r.leaders[shard].Load() }
+
+// Route runs call with a connection to the leader of shard. While call fails with
+// status.NotLeader, Unavailable or Overloaded, it tries again, on other replicas too. When ctx
+// ends first, the error has status.Unavailable and wraps the error of ctx.
+func (r *Router) Route(ctx context.Context, shard statemachine.ShardID, call func(*rpc.Conn) error) error {
+	if err := r.Connect(ctx); err != nil {
+		return err
+	}
+	if int(shard) > r.ShardCount() {
+		return status.Errorf(status.InvalidArgument, "shard %d exceeds the shard count %d", shard, r.ShardCount())
+	}
+	node := r.GetLeader(shard)
+	var lastErr error
+	for attempt, cursor, refusalCount := 0, 0, 0; ; attempt++ {
+		conn, err := r.GetConn(ctx, node)
+		if err == nil {
+			refusalCount = 0
+			err = call(conn)
+		}
+		if status.Is(err, status.Internal) && ctx.Err() != nil {
+			return newTimeoutError(ctx.Err(), lastErr)
+		}
+		if conn != nil && !isRetryable(err) {
+			if attempt > 0 {
+				r.leaders[shard].Store(node)
+			}
+			return err
+		}
+		holders := r.Topology().Shards[shard].ListHolders()
+		// One node's refusal of a connection can be that node's fault, such as its own expired certificate.
+		if !isRetryable(err) {
+			if refusalCount++; refusalCount > len(holders) {
+				return err
+			}
+		}
+		if lastErr == nil || !status.Is(err, status.NotLeader) {
+			lastErr = err
+		}
+		if hint := status.GetDetail(err); status.Is(err, status.NotLeader) && hint != 0 {
+			node = hint
+		} else if conn == nil || !status.Is(err, status.Overloaded) {
+			if cursor++; holders[cursor%len(holders)] == node {
+				cursor++
+			}
+			node = holders[cursor%len(holders)]
+		}
+		if attempt >= immediateRetryCount {
+			r.requestRefresh()
+		}
+		retryCounter.Inc()
+		if err := r.waitForRetry(ctx, attempt, lastErr); err != nil {
+			return err
+		}
+	}
+}
+
+func isRetryable(err error) bool {
+	code := status.GetCode(err)
+	return code == status.NotLeader || code == status.Unavailable || code == status.Overloaded
+}
+
+// waitForRetry sleeps with exponential backoff. It fails if ctx has ended or r is closed.
+func (r *Router) waitForRetry(ctx context.Context, attempt int, lastErr error) error {
+	if r.ctx.Err() != nil {
+		return newTimeoutError(r.ctx.Err(), lastErr)
+	}
+	if attempt >= immediateRetryCount {
+		delay := min(time.Millisecond<<min(attempt-immediateRetryCount, 10), maxRetryDelay)
+		_ = clock.Sleep(ctx, delay/2+rand.N(delay))
+	}
+	if ctx.Err() != nil {
+		return newTimeoutError(ctx.Err(), lastErr)
+	}
+	return nil
+}
+
+func newTimeoutError(contextErr, lastErr error) error {
+	if lastErr == nil {
+		return fmt.Errorf("%w: %w", contextErr, status.Errorf(status.Unavailable, "no reply"))
+	}
+	return fmt.Errorf("%w: %w", contextErr, status.Errorf(status.Unavailable, "%v", lastErr))
+}

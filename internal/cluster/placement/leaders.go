@@ -1,0 +1,80 @@
+package placement
+
+import (
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+)
+
+// balanceLeaders gives each shard an eligible leader, and evens out the number of shards that each
+// node leads. The system shard carries no load, so it is not counted.
+func balanceLeaders(topology *membership.Topology) {
+	for index := range topology.Shards {
+		shard := &topology.Shards[index]
+		if eligible := listEligibleLeaders(topology, shard); len(eligible) > 0 && !slices.Contains(eligible, shard.Leader) {
+			led := groupByLeader(topology)
+			shard.Leader = slices.MinFunc(eligible, func(a, b membership.NodeID) int { return len(led[a]) - len(led[b]) })
+		}
+	}
+	for shiftLeadership(topology) {
+	}
+}
+
+func groupByLeader(topology *membership.Topology) map[membership.NodeID][]*membership.Placement {
+	led := map[membership.NodeID][]*membership.Placement{}
+	for index := 1; index < len(topology.Shards); index++ {
+		shard := &topology.Shards[index]
+		led[shard.Leader] = append(led[shard.Leader], shard)
+	}
+	return led
+}
+
+// shiftLeadership searches breadth first for a chain of transfers from a node to one that leads at
+// least two shards fewer, and applies it. A chain is needed when the two nodes share no shard.
+func shiftLeadership(topology *membership.Topology) bool {
+	led := groupByLeader(topology)
+	sources := topology.ListNodes()
+	slices.SortStableFunc(sources, func(a, b membership.NodeID) int { return len(led[b]) - len(led[a]) })
+	// receives maps each visited node to the shard that it would take over. What a busier source
+	// has visited in vain is of no use to a later one.
+	receives := map[membership.NodeID]*membership.Placement{}
+	for _, source := range sources {
+		receives[source] = nil
+		for queue := []membership.NodeID{source}; len(queue) > 0; queue = queue[1:] {
+			if node := queue[0]; len(led[node])+2 <= len(led[source]) {
+				for node != source {
+					shard := receives[node]
+					node, shard.Leader = shard.Leader, node
+				}
+				return true
+			}
+			for _, shard := range led[queue[0]] {
+				for _, next := range listEligibleLeaders(topology, shard) {
+					if _, isVisited := receives[next]; !isVisited {
+						receives[next], queue = shard, append(queue, next)
+					}
+				}
+			}
+		}
+	}
+	return false
+}
+
+// listEligibleLeaders returns the live voters that keep their replica. Impaired nodes are included
+// only if no other node qualifies.
+func listEligibleLeaders(topology *membership.Topology, shard *membership.Placement) []membership.NodeID {
+	var healthy, impaired []membership.NodeID
+	for _, id := range shard.Voters {
+		switch {
+		case !topology.IsUp(id) || !slices.Contains(shard.Replicas, id):
+		case topology.GetMember(id).IsImpaired:
+			impaired = append(impaired, id)
+		default:
+			healthy = append(healthy, id)
+		}
+	}
+	if len(healthy) == 0 {
+		return impaired
+	}
+	return healthy
+}

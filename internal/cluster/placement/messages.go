@@ -1,0 +1,37 @@
+package placement
+
+import (
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple PollRequest NodeReport ShardReport
+//msgp:replace statemachine.ShardID with:uint32
+
+// PollRequest is the controller's heartbeat.
+type PollRequest struct {
+	// Topology is nil if the node has reported the current version.
+	Topology *membership.Topology
+}
+
+// NodeReport is a node's reply to the controller.
+type NodeReport struct {
+	TopologyVersion uint64
+	IsImpaired      bool
+	// UndrainedCount is the number of items, other than replicas, that the node must still hand over.
+	UndrainedCount int
+	// Shards lists the shards that the node leads.
+	Shards []ShardReport
+}
+
+// ShardReport is a leader's view of its shard.
+type ShardReport struct {
+	Shard statemachine.ShardID
+	Term  uint64
+	// Voters and Target, to which the voters converge, are sorted.
+	Voters []uint64
+	Target []uint64
+	// IsHealthy is set if the voters equal the target, and all are live and caught up.
+	IsHealthy bool
+}

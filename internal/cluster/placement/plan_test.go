@@ -1,0 +1,135 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+)
+
+func newTopology(nodeCount, zoneCount, shardCount int) *membership.Topology {
+	var members []membership.Member
+	for index := range nodeCount {
+		members = append(members, membership.Member{ID: membership.NodeID(index + 1), Zone: fmt.Sprint(index * zoneCount / nodeCount)})
+	}
+	return NewLayout(members, shardCount, 5)
+}
+
+// planUntilStable lets the voters follow each plan, and returns the number of replicas copied.
+func planUntilStable(t require.TestingT, topology *membership.Topology) (copyCount int) {
+	for range 1000 {
+		previous := topology.Clone()
+		Plan(topology)
+		for index := range topology.Shards {
+			shard := &topology.Shards[index]
+			copyCount += len(shard.ListHolders()) - len(shard.Voters)
+			shard.Voters = slices.Clone(shard.Replicas)
+		}
+		if areEqual(previous, topology) {
+			return copyCount
+		}
+	}
+	require.FailNow(t, "the plan does not converge")
+	return 0
+}
+
+func requireBalanced(t *testing.T, topology *membership.Topology) {
+	replicaCounts, leaderCounts := map[membership.NodeID]int{}, map[membership.NodeID]int{}
+	for _, id := range topology.ListNodes() {
+		replicaCounts[id], leaderCounts[id] = topology.CountReplicas(id), 0
+	}
+	for _, shard := range topology.Shards[1:] {
+		leaderCounts[shard.Leader]++
+	}
+	for _, counts := range []map[membership.NodeID]int{replicaCounts, leaderCounts} {
+		sorted := slices.Sorted(maps.Values(counts))
+		require.LessOrEqual(t, sorted[len(sorted)-1]-sorted[0], 1, "%v", counts)
+	}
+}
+
+func TestLayoutNeedsNoMoves(t *testing.T) {
+	for _, nodeCount := range []int{1, 3, 5, 7, 20, 100} {
+		topology := newTopology(nodeCount, 1, min(4*nodeCount, 256))
+		require.Zero(t, planUntilStable(t, topology), nodeCount)
+		requireBalanced(t, topology)
+	}
+}
+
+func TestGrowthCopiesOnlyTheShareOfTheNewNode(t *testing.T) {
+	topology := newTopology(1, 1, 60)
+	for id := membership.NodeID(2); id <= 20; id++ {
+		topology.AddMember(membership.Member{ID: id, Zone: "0"})
+		copyCount := planUntilStable(t, topology)
+		require.Equal(t, topology.CountReplicas(id), copyCount)
+		requireBalanced(t, topology)
+		require.Len(t, topology.Shards[1].Replicas, min(int(id), 5))
+	}
+}
+
+func TestNoZoneHoldsAMajority(t *testing.T) {
+	topology := newTopology(12, 3, 48)
+	planUntilStable(t, topology)
+	requireBalanced(t, topology)
+	for _, shard := range topology.Shards {
+		zoneCounts := map[string]int{}
+		for _, id := range shard.Replicas {
+			zoneCounts[topology.GetMember(id).Zone]++
+		}
+		require.Equal(t, []int{1, 2, 2}, slices.Sorted(maps.Values(zoneCounts)))
+	}
+}
+
+func TestDownNodeKeepsReplicasUntilItIsLost(t *testing.T) {
+	topology := newTopology(7, 1, 28)
+	replicaCount := topology.CountReplicas(3)
+	topology.GetMember(3).IsDown = true
+	require.Zero(t, planUntilStable(t, topology))
+	topology.GetMember(3).IsLost = true
+	require.GreaterOrEqual(t, planUntilStable(t, topology), replicaCount)
+	require.Zero(t, topology.CountReplicas(3))
+
+	small := newTopology(3, 1, 12)
+	small.GetMember(3).IsDown, small.GetMember(3).IsLost = true, true
+	planUntilStable(t, small)
+	require.Equal(t, 13, small.CountReplicas(3), "without a spare node, the replica count must not shrink")
+}
+
+func TestPlanKeepsInvariantsUnderRandomChanges(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		topology := newTopology(rapid.IntRange(1, 9).Draw(t, "nodes"), rapid.IntRange(1, 4).Draw(t, "zones"), 16)
+		for range rapid.IntRange(1, 12).Draw(t, "steps") {
+			member := topology.GetMember(rapid.SampledFrom(topology.ListNodes()).Draw(t, "node"))
+			switch change := rapid.IntRange(0, 5).Draw(t, "change"); change {
+			case 3:
+				topology.AddMember(membership.Member{ID: membership.NodeID(len(topology.Members) + 1), Zone: member.Zone})
+			case 4:
+				member.IsDown, member.IsLost = true, member.IsDown
+			case 5:
+				member.IsDown, member.IsLost, member.IsImpaired = false, false, !member.IsImpaired
+			default:
+				_ = topology.SetNodeState(&membership.NodeStateRequest{ID: member.ID, State: membership.MemberState(change)})
+			}
+			planUntilStable(t, topology)
+			expectedCount := min(5, topology.CountActiveNodes())
+			areAllUp := countMatches(topology.ListNodes(), topology.IsUp) == len(topology.ListNodes())
+			for _, shard := range topology.Shards {
+				require.IsIncreasing(t, shard.Replicas)
+				if eligible := listEligibleLeaders(topology, &shard); len(eligible) > 0 {
+					require.Contains(t, eligible, shard.Leader)
+				}
+				if !areAllUp {
+					continue
+				}
+				require.Len(t, shard.Replicas, expectedCount)
+				for _, id := range shard.Replicas {
+					require.Equal(t, membership.StateActive, topology.GetMember(id).State)
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,178 @@
+package replication
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"duplexfs.dev/duplexfs/internal/cluster/replication/state"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+const (
+	// maxApplyQueueBytes is the backlog at which further committed entries wait in the log.
+	maxApplyQueueBytes = 2 << 20
+	// followerWakeBytes is the backlog at which a follower applies without waiting for the next tick.
+	followerWakeBytes = 128 << 10
+	taskOverheadBytes = 128
+)
+
+type taskKind uint8
+
+const (
+	taskApplyEntry taskKind = iota
+	taskStartTerm
+	taskEndTerm
+	taskAcknowledge
+	taskExit
+)
+
+type applyTask struct {
+	kind        taskKind
+	term, index uint64
+	// An entry has encoded commands, or the proposals of this leader, or the next replicaRecord.
+	commands  []byte
+	proposals []*Proposal
+	record    []byte
+	// responses belongs to taskAcknowledge.
+	responses []*raftpb.Message
+	byteCount int64
+}
+
+// applier runs the state machine of one replica, so that its disk reads block no other group.
+type applier struct {
+	replica      *replica
+	wake         chan struct{}
+	exited       chan struct{}
+	queuedBytes  atomic.Int64
+	appliedIndex atomic.Uint64
+	// needsWakeup belongs to the loop.
+	needsWakeup bool
+
+	mutex sync.Mutex
+	tasks []applyTask
+}
+
+func newApplier(r *replica) *applier {
+	a := &applier{replica: r, wake: make(chan struct{}, 1), exited: make(chan struct{})}
+	a.appliedIndex.Store(r.dispatchedIndex)
+	return a
+}
+
+// dispatchCommitted queues committed entries. Raft counts them as applied at once, unless the applier lags.
+func (r *replica) dispatchCommitted(request *raftpb.Message) {
+	for _, entry := range request.Entries {
+		r.dispatchEntry(entry)
+	}
+	queuedBytes := r.applier.queuedBytes.Load()
+	if queuedBytes < maxApplyQueueBytes {
+		r.acknowledgeApplied(r.dispatchedIndex, request.Responses)
+	} else {
+		r.applier.enqueue(applyTask{kind: taskAcknowledge, index: r.dispatchedIndex, responses: request.Responses})
+	}
+	if r.leadership == nil {
+		r.log.evictThrough(r.dispatchedIndex)
+	}
+	if r.leadership != nil || queuedBytes >= followerWakeBytes {
+		r.applier.wakeIfQueued()
+	}
+}
+
+func (r *replica) hasApplyBacklog() bool { return r.acknowledgedIndex < r.dispatchedIndex }
+
+func (r *replica) acknowledgeApplied(index uint64, responses []*raftpb.Message) {
+	r.acknowledgedIndex = max(r.acknowledgedIndex, index)
+	r.deliverResponses(responses)
+}
+
+func (r *replica) dispatchEntry(entry *raftpb.Entry) {
+	r.dispatchedIndex = entry.GetIndex()
+	task := applyTask{term: entry.GetTerm(), index: entry.GetIndex(), byteCount: int64(taskOverheadBytes + len(entry.Data))}
+	current := r.leadership
+	isOwnEntry := current != nil && current.term == task.term
+	switch {
+	case entry.GetType() == raftpb.EntryConfChange:
+		r.applyMembershipChange(entry)
+		task.record = wire.Encode(r.getRecord())
+	case isOwnEntry && len(entry.Data) > 0:
+		task.proposals, current.proposed[0] = current.proposed[0], nil
+		current.proposed = current.proposed[1:]
+	default:
+		task.commands = entry.Data
+	}
+	r.applier.enqueue(task)
+	if isOwnEntry && !current.isAnnounced {
+		current.isAnnounced = true
+		r.applier.enqueue(applyTask{kind: taskStartTerm, term: task.term})
+	}
+}
+
+func (a *applier) enqueue(task applyTask) {
+	a.queuedBytes.Add(task.byteCount)
+	a.needsWakeup = true
+	a.mutex.Lock()
+	a.tasks = append(a.tasks, task)
+	a.mutex.Unlock()
+}
+
+func (a *applier) wakeIfQueued() {
+	if a.needsWakeup {
+		a.needsWakeup = false
+		sendWakeup(a.wake)
+	}
+}
+
+func (a *applier) run() {
+	defer close(a.exited)
+	r := a.replica
+	var tasks []applyTask
+	for range a.wake {
+		a.mutex.Lock()
+		tasks, a.tasks = a.tasks, tasks[:0]
+		a.mutex.Unlock()
+		for index := range tasks {
+			switch task := &tasks[index]; task.kind {
+			case taskApplyEntry:
+				a.applyEntry(task)
+			case taskStartTerm, taskEndTerm:
+				r.host.config.StateMachine.SetLeadership(r.group, task.term, task.kind == taskStartTerm)
+			case taskAcknowledge:
+				applied, responses := task.index, task.responses
+				r.host.postEvent(func() { r.acknowledgeApplied(applied, responses) })
+			case taskExit:
+				return
+			}
+		}
+		clear(tasks)
+	}
+}
+
+func (a *applier) applyEntry(task *applyTask) {
+	r := a.replica
+	machine := r.host.config.StateMachine
+	position := Position{r.group, task.term, task.index}
+	isApplied := r.partition.Update(func(txn kv.Txn, metadata *state.Metadata) {
+		for command := range splitCommands(task.commands) {
+			machine.Apply(txn, position, command)
+		}
+		for _, proposal := range task.proposals {
+			proposal.result = machine.Apply(txn, position, proposal.command)
+		}
+		metadata.Index, metadata.Term = task.index, task.term
+		if task.record != nil {
+			metadata.Replica = task.record
+		}
+	})
+	if !isApplied {
+		failProposals(task.proposals, errClosed)
+		return
+	}
+	a.appliedIndex.Store(task.index)
+	a.queuedBytes.Add(-task.byteCount)
+	for _, proposal := range task.proposals {
+		machine.Publish(position, proposal.result)
+		close(proposal.done)
+	}
+}

@@ -1,0 +1,157 @@
+// Package replication owns the Raft groups of a node: their shared log, applied state, elections,
+// leader leases, snapshots and membership. It does not interpret commands.
+//
+// One goroutine, the loop, owns all Raft state and never waits for a sync or for the network. A
+// writer goroutine syncs the log, each replica has an applier goroutine, and each connection has
+// its own goroutines. docs/replication.md describes the protocols.
+package replication
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+)
+
+// NodeID identifies a node, from 1 to 2^32-1.
+type NodeID = uint64
+
+// GroupID identifies a Raft group.
+type GroupID = statemachine.ShardID
+
+// Position identifies a log entry. Commands that were proposed together share one.
+type Position struct {
+	Group       GroupID
+	Term, Index uint64
+}
+
+// StateMachine interprets the commands of every group. The calls for one group come from one
+// goroutine at a time, and must not block.
+type StateMachine interface {
+	// Apply runs on every replica and must be deterministic. It may retain command. After a restart
+	// it runs again for the commands whose writes were not yet on disk.
+	Apply(txn kv.Txn, position Position, command []byte) (result any)
+	// Publish runs on the leader, in log order, after the writes of Apply are visible and before
+	// the proposal completes.
+	Publish(position Position, result any)
+	// SetLeadership reports the start and the end of a term in which this node leads. The start
+	// follows the Apply of every command of earlier terms.
+	SetLeadership(group GroupID, term uint64, isLeader bool)
+}
+
+// Config configures a Host.
+type Config struct {
+	NodeID NodeID
+	// Directory is the data directory of the node. The host uses its "raft" subdirectory.
+	Directory string
+	FS        vfs.FS
+	// CacheBytes is the memory for cached state. The default is 64 MiB.
+	CacheBytes int64
+	// Dial opens an authenticated stream, which node must pass to its Host.ServePeer.
+	Dial         func(ctx context.Context, node NodeID) (net.Conn, error)
+	StateMachine StateMachine
+
+	// Tests lower these limits to force log truncation and flushes.
+	segmentBytes int
+	overlayBytes int64
+}
+
+// Host runs the replicas of one node. Its methods are safe for concurrent use.
+type Host struct {
+	config     Config
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	events     eventQueue
+	pacer      pacer
+	storage    *storage
+	// replicas is replaced, never modified, and only by the loop.
+	replicas atomic.Pointer[map[GroupID]*replica]
+	// founded is closed once the node knows its cluster.
+	founded chan struct{}
+
+	// The remaining fields belong to the loop.
+	now       time.Duration
+	startTime time.Duration
+	identity  identity
+	founding  *founding
+	// layout is the argument of Bootstrap until the cluster is founded.
+	layout map[GroupID][]NodeID
+	peers  map[NodeID]*peer
+	// retired holds the replicas of an earlier disk id. Their data stays until their group has replaced them.
+	retired map[GroupID]*replicaRecord
+	// busy holds the groups whose partition is being received or deleted.
+	busy          map[GroupID]bool
+	readyReplicas []*replica
+	pendingPeers  []*peer
+	writer        logWriter
+	checkpoint    checkpointState
+	snapshotSlots chan struct{}
+	tickCount     uint64
+}
+
+// Open starts a host with the replicas in config.Directory. If they are corrupted, it moves them
+// aside and starts empty, and the other nodes rebuild them.
+func Open(config Config) (*Host, error) {
+	if config.NodeID == 0 || config.NodeID > math.MaxUint32 {
+		return nil, fmt.Errorf("node id %d is outside the range 1 to %d", config.NodeID, uint32(math.MaxUint32))
+	}
+	config.CacheBytes = cmp.Or(config.CacheBytes, 64<<20)
+	config.segmentBytes = cmp.Or(config.segmentBytes, 16<<20)
+	config.overlayBytes = cmp.Or(config.overlayBytes, 32<<20)
+	ctx, cancel := context.WithCancel(context.Background())
+	storage, recovered, err := openStorage(ctx, config)
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	now := clock.Now()
+	host := &Host{
+		config:        config,
+		ctx:           ctx,
+		cancel:        cancel,
+		events:        eventQueue{wake: make(chan struct{}, 1)},
+		pacer:         pacer{timer: time.NewTimer(0)},
+		storage:       storage,
+		founded:       make(chan struct{}),
+		now:           now,
+		startTime:     now,
+		peers:         map[NodeID]*peer{},
+		retired:       map[GroupID]*replicaRecord{},
+		busy:          map[GroupID]bool{},
+		writer:        newLogWriter(),
+		snapshotSlots: make(chan struct{}, maxOutgoingSnapshots),
+	}
+	host.replicas.Store(&map[GroupID]*replica{})
+	if err := host.startIncarnation(); err != nil {
+		return nil, errors.Join(err, host.Close())
+	}
+	host.restoreReplicas(recovered)
+	host.goroutines.Go(host.runLoop)
+	host.goroutines.Go(host.runLogWriter)
+	host.goroutines.Go(storage.state.RunScrub)
+	return host, nil
+}
+
+// Close stops the host. Proposals in flight fail with status.Unavailable.
+func (h *Host) Close() error {
+	h.cancel()
+	h.goroutines.Wait()
+	for _, replica := range h.getReplicas() {
+		replica.partition.Close()
+	}
+	return h.storage.close()
+}
+
+func (h *Host) getReplicas() map[GroupID]*replica { return *h.replicas.Load() }

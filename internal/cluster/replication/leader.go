@@ -1,0 +1,192 @@
+package replication
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const (
+	// These limits count ticks, so a process that wakes from a pause gets time to renew its leases.
+	maxTicksWithoutLease = 3
+	transferTimeoutTicks = 10
+	maxDegradedTicks     = 15
+)
+
+// leadership is the state of one term in which a replica leads.
+type leadership struct {
+	term uint64
+	// isAnnounced is set once the first entry of the term has gone to the applier.
+	isAnnounced          bool
+	isChangingMembership bool
+	isLeaseRevoked       bool
+	ticksWithoutLease    int
+	transferTicks        int
+	degradedTicks        int
+	// previousTickIndex is dispatchedIndex at the previous tick. A follower that has reached it is caught up.
+	previousTickIndex uint64
+	// proposed holds the proposals of each command entry that is not committed yet, in log order.
+	proposed [][]*Proposal
+}
+
+func (r *replica) updateLeadership() {
+	current := r.raft.BasicStatus()
+	isLeader := current.RaftState == raft.StateLeader
+	if r.leadership != nil && (!isLeader || r.leadership.term != current.GetTerm()) {
+		r.endLeadership()
+	}
+	if !isLeader || r.leadership != nil {
+		return
+	}
+	slog.Debug("elected", "node", r.host.config.NodeID, "group", r.group, "term", current.GetTerm())
+	electionCount.Inc()
+	leaderCount.Inc()
+	r.leadership = &leadership{term: current.GetTerm(), previousTickIndex: r.dispatchedIndex}
+	r.support.peer, r.electionTime, r.failedElections = nil, 0, 0
+	for _, remote := range r.remotes {
+		remote.supportEpoch, remote.commitIndex = 0, 0
+	}
+	r.leaderHint.Store(r.host.config.NodeID)
+	r.publishLease()
+	r.stepLocal(raftpb.MsgBeat)
+}
+
+func (r *replica) endLeadership() {
+	ended := r.leadership
+	if ended == nil {
+		return
+	}
+	leaderCount.Dec()
+	r.leadership = nil
+	r.lease.Store(nil)
+	r.leaderHint.CompareAndSwap(r.host.config.NodeID, 0)
+	err := status.Errorf(status.Unavailable, "the leader of group %d changed before the command committed", r.group)
+	for _, proposals := range ended.proposed {
+		failProposals(proposals, err)
+	}
+	if ended.isAnnounced {
+		r.applier.enqueue(applyTask{kind: taskEndTerm, term: ended.term})
+		r.applier.wakeIfQueued()
+	}
+}
+
+func (r *replica) tickLeader() {
+	current := r.leadership
+	needsHeartbeat := current.transferTicks > 0
+	for _, remote := range r.remotes {
+		remote.peer.requireContact(leaderPingInterval)
+		isSettled := remote.commitIndex == r.log.getLastIndex() && remote.supportEpoch == remote.peer.grant.Load().epoch
+		needsHeartbeat = needsHeartbeat || !isSettled && remote.isLive()
+	}
+	if lease := r.lease.Load(); lease != nil && lease.isValid(r.host.now) {
+		current.ticksWithoutLease = 0
+	} else if current.ticksWithoutLease++; current.ticksWithoutLease > maxTicksWithoutLease {
+		// The first check clears the activity of every follower, so the second one steps down.
+		r.stepLocal(raftpb.MsgCheckQuorum)
+		r.stepLocal(raftpb.MsgCheckQuorum)
+		r.processReady()
+		r.releaseFollowers(current.term)
+		return
+	}
+	if needsHeartbeat {
+		current.transferTicks = max(0, current.transferTicks-1)
+		r.raft.Tick()
+		r.markReady()
+	}
+	r.transferIfDiskIsSlow()
+	r.reconcileMembership()
+	r.log.evictThrough(current.previousTickIndex)
+	current.previousTickIndex = r.dispatchedIndex
+}
+
+// transferIfDiskIsSlow hands over if the local disk holds up entries that the followers have
+// committed: at once for a stalled write, and otherwise when that is so on most ticks.
+func (r *replica) transferIfDiskIsSlow() {
+	host, current := r.host, r.leadership
+	if r.hardState.Commit == r.dispatchedIndex || !host.isWriteStalled() && host.writer.lastDuration < degradedWriteDuration {
+		current.degradedTicks = max(0, current.degradedTicks-1)
+	} else if current.degradedTicks++; current.degradedTicks > maxDegradedTicks || host.isWriteStalled() {
+		current.degradedTicks = 0
+		host.writer.slowUntil = host.now + slowDiskPenalty
+		r.transferToAny()
+	}
+}
+
+// isCaughtUp reports whether remote is live and lags by at most one tick. The replica must lead.
+func (r *replica) isCaughtUp(remote *remoteReplica) (caughtUp bool) {
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == remote.ID {
+			caughtUp = progress.Match >= r.leadership.previousTickIndex
+		}
+	})
+	return caughtUp && remote.isLive()
+}
+
+func (r *replica) canLead(remote *remoteReplica) bool {
+	return !remote.IsLearner && !remote.peer.isDiskSlow && remote.commitIndex != 0 && r.isCaughtUp(remote)
+}
+
+func (r *replica) startTransfer(remote *remoteReplica) {
+	if r.leadership.transferTicks == 0 {
+		r.leadership.transferTicks = transferTimeoutTicks
+		r.raft.TransferLeader(remote.ID)
+		r.markReady()
+	}
+}
+
+// transferToAny prefers a different successor for each group, which spreads the groups of one node.
+func (r *replica) transferToAny() {
+	for offset := range r.remotes {
+		remote := r.remotes[(int(r.group)+offset)%len(r.remotes)]
+		if slices.Contains(r.membership.Target, remote.peer.node) && r.canLead(remote) {
+			r.startTransfer(remote)
+			return
+		}
+	}
+}
+
+// TransferLeader starts to hand the leadership of group to node. It returns status.NotLeader unless
+// this node leads, and status.Unavailable unless node is a caught-up voter with a healthy disk.
+func (h *Host) TransferLeader(group GroupID, node NodeID) error {
+	return h.callOnLeader(group, func(r *replica) error {
+		if node == h.config.NodeID {
+			return nil
+		}
+		for _, remote := range r.remotes {
+			if remote.peer.node == node && r.canLead(remote) {
+				r.startTransfer(remote)
+				return nil
+			}
+		}
+		return status.Errorf(status.Unavailable, "node %d is not a healthy voter of group %d", node, group)
+	})
+}
+
+func (h *Host) callOnLeader(group GroupID, event func(*replica) error) error {
+	return h.callOnLoop(func() error {
+		h.processReadyReplicas()
+		if r := h.getReplicas()[group]; r != nil && r.leadership != nil {
+			return event(r)
+		}
+		return h.newNotLeaderError(group)
+	})
+}
+
+// GetLeader returns the node that most likely leads group, or 0.
+func (h *Host) GetLeader(group GroupID) NodeID {
+	if r := h.getReplicas()[group]; r != nil {
+		return r.leaderHint.Load()
+	}
+	return 0
+}
+
+func (h *Host) newNotLeaderError(group GroupID) error {
+	message := fmt.Sprintf("node %d does not lead group %d", h.config.NodeID, group)
+	return &status.Error{Code: status.NotLeader, Message: message, Detail: h.GetLeader(group)}
+}

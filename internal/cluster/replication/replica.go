@@ -1,0 +1,186 @@
+package replication
+
+import (
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"duplexfs.dev/duplexfs/internal/cluster/replication/state"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+// replica is this node's member of one group.
+type replica struct {
+	host      *Host
+	group     GroupID
+	id        uint64
+	disk      uint64
+	partition *state.Partition
+	applier   *applier
+	proposals proposalQueue
+	// lease is nil unless the replica leads.
+	lease      atomic.Pointer[lease]
+	leaderHint atomic.Uint64
+
+	// The remaining fields belong to the loop.
+	raft       *raft.RawNode
+	log        *entryLog
+	hardState  hardState
+	membership membership
+	remotes    []*remoteReplica
+	// Invariant: checkpointIndex <= dispatchedIndex <= the last durable index.
+	checkpointIndex, dispatchedIndex uint64
+	// acknowledgedIndex is what Raft counts as applied. It trails dispatchedIndex while the applier lags.
+	acknowledgedIndex uint64
+	// membershipIndex is at least the index of the last membership change.
+	membershipIndex uint64
+	membershipTime  time.Duration
+	// formerMembers lists the removed replicas that this one has not notified yet.
+	formerMembers []uint64
+	leadership    *leadership
+	support       support
+	// electionTime is when to campaign, or 0 if no election is scheduled.
+	electionTime    time.Duration
+	failedElections int
+	// sendsProbes lets appends without entries through in this round. Otherwise they would only
+	// carry the commit index, which the next append or heartbeat does at no cost.
+	sendsProbes bool
+	isReady     bool
+	stopped     bool
+}
+
+// remoteReplica is another member of the group.
+type remoteReplica struct {
+	member
+	peer *peer
+	// supportEpoch and commitIndex come from its last heartbeat response in this node's term as leader.
+	// commitIndex is 0 while it has an apply backlog.
+	supportEpoch, commitIndex uint64
+	// maxCommitIndex is the highest commitIndex that it has reported.
+	maxCommitIndex uint64
+}
+
+// isReplaced reports whether the node now runs on a disk that does not hold this replica.
+func (r *remoteReplica) isReplaced() bool { return r.peer.disk != 0 && r.peer.disk != r.Disk }
+
+func (r *remoteReplica) isLive() bool { return r.peer.isLive() && !r.isReplaced() }
+
+func (r *replica) findRemote(id uint64) *remoteReplica {
+	for _, remote := range r.remotes {
+		if remote.ID == id {
+			return remote
+		}
+	}
+	return nil
+}
+
+func (r *replica) getRecord() *replicaRecord { return &replicaRecord{r.id, r.disk, r.membership} }
+
+// markReady schedules processReady for this round.
+func (r *replica) markReady() {
+	if !r.isReady {
+		r.isReady = true
+		r.host.readyReplicas = append(r.host.readyReplicas, r)
+	}
+}
+
+func (r *replica) stepRaft(message *raftpb.Message) {
+	// Step fails only for a response from a removed member, which is safe to drop.
+	_ = r.raft.Step(message)
+	r.markReady()
+}
+
+// processReady passes the output of Raft to the log, the applier and the peers.
+func (r *replica) processReady() {
+	for !r.stopped && r.raft.HasReady() {
+		ready := r.raft.Ready()
+		// The lease must end before a vote for another candidate leaves this node.
+		if ready.SoftState != nil || ready.HardState != nil && ready.GetTerm() != r.hardState.Term {
+			r.updateLeadership()
+		}
+		for _, message := range ready.Messages {
+			switch message.GetType() {
+			case raftpb.MsgStorageAppend:
+				r.appendToLog(message)
+			case raftpb.MsgStorageApply:
+				r.dispatchCommitted(message)
+			default:
+				r.sendMessage(message)
+			}
+		}
+	}
+	r.isReady, r.sendsProbes = false, false
+}
+
+func (r *replica) appendToLog(request *raftpb.Message) {
+	mustSave := len(request.Entries) > 0
+	for _, entry := range request.Entries {
+		r.log.appendEntry(entry)
+	}
+	if state := &r.hardState; request.Term != nil {
+		mustSave = mustSave || state.Term != request.GetTerm() || state.Vote != request.GetVote()
+		state.Term, state.Vote, state.Commit = request.GetTerm(), request.GetVote(), request.GetCommit()
+	}
+	if mustSave {
+		r.saveHardState()
+	}
+	if writer := &r.host.writer; len(request.Responses) > 0 {
+		writer.openResponses = append(writer.openResponses, deferredResponses{replica: r, messages: request.Responses})
+	}
+}
+
+func (r *replica) saveHardState() {
+	r.hardState.LastIndex = r.log.getLastIndex()
+	r.host.saveHardState(r.group, &r.hardState)
+}
+
+func (h *Host) saveHardState(group GroupID, state *hardState) {
+	h.storage.log.SetRegister(registerHardState|uint64(group), wire.Encode(state))
+	h.writer.raftSequence = h.storage.log.GetOpenSequence()
+}
+
+func (r *replica) deliverResponses(messages []*raftpb.Message) {
+	if r.stopped {
+		return
+	}
+	for _, message := range messages {
+		if message.GetTo() == r.id {
+			r.stepRaft(message)
+		} else {
+			r.sendMessage(message)
+		}
+	}
+}
+
+func (r *replica) sendMessage(message *raftpb.Message) {
+	to := message.GetTo()
+	peer := r.host.getPeer(getNodeID(to))
+	switch message.GetType() {
+	case raftpb.MsgSnap:
+		r.startSnapshot(to, message.GetTerm())
+		return
+	case raftpb.MsgTimeoutNow:
+		r.revokeLease(peer.node)
+	case raftpb.MsgApp:
+		if peer.outbound == nil {
+			r.raft.ReportUnreachable(to)
+		}
+		if len(message.Entries) == 0 && !r.sendsProbes {
+			return
+		}
+	}
+	peer.sendMessage(r.group, message)
+}
+
+func (r *replica) tick() {
+	if r.leadership != nil {
+		r.tickLeader()
+	} else {
+		r.tickFollower()
+	}
+	r.notifyFormerMembers()
+	r.log.expirePrefetched(r.host.now)
+	r.applier.wakeIfQueued()
+}

@@ -1,0 +1,194 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"duplexfs.dev/duplexfs/internal/cluster/replication/state"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+// A transfer is: snapshotHeader, an empty record from the receiver, the data, and another empty
+// record once the snapshot is installed. The receiver refuses by closing the connection.
+const (
+	maxOutgoingSnapshots = 4
+	snapshotIdleTimeout  = 15 * time.Second
+	snapshotRetryDelay   = 500 * time.Millisecond
+)
+
+// idleStream closes its connection when no bytes move for snapshotIdleTimeout.
+type idleStream struct {
+	connection *connection
+	timer      *time.Timer
+}
+
+func newIdleStream(c *connection) idleStream {
+	return idleStream{c, time.AfterFunc(snapshotIdleTimeout, c.close)}
+}
+
+func (s idleStream) Read(data []byte) (int, error) {
+	s.timer.Reset(snapshotIdleTimeout)
+	return s.connection.reader.Read(data)
+}
+
+func (s idleStream) Write(data []byte) (int, error) {
+	s.timer.Reset(snapshotIdleTimeout)
+	return s.connection.stream.Write(data)
+}
+
+func (r *replica) startSnapshot(to, term uint64) {
+	h := r.host
+	receiver := h.getPeer(getNodeID(to))
+	sent := receiver.makeHello(true)
+	h.goroutines.Go(func() {
+		outcome := raft.SnapshotFinish
+		if err := r.sendSnapshot(receiver, sent, &snapshotHeader{Group: uint32(r.group), Replica: to, LeaderTerm: term}); err != nil {
+			if clock.Sleep(h.ctx, snapshotRetryDelay) != nil {
+				return
+			}
+			slog.Warn("cannot send a snapshot", "group", r.group, "peer", receiver.node, "error", err.Error())
+			outcome = raft.SnapshotFailure
+		}
+		h.postEvent(func() {
+			if r.leadership != nil && r.leadership.term == term {
+				r.raft.ReportSnapshot(to, outcome)
+			}
+		})
+	})
+}
+
+func (r *replica) sendSnapshot(receiver *peer, sent *hello, header *snapshotHeader) error {
+	h := r.host
+	h.snapshotSlots <- struct{}{}
+	defer func() { <-h.snapshotSlots }()
+	if _, _, err := h.getLease(r.group, header.LeaderTerm); err != nil {
+		return err
+	}
+	c, err := h.dialPeer(receiver, sent, func(*connection) {})
+	if err != nil {
+		return err
+	}
+	defer c.close()
+	stream := newIdleStream(c)
+	defer stream.timer.Stop()
+	snapshot, err := r.partition.NewSnapshot()
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+
+	header.Index, header.Term = snapshot.Metadata.Index, snapshot.Metadata.Term
+	header.Membership = kv.DecodeRecord[replicaRecord](snapshot.Metadata.Replica).Membership
+	if err := c.writeRecord(header); err != nil {
+		return err
+	}
+	if _, err := readRecord[wire.Empty](c); err != nil {
+		return fmt.Errorf("the receiver refused it: %w", err)
+	}
+	if err := snapshot.Stream(stream); err != nil {
+		return err
+	}
+	_, err = readRecord[wire.Empty](c)
+	return err
+}
+
+func (h *Host) receiveSnapshot(c *connection) error {
+	stream := newIdleStream(c)
+	defer stream.timer.Stop()
+	header, err := readRecord[snapshotHeader](c)
+	if err != nil {
+		return err
+	}
+	group := GroupID(header.Group)
+	record := &replicaRecord{ID: header.Replica, Membership: header.Membership}
+	err = h.callOnLoop(func() error {
+		if h.busy[group] {
+			return fmt.Errorf("group %d is being received or deleted", group)
+		}
+		if err := h.validateSnapshot(header); err != nil {
+			return err
+		}
+		h.busy[group], record.Disk = true, h.identity.Disk
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	defer h.postEvent(func() { delete(h.busy, group) })
+	if err := c.writeRecord(&wire.Empty{}); err != nil {
+		return err
+	}
+	metadata := state.Metadata{Index: header.Index, Term: header.Term, Replica: wire.Encode(record)}
+	staged, err := h.storage.state.StageSnapshot(header.Group, metadata, stream)
+	if err != nil {
+		return err
+	}
+	defer staged.Discard()
+	if err := h.installSnapshot(header, newStoredReplica(group, metadata), staged); err != nil {
+		return err
+	}
+	return c.writeRecord(&wire.Empty{})
+}
+
+// validateSnapshot applies Raft's conditions for replacing a log by a snapshot.
+func (h *Host) validateSnapshot(header *snapshotHeader) error {
+	h.processReadyReplicas()
+	self := header.Membership.findNode(h.config.NodeID)
+	if self == nil || self.ID != header.Replica || self.Disk != h.identity.Disk {
+		return errors.New("the snapshot does not list this disk as a member")
+	}
+	saved := getRegister[hardState](h.storage.log, registerHardState|uint64(header.Group))
+	if saved != nil && (saved.Replica > header.Replica || saved.Replica == header.Replica && saved.IsRemoved) {
+		return errors.New("the snapshot is for a removed replica")
+	}
+	r := h.getReplicas()[GroupID(header.Group)]
+	if r == nil || r.id != header.Replica {
+		return nil
+	}
+	if !r.isVerified() || header.LeaderTerm < r.hardState.Term || header.Index <= r.hardState.Commit || r.log.hasEntry(header.Index, header.Term) {
+		return errors.New("the replica does not need the snapshot")
+	}
+	return nil
+}
+
+// installSnapshot replaces the replica. The old one keeps its log entries until the new state is durable.
+func (h *Host) installSnapshot(header *snapshotHeader, stored *storedReplica, staged *state.StagedSnapshot) error {
+	var old *replica
+	err := h.callOnLoop(func() error {
+		if err := h.validateSnapshot(header); err != nil {
+			return err
+		}
+		if old = h.getReplicas()[stored.group]; old != nil {
+			old.stop()
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if old != nil {
+		old.partition.Close()
+		<-old.applier.exited
+	}
+	h.storage.exitOnError(staged.Install())
+	snapshotCount.Inc()
+	slog.Info("installed a snapshot", "node", h.config.NodeID, "group", stored.group, "index", header.Index)
+	return h.callOnLoop(func() error {
+		switch {
+		case stored.record.Disk != h.identity.Disk:
+			h.retireReplica(stored.group, stored.record)
+		case old != nil && old.id == header.Replica:
+			stored.hardState = old.hardState
+			h.startReplica(stored).support = old.support
+		default:
+			h.startReplica(stored)
+		}
+		return nil
+	})
+}

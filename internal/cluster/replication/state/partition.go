@@ -1,0 +1,158 @@
+package state
+
+import (
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+)
+
+// Partition is the state of one replica. It is safe for concurrent use.
+//
+// A flush blocks neither reads nor updates:
+//
+//  1. The active overlay becomes the immutable flushing overlay.
+//  2. Its writes go to the database and the read cache. It hides those keys meanwhile.
+//  3. It is dropped, together with the iterators that predate step 2.
+type Partition struct {
+	store *Store
+	id    uint32
+	// serial scopes the read cache, so that a reopened partition sees none of its old entries.
+	serial         uint64
+	lookups, scans iteratorPool
+
+	// flushMutex is held throughout a flush, and is acquired before mutex.
+	flushMutex sync.Mutex
+	mutex      sync.RWMutex
+	// closed changes only with both mutexes held.
+	closed           bool
+	metadata         Metadata
+	dirty            bool
+	active, flushing *overlay
+}
+
+// OpenPartition returns the partition id, whose stored data must correspond to metadata. A new
+// partition is stored by its first Flush.
+func (s *Store) OpenPartition(id uint32, metadata Metadata) *Partition {
+	s.partitionCount.Add(1)
+	return &Partition{
+		store:    s,
+		id:       id,
+		serial:   s.lastSerial.Add(1),
+		lookups:  newIteratorPool(s),
+		scans:    newIteratorPool(s),
+		metadata: metadata,
+		dirty:    true,
+		active:   newOverlay(0),
+	}
+}
+
+// Read calls read with a consistent view. It returns false, without a call, if the partition is closed.
+func (p *Partition) Read(read func(kv.Reader)) bool {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	if !p.closed {
+		read((*transaction)(p))
+	}
+	return !p.closed
+}
+
+// Update applies the changes of update atomically. It returns false, without a call, if the
+// partition is closed. It waits for a flush only if the overlays have reached twice their limit.
+func (p *Partition) Update(update func(kv.Txn, *Metadata)) bool {
+	p.mutex.Lock()
+	if p.closed {
+		p.mutex.Unlock()
+		return false
+	}
+	bytesBefore := p.active.byteCount
+	update((*transaction)(p), &p.metadata)
+	p.dirty = true
+	ownBytes := p.active.byteCount
+	totalBytes := p.store.overlayBytes.Add(ownBytes - bytesBefore)
+	p.mutex.Unlock()
+
+	switch limit := p.store.config.OverlayBytes; {
+	case totalBytes <= limit || ownBytes*p.store.partitionCount.Load() < limit:
+	case totalBytes > 2*limit:
+		p.Flush()
+	case p.flushMutex.TryLock():
+		go func() {
+			defer p.flushMutex.Unlock()
+			p.flushLocked()
+		}()
+	}
+	return true
+}
+
+// Flush moves the overlay into the database. It returns the Metadata.Index that the next Store.Sync
+// makes durable, or 0 if the partition is closed. Even an unchanged partition needs a periodic
+// Flush, which releases the obsolete files that its reads hold.
+func (p *Partition) Flush() uint64 {
+	p.flushMutex.Lock()
+	defer p.flushMutex.Unlock()
+	return p.flushLocked().Index
+}
+
+// flushLocked returns the metadata that the database now holds. The caller holds flushMutex.
+func (p *Partition) flushLocked() Metadata {
+	if p.closed {
+		return Metadata{}
+	}
+	p.mutex.Lock()
+	flushing, metadata, dirty := p.active, p.metadata, p.dirty
+	p.active, p.flushing, p.dirty = newOverlay(len(flushing.writes)/2), flushing, false
+	p.mutex.Unlock()
+
+	if dirty {
+		p.writeOverlay(flushing, metadata)
+	}
+
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.releaseOverlay(flushing)
+	p.flushing = nil
+	return metadata
+}
+
+func (p *Partition) writeOverlay(flushing *overlay, metadata Metadata) {
+	batch := p.store.database.NewBatchWithSize(int(flushing.byteCount) + len(metadata.Replica) + writeOverheadBytes)
+	defer batch.Close()
+	p.store.failOnError(batch.Set(makeKey(p.id, sectionMetadata, nil), metadata.encode(), nil))
+	storedKey := makeKey(p.id, sectionData, nil)
+	for _, write := range flushing.listSorted() {
+		storedKey = append(storedKey[:keyPrefixBytes], write.key...)
+		key := storedKey[keyPrefixBytes:]
+		switch {
+		case write.value != nil:
+			p.store.failOnError(batch.Set(storedKey, write.value, nil))
+		case write.startedAsSet && p.getStored(key) == nil:
+			// A short-lived key leaves no tombstone for scans to skip.
+			continue
+		default:
+			p.store.failOnError(batch.Delete(storedKey, nil))
+		}
+		p.store.cache.put(p.serial, key, write.value)
+	}
+	p.store.failOnError(batch.Commit(pebble.NoSync))
+}
+
+func (p *Partition) releaseOverlay(released *overlay) {
+	p.store.overlayBytes.Add(-released.byteCount)
+	p.lookups.closeIdle()
+	p.scans.closeIdle()
+}
+
+// Close waits for running calls and flushes, and discards the overlay.
+func (p *Partition) Close() {
+	p.flushMutex.Lock()
+	defer p.flushMutex.Unlock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.closed {
+		p.store.partitionCount.Add(-1)
+		p.releaseOverlay(p.active)
+		p.closed, p.active = true, nil
+	}
+}

@@ -1,0 +1,122 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"duplexfs.dev/duplexfs/internal/platform/disk"
+	"duplexfs.dev/duplexfs/internal/platform/failpoint"
+)
+
+const (
+	segmentSuffix = ".log"
+	// A free file is a dropped segment that awaits reuse. Overwriting allocated blocks needs no
+	// journal commit in the file system, so its syncs are faster than those of a new file.
+	freeSuffix   = ".free"
+	maxFreeFiles = 24
+	// For the same reason a new file is filled with zeros ahead of small batches.
+	zeroFillBytes      = 512 << 10
+	maxSmallBatchBytes = 64 << 10
+)
+
+// segmentFiles is the part of the log that belongs to the caller of Batch.Write.
+type segmentFiles struct {
+	fs           vfs.FS
+	directory    string
+	segmentBytes int
+	// live lists the segments on disk in ascending order. If current is set, it is the last one.
+	live         []uint32
+	free         []uint32
+	current      vfs.File
+	currentBytes int64
+}
+
+func (s *segmentFiles) getPath(segment uint32, suffix string) string {
+	return s.fs.PathJoin(s.directory, fmt.Sprintf("%010d%s", segment, suffix))
+}
+
+func (s *segmentFiles) write(segment uint32, offset int, data []byte) error {
+	if s.current == nil || s.live[len(s.live)-1] != segment {
+		if err := s.create(segment); err != nil {
+			return fmt.Errorf("create segment %d: %w", segment, err)
+		}
+	}
+	if _, err := s.current.WriteAt(data, int64(offset)); err != nil {
+		return err
+	}
+	if end := int64(offset + len(data)); end > s.currentBytes && len(data) <= maxSmallBatchBytes {
+		zeros := growAligned(nil, zeroFillBytes)[:max(0, min(zeroFillBytes, int64(s.segmentBytes)-end))]
+		if _, err := s.current.WriteAt(zeros, end); err != nil {
+			return err
+		}
+		s.currentBytes = end + int64(len(zeros))
+	}
+	if offset == 0 {
+		if err := disk.SyncDirectory(s.fs, s.directory); err != nil {
+			return err
+		}
+	} else if failpoint.IsDisabled(failpoint.Fsync) {
+		return nil
+	}
+	return s.current.SyncData()
+}
+
+func (s *segmentFiles) create(segment uint32) error {
+	if err := s.closeCurrent(); err != nil {
+		return err
+	}
+	path := s.getPath(segment, segmentSuffix)
+	if len(s.free) > 0 {
+		if err := s.fs.Rename(s.getPath(s.free[0], freeSuffix), path); err != nil {
+			return err
+		}
+		s.free = s.free[1:]
+	}
+	file, err := s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		// Direct I/O halves the CPU time of a sync. Where it is refused, buffered I/O is as durable.
+		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
+	}
+	s.current, s.currentBytes, s.live = file, info.Size(), append(s.live, segment)
+	return nil
+}
+
+// dropBefore removes the oldest segments one at a time, so that a crash leaves no gap.
+func (s *segmentFiles) dropBefore(segment uint32) error {
+	for s.live[0] < segment {
+		oldest := s.live[0]
+		path := s.getPath(oldest, segmentSuffix)
+		if len(s.free) < maxFreeFiles {
+			if err := s.fs.Rename(path, s.getPath(oldest, freeSuffix)); err != nil {
+				return err
+			}
+			s.free = append(s.free, oldest)
+		} else if err := s.fs.Remove(path); err != nil {
+			return err
+		}
+		s.live = s.live[1:]
+		if err := disk.SyncDirectory(s.fs, s.directory); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *segmentFiles) closeCurrent() error {
+	if s.current == nil {
+		return nil
+	}
+	file := s.current
+	s.current = nil
+	return file.Close()
+}

@@ -1,0 +1,152 @@
+package shard
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+var ledShardGauge = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "duplexfs_shards_led",
+	Help: "Shards that this node leads.",
+})
+
+// Leader is one term of leadership of one shard. As a statemachine.Caller it is bound to that term:
+// once the term has ended, calls to its shard fail with status.NotLeader or status.Unavailable.
+type Leader struct {
+	Shard statemachine.ShardID
+	Term  uint64
+
+	node    *Node
+	ctx     context.Context
+	cancel  context.CancelFunc
+	start   time.Time
+	signals signalTable
+	mailbox *mailbox
+
+	isChangingReplicas atomic.Bool
+	lastTransferAge    atomic.Int64 // a time.Duration since start
+
+	mutex       sync.Mutex
+	subscribers []func(event any) // copied on write
+}
+
+func startLeader(node *Node, shard statemachine.ShardID, term uint64) *Leader {
+	leader := &Leader{Shard: shard, Term: term, node: node, start: time.Now()}
+	leader.ctx, leader.cancel = context.WithCancel(context.Background())
+	leader.mailbox = newMailbox(leader)
+	workers := node.leaderWorkers
+	if shard == statemachine.SystemShard {
+		workers = []func(context.Context, *Leader){node.runController}
+	}
+	node.leaderTasks.Go(func() {
+		<-node.opened
+		ledShardGauge.Inc()
+		defer ledShardGauge.Dec()
+		for _, work := range workers {
+			node.leaderTasks.Go(func() { work(leader.ctx, leader) })
+		}
+		leader.mailbox.run(leader.ctx)
+	})
+	return leader
+}
+
+// Context ends with the term.
+func (l *Leader) Context() context.Context { return l.ctx }
+
+// ShardCount implements statemachine.Caller.
+func (l *Leader) ShardCount() int { return l.node.ShardCount() }
+
+// Call implements statemachine.Caller. A call to another shard is routed as Node.Call is.
+func (l *Leader) Call(ctx context.Context, shard statemachine.ShardID, id statemachine.OperationID, request wire.Message) (wire.Message, error) {
+	if shard != l.Shard {
+		return l.node.Call(ctx, shard, id, request)
+	}
+	handler, err := l.node.config.Registry.GetHandler(id)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		sequence := l.signals.sequence.Load()
+		var response wire.Message
+		if handler.Read != nil {
+			response, err = l.runQuery(ctx, handler, request)
+		} else {
+			response, err = l.runCommand(ctx, id, request)
+		}
+		if !status.Is(err, status.Pending) {
+			return response, err
+		}
+		select {
+		case <-l.signals.watch(statemachine.Signal(status.GetDetail(err)), sequence):
+		case <-l.ctx.Done():
+			return nil, l.node.newNotLeaderError(shard)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (l *Leader) runQuery(ctx context.Context, handler *statemachine.Handler, request wire.Message) (response wire.Message, err error) {
+	if readErr := l.Read(ctx, func(view *statemachine.View) { response, err = handler.Read(view, request) }); readErr != nil {
+		return nil, readErr
+	}
+	return response, err
+}
+
+func (l *Leader) runCommand(ctx context.Context, id statemachine.OperationID, request wire.Message) (wire.Message, error) {
+	result, err := l.submitCommand(id, request).Wait(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return result.(*applyResult).response, result.(*applyResult).err
+}
+
+// Read runs read on state that includes every command that completed before the call.
+func (l *Leader) Read(ctx context.Context, read func(*statemachine.View)) error {
+	return l.node.host.Read(ctx, l.Shard, l.Term, func(reader kv.Reader) { read(l.node.newView(reader, l.Shard)) })
+}
+
+// ReadLocal runs read on state that includes every published event, without checking leadership.
+func (l *Leader) ReadLocal(read func(*statemachine.View)) error {
+	return l.node.ReadLocal(l.Shard, read)
+}
+
+// Subscribe passes each later Txn.Emit event of this term to receive, in apply order. receive must
+// not block. A worker subscribes first and then reads the state, so that it misses nothing.
+func (l *Leader) Subscribe(receive func(event any)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.subscribers = append(slices.Clip(l.subscribers), receive)
+}
+
+func (l *Leader) publishEffects(txn *statemachine.Txn) {
+	for _, signal := range txn.Signals {
+		l.signals.raise(signal)
+	}
+	if len(txn.Events) == 0 {
+		return
+	}
+	l.mutex.Lock()
+	subscribers := l.subscribers
+	l.mutex.Unlock()
+	for _, event := range txn.Events {
+		if queued, ok := event.(statemachine.MessageQueued); ok {
+			l.mailbox.enqueue(queued)
+			continue
+		}
+		for _, receive := range subscribers {
+			receive(event)
+		}
+	}
+}

@@ -1,0 +1,177 @@
+package shard
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+const (
+	// flushInterval is the longest delay of a lazy message or of a trim.
+	flushInterval = 500 * time.Millisecond
+	// maxQueuedBytes bounds the memory of one outbox. Beyond it, messages are read from the state.
+	maxQueuedBytes = 1 << 20
+	// envelopeOverheadBytes is counted for each queued message, in addition to its payload.
+	envelopeOverheadBytes = 48
+	deliveryRetryDelay    = 100 * time.Millisecond
+)
+
+// mailbox moves the messages of one led shard to their targets. The outbox in the state is the
+// truth; the queues in memory only save reading it back.
+type mailbox struct {
+	leader *Leader
+	// needsFlush is signalled when an outbox has lazy or delivered messages.
+	needsFlush chan struct{}
+
+	mutex    sync.Mutex
+	outboxes map[statemachine.ShardID]*outbox
+}
+
+type outbox struct {
+	target      statemachine.ShardID
+	queue       []statemachine.Envelope
+	queuedBytes int
+	// needsRead is set when the state may hold undelivered messages that queue lacks.
+	needsRead bool
+	isSending bool
+	// Invariant: the target has applied every message up to delivered, and trimmed <= delivered.
+	delivered, trimmed uint64
+}
+
+func newMailbox(leader *Leader) *mailbox {
+	return &mailbox{leader: leader, needsFlush: make(chan struct{}, 1), outboxes: map[statemachine.ShardID]*outbox{}}
+}
+
+// run resumes the deliveries of earlier terms, and then flushes on demand until ctx ends.
+func (m *mailbox) run(ctx context.Context) {
+	var positions []statemachine.OutboxPosition
+	for m.leader.ReadLocal(func(view *statemachine.View) { positions = statemachine.ListOutboxes(view) }) != nil {
+		if clock.Sleep(ctx, deliveryRetryDelay) != nil {
+			return
+		}
+	}
+	m.mutex.Lock()
+	for _, position := range positions {
+		box := m.getOutboxLocked(position.Target)
+		box.delivered, box.needsRead = max(box.delivered, position.Sequence), true
+		m.startSenderLocked(box)
+	}
+	m.mutex.Unlock()
+	for {
+		select {
+		case <-m.needsFlush:
+		case <-ctx.Done():
+			return
+		}
+		// All shards flush at the same instants, so their commands share log writes and packets.
+		if clock.Sleep(ctx, flushInterval-time.Duration(time.Now().UnixNano())%flushInterval) != nil {
+			return
+		}
+		m.flushOutboxes()
+	}
+}
+
+func (m *mailbox) getOutboxLocked(target statemachine.ShardID) *outbox {
+	box := m.outboxes[target]
+	if box == nil {
+		box = &outbox{target: target}
+		m.outboxes[target] = box
+	}
+	return box
+}
+
+func (m *mailbox) requestFlush() {
+	select {
+	case m.needsFlush <- struct{}{}:
+	default:
+	}
+}
+
+// enqueue does not block.
+func (m *mailbox) enqueue(message statemachine.MessageQueued) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	box := m.getOutboxLocked(message.Target)
+	if box.needsRead = box.needsRead || box.queuedBytes > maxQueuedBytes; !box.needsRead {
+		box.queue = append(box.queue, message.Envelope)
+		box.queuedBytes += len(message.Envelope.Payload) + envelopeOverheadBytes
+	}
+	if message.Lazy && box.queuedBytes < maxQueuedBytes/4 {
+		m.requestFlush()
+	} else {
+		m.startSenderLocked(box)
+	}
+}
+
+// flushOutboxes sends the lazy messages and deletes the delivered ones. A trim that fails is made up
+// for by a later trim or by the next leader.
+func (m *mailbox) flushOutboxes() {
+	var trims []statemachine.OutboxPosition
+	m.mutex.Lock()
+	for _, box := range m.outboxes {
+		m.startSenderLocked(box)
+		if box.trimmed < box.delivered {
+			box.trimmed = box.delivered
+			trims = append(trims, statemachine.OutboxPosition{Target: box.target, Sequence: box.delivered})
+		}
+	}
+	m.mutex.Unlock()
+	for _, trim := range trims {
+		m.leader.submitCommand(statemachine.TrimOutbox.ID, &trim)
+	}
+}
+
+func (m *mailbox) startSenderLocked(box *outbox) {
+	if !box.isSending && (box.needsRead || len(box.queue) > 0) {
+		box.isSending = true
+		go m.sendUntilEmpty(m.leader.ctx, box)
+	}
+}
+
+// sendUntilEmpty keeps one delivery in flight. Messages that arrive meanwhile form the next one.
+func (m *mailbox) sendUntilEmpty(ctx context.Context, box *outbox) {
+	for {
+		m.mutex.Lock()
+		envelopes, needsRead, delivered := box.queue, box.needsRead, box.delivered
+		box.queue, box.queuedBytes, box.needsRead = nil, 0, false
+		if len(envelopes) == 0 && !needsRead {
+			box.isSending = false
+			m.mutex.Unlock()
+			return
+		}
+		m.mutex.Unlock()
+
+		delivery := &statemachine.Delivery{Source: m.leader.Shard, Envelopes: envelopes}
+		position := &statemachine.OutboxPosition{Target: box.target, Sequence: delivered}
+		var err error
+		if needsRead {
+			if delivery, err = statemachine.ReadOutbox.Call(ctx, m.leader, m.leader.Shard, position); err == nil && len(delivery.Envelopes) == 0 {
+				continue
+			}
+		}
+		if err == nil {
+			position, err = statemachine.Deliver.Call(ctx, m.leader.node, box.target, delivery)
+		}
+		if err != nil {
+			if clock.Sleep(ctx, deliveryRetryDelay) != nil {
+				return
+			}
+			slog.Debug("message delivery failed", "source", m.leader.Shard, "target", box.target, "error", err)
+		}
+
+		m.mutex.Lock()
+		if err == nil {
+			box.delivered = max(box.delivered, position.Sequence)
+		}
+		hasReachedQueue := len(box.queue) > 0 && box.queue[0].Sequence <= box.delivered+1
+		if err != nil || (needsRead && !hasReachedQueue) || box.delivered < delivery.Envelopes[len(delivery.Envelopes)-1].Sequence {
+			box.needsRead = true
+		}
+		m.mutex.Unlock()
+		m.requestFlush()
+	}
+}

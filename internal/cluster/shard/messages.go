@@ -1,0 +1,27 @@
+package shard
+
+import (
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:vartuple executeRequest executeResponse nodeRecord
+//msgp:replace statemachine.ShardID with:uint32
+//msgp:replace statemachine.OperationID with:uint16
+
+type executeRequest struct {
+	Shard   statemachine.ShardID
+	ID      statemachine.OperationID
+	Payload []byte `msg:",zerocopy"`
+}
+
+type executeResponse struct {
+	Payload []byte `msg:",zerocopy"`
+}
+
+// nodeRecord is the content of the topology file.
+type nodeRecord struct {
+	NodeID   uint64
+	Topology *membership.Topology
+}

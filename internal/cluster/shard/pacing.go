@@ -1,0 +1,33 @@
+package shard
+
+import (
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/cluster/replication"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+// The operations in this range belong to the simulated store and to synchronization with the bucket.
+// They involve bucket requests, which take longer than the delay of pacing.
+const (
+	firstPacedOperation statemachine.OperationID = 200
+	lastPacedOperation  statemachine.OperationID = 399
+)
+
+func isUrgentOperation(id statemachine.OperationID) bool {
+	return id != statemachine.TrimOutbox.ID && (id < firstPacedOperation || id > lastPacedOperation)
+}
+
+// submitCommand paces every command that no file operation waits for.
+func (l *Leader) submitCommand(id statemachine.OperationID, request wire.Message) *replication.Proposal {
+	isUrgent := isUrgentOperation(id)
+	if delivery, ok := request.(*statemachine.Delivery); ok {
+		isUrgent = slices.ContainsFunc(delivery.Envelopes, func(envelope statemachine.Envelope) bool { return isUrgentOperation(envelope.ID) })
+	}
+	submit := l.node.host.SubmitPaced
+	if isUrgent {
+		submit = l.node.host.Submit
+	}
+	return submit(l.Shard, l.Term, encodeCommand(id, l.ShardCount(), request))
+}

@@ -1,0 +1,77 @@
+package shard
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/cluster/replication"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/disk"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+// A command in the log is, big-endian: the format version (1 byte), the operation id (2), the shard
+// count (2), the proposer's wall clock (8) and boot clock (8), and the encoded request.
+const (
+	commandVersion     = 1
+	commandHeaderBytes = 21
+)
+
+func encodeCommand(id statemachine.OperationID, shardCount int, request wire.Message) []byte {
+	command := append(make([]byte, 0, commandHeaderBytes+request.Msgsize()), commandVersion)
+	command = binary.BigEndian.AppendUint16(command, uint16(id))
+	command = binary.BigEndian.AppendUint16(command, uint16(shardCount))
+	command = binary.BigEndian.AppendUint64(command, uint64(time.Now().UnixNano()))
+	command = binary.BigEndian.AppendUint64(command, uint64(clock.Now()))
+	return wire.Append(command, request)
+}
+
+// stateMachine is the replication.StateMachine of a Node.
+type stateMachine Node
+
+type applyResult struct {
+	txn      *statemachine.Txn
+	response wire.Message
+	err      error
+}
+
+func (m *stateMachine) Apply(state kv.Txn, position replication.Position, command []byte) any {
+	// Skipping a command that a newer leader applied would make this replica diverge.
+	id := statemachine.OperationID(binary.BigEndian.Uint16(command[1:]))
+	if _, err := m.config.Registry.GetHandler(id); err != nil || command[0] != commandVersion {
+		disk.ExitOnError("apply a command", fmt.Errorf("operation %d in format %d needs a newer version of duplexfs", id, command[0]))
+	}
+	result := &applyResult{txn: m.config.Registry.NewTxn(state, statemachine.LogPosition{
+		Shard:      position.Group,
+		ShardCount: int(binary.BigEndian.Uint16(command[3:])),
+		Term:       position.Term,
+		Index:      position.Index,
+		Time:       int64(binary.BigEndian.Uint64(command[5:])),
+		Uptime:     int64(binary.BigEndian.Uint64(command[13:])),
+	})}
+	result.response, result.err = result.txn.Apply(id, command[commandHeaderBytes:])
+	return result
+}
+
+func (m *stateMachine) Publish(position replication.Position, result any) {
+	if leader := m.leaders[position.Group].Load(); leader != nil {
+		leader.publishEffects(result.(*applyResult).txn)
+	}
+}
+
+func (m *stateMachine) SetLeadership(shard statemachine.ShardID, term uint64, isLeader bool) {
+	var leader *Leader
+	if isLeader {
+		leader = startLeader((*Node)(m), shard, term)
+	}
+	(*Node)(m).replaceLeader(shard, leader)
+}
+
+func (n *Node) replaceLeader(shard statemachine.ShardID, leader *Leader) {
+	if previous := n.leaders[shard].Swap(leader); previous != nil {
+		previous.cancel()
+	}
+}

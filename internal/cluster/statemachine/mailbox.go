@@ -1,0 +1,143 @@
+package statemachine
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+const (
+	tableOutbox   = 0x01 // target, sequence: Envelope
+	tableSent     = 0x02 // target: last sequence sent
+	tableReceived = 0x03 // source: last sequence applied
+	tableTrimmed  = 0x04 // target: last sequence deleted
+
+	maxDeliveryBytes = 1 << 20
+)
+
+// The operations with which the leader of a source shard moves its messages.
+var (
+	// ReadOutbox returns the next messages after a position, on the source shard.
+	ReadOutbox = NewQuery[OutboxPosition, Delivery](1, "mailbox.read")
+	// Deliver applies messages on the target shard. It skips duplicates and stops at a gap.
+	Deliver = NewCommand[Delivery, OutboxPosition](2, "mailbox.deliver")
+	// TrimOutbox deletes delivered messages on the source shard.
+	TrimOutbox = NewCommand[OutboxPosition, wire.Empty](3, "mailbox.trim")
+)
+
+// Message declares a one-way command from one state machine to another. Messages apply exactly
+// once, and in order for each pair of source and target shard, across crashes and leader changes.
+type Message[Request any] struct{ command Command[Request, wire.Empty] }
+
+// MessageQueued is the event emitted for each message to another shard.
+type MessageQueued struct {
+	Target   ShardID
+	Envelope Envelope
+	// Lazy permits a delay of a fraction of a second, so that the message shares a delivery.
+	Lazy bool
+}
+
+// NewMessage declares a message. *Request is a wire.Message type.
+func NewMessage[Request any](id OperationID, name string) Message[Request] {
+	return Message[Request]{NewCommand[Request, wire.Empty](id, name)}
+}
+
+// Handle registers apply, which must be deterministic.
+func (m Message[Request]) Handle(registry *Registry, apply func(*Txn, *Request)) {
+	m.command.Handle(registry, func(txn *Txn, request *Request) (*wire.Empty, error) {
+		apply(txn, request)
+		return nil, nil
+	})
+}
+
+// Send queues request for target and takes ownership of it. A message to the sender's own shard
+// applies directly after the current command, atomically with it.
+func (m Message[Request]) Send(txn *Txn, target ShardID, request *Request) {
+	m.send(txn, target, request, false)
+}
+
+// SendLazily is Send for a message that no caller waits for.
+func (m Message[Request]) SendLazily(txn *Txn, target ShardID, request *Request) {
+	m.send(txn, target, request, true)
+}
+
+func (m Message[Request]) send(txn *Txn, target ShardID, request *Request, lazy bool) {
+	if target == txn.Shard {
+		txn.local = append(txn.local, localMessage{m.command.ID, wire.AsMessage(request)})
+		return
+	}
+	envelope := Envelope{
+		Sequence: kv.Increment(txn, kv.MakeKey(tableSent, uint64(target))),
+		ID:       m.command.ID,
+		Payload:  wire.Encode(wire.AsMessage(request)),
+	}
+	kv.SetRecord(txn, kv.MakeKey(tableOutbox, uint64(target), envelope.Sequence), &envelope)
+	txn.Emit(MessageQueued{target, envelope, lazy})
+}
+
+// Broadcast sends request to every data shard. The handler must not modify request.
+func (m Message[Request]) Broadcast(txn *Txn, request *Request) {
+	for shard := 1; shard <= txn.ShardCount; shard++ {
+		m.Send(txn, ShardID(shard), request)
+	}
+}
+
+// ListOutboxes returns the trimmed position of each outbox that holds messages.
+func ListOutboxes(reader kv.Reader) []OutboxPosition {
+	var positions []OutboxPosition
+	kv.ScanPrefix(reader, []byte{tableSent}, func(key, value []byte) bool {
+		target := binary.BigEndian.Uint64(key[1:])
+		trimmed := kv.GetUint64(reader, kv.MakeKey(tableTrimmed, target))
+		if trimmed < binary.BigEndian.Uint64(value) {
+			positions = append(positions, OutboxPosition{ShardID(target), trimmed})
+		}
+		return true
+	})
+	return positions
+}
+
+func registerMailbox(registry *Registry) {
+	ReadOutbox.Handle(registry, readOutbox)
+	Deliver.Handle(registry, applyDelivery)
+	TrimOutbox.Handle(registry, trimOutbox)
+}
+
+func readOutbox(view *View, after *OutboxPosition) (*Delivery, error) {
+	delivery := &Delivery{Source: view.Shard}
+	byteCount := 0
+	start := kv.MakeKey(tableOutbox, uint64(after.Target), after.Sequence+1)
+	view.Scan(start, kv.MakeKey(tableOutbox, uint64(after.Target)+1), func(_, value []byte) bool {
+		delivery.Envelopes = append(delivery.Envelopes, *kv.DecodeRecord[Envelope](value))
+		byteCount += len(value)
+		return byteCount < maxDeliveryBytes
+	})
+	return delivery, nil
+}
+
+func applyDelivery(txn *Txn, delivery *Delivery) (*OutboxPosition, error) {
+	key := kv.MakeKey(tableReceived, uint64(delivery.Source))
+	received := kv.GetUint64(txn, key)
+	for _, envelope := range delivery.Envelopes {
+		if envelope.Sequence != received+1 {
+			continue
+		}
+		if _, err := txn.Apply(envelope.ID, envelope.Payload); err != nil {
+			panic(fmt.Sprintf("message %d from shard %d: %v", envelope.Sequence, delivery.Source, err))
+		}
+		received++
+	}
+	kv.SetUint64(txn, key, received)
+	return &OutboxPosition{txn.Shard, received}, nil
+}
+
+func trimOutbox(txn *Txn, position *OutboxPosition) (*wire.Empty, error) {
+	key := kv.MakeKey(tableTrimmed, uint64(position.Target))
+	trimmed := kv.GetUint64(txn, key)
+	for ; trimmed < position.Sequence; trimmed++ {
+		txn.Delete(kv.MakeKey(tableOutbox, uint64(position.Target), trimmed+1))
+	}
+	kv.SetUint64(txn, key, trimmed)
+	return nil, nil
+}

@@ -1,0 +1,102 @@
+package statemachine
+
+import (
+	"context"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+// Simulator runs state machines in memory and lets a test choose the order of message delivery.
+// As a Caller it returns status.Pending instead of waiting. It is not safe for concurrent use.
+type Simulator struct {
+	// States is indexed by ShardID.
+	States []*kv.Memory
+	// Term, Time and Uptime are passed to each command; a test may change them.
+	Term   uint64
+	Time   int64
+	Uptime int64
+	// Events holds every emitted event until the test clears it.
+	Events []any
+
+	registry *Registry
+	index    uint64
+}
+
+// Link is a pair of shards with undelivered messages.
+type Link struct{ Source, Target ShardID }
+
+// NewSimulator returns a simulator with shardCount empty data shards and the system shard.
+func NewSimulator(registry *Registry, shardCount int) *Simulator {
+	simulator := &Simulator{registry: registry, Term: 1, Time: 1}
+	for range shardCount + 1 {
+		simulator.States = append(simulator.States, kv.NewMemory())
+	}
+	return simulator
+}
+
+// Clone returns an independent copy, for exhaustive search.
+func (s *Simulator) Clone() *Simulator {
+	clone := *s
+	clone.Events = slices.Clone(s.Events)
+	clone.States = make([]*kv.Memory, len(s.States))
+	for index, state := range s.States {
+		clone.States[index] = state.Clone()
+	}
+	return &clone
+}
+
+// ShardCount implements Caller.
+func (s *Simulator) ShardCount() int { return len(s.States) - 1 }
+
+// Call implements Caller.
+func (s *Simulator) Call(_ context.Context, shard ShardID, id OperationID, request wire.Message) (wire.Message, error) {
+	handler, err := s.registry.GetHandler(id)
+	if err != nil {
+		return nil, err
+	}
+	if handler.Read != nil {
+		return handler.Read(&View{s.States[shard], shard, s.ShardCount()}, request)
+	}
+	var response wire.Message
+	s.Update(shard, func(txn *Txn) { response, err = txn.Apply(id, wire.Encode(request)) })
+	return response, err
+}
+
+// Update runs apply as one log entry of shard.
+func (s *Simulator) Update(shard ShardID, apply func(*Txn)) {
+	s.index++
+	txn := s.registry.NewTxn(s.States[shard], LogPosition{shard, s.ShardCount(), s.Term, s.index, s.Time, s.Uptime})
+	apply(txn)
+	s.Events = append(s.Events, txn.Events...)
+}
+
+// ListLinks returns the links that have undelivered messages.
+func (s *Simulator) ListLinks() []Link {
+	var links []Link
+	for source, state := range s.States {
+		for _, position := range ListOutboxes(state) {
+			links = append(links, Link{ShardID(source), position.Target})
+		}
+	}
+	return links
+}
+
+// DeliverNext delivers the oldest message of link, which must come from ListLinks.
+func (s *Simulator) DeliverNext(link Link) {
+	source := s.States[link.Source]
+	sequence := kv.GetUint64(source, kv.MakeKey(tableTrimmed, uint64(link.Target))) + 1
+	envelope := kv.GetRecord[Envelope](source, kv.MakeKey(tableOutbox, uint64(link.Target), sequence))
+	s.Update(link.Target, func(txn *Txn) { _, _ = applyDelivery(txn, &Delivery{link.Source, []Envelope{*envelope}}) })
+	s.Update(link.Source, func(txn *Txn) { _, _ = trimOutbox(txn, &OutboxPosition{link.Target, sequence}) })
+}
+
+// DeliverAll delivers messages until none remains.
+func (s *Simulator) DeliverAll() {
+	for links := s.ListLinks(); len(links) > 0; links = s.ListLinks() {
+		for _, link := range links {
+			s.DeliverNext(link)
+		}
+	}
+}

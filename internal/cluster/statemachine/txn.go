@@ -1,0 +1,91 @@
+package statemachine
+
+import (
+	"fmt"
+
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+// View is the state that a query reads.
+type View struct {
+	kv.Reader
+	Shard      ShardID
+	ShardCount int
+}
+
+// LogPosition describes the log entry that is being applied. It is equal on every replica.
+type LogPosition struct {
+	Shard      ShardID
+	ShardCount int
+	// Term is the Raft term of the entry, and so identifies the leader that proposed it.
+	Term uint64
+	// Index is the Raft index of the entry. Commands of one batch share it.
+	Index uint64
+	// Time is the proposer's wall clock in Unix nanoseconds. It can jump in either direction.
+	Time int64
+	// Uptime is the proposer's boot clock in nanoseconds. It is comparable only within one Term.
+	Uptime int64
+}
+
+// Signal names a condition that an operation waits for. Collisions only cause spurious retries.
+type Signal uint64
+
+// NewPending returns a status.Pending error. The Caller runs the operation again once a command on
+// the same shard raises signal.
+func NewPending(signal Signal, reason string) error {
+	return &status.Error{Code: status.Pending, Message: reason, Detail: uint64(signal)}
+}
+
+// Txn is the state that the commands of one log entry change.
+type Txn struct {
+	kv.Txn
+	LogPosition
+	// Signals and Events collect the effects for the leader's memory. Followers discard them.
+	Signals []Signal
+	Events  []any
+
+	registry *Registry
+	local    []localMessage
+}
+
+type localMessage struct {
+	id      OperationID
+	request wire.Message
+}
+
+// NewTxn returns the Txn for one log entry.
+func (r *Registry) NewTxn(state kv.Txn, position LogPosition) *Txn {
+	return &Txn{Txn: state, LogPosition: position, registry: r}
+}
+
+// View returns the state for code that queries share.
+func (t *Txn) View() *View { return &View{Reader: t.Txn, Shard: t.Shard, ShardCount: t.ShardCount} }
+
+// Raise wakes the operations that wait for signal, once the writes of this entry are visible.
+func (t *Txn) Raise(signal Signal) { t.Signals = append(t.Signals, signal) }
+
+// Emit passes event to the workers of the shard's leader, once the writes of this entry are
+// visible. Events are lost at a leader change, so a new leader recovers its work from the state.
+func (t *Txn) Emit(event any) { t.Events = append(t.Events, event) }
+
+// Apply runs one encoded command, and then every message that it sent to its own shard.
+func (t *Txn) Apply(id OperationID, payload []byte) (wire.Message, error) {
+	handler, request, err := t.registry.DecodeRequest(id, payload)
+	if err != nil {
+		return nil, err
+	}
+	if handler.Apply == nil {
+		return nil, status.Errorf(status.InvalidArgument, "operation %s is not a command", handler.Name)
+	}
+	response, err := handler.Apply(t, request)
+	for len(t.local) > 0 {
+		message := t.local[0]
+		t.local = t.local[1:]
+		if _, err := t.registry.handlers[message.id].Apply(t, message.request); err != nil {
+			panic(fmt.Sprintf("message %d: %v", message.id, err))
+		}
+	}
+	return response, err
+}

@@ -1,0 +1,181 @@
+package admin
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const (
+	directoryConcurrency = 16
+	// maxSuspectCount bounds memory: the walk pauses at this many suspects until they are decided.
+	maxSuspectCount = 100_000
+	// maxListedDifferences bounds CheckReport.Differences.
+	maxListedDifferences = 10_000
+	recheckInterval      = 500 * time.Millisecond
+)
+
+// CheckOptions configures Check.
+type CheckOptions struct {
+	// Path is the file or directory to check, relative to the root.
+	Path string
+	// CompareContent compares every byte, instead of ETags and sizes.
+	CompareContent bool
+	// SettleTime is how long a disagreement must last, with neither side changing, to be a difference.
+	SettleTime time.Duration
+	// ReportProgress, if set, receives the number of files compared so far.
+	ReportProgress func(fileCount int)
+}
+
+// CheckReport is the result of Check.
+type CheckReport struct {
+	FileCount      int `json:"files"`
+	DirectoryCount int `json:"directories"`
+	// UnlistedCount counts the directories that are not fully imported. Mounts ask the bucket for
+	// their other names, so only their imported entries are compared.
+	UnlistedCount int `json:"unlisted_directories"`
+	// InFlightCount counts the disagreements that ended, or whose paths changed, during the check.
+	InFlightCount   int          `json:"in_flight"`
+	DifferenceCount int          `json:"difference_count"`
+	Differences     []PathStatus `json:"differences"`
+}
+
+type checker struct {
+	*Client
+	options CheckOptions
+
+	mutex    sync.Mutex
+	report   CheckReport
+	suspects map[string]PathStatus
+}
+
+// Check compares the file side with the bucket on a live cluster. It repairs nothing.
+func (c *Client) Check(ctx context.Context, options CheckOptions) (*CheckReport, error) {
+	root, err := c.InspectPath(ctx, options.Path)
+	if err != nil {
+		return nil, err
+	}
+	if root.State == StateAbsent {
+		return nil, status.Errorf(status.NotFound, "%q exists on neither side", options.Path)
+	}
+	run := &checker{Client: c, options: options, report: CheckReport{Differences: []PathStatus{}}, suspects: map[string]PathStatus{}}
+	if root.IsDirectory {
+		group, groupContext := errgroup.WithContext(ctx)
+		group.SetLimit(directoryConcurrency)
+		group.Go(func() error { return run.walkDirectory(groupContext, group, root.Key) })
+		err = group.Wait()
+	} else {
+		run.report.FileCount = 1
+		root, err = run.inspectKey(ctx, root.Key)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !root.State.IsAgreed() {
+		run.suspects[root.Key] = *root
+	}
+	if err := run.settleSuspects(ctx); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(run.report.Differences, func(left, right PathStatus) int { return strings.Compare(left.Key, right.Key) })
+	return &run.report, nil
+}
+
+// InspectPath compares one file with its key. For a directory it compares only its existence.
+func (c *Client) InspectPath(ctx context.Context, path string) (*PathStatus, error) {
+	return callGateway(ctx, c, path, inspectPathMethod, &pathRequest{path})
+}
+
+func (c *checker) inspectKey(ctx context.Context, key string) (*PathStatus, error) {
+	return callGateway(ctx, c.Client, key, inspectKeyMethod, &inspectRequest{key, c.options.CompareContent})
+}
+
+func (c *checker) walkDirectory(ctx context.Context, group *errgroup.Group, prefix string) error {
+	for after := ""; ; {
+		reply, err := callGateway(ctx, c.Client, prefix, compareMethod, &compareRequest{prefix, after, c.options.CompareContent})
+		if err != nil {
+			return err
+		}
+		if err := c.recordPage(ctx, reply); err != nil {
+			return err
+		}
+		for _, subprefix := range reply.Subprefixes {
+			walk := func() error { return c.walkDirectory(ctx, group, subprefix) }
+			if !group.TryGo(walk) {
+				if err := walk(); err != nil {
+					return err
+				}
+			}
+		}
+		if after = reply.Next; after == "" {
+			return nil
+		}
+	}
+}
+
+func (c *checker) recordPage(ctx context.Context, reply *compareReply) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.report.FileCount += reply.FileCount; c.options.ReportProgress != nil {
+		c.options.ReportProgress(c.report.FileCount)
+	}
+	if reply.Next == "" {
+		if c.report.DirectoryCount++; !reply.IsImported {
+			c.report.UnlistedCount++
+		}
+	}
+	for _, suspect := range reply.Suspects {
+		c.suspects[suspect.Key] = suspect
+	}
+	if len(c.suspects) < maxSuspectCount {
+		return nil
+	}
+	return c.settleSuspects(ctx)
+}
+
+// settleSuspects inspects the suspects until each has changed, or the settle time has passed. That time
+// does not run for the keys of a directory move in progress, which has no fixed bound.
+func (c *checker) settleSuspects(ctx context.Context) error {
+	deadline := clock.Now() + c.options.SettleTime
+	for isFinal := false; len(c.suspects) > 0 && !isFinal; {
+		if err := clock.Sleep(ctx, min(recheckInterval, c.options.SettleTime)); err != nil {
+			return err
+		}
+		isFinal = clock.Now() >= deadline && !c.isWaitingForMove(ctx)
+		results, err := inspectConcurrently(ctx, slices.Collect(maps.Keys(c.suspects)), c.inspectKey)
+		if err != nil {
+			return err
+		}
+		for _, result := range results {
+			if result != c.suspects[result.Key] {
+				delete(c.suspects, result.Key)
+				c.report.InFlightCount++
+			}
+		}
+	}
+	for _, difference := range c.suspects {
+		if c.report.DifferenceCount++; c.report.DifferenceCount <= maxListedDifferences {
+			c.report.Differences = append(c.report.Differences, difference)
+		}
+	}
+	clear(c.suspects)
+	return nil
+}
+
+func (c *checker) isWaitingForMove(ctx context.Context) bool {
+	for _, suspect := range c.suspects {
+		if suspect.State == StateMoving || suspect.State == StateDeleting {
+			current := c.GetStatus(ctx)
+			return len(current.Moves) > 0 || current.MoveBacklog > current.StuckCount
+		}
+	}
+	return false
+}

@@ -1,0 +1,226 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const removalPollInterval = 10 * time.Millisecond
+
+// comparisonBudget bounds the bytes that this process compares at a time.
+var comparisonBudget = semaphore.NewWeighted(32 << 20)
+
+// IsAgreed reports whether readers of the two sides get the same saved content.
+func (s State) IsAgreed() bool {
+	return s == StateSynchronized || s == StateAbsent || s == StateUnsaved || s == StateNotImported
+}
+
+func (s *Server) serveInspectPath(ctx context.Context, _ *rpc.Conn, request *pathRequest) (*PathStatus, error) {
+	key, err := parseKey(request.Path)
+	if err != nil {
+		return nil, err
+	}
+	if key == "" {
+		return s.inspectDirectory(ctx, "")
+	}
+	result, err := s.inspectKey(ctx, key, false)
+	if err != nil || result.State != StateAbsent {
+		return result, err
+	}
+	if directory, err := s.inspectDirectory(ctx, key+"/"); err != nil || directory.State != StateAbsent {
+		return directory, err
+	}
+	return result, nil
+}
+
+func (s *Server) serveInspectKey(ctx context.Context, _ *rpc.Conn, request *inspectRequest) (*PathStatus, error) {
+	return s.inspectKey(ctx, request.Key, request.CompareContent)
+}
+
+// findDirectory returns the directory of prefix or, if there is none, its nearest ancestor.
+func (s *Server) findDirectory(ctx context.Context, prefix string) (directory *namespace.Directory, isExact bool, err error) {
+	for {
+		id, depth, err := s.Resolver.Resolve(ctx, prefix)
+		if err != nil {
+			return nil, false, err
+		}
+		query := &namespace.DirectoryQuery{}
+		query.Request.Directory = id
+		if directory, err := namespace.GetDirectory.Call(ctx, s.Node, id.Home(), query); !status.Is(err, status.Stale) {
+			return directory, depth == len(keymap.EncodePrefix(prefix)), err
+		}
+		if err := clock.Sleep(ctx, removalPollInterval); err != nil {
+			return nil, false, err
+		}
+	}
+}
+
+// findFile returns the file or symlink of a key's last component under either of its names, or nil.
+func (s *Server) findFile(ctx context.Context, directory model.InodeID, component string) (*namespace.Entry, error) {
+	for _, name := range []string{keymap.EncodeFileName(component), keymap.EncodeAlias(component)} {
+		entry, err := namespace.GetEntry.Call(ctx, s.Node, directory.Home(), &model.Location{Directory: directory, Name: name})
+		switch status.GetCode(err) {
+		case status.OK:
+			if entry.Stat.Kind != model.KindDirectory {
+				return entry, nil
+			}
+		case status.NotFound, status.Unlisted, status.Stale:
+		default:
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+// inspectKey compares the entry at the path of key with the key's current version. It changes neither.
+func (s *Server) inspectKey(ctx context.Context, key string, compareContent bool) (*PathStatus, error) {
+	prefix, component := keymap.SplitKey(key)
+	directory, isExact, err := s.findDirectory(ctx, prefix)
+	var entry *namespace.Entry
+	if err == nil && isExact {
+		entry, err = s.findFile(ctx, directory.ID, component)
+	}
+	if err != nil {
+		return nil, err
+	}
+	object, err := s.Bucket.Head(ctx, key, "")
+	if status.Is(err, status.NotFound) {
+		object = &bucket.Object{}
+	} else if err != nil {
+		return nil, err
+	}
+	result := &PathStatus{Key: key, State: StateAbsent, BucketVersion: object.Version}
+	switch {
+	case entry != nil:
+		describeFile(result, entry, object)
+		if result.State == StateSynchronized && compareContent {
+			result.State, err = s.compareContent(ctx, entry.Extents, &object.ObjectRef)
+			return result, err
+		}
+	case component == "" && object.Size == 0:
+		return s.inspectDirectory(ctx, prefix)
+	case object.Version != "":
+		result.Size = object.Size
+		result.State, err = s.classifyKeyWithoutEntry(ctx, directory, &object.ObjectRef)
+		return result, err
+	}
+	return result, nil
+}
+
+func describeFile(result *PathStatus, entry *namespace.Entry, object *bucket.Object) {
+	result.Inode, result.Change, result.Size = entry.Stat.Inode, entry.Change, entry.Stat.Size
+	source := entry.Sync.Source
+	if source != nil {
+		result.FileVersion = source.Version
+	}
+	switch {
+	case entry.Unsaved:
+		result.State = StateUnsaved
+	case source == nil || !entry.Sync.HasExported(source.Key, entry.Change):
+		result.State = StateExporting
+	case source.Key != result.Key:
+		result.State = StateMoving
+	case source.Version != object.Version:
+		result.State = StateImporting
+	case entry.Stat.Size != object.Size:
+		result.State = StateCorrupt
+	default:
+		result.State = StateSynchronized
+	}
+}
+
+// classifyKeyWithoutEntry takes the result of findDirectory for the object's prefix.
+func (s *Server) classifyKeyWithoutEntry(ctx context.Context, directory *namespace.Directory, object *model.ObjectRef) (State, error) {
+	reply, err := keytable.GetRecord.Call(ctx, s.Node, keytable.GetShard(object.Key, s.Node.ShardCount()), &keytable.KeyQuery{Key: object.Key})
+	switch {
+	case err != nil:
+		return "", err
+	case reply.Record.Base.ETag == object.ETag:
+		return StateDeleting, nil
+	case directory.Listed:
+		return StateImporting, nil
+	}
+	return StateNotImported, nil
+}
+
+// inspectDirectory compares only the existence of the directory and of keys with prefix.
+func (s *Server) inspectDirectory(ctx context.Context, prefix string) (*PathStatus, error) {
+	directory, isExact, err := s.findDirectory(ctx, prefix)
+	if err != nil {
+		return nil, err
+	}
+	page, err := s.listNonEmptyPage(ctx, bucket.ListRequest{Prefix: prefix, Limit: 1})
+	if err != nil {
+		return nil, err
+	}
+	result := &PathStatus{Key: prefix, IsDirectory: true, State: StateAbsent}
+	hasKeys := len(page.Versions) > 0
+	switch {
+	case isExact && (hasKeys || prefix == ""):
+		result.Inode, result.State = directory.ID, StateSynchronized
+	case isExact:
+		// A directory with entries reaches the bucket with them; only an empty one needs a marker.
+		var summaries *namespace.EntrySummaries
+		summaries, err = namespace.ListSummaries.Call(ctx, s.Node, directory.ID.Home(), &namespace.SummaryQuery{Directory: directory.ID, Limit: 1})
+		if result.Inode, result.State = directory.ID, StateExporting; err == nil && len(summaries.Entries) > 0 {
+			result.State = StateUnsaved
+		}
+	case hasKeys:
+		result.State, err = s.classifyKeyWithoutEntry(ctx, directory, &page.Versions[0].ObjectRef)
+	}
+	return result, engine.IgnoreStale(err)
+}
+
+// listNonEmptyPage skips the empty pages that a long run of delete markers causes.
+func (s *Server) listNonEmptyPage(ctx context.Context, request bucket.ListRequest) (*bucket.Page, error) {
+	for {
+		page, err := s.Bucket.List(ctx, request)
+		if err != nil || !page.IsTruncated || len(page.Versions)+len(page.Prefixes) > 0 {
+			return page, err
+		}
+		request.ContinuationToken = page.NextContinuationToken
+	}
+}
+
+// compareContent reads extents as a mount would, and object directly from the bucket.
+func (s *Server) compareContent(ctx context.Context, extents model.Extents, object *model.ObjectRef) (State, error) {
+	for start := uint64(0); start < object.Size; start += chunkref.MaxSize {
+		isEqual, err := s.compareRange(ctx, extents, object, start, min(start+chunkref.MaxSize, object.Size))
+		switch {
+		case status.Is(err, status.Archived): // neither side can read it
+			return StateSynchronized, nil
+		case status.Is(err, status.DataLoss):
+			return StateUnreadable, nil
+		case !isEqual:
+			return StateCorrupt, err
+		}
+	}
+	return StateSynchronized, nil
+}
+
+func (s *Server) compareRange(ctx context.Context, extents model.Extents, object *model.ObjectRef, start, end uint64) (bool, error) {
+	if err := comparisonBudget.Acquire(ctx, int64(end-start)); err != nil {
+		return false, err
+	}
+	defer comparisonBudget.Release(int64(end - start))
+	expected := make([]byte, end-start)
+	if err := s.Bucket.ReadRange(ctx, object, start, expected); err != nil {
+		return false, err
+	}
+	actual, err := s.Content.ReadRange(ctx, extents, start, end)
+	return err == nil && bytes.Equal(expected, bytes.Join(actual, nil)), err
+}

@@ -1,0 +1,97 @@
+// Package admin owns what operators ask of a running cluster: status, conflicts, locks, the
+// comparison of both sides, and draining. Client is used by the commands and the web page; Server does
+// the parts that need the bucket or an audit record, so that tools hold no bucket credentials.
+package admin
+
+import (
+	"context"
+	"strings"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/chunk"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/shard"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/content"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
+	"duplexfs.dev/duplexfs/internal/gateway/resolver"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+const allowedRoles = pki.RoleAdmin | pki.RoleNode
+
+var (
+	nodeStatusMethod  = rpc.NewMethod[wire.Empty, nodeStatus](500, "admin.node_status")
+	inspectPathMethod = rpc.NewMethod[pathRequest, PathStatus](501, "admin.inspect_path")
+	inspectKeyMethod  = rpc.NewMethod[inspectRequest, PathStatus](502, "admin.inspect_key")
+	compareMethod     = rpc.NewMethod[compareRequest, compareReply](503, "admin.compare_directory")
+	resolveMethod     = rpc.NewMethod[resolveRequest, Resolution](504, "admin.resolve_conflict")
+	breakMethod       = rpc.NewMethod[breakRequest, wire.Empty](505, "admin.break_locks")
+)
+
+// Server answers the calls of a Client.
+type Server struct {
+	Node     *shard.Node
+	Bucket   *bucket.Client
+	Content  *content.Service
+	Chunks   *chunk.Store
+	Syncer   *reconcile.Service
+	Resolver *resolver.Resolver
+}
+
+// Register adds the handlers of s to its node.
+func (s *Server) Register() {
+	mux := s.Node.Mux()
+	rpc.Handle(mux, nodeStatusMethod, allowedRoles, s.serveNodeStatus)
+	rpc.Handle(mux, inspectPathMethod, allowedRoles, s.serveInspectPath)
+	rpc.Handle(mux, inspectKeyMethod, allowedRoles, s.serveInspectKey)
+	rpc.Handle(mux, compareMethod, allowedRoles, s.serveCompare)
+	rpc.Handle(mux, resolveMethod, allowedRoles, s.serveResolve)
+	rpc.Handle(mux, breakMethod, allowedRoles, s.serveBreak)
+}
+
+// Client reaches a cluster with an admin or node certificate.
+type Client struct {
+	router *membership.Router
+	caller statemachine.Caller
+}
+
+// NewClient returns a Client that uses the connected router.
+func NewClient(router *membership.Router) *Client {
+	registry := statemachine.NewRegistry()
+	namespace.Register(registry)
+	return &Client{router, shard.Client{Router: router, Registry: registry}}
+}
+
+// callGateway calls a method that any gateway serves, on the one that is likeliest to hold path.
+func callGateway[Request, Response any](ctx context.Context, c *Client, path string, method rpc.Method[Request, Response], request *Request) (*Response, error) {
+	prefix, _ := keymap.SplitKey(path)
+	return membership.CallShard(ctx, c.router, model.GetPrefixShard(prefix, c.router.ShardCount()), method, request)
+}
+
+// parsePath returns the names in a path below the root, such as "a/b", "/a/b" or "./a/b/".
+func parsePath(path string) ([]string, error) {
+	var names []string
+	for name := range strings.SplitSeq(path, "/") {
+		if name == "" || name == "." {
+			continue
+		}
+		if !keymap.IsCanonical(name) {
+			return nil, status.Errorf(status.InvalidArgument, "component %q of path %q maps to no object key", name, path)
+		}
+		names = append(names, name)
+	}
+	return names, nil
+}
+
+// parseKey returns the key of the file at path, or "" for the root.
+func parseKey(path string) (string, error) {
+	names, err := parsePath(path)
+	return strings.TrimSuffix(keymap.DecodePrefix(names), "/"), err
+}

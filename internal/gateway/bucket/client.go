@@ -1,0 +1,180 @@
+// Package bucket owns the gateway's access to the object store: the S3 calls that it needs, the
+// mapping of file attributes to object metadata, the capability probe, and the change feeds.
+//
+// Keys are relative to Config.Prefix. A read is retried after a transient failure. A write that can
+// create a version is sent once and has a bounded lifetime; see Condition and IsOutcomeUnknown.
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+	"unicode/utf8"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awsconfig "github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/spf13/pflag"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+)
+
+// ReservedPrefix holds the gateway's probe and canary objects. It is never imported.
+const ReservedPrefix = keymap.ReservedPrefix
+
+// Config selects a bucket and its change feeds.
+type Config struct {
+	// Endpoint is the URL of an S3-compatible store, which is addressed in path style. Empty selects Amazon S3.
+	Endpoint string
+	Region   string
+	Bucket   string
+	// Prefix is the part of the bucket that the gateway serves. A missing final slash is added.
+	Prefix string
+	// QueueURL names an SQS queue with the bucket's events. Its host is the SQS endpoint.
+	QueueURL string
+	// WebhookListen is the address on which events are accepted by HTTP POST.
+	WebhookListen string
+	// WebhookTokenFile holds the bearer token that webhook requests must carry.
+	WebhookTokenFile string
+	// RequireProbe makes every write fail with status.Unavailable until Probe has succeeded.
+	RequireProbe bool
+	// Credentials replaces the AWS credential chain.
+	Credentials aws.CredentialsProvider
+}
+
+// AddFlags binds config to flags.
+func AddFlags(flags *pflag.FlagSet, config *Config) {
+	flags.StringVar(&config.Endpoint, "s3-endpoint", "", "`URL` of an S3-compatible store (default Amazon S3)")
+	flags.StringVar(&config.Region, "region", "", "region of the bucket (default from the AWS configuration)")
+	flags.StringVar(&config.Bucket, "bucket", "", "`name` of the bucket, which must have versioning enabled")
+	flags.StringVar(&config.Prefix, "prefix", "", "serve only the keys under this `prefix`")
+	flags.StringVar(&config.QueueURL, "queue-url", "", "`URL` of the SQS queue that receives the bucket's events")
+	flags.StringVar(&config.WebhookListen, "webhook-listen", "", "`address` on which to accept the bucket's events by HTTP POST")
+	flags.StringVar(&config.WebhookTokenFile, "webhook-token-file", "", "`file` with the bearer token of the webhook")
+}
+
+// Client is a connection pool to one bucket. It is safe for concurrent use.
+type Client struct {
+	config       Config
+	store        *endpoint
+	queue        *endpoint // nil without Config.QueueURL
+	webhookToken string
+	// bucketPath is "/name" in path style and "" in virtual-hosted style.
+	bucketPath string
+	// capabilities is nil while a required probe is outstanding.
+	capabilities  atomic.Pointer[Capabilities]
+	isUnversioned atomic.Bool
+}
+
+// Open validates config and resolves the credential chain. It sends no request to the store.
+func Open(ctx context.Context, config Config) (*Client, error) {
+	if config.Bucket == "" || strings.Contains(config.Bucket, "/") {
+		return nil, fmt.Errorf("--bucket is %q, expected a bucket name", config.Bucket)
+	}
+	if !utf8.ValidString(config.Prefix) {
+		return nil, fmt.Errorf("--prefix %q is not valid UTF-8", config.Prefix)
+	}
+	if config.Prefix != "" && !strings.HasSuffix(config.Prefix, "/") {
+		config.Prefix += "/"
+	}
+	if config.Credentials == nil {
+		loaded, err := awsconfig.LoadDefaultConfig(ctx, awsconfig.WithRegion(config.Region))
+		if err != nil {
+			return nil, fmt.Errorf("load the AWS configuration: %w", err)
+		}
+		config.Credentials, config.Region = loaded.Credentials, loaded.Region
+		if config.Endpoint == "" {
+			config.Endpoint = aws.ToString(loaded.BaseEndpoint)
+		}
+	}
+	if config.Region == "" {
+		return nil, errors.New("no region: set --region or AWS_REGION")
+	}
+	bucketURL, err := resolveBucketURL(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	client := &Client{
+		config:     config,
+		store:      newEndpoint(bucketURL, "s3", config),
+		bucketPath: strings.TrimSuffix(bucketURL.Path, "/"),
+	}
+	if !config.RequireProbe {
+		client.capabilities.Store(&allCapabilities)
+	}
+	if config.QueueURL != "" {
+		queueURL, err := parseHTTPURL("--queue-url", config.QueueURL)
+		if err != nil {
+			return nil, err
+		}
+		client.queue = newEndpoint(queueURL, "sqs", config)
+	}
+	if config.WebhookListen != "" {
+		if client.webhookToken, err = readWebhookToken(config.WebhookTokenFile); err != nil {
+			return nil, err
+		}
+	}
+	return client, nil
+}
+
+func resolveBucketURL(ctx context.Context, config Config) (*url.URL, error) {
+	if config.Endpoint != "" {
+		base, err := parseHTTPURL("--s3-endpoint", config.Endpoint)
+		if err != nil {
+			return nil, err
+		}
+		base.Path = strings.TrimSuffix(base.Path, "/") + "/" + config.Bucket
+		return base, nil
+	}
+	parameters := s3.EndpointParameters{Bucket: &config.Bucket, Region: &config.Region}
+	resolved, err := s3.NewDefaultEndpointResolverV2().ResolveEndpoint(ctx, parameters)
+	if err != nil {
+		return nil, fmt.Errorf("resolve the endpoint of bucket %q in region %q: %w", config.Bucket, config.Region, err)
+	}
+	return &resolved.URI, nil
+}
+
+func parseHTTPURL(flagName, value string) (*url.URL, error) {
+	parsed, err := url.Parse(value)
+	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return nil, fmt.Errorf("%s is %q, expected an http:// or https:// URL", flagName, value)
+	}
+	return parsed, nil
+}
+
+// GetPrefix returns the served prefix: "" or "a/b/".
+func (c *Client) GetPrefix() string { return c.config.Prefix }
+
+// GetLastContact returns the clock.Now() of the last response that showed the store to be serving,
+// or 0 if there was none or writes are refused; see GetCapabilities.
+func (c *Client) GetLastContact() time.Duration {
+	if _, err := c.GetCapabilities(); err != nil {
+		return 0
+	}
+	return time.Duration(c.store.lastContact.Load())
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() {
+	c.store.pool.closeIdle()
+	if c.queue != nil {
+		c.queue.pool.closeIdle()
+	}
+}
+
+// newRequest returns a request for the object at key.
+func (c *Client) newRequest(operation *operation, key string) *request {
+	return &request{operation: operation, subject: key, path: c.bucketPath + "/" + c.config.Prefix + key}
+}
+
+// newBucketRequest returns a request for the bucket itself.
+func (c *Client) newBucketRequest(operation *operation, subject string) *request {
+	if c.bucketPath == "" {
+		return &request{operation: operation, subject: subject, path: "/"}
+	}
+	return &request{operation: operation, subject: subject, path: c.bucketPath}
+}

@@ -1,0 +1,164 @@
+package bucket
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/xml"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const (
+	// retriedTimeout is short because a second attempt is cheap. It doubles with each attempt.
+	retriedTimeout = 4 * time.Second
+	// writeTimeout is longer because a write that times out blocks its key for WriteLifetime.
+	writeTimeout = 10 * time.Second
+	// minBytesPerSecond is the transfer rate that extends the timeout of a large request.
+	minBytesPerSecond = 1 << 20
+	maxAttemptCount   = 3
+	firstRetryDelay   = 25 * time.Millisecond
+)
+
+// endpoint sends signed requests to one service.
+type endpoint struct {
+	pool        *connectionPool
+	signer      signer
+	credentials aws.CredentialsProvider
+	serverTime  atomic.Pointer[timeSample]
+	lastContact atomic.Int64
+}
+
+// timeSample relates the server's clock to clock.Now(). Signatures use the server's clock, so that a
+// wrong local clock can neither fail a request nor extend its lifetime.
+type timeSample struct {
+	dateHeader string
+	// bootTime is the server's time at clock.Now() == 0. It errs on the early side.
+	bootTime time.Time
+}
+
+func newEndpoint(address *url.URL, service string, config Config) *endpoint {
+	e := &endpoint{
+		pool:        &connectionPool{address: address},
+		signer:      signer{host: address.Host, region: config.Region, service: service},
+		credentials: config.Credentials,
+	}
+	e.serverTime.Store(&timeSample{bootTime: time.Now().Add(-clock.Now())})
+	return e
+}
+
+// send returns a successful response or an *Error.
+func (e *endpoint) send(ctx context.Context, request *request) (*response, error) {
+	if request.operation.createsVersion {
+		return e.sendOnce(ctx, request, writeTimeout)
+	}
+	for attempt := 0; ; attempt++ {
+		response, err := e.sendOnce(ctx, request, retriedTimeout<<attempt)
+		if !isTransient(err) || attempt+1 == maxAttemptCount {
+			return response, err
+		}
+		delay := firstRetryDelay << (2 * attempt)
+		if clock.Sleep(ctx, delay+rand.N(delay)) != nil {
+			return nil, err
+		}
+	}
+}
+
+// sendForXML sends request and decodes the response body into result.
+func (e *endpoint) sendForXML(ctx context.Context, request *request, result any) (*response, error) {
+	response, err := e.send(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := xml.Unmarshal(response.body, result); err != nil {
+		return nil, newTransportError(request, true, fmt.Errorf("decode the response: %w", err))
+	}
+	return response, nil
+}
+
+func (e *endpoint) sendOnce(ctx context.Context, request *request, timeout time.Duration) (*response, error) {
+	start := clock.Now()
+	response, failure := e.exchange(ctx, request, start, timeout)
+	end := clock.Now()
+	request.operation.duration.Observe((end - start).Seconds())
+	if failure == nil {
+		e.lastContact.Store(int64(end))
+		return response, nil
+	}
+	code := failure.status.Code
+	if code != status.Unavailable && code != status.PermissionDenied && code != status.InvalidArgument {
+		e.lastContact.Store(int64(end))
+	}
+	if code != status.NotFound && code != status.Stale && ctx.Err() == nil {
+		requestErrors.WithLabelValues(request.operation.name).Inc()
+	}
+	return nil, failure
+}
+
+func (e *endpoint) exchange(ctx context.Context, request *request, now, timeout time.Duration) (*response, *Error) {
+	for _, header := range request.headers {
+		if strings.ContainsAny(header.name, "\r\n: ") || strings.ContainsAny(header.value, "\r\n") {
+			message := fmt.Sprintf("header %q has a character that HTTP does not permit", header.name)
+			return nil, &Error{status: status.Error{Code: status.InvalidArgument, Message: message}}
+		}
+	}
+	credentials, err := e.credentials.Retrieve(ctx)
+	if err != nil {
+		return nil, newTransportError(request, false, fmt.Errorf("get credentials: %w", err))
+	}
+	connection, err := e.pool.acquire(ctx)
+	if err != nil {
+		return nil, newTransportError(request, false, err)
+	}
+	defer e.pool.release(connection)
+	signingTime := cmp.Or(connection.serverTime, e.serverTime.Load()).bootTime.Add(cmp.Or(request.issuedAt, now))
+	connection.head = e.signer.appendHead(connection.head[:0], request, credentials, signingTime)
+	bodyBytes := request.countBodyBytes()
+	timeout += request.extraTimeout + time.Duration(bodyBytes+len(request.destination))*(time.Second/minBytesPerSecond)
+	response, err := connection.exchange(ctx, request, timeout)
+	if err != nil {
+		return nil, newTransportError(request, true, err)
+	}
+	sentBytes.Add(float64(bodyBytes))
+	receivedBytes.Add(float64(len(response.body)))
+	connection.serverTime = e.observeDate(response.header.Get("Date"))
+	skew := connection.serverTime.bootTime.Add(now).Sub(signingTime)
+	if response.httpStatus < http.StatusMultipleChoices && !hasEmbeddedError(request, response) {
+		return response, nil
+	}
+	failure := decodeResponseError(request, response)
+	if response.httpStatus == http.StatusForbidden && skew.Abs() > signatureLifetime {
+		failure.status.Code = status.Unavailable // the response to HEAD has no body that could name the cause
+	}
+	return nil, failure
+}
+
+func (e *endpoint) observeDate(dateHeader string) *timeSample {
+	sample := e.serverTime.Load()
+	if dateHeader != sample.dateHeader {
+		if date, err := http.ParseTime(dateHeader); err == nil {
+			sample = &timeSample{dateHeader, date.Add(-clock.Now())}
+			e.serverTime.Store(sample)
+		}
+	}
+	return sample
+}
+
+// hasEmbeddedError detects the error document that S3 sends after it has committed to HTTP 200.
+func hasEmbeddedError(request *request, response *response) bool {
+	switch request.operation {
+	case copyObject, uploadPartCopy, completeUpload:
+		return bytes.Contains(response.body, []byte("<Error"))
+	}
+	return false
+}

@@ -1,0 +1,145 @@
+package bucket
+
+import (
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+// Error is a failed request. status.GetCode classifies it:
+//
+//	NotFound          the key or version does not exist, or is a delete marker
+//	Stale             the Condition of a write did not hold
+//	DataLoss          the version that was to be read or copied no longer exists
+//	Archived          the object must be restored first
+//	Overloaded        the store throttled the request
+//	Unavailable       no answer, a server error or an expired signature
+//	PermissionDenied  the store rejected the credentials or the policy forbids the call
+//	Unsupported       the store cannot do the operation safely
+//	InvalidArgument   any other refusal
+type Error struct {
+	// HTTPStatus is 0 if no response arrived.
+	HTTPStatus int
+	// ServiceCode is the store's name of the error, such as "NoSuchKey".
+	ServiceCode string
+
+	isOutcomeUnknown bool
+	status           status.Error
+	cause            error
+}
+
+func (e *Error) Error() string { return e.status.Message }
+
+// Unwrap returns the status.Error and the network or context error, if any.
+func (e *Error) Unwrap() []error {
+	if e.cause == nil {
+		return []error{&e.status}
+	}
+	return []error{&e.status, e.cause}
+}
+
+// IsOutcomeUnknown reports whether the write that returned err may have created a version, or may
+// still do so within WriteLifetime. After any other error it has not and never will.
+func IsOutcomeUnknown(err error) bool {
+	failure, ok := errors.AsType[*Error](err)
+	return ok && failure.isOutcomeUnknown
+}
+
+// NewTimeoutError returns the error of a write that was sent and not answered.
+func NewTimeoutError(message string) error {
+	return &Error{isOutcomeUnknown: true, status: status.Error{Code: status.Unavailable, Message: message}}
+}
+
+func isTransient(err error) bool {
+	code := status.GetCode(err)
+	return code == status.Unavailable || code == status.Overloaded
+}
+
+// newTransportError describes a request without a usable response.
+func newTransportError(request *request, wasSent bool, cause error) *Error {
+	return &Error{
+		isOutcomeUnknown: wasSent && request.operation.createsVersion,
+		status:           status.Error{Code: status.Unavailable, Message: fmt.Sprintf("%s %q: %v", request.operation.name, request.subject, cause)},
+		cause:            cause,
+	}
+}
+
+// errorDocument is the body of an S3 error response.
+type errorDocument struct {
+	Code    string
+	Message string
+}
+
+func decodeResponseError(request *request, response *response) *Error {
+	var document errorDocument
+	if xml.Unmarshal(response.body, &document) != nil {
+		document.Code = gjson.GetBytes(response.body, "__type").String()
+		document.Message = gjson.GetBytes(response.body, "message").String()
+	}
+	return newServiceError(request, response.httpStatus, document)
+}
+
+func newServiceError(request *request, httpStatus int, document errorDocument) *Error {
+	code := classifyServiceError(request, httpStatus, document)
+	message := fmt.Sprintf("%s %q: HTTP %d %s %s", request.operation.name, request.subject, httpStatus, document.Code, document.Message)
+	isRefusal := httpStatus >= http.StatusMultipleChoices && httpStatus < http.StatusInternalServerError
+	return &Error{
+		HTTPStatus:       httpStatus,
+		ServiceCode:      document.Code,
+		isOutcomeUnknown: code == status.Unavailable && !isRefusal && request.operation.createsVersion,
+		status:           status.Error{Code: code, Message: strings.TrimSpace(message)},
+	}
+}
+
+// classifyServiceError looks at the code before httpStatus, which is 200 for an error inside the
+// body of a copy, a completion or a batch delete.
+func classifyServiceError(request *request, httpStatus int, document errorDocument) status.Code {
+	switch document.Code {
+	case "PreconditionFailed", "ConditionalRequestConflict":
+		return status.Stale
+	case "InvalidObjectState", "ObjectNotInActiveTierError":
+		return status.Archived
+	case "SlowDown":
+		return status.Overloaded
+	case "NoSuchBucket", "NoSuchUpload":
+		return status.InvalidArgument
+	case "RequestTimeout", "RequestTimeTooSkewed", "ExpiredToken", "BadDigest", "IncompleteBody":
+		return status.Unavailable
+	case "AccessDenied":
+		if strings.Contains(document.Message, "expired") {
+			return status.Unavailable
+		}
+		return status.PermissionDenied
+	case "NoSuchKey", "NoSuchVersion":
+		httpStatus = http.StatusNotFound
+	}
+	switch httpStatus {
+	case http.StatusNotFound:
+		if document.Code == "NoSuchVersion" && request.operation == copyObject {
+			return status.DataLoss
+		}
+		return request.operation.notFoundCode
+	case http.StatusMethodNotAllowed: // the version is a delete marker
+		if request.operation.notFoundCode == status.NotFound {
+			return status.NotFound
+		}
+	case http.StatusPreconditionFailed, http.StatusConflict:
+		return status.Stale
+	case http.StatusUnauthorized, http.StatusForbidden:
+		return status.PermissionDenied
+	case http.StatusTooManyRequests:
+		return status.Overloaded
+	case http.StatusNotImplemented:
+		return status.Unsupported
+	}
+	if httpStatus >= http.StatusMultipleChoices && httpStatus < http.StatusInternalServerError {
+		return status.InvalidArgument
+	}
+	return status.Unavailable
+}

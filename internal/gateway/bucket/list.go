@@ -1,0 +1,129 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+)
+
+// ListRequest asks for one page of current objects.
+type ListRequest struct {
+	Prefix string
+	// Delimiter is "/" to group the keys of subdirectories into Page.Prefixes, or empty.
+	Delimiter  string
+	StartAfter string
+	// ContinuationToken is the NextContinuationToken of the previous page.
+	ContinuationToken string
+	// Limit is at most 1,000, the default.
+	Limit int
+}
+
+// VersionsRequest asks for one page of versions and delete markers. Its fields are as in ListRequest.
+type VersionsRequest struct {
+	Prefix    string
+	Delimiter string
+	// KeyMarker alone starts after every version of that key.
+	KeyMarker     string
+	VersionMarker model.VersionID
+	Limit         int
+}
+
+// Version is one item of a listing. List reports no version id.
+type Version struct {
+	Object
+	IsLatest       bool
+	IsDeleteMarker bool
+}
+
+// Page is one page of a listing. It can be empty although IsTruncated is set.
+type Page struct {
+	// Versions is in byte order of the keys, and newest first within a key.
+	Versions []Version
+	Prefixes []string
+
+	IsTruncated           bool
+	NextContinuationToken string
+	NextKeyMarker         string
+	NextVersionMarker     model.VersionID
+}
+
+// List calls ListObjectsV2.
+func (c *Client) List(ctx context.Context, query ListRequest) (*Page, error) {
+	if capabilities, _ := c.GetCapabilities(); !capabilities.FlatKeys {
+		return c.listWithoutDirectories(ctx, query)
+	}
+	return c.listObjects(ctx, query)
+}
+
+func (c *Client) listObjects(ctx context.Context, query ListRequest) (*Page, error) {
+	request := c.newListRequest(listObjects, query.Prefix, query.Delimiter, query.Limit)
+	request.addQuery("list-type", "2")
+	request.addQuery("continuation-token", query.ContinuationToken)
+	if query.StartAfter != "" {
+		request.addQuery("start-after", c.config.Prefix+query.StartAfter)
+	}
+	return c.fetchPage(ctx, request)
+}
+
+// ListVersions calls ListObjectVersions. A page can end inside a key.
+func (c *Client) ListVersions(ctx context.Context, query VersionsRequest) (*Page, error) {
+	request := c.newListRequest(listObjectVersions, query.Prefix, query.Delimiter, query.Limit)
+	request.addSubresource("versions")
+	if query.KeyMarker != "" || query.VersionMarker != "" {
+		request.addQuery("key-marker", c.config.Prefix+query.KeyMarker)
+		request.addQuery("version-id-marker", string(query.VersionMarker))
+	}
+	return c.fetchPage(ctx, request)
+}
+
+// ScanHistory visits the versions and delete markers of key, newest first, until visit returns false.
+func (c *Client) ScanHistory(ctx context.Context, key string, visit func(*Version) bool) error {
+	// The first page is small because it also holds the keys that have key as a prefix.
+	query := VersionsRequest{Prefix: key, Limit: 16}
+	for {
+		page, err := c.ListVersions(ctx, query)
+		if err != nil {
+			return err
+		}
+		for index := range page.Versions {
+			if version := &page.Versions[index]; version.Key != key || !visit(version) {
+				return nil
+			}
+		}
+		if !page.IsTruncated {
+			return nil
+		}
+		query = VersionsRequest{Prefix: key, KeyMarker: page.NextKeyMarker, VersionMarker: page.NextVersionMarker, Limit: min(8*query.Limit, 1000)}
+	}
+}
+
+func (c *Client) newListRequest(operation *operation, prefix, delimiter string, limit int) *request {
+	request := c.newBucketRequest(operation, prefix)
+	request.addQuery("encoding-type", "url")
+	request.addQuery("prefix", c.config.Prefix+prefix)
+	request.addQuery("delimiter", delimiter)
+	if limit > 0 {
+		request.addQuery("max-keys", strconv.Itoa(limit))
+	}
+	return request
+}
+
+func (c *Client) fetchPage(ctx context.Context, request *request) (*Page, error) {
+	response, err := c.store.send(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	page, err := decodePage(response.body, c.config.Prefix)
+	if err == nil && page.IsTruncated && page.NextContinuationToken == "" && page.NextKeyMarker == "" && page.NextVersionMarker == "" {
+		err = errors.New("truncated page has no marker")
+	}
+	if err != nil {
+		return nil, newTransportError(request, true, fmt.Errorf("decode the listing: %w", err))
+	}
+	slices.Sort(page.Prefixes) // a store with directories sorts them without their slash
+	return page, nil
+}

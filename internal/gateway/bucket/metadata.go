@@ -1,0 +1,224 @@
+package bucket
+
+import (
+	"cmp"
+	"fmt"
+	"mime"
+	"net/http"
+	"path"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+)
+
+// DefaultContentType is the type of a file with an unknown extension.
+const DefaultContentType = "application/octet-stream"
+
+const (
+	storageClassHeader = "x-amz-storage-class"
+
+	userPrefix = "x-amz-meta-"
+	// maxUserMetadataBytes is S3's limit on the total length of user metadata names and values.
+	maxUserMetadataBytes = 2048
+
+	// The user metadata in which AWS's file products store attributes.
+	permissionsName = "file-permissions"
+	ownerName       = "file-owner"
+	groupName       = "file-group"
+	modifyTimeName  = "file-mtime"
+	accessTimeName  = "file-atime"
+)
+
+// preservedHeaders maps the canonical form of each header that a new version inherits to its lower-case form.
+var preservedHeaders = map[string]string{}
+
+func init() {
+	for _, name := range []string{
+		"cache-control", "content-disposition", "content-encoding", "content-language", "expires",
+		"x-amz-website-redirect-location", storageClassHeader, "x-amz-server-side-encryption",
+		"x-amz-server-side-encryption-aws-kms-key-id", "x-amz-server-side-encryption-bucket-key-enabled",
+	} {
+		preservedHeaders[http.CanonicalHeaderKey(name)] = name
+	}
+}
+
+// Metadata is everything about a version that a write can set, other than its bytes.
+type Metadata struct {
+	ContentType string
+	// User holds the x-amz-meta- headers, by lower-case name without that prefix.
+	User map[string]string
+	// Headers holds the other content headers, the storage class and the encryption settings, by lower-case name.
+	Headers map[string]string
+	// Tags is a URL-encoded query string. Head does not fill it; see Client.GetTags.
+	Tags string
+}
+
+// Object describes one version.
+type Object struct {
+	model.ObjectRef
+	LastModified time.Time
+	// Metadata and TagCount are not set in a listing.
+	Metadata Metadata
+	TagCount int
+}
+
+// GuessContentType returns the content type for the extension of key.
+func GuessContentType(key string) string {
+	if strings.HasSuffix(key, "/") {
+		return "application/x-directory"
+	}
+	// The charset parameter is dropped because the extension says nothing about the encoding.
+	contentType, _, _ := strings.Cut(mime.TypeByExtension(path.Ext(key)), ";")
+	return cmp.Or(contentType, DefaultContentType)
+}
+
+// SetUser sets one item of user metadata.
+func (m *Metadata) SetUser(name, value string) {
+	if m.User == nil {
+		m.User = map[string]string{}
+	}
+	m.User[name] = value
+}
+
+// RemoveArchiveClass selects the default storage class in place of one that needs a restore before each read.
+func (m *Metadata) RemoveArchiveClass() {
+	if class := m.Headers[storageClassHeader]; class == "GLACIER" || class == "DEEP_ARCHIVE" {
+		delete(m.Headers, storageClassHeader)
+	}
+}
+
+// HasAttributes reports whether the version was written by a file gateway.
+func (m *Metadata) HasAttributes() bool { return m.User[permissionsName] != "" }
+
+// SetAttributes stores kind and attributes in the user metadata. If they do not fit beside the
+// existing items it stores none of them, because the existing items belong to another program.
+func (m *Metadata) SetAttributes(kind model.Kind, attributes model.Attributes) {
+	fileType := uint32(syscall.S_IFREG)
+	switch kind {
+	case model.KindDirectory:
+		fileType = syscall.S_IFDIR
+	case model.KindSymlink:
+		fileType = syscall.S_IFLNK
+	}
+	items := [...]field{
+		{permissionsName, fmt.Sprintf("%07o", fileType|attributes.Mode&0o7777)},
+		{ownerName, strconv.FormatUint(uint64(attributes.UID), 10)},
+		{groupName, strconv.FormatUint(uint64(attributes.GID), 10)},
+		{modifyTimeName, strconv.FormatInt(attributes.ModifyTime, 10) + "ns"},
+		{accessTimeName, strconv.FormatInt(attributes.AccessTime, 10) + "ns"},
+	}
+	for _, item := range items {
+		m.SetUser(item.name, item.value)
+	}
+	byteCount := 0
+	for name, value := range m.User {
+		byteCount += len(name) + len(value)
+	}
+	if byteCount > maxUserMetadataBytes {
+		for _, item := range items {
+			delete(m.User, item.name)
+		}
+	}
+}
+
+// GetAttributes returns the kind and attributes that the metadata stores. For an absent or malformed
+// item it uses the mode and owner of defaults, and the time of the version.
+func (o *Object) GetAttributes(defaults model.Attributes) (model.Kind, model.Attributes) {
+	user := o.Metadata.User
+	mode := parseUint32(user[permissionsName], 8, defaults.Mode)
+	modifyTime := parseTime(user[modifyTimeName], o.LastModified.UnixNano())
+	attributes := model.Attributes{
+		Mode:       mode & 0o7777,
+		UID:        parseUint32(user[ownerName], 10, defaults.UID),
+		GID:        parseUint32(user[groupName], 10, defaults.GID),
+		ModifyTime: modifyTime,
+		AccessTime: parseTime(user[accessTimeName], modifyTime),
+	}
+	switch {
+	case o.Size == 0 && (o.Key == "" || strings.HasSuffix(o.Key, "/")):
+		return model.KindDirectory, attributes
+	case mode&syscall.S_IFMT == syscall.S_IFLNK && o.Size > 0 && o.Size < syscall.PathMax:
+		return model.KindSymlink, attributes
+	}
+	return model.KindFile, attributes
+}
+
+func parseUint32(text string, base int, fallback uint32) uint32 {
+	if text == "" {
+		return fallback
+	}
+	number, err := strconv.ParseUint(text, base, 32)
+	if err != nil {
+		return fallback
+	}
+	return uint32(number)
+}
+
+// parseTime accepts nanoseconds with the suffix "ns", and the milliseconds of older File Gateways.
+func parseTime(text string, fallback int64) int64 {
+	if text == "" {
+		return fallback
+	}
+	digits, isNanoseconds := strings.CutSuffix(text, "ns")
+	if isNanoseconds {
+		if nanoseconds, err := strconv.ParseInt(digits, 10, 64); err == nil {
+			return nanoseconds
+		}
+	} else if milliseconds, err := strconv.ParseInt(digits, 10, 44); err == nil {
+		return milliseconds * int64(time.Millisecond)
+	}
+	return fallback
+}
+
+func (r *request) addMetadata(metadata *Metadata) {
+	if metadata == nil {
+		return
+	}
+	if metadata.ContentType != "" {
+		r.addHeader("content-type", metadata.ContentType)
+	}
+	if metadata.Tags != "" {
+		r.addHeader("x-amz-tagging", metadata.Tags)
+	}
+	for name, value := range metadata.Headers {
+		r.addHeader(name, value)
+	}
+	for name, value := range metadata.User {
+		r.addHeader(userPrefix+name, value)
+	}
+}
+
+func decodeObject(key string, header http.Header) *Object {
+	object := &Object{ObjectRef: model.ObjectRef{Key: key, Version: getVersionID(header), ETag: quoteETag(header.Get("Etag"))}}
+	object.Size, _ = strconv.ParseUint(header.Get("Content-Length"), 10, 64)
+	object.LastModified, _ = http.ParseTime(header.Get("Last-Modified"))
+	object.Metadata.ContentType = header.Get("Content-Type")
+	object.TagCount = int(parseUint32(header.Get("X-Amz-Tagging-Count"), 10, 0))
+	for name, values := range header {
+		if userName, isUser := strings.CutPrefix(name, "X-Amz-Meta-"); isUser {
+			object.Metadata.SetUser(strings.ToLower(userName), strings.Join(values, ","))
+		} else if lowerName := preservedHeaders[name]; lowerName != "" {
+			if object.Metadata.Headers == nil {
+				object.Metadata.Headers = map[string]string{}
+			}
+			object.Metadata.Headers[lowerName] = strings.Join(values, ",")
+		}
+	}
+	return object
+}
+
+// getVersionID returns "null" for an object from before versioning, as a listing does.
+func getVersionID(header http.Header) model.VersionID {
+	return model.VersionID(cmp.Or(header.Get("X-Amz-Version-Id"), "null"))
+}
+
+// quoteETag gives ETags from headers and from XML documents one form, so that they compare equal.
+func quoteETag(etag string) string {
+	if etag == "" || strings.HasSuffix(etag, `"`) {
+		return etag
+	}
+	return `"` + etag + `"`
+}

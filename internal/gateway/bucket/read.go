@@ -1,0 +1,89 @@
+package bucket
+
+import (
+	"context"
+	"fmt"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+// Head describes a version of key, or the current one if version is empty. It returns
+// status.NotFound for an absent key or a delete marker.
+func (c *Client) Head(ctx context.Context, key string, version model.VersionID) (*Object, error) {
+	request := c.newRequest(headObject, key)
+	request.addQuery("versionId", string(version))
+	response, err := c.store.send(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	object := decodeObject(key, response.header)
+	if err := c.rejectDirectory(ctx, object); err != nil {
+		return nil, err
+	}
+	return object, nil
+}
+
+// Get is Head with the whole body, which may have at most 256 MiB.
+func (c *Client) Get(ctx context.Context, key string, version model.VersionID) (*Object, []byte, error) {
+	request := c.newRequest(getObject, key)
+	request.addQuery("versionId", string(version))
+	response, err := c.store.send(ctx, request)
+	if err != nil {
+		return nil, nil, err
+	}
+	object := decodeObject(key, response.header)
+	object.Size = uint64(len(response.body))
+	return object, response.body, nil
+}
+
+// ReadRange fills destination with the bytes of source from offset. It returns status.DataLoss if
+// the version no longer exists, and status.Archived if it must be restored first.
+func (c *Client) ReadRange(ctx context.Context, source *model.ObjectRef, offset uint64, destination []byte) error {
+	if len(destination) == 0 {
+		return nil
+	}
+	request := c.newRequest(getObjectRange, source.Key)
+	request.addQuery("versionId", string(source.Version))
+	if offset != 0 || uint64(len(destination)) != source.Size {
+		request.addHeader("range", formatRange(offset, uint64(len(destination))))
+	}
+	// The version "null" is overwritten in place while versioning is suspended.
+	if (source.Version == "" || source.Version == "null") && source.ETag != "" {
+		request.addHeader("if-match", source.ETag)
+	}
+	request.destination = destination
+	_, err := c.store.send(ctx, request)
+	if status.Is(err, status.Stale) {
+		return status.Errorf(status.DataLoss, "the unversioned object %q was overwritten", source.Key)
+	}
+	return err
+}
+
+// MayHaveTags reports whether GetTags can find any tag on a version that Head returned.
+func (c *Client) MayHaveTags(object *Object) bool {
+	capabilities, _ := c.GetCapabilities()
+	return object.TagCount > 0 || !capabilities.HeadCountsTags
+}
+
+// GetTags returns the tags of a version, in the form of Metadata.Tags.
+func (c *Client) GetTags(ctx context.Context, key string, version model.VersionID) (string, error) {
+	request := c.newRequest(getObjectTagging, key)
+	request.addSubresource("tagging")
+	request.addQuery("versionId", string(version))
+	var result struct {
+		Tags []struct{ Key, Value string } `xml:"TagSet>Tag"`
+	}
+	if _, err := c.store.sendForXML(ctx, request, &result); err != nil {
+		return "", err
+	}
+	var fields []field
+	for _, tag := range result.Tags {
+		fields = append(fields, field{string(appendEscaped(nil, tag.Key, false)), tag.Value})
+	}
+	return string(appendQuery(nil, fields)), nil
+}
+
+func formatRange(offset, length uint64) string {
+	return fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)
+}

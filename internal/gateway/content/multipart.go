@@ -1,0 +1,137 @@
+package content
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+const (
+	uploadedPartBytes = 8 << 20
+	copiedPartBytes   = 128 << 20
+	partConcurrency   = 16
+	abortTimeout      = 2 * time.Second
+)
+
+// partPlan is the range [start, end) of a file. The store copies it from object, if that is set.
+type partPlan struct {
+	start, end   uint64
+	object       *model.ObjectRef
+	sourceOffset uint64
+}
+
+// planParts divides a file into parts so that the store copies each long run of unchanged bytes.
+// An edit therefore transfers its own bytes and at most two minimal parts around them.
+func planParts(extents model.Extents, size uint64) []partPlan {
+	minBytes := max(bucket.MinPartBytes, size/(bucket.MaxPartCount-1)+1)
+	var plans []partPlan
+	// addRange splits a range evenly enough that only a range below minBytes gives a part below it.
+	addRange := func(plan partPlan, partBytes uint64) {
+		for end := plan.end; plan.start < end; plan.start = plan.end {
+			plan.end = plan.start + max(partBytes, minBytes)
+			if plan.end > end || (end-plan.end < minBytes && end != size) {
+				plan.end = end
+			}
+			plans = append(plans, plan)
+			plan.sourceOffset += plan.end - plan.start
+		}
+	}
+	var position uint64
+	for _, extent := range extents {
+		copyStart := extent.Offset
+		if copyStart > position {
+			copyStart = max(copyStart, position+minBytes)
+		}
+		if extent.Object == nil || extent.End() <= copyStart+minBytes {
+			continue
+		}
+		addRange(partPlan{start: position, end: copyStart}, uploadedPartBytes)
+		addRange(partPlan{copyStart, extent.End(), extent.Object, extent.SourceOffset + copyStart - extent.Offset}, copiedPartBytes)
+		position = extent.End()
+	}
+	addRange(partPlan{start: position, end: size}, uploadedPartBytes)
+	return plans
+}
+
+func (s *Service) uploadInParts(ctx context.Context, upload *Upload, metadata *bucket.Metadata) (model.ObjectRef, error) {
+	defer s.startPinning(ctx, upload.Snapshot.Extents)()
+	multipart, err := s.bucket.CreateUpload(ctx, upload.Key, metadata)
+	if err != nil {
+		return model.ObjectRef{}, err
+	}
+	written, err := s.sendParts(ctx, upload, multipart)
+	if err != nil {
+		abortContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
+		defer cancel()
+		if err := multipart.Abort(abortContext); err != nil {
+			slog.Info("a multipart upload was not aborted", "key", upload.Key, "error", err)
+		}
+	}
+	return written, err
+}
+
+func (s *Service) sendParts(ctx context.Context, upload *Upload, multipart *bucket.MultipartUpload) (model.ObjectRef, error) {
+	plans := planParts(upload.Snapshot.Extents, upload.Snapshot.Stat.Size)
+	parts := make([]bucket.Part, len(plans))
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(partConcurrency)
+	for index, plan := range plans {
+		group.Go(func() (err error) {
+			parts[index], err = s.sendPart(groupContext, multipart, index+1, plan, upload.Snapshot.Extents)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return model.ObjectRef{}, err
+	}
+	condition, err := upload.renewCondition(ctx)
+	if err != nil {
+		return model.ObjectRef{}, err
+	}
+	return multipart.Complete(ctx, parts, condition)
+}
+
+func (s *Service) sendPart(ctx context.Context, multipart *bucket.MultipartUpload, number int, plan partPlan, extents model.Extents) (bucket.Part, error) {
+	if plan.object != nil {
+		return multipart.CopyPart(ctx, number, plan.object, plan.sourceOffset, plan.end-plan.start)
+	}
+	weight := int64(min(plan.end-plan.start, partBudgetBytes))
+	if err := s.partBudget.Acquire(ctx, weight); err != nil {
+		return bucket.Part{}, err
+	}
+	defer s.partBudget.Release(weight)
+	body, err := s.ReadRange(ctx, extents, plan.start, plan.end)
+	if err != nil {
+		return bucket.Part{}, err
+	}
+	return multipart.PutPart(ctx, number, body...)
+}
+
+// startPinning keeps the chunks of extents, which a newer save may release during a long upload.
+func (s *Service) startPinning(ctx context.Context, extents model.Extents) (stop func()) {
+	var refs []chunkref.Ref
+	for _, extent := range extents {
+		if extent.Chunk != nil {
+			refs = append(refs, *extent.Chunk)
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var pinner sync.WaitGroup
+	pinner.Go(func() {
+		for clock.Sleep(ctx, chunkref.PinInterval) == nil {
+			_ = s.chunks.Pin(ctx, refs) // a lost chunk fails this upload, and the newer save is exported instead
+		}
+	})
+	return func() {
+		cancel()
+		pinner.Wait()
+	}
+}

@@ -1,0 +1,152 @@
+// Package content owns the movement of file bytes: it reads extents from chunks and object
+// versions, and writes a revision to the bucket with as few transferred bytes as it can.
+package content
+
+import (
+	"context"
+
+	"github.com/maypok86/otter/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const (
+	// The budgets bound the bytes in memory for each kind of transfer. Single PUTs have their own,
+	// so that small files never queue behind the parts of a large one.
+	downloadBudgetBytes = 96 << 20
+	putBudgetBytes      = 48 << 20
+	partBudgetBytes     = 64 << 20
+
+	cacheEntryOverheadBytes = 256
+	extentReadConcurrency   = 8
+)
+
+var (
+	objectReads = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "duplexfs_content_object_reads_total", Help: "Reads of object extents.",
+	})
+	cacheMisses = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "duplexfs_content_cache_misses_total", Help: "Reads of object extents that went to the bucket.",
+	})
+)
+
+// ChunkStore is the part of chunk.Store that a Service uses.
+type ChunkStore interface {
+	Read(ctx context.Context, ref chunkref.Ref, offset, length uint64) ([]byte, error)
+	Pin(ctx context.Context, refs []chunkref.Ref) error
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	bucket *bucket.Client
+	chunks ChunkStore
+	// cache holds exact ranges: all mounts split a file at the same offsets, so ranges repeat.
+	cache *otter.Cache[objectRange, []byte]
+
+	downloadBudget *semaphore.Weighted
+	putBudget      *semaphore.Weighted
+	partBudget     *semaphore.Weighted
+}
+
+type objectRange struct {
+	object         model.ObjectRef
+	offset, length uint64
+}
+
+// NewService returns a Service that caches up to cacheBytes of object content in memory.
+func NewService(client *bucket.Client, chunks ChunkStore, cacheBytes int64) *Service {
+	return &Service{
+		bucket: client,
+		chunks: chunks,
+		cache: otter.Must(&otter.Options[objectRange, []byte]{
+			MaximumWeight: uint64(max(cacheBytes, 1)),
+			Weigher: func(key objectRange, data []byte) uint32 {
+				return uint32(len(data) + len(key.object.Key) + cacheEntryOverheadBytes)
+			},
+		}),
+		downloadBudget: semaphore.NewWeighted(downloadBudgetBytes),
+		putBudget:      semaphore.NewWeighted(putBudgetBytes),
+		partBudget:     semaphore.NewWeighted(partBudgetBytes),
+	}
+}
+
+// ReadExtent returns the bytes of an extent of at most chunkref.MaxSize bytes. The caller must not
+// modify them. It returns status.DataLoss if they no longer exist, and status.Archived if their
+// object must be restored first.
+func (s *Service) ReadExtent(ctx context.Context, extent *model.Extent) ([]byte, error) {
+	switch {
+	case extent.Length == 0 || extent.Length > chunkref.MaxSize:
+		return nil, status.Errorf(status.InvalidArgument, "extent has length %d, expected 1 to %d", extent.Length, chunkref.MaxSize)
+	case extent.Chunk != nil:
+		return s.chunks.Read(ctx, *extent.Chunk, extent.SourceOffset, extent.Length)
+	case extent.Object == nil:
+		return extent.Data, nil
+	case extent.SourceOffset > extent.Object.Size || extent.Length > extent.Object.Size-extent.SourceOffset:
+		return nil, status.Errorf(status.InvalidArgument, "%d bytes at offset %d exceed the object's size %d",
+			extent.Length, extent.SourceOffset, extent.Object.Size)
+	}
+	objectReads.Inc()
+	return s.cache.Get(ctx, objectRange{*extent.Object, extent.SourceOffset, extent.Length}, otter.LoaderFunc[objectRange, []byte](s.downloadRange))
+}
+
+func (s *Service) downloadRange(ctx context.Context, source objectRange) ([]byte, error) {
+	cacheMisses.Inc()
+	// Other readers share this download, so only the bucket client's timeouts end it.
+	ctx = context.WithoutCancel(ctx)
+	if err := s.downloadBudget.Acquire(ctx, int64(source.length)); err != nil {
+		return nil, err
+	}
+	defer s.downloadBudget.Release(int64(source.length))
+	data := make([]byte, source.length)
+	if err := s.bucket.ReadRange(ctx, &source.object, source.offset, data); err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+// zeros backs the holes of sparse files. It is never written, so it occupies no physical memory.
+var zeros [chunkref.MaxSize]byte
+
+// ReadRange returns the bytes [start, end) of the file with extents, as consecutive read-only segments.
+func (s *Service) ReadRange(ctx context.Context, extents model.Extents, start, end uint64) ([][]byte, error) {
+	pieces := splitRange(extents, start, end)
+	segments := make([][]byte, len(pieces))
+	var group errgroup.Group
+	group.SetLimit(extentReadConcurrency)
+	for index := range pieces {
+		if segments[index] = pieces[index].Data; len(segments[index]) == 0 {
+			group.Go(func() (err error) {
+				segments[index], err = s.ReadExtent(ctx, &pieces[index])
+				return err
+			})
+		}
+	}
+	return segments, group.Wait()
+}
+
+// splitRange covers [start, end) without gaps, with extents of at most chunkref.MaxSize bytes.
+func splitRange(extents model.Extents, start, end uint64) model.Extents {
+	var pieces model.Extents
+	position := start
+	fillHole := func(holeEnd uint64) {
+		for position < holeEnd {
+			length := min(holeEnd-position, chunkref.MaxSize)
+			pieces = append(pieces, model.Extent{Offset: position, Length: length, Data: zeros[:length]})
+			position += length
+		}
+	}
+	for _, extent := range extents.Clip(start, end) {
+		for fillHole(extent.Offset); position < extent.End(); position = pieces[len(pieces)-1].End() {
+			pieces = append(pieces, extent.Clip(position, position+chunkref.MaxSize))
+		}
+	}
+	fillHole(end)
+	return pieces
+}

@@ -1,0 +1,156 @@
+package content
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const (
+	// maxPutBytes and maxCopyBytes keep a single write well within bucket.WriteLifetime.
+	maxPutBytes  = 8 << 20
+	maxCopyBytes = 64 << 20
+	// maxWriteThroughBytes is the largest export that is cached, so that its next read needs no GET.
+	maxWriteThroughBytes = 1 << 20
+)
+
+// Upload describes one attempt to write a revision to the bucket.
+type Upload struct {
+	Key      string
+	Snapshot *model.Snapshot
+	// Origin, if set, is the version whose content headers, user metadata, tags, storage class and
+	// encryption settings the new version inherits.
+	Origin *model.ObjectRef
+	// KeepAttributes inherits the file attributes too, instead of writing those of Snapshot.
+	KeepAttributes bool
+	// UserMetadata overrides the inherited items. An empty value clears one.
+	UserMetadata map[string]string
+	Condition    bucket.Condition
+	// Confirm verifies that the caller is still entitled to write. It is called just before the
+	// write if Condition.IssuedAt is older than bucket.MaxIssueAge.
+	Confirm func(context.Context) error
+}
+
+// Upload creates at most one version, by PUT, server-side copy or multipart upload. Its errors are
+// those of package bucket, of ReadExtent and of Confirm.
+func (s *Service) Upload(ctx context.Context, upload *Upload) (model.ObjectRef, error) {
+	capabilities, err := s.bucket.GetCapabilities()
+	if err != nil {
+		return model.ObjectRef{}, err
+	}
+	size := upload.getSize()
+	source := findUnchangedObject(upload.Snapshot)
+	isCopy := source != nil && size <= maxCopyBytes && capabilities.ConditionalCopy
+	metadata, err := s.buildMetadata(ctx, upload, source, !isCopy)
+	if err != nil {
+		return model.ObjectRef{}, err
+	}
+	switch {
+	case isCopy:
+		condition, err := upload.renewCondition(ctx)
+		if err != nil {
+			return model.ObjectRef{}, err
+		}
+		return s.bucket.Copy(ctx, upload.Key, source, metadata, condition)
+	case size <= maxPutBytes:
+		return s.putObject(ctx, upload, metadata)
+	case !capabilities.ConditionalComplete:
+		return model.ObjectRef{}, status.Errorf(status.Unsupported,
+			"export %q: a file of more than %d bytes needs a conditional CompleteMultipartUpload, which the store lacks", upload.Key, maxPutBytes)
+	default:
+		return s.uploadInParts(ctx, upload, metadata)
+	}
+}
+
+func (u *Upload) getSize() uint64 {
+	if u.Snapshot.Stat.Kind == model.KindDirectory {
+		return 0
+	}
+	return u.Snapshot.Stat.Size
+}
+
+// findUnchangedObject returns the object version that has exactly the bytes of snapshot, or nil.
+func findUnchangedObject(snapshot *model.Snapshot) *model.ObjectRef {
+	if len(snapshot.Extents) != 1 {
+		return nil
+	}
+	extent := &snapshot.Extents[0]
+	if extent.Object == nil || extent.Length != snapshot.Stat.Size || extent.Length != extent.Object.Size {
+		return nil
+	}
+	return extent.Object
+}
+
+// renewCondition returns a condition that is recent enough to be signed.
+func (u *Upload) renewCondition(ctx context.Context) (bucket.Condition, error) {
+	condition := u.Condition
+	if now := clock.Now(); u.Confirm != nil && now-condition.IssuedAt > bucket.MaxIssueAge {
+		condition.IssuedAt = now
+		return condition, u.Confirm(ctx)
+	}
+	return condition, nil
+}
+
+// buildMetadata reads the inherited metadata at export time, because tags and the storage class
+// change without a new version. source is the result of findUnchangedObject.
+func (s *Service) buildMetadata(ctx context.Context, upload *Upload, source *model.ObjectRef, needsTags bool) (*bucket.Metadata, error) {
+	metadata := &bucket.Metadata{}
+	if origin := cmp.Or(upload.Origin, source); origin != nil {
+		object, err := s.bucket.Head(ctx, origin.Key, origin.Version)
+		if err == nil && needsTags && s.bucket.MayHaveTags(object) {
+			object.Metadata.Tags, err = s.bucket.GetTags(ctx, origin.Key, origin.Version)
+		}
+		if err == nil {
+			metadata = &object.Metadata
+			// A guessed type follows the name, so that "x.tmp" renamed to "x.pdf" becomes a PDF.
+			if metadata.HasAttributes() && metadata.ContentType == bucket.GuessContentType(origin.Key) &&
+				bucket.GuessContentType(upload.Key) != bucket.DefaultContentType {
+				metadata.ContentType = ""
+			}
+		} else if !status.Is(err, status.NotFound) {
+			return nil, err
+		}
+	}
+	if metadata.ContentType == "" {
+		metadata.ContentType = bucket.GuessContentType(upload.Key)
+	}
+	if source == nil {
+		metadata.RemoveArchiveClass() // a save must stay readable
+	}
+	for name, value := range upload.UserMetadata {
+		// An item is cleared and not omitted, because a SeaweedFS copy keeps the omitted items.
+		if value != "" || metadata.User[name] != "" {
+			metadata.SetUser(name, value)
+		}
+	}
+	if !upload.KeepAttributes {
+		metadata.SetAttributes(upload.Snapshot.Stat.Kind, upload.Snapshot.Stat.Attributes)
+	}
+	return metadata, nil
+}
+
+func (s *Service) putObject(ctx context.Context, upload *Upload, metadata *bucket.Metadata) (model.ObjectRef, error) {
+	size := upload.getSize()
+	if err := s.putBudget.Acquire(ctx, int64(size)); err != nil {
+		return model.ObjectRef{}, err
+	}
+	defer s.putBudget.Release(int64(size))
+	body, err := s.ReadRange(ctx, upload.Snapshot.Extents, 0, size)
+	if err != nil {
+		return model.ObjectRef{}, err
+	}
+	condition, err := upload.renewCondition(ctx)
+	if err != nil {
+		return model.ObjectRef{}, err
+	}
+	written, err := s.bucket.Put(ctx, upload.Key, metadata, condition, body...)
+	if err == nil && size > 0 && size <= maxWriteThroughBytes {
+		s.cache.Set(objectRange{written, 0, size}, bytes.Join(body, nil))
+	}
+	return written, err
+}

@@ -1,0 +1,66 @@
+package mountserver
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+func (s *Server) readExtent(ctx context.Context, conn *rpc.Conn, request *protocol.ReadExtentRequest) (*protocol.Bytes, error) {
+	extent := &request.Extent
+	if err := cmp.Or(checkTransferSize(extent.Length), s.checkExtent(extent)); err != nil {
+		return nil, err
+	}
+	if err := s.authorizeObject(ctx, conn.Identity(), request.File, extent.Object); err != nil {
+		return nil, err
+	}
+	data, err := s.Content.ReadExtent(ctx, extent)
+	return &protocol.Bytes{Data: data}, err
+}
+
+// authorizeObject permits an object inside the host's prefix, or one that file refers to because it
+// was moved there and is not exported yet. object may be nil.
+func (s *Server) authorizeObject(ctx context.Context, identity pki.Identity, file model.FileRef, object *model.ObjectRef) error {
+	if object == nil || strings.HasPrefix(object.Key, identity.Prefix) {
+		return nil
+	}
+	if err := s.checkLocation(file.Location); err != nil {
+		return err
+	}
+	query := &namespace.FileQuery{Origin: makeOrigin(identity), File: file}
+	result, err := followRenames(ctx, s.Node, namespace.GetFile, query, &query.File.Location)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(result.Reply.Snapshot.Extents, func(extent model.Extent) bool { return extent.Object != nil && *extent.Object == *object }) {
+		return status.Errorf(status.PermissionDenied, "key %q is outside prefix %q of host %q", object.Key, identity.Prefix, identity.Name)
+	}
+	return nil
+}
+
+func (s *Server) writeChunk(ctx context.Context, conn *rpc.Conn, request *protocol.WriteChunkRequest) (*chunkref.Ref, error) {
+	if err := cmp.Or(checkWritable(conn.Identity()), s.checkShard(request.GetShard()), checkTransferSize(uint64(len(request.Data)))); err != nil {
+		return nil, err
+	}
+	ref, err := s.Chunks.Write(ctx, request.GetShard(), request.Data)
+	return &ref, err
+}
+
+func (s *Server) pinChunks(ctx context.Context, _ *rpc.Conn, request *protocol.PinChunksRequest) (*wire.Empty, error) {
+	for _, ref := range request.Chunks {
+		if err := s.checkShard(ref.Shard); err != nil {
+			return nil, err
+		}
+	}
+	return nil, s.Chunks.Pin(ctx, request.Chunks)
+}

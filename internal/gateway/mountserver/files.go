@@ -1,0 +1,57 @@
+package mountserver
+
+import (
+	"cmp"
+	"context"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+)
+
+func (c *call) createEntry(ctx context.Context, request *protocol.CreateRequest) (*protocol.FileReply, error) {
+	if err := cmp.Or(c.checkLocation(request.Location), checkCreate(request)); err != nil {
+		return nil, err
+	}
+	command := &namespace.CreateCommand{Request: *request}
+	c.restrictAttributes(&command.Request.Attributes)
+	return c.runMutation(ctx, &mutation{
+		operation: namespace.Create.ID, command: command, admission: admitWithBucket, names: []model.Location{request.Location},
+	})
+}
+
+func (c *call) saveFile(ctx context.Context, request *protocol.SaveRequest) (*protocol.FileReply, error) {
+	if err := c.checkSave(ctx, request); err != nil {
+		return nil, err
+	}
+	command := &namespace.SaveCommand{Request: *request}
+	c.restrictAttributes(&command.Request.Attributes)
+	if request.Unlock != nil {
+		unlock := *request.Unlock
+		unlock.Epoch, command.Request.Unlock = request.ID.Epoch, &unlock
+	}
+	if request.BaseSnapshot != nil {
+		base := *request.BaseSnapshot
+		c.restrictAttributes(&base.Stat.Attributes)
+		command.Request.BaseSnapshot = &base
+	}
+	return c.runMutation(ctx, &mutation{operation: namespace.Save.ID, command: command})
+}
+
+func (c *call) setAttributes(ctx context.Context, request *protocol.SetAttributesRequest) (*protocol.FileReply, error) {
+	command := &namespace.SetAttributesCommand{Request: *request}
+	c.restrictAttributes(&command.Request.Attributes)
+	return c.runMutation(ctx, &mutation{operation: namespace.SetAttributes.ID, command: command})
+}
+
+func (c *call) removeName(ctx context.Context, request *protocol.RemoveRequest) (*protocol.FileReply, error) {
+	if err := c.checkLocation(request.Location); err != nil {
+		return nil, err
+	}
+	return c.runMutation(ctx, &mutation{
+		operation: namespace.Remove.ID, command: &namespace.RemoveCommand{Request: *request}, names: []model.Location{request.Location},
+		prepare: func(ctx context.Context, directory model.InodeID) error {
+			return c.Syncer.ListDirectory(ctx, directory, false)
+		},
+	})
+}

@@ -1,0 +1,116 @@
+package mountserver
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/shard"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+// leaseKeeper decides when the host leases of one shard expire. Renewals are not replicated: a new
+// leader starts every lease afresh, which can only make it last longer than its host believes.
+type leaseKeeper struct {
+	expire func(namespace.LeaseRecord)
+
+	mutex sync.Mutex
+	// Invariant: a timer that has fired is never started again.
+	timers map[model.LeaseEpoch]*time.Timer
+}
+
+func newLeaseKeeper(ctx context.Context, leader *shard.Leader) *leaseKeeper {
+	expire := func(lease namespace.LeaseRecord) {
+		for ctx.Err() == nil {
+			if _, err := namespace.ExpireLease.Call(ctx, leader, leader.Shard, &protocol.LeaseRequest{Epoch: lease.Epoch}); err == nil {
+				expiredCount.Inc()
+				slog.Warn("host lease expired", "audit", true, "host", lease.Host, "epoch", lease.Epoch)
+				return
+			}
+			_ = clock.Sleep(ctx, retryDelay)
+		}
+	}
+	return &leaseKeeper{expire: expire, timers: map[model.LeaseEpoch]*time.Timer{}}
+}
+
+func (k *leaseKeeper) addLease(lease namespace.LeaseRecord) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.timers[lease.Epoch] == nil {
+		k.timers[lease.Epoch] = time.AfterFunc(lease.Duration, func() { k.expire(lease) })
+	}
+}
+
+// extendLease reports false if the lease's expiry has begun.
+func (k *leaseKeeper) extendLease(lease *namespace.LeaseRecord) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	timer := k.timers[lease.Epoch]
+	if timer == nil || !timer.Stop() {
+		return false
+	}
+	timer.Reset(lease.Duration)
+	return true
+}
+
+func (k *leaseKeeper) removeLease(epoch model.LeaseEpoch) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if timer := k.timers[epoch]; timer != nil {
+		timer.Stop()
+		delete(k.timers, epoch)
+	}
+}
+
+func (k *leaseKeeper) stopTimers() {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for _, timer := range k.timers {
+		timer.Stop()
+	}
+}
+
+func (c *call) acquireLease(ctx context.Context, request *protocol.AcquireLeaseRequest) (*protocol.Lease, error) {
+	lease, err := namespace.AcquireLease.Call(ctx, c.term.leader, request.Shard, &namespace.LeaseRecord{Host: c.identity.Name, Duration: c.LeaseDuration})
+	if err != nil {
+		return nil, err
+	}
+	return &protocol.Lease{
+		Epoch: lease.Epoch, Duration: lease.Duration, PinInterval: c.PinInterval,
+		Host: lease.Host, Prefix: c.identity.Prefix, ReadOnly: c.identity.ReadOnly, RootSquash: c.identity.RootSquash,
+	}, nil
+}
+
+func (c *call) getOwnLease(ctx context.Context, epoch model.LeaseEpoch) (lease *namespace.LeaseRecord, err error) {
+	if readError := c.term.leader.Read(ctx, func(view *statemachine.View) {
+		lease, err = namespace.GetLease(view, epoch), namespace.CheckLease(view, epoch, c.identity.Name)
+	}); readError != nil {
+		return nil, readError
+	}
+	if lease == nil {
+		return nil, status.Errorf(status.Fenced, "lease epoch %d does not exist", epoch)
+	}
+	return lease, err
+}
+
+func (c *call) renewLease(ctx context.Context, request *protocol.LeaseRequest) (*wire.Empty, error) {
+	lease, err := c.getOwnLease(ctx, request.Epoch)
+	if err == nil && !c.term.leases.extendLease(lease) {
+		err = status.Errorf(status.Fenced, "lease epoch %d was not renewed within %v", request.Epoch, lease.Duration)
+	}
+	return nil, err
+}
+
+func (c *call) releaseLease(ctx context.Context, request *protocol.LeaseRequest) (*wire.Empty, error) {
+	if _, err := c.getOwnLease(ctx, request.Epoch); err != nil && !status.Is(err, status.Fenced) {
+		return nil, err
+	}
+	return namespace.ExpireLease.Call(ctx, c.term.leader, request.GetShard(), request)
+}

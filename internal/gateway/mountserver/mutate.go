@@ -1,0 +1,130 @@
+package mountserver
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+// admission says what a mutation waits for before it is proposed.
+type admission uint8
+
+const (
+	admitWithExport admission = iota // contact with the bucket, and room in the export backlog
+	admitWithBucket                  // contact with the bucket
+	admitAlways
+)
+
+type command interface {
+	wire.Message
+	namespace.Mutation
+}
+
+// mutation describes one request to runMutation.
+type mutation struct {
+	operation statemachine.OperationID
+	command   command
+	admission admission
+	// isReadOnly permits the mutation to a read-only host.
+	isReadOnly bool
+	// names are checked in the bucket if their directory is unlisted.
+	names []model.Location
+	// prepare, if not nil, runs before the leases of the directory that changes are recalled.
+	prepare func(ctx context.Context, directory model.InodeID) error
+}
+
+// runMutation takes a mutation through the steps that the namespace asks for.
+func (c *call) runMutation(ctx context.Context, m *mutation) (*protocol.FileReply, error) {
+	origin, id, location := m.command.GetHeader()
+	*origin = makeOrigin(c.identity)
+	if err := c.admitMutation(ctx, m, id); err != nil {
+		return nil, err
+	}
+	for {
+		result, err := c.proposeMutation(ctx, m)
+		switch {
+		case err != nil:
+		case result.Step == namespace.StepPrepare:
+			origin.PreparedDirectory = result.Reply.Snapshot.Stat.Inode
+			if m.prepare != nil {
+				err = m.prepare(ctx, origin.PreparedDirectory)
+			}
+		case result.Step == namespace.StepRetry && result.Code == status.OK:
+			origin.Attempt, *location = result.NextAttempt, result.Reply.Location
+		case result.Code == status.OK:
+			return &result.Reply, nil
+		default:
+			origin.Attempt, err = result.NextAttempt, result.GetError()
+		}
+		switch status.GetCode(err) {
+		case status.Unlisted:
+			origin.NamesChecked, err = true, c.checkNames(ctx, m.names)
+		case status.Pending: // the target of a rename is busy, possibly with a rename that waits for this one
+			err = clock.Sleep(ctx, rand.N(retryDelay))
+		case status.Fenced:
+			fencedCount.Inc()
+			slog.Warn("fenced write rejected", "audit", true, "host", origin.Host, "epoch", id.Epoch, "name", location.Name)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (c *call) admitMutation(ctx context.Context, m *mutation, id model.RequestID) error {
+	if !m.isReadOnly {
+		if err := checkWritable(c.identity); err != nil {
+			return err
+		}
+	}
+	if id.Slot >= model.SlotCount {
+		return status.Errorf(status.InvalidArgument, "request slot %d is not below %d", id.Slot, model.SlotCount)
+	}
+	if m.admission == admitAlways {
+		return nil
+	}
+	return c.Syncer.Admit(ctx, c.term.leader.Shard, m.admission == admitWithExport)
+}
+
+func (c *call) checkNames(ctx context.Context, names []model.Location) error {
+	for _, location := range names {
+		if err := c.Syncer.CheckName(ctx, location); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// proposeMutation makes one attempt, and waits until it is no longer in progress.
+func (c *call) proposeMutation(ctx context.Context, m *mutation) (*namespace.Result, error) {
+	origin, id, location := m.command.GetHeader()
+	home := location.Directory.Home()
+	proposalCtx := ctx
+	if directory := origin.PreparedDirectory; directory != 0 {
+		if home != c.term.leader.Shard {
+			return nil, status.Errorf(status.Stale, "directory %d has been renamed", directory)
+		}
+		defer c.term.directories.EndChange(directory)
+		if err := c.term.directories.BeginChange(ctx, directory); err != nil {
+			return nil, err
+		}
+		// The directory must stay uncacheable until the command has applied or the term has ended.
+		proposalCtx = context.WithoutCancel(ctx)
+	}
+	response, err := c.term.leader.Call(proposalCtx, home, m.operation, m.command)
+	if err != nil {
+		return nil, err
+	}
+	if result := response.(*namespace.Result); result.Step != namespace.StepInProgress {
+		return result, nil
+	}
+	return namespace.AwaitResult.Call(ctx, c.term.leader, home, &id)
+}

@@ -1,0 +1,146 @@
+package mountserver
+
+import (
+	"context"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+const (
+	maxPageLength = 4096
+	// truncationWait is how long after the close of a bare truncation a lookup waits for it.
+	truncationWait = 100 * time.Millisecond
+	// Extents within these limits cost less than a second request, and are sent unasked.
+	maxUnaskedExtents     = 8
+	maxUnaskedInlineBytes = 32 << 10
+)
+
+func (c *call) lookupName(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupReply, error) {
+	counter := c.term.directories.GetCounter()
+	result, err := c.findName(ctx, request.Location, request.CheckBucket)
+	// The kernel reports a last close only after close has returned, so its save is probably in flight.
+	for delay := time.Millisecond; err == nil && result.TruncationTime != 0 && delay < truncationWait; delay *= 2 {
+		if time.Since(time.Unix(0, result.TruncationTime)) > truncationWait || clock.Sleep(ctx, delay) != nil {
+			break
+		}
+		result, err = c.findName(ctx, request.Location, false)
+	}
+	if err != nil && !status.Is(err, status.NotFound) {
+		return nil, err
+	}
+	reply := &protocol.LookupReply{Found: err == nil}
+	var directory model.InodeID
+	if reply.Found {
+		trimReply(&result.Reply, request.Content, false)
+		reply.Snapshot, reply.HasExtents = result.Reply.Snapshot, result.Reply.HasExtents
+		if reply.Snapshot.Stat.Kind == model.KindDirectory {
+			directory = reply.Snapshot.Stat.Inode
+		}
+	}
+	reply.Lease = c.term.directories.Grant(c.conn, request.Lease, directory, counter)
+	return reply, nil
+}
+
+// findName asks the namespace first, which also authorizes the request, and then the bucket if needed.
+func (c *call) findName(ctx context.Context, location model.Location, checkBucket bool) (*namespace.Result, error) {
+	// Importers resolve prefixes with this call, and must not wait for an import themselves.
+	skipsBucket := c.identity.Role == pki.RoleNode || location.Directory == model.RootParent || !keymap.IsCanonical(location.Name)
+	query := &namespace.FileQuery{Origin: makeOrigin(c.identity), File: model.FileRef{Location: location}}
+	query.Origin.NamesChecked = skipsBucket
+	home := location.Directory.Home()
+	result, err := namespace.Lookup.Call(ctx, c.term.leader, home, query)
+	needsCheck := status.Is(err, status.Unlisted)
+	if !skipsBucket && (err == nil || status.Is(err, status.NotFound)) {
+		// A mount can open a file with the reply to any lookup.
+		isDirectory := err == nil && result.Reply.Snapshot.Stat.Kind == model.KindDirectory
+		needsCheck = checkBucket || c.Syncer.IsFeedStale() || !isDirectory && !c.Syncer.NoteOpen(location)
+	}
+	if !needsCheck {
+		return result, err
+	}
+	if err := c.Syncer.CheckName(ctx, location); err != nil {
+		return nil, err
+	}
+	query.Origin.NamesChecked = true
+	return namespace.Lookup.Call(ctx, c.term.leader, home, query)
+}
+
+func (c *call) getFile(ctx context.Context, request *protocol.GetFileRequest) (*protocol.FileReply, error) {
+	query := &namespace.FileQuery{Origin: makeOrigin(c.identity), File: request.File}
+	result, err := followRenames(ctx, c.term.leader, namespace.GetFile, query, &query.File.Location)
+	if err == nil && request.File.Inode != model.RootDirectory && (request.CheckBucket || c.Syncer.IsFeedStale()) {
+		if err = c.Syncer.CheckName(ctx, query.File.Location); err == nil {
+			result, err = followRenames(ctx, c.term.leader, namespace.GetFile, query, &query.File.Location)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	trimReply(&result.Reply, request.Content, request.ExtendedAttributes)
+	return &result.Reply, nil
+}
+
+// followRenames runs query until it reaches the inode. It updates location, which is part of request.
+func followRenames[Request any](ctx context.Context, caller statemachine.Caller,
+	query statemachine.Query[Request, namespace.Result], request *Request, location *model.Location,
+) (*namespace.Result, error) {
+	for {
+		home := location.Directory.Home()
+		result, err := query.Call(ctx, caller, home, request)
+		if err != nil || result.Step != namespace.StepRetry {
+			return result, err
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		*location = result.Reply.Location
+	}
+}
+
+func trimReply(reply *protocol.FileReply, keepContent, keepExtendedAttributes bool) {
+	extents := reply.Snapshot.Extents
+	if !keepContent && (len(extents) > maxUnaskedExtents || extents.CountInlineBytes() > maxUnaskedInlineBytes) {
+		reply.Snapshot.Extents, reply.HasExtents = nil, false
+	}
+	if !keepExtendedAttributes {
+		reply.ExtendedAttributes = nil
+	}
+}
+
+func (c *call) readDirectory(ctx context.Context, request *protocol.ReadDirectoryRequest) (*protocol.ReadDirectoryReply, error) {
+	query := &namespace.DirectoryQuery{Origin: makeOrigin(c.identity), Request: *request}
+	if request.Limit == 0 || request.Limit > maxPageLength {
+		query.Request.Limit = maxPageLength
+	}
+	reply, err := namespace.ReadDirectory.Call(ctx, c.term.leader, request.GetShard(), query)
+	if err == nil && request.After == "" && c.Syncer.IsFeedStale() {
+		if err := c.Syncer.ListDirectory(ctx, request.Directory, true); err != nil {
+			return nil, err
+		}
+		reply, err = namespace.ReadDirectory.Call(ctx, c.term.leader, request.GetShard(), query)
+	}
+	for status.Is(err, status.Unlisted) {
+		if err := c.Syncer.PreparePage(ctx, &query.Request); err != nil {
+			return nil, err
+		}
+		reply, err = namespace.ReadDirectory.Call(ctx, c.term.leader, request.GetShard(), query)
+	}
+	return reply, err
+}
+
+func (c *call) awaitExport(ctx context.Context, request *protocol.GetFileRequest) (*wire.Empty, error) {
+	file, err := c.getFile(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return nil, c.Syncer.AwaitExport(ctx, model.FileRef{Location: file.Location, Inode: request.File.Inode})
+}

@@ -1,0 +1,112 @@
+package mountserver
+
+import (
+	"cmp"
+	"context"
+
+	"duplexfs.dev/duplexfs/internal/api/dirlease"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+func (c *call) renameEntry(ctx context.Context, request *protocol.RenameRequest) (*protocol.FileReply, error) {
+	if err := cmp.Or(c.checkLocation(request.Source), c.checkLocation(request.Target)); err != nil {
+		return nil, err
+	}
+	var replaced model.InodeID
+	reply, err := c.runMutation(ctx, &mutation{
+		operation: namespace.Rename.ID, command: &namespace.RenameCommand{Request: *request},
+		names: []model.Location{request.Source, request.Target},
+		prepare: func(ctx context.Context, directory model.InodeID) (err error) {
+			if replaced, err = c.listReplacedDirectory(ctx, request.Target); err != nil {
+				return err
+			}
+			return c.prepareDirectoryRename(ctx, directory, request.Target)
+		},
+	})
+	if err == nil && replaced != 0 {
+		recall := &dirlease.Recall{Shard: request.Target.Directory.Home(), Directory: replaced}
+		_, err = membership.CallShard(ctx, c.Node.Router(), recall.Shard, recallReplaced, recall)
+	}
+	return reply, err
+}
+
+// recallReplaced returns once no holder trusts its copy of a directory that a rename has replaced.
+var recallReplaced = rpc.NewMethod[dirlease.Recall, wire.Empty](460, "mountserver.recall_replaced")
+
+func (s *Server) recallReplacedDirectory(ctx context.Context, _ *rpc.Conn, recall *dirlease.Recall) (*wire.Empty, error) {
+	term, err := s.getTerm(recall.Shard)
+	if err != nil {
+		return nil, err
+	}
+	defer term.directories.EndChange(recall.Directory)
+	return nil, term.directories.BeginChange(ctx, recall.Directory)
+}
+
+// listReplacedDirectory imports the directory at target and returns its id, or 0 if there is none.
+func (c *call) listReplacedDirectory(ctx context.Context, target model.Location) (model.InodeID, error) {
+	result, err := c.findName(ctx, target, false)
+	if err != nil && !status.Is(err, status.NotFound) {
+		return 0, err
+	}
+	if err != nil || result.Reply.Snapshot.Stat.Kind != model.KindDirectory {
+		return 0, nil
+	}
+	id := result.Reply.Snapshot.Stat.Inode
+	return id, c.Syncer.ListDirectory(ctx, id, false)
+}
+
+// prepareDirectoryRename imports the subtree, and refuses a rename that would make a key too long.
+func (c *call) prepareDirectoryRename(ctx context.Context, id model.InodeID, target model.Location) error {
+	parent, err := c.getDirectory(ctx, makeOrigin(c.identity), target.Directory)
+	if err != nil {
+		return err
+	}
+	if err := c.Syncer.ImportSubtree(ctx, id); err != nil {
+		return err
+	}
+	directory, err := c.getDirectory(ctx, namespace.Origin{}, id)
+	if err != nil {
+		return err
+	}
+	// SuffixBound can lag behind keys of up to a quarter of the limit; longer ones update it at once.
+	prefix := parent.GetKey(target.Name, model.KindDirectory)
+	if len(prefix)+max(directory.SuffixBound, directory.KeyLimit/4) <= directory.KeyLimit*3/4 {
+		return nil
+	}
+	return c.checkSubtreeKeys(ctx, &namespace.Directory{ID: id, Prefix: prefix, KeyLimit: directory.KeyLimit})
+}
+
+func (c *call) getDirectory(ctx context.Context, origin namespace.Origin, id model.InodeID) (*namespace.Directory, error) {
+	query := &namespace.DirectoryQuery{Origin: origin, Request: protocol.ReadDirectoryRequest{Directory: id}}
+	return namespace.GetDirectory.Call(ctx, c.Node, id.Home(), query)
+}
+
+// checkSubtreeKeys checks the length of every key that directory would have under its Prefix.
+func (c *call) checkSubtreeKeys(ctx context.Context, directory *namespace.Directory) error {
+	query := &namespace.DirectoryQuery{Request: protocol.ReadDirectoryRequest{Directory: directory.ID, Limit: maxPageLength}}
+	for more := true; more; {
+		page, err := namespace.ReadDirectory.Call(ctx, c.Node, directory.ID.Home(), query)
+		if err != nil {
+			return err
+		}
+		for _, entry := range page.Entries {
+			err := directory.CheckKeyLength(entry.Name, entry.Stat.Kind)
+			if err == nil && entry.Stat.Kind == model.KindDirectory {
+				prefix := directory.GetKey(entry.Name, model.KindDirectory)
+				err = c.checkSubtreeKeys(ctx, &namespace.Directory{ID: entry.Stat.Inode, Prefix: prefix, KeyLimit: directory.KeyLimit})
+			}
+			if err != nil {
+				return err
+			}
+			query.Request.After = entry.Name
+		}
+		more = page.More
+	}
+	return nil
+}

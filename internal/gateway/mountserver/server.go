@@ -1,0 +1,109 @@
+// Package mountserver owns the gateway's side of package protocol. It authorizes and validates each
+// call, takes it through the namespace's steps, and keeps the leases that live in a leader's memory.
+package mountserver
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
+	"duplexfs.dev/duplexfs/internal/cluster/shard"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
+)
+
+const (
+	allowedRoles = pki.RoleHost | pki.RoleNode | pki.RoleAdmin
+	// These calls have small requests and large responses; see journal/host-fairness.md.
+	maxListingsPerHost = 16
+	maxReadsPerHost    = 64
+)
+
+// ChunkStore stores the bytes of large saves.
+type ChunkStore interface {
+	Write(ctx context.Context, shard statemachine.ShardID, data []byte) (chunkref.Ref, error)
+	Pin(ctx context.Context, refs []chunkref.Ref) error
+}
+
+// ContentReader returns the bytes of an extent, or fails with status.DataLoss or status.Archived.
+type ContentReader interface {
+	ReadExtent(ctx context.Context, extent *model.Extent) ([]byte, error)
+}
+
+// Config holds the dependencies and settings of a Server.
+type Config struct {
+	Node          *shard.Node
+	Syncer        Syncer
+	Chunks        ChunkStore
+	Content       ContentReader
+	Root          namespace.RootSettings
+	LeaseDuration time.Duration
+	PinInterval   time.Duration
+}
+
+// Server answers mounts.
+type Server struct {
+	Config
+	terms [model.MaxShardCount + 1]atomic.Pointer[term]
+}
+
+// call is one request at the leader of its shard.
+type call struct {
+	*Server
+	term     *term
+	conn     *rpc.Conn
+	identity pki.Identity
+}
+
+// Register makes config.Node serve mounts once it runs.
+func Register(config Config) {
+	s := &Server{Config: config}
+	s.Node.OnLeader(s.runTerm)
+
+	handleAtLeader(s, mountrpc.AcquireLease, (*call).acquireLease)
+	handleAtLeader(s, mountrpc.RenewLease, (*call).renewLease)
+	handleAtLeader(s, mountrpc.ReleaseLease, (*call).releaseLease)
+	handleAtLeader(s, mountrpc.Lookup, (*call).lookupName)
+	handleAtLeader(s, mountrpc.GetFile, (*call).getFile)
+	handleAtLeader(s, mountrpc.ReadDirectory, (*call).readDirectory)
+	handleAtLeader(s, mountrpc.AwaitExport, (*call).awaitExport)
+	handleAtLeader(s, mountrpc.Create, (*call).createEntry)
+	handleAtLeader(s, mountrpc.Save, (*call).saveFile)
+	handleAtLeader(s, mountrpc.SetAttributes, (*call).setAttributes)
+	handleAtLeader(s, mountrpc.Remove, (*call).removeName)
+	handleAtLeader(s, mountrpc.Rename, (*call).renameEntry)
+	handleAtLeader(s, mountrpc.SetLock, (*call).setLock)
+	handleAtLeader(s, mountrpc.AwaitLock, (*call).awaitLock)
+	handleAtLeader(s, mountrpc.TestLock, (*call).testLock)
+
+	rpc.Handle(s.Node.Mux(), recallReplaced, pki.RoleNode, s.recallReplacedDirectory)
+	rpc.Handle(s.Node.Mux(), mountrpc.ReadExtent, allowedRoles, s.readExtent)
+	rpc.Handle(s.Node.Mux(), mountrpc.WriteChunk, allowedRoles, s.writeChunk)
+	rpc.Handle(s.Node.Mux(), mountrpc.PinChunks, allowedRoles, s.pinChunks)
+	s.Node.Mux().LimitHostConcurrency(mountrpc.ReadDirectory.ID, maxListingsPerHost)
+	s.Node.Mux().LimitHostConcurrency(mountrpc.ReadExtent.ID, maxReadsPerHost)
+}
+
+func handleAtLeader[Request, Response any](s *Server, method rpc.Method[Request, Response], serve func(*call, context.Context, *Request) (*Response, error)) {
+	duration := callSeconds.WithLabelValues(method.Name)
+	rpc.Handle(s.Node.Mux(), method, allowedRoles, func(ctx context.Context, conn *rpc.Conn, request *Request) (*Response, error) {
+		term, err := s.getTerm(any(request).(protocol.Routed).GetShard())
+		if err != nil {
+			return nil, err
+		}
+		start := time.Now()
+		response, err := serve(&call{s, term, conn, conn.Identity()}, ctx, request)
+		duration.Observe(time.Since(start).Seconds())
+		return response, err
+	})
+}
+
+func makeOrigin(identity pki.Identity) namespace.Origin {
+	return namespace.Origin{Host: identity.Name, Prefix: identity.Prefix}
+}

@@ -1,0 +1,33 @@
+package mountserver
+
+import (
+	"context"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+)
+
+// Syncer is the gateway's connection to the bucket. Its methods work for a directory on any shard,
+// and fail with status.Stale if that directory no longer exists, or status.Unavailable.
+type Syncer interface {
+	// CheckName returns once the entry at location reflects the bucket as of the call: the current
+	// version of its key or, if the name is absent or a directory, whether keys exist below it.
+	CheckName(ctx context.Context, location model.Location) error
+	// ListDirectory returns once directory is listed. With refresh it lists the bucket again.
+	ListDirectory(ctx context.Context, directory model.InodeID, refresh bool) error
+	// PreparePage imports what a page of a listing lacks: the keys, or the attributes of their objects.
+	PreparePage(ctx context.Context, request *protocol.ReadDirectoryRequest) error
+	// NoteOpen schedules a rate-limited check of a name that is in use, which heals a lost event.
+	// It does not block, and reports false if the caller must use CheckName instead.
+	NoteOpen(location model.Location) bool
+	// ImportSubtree returns once directory and all its descendants are listed.
+	ImportSubtree(ctx context.Context, directory model.InodeID) error
+	// AwaitExport returns once every change of file that preceded the call is in the bucket.
+	AwaitExport(ctx context.Context, file model.FileRef) error
+	// Admit waits while shard, which this node leads, has no contact with the bucket. If addsExport
+	// is set, it also waits while the export backlog is too long.
+	Admit(ctx context.Context, shard statemachine.ShardID, addsExport bool) error
+	// IsFeedStale reports whether imports are so late that reads must check the bucket.
+	IsFeedStale() bool
+}

@@ -1,0 +1,111 @@
+package mountserver
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/dirlease"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/cluster/shard"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+const (
+	retryDelay = 20 * time.Millisecond
+	// pinsPerGeneration is the length of a generation of forwarding records, in pin intervals.
+	pinsPerGeneration = 5
+)
+
+// term is the state that lasts for one term of one shard's leader.
+type term struct {
+	leader      *shard.Leader
+	directories *dirlease.Table[*rpc.Conn]
+	leases      *leaseKeeper
+}
+
+func (s *Server) getTerm(id statemachine.ShardID) (*term, error) {
+	if err := s.checkShard(id); err != nil {
+		return nil, err
+	}
+	if term := s.terms[id].Load(); term != nil {
+		return term, nil
+	}
+	if _, err := s.Node.GetLeader(id); err != nil {
+		return nil, err
+	}
+	return nil, status.Errorf(status.Unavailable, "the leader of shard %d is starting", id)
+}
+
+func (s *Server) runTerm(ctx context.Context, leader *shard.Leader) {
+	t := &term{leader: leader, leases: newLeaseKeeper(ctx, leader)}
+	defer t.leases.stopTimers()
+	t.directories = dirlease.NewTable(func(ctx context.Context, conn *rpc.Conn, directory model.InodeID) error {
+		_, err := mountrpc.RecallDirectory.Call(ctx, conn, &dirlease.Recall{Shard: leader.Shard, Directory: directory})
+		return err
+	})
+	leader.Subscribe(t.handleEvent)
+	for s.loadTerm(ctx, t) != nil {
+		if clock.Sleep(ctx, retryDelay) != nil {
+			return
+		}
+	}
+	slot := &s.terms[leader.Shard]
+	for previous := slot.Load(); previous == nil || previous.leader.Term < leader.Term; previous = slot.Load() {
+		slot.CompareAndSwap(previous, t)
+	}
+	defer slot.CompareAndSwap(t, nil)
+	for clock.Sleep(ctx, pinsPerGeneration*s.PinInterval) == nil {
+		t.directories.DropIdleHolders()
+		t.reclaimForwards(ctx)
+	}
+}
+
+// loadTerm creates the root if necessary, and gives every lease of the shard its full duration.
+func (s *Server) loadTerm(ctx context.Context, t *term) error {
+	if t.leader.Shard == model.RootDirectory.Home() {
+		if _, err := namespace.CreateRoot.Call(ctx, t.leader, t.leader.Shard, &s.Root); err != nil {
+			return err
+		}
+	}
+	list, err := namespace.ListLeases.Call(ctx, t.leader, t.leader.Shard, &wire.Empty{})
+	if err != nil {
+		return err
+	}
+	for _, lease := range list.Leases {
+		t.leases.addLease(lease)
+	}
+	return nil
+}
+
+func (t *term) handleEvent(event any) {
+	switch event := event.(type) {
+	case namespace.LeaseAcquired:
+		t.leases.addLease(event.Lease)
+	case namespace.LeaseEnded:
+		t.leases.removeLease(event.Epoch)
+	case namespace.DirectoryChanged:
+		t.directories.RecordChange(event.Inode)
+	case namespace.ConflictInfo:
+		conflictCount.WithLabelValues(event.Conflict.Cause).Inc()
+		slog.Warn("conflict copy created", "audit", true, "path", event.Path, "original_path", event.Conflict.OriginalPath,
+			"host", event.Conflict.Host, "cause", event.Conflict.Cause)
+	}
+}
+
+// reclaimForwards starts the next generation. After a failure the next interval continues the work.
+func (t *term) reclaimForwards(ctx context.Context) {
+	request := &namespace.Reclamation{}
+	err := t.leader.Read(ctx, func(view *statemachine.View) {
+		request.Generation, request.More = namespace.GetGeneration(view)+1, namespace.HasForwards(view)
+	})
+	for progress := request; err == nil && progress.More; {
+		progress, err = namespace.Reclaim.Call(ctx, t.leader, t.leader.Shard, request)
+	}
+}

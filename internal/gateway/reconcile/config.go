@@ -1,0 +1,81 @@
+package reconcile
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+)
+
+// maxExportDelay leaves time for one write with an unknown outcome within the 60 s of convergence.
+const maxExportDelay = 20 * time.Second
+
+// Config holds the settings of a Service. AddFlags documents them.
+type Config struct {
+	Defaults    engine.Defaults
+	ExportDelay time.Duration
+	ScanRate    int
+	// TrustsEvents saves the HEAD of each new key. It is off because the first stat of such a key then
+	// waits for that HEAD, and because it relies on wall clocks. Turn it on if mounts never use most
+	// new keys. See journal/head-or-trust-events.md.
+	TrustsEvents bool
+}
+
+// NewConfig returns the default settings.
+func NewConfig() Config {
+	return Config{
+		Defaults:    engine.Defaults{File: model.Attributes{Mode: 0o644}, Directory: model.Attributes{Mode: 0o755}},
+		ExportDelay: 250 * time.Millisecond,
+		ScanRate:    5000,
+	}
+}
+
+// AddFlags sets config to the defaults and binds it to flags.
+func AddFlags(flags *pflag.FlagSet, config *Config) {
+	*config = NewConfig()
+	file, directory := &config.Defaults.File, &config.Defaults.Directory
+	flags.Var(newIDFlag(&file.UID, &directory.UID), "default-uid", "owner of objects that have no file attributes")
+	flags.Var(newIDFlag(&file.GID, &directory.GID), "default-gid", "group of objects that have no file attributes")
+	flags.Var(newModeFlag(&file.Mode), "default-file-mode", "permissions of objects that have no file attributes")
+	flags.Var(newModeFlag(&directory.Mode), "default-directory-mode", "permissions of directories that have no file attributes")
+	flags.DurationVar(&config.ExportDelay, "export-delay", config.ExportDelay, "time from a file's first unexported save to its export; later saves share that version")
+	flags.BoolVar(&config.TrustsEvents, "trust-events", false, "import a new key from its event, and delay the HEAD until its first use; set it alike on all gateways")
+	flags.IntVar(&config.ScanRate, "scan-rate", config.ScanRate, "versions per second that this gateway lists to repair lost events; each request counts as at least 100")
+}
+
+// Validate checks the ranges of the settings.
+func (c *Config) Validate() error {
+	switch {
+	case c.ExportDelay < 0 || c.ExportDelay > maxExportDelay:
+		return fmt.Errorf("--export-delay is %v; it must be between 0 and %v", c.ExportDelay, maxExportDelay)
+	case c.ScanRate < 1:
+		return fmt.Errorf("--scan-rate is %d; it must be at least 1", c.ScanRate)
+	}
+	return nil
+}
+
+// numberFlag is a pflag.Value that stores one unsigned number in each of targets.
+type numberFlag struct {
+	targets  []*uint32
+	base     int
+	bitCount int
+	typeName string
+}
+
+func newIDFlag(targets ...*uint32) *numberFlag   { return &numberFlag{targets, 10, 32, "id"} }
+func newModeFlag(targets ...*uint32) *numberFlag { return &numberFlag{targets, 8, 12, "octal"} }
+
+func (f *numberFlag) String() string { return strconv.FormatUint(uint64(*f.targets[0]), f.base) }
+func (f *numberFlag) Type() string   { return f.typeName }
+
+func (f *numberFlag) Set(text string) error {
+	number, err := strconv.ParseUint(text, f.base, f.bitCount)
+	for _, target := range f.targets {
+		*target = uint32(number)
+	}
+	return err
+}

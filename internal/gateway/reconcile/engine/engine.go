@@ -1,0 +1,218 @@
+// Package engine owns the procedures that reconcile the bucket with the namespace: import, export,
+// audit, listing and repair. Each is sequential code over small interfaces, so a test can interleave
+// them at every request. Package reconcile decides when they run.
+package engine
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/errgroup"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/content"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+// Store is the bucket. Its methods and errors are those of bucket.Client and content.Service.
+type Store interface {
+	Head(ctx context.Context, key string, version model.VersionID) (*bucket.Object, error)
+	ScanHistory(ctx context.Context, key string, visit func(*bucket.Version) bool) error
+	List(ctx context.Context, query bucket.ListRequest) (*bucket.Page, error)
+	ListVersions(ctx context.Context, query bucket.VersionsRequest) (*bucket.Page, error)
+	Upload(ctx context.Context, upload *content.Upload) (model.ObjectRef, error)
+	Delete(ctx context.Context, key string, condition bucket.Condition) (model.VersionID, error)
+}
+
+// Resolver is implemented by resolver.Resolver.
+type Resolver interface {
+	Resolve(ctx context.Context, prefix string) (directory model.InodeID, depth int, err error)
+}
+
+// Clock has the functions of package clock.
+type Clock interface {
+	Now() time.Duration
+	Sleep(ctx context.Context, duration time.Duration) error
+}
+
+// Defaults are the attributes of objects that no file gateway wrote.
+type Defaults struct{ File, Directory model.Attributes }
+
+// Engine holds what the procedures use. It is safe for concurrent use, but the caller must
+// serialize the procedures that take a Key, for each key.
+type Engine struct {
+	// Caller must be bound to the term of a key's shard for the procedures that take a Key.
+	Caller   statemachine.Caller
+	Store    Store
+	Resolver Resolver
+	Clock    Clock
+	Defaults Defaults
+	// ApplyTransition runs keytable.Apply through Caller, possibly in a batch. An Outcome holds in any
+	// term, so it may go to a later leader, which then need not wait for bucket.WriteLifetime.
+	ApplyTransition func(context.Context, keytable.Transition) (bool, error)
+	// ReadMovedSource runs ReadSources for one key, possibly in a batch.
+	ReadMovedSource func(ctx context.Context, key string) (*namespace.ExportSource, error)
+	// ImportKeys serves the procedures that file operations wait for.
+	ImportKeys Importer
+	// GenerateNonce returns a number that no other export has used.
+	GenerateNonce func() uint64
+	// CoveredPrefixes, if not nil, remembers prefixes whose events are imported, and whether they are listed.
+	CoveredPrefixes *otter.Cache[string, bool]
+
+	exportMetadata *otter.Cache[versionKey, exportMetadata]
+	// TrustsEvents uses Hints.Trusted, and leaves the tombstones that make that safe.
+	TrustsEvents bool
+	// IsSequential keeps every request on the calling goroutine, for deterministic simulation.
+	IsSequential bool
+}
+
+// Key is the leader's volatile state of one key.
+type Key struct {
+	Name string
+	// SettleTime is when no earlier write of the key can take effect any more. It starts as the
+	// beginning of the term plus bucket.WriteLifetime.
+	SettleTime time.Duration
+}
+
+// ErrWritePending means that a write of the key can still take effect, so nothing else may happen to it.
+var ErrWritePending = status.Errorf(status.Unavailable, "the outcome of a write to the bucket is not known yet")
+
+// errChanged means that a concurrent command invalidated a step.
+var errChanged = status.Errorf(status.Stale, "the key or its directory changed during reconciliation")
+
+const (
+	maxAttemptCount    = 8
+	resolveConcurrency = 32
+	renamePollInterval = 10 * time.Millisecond
+)
+
+// IsReserved reports whether key is excluded from the namespace. The empty key is the root's marker.
+func IsReserved(key string) bool { return key == "" || strings.HasPrefix(key, bucket.ReservedPrefix) }
+
+// repeatWhileStale runs step again, a few times, while it fails with status.Stale.
+func (e *Engine) repeatWhileStale(ctx context.Context, step func() error) error {
+	for attempt := 1; ; attempt++ {
+		err := step()
+		if !status.Is(err, status.Stale) {
+			return err
+		}
+		if attempt == maxAttemptCount {
+			return status.Errorf(status.Unavailable, "%d attempts failed: %v", attempt, err)
+		}
+		if attempt > 1 {
+			if err := e.Clock.Sleep(ctx, time.Millisecond<<attempt); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// keyState is a key's record as of one read.
+type keyState struct {
+	*Key
+	*keytable.RecordReply
+}
+
+// guardTransition makes transition apply only to the record that was read.
+func (s keyState) guardTransition(transition keytable.Transition) keytable.Transition {
+	transition.Key, transition.Sequence, transition.Generation = s.Name, s.Record.Sequence, s.Generation
+	return transition
+}
+
+func (e *Engine) getRecord(ctx context.Context, key string) (*keytable.RecordReply, error) {
+	return keytable.GetRecord.Call(ctx, e.Caller, keytable.GetShard(key, e.Caller.ShardCount()), &keytable.KeyQuery{Key: key})
+}
+
+// readSettledState returns the record of key once it has no intent.
+func (e *Engine) readSettledState(ctx context.Context, key *Key) (keyState, error) {
+	for {
+		reply, err := e.getRecord(ctx, key.Name)
+		state := keyState{key, reply}
+		if err != nil || reply.Record.Intent == nil {
+			return state, err
+		}
+		if err := e.resolveIntent(ctx, state); err != nil {
+			return state, err
+		}
+	}
+}
+
+// advanceRecord applies transition to the record of state, or fails with errChanged.
+func (e *Engine) advanceRecord(ctx context.Context, state keyState, transition keytable.Transition) error {
+	isApplied, err := e.ApplyTransition(ctx, state.guardTransition(transition))
+	if err == nil && !isApplied {
+		return errChanged
+	}
+	return err
+}
+
+// headObject returns nil for a version that does not exist.
+func (e *Engine) headObject(ctx context.Context, key string, version model.VersionID) (*bucket.Object, error) {
+	object, err := e.Store.Head(ctx, key, version)
+	if status.Is(err, status.NotFound) {
+		return nil, nil
+	}
+	return object, err
+}
+
+func getVersionID(object *bucket.Object) model.VersionID {
+	if object == nil {
+		return ""
+	}
+	return object.Version
+}
+
+// getAttributes returns the kind and the attributes of the entry for object.
+func (e *Engine) getAttributes(object *bucket.Object) (model.Kind, model.Attributes) {
+	if strings.HasSuffix(object.Key, "/") && object.Size == 0 {
+		_, attributes := object.GetAttributes(e.Defaults.Directory)
+		return model.KindDirectory, attributes
+	}
+	kind, attributes := object.GetAttributes(e.Defaults.File)
+	if kind == model.KindDirectory {
+		kind = model.KindFile
+	}
+	return kind, attributes
+}
+
+func (e *Engine) limitConcurrency(limit int) int {
+	if e.IsSequential {
+		return 1
+	}
+	return limit
+}
+
+// runConcurrently calls run for each index below count, up to limit at a time, and returns the first error.
+func (e *Engine) runConcurrently(ctx context.Context, count, limit int, run func(context.Context, int) error) error {
+	var startedCount atomic.Int64
+	return runGroup(ctx, func(ctx context.Context, group *errgroup.Group) error {
+		work := func() error {
+			for index := int(startedCount.Add(1)) - 1; index < count; index = int(startedCount.Add(1)) - 1 {
+				if err := run(ctx, index); err != nil {
+					return err
+				}
+			}
+			return nil
+		}
+		for range e.limitConcurrency(min(count, limit)) - 1 {
+			group.Go(work)
+		}
+		return work()
+	})
+}
+
+// runGroup calls run and waits for the workers that it starts. The first failure cancels the others.
+func runGroup(ctx context.Context, run func(context.Context, *errgroup.Group) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	if err := run(ctx, group); err != nil {
+		group.Go(func() error { return err })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,229 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/content"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/failpoint"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+// ExportMetadataName is the item of user metadata that identifies a gateway write. Its value is
+// "KEYHASH-NONCE:VERSION": the export id, and the version that the write replaces, if any.
+const ExportMetadataName = "duplexfs-export"
+
+func formatKeyHash(key string) string { return fmt.Sprintf("%08x-", uint32(xxhash.Sum64String(key))) }
+
+// parseExportMetadata returns an empty id unless object has the metadata of an export to its key.
+func parseExportMetadata(object *bucket.Object) (id string, replaced model.VersionID) {
+	if object == nil {
+		return "", ""
+	}
+	id, version, _ := strings.Cut(object.Metadata.User[ExportMetadataName], ":")
+	if !strings.HasPrefix(id, formatKeyHash(object.Key)) {
+		return "", ""
+	}
+	return id, model.VersionID(version)
+}
+
+// ExportKey makes the bucket reflect the entry at the path of key, if the key is marked. A mark that
+// arrives during the call remains.
+func (e *Engine) ExportKey(ctx context.Context, key *Key) error {
+	return e.repeatWhileStale(ctx, func() error {
+		state, err := e.readSettledState(ctx, key)
+		if err != nil || state.Record.Mark == nil {
+			return err
+		}
+		var source *namespace.ExportSource
+		if state.Record.Mark.Class == keytable.ClassMove {
+			source, err = e.ReadMovedSource(ctx, key.Name)
+		}
+		if source == nil && err == nil {
+			source, err = e.readSource(ctx, key.Name, state.Record.Mark.Directory)
+		}
+		if err != nil {
+			return err
+		}
+		if !needsWrite(state, source) {
+			return e.advanceRecord(ctx, state, keytable.Transition{ClearMark: state.Record.Mark.Count})
+		}
+		err = e.writeKey(ctx, state, source)
+		if status.Is(err, status.Stale) {
+			if err := e.ImportKey(ctx, key, Hints{IsForced: true}); err != nil {
+				return err
+			}
+		}
+		return err
+	})
+}
+
+// readSource returns the entry at the path of key. changed, if not 0, is the directory that marked it.
+func (e *Engine) readSource(ctx context.Context, key string, changed model.InodeID) (*namespace.ExportSource, error) {
+	prefix, component := keymap.SplitKey(key)
+	id, err := e.findDirectory(ctx, prefix)
+	if err == nil && changed != 0 && changed != id {
+		err = e.markMovedEntry(ctx, model.Location{Directory: changed, Name: keymap.EncodeFileName(component)})
+	}
+	if err != nil || id == 0 {
+		return &namespace.ExportSource{}, err
+	}
+	source, err := namespace.GetExportSource.Call(ctx, e.Caller, id.Home(), &namespace.KeyLocation{Directory: id, Key: key})
+	if status.Is(err, status.Stale) {
+		return nil, e.refreshForRetry(ctx, id)
+	}
+	return source, err
+}
+
+// ReadSources returns the entry at the path of each of keys, with one resolution per prefix and one
+// query per shard. An element is nil if the key needs a read of its own.
+func (e *Engine) ReadSources(ctx context.Context, keys []string) ([]*namespace.ExportSource, error) {
+	indexesByPrefix := map[string][]int{}
+	for index, key := range keys {
+		prefix, _ := keymap.SplitKey(key)
+		indexesByPrefix[prefix] = append(indexesByPrefix[prefix], index)
+	}
+	prefixes, directories := slices.Sorted(maps.Keys(indexesByPrefix)), make([]model.InodeID, len(keys))
+	err := e.runConcurrently(ctx, len(prefixes), resolveConcurrency, func(ctx context.Context, prefixIndex int) error {
+		id, err := e.findDirectory(ctx, prefixes[prefixIndex])
+		for _, index := range indexesByPrefix[prefixes[prefixIndex]] {
+			directories[index] = id
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	sources := make([]*namespace.ExportSource, len(keys))
+	var resolved []int
+	for index, id := range directories {
+		if id == 0 {
+			sources[index] = &namespace.ExportSource{}
+		} else {
+			resolved = append(resolved, index)
+		}
+	}
+	getShard := func(index *int) statemachine.ShardID { return directories[*index].Home() }
+	return sources, runByShard(ctx, e, resolved, getShard, func(ctx context.Context, indexes []int) error {
+		query := &namespace.KeyLocations{}
+		for _, index := range indexes {
+			query.Keys = append(query.Keys, namespace.KeyLocation{Directory: directories[index], Key: keys[index]})
+		}
+		reply, err := namespace.GetExportSources.Call(ctx, e.Caller, getShard(&indexes[0]), query)
+		for replyIndex := 0; err == nil && replyIndex < len(indexes); replyIndex++ {
+			sources[indexes[replyIndex]] = reply.Sources[replyIndex]
+		}
+		return err
+	})
+}
+
+// markMovedEntry exports an entry that changed inside a moving tree before the walk reaches it.
+func (e *Engine) markMovedEntry(ctx context.Context, location model.Location) error {
+	_, err := e.refreshPrefix(ctx, location.Directory)
+	if err == nil {
+		_, err = namespace.MarkEntry.Call(ctx, e.Caller, location.Directory.Home(), &location)
+	}
+	return IgnoreStale(err)
+}
+
+func needsWrite(state keyState, source *namespace.ExportSource) bool {
+	record := &state.Record
+	switch {
+	case source.File.Inode == 0:
+		return record.Base.Exists() && record.Released
+	case source.Sync.RefersTo(state.Name, record.Base.ID) && source.Sync.Change == source.Change:
+		return false
+	}
+	isExportInTransit := record.History != nil && record.History.Inode == source.File.Inode && record.History.Change == source.Change
+	return record.Released || !isExportInTransit
+}
+
+// writeKey records an intent, makes one conditional write, and records its outcome if that is known.
+func (e *Engine) writeKey(ctx context.Context, state keyState, source *namespace.ExportSource) error {
+	record, stat := &state.Record, &source.Snapshot.Stat
+	intent := &keytable.Intent{MarkCount: record.Mark.Count, File: source.File, Change: source.Change, Revision: stat.Revision, Size: stat.Size}
+	if intent.Nonce = e.GenerateNonce(); source.File.Inode != 0 {
+		intent.ID = fmt.Sprintf("%s%016x", formatKeyHash(state.Name), intent.Nonce)
+	}
+	// The commit of the intent proves that this leader was entitled to write at IssuedAt.
+	condition := bucket.Condition{ETag: record.Base.ETag, IssuedAt: e.Clock.Now(), Unconditional: failpoint.IsDisabled(failpoint.ConditionalExport)}
+	err := e.advanceRecord(ctx, state, keytable.Transition{Intent: intent})
+	record.Intent = intent
+	record.Sequence++
+	if IgnoreStale(err) != nil {
+		// The intent can have committed as the term ended. If this fails too, the next leader waits it out.
+		_ = e.finishWrite(ctx, state, &keytable.Outcome{})
+	}
+	if err != nil {
+		return err
+	}
+
+	version, writeErr := e.sendWrite(ctx, state, source, condition)
+	state.SettleTime = e.Clock.Now()
+	if bucket.IsOutcomeUnknown(writeErr) { // even after a server error, the store can commit the write later
+		state.SettleTime += bucket.WriteLifetime
+		unknownOutcomeCount.Inc()
+		return writeErr
+	}
+	if err := e.finishWrite(ctx, state, &keytable.Outcome{Applied: writeErr == nil, Version: version}); err != nil {
+		return err
+	}
+	return writeErr
+}
+
+func (e *Engine) finishWrite(ctx context.Context, state keyState, outcome *keytable.Outcome) error {
+	outcome.Nonce = state.Record.Intent.Nonce
+	err := e.advanceRecord(ctx, state, keytable.Transition{Outcome: outcome})
+	if err == nil && outcome.Applied {
+		exportCount.Inc()
+	}
+	return err
+}
+
+func (e *Engine) sendWrite(ctx context.Context, state keyState, source *namespace.ExportSource, condition bucket.Condition) (keytable.Version, error) {
+	confirmTerm := func(ctx context.Context) error {
+		_, err := e.getRecord(ctx, state.Name)
+		return err
+	}
+	if state.Record.Intent.IsDelete() {
+		if now := e.Clock.Now(); now-condition.IssuedAt > bucket.MaxIssueAge {
+			if err := confirmTerm(ctx); err != nil {
+				return keytable.Version{}, err
+			}
+			condition.IssuedAt = now
+		}
+		marker, err := e.Store.Delete(ctx, state.Name, condition)
+		return keytable.Version{ID: marker}, err
+	}
+	object, err := e.Store.Upload(ctx, &content.Upload{
+		Key: state.Name, Snapshot: &source.Snapshot, Origin: findOrigin(source), KeepAttributes: source.NeedsMetadata,
+		UserMetadata: map[string]string{ExportMetadataName: state.Record.Intent.ID + ":" + string(state.Record.Base.ID)},
+		Condition:    condition, Confirm: confirmTerm,
+	})
+	return keytable.NewVersion(&object), err
+}
+
+// findOrigin returns the version whose metadata an export inherits, or nil.
+func findOrigin(source *namespace.ExportSource) *model.ObjectRef {
+	if origin := cmp.Or(source.Sync.Replaced, source.Sync.Source); origin != nil {
+		return origin
+	}
+	for _, extent := range source.Snapshot.Extents {
+		if extent.Object != nil {
+			return extent.Object
+		}
+	}
+	return nil
+}

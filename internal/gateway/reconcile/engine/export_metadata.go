@@ -1,0 +1,66 @@
+package engine
+
+import (
+	"context"
+	"slices"
+
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/errgroup"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+)
+
+const (
+	exportMetadataCapacity = 100_000
+	prefetchConcurrency    = 32
+)
+
+// exportMetadata is that of one version. Its id is empty if an object client wrote the version.
+type exportMetadata struct {
+	id       string
+	replaced model.VersionID
+}
+
+type versionKey struct {
+	key     string
+	version model.VersionID
+}
+
+// EnableAuditCache makes audits fetch metadata concurrently and remember it; that of a version never
+// changes. Without it, the audit of a popular key after an outage of the feed outlasts the wait of
+// its events, which are then delivered and audited again without end.
+func (e *Engine) EnableAuditCache() {
+	e.exportMetadata = otter.Must(&otter.Options[versionKey, exportMetadata]{MaximumSize: exportMetadataCapacity})
+}
+
+func (e *Engine) getExportMetadata(ctx context.Context, key string, version model.VersionID) (exportMetadata, error) {
+	if e.exportMetadata != nil {
+		if cached, isCached := e.exportMetadata.GetIfPresent(versionKey{key, version}); isCached {
+			return cached, nil
+		}
+	}
+	object, err := e.headObject(ctx, key, version)
+	id, replaced := parseExportMetadata(object)
+	if object != nil && e.exportMetadata != nil {
+		e.exportMetadata.Set(versionKey{key, version}, exportMetadata{id, replaced})
+	}
+	return exportMetadata{id, replaced}, err
+}
+
+// prefetchExportMetadata caches the metadata of the version above each suspect. The audit meets any error again.
+func (e *Engine) prefetchExportMetadata(ctx context.Context, key string, history []historyItem, suspects []model.VersionID) {
+	if e.exportMetadata == nil || len(suspects) < 2 {
+		return
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(prefetchConcurrency)
+	for index := 1; index < len(history) && ctx.Err() == nil; index++ {
+		if above := history[index-1]; !above.isMarker && slices.Contains(suspects, history[index].ID) {
+			group.Go(func() error {
+				_, err := e.getExportMetadata(ctx, key, above.ID)
+				return err
+			})
+		}
+	}
+	_ = group.Wait()
+}

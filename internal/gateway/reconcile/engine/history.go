@@ -1,0 +1,162 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/platform/failpoint"
+)
+
+// waitRecordInterval is how much of the wait for an unknown outcome a leader change can lose.
+const waitRecordInterval = 3 * time.Second
+
+// historyItem is a version or a delete marker in the history of a key.
+type historyItem struct {
+	keytable.Version
+	isMarker bool
+}
+
+// readHistory returns the history of key, newest first, down to the oldest of versions. If one of
+// them does not exist, that is the whole history.
+func (e *Engine) readHistory(ctx context.Context, key string, versions ...model.VersionID) ([]historyItem, error) {
+	var history []historyItem
+	remainingCount := len(versions)
+	err := e.Store.ScanHistory(ctx, key, func(version *bucket.Version) bool {
+		history = append(history, historyItem{keytable.NewVersion(&version.ObjectRef), version.IsDeleteMarker})
+		if slices.Contains(versions, version.Version) {
+			remainingCount--
+		}
+		return remainingCount > 0
+	})
+	return history, err
+}
+
+// resolveIntent records the outcome of a write whose reply was lost, or fails with ErrWritePending.
+func (e *Engine) resolveIntent(ctx context.Context, state keyState) error {
+	record := &state.Record
+	now, recordedWait := e.Clock.Now(), cmp.Or(record.Intent.RemainingWait, bucket.WriteLifetime)
+	state.SettleTime = min(state.SettleTime, now+recordedWait)
+	isSettled := now >= state.SettleTime
+	if remaining := state.SettleTime - now; !isSettled && remaining < recordedWait-waitRecordInterval {
+		if err := e.finishWrite(ctx, state, &keytable.Outcome{RemainingWait: remaining}); err != nil {
+			return err
+		}
+	}
+	if record.Intent.IsDelete() && !isSettled {
+		return ErrWritePending // a delete marker has no metadata that could identify it earlier
+	}
+	history, err := e.readHistory(ctx, state.Name, record.Base.ID)
+	if err != nil {
+		return err
+	}
+	outcome := &keytable.Outcome{}
+	if record.Intent.IsDelete() {
+		outcome.CandidateMarkers = findDeleteMarkers(history, record.Base.ETag)
+	} else if outcome.Version, err = e.findExport(ctx, state.Name, history, record.Intent.ID, record.Intent.Size); err != nil {
+		return err
+	}
+	if outcome.Applied = outcome.Version.Exists() || len(outcome.CandidateMarkers) > 0; !outcome.Applied && !isSettled {
+		return ErrWritePending
+	}
+	return e.finishWrite(ctx, state, outcome)
+}
+
+// findDeleteMarkers returns the markers that a delete with the condition etag can have created. If an
+// object client created one instead, the audit can make a needless conflict copy, which loses no data.
+func findDeleteMarkers(history []historyItem, etag string) (markers []model.VersionID) {
+	var above model.VersionID
+	for _, item := range history {
+		switch {
+		case item.isMarker:
+			above = item.ID
+		case item.ETag == etag && above != "":
+			markers, above = append(markers, above), ""
+		case !isMultipartETag(item.ETag): // a multipart upload can have completed after the marker above it
+			above = ""
+		}
+	}
+	return markers
+}
+
+func isMultipartETag(etag string) bool { return strings.Contains(etag, "-") }
+
+// findExport returns the oldest version in history with the export id. Any newer one is an object
+// client's copy of it.
+func (e *Engine) findExport(ctx context.Context, key string, history []historyItem, id string, size uint64) (keytable.Version, error) {
+	for _, item := range slices.Backward(history) {
+		if item.isMarker || item.Size != size {
+			continue
+		}
+		object, err := e.headObject(ctx, key, item.ID)
+		if found, _ := parseExportMetadata(object); err != nil || found == id {
+			return item.Version, err
+		}
+	}
+	return keytable.Version{}, nil
+}
+
+// auditVersions recovers each of announced that lies directly below a gateway write which did not
+// mean to replace it. S3 permits that if the ETags are equal or the version is a multipart upload.
+func (e *Engine) auditVersions(ctx context.Context, state keyState, announced []model.VersionID, current model.VersionID) error {
+	if state.Record.History == nil || failpoint.IsDisabled(failpoint.Audit) {
+		return nil
+	}
+	suspects := slices.DeleteFunc(slices.Clone(announced), func(version model.VersionID) bool {
+		return version == current || state.Record.Knows(version)
+	})
+	if len(suspects) == 0 {
+		return nil
+	}
+	auditCount.Inc()
+	history, err := e.readHistory(ctx, state.Name, suspects...)
+	e.prefetchExportMetadata(ctx, state.Name, history, suspects)
+	for index := 1; err == nil && index < len(history); index++ {
+		above, suspect := history[index-1], history[index]
+		if !slices.Contains(suspects, suspect.ID) {
+			continue
+		}
+		var isShadowed bool
+		if isShadowed, err = e.isShadowedBy(ctx, state, above, suspect.ID); isShadowed && err == nil {
+			mode := keytable.ImportShadowed
+			if above.isMarker && index == 1 && !state.Record.History.FindBurial(above.ID, suspect.ID).IsInferred {
+				mode = keytable.ImportRestored
+			}
+			err = e.recoverVersion(ctx, state.Key, suspect.ID, mode)
+		}
+	}
+	return err
+}
+
+func (e *Engine) isShadowedBy(ctx context.Context, state keyState, above historyItem, suspect model.VersionID) (bool, error) {
+	if above.isMarker {
+		return state.Record.History.FindBurial(above.ID, suspect) != nil, nil
+	}
+	export, err := e.getExportMetadata(ctx, state.Name, above.ID)
+	if export.id == "" || export.replaced == suspect {
+		return false, err
+	}
+	history, err := e.readHistory(ctx, state.Name, export.replaced)
+	if err != nil {
+		return false, err
+	}
+	original, err := e.findExport(ctx, state.Name, history, export.id, above.Size)
+	return original.ID == above.ID, err
+}
+
+func (e *Engine) recoverVersion(ctx context.Context, key *Key, version model.VersionID, mode keytable.ImportMode) error {
+	state, err := e.readSettledState(ctx, key)
+	if err != nil {
+		return err
+	}
+	object, err := e.headObject(ctx, key.Name, version)
+	if object == nil {
+		return err
+	}
+	return e.deliverVersion(ctx, state, object, mode)
+}

@@ -1,0 +1,165 @@
+package engine
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+)
+
+// IsEmpty reports whether there is no reason to check the key.
+func (h *Hints) IsEmpty() bool {
+	return len(h.Created) == 0 && len(h.Markers) == 0 && !h.HasOtherEvent && !h.IsForced && !h.NeedsExport
+}
+
+// Merge adds the reasons of other to h.
+func (h *Hints) Merge(other Hints) {
+	if len(h.Created) == 0 {
+		h.Trusted = other.Trusted
+	}
+	h.Created, h.Markers = appendMissing(h.Created, other.Created), appendMissing(h.Markers, other.Markers)
+	h.HasOtherEvent, h.IsForced = h.HasOtherEvent || other.HasOtherEvent, h.IsForced || other.IsForced
+	h.NeedsExport = h.NeedsExport || other.NeedsExport
+}
+
+func appendMissing(list, additions []model.VersionID) []model.VersionID {
+	for _, version := range additions {
+		if !slices.Contains(list, version) {
+			list = append(list, version)
+		}
+	}
+	return list
+}
+
+func (h *Hints) areKnownTo(record *keytable.Record) bool {
+	isUnknown := func(version model.VersionID) bool { return !record.Knows(version) }
+	return !h.IsForced && !h.HasOtherEvent && !slices.ContainsFunc(h.Created, isUnknown) && !slices.ContainsFunc(h.Markers, isUnknown)
+}
+
+func (h *Hints) getTrustedObject(key string) *bucket.Object {
+	if h.Trusted == nil || len(h.Created) != 1 || strings.HasSuffix(key, "/") || isMultipartETag(h.Trusted.ETag) {
+		return nil
+	}
+	ref := model.ObjectRef{Key: key, Version: h.Created[0], ETag: h.Trusted.ETag, Size: h.Trusted.Size}
+	return &bucket.Object{ObjectRef: ref, LastModified: time.Unix(0, h.Trusted.WriteTime)}
+}
+
+// ImportKey returns once the effect of hints is durable: the namespace has the version that was
+// current at some time during the call, and every announced version that the gateway shadowed.
+func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
+	return e.repeatWhileStale(ctx, func() error {
+		state, err := e.readSettledState(ctx, key)
+		if err != nil || hints.areKnownTo(&state.Record) {
+			return err
+		}
+		isNew := state.Record.Sequence == 0
+		mayBeDeleted := len(hints.Markers) > 0 || hints.HasOtherEvent
+		if isNew && !hints.IsForced && (!e.TrustsEvents || !mayBeDeleted) {
+			isCovered, isListed, err := e.checkCoverage(ctx, key.Name, &hints)
+			if err != nil || !isCovered {
+				return err
+			}
+			if object := hints.getTrustedObject(key.Name); e.TrustsEvents && isListed && object != nil && state.Record.Mark == nil {
+				return e.deliverVersion(ctx, state, object, keytable.ImportTrusted)
+			}
+		}
+		current, err := e.headObject(ctx, key.Name, "")
+		switch {
+		case err != nil:
+		case getVersionID(current) != state.Record.Base.ID:
+			mode := keytable.ImportAnnounced
+			if hints.IsForced {
+				mode = keytable.ImportCurrent
+			}
+			err = e.deliverVersion(ctx, state, current, mode)
+		case isNew && (mayBeDeleted || e.TrustsEvents):
+			// The tombstone keeps a listing or a trusted event from before the delete from importing the key.
+			err = e.advanceRecord(ctx, state, keytable.Transition{Import: &keytable.Import{}})
+		}
+		if err != nil {
+			return err
+		}
+		return e.auditVersions(ctx, state, hints.Created, getVersionID(current))
+	})
+}
+
+// deliverVersion imports object, or the absence of the key if object is nil. It resolves the path
+// after object was observed, so an object that was written after a rename stays at its key.
+func (e *Engine) deliverVersion(ctx context.Context, state keyState, object *bucket.Object, mode keytable.ImportMode) error {
+	prefix, _ := keymap.SplitKey(state.Name)
+	request, resolve := &keytable.Import{Mode: mode}, e.findDirectory
+	if object != nil {
+		request.Version, request.WriteTime = keytable.NewVersion(&object.ObjectRef), object.LastModified.UnixNano()
+		request.Kind, request.Attributes = e.getAttributes(object)
+		resolve = e.createDirectories
+	}
+	var err error
+	if request.Directory, err = resolve(ctx, prefix); err != nil {
+		return err
+	}
+	isAccepted, err := e.applyImport(ctx, state, request)
+	if err != nil {
+		return err
+	}
+	if !isAccepted {
+		return e.refreshForRetry(ctx, request.Directory)
+	}
+	importCount.Inc()
+	return nil
+}
+
+func (e *Engine) applyImport(ctx context.Context, state keyState, request *keytable.Import) (isAccepted bool, err error) {
+	isApplied, err := e.ApplyTransition(ctx, state.guardTransition(keytable.Transition{Import: request}))
+	if !isApplied || request.Directory == 0 || request.Directory.Home() == keytable.GetShard(state.Name, e.Caller.ShardCount()) {
+		return isApplied, err
+	}
+	answered, err := e.getRecord(ctx, state.Name)
+	if err != nil {
+		return false, err
+	}
+	if !request.Mode.IsRecovery() {
+		return answered.Record.Base.ID == request.Version.ID, nil
+	}
+	return answered.Record.Knows(request.Version.ID), nil
+}
+
+// checkCoverage reports whether the events of a key without a record must be imported. They need not
+// be if its path ends in a directory that is not in use, whose first listing will find the key.
+func (e *Engine) checkCoverage(ctx context.Context, key string, hints *Hints) (isCovered, isListed bool, err error) {
+	prefix, _ := keymap.SplitKey(key)
+	if e.CoveredPrefixes != nil {
+		if isListed, isCached := e.CoveredPrefixes.GetIfPresent(prefix); isCached && (isListed || !e.TrustsEvents) {
+			return true, isListed, nil
+		}
+	}
+	id, missing, err := e.resolvePrefix(ctx, prefix)
+	for ; err == nil && id != 0; missing = missing[1:] {
+		var directory *namespace.Directory
+		if directory, err = e.getDirectory(ctx, id); err != nil {
+			return false, false, err
+		}
+		if key == directory.Prefix {
+			return true, false, nil // a marker holds the attributes of an entry in the parent
+		}
+		if !directory.Covers(namespace.CoverageEvents) {
+			if len(hints.Markers) > 0 || hints.HasOtherEvent {
+				return false, false, e.listIfEmpty(ctx, directory)
+			}
+			return false, false, nil
+		}
+		if isListed = directory.Listed; len(missing) == 0 || len(hints.Created) == 0 || isListed {
+			break
+		}
+		id, err = e.addSubdirectory(ctx, id, missing[0], true)
+	}
+	if err == nil && e.CoveredPrefixes != nil {
+		e.CoveredPrefixes.Set(prefix, isListed)
+	}
+	return true, isListed, err
+}

@@ -1,0 +1,142 @@
+package engine
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+// ListDirectory returns once directory id is listed. Its events are imported from before the first
+// request, so a key that the listing misses has an event.
+func (e *Engine) ListDirectory(ctx context.Context, id model.InodeID) error {
+	directory, err := e.GetCurrentDirectory(ctx, id)
+	if err != nil || directory.Listed {
+		return err
+	}
+	if err := e.extendCoverage(ctx, directory, namespace.CoverageEvents); err != nil {
+		return err
+	}
+	// A KeyMarker without a VersionMarker skips the key's noncurrent versions.
+	for query := (bucket.VersionsRequest{Prefix: directory.Prefix, Delimiter: "/"}); ; {
+		generation, err := e.getGeneration(ctx, id.Home())
+		if err != nil {
+			return err
+		}
+		page, err := e.listDirectoryPage(ctx, query)
+		if err != nil {
+			return err
+		}
+		if err := e.applyDirectoryPage(ctx, id, page, generation); err != nil || !page.IsTruncated {
+			return err
+		}
+		query.KeyMarker = page.NextKeyMarker
+	}
+}
+
+func (e *Engine) applyDirectoryPage(ctx context.Context, id model.InodeID, page *bucket.Page, generation uint64) error {
+	if len(page.Prefixes) > 0 {
+		subdirectories := make([]namespace.Subdirectory, len(page.Prefixes))
+		for index, prefix := range page.Prefixes {
+			subdirectories[index] = namespace.Subdirectory{Parent: id, Prefix: prefix}
+		}
+		if _, err := e.addSubdirectories(ctx, subdirectories, true); err != nil {
+			return err
+		}
+	}
+	listing := namespace.Listing{Directory: id, IsLast: !page.IsTruncated}
+	for index := range page.Versions {
+		if version := &page.Versions[index]; isCurrentObject(version) {
+			listing.Objects = append(listing.Objects, makeListedObject(version))
+		}
+	}
+	return e.applyListings(ctx, generation, listing)
+}
+
+func isCurrentObject(version *bucket.Version) bool {
+	return version.IsLatest && !version.IsDeleteMarker && !IsReserved(version.Key)
+}
+
+func makeListedObject(version *bucket.Version) namespace.ListedObject {
+	_, component := keymap.SplitKey(version.Key)
+	return namespace.ListedObject{Component: component, Version: keytable.NewVersion(&version.ObjectRef), WriteTime: version.LastModified.UnixNano()}
+}
+
+// applyListings runs namespace.ApplyListings for directories that have one home.
+func (e *Engine) applyListings(ctx context.Context, generation uint64, listings ...namespace.Listing) error {
+	batch := &namespace.ListingBatch{Listings: listings, Generation: generation, Attributes: e.Defaults.File}
+	_, err := namespace.ApplyListings.Call(ctx, e.Caller, listings[0].Directory.Home(), batch)
+	return err
+}
+
+func (e *Engine) extendCoverage(ctx context.Context, directory *namespace.Directory, coverage namespace.Coverage) error {
+	if directory.Covers(coverage) {
+		return nil
+	}
+	return e.applyListings(ctx, 0, namespace.Listing{Directory: directory.ID, Coverage: coverage})
+}
+
+func (e *Engine) getGeneration(ctx context.Context, shard statemachine.ShardID) (uint64, error) {
+	statistics, err := keytable.GetStatistics.Call(ctx, e.Caller, shard, &wire.Empty{})
+	if err != nil {
+		return 0, err
+	}
+	return statistics.Generation, nil
+}
+
+// listDirectoryPage returns a page of versions, without the prefixes that hold no current object.
+// ListObjectVersions reports those too, and ListObjectsV2 does not.
+func (e *Engine) listDirectoryPage(ctx context.Context, query bucket.VersionsRequest) (*bucket.Page, error) {
+	page, err := e.Store.ListVersions(ctx, query)
+	if err == nil {
+		page.Prefixes, err = e.selectLivePrefixes(ctx, query.Prefix, page.Prefixes)
+	}
+	return page, err
+}
+
+// selectLivePrefixes returns those of prefixes that hold a current object. They are sorted and
+// directly under parent.
+func (e *Engine) selectLivePrefixes(ctx context.Context, parent string, prefixes []string) ([]string, error) {
+	if prefixes = slices.DeleteFunc(prefixes, IsReserved); len(prefixes) == 0 {
+		return nil, nil
+	}
+	var live []string
+	last := prefixes[len(prefixes)-1]
+	query := bucket.ListRequest{Prefix: parent, Delimiter: "/", StartAfter: strings.TrimSuffix(prefixes[0], "/")}
+	err := e.visitObjectPages(ctx, query, func(page *bucket.Page) bool {
+		isPastLast := len(page.Versions) > 0 && page.Versions[len(page.Versions)-1].Key > last
+		for _, prefix := range page.Prefixes {
+			if _, isCandidate := slices.BinarySearch(prefixes, prefix); isCandidate {
+				live = append(live, prefix)
+			}
+			isPastLast = isPastLast || prefix >= last
+		}
+		return !isPastLast
+	})
+	return live, err
+}
+
+func (e *Engine) visitObjectPages(ctx context.Context, query bucket.ListRequest, visit func(*bucket.Page) bool) error {
+	for {
+		page, err := e.Store.List(ctx, query)
+		if err != nil || !visit(page) || !page.IsTruncated {
+			return err
+		}
+		query.ContinuationToken = page.NextContinuationToken
+	}
+}
+
+// listIfEmpty lists a directory that has no keys, which removes it.
+func (e *Engine) listIfEmpty(ctx context.Context, directory *namespace.Directory) error {
+	if keys, err := e.listFirstKeys(ctx, directory.Prefix, 1); err != nil || len(keys) > 0 {
+		return err
+	}
+	return e.ListDirectory(ctx, directory.ID)
+}

@@ -1,0 +1,182 @@
+package engine
+
+import (
+	"context"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+)
+
+const (
+	// probeKeyCount is how many keys below an absent name are checked for one that is not imported.
+	probeKeyCount       = 16
+	metadataConcurrency = 64
+)
+
+// Importer runs ImportKey for each of keys at the leader of its shard.
+type Importer func(ctx context.Context, keys []KeyHints) error
+
+func forceKey(key string) KeyHints { return KeyHints{key, Hints{IsForced: true}} }
+
+// CheckName returns once the entry at location reflects the bucket as of the call.
+func (e *Engine) CheckName(ctx context.Context, location model.Location) error {
+	directory, err := e.GetCurrentDirectory(ctx, location.Directory)
+	if err != nil {
+		return err
+	}
+	key := directory.GetKey(location.Name, model.KindFile)
+	entry, err := e.GetSummary(ctx, location)
+	switch {
+	case err != nil || len(key) > directory.KeyLimit || IsReserved(key):
+		return err
+	case entry != nil && entry.Stat.Kind == model.KindDirectory:
+		return e.fillMetadata(ctx, []namespace.EntrySummary{*entry})
+	case entry != nil && (directory.Listed || !entry.NeedsMetadata):
+		return e.checkFile(ctx, key, entry)
+	}
+	if err := e.extendCoverage(ctx, directory, namespace.CoverageEvents); err != nil {
+		return err
+	}
+	if !keymap.IsAlias(location.Name) && len(key) < directory.KeyLimit {
+		if err := e.probeSubdirectory(ctx, directory.ID, key+"/"); err != nil {
+			return err
+		}
+	}
+	reply, err := e.getRecord(ctx, key)
+	if err == nil && reply.Record.Intent != nil {
+		err = e.checkFile(ctx, key, &namespace.EntrySummary{})
+	} else if err == nil {
+		err = e.ImportKeys(ctx, []KeyHints{forceKey(key)})
+	}
+	if err != nil {
+		return err
+	}
+	if entry, err = e.GetSummary(ctx, location); entry == nil {
+		return err
+	}
+	return e.fillMetadata(ctx, []namespace.EntrySummary{*entry})
+}
+
+// checkFile waits for the key's worker only if there is something to import, so that a long export
+// or an unknown outcome does not delay an open.
+func (e *Engine) checkFile(ctx context.Context, key string, entry *namespace.EntrySummary) error {
+	current, err := e.headObject(ctx, key, "")
+	if err != nil {
+		return err
+	}
+	if entry.Sync.RefersTo(key, getVersionID(current)) {
+		if !entry.NeedsMetadata {
+			return nil
+		}
+		return e.setMetadata(ctx, []namespace.Metadata{e.makeMetadata(entry, current)})
+	}
+	reply, err := e.getRecord(ctx, key)
+	if err != nil {
+		return err
+	}
+	intent := reply.Record.Intent
+	id, _ := parseExportMetadata(current)
+	isOwnWrite := intent != nil && intent.ID == id && intent.IsDelete() == (current == nil)
+	if !isOwnWrite && reply.Record.Base.ID != getVersionID(current) {
+		return e.ImportKeys(ctx, []KeyHints{forceKey(key)})
+	}
+	return e.fillMetadata(ctx, []namespace.EntrySummary{*entry})
+}
+
+// probeSubdirectory creates the subdirectory of parent with prefix, if the bucket has keys for it.
+func (e *Engine) probeSubdirectory(ctx context.Context, parent model.InodeID, prefix string) error {
+	keys, err := e.listFirstKeys(ctx, prefix, probeKeyCount)
+	if len(keys) == 0 {
+		return err
+	}
+	if id, err := e.addSubdirectory(ctx, parent, prefix, true); err != nil || id != 0 {
+		return err
+	}
+	// The keys either await their deletion or have late events. Only the key table can tell.
+	return e.ImportKeys(ctx, keys)
+}
+
+func (e *Engine) listFirstKeys(ctx context.Context, prefix string, limit int) ([]KeyHints, error) {
+	if prefix == bucket.ReservedPrefix {
+		return nil, nil
+	}
+	var keys []KeyHints
+	err := e.visitObjectPages(ctx, bucket.ListRequest{Prefix: prefix, Limit: limit}, func(page *bucket.Page) bool {
+		for index := range page.Versions {
+			keys = append(keys, forceKey(page.Versions[index].Key))
+		}
+		return len(keys) == 0
+	})
+	return keys, err
+}
+
+// FillPage fetches the metadata that a listing left out, for one page of a directory.
+func (e *Engine) FillPage(ctx context.Context, query *namespace.SummaryQuery) error {
+	for filledCount, page := 0, *query; ; {
+		summaries, err := namespace.ListSummaries.Call(ctx, e.Caller, page.Directory.Home(), &page)
+		if err != nil {
+			return err
+		}
+		filledCount, page.After = filledCount+len(summaries.Entries), summaries.Next
+		if err := e.fillMetadata(ctx, summaries.Entries); err != nil || page.After == "" || filledCount >= query.Limit {
+			return err
+		}
+	}
+}
+
+// fillMetadata completes those of entries that need metadata. They are in one directory.
+func (e *Engine) fillMetadata(ctx context.Context, entries []namespace.EntrySummary) error {
+	entries = slices.DeleteFunc(entries, func(entry namespace.EntrySummary) bool { return !entry.NeedsMetadata })
+	metadata := make([]namespace.Metadata, len(entries))
+	err := e.runConcurrently(ctx, len(entries), metadataConcurrency, func(ctx context.Context, index int) error {
+		object, err := e.headSource(ctx, &entries[index])
+		metadata[index] = e.makeMetadata(&entries[index], object)
+		return err
+	})
+	if err != nil || len(entries) == 0 {
+		return err
+	}
+	return e.setMetadata(ctx, metadata)
+}
+
+// headSource returns the object that stores the attributes of entry, or nil.
+func (e *Engine) headSource(ctx context.Context, entry *namespace.EntrySummary) (*bucket.Object, error) {
+	if entry.Stat.Kind == model.KindDirectory {
+		directory, err := e.getDirectory(ctx, entry.Stat.Inode)
+		if err != nil {
+			return nil, IgnoreStale(err)
+		}
+		if !directory.Listed {
+			marker, err := e.headObject(ctx, directory.Prefix, "")
+			if marker != nil { // a chmod must replace the marker, and so needs its version
+				err = e.ImportKeys(ctx, []KeyHints{forceKey(marker.Key)})
+			}
+			return marker, err
+		}
+		if entry, err = e.GetSummary(ctx, model.Location{Directory: directory.ID}); entry == nil {
+			return nil, err
+		}
+	}
+	if entry.Sync.Source == nil {
+		return nil, nil
+	}
+	return e.headObject(ctx, entry.Sync.Source.Key, entry.Sync.Source.Version)
+}
+
+func (e *Engine) makeMetadata(entry *namespace.EntrySummary, object *bucket.Object) namespace.Metadata {
+	metadata := namespace.Metadata{File: model.FileRef{Location: entry.Location, Inode: entry.Stat.Inode}, Revision: entry.Stat.Revision}
+	if object != nil {
+		if kind, attributes := e.getAttributes(object); (kind == model.KindDirectory) == (entry.Stat.Kind == model.KindDirectory) {
+			metadata.Kind, metadata.Attributes = kind, attributes
+		}
+	}
+	return metadata
+}
+
+func (e *Engine) setMetadata(ctx context.Context, metadata []namespace.Metadata) error {
+	_, err := namespace.SetMetadata.Call(ctx, e.Caller, metadata[0].File.Location.Directory.Home(), &namespace.MetadataBatch{Entries: metadata})
+	return err
+}

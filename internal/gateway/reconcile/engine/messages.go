@@ -1,0 +1,34 @@
+package engine
+
+import "duplexfs.dev/duplexfs/internal/api/model"
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple Announcement Hints KeyHints
+
+// Announcement is what an event says about a new version.
+type Announcement struct {
+	ETag      string
+	Size      uint64
+	WriteTime int64
+}
+
+// Hints are the coalesced reasons to check one key.
+type Hints struct {
+	// Created and Markers list the object versions and the delete markers that events announced.
+	Created []model.VersionID
+	Markers []model.VersionID
+	// HasOtherEvent stands for events that do not name a new version.
+	HasOtherEvent bool
+	// IsForced checks the key even if its directory is not in use.
+	IsForced bool
+	// NeedsExport asks for the export of the key after its import, without the export delay.
+	NeedsExport bool
+	// Trusted, if set, describes Created[0]. It replaces the HEAD of a new key that has no other hint.
+	Trusted *Announcement
+}
+
+// KeyHints is a key and the reasons to check it.
+type KeyHints struct {
+	Key   string
+	Hints Hints
+}

@@ -1,0 +1,193 @@
+package engine_test
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+// The ids of the namespace's own commands and messages, and the first byte of the keys of its entries.
+const (
+	firstFileOperation statemachine.OperationID = 400
+	entryTable         byte                     = 0x30
+)
+
+// oracle records what users did, by token, and checks the promises.
+type oracle struct {
+	world *world
+	etags map[string]string
+	saved map[string]bool
+	// replacedFiles and replacedObjects hold the tokens that a user overwrote or deleted while they
+	// were visible on that user's side.
+	replacedFiles, replacedObjects   map[string]bool
+	foreignVersions                  map[*modelVersion]bool
+	conflictCount                    int
+	hasRename, hasEqualETags         bool
+	hasLostEvent, hasInferredOutcome bool
+}
+
+func newOracle(w *world) *oracle {
+	return &oracle{
+		world: w, etags: map[string]string{"": "empty"}, saved: map[string]bool{},
+		replacedFiles: map[string]bool{}, replacedObjects: map[string]bool{}, foreignVersions: map[*modelVersion]bool{},
+	}
+}
+
+// newToken returns the body of a new write. If etag is empty, the write gets a new one.
+func (o *oracle) newToken(etag string) string {
+	token := fmt.Sprintf("t%03d", len(o.etags))
+	o.etags[token], o.hasEqualETags = cmp.Or(etag, "e"+token), o.hasEqualETags || etag != ""
+	return token
+}
+
+func (o *oracle) getETag(token string) string { return o.etags[token] }
+
+// recordShadowedWrite records an upload that ranks below above. It must survive if the gateway wrote that.
+func (o *oracle) recordShadowedWrite(token string, above *modelVersion) {
+	o.saved[token], o.replacedObjects[token] = true, o.foreignVersions[above]
+	if history := o.world.bucket.histories[above.Key]; len(history) > 1 {
+		o.saved[history[1].token] = false // the upload now supersedes it in the history
+	}
+}
+
+func (o *oracle) listFileTokens(shard statemachine.ShardID, includesBusy bool) map[model.InodeID]string {
+	tokens := map[model.InodeID]string{}
+	kv.ScanPrefix(o.world.simulator.States[shard], []byte{entryTable}, func(_, value []byte) bool {
+		if entry := kv.DecodeRecord[namespace.Entry](value); entry.State == namespace.EntryLive || includesBusy && entry.State == namespace.EntryBusy {
+			tokens[entry.Stat.Inode] = o.world.bucket.readToken(entry.Extents)
+		}
+		return true
+	})
+	return tokens
+}
+
+// observeCommand calls apply and, if id is a file operation, records the tokens that it replaced.
+func (o *oracle) observeCommand(shard statemachine.ShardID, id statemachine.OperationID, apply func()) {
+	if handler, _ := registry.GetHandler(id); id < firstFileOperation || handler.Apply == nil {
+		apply()
+		return
+	}
+	previous := o.listFileTokens(shard, false)
+	apply()
+	for shard := range listShards() {
+		for inode, token := range o.listFileTokens(shard, true) {
+			if previous[inode] == token {
+				delete(previous, inode)
+			}
+		}
+	}
+	for _, token := range previous {
+		o.replacedFiles[token] = true
+	}
+}
+
+// checkExport checks that no reader of key sees token again after a newer version. A rename is a new
+// write of old content, and the audit restores a version that a delete with an equal ETag shadowed.
+func (o *oracle) checkExport(key, token string) {
+	history := o.world.bucket.histories[key]
+	index := slices.IndexFunc(history, func(version *modelVersion) bool { return version.token == token })
+	if token != "" && index > 0 && !o.hasRename && !o.hasEqualETags && !strings.Contains(o.etags[token], "-") {
+		o.world.reportViolation("token %s reappears at key %q", token, key)
+	}
+}
+
+// readMount returns the token of each file by path. Directories end in a slash.
+func (w *world) readMount() map[string]string {
+	tree := map[string]string{}
+	var visit func(string, model.InodeID)
+	visit = func(path string, id model.InodeID) {
+		for _, entry := range mustCall(w, namespace.ListSummaries.Operation, id.Home(), &namespace.SummaryQuery{Directory: id, Limit: maxStepCount}).Entries {
+			if child := path + entry.Location.Name; entry.Stat.Kind == model.KindDirectory {
+				tree[child+"/"] = ""
+				visit(child+"/", entry.Stat.Inode)
+			} else {
+				tree[child] = w.bucket.readToken(mustCall(w, namespace.GetEntry.Operation, id.Home(), &entry.Location).Extents)
+			}
+		}
+	}
+	visit("", model.RootDirectory)
+	return tree
+}
+
+// readBucket returns the token of each current object by key.
+func (w *world) readBucket() map[string]string {
+	objects := map[string]string{}
+	for key := range w.bucket.histories {
+		if current := w.bucket.findVersion(key, ""); current != nil {
+			objects[key] = current.token
+		}
+	}
+	return objects
+}
+
+// convertToTree returns what readMount must return for objects.
+func convertToTree(objects map[string]string) map[string]string {
+	tree := map[string]string{}
+	for key := range objects {
+		names := keymap.EncodePrefix(key)
+		for index := range names {
+			tree[strings.Join(names[:index+1], "/")+"/"] = ""
+		}
+	}
+	for key, token := range objects {
+		path := keymap.EncodePath(key)
+		if _, isDirectory := tree[path+"/"]; isDirectory {
+			path += keymap.EncodeAlias("")
+		}
+		if token != "" {
+			tree[path] = token
+		}
+	}
+	return tree
+}
+
+// checkConvergence lists every directory without further faults, and checks the final state.
+func (w *world) checkConvergence() {
+	o := w.oracle
+	w.chooser = defaultChooser{}
+	w.logStep("CONVERGE")
+	for isListed := false; !isListed && w.violation == nil; {
+		isListed, w.needsScan = true, o.hasLostEvent
+		for _, directory := range w.listDirectories() {
+			if !directory.Listed {
+				isListed = false
+				w.startActor("list "+directory.Prefix, false, func() { _ = w.newEngine(caller{world: w}).ListDirectory(background, directory.ID) })
+			}
+		}
+		w.runUntilIdle()
+	}
+	if w.violation != nil {
+		return
+	}
+	tree := w.readMount()
+	if expected := convertToTree(w.readBucket()); !maps.Equal(tree, expected) {
+		w.reportViolation("the mount has %v, and the bucket has %v", tree, expected)
+	}
+	tokens := slices.Collect(maps.Values(tree))
+	for _, token := range slices.Sorted(maps.Keys(o.saved)) {
+		isPresent, isReplaced := slices.Contains(tokens, token), o.replacedFiles[token] || o.replacedObjects[token]
+		// After a lost reply, an object client's delete marker can pass for the gateway's own.
+		isAmbiguous := o.hasInferredOutcome && strings.Contains(o.etags[token], "-")
+		switch {
+		case o.saved[token] && !isPresent && !isReplaced:
+			w.reportViolation("token %s is lost; the mount has %v", token, tree)
+		case token != "" && isPresent && (o.replacedFiles[token] || isReplaced && !o.hasRename && !o.hasEqualETags && !isAmbiguous):
+			w.reportViolation("token %s was replaced, but the mount has %v", token, tree)
+		}
+	}
+	for shard := range listShards() {
+		if counts := mustCall(w, keytable.GetStatistics.Operation, shard, &wire.Empty{}).MarkCounts; counts != [2]uint64{} {
+			w.reportViolation("shard %d still has %v marks", shard, counts)
+		}
+	}
+}

@@ -1,0 +1,206 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+)
+
+const (
+	basePageLength       = 1001
+	auditedHistoryLength = 1000
+)
+
+// Repair compares directories of the bucket with the key table, and imports the differences.
+type Repair struct {
+	Engine     *Engine
+	ImportKeys Importer
+	// Throttle, if not nil, is called with the item count of each page. Only a throttled repair
+	// descends into prefixes that have no directory; otherwise their first keys are checked.
+	Throttle func(ctx context.Context, itemCount int) error
+	// NeedsAudit, if not nil, selects among the noncurrent versions that the gateway can have shadowed.
+	NeedsAudit func(key string, version model.VersionID) bool
+}
+
+// ComparePrefix repairs the keys and the subdirectories directly under prefix.
+func (r *Repair) ComparePrefix(ctx context.Context, prefix string) error {
+	var suspects suspectFinder
+	for query := (bucket.VersionsRequest{Prefix: prefix, Delimiter: "/"}); ; {
+		page, err := r.Engine.Store.ListVersions(ctx, query)
+		if err != nil {
+			return err
+		}
+		keys, err := r.findDifferences(ctx, &query, page)
+		if err != nil {
+			return err
+		}
+		if r.NeedsAudit != nil {
+			keys = suspects.appendSuspects(keys, page, r.NeedsAudit)
+		}
+		if err := r.ImportKeys(ctx, keys); err != nil {
+			return err
+		}
+		if r.Throttle != nil {
+			if err := r.Throttle(ctx, len(page.Versions)+len(page.Prefixes)); err != nil {
+				return err
+			}
+		}
+		if err := r.repairSubdirectories(ctx, prefix, page.Prefixes); err != nil || !page.IsTruncated {
+			return err
+		}
+		query.KeyMarker, query.VersionMarker = page.NextKeyMarker, ""
+		// One page of a long history is enough, since the next pass starts from its newest version again.
+		if r.NeedsAudit != nil && (len(page.Versions) < auditedHistoryLength || page.Versions[0].Key != page.NextKeyMarker) {
+			query.VersionMarker = page.NextVersionMarker
+		}
+	}
+}
+
+// CompareRemovedPrefixes repairs each prefix that has tombstones on shard and no directory. The scan
+// of directories would miss a version there that a delete shadowed and whose event was lost.
+func (r *Repair) CompareRemovedPrefixes(ctx context.Context, shard statemachine.ShardID) error {
+	current, err := r.Engine.getGeneration(ctx, shard)
+	var previous string
+	for query := (keytable.Reclamation{Generation: max(current, 1) - 1}); err == nil && query.Generation <= current; {
+		var page *keytable.PrefixPage
+		if page, err = keytable.ListTombstonePrefixes.Call(ctx, r.Engine.Caller, shard, &query); err != nil {
+			return err
+		}
+		var missing []string
+		for missing, err = r.selectMissingPrefixes(ctx, page.Prefixes); err == nil && len(missing) > 0; missing = missing[1:] {
+			if missing[0] != previous {
+				previous, err = missing[0], r.ComparePrefix(ctx, missing[0])
+			}
+		}
+		if query.After = page.Next; query.After == "" {
+			query.Generation++
+		}
+	}
+	return err
+}
+
+// selectMissingPrefixes returns those of prefixes that have no directory.
+func (r *Repair) selectMissingPrefixes(ctx context.Context, prefixes []string) (missing []string, err error) {
+	for _, prefix := range slices.DeleteFunc(prefixes, IsReserved) {
+		if id, err := r.Engine.findDirectory(ctx, prefix); err != nil {
+			return nil, err
+		} else if id == 0 {
+			missing = append(missing, prefix)
+		}
+	}
+	return missing, nil
+}
+
+// findDifferences returns the keys in the range of page whose current version is not their base.
+func (r *Repair) findDifferences(ctx context.Context, query *bucket.VersionsRequest, page *bucket.Page) ([]KeyHints, error) {
+	differences := make(map[string]model.VersionID, len(page.Versions))
+	for index := range page.Versions {
+		if version := &page.Versions[index]; isCurrentObject(version) {
+			differences[version.Key] = version.Version
+		}
+	}
+	caller := r.Engine.Caller
+	request := keytable.RangeQuery{Prefix: query.Prefix, After: query.KeyMarker, Limit: basePageLength}
+	if page.IsTruncated {
+		request.Last = page.NextKeyMarker
+	}
+	for {
+		reply, err := keytable.ListBases.Call(ctx, caller, model.GetPrefixShard(query.Prefix, caller.ShardCount()), &request)
+		if err != nil {
+			return nil, err
+		}
+		var deleted []KeyHints
+		for _, base := range reply.Bases {
+			if version, isListed := differences[base.Key]; !isListed {
+				deleted = append(deleted, forceKey(base.Key))
+			} else if version == base.Version {
+				delete(differences, base.Key)
+			}
+			request.After = base.Key
+		}
+		if len(reply.Bases) < request.Limit {
+			for _, key := range slices.Sorted(maps.Keys(differences)) {
+				deleted = append(deleted, forceKey(key))
+			}
+			return deleted, nil
+		}
+		if err := r.ImportKeys(ctx, deleted); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (r *Repair) repairSubdirectories(ctx context.Context, parent string, prefixes []string) error {
+	missing, err := r.selectMissingPrefixes(ctx, prefixes)
+	if err == nil {
+		missing, err = r.Engine.selectLivePrefixes(ctx, parent, missing)
+	}
+	for ; err == nil && len(missing) > 0; missing = missing[1:] {
+		if r.Throttle != nil {
+			err = r.ComparePrefix(ctx, missing[0])
+			continue
+		}
+		var keys []KeyHints
+		if keys, err = r.Engine.listFirstKeys(ctx, missing[0], probeKeyCount); err == nil {
+			err = r.ImportKeys(ctx, keys)
+		}
+	}
+	return err
+}
+
+// suspectFinder finds the noncurrent versions that a conditional write can have shadowed: multipart
+// uploads, and versions with the ETag of an older one.
+type suspectFinder struct {
+	key string
+	// newerVersions holds the oldest noncurrent version seen so far with each ETag.
+	newerVersions map[string]model.VersionID
+}
+
+func (f *suspectFinder) appendSuspects(keys []KeyHints, page *bucket.Page, needsAudit func(string, model.VersionID) bool) []KeyHints {
+	for index := range page.Versions {
+		version := &page.Versions[index]
+		if version.IsLatest || version.IsDeleteMarker || IsReserved(version.Key) {
+			continue
+		}
+		if version.Key != f.key {
+			f.key, f.newerVersions = version.Key, map[string]model.VersionID{}
+		}
+		suspect := f.newerVersions[version.ETag]
+		f.newerVersions[version.ETag] = version.Version
+		if isMultipartETag(version.ETag) {
+			suspect = version.Version
+		}
+		if suspect != "" && needsAudit(version.Key, suspect) {
+			keys = append(keys, KeyHints{version.Key, Hints{Created: []model.VersionID{suspect}}})
+		}
+	}
+	return keys
+}
+
+// VisitKeys calls visit for each current object below prefix, up to concurrency at a time.
+func (e *Engine) VisitKeys(ctx context.Context, prefix string, concurrency int, visit func(context.Context, string) error) error {
+	var visitErr error
+	err := e.visitObjectPages(ctx, bucket.ListRequest{Prefix: prefix}, func(page *bucket.Page) bool {
+		visitErr = e.runConcurrently(ctx, len(page.Versions), concurrency, func(ctx context.Context, index int) error {
+			return visit(ctx, page.Versions[index].Key)
+		})
+		return visitErr == nil
+	})
+	return cmp.Or(err, visitErr)
+}
+
+// IsOrphan reports whether key has a base but no entry, which means that its deletion is pending.
+func (e *Engine) IsOrphan(ctx context.Context, key string) (bool, error) {
+	reply, err := e.getRecord(ctx, key)
+	if err != nil || !reply.Record.Base.Exists() {
+		return false, err
+	}
+	source, err := e.readSource(ctx, key, 0)
+	return err == nil && source.File.Inode == 0, err
+}

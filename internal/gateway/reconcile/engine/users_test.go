@@ -1,0 +1,201 @@
+package engine_test
+
+import (
+	"cmp"
+	"strings"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const hostName = "h1"
+
+// operation is a verb and its paths, such as "rename a b". Upper-case verbs are those of object
+// clients, and take keys:
+//
+//	PUT, DELETE
+//	REPEAT     a PUT with the bytes of the current or last version
+//	MULTIPART  an upload that began before the current version was written, and so ranks below it
+//	COPY       a server-side copy, which keeps the gateway's metadata
+type operation string
+
+func (o operation) isObjectSide() bool { return o[0] <= 'Z' }
+
+func (w *world) startNextOperation() {
+	next := w.program[0]
+	w.program = w.program[1:]
+	w.logStep("START %s", next)
+	fields := strings.Fields(string(next))
+	if next.isObjectSide() {
+		w.runObjectOperation(fields[0], fields[1], fields[len(fields)-1])
+		return
+	}
+	w.startActor(string(next), true, func() {
+		m := mount{w, w.newEngine(caller{world: w})}
+		err := m.runFileOperation(fields[0], fields[1], fields[len(fields)-1])
+		w.logStep("END %s: %v", next, err)
+	})
+}
+
+func (w *world) runObjectOperation(verb, source, key string) {
+	b, history := w.bucket, w.bucket.histories[key]
+	var etag string
+	var metadata map[string]string
+	switch original := b.findVersion(source, ""); {
+	case verb == "MULTIPART" && len(history) > 0:
+		token := w.oracle.newToken("")
+		w.oracle.etags[token] += "-2"
+		w.oracle.recordShadowedWrite(token, history[0])
+		b.insertVersion(key, 1, token, w.oracle.getETag(token), nil)
+		return
+	case verb == "COPY" && original != nil:
+		etag, metadata = original.ETag, original.Metadata.User
+	case verb == "REPEAT":
+		for _, version := range history {
+			etag = cmp.Or(etag, version.ETag)
+		}
+	}
+	if current := b.findVersion(key, ""); current != nil {
+		w.oracle.replacedObjects[current.token] = true
+	}
+	switch {
+	case verb == "DELETE":
+		b.insertVersion(key, 0, "", "", nil)
+	case strings.HasSuffix(key, "/") && verb == "PUT":
+		b.insertVersion(key, 0, "", w.oracle.getETag(""), nil)
+	default:
+		token := w.oracle.newToken(etag)
+		w.oracle.saved[token] = true
+		b.insertVersion(key, 0, token, w.oracle.getETag(token), metadata)
+	}
+	w.oracle.foreignVersions[b.histories[key][0]] = true
+}
+
+// mount runs file operations with the steps of package mountserver.
+type mount struct {
+	*world
+	engine *engine.Engine
+}
+
+func (m mount) runFileOperation(verb, path, targetPath string) error {
+	location, file, err := m.lookupPath(path)
+	if err != nil {
+		return err
+	}
+	if verb == "save" {
+		return m.saveFile(location, file)
+	}
+	if verb == "mkdir" {
+		_, err = runMutation(m, namespace.Create, namespace.CreateCommand{Request: protocol.CreateRequest{ID: m.newID(), Location: location, Kind: model.KindDirectory}})
+	}
+	if file == nil {
+		return err
+	}
+	inode, isDirectory := file.Stat.Inode, file.Stat.Kind == model.KindDirectory
+	switch {
+	case verb == "list" && isDirectory:
+		if err = m.engine.ListDirectory(background, inode); err == nil {
+			err = m.engine.FillPage(background, &namespace.SummaryQuery{Directory: inode, Limit: 100})
+		}
+	case verb == "import" && isDirectory:
+		err = m.engine.NewSubtreeImport().Run(background, inode)
+	case verb == "remove":
+		_, err = runMutation(m, namespace.Remove, namespace.RemoveCommand{Request: protocol.RemoveRequest{ID: m.newID(), Location: location, IsDirectory: isDirectory}})
+	case verb == "chmod":
+		request := protocol.SetAttributesRequest{ID: m.newID(), File: model.FileRef{Location: location, Inode: inode}, Mask: protocol.SetMode}
+		request.Attributes.Mode = file.Stat.Attributes.Mode + 1
+		_, err = runMutation(m, namespace.SetAttributes, namespace.SetAttributesCommand{Request: request})
+	case verb == "rename":
+		request := protocol.RenameRequest{Source: location}
+		if request.Target, _, err = m.lookupPath(targetPath); err == nil {
+			request.ID, m.oracle.hasRename = m.newID(), true
+			_, err = runMutation(m, namespace.Rename, namespace.RenameCommand{Request: request})
+		}
+	}
+	return err
+}
+
+func (m mount) newID() model.RequestID {
+	m.requestID.Sequence++
+	return m.requestID
+}
+
+// lookupPath returns the location of path, which is "." for the root, and the file there or nil.
+func (m mount) lookupPath(path string) (location model.Location, file *model.Snapshot, err error) {
+	location, file = model.RootRef.Location, &model.Snapshot{Stat: model.Stat{Inode: model.RootDirectory, Kind: model.KindDirectory}}
+	for name := range strings.SplitSeq(path, "/") {
+		if name == "." {
+			break
+		}
+		if file == nil || file.Stat.Kind != model.KindDirectory {
+			return location, nil, status.Errorf(status.NotDirectory, "an ancestor of %q is not a directory", path)
+		}
+		location, file = model.Location{Directory: file.Stat.Inode, Name: name}, nil
+		query := &namespace.FileQuery{File: model.FileRef{Location: location}}
+		result, err := namespace.Lookup.Call(background, m.engine.Caller, location.Directory.Home(), query)
+		if query.Origin.NamesChecked = true; status.Is(err, status.Unlisted) {
+			if err = m.engine.CheckName(background, location); err == nil {
+				result, err = namespace.Lookup.Call(background, m.engine.Caller, location.Directory.Home(), query)
+			}
+		}
+		if err == nil {
+			file = &result.Reply.Snapshot
+		} else if !status.Is(err, status.NotFound) {
+			return location, nil, err
+		}
+	}
+	return location, file, nil
+}
+
+func (m mount) saveFile(location model.Location, base *model.Snapshot) error {
+	if base == nil {
+		request := protocol.CreateRequest{ID: m.newID(), Location: location, Kind: model.KindFile, Exclusive: true}
+		created, err := runMutation(m, namespace.Create, namespace.CreateCommand{Request: request})
+		if err != nil {
+			return err
+		}
+		base = &created.Snapshot
+	}
+	if base.Stat.Kind != model.KindFile {
+		return status.Errorf(status.IsDirectory, "%q is a directory", location.Name)
+	}
+	token := m.oracle.newToken("")
+	size := uint64(len(token))
+	_, err := runMutation(m, namespace.Save, namespace.SaveCommand{Request: protocol.SaveRequest{
+		ID: m.newID(), File: model.FileRef{Location: location, Inode: base.Stat.Inode}, Base: base.Stat.Revision, BaseSize: base.Stat.Size,
+		Size: size, Writes: model.Extents{{Length: size, Data: []byte(token)}}, BaseSnapshot: base,
+	}})
+	m.oracle.saved[token] = err == nil
+	return err
+}
+
+func runMutation[Command any](m mount, operation statemachine.Command[Command, namespace.Result], command Command) (*protocol.FileReply, error) {
+	origin, id, location := any(&command).(namespace.Mutation).GetHeader()
+	*origin = namespace.Origin{Host: hostName, NamesChecked: true}
+	for {
+		result, err := operation.Call(background, m.engine.Caller, location.Directory.Home(), &command)
+		if err == nil && result.Step == namespace.StepInProgress {
+			result, err = namespace.AwaitResult.Call(background, m.engine.Caller, location.Directory.Home(), &id)
+		}
+		switch {
+		case err != nil:
+		case result.Step == namespace.StepPrepare:
+			if origin.PreparedDirectory = result.Reply.Snapshot.Stat.Inode; operation.ID == namespace.Rename.ID {
+				err = m.engine.NewSubtreeImport().Run(background, origin.PreparedDirectory)
+			} else if operation.ID == namespace.Remove.ID {
+				err = m.engine.ListDirectory(background, origin.PreparedDirectory)
+			}
+		case result.Step == namespace.StepRetry && result.Code == status.OK:
+			origin.Attempt, *location = result.NextAttempt, result.Reply.Location
+		default:
+			return &result.Reply, result.GetError()
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package reconcile
+
+import (
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple HintRequest HintReply SubtreeRequest PathRequest ImportProgress Canary FeedLag StuckKey ShardStatus NodeStatus
+//msgp:replace statemachine.ShardID with:uint32
+
+// HintRequest asks the leader of Shard to import keys.
+type HintRequest struct {
+	Shard statemachine.ShardID
+	Keys  []engine.KeyHints
+	// IsInteractive says that a file operation waits for the reply.
+	IsInteractive bool
+}
+
+// HintReply has one element for each key: empty if its hints have had their effect, or else the cause.
+type HintReply struct{ Failures []string }
+
+// SubtreeRequest starts or polls the import of a subtree.
+type SubtreeRequest struct{ Directory model.InodeID }
+
+// PathRequest names a file or a directory by its path below the root, such as "a/b".
+type PathRequest struct{ Path string }
+
+// ImportProgress is the state of the import of a subtree.
+type ImportProgress struct {
+	IsDone bool
+	// KeyCount restarts at 0 when the import resumes under a new leader.
+	KeyCount uint64
+}
+
+// FeedLag is the age of the newest canary whose event has arrived.
+type FeedLag struct {
+	Lag time.Duration
+	// IsMeasured is false before the first canary.
+	IsMeasured bool
+}
+
+// Canary names a canary whose event has arrived. The empty name only asks for the FeedLag.
+type Canary struct{ Name string }
+
+// StuckKey is a key whose import or export keeps failing.
+type StuckKey struct {
+	Key      string
+	Cause    string
+	Duration time.Duration
+}
+
+// ShardStatus describes the work of one shard.
+type ShardStatus struct {
+	Shard statemachine.ShardID
+	// ImportBacklog counts the keys with unprocessed hints. ExportBacklog and MoveBacklog count the
+	// keys that file operations and directory moves have marked.
+	ImportBacklog uint64
+	ExportBacklog uint64
+	MoveBacklog   uint64
+	// ExportLag is the age of the oldest unexported file operation, other than on a stuck key.
+	ExportLag  time.Duration
+	StuckCount uint64
+	// StuckKeys and Walks are samples of bounded length.
+	StuckKeys []StuckKey
+	Walks     []namespace.WalkInfo
+}
+
+// NodeStatus describes one gateway and the shards that it leads.
+type NodeStatus struct {
+	HasFeed bool
+	// FeedLag is the import lag, from canaries and the ages of events.
+	FeedLag           time.Duration
+	IsFeedStale       bool
+	IsBucketReachable bool
+	Shards            []ShardStatus
+}

@@ -1,0 +1,179 @@
+package reconcile
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+const syncConcurrency = 32
+
+// ImportPrefix returns once every key below the directory at path is imported. It calls
+// reportProgress with the number of keys listed so far. If ctx ends, the import pauses.
+func ImportPrefix(ctx context.Context, router *membership.Router, path string, reportProgress func(keyCount uint64)) error {
+	var earlierCount, currentCount uint64
+	for {
+		progress, err := membership.CallShard(ctx, router, model.RootDirectory.Home(), ImportPath, &PathRequest{Path: path})
+		if err != nil {
+			return err
+		}
+		if progress.KeyCount < currentCount {
+			earlierCount += currentCount
+		}
+		currentCount = progress.KeyCount
+		if reportProgress(earlierCount + currentCount); progress.IsDone {
+			return nil
+		}
+	}
+}
+
+// AwaitAgreement returns once both sides have every change at or below path that preceded the call.
+func AwaitAgreement(ctx context.Context, router *membership.Router, path string) error {
+	_, err := membership.CallShard(ctx, router, model.RootDirectory.Home(), SyncPath, &PathRequest{Path: path})
+	return err
+}
+
+func splitPath(path string) ([]string, error) {
+	names := strings.FieldsFunc(path, func(r rune) bool { return r == '/' })
+	names = slices.DeleteFunc(names, func(name string) bool { return name == "." })
+	for _, name := range names {
+		if !keymap.IsCanonical(name) {
+			return nil, status.Errorf(status.InvalidArgument, "component %q of path %q maps to no object key", name, path)
+		}
+	}
+	return names, nil
+}
+
+// checkPath checks each of names against the bucket, and returns the entry of the last one or nil.
+func (s *Service) checkPath(ctx context.Context, names []string) (*namespace.EntrySummary, error) {
+	entry, err := s.engine.GetSummary(ctx, model.RootRef.Location)
+	for _, name := range names {
+		if entry == nil || entry.Stat.Kind != model.KindDirectory {
+			return nil, err
+		}
+		location := model.Location{Directory: entry.Stat.Inode, Name: name}
+		if err := s.CheckName(ctx, location); err != nil {
+			return nil, engine.IgnoreStale(err)
+		}
+		entry, err = s.engine.GetSummary(ctx, location)
+	}
+	return entry, err
+}
+
+func (s *Service) serveImportPath(ctx context.Context, request *PathRequest) (*ImportProgress, error) {
+	names, err := splitPath(request.Path)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := s.checkPath(ctx, names)
+	if err != nil {
+		return nil, err
+	}
+	if entry == nil || entry.Stat.Kind != model.KindDirectory {
+		return nil, status.Errorf(status.NotFound, "no key has the prefix %q", keymap.DecodePrefix(names))
+	}
+	return s.pollImport(ctx, entry.Stat.Inode)
+}
+
+func (s *Service) serveSyncPath(ctx context.Context, request *PathRequest) (*wire.Empty, error) {
+	names, err := splitPath(request.Path)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := s.checkPath(ctx, names)
+	switch {
+	case entry == nil:
+	case entry.Stat.Kind == model.KindDirectory:
+		err = s.syncSubtree(ctx, entry.Stat.Inode)
+	default:
+		err = s.AwaitExport(ctx, model.FileRef{Location: entry.Location, Inode: entry.Stat.Inode})
+	}
+	if err == nil {
+		err = s.awaitDeletes(ctx, keymap.DecodePrefix(names))
+	}
+	if status.Is(err, status.Unavailable) && ctx.Err() == nil { // the caller's router would retry without end
+		err = status.Errorf(status.Internal, "%v", err)
+	}
+	return nil, err
+}
+
+func (s *Service) syncSubtree(ctx context.Context, root model.InodeID) error {
+	if err := s.ImportSubtree(ctx, root); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(syncConcurrency)
+	group.Go(func() error { return s.syncDirectory(ctx, group, root) })
+	return group.Wait()
+}
+
+// syncDirectory imports the changed keys and exports the changed entries at and below directory id.
+func (s *Service) syncDirectory(ctx context.Context, group *errgroup.Group, id model.InodeID) error {
+	directory, err := s.engine.GetCurrentDirectory(ctx, id)
+	if err == nil {
+		err = s.ListDirectory(ctx, id, true)
+	}
+	if err == nil {
+		err = s.AwaitExport(ctx, directory.GetRef())
+	}
+	for query := (namespace.SummaryQuery{Directory: id, Limit: 1000}); err == nil; {
+		var page *namespace.EntrySummaries
+		if page, err = namespace.ListSummaries.Call(ctx, s.node, id.Home(), &query); err != nil {
+			return err
+		}
+		for _, entry := range page.Entries {
+			syncEntry := func() error {
+				return s.AwaitExport(ctx, model.FileRef{Location: entry.Location, Inode: entry.Stat.Inode})
+			}
+			if entry.Stat.Kind == model.KindDirectory {
+				syncEntry = func() error { return s.syncDirectory(ctx, group, entry.Stat.Inode) }
+			} else if entry.Sync.HasExported(directory.GetKey(entry.Location.Name, model.KindFile), entry.Change) {
+				continue
+			}
+			if !group.TryGo(syncEntry) {
+				if err := syncEntry(); err != nil {
+					return err
+				}
+			}
+		}
+		if query.After = page.Next; query.After == "" {
+			return nil
+		}
+	}
+	return engine.IgnoreStale(err)
+}
+
+// awaitDeletes waits for the deletion of each key that has no entry and is at or below the path of prefix.
+func (s *Service) awaitDeletes(ctx context.Context, prefix string) error {
+	if prefix != "" {
+		if err := s.awaitDelete(ctx, prefix[:len(prefix)-1]); err != nil {
+			return err
+		}
+	}
+	return s.engine.VisitKeys(ctx, prefix, syncConcurrency, s.awaitDelete)
+}
+
+func (s *Service) awaitDelete(ctx context.Context, key string) error {
+	for delay := exportPollInterval; ; delay = min(2*delay, maxRetryDelay) {
+		if isOrphan, err := s.engine.IsOrphan(ctx, key); engine.IgnoreStale(err) != nil || err == nil && !isOrphan {
+			return err
+		}
+		if err := s.exportNow(ctx, key); err != nil {
+			return err
+		}
+		if err := clock.Sleep(ctx, delay); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,210 @@
+package reconcile
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+const (
+	// minScanPeriod is the least time between two scans of a directory.
+	minScanPeriod   = 15 * time.Second
+	minScanPageCost = 100
+	maxScanPageCost = 1000
+	// scanPageLength is the number of directories between two checkpoints.
+	scanPageLength = 256
+
+	// openedNameDelay is the time from the use of a name to its check. All uses meanwhile share it.
+	openedNameDelay = 40 * time.Second
+	// Above earlyOpenedNameCount names are checked before they are due. maxOpenedNameCount is small
+	// enough for a full queue to drain within the rest of 60 s.
+	earlyOpenedNameCount  = 30_000
+	maxOpenedNameCount    = 40_000
+	openedNameConcurrency = 256
+)
+
+// scanDirectories compares each listed directory of the shard with the bucket, over and over.
+func (t *term) scanDirectories(ctx context.Context) error {
+	if t.leader.Shard == model.RootDirectory.Home() {
+		// In a new bucket, every directory is then imported from its events and needs no listing.
+		if err := t.listSmallDirectory(ctx, model.RootDirectory); err != nil {
+			return err
+		}
+	}
+	page, err := namespace.GetScanPosition.Call(ctx, t.leader, t.leader.Shard, &wire.Empty{})
+	for start := time.Now(); err == nil && clock.Sleep(ctx, minScanPeriod-time.Since(start)) == nil; {
+		start = time.Now()
+		err = t.finishScanPass(ctx, page)
+	}
+	return err
+}
+
+// listSmallDirectory lists a directory if that takes one request, so that the scan covers it.
+func (t *term) listSmallDirectory(ctx context.Context, id model.InodeID) error {
+	directory, err := t.engine.GetCurrentDirectory(ctx, id)
+	if err != nil || directory.Listed {
+		return err
+	}
+	page, err := t.service.bucket.List(ctx, bucket.ListRequest{Prefix: directory.Prefix, Delimiter: "/"})
+	if err != nil {
+		return err
+	}
+	if !page.IsTruncated {
+		err = t.service.ListDirectory(ctx, id, false)
+	}
+	return cmp.Or(err, t.service.throttleScan(ctx, 2*max(minScanPageCost, len(page.Versions)+len(page.Prefixes))))
+}
+
+func (s *Service) throttleScan(ctx context.Context, itemCount int) error {
+	return s.scanLimiter.WaitN(ctx, min(max(itemCount, minScanPageCost), maxScanPageCost))
+}
+
+// scanRemovedDirectories runs beside scanDirectories, so that the tombstones of a large move do not delay that.
+func (t *term) scanRemovedDirectories(ctx context.Context) (err error) {
+	for err == nil && clock.Sleep(ctx, 2*minScanPeriod) == nil {
+		err = engine.IgnoreStale(t.newScan().CompareRemovedPrefixes(ctx, t.leader.Shard))
+	}
+	return err
+}
+
+func (t *term) newScan() *engine.Repair {
+	s := t.service
+	return &engine.Repair{
+		Engine: &t.engine, ImportKeys: s.importScannedKeys,
+		Throttle: func(ctx context.Context, itemCount int) error {
+			scannedVersionCount.Add(float64(itemCount))
+			return s.throttleScan(ctx, itemCount)
+		},
+		NeedsAudit: func(key string, version model.VersionID) bool {
+			_, isAudited := s.auditedVersions.GetIfPresent(hashKeyVersion(key, version))
+			return !isAudited
+		},
+	}
+}
+
+// finishScanPass scans the directories from page on, and resets page.
+func (t *term) finishScanPass(ctx context.Context, page *namespace.DirectoryPage) error {
+	repair := t.newScan()
+	for page.Limit = scanPageLength; ; {
+		records, err := namespace.ListDirectories.Call(ctx, t.leader, t.leader.Shard, page)
+		if err != nil {
+			return err
+		}
+		for _, directory := range records.Directories {
+			var err error
+			if directory.Listed {
+				err = repair.ComparePrefix(ctx, directory.Prefix)
+			} else if directory.Covers(namespace.CoverageEvents) {
+				err = t.listSmallDirectory(ctx, directory.ID)
+			}
+			if err != nil {
+				if err := clock.Sleep(ctx, time.Second); err != nil {
+					return err
+				}
+				slog.Debug("the scan skips a directory", "prefix", directory.Prefix, "error", err)
+			}
+		}
+		previous := page.After
+		if page.After = 0; len(records.Directories) == page.Limit {
+			page.After = records.Directories[page.Limit-1].ID
+		}
+		if page.After != previous {
+			_, err = namespace.SaveScanPosition.Call(ctx, t.leader, t.leader.Shard, page)
+		}
+		if err != nil || page.After == 0 {
+			return err
+		}
+	}
+}
+
+func hashKeyVersion(key string, version model.VersionID) uint64 {
+	return xxhash.Sum64String(key + "\x00" + string(version))
+}
+
+// importScannedKeys is the engine.Importer of the scan. A key that fails waits for the next pass.
+func (s *Service) importScannedKeys(ctx context.Context, keys []engine.KeyHints) error {
+	if _, err := s.importOnce(ctx, keys, false); err != nil {
+		return ctx.Err()
+	}
+	for _, key := range keys {
+		for _, version := range key.Hints.Created {
+			s.auditedVersions.Set(hashKeyVersion(key.Key, version), struct{}{})
+		}
+	}
+	return nil
+}
+
+// openedNames is the queue of names whose check is due after openedNameDelay.
+type openedNames struct {
+	mutex   sync.Mutex
+	members map[model.Location]struct{}
+	queue   []openedName
+}
+
+type openedName struct {
+	location model.Location
+	dueTime  time.Duration
+}
+
+// NoteOpen schedules a check of a name that is in use, which heals a lost event. It does not block.
+// It reports false if the checks are behind, and the caller must then check the name itself.
+func (s *Service) NoteOpen(location model.Location) bool {
+	names := &s.openedNames
+	names.mutex.Lock()
+	defer names.mutex.Unlock()
+	if _, isQueued := names.members[location]; isQueued || len(names.queue) >= maxOpenedNameCount {
+		return isQueued
+	}
+	if names.members == nil {
+		names.members = map[model.Location]struct{}{}
+	}
+	names.members[location] = struct{}{}
+	names.queue = append(names.queue, openedName{location, clock.Now() + openedNameDelay})
+	return true
+}
+
+func (n *openedNames) takeDueName() (location model.Location, isDue bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if len(n.queue) == 0 || n.queue[0].dueTime > clock.Now() && len(n.queue) <= earlyOpenedNameCount {
+		return location, false
+	}
+	location, n.queue = n.queue[0].location, n.queue[1:]
+	delete(n.members, location)
+	return location, true
+}
+
+func (s *Service) checkOpenedNames(ctx context.Context) {
+	var workers errgroup.Group
+	workers.SetLimit(openedNameConcurrency)
+	for clock.Sleep(ctx, 200*time.Millisecond) == nil {
+		for first, isDue := s.openedNames.takeDueName(); isDue; first, isDue = s.openedNames.takeDueName() {
+			workers.Go(func() error {
+				for location, isDue := first, true; isDue; location, isDue = s.openedNames.takeDueName() {
+					for engine.IgnoreStale(s.engine.CheckName(ctx, location)) != nil {
+						if clock.Sleep(ctx, time.Second) != nil {
+							return nil
+						}
+						if s.NoteOpen(location) {
+							break
+						}
+					}
+				}
+				return nil
+			})
+		}
+	}
+	_ = workers.Wait()
+}

@@ -1,0 +1,440 @@
+package reconcile
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/workqueue"
+)
+
+const (
+	// maxTaskCount bounds the tasks of a shard that marks create. Further marks wait in the key table.
+	maxTaskCount = 50_000
+	// maxFailingCount bounds the tasks that wait for a retry, so that they never exclude other keys.
+	maxFailingCount = 10_000
+	// maxMoveCount bounds the queued and running exports of ClassMove of a shard.
+	maxMoveCount = 2 * walkMarkLimit
+	// exportTick rounds the export delay up, so that exports start in batches.
+	exportTick = 25 * time.Millisecond
+	// placeholderDelay is the least export delay of a new empty file, such as a lock file.
+	placeholderDelay = 10 * time.Second
+
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = 2 * time.Second
+	// A key is stuck once it has failed for stuckDuration, which exceeds the wait for an unknown outcome.
+	stuckDuration   = bucket.WriteLifetime + 5*time.Second
+	stuckRetryDelay = 10 * time.Second
+)
+
+// keyWorker is the part of engine.Engine that a scheduler runs.
+type keyWorker interface {
+	ImportKey(ctx context.Context, key *engine.Key, hints engine.Hints) error
+	ExportKey(ctx context.Context, key *engine.Key) error
+}
+
+// scheduler serializes the imports and exports of each key of one shard, for one term. It holds only
+// the keys that have work. Losing it loses nothing: marks are durable, and the event of a hint is
+// acknowledged only after its effect.
+type scheduler struct {
+	// ctx ends with the term, and exportContext a little later.
+	ctx, exportContext context.Context
+	service            *Service
+	worker             keyWorker
+	// requestLoad asks for another pass of loadMark over the marks of a class.
+	requestLoad      func(keytable.Class)
+	hasDelayed       trigger
+	hasCapacity      [keytable.ClassCount]trigger
+	workers          sync.WaitGroup
+	placeholderCount atomic.Int64
+
+	mutex sync.Mutex
+	tasks map[string]*task
+	// delayed holds the tasks that wait for the export delay, oldest first.
+	delayed         []delayedExport
+	moveCount       int
+	failingCount    int
+	hasDroppedTasks bool
+	// settleTime is the engine.Key.SettleTime of every key without a task.
+	settleTime time.Duration
+}
+
+// task is the pending work of one key. The scheduler's mutex guards all but key, which belongs to
+// the running worker.
+type task struct {
+	key     engine.Key
+	hints   engine.Hints
+	waiters []hintWaiter
+	// markTime is when the oldest unexported mark of ClassOrdinary arrived, or 0. nextMarkTime is the
+	// same for the marks that the running export may have missed.
+	markTime, nextMarkTime time.Duration
+	// pool is where the task is queued, or nil.
+	pool          *workqueue.Pool
+	needsExport   bool
+	isDelayed     bool
+	isRunning     bool
+	isInteractive bool
+	isCountedMove bool
+	// isExportNext keeps a stream of hints from starving a due export.
+	isExportNext bool
+	failure      *failure
+}
+
+// failure describes the consecutive failures of a task.
+type failure struct {
+	err        error
+	count      int
+	startTime  time.Duration
+	isReported bool
+	// hints and needsExport are the work that waits for the retry timer.
+	hints       engine.Hints
+	needsExport bool
+	hasTimer    bool
+}
+
+type delayedExport struct {
+	task    *task
+	dueTime time.Duration
+}
+
+// hintCall collects the results of one HintRequest.
+type hintCall struct {
+	failures       []string
+	remainingCount int
+	done           chan struct{}
+}
+
+type hintWaiter struct {
+	call  *hintCall
+	index int
+}
+
+func (w hintWaiter) setResult(err error) {
+	w.call.failures[w.index] = ""
+	if err != nil {
+		w.call.failures[w.index] = err.Error()
+	}
+	if w.call.remainingCount--; w.call.remainingCount == 0 {
+		close(w.call.done)
+	}
+}
+
+func newScheduler(ctx, exportContext context.Context, service *Service, worker keyWorker, requestLoad func(keytable.Class)) *scheduler {
+	return &scheduler{
+		ctx: ctx, exportContext: exportContext, service: service, worker: worker, requestLoad: requestLoad,
+		hasDelayed: newTrigger(), hasCapacity: [...]trigger{newTrigger(), newTrigger()},
+		tasks: map[string]*task{}, settleTime: clock.Now() + bucket.WriteLifetime,
+	}
+}
+
+func (s *scheduler) getOrAddTask(key string) *task {
+	t := s.tasks[key]
+	if t == nil {
+		t = &task{key: engine.Key{Name: key, SettleTime: s.settleTime}}
+		s.tasks[key] = t
+	}
+	return t
+}
+
+// causeInProgress is the element of HintReply.Failures for work that has not failed.
+const causeInProgress = "the work is still in progress"
+
+var errTooManyTasks = errors.New("the shard has too many keys in progress")
+
+// submitHints returns HintReply.Failures for keys, after at most timeout. The work continues afterwards.
+func (s *scheduler) submitHints(keys []engine.KeyHints, isInteractive bool, timeout time.Duration) []string {
+	call := &hintCall{failures: make([]string, len(keys)), remainingCount: len(keys), done: make(chan struct{})}
+	s.mutex.Lock()
+	for index, key := range keys {
+		waiter := hintWaiter{call, index}
+		if len(s.tasks) >= 2*maxTaskCount {
+			waiter.setResult(errTooManyTasks)
+			continue
+		}
+		call.failures[index] = causeInProgress
+		t := s.getOrAddTask(key.Key)
+		t.hints.Merge(key.Hints)
+		t.waiters, t.isInteractive = append(t.waiters, waiter), t.isInteractive || isInteractive
+		s.dispatchTask(t)
+	}
+	s.mutex.Unlock()
+
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	select {
+	case <-call.done:
+		return call.failures
+	case <-timer.C:
+	case <-s.ctx.Done():
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return append([]string(nil), call.failures...)
+}
+
+// addMark schedules the export of key after the export delay. It does not block.
+func (s *scheduler) addMark(key string) {
+	now := clock.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.tasks) >= maxTaskCount && s.tasks[key] == nil {
+		s.requestLoad(keytable.ClassOrdinary)
+		return
+	}
+	t := s.getOrAddTask(key)
+	t.recordMarkTime(now)
+	if !t.isDelayed {
+		t.isDelayed = true
+		if s.delayed = append(s.delayed, delayedExport{t, now + s.service.config.ExportDelay}); len(s.delayed) == 1 {
+			s.hasDelayed.fire()
+		}
+	}
+}
+
+// addPlaceholderMark is addMark with placeholderDelay.
+func (s *scheduler) addPlaceholderMark(key string) {
+	delay := placeholderDelay - s.service.config.ExportDelay
+	if s.placeholderCount.Add(1) > maxTaskCount {
+		delay = 0
+	}
+	time.AfterFunc(delay, func() {
+		s.placeholderCount.Add(-1)
+		s.addMark(key)
+	})
+}
+
+func (t *task) recordMarkTime(now time.Duration) {
+	if t.markTime == 0 {
+		t.markTime = now
+	}
+	if t.nextMarkTime == 0 {
+		t.nextMarkTime = now
+	}
+}
+
+func (s *scheduler) releaseDelayedExports() {
+	tick := min(exportTick, s.service.config.ExportDelay)
+	for s.hasDelayed.wait(s.ctx) == nil {
+		for remaining := s.releaseDueExports(); remaining > 0 && clock.Sleep(s.ctx, max(remaining, tick)) == nil; {
+			remaining = s.releaseDueExports()
+		}
+	}
+}
+
+// releaseDueExports returns the time until the next export is due, or 0 if none is delayed.
+func (s *scheduler) releaseDueExports() time.Duration {
+	now := clock.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for ; len(s.delayed) > 0; s.delayed = s.delayed[1:] {
+		if remaining := s.delayed[0].dueTime - now; remaining > 0 {
+			return remaining
+		}
+		t := s.delayed[0].task
+		t.isDelayed, t.needsExport = false, true
+		s.dispatchTask(t)
+	}
+	return 0
+}
+
+// addMoveMarks schedules the export of keys at once. It does not block.
+func (s *scheduler) addMoveMarks(keys []string) {
+	for _, key := range keys {
+		if !s.tryLoadMark(key, keytable.ClassMove) {
+			s.requestLoad(keytable.ClassMove)
+			return
+		}
+	}
+}
+
+// loadMark schedules the export of a key from the key table at once. It waits for capacity.
+func (s *scheduler) loadMark(key string, class keytable.Class) error {
+	for !s.tryLoadMark(key, class) {
+		if err := s.hasCapacity[class].wait(s.ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *scheduler) tryLoadMark(key string, class keytable.Class) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if class == keytable.ClassMove && s.moveCount >= maxMoveCount || class == keytable.ClassOrdinary && len(s.tasks) >= maxTaskCount {
+		return false
+	}
+	t := s.getOrAddTask(key)
+	if t.isDelayed || t.failure != nil && t.failure.needsExport {
+		return true
+	}
+	if class == keytable.ClassOrdinary {
+		t.recordMarkTime(clock.Now())
+	} else if !t.isCountedMove {
+		t.isCountedMove = true
+		s.moveCount++
+	}
+	t.needsExport = true
+	s.dispatchTask(t)
+	return true
+}
+
+// dispatchTask queues t in the pool of its most urgent work, or removes it if it has none.
+func (s *scheduler) dispatchTask(t *task) {
+	var pool *workqueue.Pool
+	switch {
+	case t.isRunning:
+		return
+	case t.isInteractive:
+		pool = s.service.interactivePool
+	case t.needsExport && t.markTime != 0: // a save must not wait behind an import backlog
+		pool = s.service.exportPool
+	case !t.hints.IsEmpty() || len(t.waiters) > 0:
+		pool = s.service.importPool
+	case t.needsExport:
+		pool = s.service.movePool
+	default:
+		s.retireTask(t)
+		return
+	}
+	if t.pool != pool {
+		t.pool = pool
+		pool.Submit(func() { s.runTask(t, pool) })
+	}
+}
+
+func (s *scheduler) retireTask(t *task) {
+	if t.isCountedMove {
+		t.isCountedMove = false
+		if s.moveCount--; s.moveCount == moveConcurrency {
+			s.hasCapacity[keytable.ClassMove].fire()
+		}
+	}
+	if t.isDelayed || t.failure != nil {
+		return
+	}
+	delete(s.tasks, t.key.Name)
+	if len(s.tasks) == maxTaskCount-1 {
+		s.hasCapacity[keytable.ClassOrdinary].fire()
+	}
+}
+
+// runTask runs the import of t or, if it has no hints, its export.
+func (s *scheduler) runTask(t *task, pool *workqueue.Pool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if t.pool != pool || s.ctx.Err() != nil { // a more urgent pool took the task
+		return
+	}
+	s.workers.Add(1)
+	defer s.workers.Done()
+	var hints engine.Hints
+	var waiters []hintWaiter
+	if t.pool, t.isRunning = nil, true; !t.isExportNext {
+		hints, waiters = t.hints, t.waiters
+		t.hints, t.waiters, t.isInteractive = engine.Hints{}, nil, false
+	}
+	isExport := hints.IsEmpty() && len(waiters) == 0 || hints.NeedsExport
+	if isExport {
+		t.needsExport, t.nextMarkTime = false, 0
+	}
+	t.isExportNext = t.needsExport
+	s.mutex.Unlock()
+	var err error
+	if !hints.IsEmpty() {
+		err = s.worker.ImportKey(s.ctx, &t.key, hints)
+	}
+	if isExport && err == nil {
+		err = s.worker.ExportKey(s.exportContext, &t.key)
+	}
+	s.mutex.Lock()
+	t.isRunning = false
+	for _, waiter := range waiters {
+		waiter.setResult(err)
+	}
+	if err != nil {
+		s.scheduleRetry(t, hints, isExport, err)
+	} else {
+		s.recordSuccess(t, isExport)
+	}
+	s.dispatchTask(t)
+}
+
+// waitForWorkers must be called after ctx has ended.
+func (s *scheduler) waitForWorkers() {
+	s.mutex.Lock()
+	s.delayed = nil
+	s.mutex.Unlock() // no worker starts after this
+	s.workers.Wait()
+}
+
+func (s *scheduler) recordSuccess(t *task, isExport bool) {
+	if isExport {
+		t.markTime, t.nextMarkTime = t.nextMarkTime, 0
+	}
+	if t.failure != nil && !t.failure.hasTimer && (isExport || !t.needsExport) {
+		t.failure = nil
+		s.failingCount--
+	}
+}
+
+func (s *scheduler) scheduleRetry(t *task, hints engine.Hints, isExport bool, err error) {
+	now := clock.Now()
+	if t.failure == nil && s.failingCount >= maxFailingCount {
+		// The mark stays in the key table, and the events are delivered again.
+		if !s.hasDroppedTasks {
+			time.AfterFunc(stuckRetryDelay, s.reloadDroppedTasks)
+		}
+		s.settleTime, s.hasDroppedTasks = max(s.settleTime, t.key.SettleTime), true
+		return
+	}
+	if t.failure == nil {
+		t.failure = &failure{startTime: now}
+		s.failingCount++
+	}
+	f := t.failure
+	f.err, f.needsExport = err, f.needsExport || isExport
+	f.hints.Merge(hints)
+	if f.hasTimer || s.ctx.Err() != nil {
+		return
+	}
+	delay := min(minRetryDelay<<min(f.count, 10), maxRetryDelay)
+	if f.isStuck(now) && !errors.Is(err, engine.ErrWritePending) {
+		delay = stuckRetryDelay
+		if !f.isReported {
+			f.isReported = true
+			slog.Warn("a key cannot be synchronized; its data is kept and the attempt will be repeated", "key", t.key.Name, "error", err)
+		}
+	}
+	f.count++
+	f.hasTimer = true
+	time.AfterFunc(delay, func() { s.retryTask(t) })
+}
+
+func (f *failure) isStuck(now time.Duration) bool { return f != nil && now-f.startTime > stuckDuration }
+
+func (s *scheduler) retryTask(t *task) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	f := t.failure
+	t.hints.Merge(f.hints)
+	t.needsExport = t.needsExport || f.needsExport
+	f.hints, f.needsExport, f.hasTimer = engine.Hints{}, false, false
+	s.dispatchTask(t)
+}
+
+// reloadDroppedTasks loads the marks of the tasks that failed beyond maxFailingCount again.
+func (s *scheduler) reloadDroppedTasks() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.hasDroppedTasks = false
+	for class := range keytable.ClassCount {
+		s.requestLoad(class)
+	}
+}

@@ -1,0 +1,146 @@
+package reconcile
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/platform/workqueue"
+)
+
+type fakeWorker struct {
+	importKey func(key string, hints engine.Hints) error
+	exportKey func(key string) error
+}
+
+func (w fakeWorker) ImportKey(_ context.Context, key *engine.Key, hints engine.Hints) error {
+	return w.importKey(key.Name, hints)
+}
+
+func (w fakeWorker) ExportKey(_ context.Context, key *engine.Key) error { return w.exportKey(key.Name) }
+
+func startScheduler(t *testing.T, worker fakeWorker) *scheduler {
+	var group sync.WaitGroup
+	t.Cleanup(group.Wait)
+	service := &Service{config: Config{ExportDelay: time.Millisecond}}
+	for _, pool := range []**workqueue.Pool{&service.interactivePool, &service.importPool, &service.exportPool, &service.movePool} {
+		*pool = workqueue.NewPool(4)
+		group.Go(func() { (*pool).Run(t.Context()) })
+	}
+	s := newScheduler(t.Context(), t.Context(), service, worker, func(keytable.Class) {})
+	group.Go(s.releaseDelayedExports)
+	return s
+}
+
+func (s *scheduler) countTasks() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.tasks)
+}
+
+func waitUntil(t *testing.T, condition func() bool) {
+	t.Helper()
+	require.Eventually(t, condition, time.Minute, time.Millisecond)
+}
+
+func announceVersion(key string, version model.VersionID) []engine.KeyHints {
+	return []engine.KeyHints{{Key: key, Hints: engine.Hints{Created: []model.VersionID{version}}}}
+}
+
+func TestHintsCoalesceWhileTheKeyIsExported(t *testing.T) {
+	started, release, imported := make(chan struct{}), make(chan struct{}), make(chan engine.Hints, 3)
+	s := startScheduler(t, fakeWorker{
+		importKey: func(_ string, hints engine.Hints) error { imported <- hints; return nil },
+		exportKey: func(string) error { close(started); <-release; return nil },
+	})
+	s.addMark("a")
+	<-started
+	for _, version := range []model.VersionID{"v1", "v2", "v1"} {
+		require.Equal(t, []string{causeInProgress}, s.submitHints(announceVersion("a", version), false, time.Millisecond))
+	}
+	require.Empty(t, imported)
+	close(release)
+	require.Equal(t, []model.VersionID{"v1", "v2"}, (<-imported).Created)
+	waitUntil(t, func() bool { return s.countTasks() == 0 })
+}
+
+func TestFailingExportIsRetriedAndBlocksNoOtherWork(t *testing.T) {
+	var attemptCount, otherCount atomic.Int64
+	var isRepaired atomic.Bool
+	s := startScheduler(t, fakeWorker{
+		importKey: func(string, engine.Hints) error { return nil },
+		exportKey: func(key string) error {
+			if key != "denied" {
+				otherCount.Add(1)
+			} else if attemptCount.Add(1); !isRepaired.Load() {
+				return errors.New("access denied")
+			}
+			return nil
+		},
+	})
+	s.addMark("denied")
+	waitUntil(t, func() bool { return attemptCount.Load() >= 2 })
+	s.addMark("other")
+	waitUntil(t, func() bool { return otherCount.Load() == 1 })
+	require.Equal(t, []string{""}, s.submitHints(announceVersion("denied", "v1"), true, time.Minute))
+
+	s.mutex.Lock()
+	s.tasks["denied"].failure.startTime -= stuckDuration
+	s.mutex.Unlock()
+	require.Equal(t, "access denied", s.getStatus().StuckKeys[0].Cause)
+	isRepaired.Store(true)
+	waitUntil(t, func() bool { return s.countTasks() == 0 })
+}
+
+func TestMoveHasBoundedMemoryAndDoesNotDelaySaves(t *testing.T) {
+	const keyCount = 3 * maxMoveCount
+	release, saved := make(chan struct{}), make(chan struct{})
+	var movedCount atomic.Int64
+	s := startScheduler(t, fakeWorker{exportKey: func(key string) error {
+		if key == "saved" {
+			close(saved)
+		} else {
+			<-release
+			movedCount.Add(1)
+		}
+		return nil
+	}})
+	loadedCount := 0
+	for s.tryLoadMark(fmt.Sprint(loadedCount), keytable.ClassMove) {
+		loadedCount++
+	}
+	s.addMark("saved")
+	<-saved
+	close(release)
+	require.Equal(t, maxMoveCount, loadedCount)
+	for ; loadedCount < keyCount; loadedCount++ {
+		require.NoError(t, s.loadMark(fmt.Sprint(loadedCount), keytable.ClassMove))
+	}
+	waitUntil(t, func() bool { return movedCount.Load() == keyCount && s.countTasks() == 0 })
+}
+
+func TestContinuousHintsDoNotStarveAnExport(t *testing.T) {
+	var s *scheduler
+	var isExported atomic.Bool
+	s = startScheduler(t, fakeWorker{
+		importKey: func(key string, _ engine.Hints) error {
+			if !isExported.Load() {
+				s.submitHints(announceVersion(key, "v1"), false, 0)
+			}
+			return nil
+		},
+		exportKey: func(string) error { isExported.Store(true); return nil },
+	})
+	s.submitHints(announceVersion("a", "v1"), false, 0)
+	s.addMark("a")
+	waitUntil(t, func() bool { return isExported.Load() && s.countTasks() == 0 })
+}

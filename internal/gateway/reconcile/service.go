@@ -1,0 +1,172 @@
+// Package reconcile owns the gateway's synchronization with the bucket. It consumes the change feed,
+// schedules the procedures of package engine for each shard that the node leads, and answers the
+// mount server's requests to check the bucket.
+package reconcile
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/time/rate"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/shard"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/content"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+	"duplexfs.dev/duplexfs/internal/platform/workqueue"
+)
+
+// The calls of tools. Each may go to any gateway.
+var (
+	// FetchStatus describes the gateway and the shards that it leads.
+	FetchStatus = rpc.NewMethod[wire.Empty, NodeStatus](300, "reconcile.fetch_status")
+	// ImportPath is one poll of ImportPrefix.
+	ImportPath = rpc.NewMethod[PathRequest, ImportProgress](301, "reconcile.import_path")
+	// SyncPath is the call of AwaitAgreement.
+	SyncPath = rpc.NewMethod[PathRequest, wire.Empty](302, "reconcile.sync_path")
+)
+
+var (
+	submitHints  = rpc.NewMethod[HintRequest, HintReply](310, "reconcile.submit_hints")
+	pollImport   = rpc.NewMethod[SubtreeRequest, ImportProgress](311, "reconcile.poll_import")
+	reportCanary = rpc.NewMethod[Canary, FeedLag](312, "reconcile.report_canary")
+)
+
+// The numbers of keys that one node works on at a time. Each kind of work has its own workers, so
+// that none starves another.
+const (
+	interactiveConcurrency = 256
+	importConcurrency      = 1024
+	exportConcurrency      = 512
+	moveConcurrency        = 2048
+)
+
+// Dependencies are the parts of the gateway that a Service uses.
+type Dependencies struct {
+	Node     *shard.Node
+	Bucket   *bucket.Client
+	Content  *content.Service
+	Resolver engine.Resolver
+}
+
+// Service implements mountserver.Syncer.
+type Service struct {
+	config Config
+	node   *shard.Node
+	bucket *bucket.Client
+	// engine reaches every shard through the node, and so cannot run the procedures of a key.
+	engine *engine.Engine
+	// terms holds the current term of each shard that the node leads.
+	terms []atomic.Pointer[term]
+
+	interactivePool, importPool, exportPool, movePool *workqueue.Pool
+
+	eventBatchers []*workqueue.Batcher[engine.KeyHints, string]
+	nameChecks    workqueue.Coalescer[model.Location]
+	listings      workqueue.Coalescer[model.InodeID]
+	refreshes     workqueue.Coalescer[model.InodeID]
+	pageFills     workqueue.Coalescer[namespace.SummaryQuery]
+	openedNames   openedNames
+	scanLimiter   *rate.Limiter
+	// auditedVersions holds the hashes of the noncurrent versions that a scan has had audited.
+	auditedVersions *otter.Cache[uint64, struct{}]
+	health          health
+}
+
+type bootClock struct{}
+
+func (bootClock) Now() time.Duration { return clock.Now() }
+
+func (bootClock) Sleep(ctx context.Context, duration time.Duration) error {
+	return clock.Sleep(ctx, duration)
+}
+
+// New registers a Service with the node, which must not be running yet.
+func New(config Config, dependencies Dependencies) *Service {
+	node := dependencies.Node
+	s := &Service{
+		config: config, node: node, bucket: dependencies.Bucket,
+		engine: &engine.Engine{
+			Caller: node, Store: newStore(dependencies.Bucket, dependencies.Content), Resolver: dependencies.Resolver,
+			Clock: bootClock{}, Defaults: config.Defaults, GenerateNonce: rand.Uint64, TrustsEvents: config.TrustsEvents,
+			CoveredPrefixes: otter.Must(&otter.Options[string, bool]{MaximumSize: 100_000}),
+		},
+		terms:           make([]atomic.Pointer[term], node.ShardCount()+1),
+		interactivePool: workqueue.NewPool(interactiveConcurrency),
+		importPool:      workqueue.NewPool(importConcurrency),
+		exportPool:      workqueue.NewPool(exportConcurrency),
+		movePool:        workqueue.NewPool(moveConcurrency),
+		scanLimiter:     rate.NewLimiter(rate.Limit(config.ScanRate), maxScanPageCost),
+		auditedVersions: otter.Must(&otter.Options[uint64, struct{}]{MaximumSize: 100_000}),
+	}
+	s.engine.ImportKeys = s.importKeys
+	s.engine.EnableAuditCache()
+	s.health.initialize()
+	for id := range statemachine.ShardID(node.ShardCount() + 1) {
+		s.eventBatchers = append(s.eventBatchers, s.newEventBatcher(id))
+	}
+	mux, tools := node.Mux(), pki.RoleAdmin|pki.RoleNode
+	handleCall(mux, FetchStatus, tools, func(ctx context.Context, _ *wire.Empty) (*NodeStatus, error) { return s.GetStatus(ctx), nil })
+	handleCall(mux, ImportPath, tools, s.serveImportPath)
+	handleCall(mux, SyncPath, tools, s.serveSyncPath)
+	handleCall(mux, submitHints, pki.RoleNode, s.serveHints)
+	handleCall(mux, pollImport, pki.RoleNode, s.serveImportPoll)
+	handleCall(mux, reportCanary, pki.RoleNode, s.serveCanary)
+	node.OnLeader(s.leadShard)
+	return s
+}
+
+func handleCall[Request, Response any](mux *rpc.Mux, method rpc.Method[Request, Response], roles pki.Role, serve func(context.Context, *Request) (*Response, error)) {
+	rpc.Handle(mux, method, roles, func(ctx context.Context, _ *rpc.Conn, request *Request) (*Response, error) {
+		return serve(ctx, request)
+	})
+}
+
+// Run consumes the feed and monitors the bucket until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	if err := s.config.Validate(); err != nil {
+		return err
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, run := range []func(context.Context){
+		s.interactivePool.Run, s.importPool.Run, s.exportPool.Run, s.movePool.Run,
+		s.monitorBucket, s.monitorFeed, s.checkOpenedNames, s.publishMetrics,
+	} {
+		group.Go(func() { run(ctx) })
+	}
+	if err := s.bucket.ConsumeFeed(ctx, s.handleEvents); err != nil && ctx.Err() == nil {
+		return fmt.Errorf("consume the change feed: %w", err)
+	}
+	<-ctx.Done()
+	return nil
+}
+
+var errTermEnded = status.Errorf(status.Unavailable, "the term of the shard's leader has ended")
+
+// getTerm returns the term of a shard that this node leads, or an error after which a router retries.
+func (s *Service) getTerm(id statemachine.ShardID) (*term, error) {
+	leader, err := s.node.GetLeader(id)
+	if err != nil {
+		return nil, err
+	}
+	if current := s.terms[id].Load(); current != nil && current.leader == leader {
+		return current, nil
+	}
+	return nil, status.Errorf(status.Unavailable, "the workers of shard %d are starting", id)
+}

@@ -1,0 +1,119 @@
+package reconcile
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+const (
+	maxSampleLength = 20
+	metricsInterval = 5 * time.Second
+)
+
+var (
+	eventCount          = promauto.NewCounter(prometheus.CounterOpts{Name: "duplexfs_events_processed_total", Help: "Events whose effect is durable."})
+	scannedVersionCount = promauto.NewCounter(prometheus.CounterOpts{Name: "duplexfs_scanned_versions_total", Help: "Versions and prefixes that the repair scan listed."})
+	admitWaitSeconds    = promauto.NewCounter(prometheus.CounterOpts{Name: "duplexfs_backpressure_seconds_total", Help: "Time that saves and locks waited for the bucket or the export backlog."})
+
+	feedLagGauge       = newGauge("duplexfs_feed_lag_seconds", "Import lag, from canaries and the ages of events.")
+	exportLagGauge     = newGauge("duplexfs_export_lag_seconds", "Age of the oldest unexported file operation, other than on a stuck key.")
+	importBacklogGauge = newGauge("duplexfs_import_backlog_keys", "Keys with unprocessed hints.")
+	exportBacklogGauge = newGauge("duplexfs_export_backlog_keys", "Keys that file operations have marked for export.")
+	moveBacklogGauge   = newGauge("duplexfs_move_backlog_keys", "Keys that directory moves have marked for export.")
+	stuckKeyGauge      = newGauge("duplexfs_stuck_keys", "Keys whose import or export keeps failing.")
+	reachableGauge     = newGauge("duplexfs_bucket_reachable", "1 while the gateway has contact with the bucket.")
+)
+
+func newGauge(name, help string) prometheus.Gauge {
+	return promauto.NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
+}
+
+// GetStatus describes this gateway and the shards that it leads.
+func (s *Service) GetStatus(ctx context.Context) *NodeStatus {
+	report := &NodeStatus{HasFeed: s.bucket.HasFeed(), IsFeedStale: s.IsFeedStale(), IsBucketReachable: s.hasBucketContact()}
+	if report.HasFeed {
+		_, report.FeedLag = s.health.getLags()
+	}
+	for index := range s.terms {
+		if t := s.terms[index].Load(); t != nil {
+			if shard, err := t.getStatus(ctx); err == nil {
+				report.Shards = append(report.Shards, shard)
+			}
+		}
+	}
+	return report
+}
+
+func (t *term) getStatus(ctx context.Context) (ShardStatus, error) {
+	report := t.scheduler.getStatus()
+	report.Shard = t.leader.Shard
+	statistics, err := keytable.GetStatistics.Call(ctx, t.leader, report.Shard, &wire.Empty{})
+	if err != nil {
+		return report, err
+	}
+	report.ExportBacklog, report.MoveBacklog = statistics.MarkCounts[keytable.ClassOrdinary], statistics.MarkCounts[keytable.ClassMove]
+	walks, err := namespace.ListWalks.Call(ctx, t.leader, report.Shard, &namespace.DirectoryPage{Limit: maxSampleLength})
+	if err == nil {
+		report.Walks = walks.Walks
+	}
+	return report, err
+}
+
+func (s *scheduler) getStatus() (report ShardStatus) {
+	now := clock.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for key, t := range s.tasks {
+		if !t.hints.IsEmpty() || t.failure != nil && !t.failure.hints.IsEmpty() {
+			report.ImportBacklog++
+		}
+		if t.failure.isStuck(now) {
+			if report.StuckCount++; report.StuckCount <= maxSampleLength {
+				report.StuckKeys = append(report.StuckKeys, StuckKey{Key: key, Cause: t.failure.err.Error(), Duration: now - t.failure.startTime})
+			}
+		} else if t.markTime != 0 {
+			report.ExportLag = max(report.ExportLag, now-t.markTime)
+		}
+	}
+	return report
+}
+
+// SumShards returns the total backlogs and the greatest lag of the node's shards.
+func (n *NodeStatus) SumShards() (total ShardStatus) {
+	for _, shard := range n.Shards {
+		total.ImportBacklog += shard.ImportBacklog
+		total.ExportBacklog += shard.ExportBacklog
+		total.MoveBacklog += shard.MoveBacklog
+		total.StuckCount += shard.StuckCount
+		total.ExportLag = max(total.ExportLag, shard.ExportLag)
+		total.StuckKeys, total.Walks = append(total.StuckKeys, shard.StuckKeys...), append(total.Walks, shard.Walks...)
+	}
+	return total
+}
+
+func (s *Service) publishMetrics(ctx context.Context) {
+	for err := ctx.Err(); err == nil; err = clock.Sleep(ctx, metricsInterval) {
+		queryContext, cancel := context.WithTimeout(ctx, metricsInterval)
+		report := s.GetStatus(queryContext)
+		cancel()
+		total, reachable := report.SumShards(), 0.0
+		if report.IsBucketReachable {
+			reachable = 1
+		}
+		reachableGauge.Set(reachable)
+		feedLagGauge.Set(report.FeedLag.Seconds())
+		exportLagGauge.Set(total.ExportLag.Seconds())
+		importBacklogGauge.Set(float64(total.ImportBacklog))
+		exportBacklogGauge.Set(float64(total.ExportBacklog))
+		moveBacklogGauge.Set(float64(total.MoveBacklog))
+		stuckKeyGauge.Set(float64(total.StuckCount))
+	}
+}

@@ -1,0 +1,62 @@
+package reconcile
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/content"
+	"duplexfs.dev/duplexfs/internal/platform/workqueue"
+)
+
+const deleteBatchDelay = 10 * time.Millisecond
+
+// store implements engine.Store. It combines concurrent deletes into DeleteObjects requests.
+type store struct {
+	*bucket.Client
+	content *content.Service
+	deletes *workqueue.Batcher[deletion, bucket.DeleteResult]
+}
+
+type deletion struct {
+	key       string
+	condition bucket.Condition
+}
+
+func newStore(client *bucket.Client, contentService *content.Service) *store {
+	s := &store{Client: client, content: contentService}
+	s.deletes = workqueue.NewBatcher(deleteBatchDelay, bucket.MaxDeletionCount, s.sendDeletions)
+	return s
+}
+
+func (s *store) Upload(ctx context.Context, upload *content.Upload) (model.ObjectRef, error) {
+	return s.content.Upload(ctx, upload)
+}
+
+func (s *store) Delete(ctx context.Context, key string, condition bucket.Condition) (model.VersionID, error) {
+	result, err := s.deletes.Add(deletion{key, condition}).Wait(ctx)
+	if err != nil && ctx.Err() != nil { // the batch continues
+		return "", bucket.NewTimeoutError(fmt.Sprintf("delete %q: %v", key, err))
+	}
+	if err != nil {
+		return "", err
+	}
+	return result.Marker, result.Err
+}
+
+func (s *store) sendDeletions(batch []deletion) ([]bucket.DeleteResult, error) {
+	if len(batch) == 1 {
+		marker, err := s.Client.Delete(context.Background(), batch[0].key, batch[0].condition)
+		return []bucket.DeleteResult{{Marker: marker, Err: err}}, nil
+	}
+	deletions, issuedAt := make([]bucket.Deletion, len(batch)), batch[0].condition.IssuedAt
+	for index, item := range batch {
+		deletions[index].Key, issuedAt = item.key, min(issuedAt, item.condition.IssuedAt)
+		if !item.condition.Unconditional {
+			deletions[index].ETag = item.condition.ETag
+		}
+	}
+	return s.DeleteObjects(context.Background(), deletions, issuedAt)
+}

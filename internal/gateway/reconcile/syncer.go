@@ -1,0 +1,101 @@
+package reconcile
+
+import (
+	"context"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const exportPollInterval = 5 * time.Millisecond
+
+// CheckName returns once the entry at location reflects the bucket as of the call.
+func (s *Service) CheckName(ctx context.Context, location model.Location) error {
+	return s.nameChecks.Do(ctx, location, func() error { return s.engine.CheckName(ctx, location) })
+}
+
+// ListDirectory returns once directory is listed. With refresh it compares it with the bucket again.
+func (s *Service) ListDirectory(ctx context.Context, directory model.InodeID, refresh bool) error {
+	err := s.listings.Do(ctx, directory, func() error { return s.engine.ListDirectory(ctx, directory) })
+	if err != nil || !refresh {
+		return err
+	}
+	return s.refreshes.Do(ctx, directory, func() error {
+		record, err := s.engine.GetCurrentDirectory(ctx, directory)
+		if err != nil {
+			return err
+		}
+		repair := engine.Repair{Engine: s.engine, ImportKeys: s.importKeys}
+		return repair.ComparePrefix(ctx, record.Prefix)
+	})
+}
+
+// PreparePage imports what a page of a listing lacks: the keys, or the attributes of their objects.
+func (s *Service) PreparePage(ctx context.Context, request *protocol.ReadDirectoryRequest) error {
+	if err := s.ListDirectory(ctx, request.Directory, false); err != nil {
+		return err
+	}
+	query := namespace.SummaryQuery{Directory: request.Directory, After: request.After, Limit: int(request.Limit)}
+	return s.pageFills.Do(ctx, query, func() error { return s.engine.FillPage(ctx, &query) })
+}
+
+// AwaitExport returns once every change of file that preceded the call is in the bucket, or the
+// inode has no name.
+func (s *Service) AwaitExport(ctx context.Context, file model.FileRef) error {
+	var change uint64
+	for delay := exportPollInterval; ; delay = min(2*delay, maxRetryDelay) {
+		entry, err := s.findInode(ctx, file)
+		if entry == nil || entry.Unsaved {
+			return err
+		}
+		if change == 0 {
+			change = entry.Change
+		}
+		directory, err := s.engine.GetCurrentDirectory(ctx, entry.Location.Directory)
+		if err == nil {
+			key := directory.GetKey(entry.Location.Name, model.KindFile)
+			if entry.Sync.HasExported(key, change) {
+				return nil
+			}
+			if delay > exportPollInterval { // the mark or the result of the export is in transit
+				err = clock.Sleep(ctx, delay)
+			}
+			if err == nil {
+				err = s.exportNow(ctx, key)
+			}
+		}
+		if engine.IgnoreStale(err) != nil {
+			return err
+		}
+	}
+}
+
+func (s *Service) exportNow(ctx context.Context, key string) error {
+	return s.importKeys(ctx, []engine.KeyHints{{Key: key, Hints: engine.Hints{NeedsExport: true}}})
+}
+
+// findInode follows the renames of file, and returns its entry or nil. For a directory it returns its marker.
+func (s *Service) findInode(ctx context.Context, file model.FileRef) (*namespace.EntrySummary, error) {
+	if file.Inode.Home() != 0 {
+		return s.engine.GetSummary(ctx, model.Location{Directory: file.Inode})
+	}
+	for {
+		entry, err := s.engine.GetSummary(ctx, file.Location)
+		if err != nil || entry != nil && entry.Stat.Inode == file.Inode {
+			return entry, err
+		}
+		result, err := namespace.GetFile.Call(ctx, s.node, file.Location.Directory.Home(), &namespace.FileQuery{File: file})
+		if status.Is(err, status.NotFound) {
+			return nil, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		file.Location = result.Reply.Location
+	}
+}

@@ -1,0 +1,226 @@
+package reconcile
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/cluster/shard"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+	"duplexfs.dev/duplexfs/internal/platform/workqueue"
+)
+
+const (
+	transitionBatchDelay  = 2 * time.Millisecond
+	transitionBatchLength = 256
+	sourceBatchDelay      = 10 * time.Millisecond
+	markPageLength        = 512
+	// exportGracePeriod is how long the writes of a deposed leader have to finish and report their outcome.
+	exportGracePeriod = 3 * time.Second
+	// emptyCheckDelay lets `rm -r` remove a directory, and an import fill a new one, before the check.
+	emptyCheckDelay = time.Second
+	// generationInterval is the least lifetime of a tombstone.
+	generationInterval = 10 * time.Minute
+	tickInterval       = 20 * time.Second
+)
+
+// trigger wakes one goroutine. Wake-ups that it has not consumed coalesce.
+type trigger chan struct{}
+
+// newTrigger returns a trigger that has fired, so that a new leader recovers its work from the state.
+func newTrigger() trigger {
+	t := make(trigger, 1)
+	t.fire()
+	return t
+}
+
+func (t trigger) fire() {
+	select {
+	case t <- struct{}{}:
+	default:
+	}
+}
+
+func (t trigger) wait(ctx context.Context) error {
+	select {
+	case <-t:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// term is the work of one shard during one term of leadership.
+type term struct {
+	service   *Service
+	leader    *shard.Leader
+	engine    engine.Engine
+	scheduler *scheduler
+	imports   importJobs
+
+	marksPending       [keytable.ClassCount]trigger
+	walksPending       trigger
+	emptyChecksPending trigger
+}
+
+func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
+	t := &term{
+		service: s, leader: leader, engine: *s.engine,
+		marksPending: [...]trigger{newTrigger(), newTrigger()}, walksPending: newTrigger(), emptyChecksPending: newTrigger(),
+	}
+	exportContext, cancelExports := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelExports()
+	transitions, lateOutcomes := newTransitionBatcher(ctx, leader, leader.Shard), newTransitionBatcher(exportContext, s.node, leader.Shard)
+	t.engine.Caller = leader
+	t.engine.ApplyTransition = func(_ context.Context, transition keytable.Transition) (bool, error) {
+		isApplied, err := transitions.Add(transition).Wait(context.Background()) // each batch ends with its context
+		if err != nil && transition.Outcome != nil {
+			return lateOutcomes.Add(transition).Wait(context.Background())
+		}
+		return isApplied, err
+	}
+	sources := workqueue.NewBatcher(sourceBatchDelay, transitionBatchLength, func(keys []string) ([]*namespace.ExportSource, error) {
+		return t.engine.ReadSources(ctx, keys)
+	})
+	t.engine.ReadMovedSource = func(_ context.Context, key string) (*namespace.ExportSource, error) {
+		return sources.Add(key).Wait(context.Background())
+	}
+	t.scheduler = newScheduler(ctx, exportContext, s, &t.engine, func(class keytable.Class) { t.marksPending[class].fire() })
+	leader.Subscribe(t.receiveEvent)
+	for previous := s.terms[leader.Shard].Load(); previous == nil || previous.leader.Term < leader.Term; previous = s.terms[leader.Shard].Load() {
+		s.terms[leader.Shard].CompareAndSwap(previous, t)
+	}
+	defer s.terms[leader.Shard].CompareAndSwap(t, nil)
+
+	var group sync.WaitGroup
+	for class := range keytable.ClassCount {
+		group.Go(func() {
+			t.repeatOnTrigger(ctx, t.marksPending[class], func(ctx context.Context) error { return t.loadMarks(ctx, class) })
+		})
+	}
+	group.Go(func() { t.repeatOnTrigger(ctx, t.walksPending, t.advanceWalks) })
+	group.Go(func() { t.repeatOnTrigger(ctx, t.emptyChecksPending, t.checkEmptyDirectories) })
+	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.reclaimTombstones) })
+	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.scanDirectories) })
+	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.scanRemovedDirectories) })
+	group.Go(t.scheduler.releaseDelayedExports)
+	group.Wait()
+	t.imports.waitForJobs()
+	defer time.AfterFunc(exportGracePeriod, cancelExports).Stop()
+	t.scheduler.waitForWorkers()
+}
+
+func newTransitionBatcher(ctx context.Context, caller statemachine.Caller, shard statemachine.ShardID) *workqueue.Batcher[keytable.Transition, bool] {
+	return workqueue.NewBatcher(transitionBatchDelay, transitionBatchLength, func(batch []keytable.Transition) ([]bool, error) {
+		results, err := keytable.Apply.Call(ctx, caller, shard, &keytable.TransitionBatch{Transitions: batch})
+		if err != nil {
+			return nil, err
+		}
+		return results.Applied, nil
+	})
+}
+
+func (t *term) receiveEvent(event any) {
+	switch event := event.(type) {
+	case keytable.KeyMarked:
+		if event.IsPlaceholder {
+			t.scheduler.addPlaceholderMark(event.Key)
+		} else {
+			t.scheduler.addMark(event.Key)
+		}
+	case keytable.MoveMarked:
+		t.scheduler.addMoveMarks(event.Keys)
+	case namespace.WalkStarted:
+		t.walksPending.fire()
+	case namespace.EmptyCheckQueued:
+		t.emptyChecksPending.fire()
+	}
+}
+
+// repeatOnTrigger runs work each time that pending fires, and again after a failure.
+func (t *term) repeatOnTrigger(ctx context.Context, pending trigger, work func(context.Context) error) {
+	for pending.wait(ctx) == nil {
+		if err := work(ctx); err != nil && clock.Sleep(ctx, time.Second) == nil {
+			slog.Warn("background synchronization failed and will be repeated", "shard", t.leader.Shard, "error", err)
+			pending.fire()
+		}
+	}
+}
+
+// loadMarks passes every marked key of class to the scheduler, as fast as that has capacity.
+func (t *term) loadMarks(ctx context.Context, class keytable.Class) error {
+	for query := (keytable.MarkQuery{Class: class, Limit: markPageLength}); ; {
+		page, err := keytable.ListMarks.Call(ctx, t.leader, t.leader.Shard, &query)
+		if err != nil {
+			return err
+		}
+		for _, query.After = range page.Keys {
+			if err := t.scheduler.loadMark(query.After, class); err != nil {
+				return err
+			}
+		}
+		if len(page.Keys) < query.Limit {
+			return clock.Sleep(ctx, 100*time.Millisecond) // each pass skips the deleted rows of the index again
+		}
+	}
+}
+
+func (t *term) checkEmptyDirectories(ctx context.Context) error {
+	if err := clock.Sleep(ctx, emptyCheckDelay); err != nil {
+		return err
+	}
+	for page := (namespace.DirectoryPage{Limit: 128}); ; {
+		list, err := namespace.ListEmptyChecks.Call(ctx, t.leader, t.leader.Shard, &page)
+		if err != nil || len(list.Directories) == 0 {
+			return err
+		}
+		if _, err := namespace.CheckEmptyDirectories.Call(ctx, t.leader, t.leader.Shard, list); err != nil {
+			return err
+		}
+		page.After = list.Directories[len(list.Directories)-1]
+	}
+}
+
+// reclaimTombstones pauses while the feed is stale, because a late event can need a tombstone for its audit.
+func (t *term) reclaimTombstones(ctx context.Context) error {
+	for clock.Sleep(ctx, tickInterval) == nil {
+		if t.service.bucket.HasFeed() && t.service.IsFeedStale() {
+			continue
+		}
+		statistics, err := t.countTick(ctx)
+		if err != nil {
+			return err
+		}
+		if time.Duration(statistics.TickCount)*tickInterval < generationInterval {
+			continue
+		}
+		for request := (keytable.Reclamation{Generation: statistics.Generation + 1}); ; {
+			progress, err := keytable.Reclaim.Call(ctx, t.leader, t.leader.Shard, &request)
+			if err != nil {
+				return err
+			}
+			if request.After = progress.After; request.After == "" || clock.Sleep(ctx, 10*time.Millisecond) != nil {
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// countTick proposes keytable.Tick only if the shard has tombstones, so that an idle shard stays idle.
+func (t *term) countTick(ctx context.Context) (*keytable.Statistics, error) {
+	statistics, err := keytable.GetStatistics.Call(ctx, t.leader, t.leader.Shard, &wire.Empty{})
+	for age := uint64(0); err == nil && age <= min(statistics.Generation, 2); age++ {
+		var page *keytable.PrefixPage
+		page, err = keytable.ListTombstonePrefixes.Call(ctx, t.leader, t.leader.Shard, &keytable.Reclamation{Generation: statistics.Generation - age})
+		if err == nil && len(page.Prefixes) > 0 {
+			return keytable.Tick.Call(ctx, t.leader, t.leader.Shard, &wire.Empty{})
+		}
+	}
+	return statistics, err
+}

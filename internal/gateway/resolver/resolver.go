@@ -1,0 +1,66 @@
+// Package resolver owns the gateway's translation of key prefixes to directories, under directory leases.
+package resolver
+
+import (
+	"context"
+
+	"duplexfs.dev/duplexfs/internal/api/dirlease"
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+const cacheCapacity = 250_000
+
+// Resolver is safe for concurrent use.
+type Resolver struct {
+	router *membership.Router
+	cache  *dirlease.Cache
+}
+
+// New returns a resolver that answers recalls on mux, which must serve the connections of router.
+func New(router *membership.Router, mux *rpc.Mux) *Resolver {
+	resolver := &Resolver{router: router, cache: dirlease.NewCache(cacheCapacity, nil)}
+	rpc.Handle(mux, mountrpc.RecallDirectory, pki.RoleNode, func(_ context.Context, _ *rpc.Conn, recall *dirlease.Recall) (*wire.Empty, error) {
+		resolver.cache.ApplyRecall(recall)
+		return nil, nil
+	})
+	return resolver
+}
+
+// Resolve returns the deepest existing directory on the path to prefix ("" or "a/b/"), and the number
+// of components that lead to it. The answer reflects every rename that returned before the call. It
+// never asks the bucket.
+func (r *Resolver) Resolve(ctx context.Context, prefix string) (directory model.InodeID, depth int, err error) {
+	names := keymap.EncodePrefix(prefix)
+	for directory = model.RootDirectory; depth < len(names); {
+		stat, err := r.lookupName(ctx, model.Location{Directory: directory, Name: names[depth]})
+		switch {
+		case err != nil:
+			return 0, 0, err
+		case stat.Kind != model.KindDirectory:
+			return directory, depth, nil
+		}
+		directory, depth = stat.Inode, depth+1
+	}
+	return directory, depth, nil
+}
+
+func (r *Resolver) lookupName(ctx context.Context, location model.Location) (model.Stat, error) {
+	if stat, _, isTrusted := r.cache.Get(location); isTrusted {
+		return stat, nil
+	}
+	ticket := r.cache.BeginLookup(location)
+	request := &protocol.LookupRequest{Location: location, Lease: ticket.Version}
+	reply, err := membership.CallShard(ctx, r.router, request.GetShard(), mountrpc.Lookup, request)
+	if err != nil {
+		return model.Stat{}, err
+	}
+	r.cache.FinishLookup(ticket, &reply.Lease, &reply.Snapshot.Stat)
+	return reply.Snapshot.Stat, nil
+}

@@ -1,0 +1,138 @@
+package keytable
+
+import (
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+// KeyMarked is the event emitted for each mark of ClassOrdinary.
+type KeyMarked struct {
+	Key           string
+	IsPlaceholder bool
+}
+
+// MoveMarked is the event emitted for the marks of ClassMove in a batch.
+type MoveMarked struct{ Keys []string }
+
+// SendNotices delivers notices to the shards of their keys, and takes ownership of them.
+func SendNotices(txn *statemachine.Txn, notices ...Notice) {
+	GroupByShard(notices,
+		func(notice *Notice) statemachine.ShardID { return GetShard(notice.Key, txn.ShardCount) },
+		func(shard statemachine.ShardID, group []Notice) { noticesSent.Send(txn, shard, &NoticeBatch{group}) })
+}
+
+func applyNotices(txn *statemachine.Txn, batch *NoticeBatch) {
+	var walked []string
+	for _, notice := range batch.Notices {
+		if notice.Class == ClassMove && notice.Released == "" {
+			walked = append(walked, notice.Key)
+		}
+	}
+	PrefetchRecords(txn, walked)
+	var moved []string
+	for index := range batch.Notices {
+		notice := &batch.Notices[index]
+		record := getRecord(txn, notice.Key)
+		switch {
+		case notice.Released == "":
+		case notice.Released == record.Base.ID:
+			record.Released = true
+		case record.Delivery != nil && notice.Released == record.Delivery.Version.ID:
+			record.Delivery.Released = true
+		default:
+			continue
+		}
+		addMark(txn, record, notice)
+		putRecord(txn, notice.Key, record)
+		if record.Mark.Class == ClassMove {
+			moved = append(moved, notice.Key)
+		} else {
+			txn.Emit(KeyMarked{notice.Key, notice.IsPlaceholder})
+		}
+	}
+	if len(moved) > 0 {
+		txn.Emit(MoveMarked{moved})
+	}
+}
+
+// PrefetchRecords reads the records of keys ahead, with one scan for each run of keys with one prefix.
+func PrefetchRecords(txn *statemachine.Txn, keys []string) {
+	for len(keys) > 0 {
+		var run [][]byte
+		for prefix, _ := keymap.SplitKey(keys[0]); len(keys) > 0; keys = keys[1:] {
+			if next, _ := keymap.SplitKey(keys[0]); next != prefix {
+				break
+			}
+			run = append(run, makeRecordKey(keys[0]))
+		}
+		kv.Prefetch(txn.Txn, run)
+	}
+}
+
+func addMark(txn *statemachine.Txn, record *Record, notice *Notice) {
+	switch {
+	case record.Mark == nil:
+		record.Mark = &Mark{Class: notice.Class}
+		indexMark(txn, notice.Class, notice.Key)
+	case notice.Class < record.Mark.Class:
+		unindexMark(txn, record.Mark.Class, notice.Key)
+		record.Mark.Class = notice.Class
+		indexMark(txn, notice.Class, notice.Key)
+	}
+	record.Mark.Count++
+	if notice.Directory != 0 {
+		record.Mark.Directory = notice.Directory
+	}
+}
+
+// clearMark removes the mark of record unless the key was marked again after count.
+func clearMark(txn *statemachine.Txn, key string, record *Record, count uint64) {
+	if record.Mark != nil && record.Mark.Count == count {
+		unindexMark(txn, record.Mark.Class, key)
+		record.Mark = nil
+	}
+}
+
+func indexMark(txn *statemachine.Txn, class Class, key string) {
+	txn.Set(makeMarkKey(class, key), []byte{1})
+	kv.Increment(txn, makeMarkCountKey(class))
+}
+
+func unindexMark(txn *statemachine.Txn, class Class, key string) {
+	txn.Delete(makeMarkKey(class, key))
+	kv.SetUint64(txn, makeMarkCountKey(class), kv.GetUint64(txn, makeMarkCountKey(class))-1)
+}
+
+func makeMarkKey(class Class, key string) []byte {
+	return append(append(make([]byte, 0, len(key)+3), tableMark, byte(class)), key...)
+}
+
+func makeMarkCountKey(class Class) []byte { return []byte{tableMarkCount, byte(class)} }
+
+func listMarks(view *statemachine.View, query *MarkQuery) (*KeyList, error) {
+	if kv.GetUint64(view, makeMarkCountKey(query.Class)) == 0 {
+		return nil, nil
+	}
+	return &KeyList{listIndex(view, makeMarkKey(query.Class, ""), query.After, query.Limit)}, nil
+}
+
+// listIndex returns up to limit object keys that sort after the key after, from the index at prefix.
+func listIndex(reader kv.Reader, prefix []byte, after string, limit int) []string {
+	var keys []string
+	end := kv.PrefixEnd(prefix)
+	reader.Scan(append(append(prefix, after...), 0), end, func(key, _ []byte) bool {
+		keys = append(keys, string(key[len(prefix):]))
+		return len(keys) < limit
+	})
+	return keys
+}
+
+func getStatistics(view *statemachine.View, _ *wire.Empty) (*Statistics, error) {
+	statistics := &Statistics{Generation: getGeneration(view)}
+	for class := range ClassCount {
+		statistics.MarkCounts[class] = kv.GetUint64(view, makeMarkCountKey(class))
+	}
+	return statistics, nil
+}

@@ -1,0 +1,187 @@
+package keytable
+
+import (
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple KeyQuery RecordReply Transition Outcome TransitionBatch TransitionResults Import ImportBatch ImportResult ImportResults
+//msgp:vartuple Export ExportBatch Notice NoticeBatch MarkQuery KeyList RangeQuery KeyVersion RangeReply Reclamation PrefixPage Statistics
+//msgp:replace statemachine.ShardID with:uint32
+//msgp:replace Class with:uint8
+
+// KeyQuery is the request of GetRecord.
+type KeyQuery struct{ Key string }
+
+// RecordReply is the response of GetRecord. A key without a record has the zero Record.
+type RecordReply struct {
+	Record     Record
+	Generation uint64
+}
+
+// Transition is one step of a key. It applies only if the record still has Sequence and no
+// tombstone newer than Generation has been reclaimed, so a repeated or late step has no effect.
+// Exactly one of the other fields is set.
+type Transition struct {
+	Key        string
+	Sequence   uint64
+	Generation uint64
+	// Import delivers an observation of the bucket.
+	Import *Import
+	// Intent announces a write, and Outcome ends it.
+	Intent  *Intent
+	Outcome *Outcome
+	// ClearMark is the Count of a mark that needs no write.
+	ClearMark uint64
+}
+
+// Outcome is the result of the write that an Intent announced.
+type Outcome struct {
+	Applied bool
+	// Version is the new version. For a delete only its ID is set, to that of the delete marker.
+	Version Version
+	// CandidateMarkers replaces Version for a delete whose reply was lost.
+	CandidateMarkers []model.VersionID
+	// Nonce is that of the Intent.
+	Nonce uint64
+	// RemainingWait, if not 0, means that the outcome is still unknown. It updates the Intent.
+	RemainingWait time.Duration
+}
+
+// TransitionBatch is the request of Apply. Its keys are distinct.
+type TransitionBatch struct{ Transitions []Transition }
+
+// TransitionResults says which transitions applied.
+type TransitionResults struct{ Applied []bool }
+
+// ImportMode says how an Import was observed.
+type ImportMode uint8
+
+// The import modes.
+const (
+	// ImportCurrent is the result of a HEAD request.
+	ImportCurrent ImportMode = iota
+	// ImportAnnounced is ImportCurrent for a key that only events have named. In an unlisted directory,
+	// its first lookup must still ask whether a directory has its name.
+	ImportAnnounced
+	// ImportListed comes from the first listing of a directory. Its kind and attributes are defaults.
+	ImportListed
+	// ImportShadowed is a version that a gateway write replaced unknowingly. It becomes a conflict copy.
+	ImportShadowed
+	// ImportRestored is a version that a gateway delete removed unknowingly. It gets its name back
+	// if that is free.
+	ImportRestored
+	// ImportTrusted comes from the event of a new key, without a HEAD. Its kind and attributes are defaults.
+	ImportTrusted
+)
+
+// Import delivers a version, or the absence of a key, to the entry at the key's path.
+type Import struct {
+	// Key is set by the key table.
+	Key string
+	// Directory is the directory of the key's prefix. It is 0 if neither that nor the key exists.
+	Directory  model.InodeID
+	Mode       ImportMode
+	Version    Version
+	Kind       model.Kind
+	Attributes model.Attributes
+	// WriteTime is when the version was written, on the bucket's clock.
+	WriteTime int64
+	// Previous is the base that Version follows. The key table sets it.
+	Previous model.VersionID
+}
+
+// ImportBatch is the payload of the message that carries imports.
+type ImportBatch struct {
+	Source  statemachine.ShardID
+	Imports []Import
+}
+
+// ImportResult is the namespace's answer to an Import. A refused import is observed again.
+type ImportResult struct {
+	Key      string
+	Accepted bool
+}
+
+// ImportResults is the payload of the answer to an ImportBatch.
+type ImportResults struct{ Results []ImportResult }
+
+// Export tells an inode that Object holds its Revision and the attributes of its Change.
+type Export struct {
+	File     model.FileRef
+	Change   uint64
+	Revision model.Revision
+	Object   model.ObjectRef
+	Class    Class
+}
+
+// ExportBatch is the payload of the message that carries exports.
+type ExportBatch struct{ Exports []Export }
+
+// Notice marks a key. With Released it does so only if that version is the key's base.
+type Notice struct {
+	Key       string
+	Class     Class
+	Directory model.InodeID
+	// Released is a version that no inode refers to any more.
+	Released model.VersionID
+	// IsPlaceholder says that the entry is a new empty file, which programs often remove or fill soon.
+	IsPlaceholder bool
+}
+
+// NoticeBatch is the payload of the message that carries notices.
+type NoticeBatch struct{ Notices []Notice }
+
+// MarkQuery asks for up to Limit marked keys of Class that sort after After.
+type MarkQuery struct {
+	Class Class
+	After string
+	Limit int
+}
+
+// KeyList is the response of ListMarks.
+type KeyList struct{ Keys []string }
+
+// RangeQuery asks for up to Limit keys that are directly under Prefix, exist, and sort after After.
+type RangeQuery struct {
+	Prefix string
+	After  string
+	// Last, if set, is the greatest key to return.
+	Last  string
+	Limit int
+}
+
+// KeyVersion is a key and the id of its base.
+type KeyVersion struct {
+	Key     string
+	Version model.VersionID
+}
+
+// RangeReply is the response of ListBases.
+type RangeReply struct{ Bases []KeyVersion }
+
+// Reclamation is the request and the response of Reclaim.
+type Reclamation struct {
+	Generation uint64
+	// After is the last key whose tombstone was examined. It is empty in the response if none remains.
+	After string
+}
+
+// PrefixPage is the response of ListTombstonePrefixes.
+type PrefixPage struct {
+	Prefixes []string
+	// Next is the After of the next page, or empty.
+	Next string
+}
+
+// Statistics is the response of GetStatistics.
+type Statistics struct {
+	Generation uint64
+	// MarkCounts is indexed by Class.
+	MarkCounts [2]uint64
+	// TickCount is set only by Tick.
+	TickCount uint64
+}

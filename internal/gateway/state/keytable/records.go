@@ -1,0 +1,99 @@
+package keytable
+
+import (
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple Version Record Mark Intent Delivery History Deletion
+
+// Version is an object version without its key. The zero Version means that the key is absent.
+type Version struct {
+	ID   model.VersionID
+	ETag string
+	Size uint64
+}
+
+// Record is the state of one key.
+type Record struct {
+	// Base is the version that was last delivered to the namespace or exported from it.
+	Base Version
+	// Sequence counts the changes of Base, Intent and Delivery.
+	Sequence uint64
+	// Invariant: unless Released is set, an inode refers to Base or its Release is in transit.
+	Released bool
+	Mark     *Mark
+	// Invariant: at most one of Intent and Delivery is set, and no other transition starts meanwhile.
+	Intent   *Intent
+	Delivery *Delivery
+	// History is nil until the gateway writes the key.
+	History *History
+	// Generation is the generation in which the record last became a tombstone.
+	Generation uint64
+}
+
+// Mark says that the key may differ from the entry at its path.
+type Mark struct {
+	// Count distinguishes a mark from the one that a worker read before it examined the entry.
+	Count uint64
+	Class Class
+	// Directory holds the entry that changed last. It is 0 after only releases and directory moves.
+	Directory model.InodeID
+}
+
+// Class selects the share of capacity that a mark uses.
+type Class uint8
+
+// The classes.
+const (
+	ClassOrdinary Class = iota
+	ClassMove
+	ClassCount
+)
+
+// Intent is a bucket write that may have been sent.
+type Intent struct {
+	// ID is the export id in the metadata of the new version. It is empty for a delete.
+	ID        string
+	MarkCount uint64
+	File      model.FileRef
+	Change    uint64
+	Revision  model.Revision
+	Size      uint64
+	// Nonce identifies the attempt, whichever leader made it.
+	Nonce uint64
+	// RemainingWait, if not 0, bounds how much longer the write can take effect. So the wait does not
+	// start again with each leader.
+	RemainingWait time.Duration
+}
+
+// Delivery is an Import that the namespace has not answered.
+type Delivery struct {
+	Version    Version
+	IsRecovery bool
+	// Released records a Release of Version that arrived before the answer, from a third shard.
+	Released bool
+}
+
+// History is what the audit needs to know about a key that the gateway wrote. Versions are hashed,
+// and each list keeps only its newest elements.
+type History struct {
+	// Inode and Change identify the content of Base, if the gateway exported it.
+	Inode  model.InodeID
+	Change uint64
+	// Superseded lists former values of Base.
+	Superseded []uint64
+	// Recovered lists the shadowed versions that were delivered to the namespace.
+	Recovered []uint64
+	Deletions []Deletion
+}
+
+// Deletion is a delete marker that the gateway created, and the version that it meant to delete.
+type Deletion struct {
+	Marker   uint64
+	Replaced uint64
+	// IsInferred means that an object client can have created the marker instead.
+	IsInferred bool
+}

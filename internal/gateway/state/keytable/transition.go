@@ -1,0 +1,172 @@
+package keytable
+
+import (
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+)
+
+// The length limits of the lists in History.
+const (
+	maxSupersededCount = 4
+	maxRecoveredCount  = 4096
+	maxDeletionCount   = 32
+)
+
+func (t table) applyTransitions(txn *statemachine.Txn, batch *TransitionBatch) (*TransitionResults, error) {
+	results := &TransitionResults{Applied: make([]bool, len(batch.Transitions))}
+	generation := getGeneration(txn)
+	var imports []Import
+	var exports []Export
+	for index := range batch.Transitions {
+		transition := &batch.Transitions[index]
+		key := transition.Key
+		record := getRecord(txn, key)
+		isExpired := transition.Import != nil && isObservationExpired(transition.Generation, generation)
+		if isExpired || record.Sequence != transition.Sequence || record.Delivery != nil || (record.Intent != nil) != (transition.Outcome != nil) {
+			continue
+		}
+		switch {
+		case transition.Import != nil:
+			if !t.beginImport(txn, key, record, transition.Import) {
+				continue
+			}
+			if record.Delivery != nil {
+				imports = append(imports, *transition.Import)
+			}
+		case transition.Intent != nil:
+			if record.Mark == nil {
+				continue // a new leader finds intents through their marks
+			}
+			record.Intent = transition.Intent
+			record.Sequence++
+		case transition.Outcome != nil:
+			if transition.Outcome.Nonce != record.Intent.Nonce {
+				continue
+			}
+			exports = finishWrite(txn, key, record, transition.Outcome, exports)
+		default:
+			clearMark(txn, key, record, transition.ClearMark)
+		}
+		putRecord(txn, key, record)
+		results.Applied[index] = true
+	}
+	GroupByShard(imports,
+		func(request *Import) statemachine.ShardID { return request.Directory.Home() },
+		func(shard statemachine.ShardID, group []Import) {
+			importsSent.Send(txn, shard, &ImportBatch{txn.Shard, group})
+		})
+	GroupByShard(exports,
+		func(export *Export) statemachine.ShardID { return export.File.Location.Directory.Home() },
+		func(shard statemachine.ShardID, group []Export) { exportsSent.Send(txn, shard, &ExportBatch{group}) })
+	return results, nil
+}
+
+// beginImport leaves a Delivery in record if the entry is on another shard. It returns false if the
+// entry is on this shard and refused the import.
+func (t table) beginImport(txn *statemachine.Txn, key string, record *Record, request *Import) bool {
+	request.Key, request.Previous = key, record.Base.ID
+	delivery := Delivery{Version: request.Version, IsRecovery: request.Mode.IsRecovery()}
+	record.Sequence++
+	switch {
+	case request.Directory == 0:
+	case request.Directory.Home() != txn.Shard:
+		record.Delivery = new(delivery)
+		return true
+	case !t.namespace.ApplyImport(txn, request):
+		return false
+	}
+	record.acceptDelivery(&delivery)
+	return true
+}
+
+func (t table) applyImports(txn *statemachine.Txn, batch *ImportBatch) {
+	results := make([]ImportResult, len(batch.Imports))
+	for index := range batch.Imports {
+		request := &batch.Imports[index]
+		results[index] = ImportResult{Key: request.Key, Accepted: t.namespace.ApplyImport(txn, request)}
+	}
+	importsAnswered.Send(txn, batch.Source, &ImportResults{results})
+}
+
+func applyImportResults(txn *statemachine.Txn, answer *ImportResults) {
+	for _, result := range answer.Results {
+		record := getRecord(txn, result.Key)
+		if result.Accepted {
+			record.acceptDelivery(record.Delivery)
+		}
+		record.Delivery = nil
+		record.Sequence++
+		putRecord(txn, result.Key, record)
+		txn.Raise(makeKeySignal(result.Key))
+	}
+}
+
+func (r *Record) acceptDelivery(delivery *Delivery) {
+	if delivery.IsRecovery {
+		r.History.Recovered = appendBounded(r.History.Recovered, hashVersion(delivery.Version.ID), maxRecoveredCount)
+		return
+	}
+	r.setBase(delivery.Version)
+	r.Released = delivery.Released
+}
+
+func (r *Record) setBase(version Version) {
+	if history := r.History; history != nil {
+		history.Inode, history.Change = 0, 0
+		if r.Base.Exists() {
+			history.Superseded = appendBounded(history.Superseded, hashVersion(r.Base.ID), maxSupersededCount)
+		}
+	}
+	r.Base, r.Released = version, false
+}
+
+// finishWrite ends the intent of record, and appends to exports what the namespace must be told.
+func finishWrite(txn *statemachine.Txn, key string, record *Record, outcome *Outcome, exports []Export) []Export {
+	if outcome.RemainingWait > 0 {
+		record.Intent.RemainingWait = outcome.RemainingWait
+		return exports
+	}
+	intent, class := record.Intent, record.Mark.Class
+	record.Intent = nil
+	record.Sequence++
+	if !outcome.Applied {
+		return exports
+	}
+	clearMark(txn, key, record, intent.MarkCount)
+	if record.History == nil {
+		record.History = &History{}
+	}
+	if intent.IsDelete() {
+		markers, isInferred := outcome.CandidateMarkers, len(outcome.CandidateMarkers) > 0
+		if !isInferred {
+			markers = []model.VersionID{outcome.Version.ID}
+		}
+		for _, marker := range markers {
+			deletion := Deletion{Marker: hashVersion(marker), Replaced: hashVersion(record.Base.ID), IsInferred: isInferred}
+			record.History.Deletions = appendBounded(record.History.Deletions, deletion, maxDeletionCount)
+		}
+		record.setBase(Version{})
+		return exports
+	}
+	record.setBase(outcome.Version)
+	record.History.Inode, record.History.Change = intent.File.Inode, intent.Change
+	return append(exports, Export{File: intent.File, Change: intent.Change, Revision: intent.Revision, Object: *record.Base.MakeRef(key), Class: class})
+}
+
+func (t table) applyExports(txn *statemachine.Txn, batch *ExportBatch) {
+	var notices []Notice
+	for index := range batch.Exports {
+		notices = append(notices, t.namespace.ApplyExport(txn, &batch.Exports[index])...)
+	}
+	SendNotices(txn, notices...)
+}
+
+// IsRecovery reports whether the version is not current, and so does not become the base.
+func (m ImportMode) IsRecovery() bool { return m == ImportShadowed || m == ImportRestored }
+
+// IsDelete reports whether the write is a delete.
+func (i *Intent) IsDelete() bool { return i.ID == "" }
+
+func appendBounded[T any](list []T, element T, limit int) []T {
+	return append(list[max(0, len(list)+1-limit):], element)
+}

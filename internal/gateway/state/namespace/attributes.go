@@ -1,0 +1,65 @@
+package namespace
+
+import (
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const maxExtendedAttributeBytes = 64 << 10
+
+func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Result, error) {
+	request := &command.Request
+	file, err := resolveFile(txn, &command.Origin, request.File)
+	if redirect := file.getRedirect(); err != nil || redirect != nil {
+		return redirect, err
+	}
+	entry := file.entry
+	if entry == nil {
+		return nil, errNotFound
+	}
+	if result := requirePreparation(&command.Origin, entry); result != nil {
+		return result, nil
+	}
+	if request.Extended != nil {
+		if err := changeExtendedAttribute(entry, request.Extended); err != nil {
+			return nil, err
+		}
+	}
+	previous, attributes := entry.Stat.Attributes, &entry.Stat.Attributes
+	request.Mask.Copy(attributes, &request.Attributes)
+	previous.AccessTime = attributes.AccessTime
+	if previous != *attributes {
+		commitChange(txn, file.directory, entry, command.Origin.Host)
+	} else { // nothing that the bucket stores has changed
+		entry.Stat.ChangeTime = txn.Time
+		putEntry(txn, entry)
+	}
+	return newResult(protocol.OutcomeApplied, entry), nil
+}
+
+func changeExtendedAttribute(entry *Entry, change *protocol.AttributeChange) error {
+	name := change.Attribute.Name
+	count := len(entry.ExtendedAttributes)
+	list := slices.DeleteFunc(entry.ExtendedAttributes, func(attribute model.ExtendedAttribute) bool { return attribute.Name == name })
+	switch existed := len(list) < count; {
+	case existed && change.MustCreate:
+		return status.Errorf(status.AlreadyExists, "extended attribute %q exists", name)
+	case !existed && (change.Remove || change.MustReplace):
+		return status.Errorf(status.NotFound, "no extended attribute %q", name)
+	case !change.Remove:
+		list = append(list, change.Attribute)
+	}
+	byteCount := 0
+	for _, attribute := range list {
+		byteCount += len(attribute.Name) + len(attribute.Value)
+	}
+	if byteCount > maxExtendedAttributeBytes {
+		return status.Errorf(status.NoSpace, "extended attributes would have %d bytes; the limit is %d", byteCount, maxExtendedAttributeBytes)
+	}
+	entry.ExtendedAttributes, entry.Stat.HasExtendedAttributes = list, len(list) > 0
+	return nil
+}

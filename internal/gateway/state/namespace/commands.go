@@ -1,0 +1,186 @@
+package namespace
+
+import (
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple Origin CreateCommand SaveCommand SetAttributesCommand RemoveCommand RenameCommand LockCommand Result
+//msgp:vartuple RootSettings Reclamation FileQuery DirectoryQuery LeaseList LockInfo LockList ConflictInfo ConflictList
+//msgp:vartuple Touch Removal Move MoveDecision MoveQueue
+//msgp:replace status.Code with:uint8
+
+// Origin is what the gateway adds to a host's request. Its zero value has no restrictions.
+type Origin struct {
+	// Host and Prefix come from the host's certificate.
+	Host   string
+	Prefix string
+	// Attempt is the Result.NextAttempt that the gateway last saw for this request.
+	Attempt uint32
+	// NamesChecked states that the bucket was asked for the names in the request, so that an absent
+	// name does not exist even if its directory is unlisted.
+	NamesChecked bool
+	// PreparedDirectory is the directory of the last StepPrepare.
+	PreparedDirectory model.InodeID
+}
+
+// CreateCommand is the request of Create.
+type CreateCommand struct {
+	Origin  Origin
+	Request protocol.CreateRequest
+}
+
+// SaveCommand is the request of Save.
+type SaveCommand struct {
+	Origin  Origin
+	Request protocol.SaveRequest
+}
+
+// SetAttributesCommand is the request of SetAttributes.
+type SetAttributesCommand struct {
+	Origin  Origin
+	Request protocol.SetAttributesRequest
+}
+
+// RemoveCommand is the request of Remove.
+type RemoveCommand struct {
+	Origin  Origin
+	Request protocol.RemoveRequest
+}
+
+// RenameCommand is the request of Rename.
+type RenameCommand struct {
+	Origin  Origin
+	Request protocol.RenameRequest
+}
+
+// LockCommand is the request of SetLock, AwaitLock and TestLock.
+type LockCommand struct {
+	Origin  Origin
+	Request protocol.LockRequest
+}
+
+// Step tells the gateway how to continue a request.
+type Step uint8
+
+// The steps.
+const (
+	// StepDone is final: Code is an error, or Reply is the answer.
+	StepDone Step = iota
+	// StepInProgress is followed by AwaitResult.
+	StepInProgress
+	// StepRetry changed nothing. The gateway repeats the request with NextAttempt: at Reply.Location
+	// if Code is status.OK, and otherwise after dealing with Code.
+	StepRetry
+	// StepPrepare changed nothing. The gateway recalls the leases of the directory in Reply, imports
+	// what the operation needs, and repeats the request with Origin.PreparedDirectory.
+	StepPrepare
+)
+
+// Result is the state of a request. That of a mutation is stored, and has no extents.
+type Result struct {
+	Step        Step
+	Sequence    uint64
+	NextAttempt uint32
+	Code        status.Code
+	Message     string
+	Reply       protocol.FileReply
+	Lock        *model.Lock
+	// TruncationTime is the Provisional.Time of a truncation that is not published yet, or 0.
+	TruncationTime int64
+}
+
+// RootSettings is the request of CreateRoot.
+type RootSettings struct {
+	Attributes model.Attributes
+	KeyLimit   int
+}
+
+// Reclamation is the request and the response of Reclaim.
+type Reclamation struct {
+	Generation uint64
+	// More means that old records remain.
+	More bool
+}
+
+// FileQuery is the request of Lookup and GetFile.
+type FileQuery struct {
+	Origin Origin
+	File   model.FileRef
+}
+
+// DirectoryQuery is the request of ReadDirectory and GetDirectory.
+type DirectoryQuery struct {
+	Origin  Origin
+	Request protocol.ReadDirectoryRequest
+}
+
+// LeaseList is the response of ListLeases.
+type LeaseList struct{ Leases []LeaseRecord }
+
+// LockInfo describes a lock for operators.
+type LockInfo struct {
+	Path    string
+	Inode   model.InodeID
+	Host    string
+	Lock    model.Lock
+	Waiting bool
+}
+
+// LockList is the response of ListLocks.
+type LockList struct{ Locks []LockInfo }
+
+// ConflictInfo describes a conflict copy. It is also the event emitted when one is created.
+type ConflictInfo struct {
+	Path     string
+	File     model.FileRef
+	Size     uint64
+	Conflict Conflict
+}
+
+// ConflictList is the response of ListConflicts.
+type ConflictList struct {
+	Conflicts []ConflictInfo
+	More      bool
+}
+
+// Touch carries a directory's modification time (or 0) and SuffixBound to its entry.
+type Touch struct {
+	Directory   model.FileRef
+	Time        int64
+	SuffixBound int
+}
+
+// Removal asks a directory's home to delete it if it is empty, and carries the answer back.
+type Removal struct {
+	Directory model.FileRef
+	Removed   bool
+	// Move is the rename that replaces the directory. Without one, ID is the rmdir.
+	Move *Move
+	ID   model.RequestID
+	// IsPrune marks the removal of an implicit directory whose last key was deleted.
+	IsPrune bool
+}
+
+// Move is a rename on its way from the source shard to the target shard.
+type Move struct {
+	Command RenameCommand
+	Entry   Entry
+	Locks   *LockSet
+	// Ancestor is the next directory that the cycle check visits.
+	Ancestor model.InodeID
+	// Departure is the stamp of the command that began the rename.
+	Departure *Stamp
+}
+
+// MoveDecision returns the result of a rename to its source shard.
+type MoveDecision struct {
+	ID     model.RequestID
+	Source model.Location
+	Result Result
+}
+
+// MoveQueue serializes the renames that change a directory's parent. Only the first one runs.
+type MoveQueue struct{ Moves []Move }

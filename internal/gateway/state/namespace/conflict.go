@@ -1,0 +1,91 @@
+package namespace
+
+import (
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+)
+
+// The values of Conflict.Cause.
+const (
+	CauseConcurrentSave  = "concurrent-save"
+	CauseObjectWrite     = "object-write"
+	CauseObjectDelete    = "object-delete"
+	CauseShadowedVersion = "buried-version"
+)
+
+const (
+	maxExtensionLength = 16
+	maxHostLength      = 32
+)
+
+// createConflictCopy stores content (its kind, attributes, size and extents) as a new sibling of
+// name, and schedules its export.
+func createConflictCopy(txn *statemachine.Txn, directory *Directory, name string, content *model.Snapshot, host, cause string) *Entry {
+	entry := newEntry(txn, model.Location{Directory: directory.ID}, content.Stat.Kind, 0, content.Stat.Attributes)
+	entry.location = chooseConflictLocation(txn, directory, name, entry.Stat.Inode, host)
+	addRevision(txn, entry, 0, slices.Clone(content.Extents), content.Stat.Size)
+	entry.Conflict = newConflict(txn, directory, name, host, cause)
+	commitChange(txn, directory, entry, host)
+	touchDirectory(txn, directory, entry)
+	txn.Emit(describeConflict(directory, entry))
+	return entry
+}
+
+func newConflict(txn *statemachine.Txn, directory *Directory, name, host, cause string) *Conflict {
+	return &Conflict{OriginalPath: directory.Prefix + name, Host: host, Cause: cause, Time: txn.Time}
+}
+
+// chooseConflictLocation returns a free location beside name for the conflict copy inode.
+func chooseConflictLocation(txn *statemachine.Txn, directory *Directory, name string, inode model.InodeID, host string) model.Location {
+	limit := max(1, min(keymap.MaxNameBytes, directory.KeyLimit-len(directory.Prefix)))
+	for attempt := 0; ; attempt++ {
+		hash := xxhash.Sum64(kv.MakeKey(0, uint64(inode), uint64(attempt)))
+		// If every name that fits is taken, a key that cannot be exported is better than lost data.
+		location := model.Location{Directory: directory.ID, Name: formatConflictName(name, host, txn.Time, hash, limit+attempt/1000)}
+		if getEntry(txn, location) == nil {
+			return location
+		}
+	}
+}
+
+// formatConflictName returns a name such as scan.conflict-20270107T184927Z-host12-7f3a.pdf. To fit
+// limit it shortens the stem, then drops the time and host, and as a last resort keeps only the hash.
+func formatConflictName(name, host string, unixNanos int64, hash uint64, limit int) string {
+	name = strings.NewReplacer("\x00", "", "%s3", "").Replace(keymap.DecodeName(name))
+	extension := path.Ext(name)
+	if len(extension) > maxExtensionLength || extension == name {
+		extension = ""
+	}
+	stem := strings.TrimSuffix(name, extension)
+	host = strings.Map(func(r rune) rune {
+		if r >= 'a' && r <= 'z' || r >= 'A' && r <= 'Z' || r >= '0' && r <= '9' {
+			return r
+		}
+		return '-'
+	}, host[:min(len(host), maxHostLength)])
+	digits := fmt.Sprintf("%016x", hash)
+	timestamp := time.Unix(0, unixNanos).UTC().Format("20060102T150405Z")
+	for _, suffix := range []string{
+		".conflict-" + timestamp + "-" + host + "-" + digits[:4] + extension,
+		".conflict-" + digits[:4] + extension,
+	} {
+		if len(suffix) <= limit {
+			return strings.ToValidUTF8(stem[:min(len(stem), limit-len(suffix))], "") + suffix
+		}
+	}
+	return digits[:min(len(digits), limit)]
+}
+
+func describeConflict(directory *Directory, entry *Entry) ConflictInfo {
+	return ConflictInfo{Path: directory.Prefix + entry.location.Name, File: entry.getRef(), Size: entry.Stat.Size, Conflict: *entry.Conflict}
+}

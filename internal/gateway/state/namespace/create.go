@@ -1,0 +1,60 @@
+package namespace
+
+import (
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+)
+
+func createEntry(txn *statemachine.Txn, command *CreateCommand) (*Result, error) {
+	request := &command.Request
+	directory, existing, err := findName(txn, &command.Origin, request.Location)
+	if err != nil {
+		return nil, err
+	}
+	if existing.isVisible() {
+		switch {
+		case request.Exclusive || request.Kind != model.KindFile:
+			return nil, errExists
+		case existing.isDirectory():
+			return nil, errIsDirectory
+		}
+		return newResult(protocol.OutcomeExisted, existing), nil
+	}
+	if err := directory.checkNewName(request.Location.Name, request.Kind); err != nil {
+		return nil, err
+	}
+
+	var entry *Entry
+	if request.Kind == model.KindDirectory {
+		entry = newDirectoryEntry(txn, directory, request.Location.Name, request.Attributes, true)
+	} else {
+		entry = newEntry(txn, request.Location, request.Kind, 0, request.Attributes)
+	}
+	switch request.Kind {
+	case model.KindSymlink:
+		size := uint64(len(request.SymlinkTarget))
+		addRevision(txn, entry, 0, model.Extents{{Length: size, Data: []byte(request.SymlinkTarget)}}, size)
+	case model.KindFile:
+		entry.Unsaved, entry.Provisional = true, &Provisional{Epoch: request.ID.Epoch}
+		entry.Creator, entry.Created = request.ID.Epoch, makeStamp(txn)
+		entry.Created.Generation = GetGeneration(txn)
+	}
+	if existing != nil {
+		replaceHiddenEntry(txn, existing, entry)
+	}
+	commitChange(txn, directory, entry, command.Origin.Host)
+	touchDirectory(txn, directory, entry)
+	return newResult(protocol.OutcomeApplied, entry), nil
+}
+
+// replaceHiddenEntry gives a new file the hidden inode, so that its locks stay with the name.
+func replaceHiddenEntry(txn *statemachine.Txn, hidden, entry *Entry) {
+	if entry.Stat.Kind != model.KindFile {
+		putForward(txn, hidden.Stat.Inode, &Forward{RemovalReason: RemovalDeleted})
+		return
+	}
+	revision := hidden.Stat.Revision + 1
+	entry.Stat.Inode, entry.Change, entry.RenameCount = hidden.Stat.Inode, hidden.Change, hidden.RenameCount
+	entry.Stat.Revision, entry.Stat.AppendBase, entry.Stat.ImportRevision, entry.MergeFloor = revision, revision, revision, revision
+}

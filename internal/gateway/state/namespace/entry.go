@@ -1,0 +1,170 @@
+package namespace
+
+import (
+	"encoding/binary"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+func makeLocationKey(table byte, location model.Location) []byte {
+	return append(kv.MakeKey(table, uint64(location.Directory)), location.Name...)
+}
+
+func parseLocationKey(key []byte) model.Location {
+	return model.Location{Directory: model.InodeID(binary.BigEndian.Uint64(key[1:])), Name: string(key[9:])}
+}
+
+// getEntry returns the entry at location in any state, or nil.
+func getEntry(reader kv.Reader, location model.Location) *Entry {
+	value := reader.Get(makeLocationKey(tableEntry, location))
+	if value == nil {
+		return nil
+	}
+	return decodeEntry(location, value)
+}
+
+func decodeEntry(location model.Location, value []byte) *Entry {
+	entry := kv.DecodeRecord[Entry](value)
+	entry.location = location
+	if entry.Sync.SourceIsFirstExtent {
+		entry.Sync.Source, entry.Sync.SourceIsFirstExtent = entry.Extents[0].Object, false
+	}
+	entry.isIndexedConflict, entry.isIndexedProvisional = entry.Conflict != nil, entry.Provisional != nil
+	return entry
+}
+
+// scanEntries visits the encoded entries of directory whose names sort after the name after.
+func scanEntries(reader kv.Reader, directory model.InodeID, after string, visit func(model.Location, []byte) bool) {
+	start := append(makeLocationKey(tableEntry, model.Location{Directory: directory, Name: after}), 0)
+	reader.Scan(start, kv.MakeKey(tableEntry, uint64(directory)+1), func(key, value []byte) bool {
+		return visit(parseLocationKey(key), value)
+	})
+}
+
+// putEntry stores entry at entry.location.
+func putEntry(txn *statemachine.Txn, entry *Entry) {
+	source := entry.Sync.Source
+	if source != nil && len(entry.Extents) > 0 && entry.Extents[0].Object != nil && *entry.Extents[0].Object == *source {
+		entry.Sync.Source, entry.Sync.SourceIsFirstExtent = nil, true
+	}
+	kv.SetRecord(txn, makeLocationKey(tableEntry, entry.location), entry)
+	entry.Sync.Source, entry.Sync.SourceIsFirstExtent = source, false
+	updateIndex(txn, tableConflictIndex, entry.location, &entry.isIndexedConflict, entry.Conflict != nil)
+	updateIndex(txn, tableProvisionalIndex, entry.location, &entry.isIndexedProvisional, entry.Provisional != nil)
+}
+
+// deleteEntry deletes the record only: the inode keeps its chunks and locks.
+func deleteEntry(txn *statemachine.Txn, entry *Entry) {
+	txn.Delete(makeLocationKey(tableEntry, entry.location))
+	updateIndex(txn, tableConflictIndex, entry.location, &entry.isIndexedConflict, false)
+	updateIndex(txn, tableProvisionalIndex, entry.location, &entry.isIndexedProvisional, false)
+}
+
+func updateIndex(txn *statemachine.Txn, table byte, location model.Location, isIndexed *bool, belongs bool) {
+	switch {
+	case belongs && !*isIndexed:
+		txn.Set(makeLocationKey(table, location), []byte{1})
+	case !belongs && *isIndexed:
+		txn.Delete(makeLocationKey(table, location))
+	}
+	*isIndexed = belongs
+}
+
+// newEntry allocates an inode, without storing it. home is 0 unless kind is a directory.
+func newEntry(txn *statemachine.Txn, location model.Location, kind model.Kind, home statemachine.ShardID, attributes model.Attributes) *Entry {
+	inode := model.MakeInodeID(home, txn.Shard, kv.Increment(txn, []byte{tableInodeCounter}))
+	return &Entry{location: location, Stat: model.Stat{Inode: inode, Kind: kind, Attributes: attributes, ChangeTime: txn.Time}}
+}
+
+// commitChange stores a file-side change of entry and schedules its export.
+func commitChange(txn *statemachine.Txn, directory *Directory, entry *Entry, host string) {
+	entry.Stat.ChangeTime = txn.Time
+	if !entry.Unsaved {
+		entry.Change++
+		onEntryChanged(txn, directory, entry, host)
+	}
+	putEntry(txn, entry)
+}
+
+// unlinkEntry destroys an inode for a file program. Its locks remain until they are released.
+func unlinkEntry(txn *statemachine.Txn, directory *Directory, entry *Entry) {
+	onEntryUnlinked(txn, directory, entry)
+	setExtents(txn, entry, nil)
+	deleteEntry(txn, entry)
+	putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalUnlinked})
+}
+
+// dropDeletedEntry destroys an inode whose object was deleted. A later save to it makes a conflict copy.
+func dropDeletedEntry(txn *statemachine.Txn, entry *Entry) {
+	setExtents(txn, entry, nil)
+	if getLocks(txn, entry.Stat.Inode) != nil {
+		entry.State, entry.Conflict, entry.Provisional = EntryHidden, nil, nil
+		putEntry(txn, entry)
+		return
+	}
+	deleteEntry(txn, entry)
+	// The older record of a renamed inode would send its handles in a cycle.
+	if entry.RenameCount > 0 || entry.Displaced != nil {
+		putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalDeleted, Displaced: entry.Displaced})
+	}
+}
+
+func (e *Entry) isDirectory() bool { return e.Stat.Kind == model.KindDirectory }
+
+// isVisible is false for a nil entry.
+func (e *Entry) isVisible() bool { return e != nil && e.State != EntryHidden }
+
+func (e *Entry) getRef() model.FileRef {
+	return model.FileRef{Location: e.location, Inode: e.Stat.Inode}
+}
+
+// newBusyError returns the error with which an operation waits for the busy entry of inode.
+func newBusyError(inode model.InodeID) error {
+	return statemachine.NewPending(statemachine.Signal(inode), "a rename or rmdir of the entry is in progress")
+}
+
+// restoreEntry ends the busy state of an entry whose operation failed.
+func restoreEntry(txn *statemachine.Txn, directory *Directory, entry *Entry) {
+	entry.State = EntryLive
+	onEntryRestored(txn, directory, entry)
+	putEntry(txn, entry)
+	settleProvisional(txn, entry)
+}
+
+// findName returns the directory of location and the entry there, which is nil or hidden if the name
+// does not exist.
+func findName(reader kv.Reader, origin *Origin, location model.Location) (*Directory, *Entry, error) {
+	directory, err := openDirectory(reader, origin, location.Directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	entry := getEntry(reader, location)
+	switch {
+	case entry == nil && !directory.Listed && !origin.NamesChecked:
+		return nil, nil, errUnlisted
+	case entry != nil && entry.State == EntryBusy:
+		return nil, nil, newBusyError(entry.Stat.Inode)
+	}
+	return directory, entry, nil
+}
+
+// findExistingName is findName for a name that must exist.
+func findExistingName(reader kv.Reader, origin *Origin, location model.Location) (*Directory, *Entry, error) {
+	directory, entry, err := findName(reader, origin, location)
+	if err == nil && !entry.isVisible() {
+		err = errNotFound
+	}
+	return directory, entry, err
+}
+
+var (
+	errUnlisted     = status.Errorf(status.Unlisted, "the directory is not listed yet")
+	errNotFound     = status.Errorf(status.NotFound, "no such file or directory")
+	errExists       = status.Errorf(status.AlreadyExists, "the name exists")
+	errIsDirectory  = status.Errorf(status.IsDirectory, "the entry is a directory")
+	errNotDirectory = status.Errorf(status.NotDirectory, "the entry is not a directory")
+	errNotEmpty     = status.Errorf(status.NotEmpty, "the directory is not empty")
+)

@@ -1,0 +1,58 @@
+package namespace
+
+import (
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+const conflictPageSize = 1000
+
+func listLeases(view *statemachine.View, _ *wire.Empty) (*LeaseList, error) {
+	list := &LeaseList{}
+	start, end := model.MakeLeaseEpoch(view.Shard, 0), model.MakeLeaseEpoch(view.Shard+1, 0)
+	view.Scan(kv.MakeKey(tableLease, uint64(start)), kv.MakeKey(tableLease, uint64(end)), func(_, value []byte) bool {
+		if lease := kv.DecodeRecord[LeaseRecord](value); !lease.Fenced {
+			list.Leases = append(list.Leases, *lease)
+		}
+		return true
+	})
+	return list, nil
+}
+
+func listLocks(view *statemachine.View, _ *wire.Empty) (*LockList, error) {
+	list := &LockList{}
+	for _, locks := range getAllLocks(view) {
+		path := locks.File.Location.Name
+		if directory, err := getDirectory(view, locks.File.Location.Directory); err == nil {
+			path = directory.Prefix + path
+		}
+		addLock := func(lock model.Lock, waiting bool) {
+			info := LockInfo{Path: path, Inode: locks.File.Inode, Lock: lock, Waiting: waiting}
+			if lease := GetLease(view, lock.Epoch); lease != nil {
+				info.Host = lease.Host
+			}
+			list.Locks = append(list.Locks, info)
+		}
+		for _, lock := range locks.Held {
+			addLock(lock, false)
+		}
+		for waiter := range locks.getQueue().listWaiters() {
+			addLock(waiter.lock, true)
+		}
+	}
+	return list, nil
+}
+
+func listConflicts(view *statemachine.View, after *model.Location) (*ConflictList, error) {
+	list := &ConflictList{}
+	view.Scan(append(makeLocationKey(tableConflictIndex, *after), 0), []byte{tableConflictIndex + 1}, func(key, _ []byte) bool {
+		if list.More = len(list.Conflicts) == conflictPageSize; !list.More {
+			entry := getEntry(view, parseLocationKey(key))
+			list.Conflicts = append(list.Conflicts, describeConflict(getParent(view, entry), entry))
+		}
+		return !list.More
+	})
+	return list, nil
+}

@@ -1,0 +1,158 @@
+package namespace
+
+import (
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/failpoint"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+// A lease's home broadcasts three messages in turn: registered, fenced and, once every shard has
+// confirmed the fence, released. Locks are freed only by the last, so no shard can accept a write
+// of the old holder after the next holder has the lock.
+
+// LeaseAcquired is the event emitted on the home of a new lease.
+type LeaseAcquired struct{ Lease LeaseRecord }
+
+// LeaseEnded is the event emitted on the home of a lease that is being fenced.
+type LeaseEnded struct{ Epoch model.LeaseEpoch }
+
+// GetLease returns the record of epoch, or nil.
+func GetLease(reader kv.Reader, epoch model.LeaseEpoch) *LeaseRecord {
+	return kv.GetRecord[LeaseRecord](reader, kv.MakeKey(tableLease, uint64(epoch)))
+}
+
+func putLease(txn *statemachine.Txn, lease *LeaseRecord) {
+	kv.SetRecord(txn, kv.MakeKey(tableLease, uint64(lease.Epoch)), lease)
+}
+
+func wasRegistered(reader kv.Reader, epoch model.LeaseEpoch) bool {
+	return epoch.Counter() <= kv.GetUint64(reader, kv.MakeKey(tableRegisteredLease, uint64(epoch.Home())))
+}
+
+func makeLeaseSignal(epoch model.LeaseEpoch) statemachine.Signal {
+	return makeSlotSignal(model.RequestID{Epoch: epoch})
+}
+
+func newFencedError(epoch model.LeaseEpoch) error {
+	return status.Errorf(status.Fenced, "lease epoch %d has expired", epoch)
+}
+
+// CheckLease returns nil if epoch is a live lease of host.
+func CheckLease(reader kv.Reader, epoch model.LeaseEpoch, host string) error {
+	lease := GetLease(reader, epoch)
+	switch {
+	case lease == nil && !wasRegistered(reader, epoch):
+		return statemachine.NewPending(makeLeaseSignal(epoch), "the lease is being registered")
+	case lease != nil && lease.Host != host:
+		return status.Errorf(status.PermissionDenied, "lease epoch %d does not belong to host %q", epoch, host)
+	case (lease == nil || lease.Fenced) && !failpoint.IsDisabled(failpoint.Fencing):
+		return newFencedError(epoch)
+	}
+	return nil
+}
+
+func acquireLease(txn *statemachine.Txn, request *LeaseRecord) (*LeaseRecord, error) {
+	lease := &LeaseRecord{Epoch: model.MakeLeaseEpoch(txn.Shard, kv.Increment(txn, []byte{tableLeaseCounter})), Host: request.Host, Duration: request.Duration}
+	leaseRegistered.Broadcast(txn, lease)
+	txn.Emit(LeaseAcquired{*lease})
+	return lease, nil
+}
+
+func registerLease(txn *statemachine.Txn, lease *LeaseRecord) {
+	putLease(txn, lease)
+	kv.SetUint64(txn, kv.MakeKey(tableRegisteredLease, uint64(lease.Epoch.Home())), lease.Epoch.Counter())
+	txn.Raise(makeLeaseSignal(lease.Epoch))
+}
+
+func expireLease(txn *statemachine.Txn, request *protocol.LeaseRequest) (*wire.Empty, error) {
+	if lease := GetLease(txn, request.Epoch); lease != nil && !lease.Fenced && request.Epoch.Home() == txn.Shard {
+		leaseFenced.Broadcast(txn, request)
+		txn.Emit(LeaseEnded{request.Epoch})
+	}
+	return nil, nil
+}
+
+func fenceLease(txn *statemachine.Txn, request *protocol.LeaseRequest) {
+	lease := GetLease(txn, request.Epoch)
+	lease.Fenced = true
+	putLease(txn, lease)
+	var locations []model.Location
+	kv.ScanPrefix(txn, []byte{tableProvisionalIndex}, func(key, _ []byte) bool {
+		locations = append(locations, parseLocationKey(key))
+		return true
+	})
+	for _, location := range locations {
+		settleProvisional(txn, getEntry(txn, location))
+	}
+	fenceConfirmed.Send(txn, request.Epoch.Home(), request)
+}
+
+func confirmFence(txn *statemachine.Txn, request *protocol.LeaseRequest) {
+	lease := GetLease(txn, request.Epoch)
+	lease.ConfirmedShards++
+	putLease(txn, lease)
+	if lease.ConfirmedShards == txn.ShardCount {
+		leaseReleased.Broadcast(txn, request)
+	}
+}
+
+func releaseLease(txn *statemachine.Txn, request *protocol.LeaseRequest) {
+	txn.Delete(kv.MakeKey(tableLease, uint64(request.Epoch)))
+	kv.DeletePrefix(txn, kv.MakeKey(tableSlot, uint64(request.Epoch)), model.SlotCount)
+	for _, locks := range getAllLocks(txn) {
+		if dropReleasedLocks(txn, locks) {
+			commitLocks(txn, locks)
+		}
+	}
+}
+
+// dropReleasedLocks removes the locks and waiters of released leases, and reports whether any existed.
+func dropReleasedLocks(reader kv.Reader, locks *LockSet) bool {
+	isReleased := func(lock model.Lock) bool {
+		return GetLease(reader, lock.Epoch) == nil && wasRegistered(reader, lock.Epoch)
+	}
+	count := len(locks.Held) + len(locks.Waiters)
+	locks.Held = slices.DeleteFunc(locks.Held, isReleased)
+	for index := locks.getQueue().getLength() - 1; index >= 0; index-- {
+		if isReleased(locks.getQueue().getWaiter(index).lock) {
+			locks.Waiters = locks.getQueue().removeWaiter(index)
+		}
+	}
+	return len(locks.Held)+len(locks.Waiters) < count
+}
+
+// settleProvisional publishes or removes a stored entry if the lease of its Provisional has ended.
+func settleProvisional(txn *statemachine.Txn, entry *Entry) {
+	provisional := entry.Provisional
+	if provisional == nil || entry.State != EntryLive || !wasRegistered(txn, provisional.Epoch) {
+		return
+	}
+	var host string
+	if lease := GetLease(txn, provisional.Epoch); lease != nil {
+		if !lease.Fenced {
+			return
+		}
+		host = lease.Host
+	}
+	applyProvisional(txn, entry, host)
+}
+
+func applyProvisional(txn *statemachine.Txn, entry *Entry, host string) {
+	provisional, directory := entry.Provisional, getParent(txn, entry)
+	if !provisional.Publish {
+		unlinkEntry(txn, directory, entry)
+		// No program asked for this removal, so another host's save to the inode must survive.
+		putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalDeleted})
+		dropDeletedEntry(txn, entry)
+		return
+	}
+	addRevision(txn, entry, provisional.Retained, nil, provisional.Size)
+	entry.Stat.Attributes.ModifyTime = txn.Time
+	commitChange(txn, directory, entry, host)
+}

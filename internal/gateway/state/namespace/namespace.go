@@ -1,0 +1,143 @@
+// Package namespace owns entries, revisions, locks and host leases, as a pure state machine.
+//
+// An entry is keyed by its directory and name, embeds its inode, and lives on the directory's home
+// shard. An operation that spans shards marks its entry busy and continues by machine messages, so
+// it finishes or aborts without a coordinator. Every other access to a busy entry waits.
+package namespace
+
+import (
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+const (
+	tableEntry            = 0x30 // directory, name: Entry
+	tableDirectory        = 0x31 // directory: Directory
+	tableCreatedDirectory = 0x32 // allocator: highest counter of a directory created here
+	tableInodeCounter     = 0x33
+	tableLease            = 0x34 // epoch: LeaseRecord
+	tableRegisteredLease  = 0x35 // home: highest counter of a lease registered here
+	tableSlot             = 0x36 // epoch, slot: Result
+	tableLocks            = 0x37 // inode: LockSet
+	tableForward          = 0x38 // generation, inode: Forward
+	tableGeneration       = 0x39
+	tableLeaseCounter     = 0x3a
+	tableMoveQueue        = 0x3b // on the root's shard: MoveQueue
+	tableConflictIndex    = 0x3c // directory, name of each conflict copy
+	tableProvisionalIndex = 0x3d // directory, name of each entry with a Provisional
+)
+
+// Mutations by hosts. Each applies once per request id.
+var (
+	Create        = statemachine.NewCommand[CreateCommand, Result](400, "namespace.create")
+	Save          = statemachine.NewCommand[SaveCommand, Result](401, "namespace.save")
+	SetAttributes = statemachine.NewCommand[SetAttributesCommand, Result](402, "namespace.set_attributes")
+	Remove        = statemachine.NewCommand[RemoveCommand, Result](403, "namespace.remove")
+	Rename        = statemachine.NewCommand[RenameCommand, Result](404, "namespace.rename")
+	SetLock       = statemachine.NewCommand[LockCommand, Result](405, "namespace.set_lock")
+)
+
+// Commands of the gateway itself.
+var (
+	// CreateRoot goes to the root's shard, and does nothing if the root exists.
+	CreateRoot = statemachine.NewCommand[RootSettings, wire.Empty](410, "namespace.create_root")
+	// AcquireLease makes the shard the home of a new lease.
+	AcquireLease = statemachine.NewCommand[LeaseRecord, LeaseRecord](411, "namespace.acquire_lease")
+	// ExpireLease goes to the lease's home. It fences the epoch on every shard and then frees its locks.
+	ExpireLease = statemachine.NewCommand[protocol.LeaseRequest, wire.Empty](412, "namespace.expire_lease")
+	// Reclaim advances the generation of forwarding records and deletes a batch of old ones.
+	Reclaim = statemachine.NewCommand[Reclamation, Reclamation](413, "namespace.reclaim")
+)
+
+// Queries.
+var (
+	// Lookup finds a name, or fails with status.NotFound or status.Unlisted.
+	Lookup = statemachine.NewQuery[FileQuery, Result](420, "namespace.lookup")
+	// GetFile finds an inode; StepRetry gives its next location.
+	GetFile = statemachine.NewQuery[FileQuery, Result](421, "namespace.get_file")
+	// ReadDirectory fails with status.Unlisted until the directory is listed.
+	ReadDirectory = statemachine.NewQuery[DirectoryQuery, protocol.ReadDirectoryReply](422, "namespace.read_directory")
+	// GetDirectory returns the record of Request.Directory.
+	GetDirectory = statemachine.NewQuery[DirectoryQuery, Directory](423, "namespace.get_directory")
+	// AwaitResult waits until a mutation has left StepInProgress.
+	AwaitResult = statemachine.NewQuery[model.RequestID, Result](424, "namespace.await_result")
+	// AwaitLock waits until a queued lock request has left the queue.
+	AwaitLock = statemachine.NewQuery[LockCommand, Result](425, "namespace.await_lock")
+	// TestLock returns a conflicting lock in Result.Lock.
+	TestLock = statemachine.NewQuery[LockCommand, Result](426, "namespace.test_lock")
+	// ListLeases returns the live leases whose home is the shard.
+	ListLeases = statemachine.NewQuery[wire.Empty, LeaseList](427, "namespace.list_leases")
+	// ListLocks returns the shard's held and awaited locks.
+	ListLocks = statemachine.NewQuery[wire.Empty, LockList](428, "namespace.list_locks")
+	// ListConflicts returns a page of the shard's conflict copies after a location.
+	ListConflicts = statemachine.NewQuery[model.Location, ConflictList](429, "namespace.list_conflicts")
+	// GetEntry returns the whole record at a location, or fails as Lookup does.
+	GetEntry = statemachine.NewQuery[model.Location, Entry](430, "namespace.get_entry")
+)
+
+var (
+	leaseRegistered = statemachine.NewMessage[LeaseRecord](440, "namespace.lease_registered")
+	leaseFenced     = statemachine.NewMessage[protocol.LeaseRequest](441, "namespace.lease_fenced")
+	fenceConfirmed  = statemachine.NewMessage[protocol.LeaseRequest](442, "namespace.fence_confirmed")
+	leaseReleased   = statemachine.NewMessage[protocol.LeaseRequest](443, "namespace.lease_released")
+
+	directoryCreated = statemachine.NewMessage[Directory](450, "namespace.directory_created")
+	directoryTouched = statemachine.NewMessage[Touch](451, "namespace.directory_touched")
+	removalRequested = statemachine.NewMessage[Removal](452, "namespace.removal_requested")
+	removalDecided   = statemachine.NewMessage[Removal](453, "namespace.removal_decided")
+
+	moveQueued        = statemachine.NewMessage[Move](460, "namespace.move_queued")
+	ancestorChecked   = statemachine.NewMessage[Move](461, "namespace.ancestor_checked")
+	moveArrived       = statemachine.NewMessage[Move](462, "namespace.move_arrived")
+	directoryRelinked = statemachine.NewMessage[Move](463, "namespace.directory_relinked")
+	moveDecided       = statemachine.NewMessage[MoveDecision](464, "namespace.move_decided")
+	moveDequeued      = statemachine.NewMessage[wire.Empty](465, "namespace.move_dequeued")
+)
+
+// Register adds the namespace's operations to registry.
+func Register(registry *statemachine.Registry) {
+	Create.Handle(registry, applyOnce(createEntry))
+	Save.Handle(registry, applyOnce(saveFile))
+	SetAttributes.Handle(registry, applyOnce(setAttributes))
+	Remove.Handle(registry, applyOnce(removeName))
+	Rename.Handle(registry, applyOnce(beginRename))
+	SetLock.Handle(registry, applyOnce(setLock))
+
+	CreateRoot.Handle(registry, createRoot)
+	AcquireLease.Handle(registry, acquireLease)
+	ExpireLease.Handle(registry, expireLease)
+	Reclaim.Handle(registry, reclaimForwards)
+
+	Lookup.Handle(registry, lookupName)
+	GetFile.Handle(registry, getFile)
+	ReadDirectory.Handle(registry, readDirectory)
+	GetDirectory.Handle(registry, describeDirectory)
+	AwaitResult.Handle(registry, awaitResult)
+	AwaitLock.Handle(registry, awaitLock)
+	TestLock.Handle(registry, testLock)
+	ListLeases.Handle(registry, listLeases)
+	ListLocks.Handle(registry, listLocks)
+	ListConflicts.Handle(registry, listConflicts)
+	GetEntry.Handle(registry, describeEntry)
+
+	leaseRegistered.Handle(registry, registerLease)
+	leaseFenced.Handle(registry, fenceLease)
+	fenceConfirmed.Handle(registry, confirmFence)
+	leaseReleased.Handle(registry, releaseLease)
+
+	directoryCreated.Handle(registry, installDirectory)
+	directoryTouched.Handle(registry, applyTouch)
+	removalRequested.Handle(registry, decideRemoval)
+	removalDecided.Handle(registry, finishRemoval)
+
+	moveQueued.Handle(registry, enqueueMove)
+	ancestorChecked.Handle(registry, checkAncestor)
+	moveArrived.Handle(registry, receiveMove)
+	directoryRelinked.Handle(registry, relinkDirectory)
+	moveDecided.Handle(registry, finishRename)
+	moveDequeued.Handle(registry, dequeueMove)
+
+	registerSync(registry)
+}

@@ -1,0 +1,102 @@
+package namespace
+
+import (
+	"strings"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+func newContentResult(entry *Entry) *Result {
+	result := newResult(protocol.OutcomeApplied, entry)
+	result.Reply.Snapshot.Extents, result.Reply.HasExtents = entry.Extents, true
+	result.Reply.ExtendedAttributes = entry.ExtendedAttributes
+	if provisional := entry.Provisional; provisional != nil && provisional.Size != entry.Stat.Size {
+		result.TruncationTime = provisional.Time
+	}
+	return result
+}
+
+// findReadableEntry answers the common read with one lookup. It also admits the directories on the
+// path to origin.Prefix, which the prefix check would refuse.
+func findReadableEntry(reader kv.Reader, origin *Origin, location model.Location) *Entry {
+	entry := getEntry(reader, location)
+	if entry == nil || entry.State != EntryLive {
+		return nil
+	}
+	if origin.Prefix == "" || entry.Stat.Inode == model.RootDirectory ||
+		entry.isDirectory() && strings.HasPrefix(origin.Prefix, getParent(reader, entry).GetKey(location.Name, model.KindDirectory)) {
+		return entry
+	}
+	return nil
+}
+
+func lookupName(view *statemachine.View, query *FileQuery) (*Result, error) {
+	entry := findReadableEntry(view, &query.Origin, query.File.Location)
+	if entry == nil {
+		var err error
+		if _, entry, err = findExistingName(view, &query.Origin, query.File.Location); err != nil {
+			return nil, err
+		}
+	}
+	if entry.NeedsMetadata && !query.Origin.NamesChecked {
+		return nil, errUnlisted
+	}
+	return newContentResult(entry), nil
+}
+
+func getFile(view *statemachine.View, query *FileQuery) (*Result, error) {
+	if entry := findReadableEntry(view, &query.Origin, query.File.Location); entry != nil && entry.Stat.Inode == query.File.Inode {
+		return newContentResult(entry), nil
+	}
+	file, err := resolveFile(view, &query.Origin, query.File)
+	if redirect := file.getRedirect(); err != nil || redirect != nil {
+		return redirect, err
+	}
+	if file.entry == nil && file.forward.RemovalReason == RemovalUnlinked {
+		return nil, &status.Error{Code: status.NotFound, Message: "the file was unlinked", Detail: protocol.DetailUnlinked}
+	}
+	if file.entry == nil {
+		return nil, errNotFound
+	}
+	return newContentResult(file.entry), nil
+}
+
+func describeEntry(view *statemachine.View, location *model.Location) (*Entry, error) {
+	_, entry, err := findExistingName(view, &Origin{}, *location)
+	return entry, err
+}
+
+func describeDirectory(view *statemachine.View, query *DirectoryQuery) (*Directory, error) {
+	return openDirectory(view, &query.Origin, query.Request.Directory)
+}
+
+// readDirectory ends a page before a busy entry, so that a stream of renames cannot starve a listing.
+func readDirectory(view *statemachine.View, query *DirectoryQuery) (*protocol.ReadDirectoryReply, error) {
+	directory, err := describeDirectory(view, query)
+	if err != nil {
+		return nil, err
+	}
+	if !directory.Listed {
+		return nil, errUnlisted
+	}
+	reply := &protocol.ReadDirectoryReply{}
+	scanEntries(view, directory.ID, query.Request.After, func(location model.Location, value []byte) bool {
+		header := kv.DecodeRecord[EntryHeader](value)
+		switch {
+		case header.State == EntryBusy && len(reply.Entries) == 0:
+			err = newBusyError(header.Stat.Inode)
+		case header.State == EntryBusy || len(reply.Entries) == int(query.Request.Limit):
+			reply.More = true
+		case header.State == EntryLive && header.NeedsMetadata && !query.Origin.NamesChecked:
+			err = errUnlisted
+		case header.State == EntryLive:
+			reply.Entries = append(reply.Entries, protocol.DirectoryEntry{Name: location.Name, Stat: header.Stat})
+		}
+		return err == nil && !reply.More
+	})
+	return reply, err
+}

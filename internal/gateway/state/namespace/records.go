@@ -1,0 +1,165 @@
+package namespace
+
+import (
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple EntryHeader Entry Stamp WrittenRange Provisional Conflict Displacement Directory Forward LeaseRecord LockSet
+//msgp:replace statemachine.ShardID with:uint32
+
+// EntryState says whether an entry can be used.
+type EntryState uint8
+
+// The entry states.
+const (
+	EntryLive EntryState = iota
+	// EntryBusy marks the subject of an unfinished rename or rmdir. Nothing else may change it.
+	EntryBusy
+	// EntryHidden keeps a locked inode with its name after the object was deleted.
+	EntryHidden
+)
+
+// EntryHeader decodes the first fields of an Entry.
+type EntryHeader struct {
+	Stat          model.Stat
+	State         EntryState
+	NeedsMetadata bool
+}
+
+// Entry is a name and its inode.
+type Entry struct {
+	Stat  model.Stat
+	State EntryState
+	// NeedsMetadata marks an entry from a listing, whose kind and attributes are still defaults.
+	NeedsMetadata bool
+	// Invariant: the entry holds one reference to each distinct chunk; setExtents keeps it so.
+	Extents model.Extents
+	// Change counts the file-side changes of content and attributes, which need an export.
+	Change uint64
+	// Unsaved marks a created file before its first save. It is not exported.
+	Unsaved            bool
+	Provisional        *Provisional
+	Conflict           *Conflict
+	ExtendedAttributes []model.ExtendedAttribute
+	// Invariant: Written lists every byte range that changed after revision MergeFloor, oldest first.
+	MergeFloor model.Revision
+	Written    []WrittenRange
+	// Creator is the lease that created the file. A rename or an import clears it.
+	Creator     model.LeaseEpoch
+	Created     *Stamp
+	Imported    *Stamp
+	RenameCount uint64
+	Sync        EntrySync
+	Displaced   *Displacement
+
+	location             model.Location
+	isIndexedConflict    bool
+	isIndexedProvisional bool
+}
+
+// Stamp orders two commands: exactly on one shard, and by age across shards.
+type Stamp struct {
+	Shard statemachine.ShardID
+	Index uint64
+	Time  int64
+	// Generation is that of the forwarding records. Only Entry.Created has it.
+	Generation uint64
+	Term       uint64
+	Uptime     int64
+}
+
+// WrittenRange is a range that a lock holder's save changed.
+type WrittenRange struct {
+	Start    uint64
+	End      uint64
+	Revision model.Revision
+}
+
+// Provisional says what happens to an entry if the lease Epoch ends before its content changes:
+// with Publish it is cut to Retained bytes and extended to Size, and otherwise it is removed.
+type Provisional struct {
+	Epoch    model.LeaseEpoch
+	Publish  bool
+	Retained uint64
+	Size     uint64
+	// Time is when the descriptor was closed, in Unix nanoseconds.
+	Time int64
+}
+
+// Conflict records why a conflict copy exists.
+type Conflict struct {
+	OriginalPath string
+	Host         string
+	Cause        string
+	Time         int64
+}
+
+// Displacement says that an import moved Revision of an inode to the conflict copy Copy.
+type Displacement struct {
+	Revision model.Revision
+	Copy     model.FileRef
+}
+
+// Directory is the record that a directory has on its home shard, beside its entries.
+type Directory struct {
+	ID model.InodeID
+	// Location is where the directory's own entry is.
+	Location model.Location
+	// Prefix is the key prefix that the directory was last walked under.
+	Prefix string
+	// Listed means that every key under Prefix is imported, so that an absent name does not exist.
+	Listed bool
+	// KeyLimit is the longest key, in bytes, below the prefix that the gateway serves.
+	KeyLimit int
+	// TouchTime is the last modification time that was sent to the directory's entry.
+	TouchTime int64
+	// SuffixBound bounds the length of any descendant's key after Prefix. It lags by the delivery
+	// of a lazy message per level, and never shrinks.
+	SuffixBound int
+	// RenameCount is that of the entry at Location.
+	RenameCount uint64
+	Sync        DirectorySync
+}
+
+// RemovalReason says why an inode is no longer at a location.
+type RemovalReason uint8
+
+// The removal reasons. An inode without a forwarding record counts as RemovalDeleted, which loses no save.
+const (
+	RemovalDeleted  RemovalReason = iota // by an object client
+	RemovalUnlinked                      // by a file program
+	RemovalRenamed
+)
+
+// Forward tells open handles where an inode went.
+type Forward struct {
+	RemovalReason RemovalReason
+	// Location and RenameCount are those after a rename.
+	Location    model.Location
+	RenameCount uint64
+	// Displaced is that of a deleted entry.
+	Displaced *Displacement
+}
+
+// LeaseRecord is a host lease as each shard knows it.
+type LeaseRecord struct {
+	Epoch    model.LeaseEpoch
+	Host     string
+	Duration time.Duration
+	Fenced   bool
+	// ConfirmedShards counts, on the lease's home, the shards that have fenced it.
+	ConfirmedShards int
+}
+
+// LockSet holds the locks of one inode, on the shard of its entry.
+type LockSet struct {
+	File model.FileRef
+	// Invariant: no two of Held conflict, and the ranges of one owner do not overlap.
+	Held []model.Lock
+	// Waiters is a waiterQueue.
+	Waiters []byte `msg:",zerocopy"`
+}

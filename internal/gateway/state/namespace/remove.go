@@ -1,0 +1,87 @@
+package namespace
+
+import (
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+)
+
+func removeName(txn *statemachine.Txn, command *RemoveCommand) (*Result, error) {
+	request := &command.Request
+	directory, entry, err := findExistingName(txn, &command.Origin, request.Location)
+	switch {
+	case err != nil:
+		return nil, err
+	case entry.isDirectory() && !request.IsDirectory:
+		return nil, errIsDirectory
+	case !entry.isDirectory() && request.IsDirectory:
+		return nil, errNotDirectory
+	case !entry.isDirectory():
+		unlinkEntry(txn, directory, entry)
+		touchDirectory(txn, directory, entry)
+		return newResult(protocol.OutcomeApplied, entry), nil
+	}
+	if result := requirePreparation(&command.Origin, entry); result != nil {
+		return result, nil
+	}
+	beginRemoval(txn, entry, &Removal{ID: request.ID})
+	return &Result{Step: StepInProgress}, nil
+}
+
+func beginRemoval(txn *statemachine.Txn, entry *Entry, removal *Removal) {
+	entry.State = EntryBusy
+	putEntry(txn, entry)
+	removal.Directory = entry.getRef()
+	removalRequested.Send(txn, entry.Stat.Inode.Home(), removal)
+}
+
+// decideRemoval runs on the directory's home.
+func decideRemoval(txn *statemachine.Txn, removal *Removal) {
+	id := removal.Directory.Inode
+	directory, err := getDirectory(txn, id)
+	removal.Removed = err == nil && directory.Listed && (!removal.IsPrune || getMarker(txn, id) == nil)
+	var hidden []*Entry
+	scanEntries(txn, id, "", func(location model.Location, value []byte) bool {
+		entry := decodeEntry(location, value)
+		hidden = append(hidden, entry)
+		removal.Removed = removal.Removed && !entry.isVisible()
+		return removal.Removed
+	})
+	if removal.Removed {
+		for _, entry := range hidden {
+			deleteEntry(txn, entry)
+			putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalDeleted})
+		}
+		onDirectoryRemoved(txn, directory)
+		txn.Delete(kv.MakeKey(tableDirectory, uint64(id)))
+	}
+	removalDecided.Send(txn, removal.Directory.Location.Directory.Home(), removal)
+}
+
+// finishRemoval runs on the shard of the directory's entry.
+func finishRemoval(txn *statemachine.Txn, removal *Removal) {
+	entry := getEntry(txn, removal.Directory.Location)
+	parent := getParent(txn, entry)
+	txn.Raise(statemachine.Signal(entry.Stat.Inode))
+	result := newFailure(errNotEmpty)
+	if removal.Removed {
+		txn.Emit(DirectoryChanged{entry.Stat.Inode})
+		unlinkEntry(txn, parent, entry)
+		touchDirectory(txn, parent, entry)
+		result = newResult(protocol.OutcomeApplied, entry)
+	} else {
+		restoreEntry(txn, parent, entry)
+	}
+	switch {
+	case removal.IsPrune && removal.Removed:
+		onDirectoryPruned(txn, parent, entry.Stat.Inode)
+	case removal.IsPrune:
+	case removal.Move == nil:
+		finishRequest(txn, removal.ID, result)
+	case removal.Removed:
+		installMove(txn, parent, removal.Move)
+	default:
+		decideMove(txn, removal.Move, result)
+	}
+}

@@ -1,0 +1,183 @@
+package namespace
+
+import (
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+// A rename takes these steps, all within one command if they fall on one shard:
+//
+//  1. beginRename, on the source shard, marks the entry busy and sends a copy of it.
+//  2. If a directory changes its parent, the root's shard queues the rename and the target's
+//     ancestors are checked for a cycle (rename_cycle.go).
+//  3. receiveMove, on the target shard, installs the copy. The rename takes effect here.
+//  4. relinkDirectory, on a directory's home, records its new location.
+//  5. finishRename, on the source shard, deletes or restores the busy entry.
+
+// temporaryFileAge is the least time after its last change for which a created file counts as temporary.
+const temporaryFileAge = 5 * time.Minute
+
+func beginRename(txn *statemachine.Txn, command *RenameCommand) (*Result, error) {
+	request := &command.Request
+	_, entry, err := findExistingName(txn, &command.Origin, request.Source)
+	switch {
+	case err != nil:
+		return nil, err
+	case request.Source == request.Target && request.NoReplace:
+		return nil, errExists
+	case request.Source == request.Target:
+		return newResult(protocol.OutcomeApplied, entry), nil
+	}
+	if result := requirePreparation(&command.Origin, entry); result != nil {
+		return result, nil
+	}
+	move := &Move{Command: *command, Entry: *entry, Locks: getLocks(txn, entry.Stat.Inode), Ancestor: request.Target.Directory, Departure: makeStamp(txn)}
+	if entry.Created != nil && hasAged(txn, entry) {
+		move.Entry.Creator = 0
+	}
+	entry.State = EntryBusy
+	putEntry(txn, entry)
+	if move.changesAncestry() {
+		moveQueued.Send(txn, model.RootDirectory.Home(), move)
+	} else {
+		moveArrived.Send(txn, request.Target.Directory.Home(), move)
+	}
+	return &Result{Step: StepInProgress}, nil
+}
+
+// hasAged reports whether a created file is too old to be a temporary file. Generations advance on
+// the monotonic clock, so a jump of the wall clock alone cannot age a file.
+func hasAged(txn *statemachine.Txn, entry *Entry) bool {
+	return time.Duration(txn.Time-entry.Stat.ChangeTime) >= temporaryFileAge && GetGeneration(txn) >= entry.Created.Generation+2
+}
+
+func receiveMove(txn *statemachine.Txn, move *Move) {
+	directory, target, err := checkMoveTarget(txn, move)
+	switch {
+	case err != nil:
+		decideMove(txn, move, newFailure(err))
+	case target == nil:
+		installMove(txn, directory, move)
+	case !target.isVisible():
+		putForward(txn, target.Stat.Inode, &Forward{RemovalReason: RemovalDeleted})
+		installMove(txn, directory, move)
+	case target.isDirectory():
+		beginRemoval(txn, target, &Removal{Move: move})
+	case losesToImport(move, target, makeStamp(txn)):
+		move.Command.Request.Target = chooseConflictLocation(txn, directory, target.location.Name, move.Entry.Stat.Inode, move.Command.Origin.Host)
+		installConflictingMove(txn, directory, move, target.location.Name)
+	default:
+		onEntryReplaced(target, &move.Entry)
+		unlinkEntry(txn, directory, target)
+		installMove(txn, directory, move)
+	}
+}
+
+func checkMoveTarget(txn *statemachine.Txn, move *Move) (*Directory, *Entry, error) {
+	origin, request := &move.Command.Origin, &move.Command.Request
+	// The lease can have ended, and its locks have new holders, since the source shard checked it.
+	if err := CheckLease(txn, request.ID.Epoch, origin.Host); err != nil {
+		return nil, nil, err
+	}
+	directory, target, err := findName(txn, origin, request.Target)
+	switch {
+	case err != nil:
+	case !target.isVisible():
+		err = directory.checkNewName(request.Target.Name, move.Entry.Stat.Kind)
+	case request.NoReplace:
+		err = errExists
+	case target.isDirectory() && !move.Entry.isDirectory():
+		err = errIsDirectory
+	case !target.isDirectory() && move.Entry.isDirectory():
+		err = errNotDirectory
+	}
+	return directory, target, err
+}
+
+// losesToImport reports whether move would replace an object that was imported after the creation
+// of the temporary file that it renames.
+func losesToImport(move *Move, target *Entry, arrival *Stamp) bool {
+	source := &move.Entry
+	holdsImport := target.Imported != nil && target.Stat.Revision == target.Stat.ImportRevision
+	return source.Creator != 0 && holdsImport &&
+		!isImportOlder(target.Imported, source.Created, move.Departure, arrival)
+}
+
+func installMove(txn *statemachine.Txn, directory *Directory, move *Move) {
+	move.Entry.Conflict = nil // renaming a conflict copy resolves it
+	entry := storeMovedEntry(txn, directory, move)
+	if entry.isDirectory() {
+		directoryRelinked.Send(txn, entry.Stat.Inode.Home(), move)
+		return
+	}
+	decideMove(txn, move, newResult(protocol.OutcomeApplied, entry))
+}
+
+func installConflictingMove(txn *statemachine.Txn, directory *Directory, move *Move, originalName string) {
+	move.Entry.Conflict = newConflict(txn, directory, originalName, move.Command.Origin.Host, CauseObjectWrite)
+	entry := storeMovedEntry(txn, directory, move)
+	txn.Emit(describeConflict(directory, entry))
+	decideMove(txn, move, newResult(protocol.OutcomeConflict, entry))
+}
+
+func storeMovedEntry(txn *statemachine.Txn, directory *Directory, move *Move) *Entry {
+	entry := &move.Entry
+	entry.location, entry.isIndexedConflict, entry.isIndexedProvisional = move.Command.Request.Target, false, false
+	entry.Creator, entry.Created, entry.Imported = 0, nil, nil
+	entry.RenameCount++
+	entry.Stat.ChangeTime = txn.Time
+	onEntryArrived(txn, directory, entry, move.Command.Origin.Host)
+	putEntry(txn, entry)
+	touchDirectory(txn, directory, entry)
+	if move.Locks != nil {
+		move.Locks.File = entry.getRef()
+		dropReleasedLocks(txn, move.Locks)
+		commitLocks(txn, move.Locks)
+	}
+	settled := *entry
+	settleProvisional(txn, &settled)
+	return entry
+}
+
+func relinkDirectory(txn *statemachine.Txn, move *Move) {
+	entry := &move.Entry
+	entry.location = move.Command.Request.Target
+	// The gateway read the record while it prepared the rename, so only a later rmdir can fail this.
+	if directory, err := getDirectory(txn, entry.Stat.Inode); err == nil && entry.RenameCount > directory.RenameCount {
+		directory.Location, directory.RenameCount = entry.location, entry.RenameCount
+		putDirectory(txn, directory)
+		sendTouch(txn, directory, 0)
+	}
+	decideMove(txn, move, newResult(protocol.OutcomeApplied, entry))
+}
+
+func decideMove(txn *statemachine.Txn, move *Move, result *Result) {
+	request := &move.Command.Request
+	moveDecided.Send(txn, request.Source.Directory.Home(), &MoveDecision{ID: request.ID, Source: request.Source, Result: *result})
+	if move.changesAncestry() {
+		moveDequeued.Send(txn, model.RootDirectory.Home(), &wire.Empty{})
+	}
+}
+
+func finishRename(txn *statemachine.Txn, decision *MoveDecision) {
+	entry := getEntry(txn, decision.Source)
+	directory := getParent(txn, entry)
+	if decision.Result.Code == status.OK {
+		onEntryLeft(txn, directory, entry)
+		deleteEntry(txn, entry)
+		forwardRename(txn, entry, decision.Result.Reply.Location)
+		touchDirectory(txn, directory, entry)
+		if locks := getLocks(txn, entry.Stat.Inode); locks != nil && locks.File.Location == decision.Source {
+			txn.Delete(makeLocksKey(entry.Stat.Inode))
+		}
+	} else {
+		restoreEntry(txn, directory, entry)
+	}
+	txn.Raise(statemachine.Signal(entry.Stat.Inode))
+	finishRequest(txn, decision.ID, &decision.Result)
+}

@@ -1,0 +1,147 @@
+package namespace
+
+import (
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+// Mutation is a command that a host requested.
+type Mutation interface {
+	// GetHeader returns the origin, the request id and the location that selects the shard.
+	GetHeader() (*Origin, model.RequestID, *model.Location)
+}
+
+func (c *CreateCommand) GetHeader() (*Origin, model.RequestID, *model.Location) {
+	return &c.Origin, c.Request.ID, &c.Request.Location
+}
+
+func (c *SaveCommand) GetHeader() (*Origin, model.RequestID, *model.Location) {
+	return &c.Origin, c.Request.ID, &c.Request.File.Location
+}
+
+func (c *SetAttributesCommand) GetHeader() (*Origin, model.RequestID, *model.Location) {
+	return &c.Origin, c.Request.ID, &c.Request.File.Location
+}
+
+func (c *RemoveCommand) GetHeader() (*Origin, model.RequestID, *model.Location) {
+	return &c.Origin, c.Request.ID, &c.Request.Location
+}
+
+func (c *RenameCommand) GetHeader() (*Origin, model.RequestID, *model.Location) {
+	return &c.Origin, c.Request.ID, &c.Request.Source
+}
+
+func (c *LockCommand) GetHeader() (*Origin, model.RequestID, *model.Location) {
+	return &c.Origin, c.Request.ID, &c.Request.File.Location
+}
+
+// applyOnce adds the lease check and the deduplication of retries to a mutation. Failures are
+// remembered too, so that a delayed duplicate cannot succeed after the host was told of a failure.
+func applyOnce[M Mutation](apply func(*statemachine.Txn, M) (*Result, error)) func(*statemachine.Txn, M) (*Result, error) {
+	return func(txn *statemachine.Txn, command M) (*Result, error) {
+		origin, id, _ := command.GetHeader()
+		if err := CheckLease(txn, id.Epoch, origin.Host); err != nil {
+			return nil, err
+		}
+		if stored := getResult(txn, id); stored != nil && stored.Sequence >= id.Sequence {
+			if stored.Sequence > id.Sequence {
+				return nil, newSupersededError(id)
+			}
+			if stored.Step != StepRetry || origin.Attempt < stored.NextAttempt {
+				return stored, nil
+			}
+		}
+		result, err := apply(txn, command)
+		switch {
+		case isTransient(err):
+			return nil, err
+		case err != nil:
+			result = newFailure(err)
+		case result.Step == StepPrepare:
+			return result, nil
+		}
+		result.Sequence, result.NextAttempt = id.Sequence, origin.Attempt+1
+		kv.SetRecord(txn, makeSlotKey(id), result)
+		return result, nil
+	}
+}
+
+// finishRequest replaces the StepInProgress result of id, unless the lease or the slot has moved on.
+func finishRequest(txn *statemachine.Txn, id model.RequestID, result *Result) {
+	if stored := getResult(txn, id); stored != nil && stored.Sequence == id.Sequence {
+		result.Sequence, result.NextAttempt = stored.Sequence, stored.NextAttempt
+		kv.SetRecord(txn, makeSlotKey(id), result)
+	}
+	txn.Raise(makeSlotSignal(id))
+}
+
+func awaitResult(view *statemachine.View, id *model.RequestID) (*Result, error) {
+	stored := getResult(view, *id)
+	switch {
+	case stored == nil:
+		return nil, newFencedError(id.Epoch)
+	case stored.Sequence != id.Sequence:
+		return nil, newSupersededError(*id)
+	case stored.Step == StepInProgress:
+		return nil, statemachine.NewPending(makeSlotSignal(*id), "the request waits for another shard")
+	}
+	return stored, nil
+}
+
+func getResult(reader kv.Reader, id model.RequestID) *Result {
+	return kv.GetRecord[Result](reader, makeSlotKey(id))
+}
+
+func makeSlotKey(id model.RequestID) []byte {
+	return kv.MakeKey(tableSlot, uint64(id.Epoch), uint64(id.Slot))
+}
+
+func makeSlotSignal(id model.RequestID) statemachine.Signal {
+	return ^statemachine.Signal(uint64(id.Epoch)*model.SlotCount + uint64(id.Slot))
+}
+
+func newSupersededError(id model.RequestID) error {
+	return status.Errorf(status.InvalidArgument, "slot %d has a request after sequence %d", id.Slot, id.Sequence)
+}
+
+func isTransient(err error) bool {
+	code := status.GetCode(err)
+	return code == status.Pending || code == status.Unlisted
+}
+
+func newFailure(err error) *Result {
+	result := &Result{Code: status.GetCode(err), Message: err.Error()}
+	if isTransient(err) {
+		result.Step = StepRetry
+	}
+	return result
+}
+
+func newResult(outcome protocol.Outcome, entry *Entry) *Result {
+	result := &Result{Reply: protocol.FileReply{Outcome: outcome}}
+	if entry != nil {
+		result.Reply.Location, result.Reply.Snapshot.Stat = entry.location, entry.Stat
+	}
+	return result
+}
+
+// requirePreparation returns the StepPrepare result if entry is a directory that still needs it.
+func requirePreparation(origin *Origin, entry *Entry) *Result {
+	if !entry.isDirectory() || origin.PreparedDirectory == entry.Stat.Inode {
+		return nil
+	}
+	result := newResult(protocol.OutcomeApplied, entry)
+	result.Step = StepPrepare
+	return result
+}
+
+// GetError returns the error that r holds, or nil.
+func (r *Result) GetError() error {
+	if r.Code == status.OK {
+		return nil
+	}
+	return &status.Error{Code: r.Code, Message: r.Message}
+}

@@ -1,0 +1,79 @@
+package namespace
+
+import (
+	"cmp"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+)
+
+// onEntryChanged runs before a file-side change is stored: a save, new attributes, a new symlink,
+// directory or conflict copy. entry.Change has been incremented. entry can be the root's.
+func onEntryChanged(txn *statemachine.Txn, directory *Directory, entry *Entry, host string) {
+	entry.Sync.Host = host
+	switch {
+	case entry.Stat.Kind == model.KindFile && entry.Stat.Size == 0 && entry.Sync.Source == nil && entry.location.Name != "":
+		key := directory.GetKey(entry.location.Name, model.KindFile)
+		keytable.SendNotices(txn, keytable.Notice{Key: key, Directory: directory.ID, IsPlaceholder: true})
+	case !entry.isDirectory():
+		markEntry(txn, directory, entry.location.Name)
+	case entry.Stat.Inode != model.RootDirectory:
+		sendMarkerChange(txn, entry)
+	}
+}
+
+// onEntryArrived runs on the target shard of a rename, before the entry is stored.
+func onEntryArrived(txn *statemachine.Txn, directory *Directory, entry *Entry, host string) {
+	entry.Sync.Host = host
+	if entry.isDirectory() {
+		prefixUpdated.Send(txn, entry.Stat.Inode.Home(), makePrefixUpdate(directory, entry))
+	} else if !entry.Unsaved {
+		markEntry(txn, directory, entry.location.Name)
+	}
+}
+
+// onEntryReplaced runs before a rename of successor unlinks the file target.
+func onEntryReplaced(target, successor *Entry) {
+	if successor.Creator != 0 && successor.Stat.Kind == target.Stat.Kind {
+		successor.Sync.Replaced = cmp.Or(target.Sync.Replaced, target.Sync.Source)
+	}
+}
+
+// onEntryLeft runs on the source shard of a rename that succeeded, before the old entry is deleted.
+// The old key stays until the inode releases it, after its export under the new one.
+func onEntryLeft(txn *statemachine.Txn, directory *Directory, entry *Entry) {
+	queueEmptyCheck(txn, directory.ID, fileSide)
+	if entry.isDirectory() {
+		if !directory.Listed {
+			recordVacatedName(txn, directory, entry.location)
+		}
+		nameVacated.Send(txn, txn.Shard, new(entry.location))
+	}
+}
+
+// onEntryRestored runs when an entry stops being busy because its rename or rmdir failed.
+func onEntryRestored(txn *statemachine.Txn, directory *Directory, entry *Entry) {
+	if entry.isDirectory() {
+		return
+	}
+	markEntry(txn, directory, entry.location.Name)
+	if component := keymap.DecodeName(entry.location.Name); keymap.IsAlias(entry.location.Name) && component != "" {
+		nameVacated.Send(txn, txn.Shard, &model.Location{Directory: directory.ID, Name: keymap.EncodeName(component)})
+	}
+}
+
+// onEntryUnlinked runs before the file side destroys an inode: unlink, rmdir or a rename over it.
+func onEntryUnlinked(txn *statemachine.Txn, directory *Directory, entry *Entry) {
+	releaseSource(txn, entry)
+	onEntryLeft(txn, directory, entry)
+}
+
+// onDirectoryRemoved runs on the home of an empty directory, before its record is deleted.
+func onDirectoryRemoved(txn *statemachine.Txn, directory *Directory) {
+	if marker := getMarker(txn, directory.ID); marker != nil {
+		releaseSource(txn, marker)
+		deleteEntry(txn, marker)
+	}
+}

@@ -1,0 +1,159 @@
+package namespace
+
+import (
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+)
+
+// bucketHost is the host of a conflict copy whose content an object client wrote.
+const bucketHost = "bucket"
+
+// maxClockSkew is the difference between two clocks beyond which S3 rejects a signature.
+const maxClockSkew = 15 * time.Minute
+
+// ApplyImport makes the entry at the path of a key reflect a version. It refuses the import if the
+// directory has moved or the entry is busy.
+func (keyTablePeer) ApplyImport(txn *statemachine.Txn, request *keytable.Import) bool {
+	prefix, component := keymap.SplitKey(request.Key)
+	directory, err := getPrefixDirectory(txn, request.Directory, prefix)
+	if err != nil {
+		return false
+	}
+	location, entry := findComponentEntry(txn, directory.ID, component)
+	return importVersion(txn, directory, location, entry, request)
+}
+
+func importVersion(txn *statemachine.Txn, directory *Directory, location model.Location, entry *Entry, request *keytable.Import) bool {
+	if entry != nil && entry.State == EntryBusy {
+		return false
+	}
+	isMarkerKey := request.Key == directory.Prefix
+	isFile := request.Version.Exists() && (!isMarkerKey || request.Version.Size > 0)
+	if request.Mode.IsRecovery() {
+		if isFile {
+			recoverVersion(txn, directory, location, entry, request)
+		} else if request.Mode == keytable.ImportRestored {
+			changeMarker(txn, &Metadata{File: model.FileRef{Inode: directory.ID}, Attributes: request.Attributes})
+		}
+		return true
+	}
+	if isMarkerKey {
+		importMarker(txn, directory, request, request.Version.Exists() && !isFile)
+	}
+	if entry.isVisible() && !entry.Unsaved {
+		preserveUnexportedContent(txn, directory, entry, request)
+		if !isFile {
+			entry.Sync, entry.NeedsMetadata = EntrySync{}, false
+			dropDeletedEntry(txn, entry)
+			touchDirectory(txn, directory, entry)
+			queueEmptyCheck(txn, directory.ID, objectSide)
+		}
+	}
+	if isFile {
+		entry = replaceContent(txn, directory, location, entry, request)
+		entry.Sync.Change, entry.Sync.Revision = entry.Change, entry.Stat.Revision
+		putEntry(txn, entry)
+	}
+	return true
+}
+
+// preserveUnexportedContent makes a conflict copy of entry unless its content is the version that
+// the import replaces.
+func preserveUnexportedContent(txn *statemachine.Txn, directory *Directory, entry *Entry, request *keytable.Import) {
+	if entry.Sync.RefersTo(request.Key, request.Previous) && entry.Sync.Revision == entry.Stat.Revision {
+		return
+	}
+	cause := CauseObjectWrite
+	if !request.Version.Exists() {
+		cause = CauseObjectDelete
+	}
+	moveToConflictCopy(txn, directory, entry, cause)
+}
+
+// moveToConflictCopy copies the content of entry, and passes its source to the copy. So the copy
+// inherits the object's metadata, and a key that entry was renamed from outlives the copy's export.
+func moveToConflictCopy(txn *statemachine.Txn, directory *Directory, entry *Entry, cause string) {
+	content := &model.Snapshot{Stat: entry.Stat, Extents: entry.Extents}
+	host := entry.Sync.Host
+	if host == "" {
+		host = bucketHost
+	}
+	duplicate := createConflictCopy(txn, directory, entry.location.Name, content, host, cause)
+	duplicate.Sync.Source, duplicate.NeedsMetadata = entry.Sync.Source, entry.NeedsMetadata
+	entry.Sync.Source, entry.Displaced = nil, &Displacement{entry.Stat.Revision, duplicate.getRef()}
+	putEntry(txn, duplicate)
+}
+
+// replaceContent gives entry, or a new entry if that is nil, the imported version. The caller stores it.
+func replaceContent(txn *statemachine.Txn, directory *Directory, location model.Location, entry *Entry, request *keytable.Import) *Entry {
+	if entry != nil && entry.Stat.Kind != request.Kind { // an inode never changes its kind
+		setExtents(txn, entry, nil)
+		deleteEntry(txn, entry)
+		putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalDeleted})
+		entry = nil
+	}
+	wasVisible := entry.isVisible()
+	if entry == nil {
+		entry = newEntry(txn, location, request.Kind, 0, request.Attributes)
+	}
+	object := request.Version.MakeRef(request.Key)
+	entry.AddImportedRevision(txn, object)
+	entry.Change++
+	entry.Stat.Attributes, entry.Sync = request.Attributes, EntrySync{Source: object}
+	isUnchecked := request.Mode == keytable.ImportAnnounced && !directory.Listed && (!wasVisible || entry.NeedsMetadata)
+	entry.NeedsMetadata = request.Mode == keytable.ImportListed || request.Mode == keytable.ImportTrusted || isUnchecked
+	if request.Mode == keytable.ImportListed {
+		propagateTouch(txn, directory, 0, measureSuffix(directory, entry))
+	} else if !wasVisible {
+		touchDirectory(txn, directory, entry)
+	}
+	if !directory.Listed && request.Previous == "" && time.Duration(txn.Time-request.WriteTime) > maxClockSkew {
+		entry.Imported = nil // the discovery of an old object is not a write that a rename can race with
+	}
+	return entry
+}
+
+// recoverVersion stores a shadowed version as a file that needs an export.
+func recoverVersion(txn *statemachine.Txn, directory *Directory, location model.Location, entry *Entry, request *keytable.Import) {
+	if request.Mode == keytable.ImportRestored && !entry.isVisible() {
+		commitChange(txn, directory, replaceContent(txn, directory, location, entry, request), bucketHost)
+		return
+	}
+	shadowed := &Entry{location: location, Stat: model.Stat{Kind: request.Kind, Attributes: request.Attributes}}
+	shadowed.Sync.Source = request.Version.MakeRef(request.Key)
+	shadowed.AddImportedRevision(txn, shadowed.Sync.Source)
+	moveToConflictCopy(txn, directory, shadowed, CauseShadowedVersion)
+}
+
+// relocateEntry moves a file between its name and its alias. Its key does not change.
+func relocateEntry(txn *statemachine.Txn, entry *Entry, name string) {
+	deleteEntry(txn, entry)
+	entry.location.Name = name
+	entry.RenameCount++
+	putEntry(txn, entry)
+	putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalRenamed, Location: entry.location})
+	if locks := getLocks(txn, entry.Stat.Inode); locks != nil {
+		locks.File = entry.getRef()
+		commitLocks(txn, locks)
+	}
+}
+
+// restoreAliasName gives a file its plain name back once no directory has that name.
+func restoreAliasName(txn *statemachine.Txn, location *model.Location) {
+	component := keymap.DecodeName(location.Name)
+	alias := getEntry(txn, model.Location{Directory: location.Directory, Name: keymap.EncodeAlias(component)})
+	if component == "" || alias == nil || alias.State == EntryBusy {
+		return
+	}
+	switch holder := getEntry(txn, *location); {
+	case holder == nil:
+		relocateEntry(txn, alias, location.Name)
+	case !holder.isDirectory() && alias.isVisible(): // a file took the name while the alias was busy
+		moveToConflictCopy(txn, getParent(txn, alias), alias, CauseConcurrentSave)
+		dropDeletedEntry(txn, alias)
+	}
+}

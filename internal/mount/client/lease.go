@@ -1,0 +1,262 @@
+package client
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/mount/process"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/failpoint"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const (
+	renewalsPerLease = 4
+	retryDelay       = 200 * time.Millisecond
+)
+
+var (
+	errFenced       = status.Errorf(status.Fenced, "the host's lease expired while the handle was open")
+	errLockLost     = status.Errorf(status.Fenced, "the process lost a lock and has not closed its handle")
+	errLeaseUnknown = status.Errorf(status.Unavailable, "the host's lease could not be renewed within the timeout")
+	errNoSlot       = status.Errorf(status.Unavailable, "all %d request slots stayed in use until the timeout", model.SlotCount)
+)
+
+// lease is one epoch and its request slots.
+type lease struct {
+	epoch model.LeaseEpoch
+	// trustedUntil is on clock.Now. Invariant: the gateway does not expire the lease before it.
+	trustedUntil atomic.Int64
+	isExpired    atomic.Bool
+	slotTokens   chan struct{}
+
+	mutex sync.Mutex
+	// changed is closed and replaced after a renewal, and once a successor is installed.
+	changed chan struct{}
+	// freeSlots is a stack, so that shards store results for few slots.
+	freeSlots []model.RequestID
+	slotCount uint16
+}
+
+// lostLock is a lock that was held when its lease expired.
+type lostLock struct {
+	lockHolder
+	inode model.InodeID
+}
+
+func (l *lease) isFenced() bool {
+	return l.isExpired.Load() && !failpoint.IsDisabled(failpoint.Fencing)
+}
+
+func (l *lease) isTrusted() bool {
+	return !l.isExpired.Load() && int64(clock.Now()) < l.trustedUntil.Load() || failpoint.IsDisabled(failpoint.Fencing)
+}
+
+func (l *lease) extendTrust(sendTime, duration time.Duration) {
+	l.trustedUntil.Store(int64(sendTime + duration*9/10))
+}
+
+func (l *lease) watchChange() <-chan struct{} {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.changed
+}
+
+func (l *lease) signalChange() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	close(l.changed)
+	l.changed = make(chan struct{})
+}
+
+// takeSlot returns a new request id, whose slot is in use until freeSlot.
+func (l *lease) takeSlot(ctx context.Context) (model.RequestID, error) {
+	select {
+	case l.slotTokens <- struct{}{}:
+	case <-ctx.Done():
+		return model.RequestID{}, errNoSlot
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	id := model.RequestID{Epoch: l.epoch, Slot: l.slotCount}
+	if last := len(l.freeSlots) - 1; last >= 0 {
+		id, l.freeSlots = l.freeSlots[last], l.freeSlots[:last]
+	} else {
+		l.slotCount++
+	}
+	id.Sequence++
+	return id, nil
+}
+
+func (l *lease) freeSlot(id model.RequestID) {
+	l.mutex.Lock()
+	l.freeSlots = append(l.freeSlots, id)
+	l.mutex.Unlock()
+	<-l.slotTokens
+}
+
+// mutate sends request under a new id of held, which it stores in *id.
+func mutate[Request any](ctx context.Context, c *Client, held *lease,
+	method rpc.Method[Request, protocol.FileReply], request *Request, id *model.RequestID,
+) (reply *protocol.FileReply, err error) {
+	if *id, err = held.takeSlot(ctx); err != nil {
+		return nil, err
+	}
+	defer held.freeSlot(*id)
+	reply, err = call(ctx, c, method, request)
+	c.noteFencing(held, err)
+	return reply, err
+}
+
+// noteFencing fences the host if err says that held has expired.
+func (c *Client) noteFencing(held *lease, err error) {
+	if status.Is(err, status.Fenced) && !held.isExpired.Swap(true) {
+		fenceCounter.Inc()
+		slog.Warn("the lease expired: locked and writable handles fail until they are closed", "audit", true, "epoch", held.epoch)
+		c.requestRenewal()
+	}
+}
+
+func (c *Client) requestRenewal() {
+	select {
+	case c.renewalRequest <- struct{}{}:
+	default:
+	}
+}
+
+// awaitTrust waits until held is known to be valid or expired. A lease that merely could not be
+// renewed in time stays usable if the gateway has not expired it, as after an outage of every gateway.
+func (c *Client) awaitTrust(ctx context.Context, held *lease) error {
+	if err := c.awaitLease(ctx, held, func() bool { return held.isTrusted() || held.isFenced() }); err != nil {
+		return err
+	}
+	if held.isFenced() {
+		return errFenced
+	}
+	return nil
+}
+
+func (c *Client) awaitLease(ctx context.Context, held *lease, isSettled func() bool) error {
+	for !isSettled() {
+		changed := held.watchChange()
+		if isSettled() {
+			break
+		}
+		c.requestRenewal()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return errLeaseUnknown
+		}
+	}
+	return nil
+}
+
+// authorizeChange returns the lease under which thread may change something.
+func (c *Client) authorizeChange(ctx context.Context, thread process.Thread) (*lease, error) {
+	current := c.lease.Load()
+	for ; !current.isTrusted(); current = c.lease.Load() {
+		if err := c.awaitLease(ctx, current, func() bool { return current.isTrusted() || c.lease.Load() != current }); err != nil {
+			return nil, err
+		}
+	}
+	c.mutex.Lock()
+	lost := slices.Clone(c.lostLocks)
+	c.mutex.Unlock()
+	if slices.ContainsFunc(lost, func(lock lostLock) bool { return lock.isHeldBy(thread) }) {
+		return nil, errLockLost
+	}
+	return current, nil
+}
+
+// isHeldBy covers the processes that inherited the descriptor, as the command of flock(1) does.
+func (l *lostLock) isHeldBy(thread process.Thread) bool {
+	return thread.IsSameProcess(l.process) ||
+		(thread.IsDescendantOf(l.handle.opener) || thread.IsDescendantOf(l.process)) && thread.HasDescriptor(uint64(l.inode))
+}
+
+func (c *Client) acquireLease(ctx context.Context) (*protocol.Lease, error) {
+	sendTime := clock.Now()
+	request := &protocol.AcquireLeaseRequest{Shard: statemachine.ShardID(1 + rand.IntN(c.router.ShardCount()))}
+	terms, err := call(ctx, c, mountrpc.AcquireLease, request)
+	if err != nil {
+		return nil, err
+	}
+	acquired := &lease{epoch: terms.Epoch, slotTokens: make(chan struct{}, model.SlotCount), changed: make(chan struct{})}
+	acquired.extendTrust(sendTime, terms.Duration)
+	c.lease.Store(acquired)
+	return terms, nil
+}
+
+// keepLease renews the lease, and replaces it after it has expired.
+func (c *Client) keepLease() {
+	interval := c.terms.Duration / renewalsPerLease
+	timer := time.NewTimer(interval)
+	defer timer.Stop()
+	for {
+		select {
+		case <-timer.C:
+		case <-c.renewalRequest:
+		case <-c.ctx.Done():
+			return
+		}
+		for c.renewLease() != nil {
+			if clock.Sleep(c.ctx, retryDelay) != nil {
+				return
+			}
+		}
+		timer.Reset(interval)
+	}
+}
+
+func (c *Client) renewLease() (err error) {
+	ctx, cancel := context.WithTimeout(c.ctx, c.terms.Duration/2)
+	defer cancel()
+	current := c.lease.Load()
+	defer current.signalChange()
+	if !current.isExpired.Load() {
+		sendTime := clock.Now()
+		if _, err = call(ctx, c, mountrpc.RenewLease, &protocol.LeaseRequest{Epoch: current.epoch}); err == nil {
+			current.extendTrust(sendTime, c.terms.Duration)
+		}
+		c.noteFencing(current, err)
+	}
+	if current.isExpired.Load() {
+		c.recordLostLocks() // before any process can obtain the new lease
+		_, err = c.acquireLease(ctx)
+	}
+	return err
+}
+
+func (c *Client) recordLostLocks() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for inode, file := range c.files {
+		file.mutex.Lock()
+		file.holders = slices.DeleteFunc(file.holders, func(holder *lockHolder) bool {
+			if holder.lease.isFenced() && len(holder.ranges) > 0 && !holder.isReleasing {
+				c.lostLocks = append(c.lostLocks, lostLock{*holder, inode})
+				holder.handle.lostLease = holder.lease
+				holder.handle.notifyChange()
+			}
+			return holder.lease.isFenced()
+		})
+		file.mutex.Unlock()
+	}
+}
+
+func (c *Client) forgetLostLocks(isClosed func(lostLock) bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lostLocks = slices.DeleteFunc(c.lostLocks, isClosed)
+}

@@ -1,0 +1,209 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/dirlease"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/mount/process"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const maxSymlinkBytes = 4095
+
+var errNotFound = status.Errorf(status.NotFound, "no such file or directory")
+
+// LookupName returns what a handle would see if it opened location now.
+func (c *Client) LookupName(location model.Location) (model.Stat, error) {
+	stat, _, err := c.LookupContent(location, false)
+	return stat, err
+}
+
+// LookupContent is LookupName that, with needsContent, also returns a file's OpenOptions.Fallback.
+func (c *Client) LookupContent(location model.Location, needsContent bool) (stat model.Stat, content *model.Snapshot, err error) {
+	if cached, _, isTrusted := c.directories.Get(location); isTrusted {
+		return cached, nil, nil
+	}
+	ctx := c.getContext()
+	if err := c.awaitSaves(ctx, location); err != nil {
+		return stat, nil, err
+	}
+	ticket := c.directories.BeginLookup(location)
+	request := &protocol.LookupRequest{Location: location, Lease: ticket.Version, CheckBucket: c.config.Strict, Content: needsContent}
+	reply, err := call(ctx, c, mountrpc.Lookup, request)
+	if err != nil {
+		return stat, nil, err
+	}
+	c.directories.FinishLookup(ticket, &reply.Lease, &reply.Snapshot.Stat)
+	if !reply.Found {
+		return stat, nil, errNotFound
+	}
+	if reply.HasExtents && reply.Snapshot.Stat.Kind != model.KindDirectory {
+		c.recent.addSnapshot(&reply.Snapshot)
+		if needsContent {
+			content = &reply.Snapshot
+		}
+	}
+	return c.observeStat(location, reply.Snapshot.Stat), content, nil
+}
+
+// GetLeasedDirectory returns the cached directory at location and how long it stays valid without
+// a recall. The duration is not positive if there is none.
+func (c *Client) GetLeasedDirectory(location model.Location) (model.Stat, time.Duration) {
+	stat, remaining, _ := c.directories.Get(location)
+	return stat, remaining
+}
+
+// DropDirectory removes a directory that is gone from the cache. An import removes one without a recall.
+func (c *Client) DropDirectory(ref model.FileRef) {
+	c.directories.ApplyRecall(&dirlease.Recall{Shard: ref.Location.Directory.Home(), Directory: ref.Inode})
+}
+
+// GetStat is LookupName for an inode, which it follows through renames.
+func (c *Client) GetStat(ref model.FileRef) (model.Stat, error) {
+	reply, err := call(c.getContext(), c, mountrpc.GetFile, &protocol.GetFileRequest{File: ref})
+	if err != nil {
+		return model.Stat{}, err
+	}
+	return c.observeStat(reply.Location, reply.Snapshot.Stat), nil
+}
+
+// GetExtendedAttributes returns the user.* attributes of an inode.
+func (c *Client) GetExtendedAttributes(ref model.FileRef) ([]model.ExtendedAttribute, error) {
+	reply, err := call(c.getContext(), c, mountrpc.GetFile, &protocol.GetFileRequest{File: ref, ExtendedAttributes: true})
+	if err != nil {
+		return nil, err
+	}
+	return reply.ExtendedAttributes, nil
+}
+
+// ReadDirectory returns one page of a listing.
+func (c *Client) ReadDirectory(request *protocol.ReadDirectoryRequest) (*protocol.ReadDirectoryReply, error) {
+	return call(c.getContext(), c, mountrpc.ReadDirectory, request)
+}
+
+// ReadSymlink returns the target of the symlink that a lookup described with stat.
+func (c *Client) ReadSymlink(ref model.FileRef, stat model.Stat) ([]byte, error) {
+	handle, err := c.OpenFile(ref, &stat, OpenOptions{})
+	if err != nil {
+		return nil, err
+	}
+	defer handle.Release(0)
+	target := make([]byte, min(handle.GetStat().Size, maxSymlinkBytes))
+	_, err = handle.ReadAt(target, 0)
+	return target, err
+}
+
+// CreateEntry makes a directory or a symlink.
+func (c *Client) CreateEntry(thread process.Thread, request *protocol.CreateRequest) (model.Stat, error) {
+	reply, err := mutateAs(c, thread, mountrpc.Create, request, &request.ID)
+	if err != nil {
+		return model.Stat{}, err
+	}
+	return reply.Snapshot.Stat, nil
+}
+
+// restoreDirectory returns the directory at the last known path of lost, and creates it if necessary.
+func (c *Client) restoreDirectory(ctx context.Context, held *lease, lost model.InodeID) (model.InodeID, error) {
+	request, isKnown := &protocol.CreateRequest{Kind: model.KindDirectory}, false
+	if frontEnd := c.frontEnd.Load(); frontEnd != nil {
+		request.Location, request.Attributes, isKnown = (*frontEnd).DescribeDirectory(lost)
+	}
+	if !isKnown {
+		return 0, errNotFound
+	}
+	c.DropDirectory(model.FileRef{Location: request.Location, Inode: lost})
+	_, err := mutate(ctx, c, held, mountrpc.Create, request, &request.ID)
+	if status.Is(err, status.Stale) {
+		if request.Location.Directory, err = c.restoreDirectory(ctx, held, request.Location.Directory); err == nil {
+			_, err = mutate(ctx, c, held, mountrpc.Create, request, &request.ID)
+		}
+	}
+	if err != nil && !status.Is(err, status.AlreadyExists) {
+		return 0, err
+	}
+	stat, err := c.lookupDirectory(request.Location)
+	return stat.Inode, err
+}
+
+func (c *Client) lookupDirectory(location model.Location) (model.Stat, error) {
+	stat, err := c.LookupName(location)
+	if err == nil && stat.Kind != model.KindDirectory {
+		err = status.Errorf(status.NotDirectory, "not a directory")
+	}
+	return stat, err
+}
+
+// RemoveEntry is unlink and rmdir.
+func (c *Client) RemoveEntry(thread process.Thread, request *protocol.RemoveRequest) error {
+	_, err := mutateAs(c, thread, mountrpc.Remove, request, &request.ID)
+	if err == nil {
+		c.expireFilesAt(request.Location)
+	}
+	return err
+}
+
+// RenameEntry moves an entry.
+func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequest) error {
+	reply, err := mutateAs(c, thread, mountrpc.Rename, request, &request.ID)
+	if err != nil {
+		return err
+	}
+	stat := reply.Snapshot.Stat
+	c.expireFilesAt(request.Target)
+	c.observeStat(reply.Location, stat)
+	if stat.Kind == model.KindDirectory {
+		return nil
+	}
+	return c.awaitExport(c.getContext(), model.FileRef{Location: reply.Location, Inode: stat.Inode})
+}
+
+// SetAttributes changes attributes and returns the result as LookupName does.
+func (c *Client) SetAttributes(thread process.Thread, request *protocol.SetAttributesRequest) (model.Stat, error) {
+	file := c.findFile(request.File.Inode)
+	if file != nil {
+		if stat, isDeferred := file.deferAttributes(thread, request); isDeferred {
+			return stat, nil
+		}
+	}
+	reply, err := mutateAs(c, thread, mountrpc.SetAttributes, request, &request.ID)
+	if file != nil && request.Extended == nil && (err == nil || isGone(err)) {
+		if stat := file.applyAttributes(request); err != nil {
+			return stat, nil // an open file without a name keeps its attributes on this host only
+		}
+	}
+	if err != nil {
+		return model.Stat{}, err
+	}
+	return c.observeStat(reply.Location, reply.Snapshot.Stat), nil
+}
+
+// mutateAs sends a mutation that belongs to no handle.
+func mutateAs[Request any](c *Client, thread process.Thread,
+	method rpc.Method[Request, protocol.FileReply], request *Request, id *model.RequestID,
+) (*protocol.FileReply, error) {
+	ctx := c.getContext()
+	held, err := c.authorizeChange(ctx, thread)
+	if err != nil {
+		return nil, err
+	}
+	return mutate(ctx, c, held, method, request, id)
+}
+
+// awaitExport waits, under strict consistency, until the bucket has the saves of a file.
+func (c *Client) awaitExport(ctx context.Context, ref model.FileRef) error {
+	if !c.config.Strict {
+		return nil
+	}
+	if _, err := call(ctx, c, mountrpc.AwaitExport, &protocol.GetFileRequest{File: ref}); !isGone(err) {
+		return err
+	}
+	return nil
+}
+
+// isGone reports whether err says that an inode has no name.
+func isGone(err error) bool { return status.Is(err, status.NotFound) || status.Is(err, status.Stale) }

@@ -1,0 +1,220 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/mount/process"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+var errReleaseTimeout = status.Errorf(status.Unavailable, "an earlier close of the file did not finish within the timeout")
+
+// release is work that continues after close has returned. Operations on this host that could
+// observe its effect wait for it.
+type release struct {
+	file     model.FileRef
+	isSaving bool
+	done     chan struct{}
+}
+
+// Flush is the close of one descriptor by thread. It publishes only if the closing process wrote,
+// and releases the POSIX locks of owner.
+func (h *Handle) Flush(thread process.Thread, owner Owner) error {
+	c, file := h.client, h.file
+	ctx := c.getContext()
+	file.mutex.Lock()
+	isHolder := file.findHolder(owner, false) != nil
+	isWriter, hasUnknownWriter := slices.Contains(h.writers, owner), slices.Contains(h.writers, UnknownOwner)
+	isBare, isTouched, hasFailed := h.isDirty && len(h.writers) == 0, h.isTouched && !h.isDirty && file.newest.Size == 0, h.failure != nil
+	ref := file.ref
+	file.mutex.Unlock()
+	c.forgetLostLocks(func(lost lostLock) bool { return lost.handle == h && lost.owner == owner })
+
+	switch {
+	case isHolder:
+		unlock := model.Lock{Owner: uint64(owner), End: model.LockEnd}
+		err := h.unlockRange(ctx, unlock)
+		if isOutcomeUnknown(err) {
+			c.startRelease(&release{file: ref}, func(ctx context.Context) error { return h.unlockRange(ctx, unlock) }, func() {})
+		}
+		return cmp.Or(err, h.checkUsable(ctx))
+	case isWriter, hasFailed, hasUnknownWriter && h.isOpenedBy(thread):
+		return h.saveChanges(ctx)
+	case isBare && h.isOpenedBy(thread):
+		return h.saveProvisionally(ctx)
+	case isTouched:
+		return h.saveModifyTime(ctx)
+	}
+	return nil
+}
+
+func (h *Handle) saveModifyTime(ctx context.Context) error {
+	h.file.mutex.Lock()
+	h.isTouched = false
+	request := &protocol.SetAttributesRequest{File: h.file.ref, Mask: protocol.SetModifyTime, Attributes: model.Attributes{ModifyTime: h.modifyTime}}
+	h.file.mutex.Unlock()
+	if _, err := mutate(ctx, h.client, h.writeLease, mountrpc.SetAttributes, request, &request.ID); !isGone(err) {
+		return err
+	}
+	return nil
+}
+
+// isOpenedBy is also true if the opening thread has ended, because its process is then unknown.
+func (h *Handle) isOpenedBy(thread process.Thread) bool {
+	return thread.IsSameProcess(h.opener) || !h.opener.IsRunning()
+}
+
+// saveProvisionally makes a bare create or truncation durable without publishing it.
+func (h *Handle) saveProvisionally(ctx context.Context) error {
+	h.operation.Lock()
+	defer h.operation.Unlock()
+	if err := h.prepareOperation(ctx); err != nil || h.isProvisional {
+		return err
+	}
+	request := h.newSaveRequest(false)
+	if request == nil || len(request.Writes) > 0 {
+		return nil
+	}
+	request.Provisional = true
+	err := h.sendSave(ctx, request)
+	h.isProvisional = err == nil
+	return err
+}
+
+// Release is the last close of a description. It does not block: the save and the release of the
+// description's locks continue in the background for as long as the lease lasts. It reports whether
+// h is closed.
+func (h *Handle) Release(description Description) (isLast bool) {
+	c, file := h.client, h.file
+	var unlocks []model.Lock
+	file.mutex.Lock()
+	for _, holder := range file.holders {
+		if holder.handle == h && holder.description == description {
+			holder.isReleasing = true
+			unlocks = append(unlocks, model.Lock{Owner: uint64(holder.owner), Flock: holder.isFlock, End: model.LockEnd})
+		}
+	}
+	h.referenceCount--
+	isLast = h.referenceCount == 0
+	ref, isSaving := file.ref, isLast && h.isDirty && !h.isDiscarded
+	file.mutex.Unlock()
+	c.forgetLostLocks(func(lost lostLock) bool { return lost.handle == h && lost.description == description })
+
+	removeIfLast := func() {
+		if isLast {
+			c.removeHandle(h)
+		}
+	}
+	if !isSaving && len(unlocks) == 0 {
+		removeIfLast()
+		return isLast
+	}
+	c.startRelease(&release{file: ref, isSaving: isSaving}, func(ctx context.Context) (err error) {
+		for _, unlock := range unlocks {
+			if err = h.unlockRange(ctx, unlock); isOutcomeUnknown(err) {
+				return err
+			}
+		}
+		if isSaving {
+			return h.saveLastChanges(ctx)
+		}
+		return err
+	}, removeIfLast)
+	return isLast
+}
+
+// saveLastChanges gives up a draft that can never be saved.
+func (h *Handle) saveLastChanges(ctx context.Context) error {
+	h.operation.Lock()
+	defer h.operation.Unlock()
+	_, err := h.publishDraft(ctx, nil)
+	if err == nil || isOutcomeUnknown(err) {
+		return err
+	}
+	if h.unresolved != nil {
+		h.writeLease.freeSlot(h.unresolved.ID)
+		h.unresolved = nil
+	}
+	if len(h.file.listHandles(func(other *Handle) bool { return other != h && other.isDirty && other.failure == nil })) > 0 {
+		return err
+	}
+	return cmp.Or(h.client.abandonFile(ctx, h.writeLease, h.GetFileRef()), err)
+}
+
+// abandonFile keeps a created name that will never be saved from staying on the mount without an object.
+func (c *Client) abandonFile(ctx context.Context, held *lease, ref model.FileRef) (err error) {
+	if !held.isFenced() {
+		request := &protocol.SaveRequest{File: ref, Abandon: true}
+		_, err = mutate(ctx, c, held, mountrpc.Save, request, &request.ID)
+	}
+	return err
+}
+
+// abandonCreate takes over the slot of a create that timed out, and undoes the create if it applies.
+func (c *Client) abandonCreate(held *lease, request *protocol.CreateRequest) {
+	c.startRelease(&release{file: model.FileRef{Location: request.Location}, isSaving: true}, func(ctx context.Context) error {
+		reply, err := call(ctx, c, mountrpc.Create, request)
+		if err != nil {
+			return err
+		}
+		return c.abandonFile(ctx, held, model.FileRef{Location: reply.Location, Inode: reply.Snapshot.Stat.Inode})
+	}, func() { held.freeSlot(request.ID) })
+}
+
+// startRelease repeats attempt in the background until its outcome is known or c closes, and then calls finish.
+func (c *Client) startRelease(pending *release, attempt func(context.Context) error, finish func()) {
+	pending.done = make(chan struct{})
+	c.mutex.Lock()
+	c.releases = append(c.releases, pending)
+	c.mutex.Unlock()
+	go func() {
+		err := attempt(c.getContext())
+		for isOutcomeUnknown(err) && clock.Sleep(c.ctx, retryDelay) == nil {
+			err = attempt(c.getContext())
+		}
+		if err != nil {
+			slog.Warn("a closed file could not be saved or unlocked", "name", pending.file.Location.Name, "error", err)
+		}
+		finish()
+		c.mutex.Lock()
+		c.releases = slices.DeleteFunc(c.releases, func(other *release) bool { return other == pending })
+		c.mutex.Unlock()
+		close(pending.done)
+	}()
+}
+
+// awaitReleases waits for the releases that have started and that isRelevant accepts.
+func (c *Client) awaitReleases(ctx context.Context, isRelevant func(*release) bool) error {
+	var relevant []*release
+	c.mutex.Lock()
+	for _, pending := range c.releases {
+		if isRelevant(pending) {
+			relevant = append(relevant, pending)
+		}
+	}
+	c.mutex.Unlock()
+	for _, pending := range relevant {
+		select {
+		case <-pending.done:
+		case <-ctx.Done():
+			return errReleaseTimeout
+		}
+	}
+	return nil
+}
+
+func (c *Client) awaitSaves(ctx context.Context, location model.Location) error {
+	return c.awaitReleases(ctx, func(pending *release) bool { return pending.isSaving && pending.file.Location == location })
+}
+
+func (h *Handle) awaitFileReleases(ctx context.Context) error {
+	inode := h.GetFileRef().Inode
+	return h.client.awaitReleases(ctx, func(pending *release) bool { return pending.file.Inode == inode })
+}

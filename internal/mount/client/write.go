@@ -1,0 +1,292 @@
+package client
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const (
+	// AppendOffset is the offset of an O_APPEND write.
+	AppendOffset = math.MaxUint64
+	// MaxFileSize is the size limit of an object.
+	MaxFileSize = 5 << 40
+
+	appendSaveDelay = 5 * time.Second
+	maxUploadCount  = 8
+	// Above maxBufferedBytes in all open segments, a segment is uploaded once it has minSegmentBytes.
+	maxBufferedBytes = 8 << 20
+	minSegmentBytes  = 256 << 10
+	// A segment that outgrows maxGrownSegmentBytes moves to a recycled buffer of the full size.
+	maxGrownSegmentBytes = 512 << 10
+	// A draft with more than maxExtentCount extents rewrites its densest compactedExtentCount.
+	maxExtentCount       = 32768
+	compactedExtentCount = 1024
+)
+
+var (
+	errFileTooLarge  = status.Errorf(status.TooLarge, "the file would exceed %d bytes", uint64(MaxFileSize))
+	errUploadTimeout = status.Errorf(status.Unavailable, "earlier uploads did not finish within the timeout")
+)
+
+// segment is a log of written bytes that becomes one chunk. Extents refer to it by the address of
+// ref, which is filled in after the upload.
+type segment struct {
+	ref chunkref.Ref
+	// Invariant: data is only appended to, so slices of it never change.
+	data []byte
+	// isShared means that a slice of data may be in use, so its buffer cannot be recycled.
+	isShared bool
+}
+
+type segmentBuffer = [chunkref.MaxSize]byte
+
+var segmentBuffers = sync.Pool{New: func() any { return new(segmentBuffer) }}
+
+// WriteAt adds data to the unsaved changes.
+func (h *Handle) WriteAt(owner Owner, data []byte, offset uint64) error {
+	if offset != AppendOffset && offset+uint64(len(data)) > MaxFileSize {
+		return errFileTooLarge
+	}
+	return h.changeContent(owner, offset, func(ctx context.Context) error {
+		if err := h.bufferBytes(ctx, data, offset); err != nil {
+			return err
+		}
+		return h.compactExtents()
+	})
+}
+
+// SetSize is ftruncate.
+func (h *Handle) SetSize(owner Owner, size uint64) error { return h.resizeFile(owner, size, true) }
+
+// ExtendTo is SetSize that never shrinks the file.
+func (h *Handle) ExtendTo(size uint64) error { return h.resizeFile(UnknownOwner, size, false) }
+
+func (h *Handle) resizeFile(owner Owner, size uint64, canShrink bool) error {
+	if size > MaxFileSize {
+		return errFileTooLarge
+	}
+	return h.changeContent(owner, size, func(context.Context) error {
+		h.file.mutex.Lock()
+		defer h.file.mutex.Unlock()
+		if canShrink || size > h.size {
+			h.setSize(size)
+		}
+		return nil
+	})
+}
+
+// ZeroRange overwrites the bytes in [start, end) with zeros, without changing the size.
+func (h *Handle) ZeroRange(start, end uint64) error {
+	return h.changeContent(UnknownOwner, start, func(context.Context) error {
+		h.file.mutex.Lock()
+		extents := h.extents.Clip(start, end)
+		h.file.mutex.Unlock()
+		for _, extent := range extents {
+			if err := h.rewriteRange(extent.Offset, extent.End(), func([]byte, uint64) (int, error) { return 0, nil }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// changeContent runs change, which begins at offset. If it fails, h can never be saved again.
+func (h *Handle) changeContent(owner Owner, offset uint64, change func(context.Context) error) error {
+	ctx := h.client.getContext()
+	if offset == AppendOffset {
+		h.saveOtherAppenders(ctx)
+	}
+	err := h.savePreviewedWriter(ctx, offset)
+	h.operation.Lock()
+	defer h.operation.Unlock()
+	if err == nil {
+		err = h.prepareOperation(ctx)
+	}
+	if err == nil {
+		h.recordWriter(owner)
+		err = change(ctx)
+	}
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	h.recordFailure(err)
+	h.updatePreviews()
+	if offset == AppendOffset && h.appendTimer == nil {
+		h.appendTimer = time.AfterFunc(appendSaveDelay, h.saveAppends)
+	}
+	return err
+}
+
+func (h *Handle) recordWriter(owner Owner) {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	if h.preview != nil {
+		h.replaceDraft(h.draft)
+	}
+	if !slices.Contains(h.writers, owner) {
+		h.writers = append(h.writers, owner)
+	}
+	h.modifyTime = time.Now().UnixNano()
+}
+
+func (h *Handle) saveAppends() {
+	err := h.saveChanges(h.client.getContext())
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	if isOutcomeUnknown(err) && h.appendTimer != nil && h.client.ctx.Err() == nil {
+		h.appendTimer.Reset(appendSaveDelay)
+	}
+}
+
+func (h *Handle) bufferBytes(ctx context.Context, data []byte, offset uint64) error {
+	for len(data) > 0 {
+		byteCount, isFull := h.appendToSegment(data, offset)
+		if data = data[byteCount:]; offset != AppendOffset {
+			offset += uint64(byteCount)
+		}
+		if isFull {
+			if err := h.uploadSegment(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (h *Handle) appendToSegment(data []byte, offset uint64) (byteCount int, isFull bool) {
+	file := h.file
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	open := h.openSegment
+	if open == nil {
+		open = &segment{}
+		if file.segments == nil {
+			file.segments = map[*chunkref.Ref]*segment{}
+		}
+		h.openSegment, file.segments[&open.ref] = open, open
+	}
+	byteCount = min(len(data), chunkref.MaxSize-len(open.data))
+	write := model.Extent{Offset: offset, Length: uint64(byteCount), Chunk: &open.ref, SourceOffset: uint64(len(open.data))}
+	if offset == AppendOffset {
+		write.Offset = h.size
+	}
+	if cap(open.data) < chunkref.MaxSize && (h.isStreaming || len(open.data)+byteCount > maxGrownSegmentBytes) {
+		open.data = append(segmentBuffers.Get().(*segmentBuffer)[:0], open.data...)
+	}
+	open.data = append(open.data, data[:byteCount]...)
+	h.addWrite(write, offset == AppendOffset)
+	h.isStreaming = len(open.data) == chunkref.MaxSize
+	isOverBudget := h.client.bufferedBytes.Add(int64(byteCount)) > maxBufferedBytes
+	return byteCount, h.isStreaming || isOverBudget && len(open.data) >= minSegmentBytes
+}
+
+// uploadSegment starts to store the open segment, if there is one, as a chunk. It requires h.operation.
+func (h *Handle) uploadSegment(ctx context.Context) error {
+	c, file := h.client, h.file
+	file.mutex.Lock()
+	uploaded, directory := h.openSegment, h.getSaveTarget().Location.Directory
+	file.mutex.Unlock()
+	if uploaded == nil {
+		return nil
+	}
+	// The last segment of a small save does not queue behind bulk uploads. Its caller waits for it.
+	needsSlot := len(uploaded.data) >= minSegmentBytes
+	if needsSlot {
+		select {
+		case c.uploadSlots <- struct{}{}:
+		case <-ctx.Done():
+			return errUploadTimeout
+		}
+	}
+	file.mutex.Lock()
+	h.closeSegment()
+	file.mutex.Unlock()
+	stripe := h.streamedCount
+	if len(uploaded.data) == chunkref.MaxSize {
+		h.streamedCount++
+	}
+	h.uploads.Go(func() {
+		request := &protocol.WriteChunkRequest{Directory: directory, Data: uploaded.data}
+		ref, err := membership.CallShard(c.getContext(), c.router.Bulk(), c.spreadShard(request.GetShard(), stripe), mountrpc.WriteChunk, request)
+		if needsSlot {
+			<-c.uploadSlots
+		}
+		file.mutex.Lock()
+		defer file.mutex.Unlock()
+		if h.recordFailure(err); err == nil {
+			uploaded.ref = *ref
+		}
+		delete(file.segments, &uploaded.ref)
+		if err == nil && !uploaded.isShared && cap(uploaded.data) == chunkref.MaxSize {
+			segmentBuffers.Put((*segmentBuffer)(uploaded.data[:chunkref.MaxSize]))
+		}
+		uploaded.data = nil // Extents keep the segment reachable through ref.
+	})
+	return nil
+}
+
+func (h *Handle) closeSegment() {
+	h.client.bufferedBytes.Add(-int64(len(h.openSegment.data)))
+	h.openSegment = nil
+}
+
+// dropUnsavedState follows a save or the last release.
+func (h *Handle) dropUnsavedState() {
+	if h.openSegment != nil {
+		delete(h.file.segments, &h.openSegment.ref)
+		h.closeSegment()
+	}
+	if h.appendTimer != nil {
+		h.appendTimer.Stop()
+	}
+	h.appendTimer, h.writers, h.isStreaming = nil, nil, false
+	h.detachPreviews()
+}
+
+// resolveSegments turns the extents that refer to a segment into inline extents, in place.
+func (f *file) resolveSegments(extents model.Extents) model.Extents {
+	for index := range extents {
+		if extent := &extents[index]; extent.Chunk != nil {
+			if buffered := f.segments[extent.Chunk]; buffered != nil {
+				buffered.isShared = true
+				extent.Data, extent.Chunk, extent.SourceOffset = buffered.data[extent.SourceOffset:][:extent.Length], nil, 0
+			}
+		}
+	}
+	return extents
+}
+
+// compactExtents bounds the memory and the request size of a draft under scattered writes.
+func (h *Handle) compactExtents() error {
+	h.file.mutex.Lock()
+	var start, end uint64
+	if len(h.extents) > len(h.base.Extents)+maxExtentCount {
+		start, end = h.findDensestRange(compactedExtentCount)
+	}
+	h.file.mutex.Unlock()
+	return h.rewriteRange(start, end, h.ReadAt)
+}
+
+// rewriteRange writes [start, end) with the bytes that fill puts in a buffer that starts as zeros.
+func (h *Handle) rewriteRange(start, end uint64, fill func(buffer []byte, offset uint64) (int, error)) error {
+	buffer := make([]byte, min(end-start, largeBlockBytes))
+	for offset := start; offset < end; offset += uint64(len(buffer)) {
+		buffer = buffer[:min(end-offset, largeBlockBytes)]
+		if _, err := fill(buffer, offset); err != nil {
+			return err
+		}
+		if err := h.bufferBytes(h.client.getContext(), buffer, offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}

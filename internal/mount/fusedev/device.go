@@ -1,0 +1,257 @@
+package fusedev
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"duplexfs.dev/duplexfs/internal/platform/governor"
+)
+
+const (
+	// MaxTransferBytes is the size limit of one READ or WRITE.
+	MaxTransferBytes = 1 << 20
+
+	headerRoomBytes    = 512
+	smallBufferBytes   = 8 << 10
+	mediumBufferBytes  = 128<<10 + headerRoomBytes
+	largeBufferBytes   = MaxTransferBytes + headerRoomBytes
+	maxIdleWorkerCount = 32
+	lateReplyDelay     = 80 * time.Millisecond
+)
+
+// The opcodes that the loop treats specially, from linux/fuse.h.
+const (
+	opcodeLookup      = 1
+	opcodeForget      = 2
+	opcodeRename      = 12
+	opcodeRead        = 15
+	opcodeWrite       = 16
+	opcodeRelease     = 18
+	opcodeGetXAttr    = 22
+	opcodeListXAttr   = 23
+	opcodeInit        = 26
+	opcodeReadDir     = 28
+	opcodeReleaseDir  = 29
+	opcodeIoctl       = 39
+	opcodeBatchForget = 42
+	opcodeRename2     = 45
+)
+
+var (
+	smallBuffers  = newBufferPool(smallBufferBytes)
+	mediumBuffers = newBufferPool(mediumBufferBytes)
+	largeBuffers  = newBufferPool(largeBufferBytes)
+)
+
+type buffer struct {
+	bytes []byte
+	pool  *sync.Pool
+}
+
+func newBufferPool(byteCount int) *sync.Pool {
+	pool := &sync.Pool{}
+	pool.New = func() any { return &buffer{make([]byte, byteCount), pool} }
+	return pool
+}
+
+func takeBuffer(byteCount int) *buffer {
+	pool := smallBuffers
+	if byteCount > mediumBufferBytes {
+		pool = largeBuffers
+	} else if byteCount > smallBufferBytes {
+		pool = mediumBuffers
+	}
+	taken := pool.Get().(*buffer)
+	taken.bytes = taken.bytes[:byteCount]
+	return taken
+}
+
+func (b *buffer) recycle() { b.pool.Put(b) }
+
+// Device is a mounted FUSE connection.
+type Device struct {
+	directory string
+	file      *os.File
+	conn      syscall.RawConn
+	server    *fuse.ProtocolServer
+	// capabilities is what the kernel offered. It is set before any other request is served.
+	capabilities uint64
+
+	requests        chan *buffer
+	idleWorkerCount atomic.Int32
+	active          activeRequests
+	// notifications is read-locked by each blocking notification, which needs the loop to keep running.
+	notifications sync.RWMutex
+}
+
+func newDevice(directory string, file *os.File) (*Device, error) {
+	conn, err := file.SyscallConn()
+	return &Device{
+		directory: directory, file: file, conn: conn, requests: make(chan *buffer),
+		active: activeRequests{startTimes: map[*fuse.InHeader]time.Time{}},
+	}, err
+}
+
+// HasCapability reports whether the kernel offers a fuse.CAP_ bit.
+func (d *Device) HasCapability(capability uint64) bool { return d.capabilities&capability != 0 }
+
+// Serve answers requests until the file system is unmounted, and unmounts it when ctx ends.
+// Forget, Release and ReleaseDir run on the loop, before any later request, and must not block.
+func (d *Device) Serve(ctx context.Context, fileSystem fuse.RawFileSystem, options fuse.MountOptions) error {
+	options.MaxWrite = MaxTransferBytes
+	options.Logger = slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn)
+	d.server = fuse.NewProtocolServer(fileSystem, &options)
+	defer d.file.Close()
+	defer close(d.requests)
+	defer context.AfterFunc(ctx, func() {
+		d.notifications.Lock() // never unlocked
+		_ = d.file.SetReadDeadline(time.Now())
+	})()
+
+	input, runtimeGovernor := takeBuffer(largeBufferBytes), governor.New()
+	var readErr error
+	readRequests := func(descriptor uintptr) (isFinished bool) {
+		for {
+			var byteCount int
+			if byteCount, readErr = transferNonblocking(unix.SYS_READ, descriptor, input.bytes); readErr == nil {
+				runtimeGovernor.NoteWork()
+				input = d.dispatchRequest(input, byteCount)
+			} else if !errors.Is(readErr, unix.EINTR) && !errors.Is(readErr, unix.ENOENT) {
+				return !errors.Is(readErr, unix.EAGAIN)
+			}
+		}
+	}
+	if d.conn.Read(readRequests) != nil {
+		// The poller reports an unmount as an error of its own, and ctx as a deadline.
+		_ = d.conn.Control(func(descriptor uintptr) { readRequests(descriptor) })
+	}
+	switch {
+	case errors.Is(readErr, unix.ENODEV):
+		return nil
+	case ctx.Err() != nil:
+		if err := detachMount(d.directory); err != nil {
+			slog.Warn("the mount could not be detached", "error", err)
+		}
+		return nil
+	}
+	return errors.Join(fmt.Errorf("read %s: %w", devicePath, readErr), detachMount(d.directory))
+}
+
+// dispatchRequest starts the request in the first byteCount bytes of input, and returns the buffer
+// for the next one.
+func (d *Device) dispatchRequest(input *buffer, byteCount int) *buffer {
+	request := input
+	if byteCount > mediumBufferBytes/2 {
+		request.bytes, input = input.bytes[:byteCount], takeBuffer(largeBufferBytes)
+	} else {
+		request = takeBuffer(byteCount)
+		copy(request.bytes, input.bytes)
+	}
+	switch viewRequest[fuse.InHeader](request).Opcode {
+	case opcodeInit:
+		clear(request.bytes[byteCount:smallBufferBytes]) // an older kernel sends fewer fields
+		d.capabilities = viewRequest[fuse.InitIn](request).Flags64()
+		d.answerRequest(request)
+		raiseReadAhead(d.directory) // the reply to INIT would lower it again
+	case opcodeForget, opcodeBatchForget, opcodeRelease, opcodeReleaseDir:
+		d.answerRequest(request)
+	default:
+		select {
+		case d.requests <- request:
+		default:
+			go d.runWorker(request) // bounded by the number of blocked callers
+		}
+	}
+	return input
+}
+
+// runWorker stays for further requests, so that its stack does not have to grow again.
+func (d *Device) runWorker(request *buffer) {
+	for request != nil {
+		d.answerRequest(request)
+		if request = nil; d.idleWorkerCount.Add(1) <= maxIdleWorkerCount {
+			request = <-d.requests
+		}
+		d.idleWorkerCount.Add(-1)
+	}
+}
+
+func (d *Device) answerRequest(request *buffer) {
+	defer request.recycle()
+	reply := takeBuffer(min(max(getPayloadLimit(request)+headerRoomBytes, smallBufferBytes), largeBufferBytes))
+	defer reply.recycle()
+	header, startTime := viewRequest[fuse.InHeader](request), time.Now()
+	d.active.addRequest(header, startTime)
+	defer d.active.removeRequest(header)
+	byteCount, code := d.server.HandleRequest([][]byte{request.bytes}, [][]byte{reply.bytes})
+	if !code.Ok() {
+		byteCount = copy(reply.bytes, viewBytes(&fuse.OutHeader{Length: outHeaderBytes, Status: -int32(code), Unique: header.Unique}))
+	}
+	if byteCount > 0 {
+		d.writeNonblocking(reply.bytes[:byteCount])
+	}
+	if header.Opcode == opcodeLookup && byteCount > int(outHeaderBytes) && time.Since(startTime) > lateReplyDelay {
+		d.expireLateEntry(request, (*fuse.EntryOut)(unsafe.Pointer(&reply.bytes[outHeaderBytes])))
+	}
+}
+
+// expireLateEntry withdraws the timeouts of a slow reply. The kernel counts them from the reply's
+// arrival, and this process may have been paused after it computed them.
+func (d *Device) expireLateEntry(request *buffer, entry *fuse.EntryOut) {
+	if entry.EntryTimeout() == 0 {
+		return
+	}
+	parent, node := viewRequest[fuse.InHeader](request).NodeId, entry.NodeId
+	name := unix.ByteSliceToString(request.bytes[unsafe.Sizeof(fuse.InHeader{}):])
+	time.AfterFunc(time.Millisecond, func() {
+		d.ExpireEntry(parent, name)
+		d.InvalidateAttributes(node)
+	})
+}
+
+func getPayloadLimit(request *buffer) int {
+	switch viewRequest[fuse.InHeader](request).Opcode {
+	case opcodeRead, opcodeReadDir:
+		return int(viewRequest[fuse.ReadIn](request).Size)
+	case opcodeGetXAttr, opcodeListXAttr:
+		return int(viewRequest[fuse.GetXAttrIn](request).Size)
+	case opcodeIoctl:
+		return int(viewRequest[fuse.IoctlIn](request).OutSize)
+	}
+	return 0
+}
+
+// writeNonblocking fails if the caller, the node or the mount is gone.
+func (d *Device) writeNonblocking(message []byte) (isWritten bool) {
+	_ = d.conn.Control(func(descriptor uintptr) {
+		_, err := transferNonblocking(unix.SYS_WRITE, descriptor, message)
+		isWritten = err == nil
+	})
+	return isWritten
+}
+
+// transferNonblocking bypasses the scheduler, which would wake its monitor thread in an idle process.
+func transferNonblocking(trap, descriptor uintptr, data []byte) (int, error) {
+	byteCount, _, errno := unix.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(byteCount), nil
+}
+
+func viewRequest[T any](request *buffer) *T { return (*T)(unsafe.Pointer(&request.bytes[0])) }
+
+func viewBytes[T any](value *T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
+}

@@ -1,0 +1,193 @@
+package fusefs
+
+import (
+	"cmp"
+	"math"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/mount/client"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+const preferredTransferBytes = 128 << 10
+
+var typeByKind = [...]uint32{model.KindFile: syscall.S_IFREG, model.KindDirectory: syscall.S_IFDIR, model.KindSymlink: syscall.S_IFLNK}
+
+func (n *node) fillAttributes(out *fuse.Attr) {
+	stat, attributes := &n.stat, &n.stat.Attributes
+	*out = fuse.Attr{
+		Ino: uint64(stat.Inode), Size: stat.Size, Blocks: (stat.Size + 511) / 512, Blksize: preferredTransferBytes,
+		Mode: typeByKind[stat.Kind] | attributes.Mode, Nlink: 1, Owner: fuse.Owner{Uid: attributes.UID, Gid: attributes.GID},
+	}
+	out.Atime, out.Atimensec = splitTime(attributes.AccessTime)
+	out.Mtime, out.Mtimensec = splitTime(attributes.ModifyTime)
+	out.Ctime, out.Ctimensec = splitTime(stat.ChangeTime)
+	if n.entryChangeTime > stat.ChangeTime { // the gateway updates a directory's times lazily
+		out.Mtime, out.Mtimensec = splitTime(n.entryChangeTime)
+		out.Ctime, out.Ctimensec = out.Mtime, out.Mtimensec
+	}
+}
+
+func splitTime(unixNanoseconds int64) (seconds uint64, nanoseconds uint32) {
+	moment := time.Unix(0, unixNanoseconds)
+	return uint64(moment.Unix()), uint32(moment.Nanosecond())
+}
+
+// clampTime returns the nearest time that Unix nanoseconds can hold.
+func clampTime(moment time.Time) int64 {
+	return max(int64(moment.Sub(time.Unix(0, 0))), -math.MaxInt64)
+}
+
+func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	target := fs.copyNode(input.NodeId)
+	stat, err := target.stat, error(nil)
+	switch {
+	case stat.Kind == model.KindDirectory:
+		// Only a lookup renews the lease.
+		if stat, err = fs.client.LookupName(target.location); stat.Inode != target.stat.Inode && fs.convertError(err) != fuse.EIO {
+			stat, err = fs.client.GetStat(target.getRef())
+		}
+	case target.handle != nil:
+		// A request without a handle may be another process's stat, which a fenced handle must not fail.
+		if err = target.handle.Refresh(); input.Flags()&fuse.FUSE_GETATTR_FH == 0 {
+			err = nil
+		}
+		fs.announceGrowth(&target)
+	case clock.Now()-target.replyTime > fileAttributeTimeout:
+		stat, err = fs.client.GetStat(target.getRef())
+	}
+	code := fs.convertError(err)
+	if code == fuse.ENOENT {
+		fs.replyAttributes(&input.InHeader, &target.stat, out)
+		out.Nlink = 0
+		return fuse.OK
+	}
+	if code.Ok() {
+		fs.replyAttributes(&input.InHeader, &stat, out)
+	}
+	return code
+}
+
+// replyAttributes answers with stat, or with the snapshot of the node's handle if it is open.
+func (fs *fileSystem) replyAttributes(header *fuse.InHeader, stat *model.Stat, out *fuse.AttrOut) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	target, thread := fs.nodes[header.NodeId], getThread(header)
+	out.SetTimeout(target.getFileTimeout())
+	switch {
+	case stat.Kind == model.KindDirectory:
+		target.stat = *stat
+		out.SetTimeout(fs.applyLease(target))
+	case target.handle != nil:
+		announcedSize := target.stat.Size
+		if target.stat = target.handle.GetStat(); !target.isWritable {
+			target.stat.Size = min(target.stat.Size, announcedSize)
+		}
+	case target.useCount == 0 && stat.Kind == target.stat.Kind:
+		fs.updateFileStat(target, stat, thread)
+	}
+	target.recordReply(thread)
+	if target.fillAttributes(&out.Attr); target.handle != nil && target.handle.IsUnlinked() {
+		out.Nlink = 0
+	}
+}
+
+func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if code := fs.checkSquashedChange(input); !code.Ok() {
+		return code
+	}
+	target := fs.copyNode(input.NodeId)
+	stat, request := target.stat, newAttributeRequest(input, &target.stat)
+	var err error
+	if size, isSet := input.GetSize(); isSet {
+		stat, err = fs.truncateFile(input, &target, size)
+	}
+	if err == nil && (request.Mask != 0 || input.Valid&fuse.FATTR_SIZE == 0) {
+		stat, err = fs.setAttributes(&input.InHeader, request)
+	}
+	if err == nil {
+		fs.replyAttributes(&input.InHeader, &stat, out)
+	}
+	return fs.convertError(err)
+}
+
+func newAttributeRequest(input *fuse.SetAttrIn, current *model.Stat) *protocol.SetAttributesRequest {
+	request := &protocol.SetAttributesRequest{}
+	if mode, isSet := input.GetMode(); isSet {
+		request.Mask, request.Attributes.Mode = protocol.SetMode, mode
+	} else if input.Valid&fuse.FATTR_KILL_SUIDGID != 0 {
+		request = cmp.Or(newPrivilegeRemoval(current), request)
+	}
+	if uid, isSet := input.GetUID(); isSet {
+		request.Mask, request.Attributes.UID = request.Mask|protocol.SetUID, uid
+	}
+	if gid, isSet := input.GetGID(); isSet {
+		request.Mask, request.Attributes.GID = request.Mask|protocol.SetGID, gid
+	}
+	// A truncation sets the modification time when it is saved.
+	if moment, isSet := input.GetMTime(); isSet && input.Valid&fuse.FATTR_SIZE == 0 {
+		request.Mask, request.Attributes.ModifyTime = request.Mask|protocol.SetModifyTime, clampTime(moment)
+	}
+	if moment, isSet := input.GetATime(); isSet {
+		request.Mask, request.Attributes.AccessTime = request.Mask|protocol.SetAccessTime, clampTime(moment)
+	}
+	return request
+}
+
+// newPrivilegeRemoval returns the request that clears setuid and setgid, or nil if neither applies.
+func newPrivilegeRemoval(stat *model.Stat) *protocol.SetAttributesRequest {
+	mode := stat.Attributes.Mode &^ syscall.S_ISUID
+	if mode&syscall.S_IXGRP != 0 {
+		mode &^= syscall.S_ISGID
+	}
+	if mode == stat.Attributes.Mode {
+		return nil
+	}
+	return &protocol.SetAttributesRequest{Mask: protocol.SetMode, Attributes: model.Attributes{Mode: mode}}
+}
+
+func (fs *fileSystem) removePrivileges(header *fuse.InHeader, stat model.Stat) (err error) {
+	if request := newPrivilegeRemoval(&stat); request != nil {
+		_, err = fs.setAttributes(header, request)
+	}
+	return err
+}
+
+// setAttributes applies request to the node of header.
+func (fs *fileSystem) setAttributes(header *fuse.InHeader, request *protocol.SetAttributesRequest) (model.Stat, error) {
+	fs.mutex.Lock()
+	target := fs.nodes[header.NodeId]
+	if request.File = target.getRef(); target.handle != nil {
+		request.File = target.handle.GetFileRef()
+	}
+	defer fs.beginDirectoryChange(target)()
+	fs.mutex.Unlock()
+	return fs.client.SetAttributes(getThread(header), request)
+}
+
+// truncateFile is ftruncate, which is published with the handle's next save, or truncate, which is
+// published at once.
+func (fs *fileSystem) truncateFile(input *fuse.SetAttrIn, target *node, size uint64) (stat model.Stat, err error) {
+	owner, thread := client.Owner(input.LockOwner), getThread(&input.InHeader)
+	if id, isSet := input.GetFh(); isSet {
+		handle := fs.getDescription(id).handle
+		err = handle.SetSize(owner, size)
+		return handle.GetStat(), err
+	}
+	handle := target.handle
+	if handle == nil || !target.isWritable || !thread.IsSameProcess(handle.Opener()) {
+		if handle, err = fs.client.OpenFile(target.getRef(), nil, client.OpenOptions{Thread: thread, Write: true}); err != nil {
+			return stat, err
+		}
+		defer handle.Release(0)
+	}
+	if err = handle.SetSize(owner, size); err == nil {
+		err = handle.Save()
+	}
+	return handle.GetStat(), err
+}

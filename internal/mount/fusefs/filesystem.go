@@ -1,0 +1,121 @@
+// Package fusefs owns the translation between the kernel's FUSE requests and package client, and
+// the coherence of the kernel's caches.
+//
+// The kernel keeps a file's size and pages per node, and each handle reads its own snapshot, so a
+// node has at most one handle. An open that finds its node in use fails with ESTALE, and the
+// kernel's one retry gets a new node with the same inode number. A file's name is looked up at each
+// use. A directory's entry and attributes stay in the kernel for the rest of its lease.
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/time/rate"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/mount/client"
+	"duplexfs.dev/duplexfs/internal/mount/fusedev"
+	"duplexfs.dev/duplexfs/internal/mount/process"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+// maxBackgroundCount is high so that a RELEASE does not wait behind read-ahead requests.
+const maxBackgroundCount = 1024
+
+type fileSystem struct {
+	fuse.RawFileSystem
+	client       *client.Client
+	device       *fusedev.Device
+	errorLogging rate.Sometimes
+
+	mutex sync.Mutex
+	nodeTable
+	// retries holds the threads whose open was refused with ESTALE.
+	retries          map[process.Thread]time.Duration
+	descriptions     map[uint64]*description
+	listings         map[uint64]*listing
+	descriptionCount uint64
+}
+
+// Serve presents host on device until it is unmounted or ctx ends.
+func Serve(ctx context.Context, device *fusedev.Device, host *client.Client, logsRequests bool) error {
+	fs := &fileSystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(),
+		client:        host,
+		device:        device,
+		errorLogging:  rate.Sometimes{First: 10, Interval: time.Second},
+		retries:       map[process.Thread]time.Duration{},
+		descriptions:  map[uint64]*description{},
+		listings:      map[uint64]*listing{},
+	}
+	fs.addRoot(host.Root())
+	host.SetFrontEnd(fs)
+	return device.Serve(ctx, fs, fuse.MountOptions{
+		Name:                 "duplexfs",
+		Debug:                logsRequests,
+		MaxBackground:        maxBackgroundCount,
+		EnableLocks:          true,
+		DisableReadDirPlus:   true,
+		ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_NO_EXPORT_SUPPORT,
+		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
+	})
+}
+
+// StatFs reports a fixed large capacity, because a bucket has no limit.
+func (fs *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	const blockBytes, blockCount, fileCount = 4096, 1 << 41, 1 << 40
+	*out = fuse.StatfsOut{
+		Blocks: blockCount, Bfree: blockCount, Bavail: blockCount, Files: fileCount, Ffree: fileCount,
+		Bsize: blockBytes, Frsize: blockBytes, NameLen: keymap.MaxNameBytes,
+	}
+	return fuse.OK
+}
+
+func (fs *fileSystem) Ioctl(<-chan struct{}, *fuse.IoctlIn, []byte, *fuse.IoctlOut, []byte) fuse.Status {
+	return fuse.Status(syscall.ENOTTY)
+}
+
+var errnoByCode = map[status.Code]syscall.Errno{
+	status.InvalidArgument:  syscall.EINVAL,
+	status.PermissionDenied: syscall.EACCES,
+	status.NotFound:         syscall.ENOENT,
+	status.Stale:            syscall.ENOENT,
+	status.AlreadyExists:    syscall.EEXIST,
+	status.NotDirectory:     syscall.ENOTDIR,
+	status.IsDirectory:      syscall.EISDIR,
+	status.NotEmpty:         syscall.ENOTEMPTY,
+	status.NameTooLong:      syscall.ENAMETOOLONG,
+	status.ReadOnly:         syscall.EROFS,
+	status.NoSpace:          syscall.ENOSPC,
+	status.TooLarge:         syscall.EFBIG,
+	status.WouldBlock:       syscall.EAGAIN,
+	status.Archived:         syscall.ENOMEDIUM,
+	status.Unsupported:      syscall.ENOTSUP,
+}
+
+// convertError returns the errno of err. It logs the errors whose cause an errno cannot tell.
+func (fs *fileSystem) convertError(err error) fuse.Status {
+	if err == nil {
+		return fuse.OK
+	}
+	if errors.Is(err, client.ErrInterrupted) {
+		return fuse.EINTR
+	}
+	code := status.GetCode(err)
+	errno, isKnown := errnoByCode[code]
+	if !isKnown {
+		errno = syscall.EIO
+	}
+	if !isKnown || code == status.Archived || code == status.Unsupported || code == status.PermissionDenied || code == status.InvalidArgument {
+		fs.errorLogging.Do(func() { slog.Warn("a file operation failed", "errno", errno, "error", err) })
+	}
+	return fuse.Status(errno)
+}
+
+func getThread(header *fuse.InHeader) process.Thread { return process.Thread(header.Pid) }

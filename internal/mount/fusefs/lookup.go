@@ -1,0 +1,202 @@
+package fusefs
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"duplexfs.dev/duplexfs/internal/api/dirlease"
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/mount/client"
+	"duplexfs.dev/duplexfs/internal/mount/fusedev"
+	"duplexfs.dev/duplexfs/internal/mount/process"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const (
+	// fileAttributeTimeout covers the system call whose lookup fetched the attributes, and delays
+	// only what an open handle sees of other hosts' appends.
+	fileAttributeTimeout = client.RefreshInterval
+	// A caller applies a reply to the kernel's caches when it next runs, usually within
+	// typicalReplyDelay and at the latest after maxReplyDelay.
+	typicalReplyDelay = 20 * time.Millisecond
+	maxReplyDelay     = time.Second
+)
+
+func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if code := fs.checkSquashedAccess(header, header.NodeId, fuse.X_OK); !code.Ok() {
+		return code
+	}
+	location, thread := fs.makeLocation(header.NodeId, name), getThread(header)
+	fs.mutex.Lock()
+	_, isRetry := fs.retries[thread]
+	fs.mutex.Unlock()
+	isRetry = isRetry || thread == 0 // callers outside the PID namespace cannot be told apart
+	stat, content, err := fs.client.LookupContent(location, isRetry)
+
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if status.Is(err, status.Stale) {
+		parent := fs.nodes[header.NodeId]
+		fs.client.DropDirectory(parent.getRef())
+		go fs.expireEntry(parent.location)
+	}
+	switch code := fs.convertError(err); {
+	case code == fuse.ENOENT && len(name) > keymap.MaxNameBytes:
+		return fuse.Status(syscall.ENAMETOOLONG)
+	case !code.Ok():
+		delete(fs.retries, thread)
+		return code
+	case stat.Inode == fs.root:
+		return fuse.Status(syscall.ELOOP) // another host moved the mounted subdirectory below a former child
+	}
+	selected := fs.selectNode(location, &stat, thread, isRetry)
+	selected.fallback = content
+	fs.fillEntry(out, selected, thread)
+	return fuse.OK
+}
+
+// selectNode returns the node that presents stat. A private node is offered to no other lookup
+// before it has been opened. It requires fs.mutex.
+func (fs *fileSystem) selectNode(location model.Location, stat *model.Stat, thread process.Thread, isPrivate bool) *node {
+	selected := fs.entries[location]
+	switch {
+	case stat.Kind == model.KindDirectory:
+		if selected = fs.nodes[fs.getNodeID(stat.Inode)]; selected != nil {
+			selected.stat = *stat
+		}
+	case isPrivate, selected != nil && selected.isContended && selected.useCount > 0:
+		selected = fs.addNode(location, stat)
+		selected.isContended = true
+		return selected
+	case selected == nil || selected.stat.Inode != stat.Inode || selected.stat.Kind != stat.Kind:
+		selected = nil
+	case selected.useCount == 0, selected.isShowing(stat):
+		fs.updateFileStat(selected, stat, thread)
+	default:
+		selected = nil
+	}
+	if selected == nil {
+		selected = fs.addNode(location, stat)
+	}
+	fs.setEntry(location, selected)
+	return selected
+}
+
+// isShowing reports whether a lookup can return an open node without disturbing its cached reads.
+func (n *node) isShowing(stat *model.Stat) bool {
+	return n.handle != nil && hasSameContent(n.handle.GetStat(), *stat) && (n.isWritable || !n.hasChanged())
+}
+
+func hasSameContent(a, b model.Stat) bool {
+	return a.Revision == b.Revision && a.Size == b.Size && a.Attributes.ModifyTime == b.Attributes.ModifyTime
+}
+
+// updateFileStat requires fs.mutex.
+func (fs *fileSystem) updateFileStat(target *node, stat *model.Stat, thread process.Thread) {
+	if *stat == target.stat || target.useCount == 0 && stat.Revision < target.stat.Revision {
+		return
+	}
+	target.hasPages = target.hasPages && (target.useCount > 0 || hasSameContent(target.stat, *stat))
+	target.stat = *stat
+	// Of two overlapping replies the kernel keeps the one that it applies first, which may be the older.
+	if now := clock.Now(); target.useCount == 0 && thread != target.replyThread && now-target.replyTime < maxReplyDelay {
+		target.invalidationTime = now
+		fs.device.InvalidateAttributes(target.id)
+	}
+}
+
+// recordReply notes that thread is sent the node's attributes. replyThread stays 0 while the
+// replies of several threads may be outstanding.
+func (n *node) recordReply(thread process.Thread) {
+	now := clock.Now()
+	if n.replyThread != thread && now-n.replyTime < maxReplyDelay {
+		thread = 0
+	}
+	n.replyTime, n.replyThread = now, thread
+}
+
+func (n *node) getFileTimeout() time.Duration {
+	if n.hasChanged() {
+		return 0
+	}
+	return fileAttributeTimeout
+}
+
+// fillEntry requires fs.mutex.
+func (fs *fileSystem) fillEntry(out *fuse.EntryOut, target *node, thread process.Thread) {
+	target.lookupCount++
+	target.recordReply(thread)
+	fs.recency.MoveToFront(target.element)
+	timeout := target.getFileTimeout()
+	if target.stat.Kind == model.KindDirectory {
+		if timeout = fs.applyLease(target); fs.isEntryCacheable(target) {
+			out.SetEntryTimeout(min(timeout, fusedev.MaxEntryTimeout))
+		}
+	}
+	out.NodeId = target.id
+	out.SetAttrTimeout(timeout)
+	target.fillAttributes(&out.Attr)
+}
+
+// applyLease returns how long the kernel may cache a directory. It requires fs.mutex, and that the
+// reply has been recorded: a recall either precedes this call or sees that record.
+func (fs *fileSystem) applyLease(directory *node) time.Duration {
+	stat, remaining := fs.client.GetLeasedDirectory(directory.location)
+	if remaining <= 0 || stat.Inode != directory.stat.Inode {
+		return 0
+	}
+	directory.stat = stat
+	return remaining
+}
+
+// DescribeDirectory implements client.FrontEnd. The kernel keeps every ancestor of an open file.
+func (fs *fileSystem) DescribeDirectory(directory model.InodeID) (model.Location, model.Attributes, bool) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if found := fs.nodes[uint64(directory)]; found != nil {
+		return found.location, found.stat.Attributes, true
+	}
+	return model.Location{}, model.Attributes{}, false
+}
+
+// RecallDirectory implements client.FrontEnd.
+func (fs *fileSystem) RecallDirectory(directory model.InodeID) {
+	var recalled node
+	fs.mutex.Lock()
+	if found := fs.nodes[fs.getNodeID(directory)]; found != nil {
+		recalled = *found
+	}
+	fs.mutex.Unlock()
+	age := clock.Now() - recalled.replyTime
+	if recalled.id == 0 || age > dirlease.Duration {
+		return
+	}
+	if recalled.useCount == 0 { // this host's own change holds the kernel lock that ExpireEntry needs
+		time.Sleep(typicalReplyDelay - age)
+		fs.expireEntry(recalled.location)
+	}
+	fs.device.InvalidateAttributes(recalled.id)
+}
+
+func (fs *fileSystem) expireEntry(location model.Location) {
+	fs.device.ExpireEntry(fs.getNodeID(location.Directory), location.Name)
+}
+
+// beginDirectoryChange tells recalls that this host is changing target, if that is a directory. It
+// requires fs.mutex. The returned function, which does not, catches up on those recalls.
+func (fs *fileSystem) beginDirectoryChange(target *node) (endChange func()) {
+	if target == nil || target.stat.Kind != model.KindDirectory {
+		return func() {}
+	}
+	target.useCount++
+	return func() {
+		fs.mutex.Lock()
+		defer fs.mutex.Unlock()
+		target.useCount--
+		go fs.expireEntry(target.location) // ends once the kernel has the reply
+	}
+}

@@ -1,0 +1,159 @@
+package fusefs
+
+import (
+	"container/list"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/mount/client"
+	"duplexfs.dev/duplexfs/internal/mount/process"
+)
+
+const (
+	// fileNodeBit separates the ids of file nodes from those of directories, which are inode numbers.
+	fileNodeBit = 1 << 63
+	// The kernel forgets nodes only under memory pressure, so above maxNodeCount it is asked to.
+	maxNodeCount    = 24576
+	prunedNodeCount = 1024
+)
+
+// node is one kernel inode. Its fields other than id are guarded by fileSystem.mutex.
+type node struct {
+	id          uint64
+	location    model.Location
+	stat        model.Stat
+	lookupCount uint64
+	element     *list.Element
+	// replyTime is when stat was last sent to the kernel, on clock.Now, and replyThread to whom.
+	replyTime   time.Duration
+	replyThread process.Thread
+	// invalidationTime is when the kernel last had reason to discard a reply, or 0.
+	invalidationTime time.Duration
+
+	// useCount counts a file's descriptions, including opens in progress, and the changes of a
+	// directory that this host has in flight.
+	useCount int32
+	// handle defines a file's size and pages while it is open.
+	handle       *client.Handle
+	watch        *changeWatch
+	isWritable   bool
+	isExecutable bool
+	// fallback is the content that the lookup of a retried open found. That open cannot be retried again.
+	fallback *model.Snapshot
+	// isContended means that several processes open the file at once, so each lookup gets a new node.
+	isContended bool
+	// hasPages means that the kernel may have pages: those of stat's content if the node is not writable.
+	hasPages bool
+
+	// entryChangeTime is when this host last changed a directory's entries, in Unix nanoseconds.
+	entryChangeTime int64
+}
+
+func (n *node) getRef() model.FileRef {
+	return model.FileRef{Location: n.location, Inode: n.stat.Inode}
+}
+
+type nodeTable struct {
+	root  model.InodeID
+	nodes map[uint64]*node
+	// entries holds the node that the kernel most likely has for each name.
+	entries         map[model.Location]*node
+	recency         list.List
+	fileNodeCount   uint64
+	addedSincePrune int
+	isPruning       bool
+}
+
+func (t *nodeTable) addRoot(root model.FileRef) {
+	t.root, t.entries = root.Inode, map[model.Location]*node{}
+	t.nodes = map[uint64]*node{
+		fuse.FUSE_ROOT_ID: {id: fuse.FUSE_ROOT_ID, location: root.Location, stat: model.Stat{Inode: root.Inode, Kind: model.KindDirectory}},
+	}
+}
+
+func (t *nodeTable) getNodeID(directory model.InodeID) uint64 {
+	if directory == t.root {
+		return fuse.FUSE_ROOT_ID
+	}
+	return uint64(directory)
+}
+
+func (t *nodeTable) makeLocation(parent uint64, name string) model.Location {
+	if parent == fuse.FUSE_ROOT_ID {
+		return model.Location{Directory: t.root, Name: name}
+	}
+	return model.Location{Directory: model.InodeID(parent), Name: name}
+}
+
+func (t *nodeTable) setEntry(location model.Location, target *node) {
+	if target.location != location {
+		t.removeEntry(target)
+		target.location = location
+	}
+	t.entries[target.location] = target
+}
+
+func (t *nodeTable) removeEntry(target *node) {
+	if t.entries[target.location] == target {
+		delete(t.entries, target.location)
+	}
+}
+
+// addNode requires fs.mutex.
+func (fs *fileSystem) addNode(location model.Location, stat *model.Stat) *node {
+	added := &node{id: fs.getNodeID(stat.Inode), location: location, stat: *stat}
+	if stat.Kind != model.KindDirectory {
+		fs.fileNodeCount++
+		added.id = fileNodeBit | fs.fileNodeCount
+	}
+	fs.nodes[added.id], added.element = added, fs.recency.PushFront(added)
+	if fs.addedSincePrune++; len(fs.nodes) > maxNodeCount && fs.addedSincePrune > prunedNodeCount/4 && !fs.isPruning {
+		fs.isPruning, fs.addedSincePrune = true, 0
+		go fs.pruneNodes()
+	}
+	return added
+}
+
+// pruneNodes asks the kernel to forget the least recently used nodes.
+func (fs *fileSystem) pruneNodes() {
+	var ids []uint64
+	var files []model.Location
+	fs.mutex.Lock()
+	for range min(prunedNodeCount, fs.recency.Len()) {
+		oldest := fs.recency.Back().Value.(*node)
+		fs.recency.MoveToFront(oldest.element)
+		if ids = append(ids, oldest.id); oldest.id&fileNodeBit != 0 && oldest.useCount == 0 {
+			files = append(files, oldest.location)
+		}
+	}
+	fs.mutex.Unlock()
+	if fs.device.PruneNodes(ids) != nil {
+		for _, location := range files { // dropping a directory's entry would break getcwd inside it
+			fs.device.DropEntry(fs.getNodeID(location.Directory), location.Name)
+		}
+	}
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	fs.isPruning = false
+}
+
+func (fs *fileSystem) Forget(id, lookupCount uint64) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if forgotten := fs.nodes[id]; forgotten != nil && id != fuse.FUSE_ROOT_ID {
+		if forgotten.lookupCount -= lookupCount; forgotten.lookupCount == 0 {
+			delete(fs.nodes, id)
+			fs.removeEntry(forgotten)
+			fs.recency.Remove(forgotten.element)
+		}
+	}
+}
+
+// copyNode returns the state of a node that the kernel refers to.
+func (fs *fileSystem) copyNode(id uint64) node {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return *fs.nodes[id]
+}

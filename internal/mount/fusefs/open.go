@@ -1,0 +1,233 @@
+package fusefs
+
+import (
+	"maps"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/mount/client"
+	"duplexfs.dev/duplexfs/internal/mount/process"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/failpoint"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const (
+	statusStale = fuse.Status(syscall.ESTALE)
+	// openFlagExecute is the kernel's FMODE_EXEC.
+	openFlagExecute = 0x20
+	maxStoredBytes  = 128 << 10
+	// retryLifetime bounds the record of a retry that failed without another request.
+	retryLifetime = 10 * time.Minute
+)
+
+// description is an open file description.
+type description struct {
+	node     *node
+	handle   *client.Handle
+	isDirect bool
+}
+
+func newOpenOptions(header *fuse.InHeader, flags uint32) client.OpenOptions {
+	truncates := flags&syscall.O_TRUNC != 0
+	return client.OpenOptions{Thread: getThread(header), Write: flags&syscall.O_ACCMODE != syscall.O_RDONLY || truncates, Truncate: truncates}
+}
+
+func getAccessMask(flags uint32) (mask uint32) {
+	if flags&syscall.O_ACCMODE != syscall.O_WRONLY {
+		mask = fuse.R_OK
+	}
+	if flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY {
+		mask |= fuse.W_OK
+	}
+	return mask
+}
+
+// requestRetry makes the kernel repeat thread's open, with a private node. It requires fs.mutex.
+func (fs *fileSystem) requestRetry(thread process.Thread) fuse.Status {
+	now := clock.Now()
+	maps.DeleteFunc(fs.retries, func(_ process.Thread, requestTime time.Duration) bool { return now-requestTime > retryLifetime })
+	fs.retries[thread] = now
+	return statusStale
+}
+
+func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	header, id := &input.InHeader, input.NodeId
+	if code := fs.checkSquashedAccess(header, id, getAccessMask(input.Flags)); !code.Ok() {
+		return code
+	}
+	options := newOpenOptions(header, input.Flags)
+	watch := fs.watchChanges(&options)
+
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	target := fs.nodes[id]
+	_, isRetry := fs.retries[options.Thread]
+	isRetry = isRetry || options.Thread == 0
+	delete(fs.retries, options.Thread)
+	// Running programs take no locks, so they share a handle. That keeps /proc/self/exe valid.
+	isSecondRun := target.handle != nil && target.isExecutable && input.Flags&openFlagExecute != 0
+	if target.useCount > 0 && !isRetry && !isSecondRun {
+		return fs.requestRetry(options.Thread)
+	}
+	target.useCount++
+	before := *target
+	// A retry that arrives at a node in use had no lookup: it reopens /proc/self/fd/N, as /dev/stdout does.
+	isShared := before.handle != nil && (before.isWritable || !options.Write)
+	if isShared {
+		before.handle.Retain()
+	}
+	options.Fallback, target.fallback = target.fallback, nil
+
+	fs.mutex.Unlock()
+	handle, err := fs.openHandle(input, &before, options, isShared)
+	fs.mutex.Lock()
+
+	if code := fs.convertError(err); !code.Ok() {
+		if target.dropUse(); code == fuse.ENOENT && !isRetry {
+			return fs.requestRetry(options.Thread) // the name may have another file by now
+		}
+		return code
+	}
+	fs.addDescription(target, handle, watch, input.Flags, out)
+	if size := target.stat.Size; out.OpenFlags == 0 && !options.Write && !isShared && size > 0 && size <= maxStoredBytes {
+		fs.mutex.Unlock()
+		isStored := fs.storeContent(id, handle, int(size))
+		fs.mutex.Lock()
+		if isStored && !target.hasChanged() {
+			target.hasPages, out.OpenFlags = true, fuse.FOPEN_KEEP_CACHE
+		}
+	}
+	return fuse.OK
+}
+
+// storeContent spares the first read of a small file its round trip. That read reports any error.
+func (fs *fileSystem) storeContent(id uint64, handle *client.Handle, size int) bool {
+	return fs.device.StorePages(id, size, func(content []byte) bool {
+		byteCount, _ := handle.ReadAt(content, 0)
+		return byteCount == size
+	})
+}
+
+func (fs *fileSystem) openHandle(input *fuse.OpenIn, target *node, options client.OpenOptions, isShared bool) (handle *client.Handle, err error) {
+	if handle = target.handle; !isShared {
+		if handle, err = fs.client.OpenFile(target.getRef(), &target.stat, options); err != nil {
+			return nil, err
+		}
+	} else if options.Truncate {
+		err = handle.SetSize(client.UnknownOwner, 0)
+	}
+	if err == nil && input.Mode&fuse.OPEN_KILL_SUIDGID != 0 {
+		err = fs.removePrivileges(&input.InHeader, handle.GetStat())
+	}
+	if err != nil {
+		handle.Release(0)
+	}
+	return handle, err
+}
+
+// addDescription requires fs.mutex, and that the description is counted in target.useCount.
+func (fs *fileSystem) addDescription(target *node, handle *client.Handle, watch *changeWatch, flags uint32, out *fuse.OpenOut) {
+	writes := getAccessMask(flags)&fuse.W_OK != 0
+	if target.handle == nil {
+		fs.bindHandle(target, handle, watch, flags&syscall.O_TRUNC != 0)
+		target.isWritable, target.isExecutable = writes, flags&openFlagExecute != 0
+		if target.isContended {
+			fs.setEntry(target.location, target)
+		}
+	}
+	// Direct writes name their process. Cached O_SYNC writes are followed by one FSYNC, however large.
+	prefersDirect := writes && flags&syscall.O_DSYNC == 0 || !writes && target.hasChanged()
+	canMapDirect := flags&syscall.O_ACCMODE == syscall.O_WRONLY || fs.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
+	isDirect := prefersDirect && canMapDirect || handle != target.handle || failpoint.IsDisabled(failpoint.SnapshotReads)
+	if isDirect {
+		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+	}
+	if target.hasPages {
+		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
+	}
+	fs.descriptionCount++
+	out.Fh, fs.descriptions[fs.descriptionCount] = fs.descriptionCount, &description{target, handle, isDirect}
+}
+
+func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	header, location := &input.InHeader, fs.makeLocation(input.NodeId, name)
+	if code := fs.checkSquashedEntryChange(header, input.NodeId, name); !code.Ok() {
+		return code
+	}
+	options := newOpenOptions(header, input.Flags)
+	watch := fs.watchChanges(&options)
+	handle, err := fs.createOrOpen(input, location, options)
+
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	delete(fs.retries, options.Thread)
+	if err != nil {
+		return fs.convertError(err)
+	}
+	if handle == nil {
+		return fs.requestRetry(options.Thread)
+	}
+	created := fs.addNode(location, new(handle.GetStat()))
+	created.useCount = 1
+	fs.setEntry(location, created)
+	fs.recordEntryChange(input.NodeId)
+	fs.addDescription(created, handle, watch, input.Flags, &out.OpenOut)
+	fs.fillEntry(&out.EntryOut, created, options.Thread)
+	return fuse.OK
+}
+
+// createOrOpen opens the file if another host has just created it. The kernel checks no permission
+// after a CREATE, so the handle is nil if the open is not evidently permitted.
+func (fs *fileSystem) createOrOpen(input *fuse.CreateIn, location model.Location, options client.OpenOptions) (*client.Handle, error) {
+	caller := fs.getCaller(&input.InHeader)
+	for {
+		handle, err := fs.client.CreateFile(location, fs.newAttributes(&input.InHeader, model.KindFile, input.Mode), options)
+		if !status.Is(err, status.AlreadyExists) || input.Flags&syscall.O_EXCL != 0 {
+			return handle, err
+		}
+		stat, err := fs.client.LookupName(location)
+		if err == nil {
+			asMember, mask := fuse.Owner{Uid: caller.Uid, Gid: stat.Attributes.GID}, getAccessMask(input.Flags)
+			if stat.Kind != model.KindFile || !isPermitted(caller, stat.Attributes, mask) || !isPermitted(asMember, stat.Attributes, mask) {
+				return nil, nil
+			}
+			handle, err = fs.client.OpenFile(model.FileRef{Location: location, Inode: stat.Inode}, &stat, options)
+		}
+		if !status.Is(err, status.NotFound) {
+			return handle, err
+		}
+	}
+}
+
+func (fs *fileSystem) getDescription(id uint64) *description {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return fs.descriptions[id]
+}
+
+func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	released := fs.descriptions[input.Fh]
+	delete(fs.descriptions, input.Fh)
+	target, handle := released.node, released.handle
+	if isLast := handle.Release(client.Description(input.Fh)); isLast && target.handle == handle {
+		newest := handle.GetNewestRevision()
+		if target.hasChanged() {
+			target.invalidationTime = clock.Now()
+		}
+		target.handle, target.watch, target.stat = nil, nil, handle.GetStat()
+		target.hasPages = target.hasPages && !target.isWritable && handle.GetGeneration() == 0 && target.stat.Revision == newest
+		target.stat.Revision = newest // the oldest that the next open may return
+	}
+	target.dropUse()
+}
+
+func (n *node) dropUse() {
+	n.useCount--
+	n.isContended = n.isContended && n.useCount > 0
+}

@@ -1,0 +1,74 @@
+package fusefs
+
+import (
+	"sync/atomic"
+
+	"duplexfs.dev/duplexfs/internal/mount/client"
+)
+
+// A cached read ends at the size that the kernel has for the node, and returns zeros between the
+// handle's size and that one. The kernel learns sizes from replies, but discards a reply that is in
+// flight when the node is invalidated. These rules keep the two sizes equal:
+//
+//   - An open that cannot be sure of the kernel's size uses direct I/O.
+//   - The first change of a handle invalidates its attributes. They are never cached again, so no
+//     later change needs an invalidation, which could discard the reply that a read waits for.
+//   - Growth is announced explicitly, after the page that held the old end has been dropped.
+
+// changeWatch follows the changes of one handle.
+type changeWatch struct {
+	// nodeID is 0 until the handle has a node.
+	nodeID     atomic.Uint64
+	hasChanged atomic.Bool
+}
+
+func (fs *fileSystem) watchChanges(options *client.OpenOptions) *changeWatch {
+	watch := &changeWatch{}
+	options.OnChange = func() {
+		if !watch.hasChanged.Swap(true) {
+			fs.device.InvalidateAttributes(watch.nodeID.Load())
+		}
+	}
+	return watch
+}
+
+// bindHandle makes handle define the size and the pages of target. It requires fs.mutex.
+func (fs *fileSystem) bindHandle(target *node, handle *client.Handle, watch *changeWatch, truncates bool) {
+	watch.nodeID.Store(target.id)
+	stat := handle.GetStat()
+	wasReplyDiscarded := target.invalidationTime != 0 && target.replyTime-target.invalidationTime < maxReplyDelay
+	if watch.hasChanged.Load() || wasReplyDiscarded || stat.Size != target.stat.Size && !truncates {
+		watch.hasChanged.Store(true)
+		fs.device.InvalidateAttributes(target.id)
+	}
+	target.hasPages = target.hasPages && hasSameContent(stat, target.stat)
+	target.handle, target.watch, target.stat = handle, watch, stat
+}
+
+func (n *node) hasChanged() bool { return n.watch != nil && n.watch.hasChanged.Load() }
+
+// announceGrowth raises the kernel's size if the node's handle has advanced to longer content.
+func (fs *fileSystem) announceGrowth(before *node) {
+	size := before.handle.GetStat().Size
+	if size <= before.stat.Size || before.handle.GetGeneration() == 0 {
+		return
+	}
+	var last [1]byte
+	if byteCount, _ := before.handle.ReadAt(last[:], size-1); byteCount == 0 {
+		return
+	}
+	fs.mutex.Lock()
+	target := fs.nodes[before.id]
+	isOpen := target.handle == before.handle
+	target.useCount++ // no other handle may take the node meanwhile
+	fs.mutex.Unlock()
+	if isOpen {
+		fs.device.InvalidatePages(before.id)
+		fs.device.RaiseSize(before.id, size, last[0])
+	}
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if target.dropUse(); target.handle == before.handle {
+		target.stat.Size = max(target.stat.Size, size)
+	}
+}

@@ -1,0 +1,92 @@
+package fusefs
+
+import (
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+)
+
+// userNamespace is the only supported one. ENOTSUP for the others also makes ls stop asking for them.
+const userNamespace = "user."
+
+func (fs *fileSystem) getExtendedAttributes(id uint64) ([]model.ExtendedAttribute, fuse.Status) {
+	target := fs.copyNode(id)
+	if !target.stat.HasExtendedAttributes {
+		return nil, fuse.OK
+	}
+	attributes, err := fs.client.GetExtendedAttributes(target.getRef())
+	return attributes, fs.convertError(err)
+}
+
+func copyValue(target, value []byte) (uint32, fuse.Status) {
+	if copy(target, value) < len(value) {
+		return uint32(len(value)), fuse.ERANGE
+	}
+	return uint32(len(value)), fuse.OK
+}
+
+func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, target []byte) (uint32, fuse.Status) {
+	if !strings.HasPrefix(name, userNamespace) {
+		return 0, fuse.ENOTSUP
+	}
+	if code := fs.checkSquashedAccess(header, header.NodeId, fuse.R_OK); !code.Ok() {
+		return 0, code
+	}
+	attributes, code := fs.getExtendedAttributes(header.NodeId)
+	if !code.Ok() {
+		return 0, code
+	}
+	for _, attribute := range attributes {
+		if attribute.Name == name {
+			return copyValue(target, attribute.Value)
+		}
+	}
+	return 0, fuse.ENODATA
+}
+
+func (fs *fileSystem) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, target []byte) (uint32, fuse.Status) {
+	attributes, code := fs.getExtendedAttributes(header.NodeId)
+	if !code.Ok() {
+		return 0, code
+	}
+	var names []byte
+	for _, attribute := range attributes {
+		names = append(append(names, attribute.Name...), 0)
+	}
+	return copyValue(target, names)
+}
+
+func (fs *fileSystem) SetXAttr(_ <-chan struct{}, input *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	return fs.changeExtendedAttribute(&input.InHeader, &protocol.AttributeChange{
+		Attribute:  model.ExtendedAttribute{Name: name, Value: value},
+		MustCreate: input.Flags&unix.XATTR_CREATE != 0, MustReplace: input.Flags&unix.XATTR_REPLACE != 0,
+	})
+}
+
+func (fs *fileSystem) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return fs.changeExtendedAttribute(header, &protocol.AttributeChange{Attribute: model.ExtendedAttribute{Name: name}, Remove: true})
+}
+
+func (fs *fileSystem) changeExtendedAttribute(header *fuse.InHeader, change *protocol.AttributeChange) fuse.Status {
+	if !strings.HasPrefix(change.Attribute.Name, userNamespace) {
+		return fuse.ENOTSUP
+	}
+	if code := fs.checkSquashedAccess(header, header.NodeId, fuse.W_OK); !code.Ok() {
+		return code
+	}
+	stat, err := fs.setAttributes(header, &protocol.SetAttributesRequest{Extended: change})
+	code := fs.convertError(err)
+	switch code {
+	case fuse.OK:
+		fs.replyAttributes(header, &stat, &fuse.AttrOut{})
+	case fuse.ENOENT:
+		return fuse.ENODATA
+	case fuse.Status(unix.EFBIG):
+		return fuse.Status(unix.ENOSPC)
+	}
+	return code
+}

@@ -1,0 +1,15 @@
+// Package failpoint owns the negative controls of the checker. A binary built with the failpoint tag
+// runs without the safety mechanism that DUPLEXFS_FAILPOINT names. Other builds contain no such switch.
+package failpoint
+
+// Mechanism names a safety mechanism.
+type Mechanism string
+
+// The mechanisms that a test build can disable.
+const (
+	Fencing           Mechanism = "fencing"
+	ConditionalExport Mechanism = "conditional-export"
+	Fsync             Mechanism = "fsync"
+	SnapshotReads     Mechanism = "snapshot-reads"
+	Audit             Mechanism = "audit"
+)

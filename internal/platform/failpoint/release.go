@@ -1,0 +1,6 @@
+//go:build !failpoint
+
+package failpoint
+
+// IsDisabled is false for every mechanism in a release build.
+func IsDisabled(Mechanism) bool { return false }

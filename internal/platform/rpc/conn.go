@@ -1,0 +1,302 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+// While calls are outstanding, a connection counts the probe intervals in which it received
+// nothing. Counting ticks instead of time keeps a pause of this process from being blamed on the peer.
+const (
+	probeInterval     = 200 * time.Millisecond
+	pingTicks         = 2
+	unresponsiveTicks = 6
+	closeTicks        = 40
+)
+
+// Conn is one end of a connection. It is safe for concurrent use.
+type Conn struct {
+	mux      *Mux
+	identity pki.Identity
+	limits   peerLimits
+	account  *account
+	socket   *socket // nil for an in-process connection
+	tls      *tls.Conn
+	writer   frameWriter
+	done     chan struct{}
+	// sendLimit is the peer's limit on the size of this end's messages.
+	sendLimit int
+	// probeInterval is raised by tests that must not depend on the machine's load.
+	probeInterval time.Duration
+
+	silentTicks atomic.Int32
+	droppedBy   atomic.Pointer[Partition]
+
+	mutex      sync.Mutex
+	closeError error
+	lastCallID uint32
+	calls      map[uint32]*pendingCall
+	probeTimer *time.Timer // nil while idle
+	served     map[uint32]*servedRequest
+}
+
+type callResult struct {
+	payload []byte
+	err     error
+}
+
+// pendingCall is completed once, by whoever removes it from Conn.calls.
+type pendingCall struct {
+	result    callResult
+	completed chan struct{}
+}
+
+var pendingCallPool = sync.Pool{New: func() any { return &pendingCall{completed: make(chan struct{}, 1)} }}
+
+func (p *pendingCall) complete(result callResult) {
+	p.result = result
+	p.completed <- struct{}{}
+}
+
+// NewLocalConn returns an in-process connection to mux, whose handlers see identity and run on the
+// calling goroutine.
+func NewLocalConn(mux *Mux, identity pki.Identity) *Conn {
+	return &Conn{mux: mux, identity: identity, done: make(chan struct{})}
+}
+
+// Identity returns the verified identity of the other end.
+func (c *Conn) Identity() pki.Identity { return c.identity }
+
+// Certificate returns the verified certificate of the other end, or nil if it is anonymous or local.
+func (c *Conn) Certificate() *x509.Certificate {
+	if c.IsLocal() || c.identity.Role == pki.RoleAnonymous {
+		return nil
+	}
+	return c.tls.ConnectionState().PeerCertificates[0]
+}
+
+// IsLocal reports whether both ends are in this process.
+func (c *Conn) IsLocal() bool { return c.socket == nil }
+
+// RemoteAddress returns the network address of the other end, for logs.
+func (c *Conn) RemoteAddress() string {
+	if c.IsLocal() {
+		return "local"
+	}
+	return c.socket.RemoteAddr().String()
+}
+
+// Done is closed when the connection closes.
+func (c *Conn) Done() <-chan struct{} { return c.done }
+
+// IsClosed reports whether Done is closed.
+func (c *Conn) IsClosed() bool {
+	select {
+	case <-c.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// IsResponsive is false from when the peer has ignored pings for about a second until it sends
+// anything. Calls fail at once in that state.
+func (c *Conn) IsResponsive() bool { return c.silentTicks.Load() < unresponsiveTicks }
+
+// Close fails the outstanding calls and cancels the running handlers. It does not block.
+func (c *Conn) Close() { c.closeWithCause(net.ErrClosed) }
+
+func (c *Conn) closeWithCause(cause error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.closeError != nil {
+		return
+	}
+	c.closeError = status.Errorf(status.Unavailable, "the connection to %s (%s) is closed: %v", c.identity.Name, c.RemoteAddress(), cause)
+	close(c.done)
+	c.failCallsLocked(c.closeError)
+	for _, request := range c.served {
+		request.cancel()
+	}
+	if c.socket != nil {
+		go c.socket.Close() // waits for the read loop, which may be the caller
+	}
+}
+
+func (c *Conn) failCallsLocked(err error) {
+	for _, call := range c.calls {
+		call.complete(callResult{err: err})
+	}
+	clear(c.calls)
+}
+
+func (c *Conn) callLocal(ctx context.Context, id MethodID, request wire.Message) (wire.Message, error) {
+	if c.IsClosed() {
+		return nil, c.closeError
+	}
+	handler, err := c.mux.getHandler(id, c.identity.Role)
+	if err != nil {
+		return nil, err
+	}
+	return handler.serve(ctx, c, request)
+}
+
+func (c *Conn) callRemote(ctx context.Context, id MethodID, request wire.Message) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	call := pendingCallPool.Get().(*pendingCall)
+	callID, err := c.registerCall(call)
+	if err != nil {
+		return nil, err
+	}
+	if err = c.writer.waitForSpace(ctx, call.completed); err == nil {
+		err = c.sendFrame(frameHeader{kind: kindRequest, method: id, callID: callID}, request)
+	}
+	if err != nil {
+		c.completeCall(callID, callResult{})
+		return nil, err
+	}
+	select {
+	case <-call.completed:
+		result := call.result
+		call.result = callResult{}
+		pendingCallPool.Put(call)
+		return result.payload, result.err
+	case <-ctx.Done():
+		c.completeCall(callID, callResult{})
+		c.sendControl(kindCancel, callID)
+		return nil, ctx.Err()
+	}
+}
+
+func (c *Conn) registerCall(call *pendingCall) (uint32, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.closeError != nil {
+		return 0, c.closeError
+	}
+	if !c.IsResponsive() {
+		return 0, c.newUnresponsiveError()
+	}
+	c.lastCallID++
+	for c.calls[c.lastCallID] != nil {
+		c.lastCallID++
+	}
+	c.calls[c.lastCallID] = call
+	if c.probeTimer == nil {
+		c.probeTimer = time.AfterFunc(c.probeInterval, c.probePeer)
+	}
+	return c.lastCallID, nil
+}
+
+func (c *Conn) completeCall(callID uint32, result callResult) {
+	c.mutex.Lock()
+	call := c.calls[callID]
+	delete(c.calls, callID)
+	c.mutex.Unlock()
+	if call != nil {
+		call.complete(result)
+	}
+}
+
+func (c *Conn) newUnresponsiveError() error {
+	return status.Errorf(status.Unavailable, "%s (%s) does not answer pings", c.identity.Name, c.RemoteAddress())
+}
+
+// probePeer runs every probeInterval while calls are outstanding or a ping is unanswered.
+func (c *Conn) probePeer() {
+	c.mutex.Lock()
+	if c.closeError != nil || (len(c.calls) == 0 && c.silentTicks.Load() == 0) {
+		c.probeTimer = nil
+		c.mutex.Unlock()
+		return
+	}
+	c.probeTimer.Reset(c.probeInterval)
+	ticks := c.silentTicks.Add(1)
+	var abandoned []uint32
+	if ticks >= unresponsiveTicks {
+		for callID := range c.calls {
+			abandoned = append(abandoned, callID)
+		}
+		c.failCallsLocked(c.newUnresponsiveError())
+	}
+	c.mutex.Unlock()
+
+	for _, callID := range abandoned {
+		c.sendControl(kindCancel, callID)
+	}
+	if ticks >= closeTicks {
+		c.closeWithCause(errors.New("ping timeout"))
+	} else if ticks >= pingTicks {
+		c.sendControl(kindPing, 0)
+	}
+}
+
+// sendControl sends a frame without payload. Such frames are hints, so a full queue drops them.
+func (c *Conn) sendControl(kind frameKind, callID uint32) {
+	if !c.writer.isFull() {
+		_ = c.sendFrame(frameHeader{kind: kind, callID: callID}, nil)
+	}
+}
+
+// sendFrame encodes and queues a frame without blocking.
+func (c *Conn) sendFrame(header frameHeader, message wire.Message) error {
+	if c.IsClosed() {
+		return c.closeError
+	}
+	if c.dropsFrame(true) {
+		return nil
+	}
+	capacity := headerBytes
+	if message != nil {
+		capacity += message.Msgsize()
+	}
+	frame := acquireBuffer(capacity)
+	frame.data = appendFrame(frame.data, header, message)
+	if length := len(frame.data) - headerBytes; length > c.sendLimit {
+		return status.Errorf(status.TooLarge, "a message of %d bytes exceeds the limit of %d bytes", length, c.sendLimit)
+	}
+	c.writer.enqueue(frame)
+	return nil
+}
+
+func (c *Conn) decodePayload(payload []byte, message wire.Message) error {
+	var err error
+	if c.limits.valueCount > 0 {
+		err = validatePayload(payload, c.limits.valueCount)
+	}
+	if err == nil {
+		_, err = message.UnmarshalMsg(payload)
+	}
+	if err != nil {
+		return status.Errorf(status.InvalidArgument, "malformed %T: %v", message, err)
+	}
+	return nil
+}
+
+func encodeError(err error) *errorMessage {
+	code := status.GetCode(err)
+	if code == status.Internal && (errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)) {
+		code = status.Unavailable // the server's context ended, which leaves the outcome unknown
+	}
+	return &errorMessage{Code: uint8(code), Message: err.Error(), Detail: status.GetDetail(err)}
+}
+
+func decodeError(payload []byte) error {
+	message, err := wire.Decode[errorMessage](payload)
+	if err != nil {
+		return err
+	}
+	return &status.Error{Code: max(status.Code(message.Code), status.Internal), Message: message.Message, Detail: message.Detail}
+}

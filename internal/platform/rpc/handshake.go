@@ -1,0 +1,132 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	maxHelloBytes    = 4096
+)
+
+// Dial connects to the node at address and serves its calls with mux. It fails with
+// status.PermissionDenied if either end refuses the other's certificate, status.Unsupported for
+// another protocol version, and otherwise status.Unavailable.
+func Dial(ctx context.Context, address string, credentials *pki.Credentials, mux *Mux) (*Conn, error) {
+	return DialConfig(ctx, address, credentials.ClientConfig(), credentials.Identity().Role, mux)
+}
+
+// DialConfig is Dial with an explicit TLS configuration, under which the server sees role.
+func DialConfig(ctx context.Context, address string, config *tls.Config, role pki.Role, mux *Mux) (*Conn, error) {
+	conn, err := dialServer(ctx, address, config, kindHello, mux)
+	if err != nil {
+		return nil, err
+	}
+	conn.sendLimit = getPeerLimits(role).messageBytes
+	conn.socket.buffersInput = true
+	go conn.runReadLoop()
+	return conn, nil
+}
+
+func dialServer(ctx context.Context, address string, config *tls.Config, kind frameKind, mux *Mux) (*Conn, error) {
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		return nil, status.Errorf(status.InvalidArgument, "address %q is not of the form host:port", address)
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	tcpConn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, classifyDialError(address, err)
+	}
+	stopWatching := context.AfterFunc(ctx, func() { tcpConn.Close() })
+	conn, err := performHandshake(tcpConn.(*net.TCPConn), tls.Client, config, mux)
+	if err == nil {
+		err = writeHello(conn.tls, kind)
+		// A refusal by the server is more informative than the failed write that it causes.
+		if _, readErr := readHello(conn.tls); readErr != nil {
+			err = readErr
+		}
+	}
+	if !stopWatching() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		tcpConn.Close()
+		return nil, classifyDialError(address, err)
+	}
+	conn.socket.buffersOutput = true
+	return conn, nil
+}
+
+func classifyDialError(address string, err error) error {
+	code := status.GetCode(err)
+	_, isUnverified := errors.AsType[*tls.CertificateVerificationError](err)
+	operation, isOperation := errors.AsType[*net.OpError](err)
+	if isUnverified || (isOperation && operation.Op == "remote error") { // the latter is a TLS alert
+		code = status.PermissionDenied
+	} else if code == status.Internal {
+		code = status.Unavailable
+	}
+	return status.Errorf(code, "connect to %s: %v", address, err)
+}
+
+func performHandshake(tcpConn *net.TCPConn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, mux *Mux) (*Conn, error) {
+	raw, err := tcpConn.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	conn := &Conn{
+		mux:           mux,
+		socket:        &socket{TCPConn: tcpConn, raw: raw},
+		done:          make(chan struct{}),
+		account:       &account{},
+		probeInterval: probeInterval,
+		sendLimit:     MaxMessageBytes,
+		calls:         map[uint32]*pendingCall{},
+		served:        map[uint32]*servedRequest{},
+	}
+	conn.writer.conn = conn
+	conn.tls = wrap(conn.socket, config)
+	if err := conn.tls.Handshake(); err != nil {
+		return nil, err
+	}
+	if conn.identity, err = pki.GetPeerIdentity(conn.tls.ConnectionState()); err != nil {
+		return nil, err
+	}
+	conn.limits = getPeerLimits(conn.identity.Role)
+	return conn, nil
+}
+
+func writeHello(destination io.Writer, kind frameKind) error {
+	_, err := destination.Write(appendFrame(nil, frameHeader{kind: kind, method: protocolVersion}, nil))
+	return err
+}
+
+// readHello reads the peer's first frame. A client learns from it whether the server accepted its
+// certificate, which the TLS 1.3 handshake does not report.
+func readHello(source io.Reader) (frameKind, error) {
+	var encoded [headerBytes]byte
+	if _, err := io.ReadFull(source, encoded[:]); err != nil {
+		return 0, err
+	}
+	header := parseHeader(&encoded)
+	payload := make([]byte, min(header.length, maxHelloBytes))
+	if _, err := io.ReadFull(source, payload); err != nil {
+		return 0, err
+	}
+	if header.kind == kindError {
+		return 0, decodeError(payload)
+	}
+	if (header.kind != kindHello && header.kind != kindStream) || header.method != protocolVersion {
+		return 0, status.Errorf(status.Unsupported, "the peer uses protocol version %d, expected %d", header.method, protocolVersion)
+	}
+	return header.kind, nil
+}

@@ -1,6 +1,0 @@
-//go:build !sabotage
-
-package sabotage
-
-// IsDisabled is false for every mechanism in a release build.
-func IsDisabled(Mechanism) bool { return false }

@@ -1,0 +1,92 @@
+package claims
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+)
+
+func newTestConfig() *Config {
+	return &Config{
+		Cluster:  &devcluster.Info{Mounts: make([]devcluster.MountInfo, 2)},
+		FileLoad: 1, ObjectLoad: 1, Duration: 20 * time.Second, Seed: 7, DocumentCount: 10_000, SizeDivisor: 64, GeneratorCount: 1,
+	}
+}
+
+func TestScheduleHasPeakRates(t *testing.T) {
+	var operationCount int64
+	var counts [actionKindCount]float64
+	for next := range generateSchedule(newTestConfig()) {
+		counts[next.kind]++
+		operationCount += actionDefinitions[next.kind].callCount
+	}
+	require.InEpsilon(t, 20*60_000, operationCount, 0.01)
+	require.InEpsilon(t, 20*15_000, counts[putNewAction]+counts[overwriteAction], 0.01)
+	require.InEpsilon(t, 20*3_750, counts[getAction], 0.02)
+	require.InEpsilon(t, 0.001, counts[raceAction]/(counts[editAction]+counts[createAction]+counts[replaceAction]), 0.4)
+}
+
+func TestRanksMapToDistinctKeysOfBaseLayer(t *testing.T) {
+	config := newTestConfig()
+	for _, count := range []int{10_000, 25_001, 2_000_000_000} {
+		config.Cluster.BaseLayer = simdata.Layer{Count: count, SizeDivisor: 64}
+		keys, indexes := newKeyspace(config), map[int]bool{}
+		for rank := range config.DocumentCount {
+			index, exists := config.Cluster.BaseLayer.FindIndex(keys.getKey(rank))
+			require.True(t, exists)
+			indexes[index] = true
+		}
+		require.Len(t, indexes, config.DocumentCount)
+	}
+}
+
+func TestReadCheckDetectsStaleAndMixedContent(t *testing.T) {
+	history := newHistory(1<<runIDShift, classCount, 10)
+	e := &execution{generator: &generator{history: history, results: newResults(newTestConfig())}, action: action{rank: overwrittenClass}}
+	countViolations := func(content []byte) int64 {
+		e.results.Problems.Violations = 0
+		_, _ = e.checkRead(fileSide, "key", content, history.getFloor(e.rank, fileSide))
+		return e.results.Problems.Violations
+	}
+	first, concurrent := history.beginWrite(), history.beginWrite()
+	history.endWrite(first)
+	history.endWrite(concurrent)
+	later := history.beginWrite()
+
+	require.Zero(t, countViolations(simdata.NewDocument(concurrent, 100)))
+	require.Zero(t, countViolations(simdata.NewDocument(first, 100)), "concurrent writes have no order")
+	require.NotZero(t, countViolations(simdata.NewDocument(simdata.Header{}, 100)), "the base document is older")
+	require.Zero(t, countViolations(simdata.NewDocument(later, 100)))
+	require.NotZero(t, countViolations(simdata.NewDocument(first, 100)))
+	require.NotZero(t, countViolations(append(simdata.NewDocument(later, 100)[:50], simdata.NewDocument(first, 100)[50:]...)))
+}
+
+func TestMergeCombinesGeneratorsAndDetectsLostEdits(t *testing.T) {
+	var parts []*Results
+	for index, latency := range []time.Duration{time.Millisecond, 40 * time.Millisecond} {
+		config := newTestConfig()
+		config.GeneratorIndex, config.GeneratorCount = index, 2
+		results := newResults(config)
+		results.recordSave(0, latency, 100)
+		results.addEdits(map[int]EditRange{0: {First: 1, Last: 3, Count: 2}})
+		encoded, err := json.Marshal(results)
+		require.NoError(t, err)
+		parts = append(parts, &Results{})
+		require.NoError(t, json.Unmarshal(encoded, parts[index]))
+	}
+	require.True(t, parts[0].BuildReport().WithinLimits)
+	_, err := MergeResults(parts[:1])
+	require.ErrorContains(t, err, "expected 2")
+
+	total, err := MergeResults(parts)
+	require.NoError(t, err)
+	report := total.BuildReport()
+	require.EqualValues(t, 2, report.Save.Count)
+	require.Contains(t, report.MissedLimits[0], "save p99_ms")
+	require.ErrorContains(t, report.Err(), "violation of P5")
+}

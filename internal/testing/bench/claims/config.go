@@ -1,0 +1,93 @@
+// Package claims owns the claims benchmark: hosts work on documents through their mounts while
+// services PUT and GET the same documents. The load is open loop, every read is checked, and so is
+// the final state of both sides. docs/benchmarks.md defines the workload.
+package claims
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+)
+
+// The rates of load 1, per second.
+const (
+	peakFileOperationRate = 60_000
+	peakActionRate        = peakFileOperationRate / 1.95 // The mix has 1.95 calls per action.
+	peakPutRate           = 15_000
+)
+
+const (
+	minDocumentCount  = 1_000
+	maxDocumentCount  = 100_000_000
+	maxSizeDivisor    = 64
+	maxGeneratorCount = 1 << 12
+	maxActionCount    = 1 << 30
+)
+
+// Config describes one run.
+type Config struct {
+	Cluster *devcluster.Info
+	// FileLoad and ObjectLoad are the load of all generators together, as multiples of the peak.
+	FileLoad, ObjectLoad float64
+	Duration             time.Duration
+	Seed                 uint64
+	// DocumentCount is the size of the set from which documents are drawn.
+	DocumentCount int
+	SizeDivisor   int
+	// IntakeShare is the share of new keys that go to the flat intake directory.
+	IntakeShare float64
+
+	// Sparse prepares only the documents and directories that the schedule uses. It is implied if
+	// the bucket's base layer has fewer than DocumentCount documents.
+	Sparse bool
+	// SkipPreparation relies on an earlier run, not sparse, with the same DocumentCount.
+	SkipPreparation bool
+
+	// GeneratorCount processes, each with its own GeneratorIndex and mounts, share the load. They
+	// need the same Seed and StartTime. The zero StartTime is the end of the preparation.
+	GeneratorIndex, GeneratorCount int
+	StartTime                      time.Time
+
+	// ConvergenceTimeout is how long a write may take to reach the other side.
+	ConvergenceTimeout time.Duration
+	// DuringLoad, if set, runs beside the load. Its context ends with the schedule.
+	DuringLoad func(ctx context.Context) error
+}
+
+func (c *Config) validate() error {
+	switch {
+	case len(c.Cluster.Mounts) == 0:
+		return errors.New("the cluster has no mounts")
+	case !(c.FileLoad > 0 && c.ObjectLoad > 0) || c.Duration <= 0:
+		return fmt.Errorf("file load %v, object load %v and duration %v must be positive", c.FileLoad, c.ObjectLoad, c.Duration)
+	case c.DocumentCount < minDocumentCount || c.DocumentCount > maxDocumentCount:
+		return fmt.Errorf("the document count is %d, expected %d to %d", c.DocumentCount, minDocumentCount, maxDocumentCount)
+	case c.SizeDivisor < 1 || c.SizeDivisor > maxSizeDivisor:
+		return fmt.Errorf("the size divisor is %d, expected 1 to %d", c.SizeDivisor, maxSizeDivisor)
+	case c.GeneratorIndex < 0 || c.GeneratorIndex >= c.GeneratorCount || c.GeneratorCount > maxGeneratorCount:
+		return fmt.Errorf("generator %d of %d is invalid, expected 0 <= index < count <= %d", c.GeneratorIndex, c.GeneratorCount, maxGeneratorCount)
+	case c.GeneratorCount > 1 && (c.Seed == 0 || c.StartTime.IsZero()):
+		return errors.New("several generators need the same --seed and --start-at")
+	case c.estimateActionCount() > maxActionCount:
+		return fmt.Errorf("the load and the duration give %.0f actions per generator, expected at most %d", c.estimateActionCount(), maxActionCount)
+	}
+	return nil
+}
+
+// getRates returns the actions per second of this generator, by kind.
+func (c *Config) getRates() (rates [actionKindCount]float64) {
+	for kind, definition := range actionDefinitions {
+		rates[kind] = (definition.fileShare*peakActionRate*c.FileLoad + definition.putShare*peakPutRate*c.ObjectLoad) / float64(c.GeneratorCount)
+	}
+	return rates
+}
+
+func (c *Config) estimateActionCount() (count float64) {
+	for _, rate := range c.getRates() {
+		count += rate * c.Duration.Seconds()
+	}
+	return count
+}

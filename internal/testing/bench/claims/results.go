@@ -1,0 +1,177 @@
+package claims
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/testing/bench"
+)
+
+// sharedEditRankLimit bounds the documents whose edits are compared across generators. The most
+// popular ones have nearly all lock handovers.
+const sharedEditRankLimit = 100 * classCount
+
+// Parameters are the settings that all generators of a run have in common.
+type Parameters struct {
+	Load            float64 `json:"load"`
+	ObjectLoad      float64 `json:"object_load"`
+	DurationSeconds float64 `json:"duration_seconds"`
+	Seed            uint64  `json:"seed"`
+	Documents       int     `json:"documents"`
+	SizeDivisor     int     `json:"size_divisor"`
+	StoreProfile    string  `json:"store_profile"`
+	Generators      int     `json:"generators"`
+}
+
+// Results holds the measurements of one generator, or of several after MergeResults.
+type Results struct {
+	Parameters        Parameters
+	GeneratorIndex    int
+	MountCount        int
+	PreparedDocuments int
+	FinalChecks       int
+	Elapsed           time.Duration
+	FeedDelay         time.Duration
+
+	Problems         bench.Problems
+	Actions          [actionKindCount]bench.Histogram
+	Save, CachedRead bench.Histogram
+	Visibility       [2]bench.Histogram // By the side that wrote.
+	Bytes            [2]int64           // Read and written, by side.
+	Edits            map[int]EditRange
+	Usage            bench.Usage
+	BucketRequests   map[string]int64
+
+	timelineMutex sync.Mutex
+	Timeline      []Second
+}
+
+// Second describes the actions that were scheduled in one second of the run.
+type Second struct {
+	Saves           int64 `json:"saves"`
+	SlowSaves       int64 `json:"slow_saves"`
+	Stats           int64 `json:"stats"`
+	SlowStats       int64 `json:"slow_stats"`
+	MaxSaveMs       int64 `json:"max_save_ms"`
+	MaxVisibilityMs int64 `json:"max_visibility_ms"`
+	QueuedEvents    int64 `json:"queued_events"`
+}
+
+func newResults(config *Config) *Results {
+	return &Results{
+		Parameters: Parameters{
+			Load: config.FileLoad, ObjectLoad: config.ObjectLoad, DurationSeconds: config.Duration.Seconds(), Seed: config.Seed,
+			Documents: config.DocumentCount, SizeDivisor: config.SizeDivisor, StoreProfile: config.Cluster.StoreProfile, Generators: config.GeneratorCount,
+		},
+		GeneratorIndex: config.GeneratorIndex,
+		MountCount:     len(config.Cluster.Mounts),
+		Edits:          map[int]EditRange{},
+		Usage:          bench.NewUsage(),
+		Timeline:       make([]Second, (config.Duration-1)/time.Second+1),
+	}
+}
+
+func (r *Results) updateSecond(offset time.Duration, update Second) {
+	r.timelineMutex.Lock()
+	defer r.timelineMutex.Unlock()
+	second := &r.Timeline[min(int(offset/time.Second), len(r.Timeline)-1)]
+	second.Saves += update.Saves
+	second.SlowSaves += update.SlowSaves
+	second.Stats += update.Stats
+	second.SlowStats += update.SlowStats
+	second.MaxSaveMs = max(second.MaxSaveMs, update.MaxSaveMs)
+	second.MaxVisibilityMs = max(second.MaxVisibilityMs, update.MaxVisibilityMs)
+	second.QueuedEvents = max(second.QueuedEvents, update.QueuedEvents)
+}
+
+func countIfSlow(latency, limit time.Duration) int64 {
+	if latency > limit {
+		return 1
+	}
+	return 0
+}
+
+func (r *Results) recordAction(kind actionKind, offset, latency time.Duration) {
+	r.Actions[kind].Record(latency)
+	if kind == statAction {
+		r.updateSecond(offset, Second{Stats: 1, SlowStats: countIfSlow(latency, readLimit)})
+	}
+}
+
+func (r *Results) recordSave(offset, latency time.Duration, documentSize int) {
+	if documentSize <= maxLimitedSaveSize {
+		r.Save.Record(latency)
+		r.updateSecond(offset, Second{Saves: 1, SlowSaves: countIfSlow(latency, saveLimit), MaxSaveMs: latency.Milliseconds()})
+	}
+}
+
+func (r *Results) recordVisibility(writer side, offset, delay time.Duration) {
+	r.Visibility[writer].Record(delay)
+	r.updateSecond(offset, Second{MaxVisibilityMs: delay.Milliseconds()})
+}
+
+func (r *Results) addBytes(side side, count int) { atomic.AddInt64(&r.Bytes[side], int64(count)) }
+
+// addEdits records a violation for each document on which an edit was lost.
+func (r *Results) addEdits(edits map[int]EditRange) {
+	for rank, added := range edits {
+		merged := r.Edits[rank].merge(added)
+		if r.Edits[rank] = merged; merged.Count > merged.Last-merged.First+1 {
+			r.Problems.AddViolation("P5", fmt.Errorf("%d locked edits of the document of rank %d wrote only the sequences %d to %d", merged.Count, rank, merged.First, merged.Last))
+		}
+	}
+	maps.DeleteFunc(r.Edits, func(rank int, _ EditRange) bool { return rank >= sharedEditRankLimit })
+}
+
+// MergeResults combines the results of all generators of one run, given in any order.
+func MergeResults(parts []*Results) (*Results, error) {
+	if len(parts) == 0 {
+		return nil, errors.New("there are no results to merge")
+	}
+	slices.SortFunc(parts, func(a, b *Results) int { return a.GeneratorIndex - b.GeneratorIndex })
+	total := parts[0]
+	if len(parts) != total.Parameters.Generators {
+		return nil, fmt.Errorf("got the results of %d generators, expected %d", len(parts), total.Parameters.Generators)
+	}
+	firstUsage := total.Usage // Its maps are nil if the file omits them.
+	total.Usage = bench.NewUsage()
+	total.Usage.Merge(firstUsage)
+	for index, part := range parts {
+		if part.Edits == nil || len(part.Timeline) == 0 {
+			return nil, fmt.Errorf("the results of generator %d have no Edits or no Timeline", part.GeneratorIndex)
+		}
+		if part.Parameters != total.Parameters || part.GeneratorIndex != index {
+			return nil, fmt.Errorf("got generator %d of run %+v, expected generator %d of run %+v", part.GeneratorIndex, part.Parameters, index, total.Parameters)
+		}
+		if index > 0 {
+			total.addResults(part)
+		}
+	}
+	return total, nil
+}
+
+func (r *Results) addResults(part *Results) {
+	r.MountCount += part.MountCount
+	r.FinalChecks += part.FinalChecks
+	r.Elapsed = max(r.Elapsed, part.Elapsed)
+	r.Problems.Merge(&part.Problems)
+	r.Save.Merge(&part.Save)
+	r.CachedRead.Merge(&part.CachedRead)
+	r.Usage.Merge(part.Usage)
+	r.addEdits(part.Edits)
+	for kind := range r.Actions {
+		r.Actions[kind].Merge(&part.Actions[kind])
+	}
+	for side := range r.Visibility {
+		r.Visibility[side].Merge(&part.Visibility[side])
+		r.Bytes[side] += part.Bytes[side]
+	}
+	for index, second := range part.Timeline {
+		r.updateSecond(time.Duration(index)*time.Second, second)
+	}
+}

@@ -1,0 +1,196 @@
+package claims
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/progress"
+	"duplexfs.dev/duplexfs/internal/testing/bench"
+)
+
+const (
+	// Each kind of action has its own queue and workers, so that a contended lock delays no stat.
+	queueCapacity     = 1 << 16
+	fileWorkerCount   = 256
+	objectWorkerCount = 1024
+	// maxQueueDelay ends an overloaded run: an action that cannot start within it counts as failed.
+	maxQueueDelay = 30 * time.Second
+)
+
+// generator is one process's part of a run.
+type generator struct {
+	config  Config
+	keys    keyspace
+	objects bench.Objects
+	mounts  []string
+	// directories holds the intake directory and then the listed claims.
+	directories []string
+	results     *Results
+	losesEvents bool
+
+	start time.Time
+	// namePrefix starts the name of each file that this generator creates in this run.
+	namePrefix string
+	history    *history
+	newFiles   [2]fileSet // By the side that created them.
+	racedRanks sync.Map
+	editQueues editQueues
+
+	nextSampleOffsets [2]atomic.Int64
+	probes            sync.WaitGroup
+}
+
+// Run prepares the documents, applies the load and checks the final state. Wrong answers and
+// failed operations are part of the results, not errors.
+func Run(ctx context.Context, config Config) (*Results, error) {
+	config.GeneratorCount = cmp.Or(config.GeneratorCount, 1)
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	config.Seed = cmp.Or(config.Seed, uint64(rand.Uint32()))
+	objects, err := bench.OpenObjects(ctx, config.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	defer objects.Close()
+	g := &generator{config: config, keys: newKeyspace(&config), objects: objects, results: newResults(&config)}
+	for _, mount := range config.Cluster.Mounts {
+		g.mounts = append(g.mounts, mount.Path+"/")
+	}
+	g.recordFeedFaults(ctx)
+	g.config.ConvergenceTimeout = cmp.Or(config.ConvergenceTimeout, bench.ConvergenceLimit+g.results.FeedDelay)
+	if err := g.prepareDocuments(ctx); err != nil {
+		return nil, fmt.Errorf("prepare the documents: %w", err)
+	}
+	if err := g.waitForStart(ctx); err != nil {
+		return nil, err
+	}
+	slog.Info("starting the load", "seed", config.Seed, "duration", config.Duration)
+	g.applyLoad(ctx)
+	g.probes.Wait()
+	if err := g.checkFinalState(ctx); err != nil {
+		return nil, context.Cause(ctx)
+	}
+	g.results.addEdits(g.history.edits)
+	return g.results, nil
+}
+
+func (g *generator) getElapsed() time.Duration { return time.Since(g.start) }
+
+func (g *generator) recordFeedFaults(ctx context.Context) {
+	if g.config.Cluster.IsStoreSimulated() {
+		faults, _ := g.config.Cluster.StoreAdmin().GetFaults(ctx) // After an error, no delay is deducted.
+		g.results.FeedDelay = max(g.results.FeedDelay, faults.Feed.MaxDelay)
+		g.losesEvents = g.losesEvents || faults.Feed.LossRate > 0
+	}
+}
+
+func (g *generator) waitForStart(ctx context.Context) error {
+	startTime := cmp.Or(g.config.StartTime, time.Now())
+	delay := time.Until(startTime)
+	if delay < -time.Second {
+		return fmt.Errorf("the preparation ended %v after --start-at", -delay)
+	}
+	// The start time distinguishes two runs with the same seed on one bucket.
+	runID := rand.NewPCG(g.config.Seed, uint64(startTime.UnixNano())).Uint64()>>runIDShift | 1
+	g.namePrefix = fmt.Sprintf("n%x-%d-", runID, g.config.GeneratorIndex)
+	// At most 80% of the actions are writes, which leaves room for the variance of the arrivals.
+	maxWriteCount := int(g.config.estimateActionCount()) + 1000
+	g.history = newHistory(runID<<runIDShift|uint64(g.config.GeneratorIndex)<<generatorShift, g.config.DocumentCount, maxWriteCount)
+	return clock.Sleep(ctx, delay)
+}
+
+func (g *generator) applyLoad(ctx context.Context) {
+	countRequests := bench.StartRequestMeter(ctx, g.config.Cluster)
+	meter := bench.StartUsageMeter(g.config.Cluster)
+	g.start = time.Now()
+
+	scheduleCtx, cancel := context.WithTimeout(ctx, g.config.Duration)
+	defer cancel()
+	var background, workers sync.WaitGroup
+	background.Go(func() { g.monitorBacklog(scheduleCtx) })
+	if g.config.DuringLoad != nil {
+		background.Go(func() { g.results.Problems.AddFailure(g.config.DuringLoad(scheduleCtx)) })
+	}
+	var queues [actionKindCount]chan action
+	for kind, definition := range actionDefinitions {
+		queues[kind] = make(chan action, queueCapacity)
+		workerCount := fileWorkerCount
+		if definition.putShare > 0 {
+			workerCount = objectWorkerCount
+		}
+		for range workerCount {
+			workers.Go(func() { g.serveQueue(ctx, queues[kind]) })
+		}
+	}
+
+	for next := range generateSchedule(&g.config) {
+		time.Sleep(next.offset - g.getElapsed())
+		if ctx.Err() != nil {
+			break
+		}
+		queues[next.kind] <- next
+	}
+	for _, queue := range queues {
+		close(queue)
+	}
+	workers.Wait()
+	g.results.Elapsed, g.results.Usage = max(g.getElapsed(), g.config.Duration), meter.ReadUsage()
+	if g.config.GeneratorIndex == 0 {
+		g.results.BucketRequests = countRequests()
+	}
+	background.Wait()
+	g.recordFeedFaults(ctx)
+}
+
+func (g *generator) serveQueue(ctx context.Context, queue <-chan action) {
+	for next := range queue {
+		if next.kind != editAction {
+			g.runAction(ctx, next)
+			continue
+		}
+		for isAdmitted := g.editQueues.admitEdit(next); isAdmitted; next, isAdmitted = g.editQueues.finishEdit(next.rank) {
+			g.runAction(ctx, next)
+		}
+	}
+}
+
+func (g *generator) runAction(ctx context.Context, next action) {
+	if ctx.Err() != nil {
+		return
+	}
+	if err := g.withExecution(ctx, next, (*execution).measureAction); err != nil && ctx.Err() == nil {
+		g.results.Problems.AddFailure(err)
+	}
+}
+
+func (e *execution) measureAction() error {
+	if e.queueDelay > maxQueueDelay {
+		return fmt.Errorf("overloaded: %s did not start within %v of its schedule", actionDefinitions[e.kind].name, maxQueueDelay)
+	}
+	err := e.performAction()
+	if err == nil {
+		e.results.recordAction(e.kind, e.offset, e.getElapsed()-e.offset)
+	}
+	return err
+}
+
+// monitorBacklog draws the progress bar, and samples the length of the store's event queue.
+func (g *generator) monitorBacklog(ctx context.Context) {
+	bar := progress.NewBar("applying load (seconds)", int64(g.config.Duration.Seconds()))
+	defer bar.Finish()
+	for second := time.Duration(0); clock.Sleep(ctx, second*time.Second-g.getElapsed()) == nil; second++ {
+		bar.Set(int64(second))
+		if g.config.GeneratorIndex == 0 {
+			queuedEvents := bench.ReadStoreStatistics(ctx, g.config.Cluster).QueuedEvents
+			g.results.updateSecond(second*time.Second, Second{QueuedEvents: queuedEvents})
+		}
+	}
+}

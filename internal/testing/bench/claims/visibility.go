@@ -1,0 +1,62 @@
+package claims
+
+import (
+	"fmt"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
+	"duplexfs.dev/duplexfs/internal/testing/bench"
+)
+
+// sampleInterval limits the writes whose visibility is timed to 20 per second and side, so that
+// polling adds little load.
+const sampleInterval = 50 * time.Millisecond
+
+// sampleVisibility reports whether the write that side has just acknowledged is sampled. If so, it
+// measures in the background the time until check succeeds.
+func (e *execution) sampleVisibility(side side, check func(probe *execution) error) bool {
+	g, ctx := e.generator, e.ctx
+	probe := action{offset: g.getElapsed(), random: e.source.Uint64()}
+	due := g.nextSampleOffsets[side].Load()
+	if int64(probe.offset) < due || !g.nextSampleOffsets[side].CompareAndSwap(due, int64(probe.offset)+int64(sampleInterval)*int64(g.config.GeneratorCount)) {
+		return false
+	}
+	g.probes.Go(func() {
+		err := bench.WaitUntil(ctx, time.Now().Add(g.config.ConvergenceTimeout), func() error { return g.withExecution(ctx, probe, check) })
+		g.results.recordVisibility(side, probe.offset, g.getElapsed()-probe.offset)
+		if err != nil && ctx.Err() == nil {
+			g.results.Problems.AddViolation("P3", err)
+		}
+	})
+	return true
+}
+
+func (e *execution) fetchHeader(side side, key string) (simdata.Header, error) {
+	content, err := e.fetchContent(side, key)
+	if err != nil {
+		return simdata.Header{}, err
+	}
+	return e.decodeContent(side, key, content)
+}
+
+// checkDocument returns an error if side has a version older than the write that started at floor.
+func (e *execution) checkDocument(side side, rank int, floor uint64) (simdata.Header, error) {
+	key := e.keys.getKey(rank)
+	header, err := e.fetchHeader(side, key)
+	if err != nil {
+		return header, err
+	}
+	if err := e.history.checkOrder(rank, header, floor); err != nil {
+		return header, fmt.Errorf("%s on the %s: %w", key, side, err)
+	}
+	return header, nil
+}
+
+func (e *execution) checkNewFile(side side, file newFile) error {
+	key, expected := e.getNewFileKey(file), simdata.Header{Writer: e.history.writer, Sequence: uint64(file.sequence)}
+	header, err := e.fetchHeader(side, key)
+	if err == nil && header != expected {
+		return fmt.Errorf("%s on the %s has header %+v, expected %+v", key, side, header, expected)
+	}
+	return err
+}

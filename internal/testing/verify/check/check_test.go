@@ -1,0 +1,195 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/verify/history"
+	"duplexfs.dev/duplexfs/internal/testing/verify/payload"
+)
+
+// builder makes a sequential history of one document, in which each operation takes one second.
+type builder struct {
+	history.History
+	document, path string
+	now            time.Duration
+}
+
+func newBuilder(path string) *builder {
+	return &builder{document: path, path: path, History: history.History{Final: history.State{Versions: map[string][]history.Version{}}}}
+}
+
+func (b *builder) addOperation(side history.Side, kind history.Kind, method history.Method) *history.Operation {
+	operation := &history.Operation{Side: side, Kind: kind, Method: method, Document: b.document, Path: b.path, Call: b.now + 1, Return: b.now + time.Second}
+	if side == history.File && method != "" {
+		operation.Acquired, operation.SaveCall = b.now+2, b.now+3
+	}
+	b.now += time.Second
+	b.Operations = append(b.Operations, operation)
+	return operation
+}
+
+func (b *builder) addSave(method history.Method, value, base payload.WriteID) *history.Operation {
+	write := b.addOperation(history.File, history.Write, method)
+	write.Value, write.Base = value, base
+	return write
+}
+
+func (b *builder) addPut(value payload.WriteID) *history.Operation {
+	write := b.addOperation(history.Object, history.Write, history.Put)
+	write.Value, write.VersionID = value, b.addVersion(b.path, value)
+	return write
+}
+
+func (b *builder) addRead(side history.Side, value payload.WriteID) *history.Operation {
+	read := b.addOperation(side, history.Read, "")
+	if read.Value = value; value > 0 {
+		read.Content.Writes = []payload.WriteID{value}
+	}
+	return read
+}
+
+func (b *builder) addVersion(key string, writes ...payload.WriteID) string {
+	id := fmt.Sprint("v", len(b.Final.Versions[key]))
+	b.Final.Versions[key] = append(b.Final.Versions[key], history.Version{ID: id, Content: payload.Content{Writes: writes}})
+	return id
+}
+
+func (b *builder) findViolations() []Violation {
+	if b.Final.Mounts == nil {
+		b.Final.Mounts = map[string]map[string]payload.Content{"h0": b.Final.GetObjects()}
+	}
+	slices.SortFunc(b.Operations, history.CompareCalls)
+	return CheckHistory(&b.History).Violations
+}
+
+// addStaleSave adds PUT 1, PUT 2, and save 3 of a handle that was opened between them.
+func (b *builder) addStaleSave() {
+	b.addPut(1)
+	put := b.addPut(2)
+	save := b.addSave(history.Truncate, 3, 0)
+	put.Call += 10
+	save.Call, save.Acquired = put.Call-2, put.Call-1
+}
+
+func TestEachDefectViolatesItsPromise(t *testing.T) {
+	const racePath, copyPath = "race/f.dat", "race/f.conflict-x.dat"
+	for _, test := range []struct {
+		name, path string
+		expected   Promise
+		build      func(*builder)
+	}{
+		{"loser kept as conflict copy", racePath, "", func(b *builder) {
+			b.addStaleSave()
+			b.addVersion(copyPath, 3)
+		}},
+		{"loser dropped", racePath, ConflictRule, (*builder).addStaleSave},
+		{"export overwrites an unseen PUT", racePath, ConflictRule, func(b *builder) {
+			b.addStaleSave()
+			b.addVersion(racePath, 3)
+		}},
+		{"wrong winner", racePath, ConflictRule, func(b *builder) {
+			b.addStaleSave()
+			b.addVersion(racePath, 3)
+			b.addVersion(copyPath, 2)
+		}},
+		{"duplicate conflict copy", racePath, ConflictRule, func(b *builder) {
+			b.addStaleSave()
+			b.addVersion(copyPath, 3)
+			b.addVersion("race/f.conflict-y.dat", 3)
+		}},
+		{"conflict copy without a race", racePath, ConflictRule, func(b *builder) {
+			b.addPut(1)
+			b.addRead(history.File, 1)
+			b.addSave(history.Truncate, 2, 0)
+			b.addVersion(copyPath, 2)
+		}},
+		{"lost save", racePath, Durability, func(b *builder) { b.addSave(history.Create, 1, 0) }},
+		{"failed save without effect", racePath, "", func(b *builder) { b.addSave(history.Create, 1, 0).Error = "EIO" }},
+		{"mixed read", racePath, Atomicity, func(b *builder) { b.addRead(history.File, 0).Content.Defect = "mixed" }},
+		{"empty placeholder", racePath, Atomicity, func(b *builder) { b.addVersion(racePath) }},
+		{"divergence", racePath, Convergence, func(b *builder) {
+			b.addPut(1)
+			b.Final.Mounts = map[string]map[string]payload.Content{"h0": {}}
+		}},
+		{"reader returns to an older version", racePath, MonotonicReads, func(b *builder) {
+			b.addPut(1)
+			b.addPut(2)
+			b.addRead(history.File, 2)
+			b.addRead(history.File, 1)
+		}},
+		{"file disappears temporarily", racePath, MonotonicReads, func(b *builder) {
+			b.addPut(1)
+			b.addRead(history.File, 1)
+			b.addRead(history.File, history.Absent)
+		}},
+		{"stale read during a feed stall", racePath, PartitionSafety, func(b *builder) {
+			b.addPut(1)
+			b.addPut(2)
+			b.now += ConvergenceLimit
+			b.addRead(history.File, 1)
+			b.Faults = []history.Fault{{Name: "feed-stall", End: b.now}}
+		}},
+		{"save accepted without the bucket", racePath, PartitionSafety, func(b *builder) {
+			b.now = outageLimit
+			b.addSave(history.Create, 1, 0)
+			b.addVersion(b.path, 1)
+			b.Faults = []history.Fault{{Name: history.BucketOutage, End: time.Minute}}
+		}},
+		{"open misses the last save", "register/f.dat", MonotonicReads, func(b *builder) {
+			b.addSave(history.Create, 1, 0)
+			b.addSave(history.Replace, 2, 0)
+			b.addRead(history.File, 1)
+			b.addVersion(b.path, 2)
+		}},
+		{"failed write of an expired holder reaches the bucket", "locked/f.dat", MutualExclusion, func(b *builder) {
+			b.addSave(history.Create, 1, 0)
+			b.addSave(history.Edit, 2, 1).Error = "EIO"
+			b.addSave(history.Edit, 3, 1)
+			b.addVersion(b.path, 2)
+			b.addVersion(b.path, 3)
+		}},
+		{"exclusive lock during a shared lock", "locked/f.dat", MutualExclusion, func(b *builder) {
+			shared := b.addOperation(history.File, history.Lock, history.SharedLock)
+			b.addOperation(history.File, history.Lock, history.ExclusiveLock)
+			shared.SaveCall, shared.Return = b.now+1, b.now+2
+		}},
+		{"record appended twice", "append/f.dat", Atomicity, func(b *builder) {
+			b.addSave(history.AppendRecord, 1, 0)
+			b.addVersion(b.path, 1, 1)
+		}},
+		{"rename leaves the old key", "tree/t/d0/f.dat", Convergence, func(b *builder) {
+			b.addSave(history.Create, 1, 0)
+			rename := b.addOperation(history.File, history.Rename, "")
+			rename.Path, rename.NewPath = "tree/t/d0", "tree/t/d1"
+			b.addVersion("tree/t/d0/f.dat", 1)
+			b.addVersion("tree/t/d1/f.dat", 1)
+		}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			b := newBuilder(test.path)
+			test.build(b)
+			violations := b.findViolations()
+			require.Equal(t, test.expected == "", len(violations) == 0, "%v", violations)
+			for _, violation := range violations {
+				require.Equal(t, test.expected, violation.Promise, violation.Message)
+			}
+		})
+	}
+}
+
+func TestLostUpdateIsMinimizedToThreeWrites(t *testing.T) {
+	b := newBuilder("locked/f.dat")
+	for value := payload.WriteID(1); value <= 500; value++ {
+		b.addSave(history.Edit, value, value-1)
+	}
+	b.Operations[300].Base--
+	b.addVersion(b.path, 500)
+	violation := b.findViolations()[0]
+	require.Equal(t, MutualExclusion, violation.Promise)
+	require.Equal(t, b.Operations[298:301], violation.Operations)
+}

@@ -1,0 +1,80 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/testing/verify/history"
+)
+
+// checkConflictCopies checks the other half of P6: each conflict copy holds the loser of a real
+// race, exactly once, and the loser is the one that the rule names.
+func (c *checker) checkConflictCopies() {
+	for key, content := range c.objects {
+		if !IsConflictCopy(key) || len(content.Writes) == 0 || c.writes[content.Writes[0]] == nil {
+			continue
+		}
+		c.countCheck(ConflictRule)
+		loser := c.writes[content.Writes[0]]
+		document := c.documentsByName[loser.Document]
+		evidence := append(listOperations(loser), c.getLastMutations(document.name)...)
+		switch {
+		case document.workload == history.Locked || document.workload == history.Ranges:
+			c.reportViolation(MutualExclusion, listOperations(loser), "conflict copy %s exists, although every writer held an exclusive lock", key)
+		case !document.workload.HasObjectWriters() || (loser.Side == history.File && !hasRace(document, loser) && !c.dependsOnShiftedClock(loser)):
+			c.reportViolation(ConflictRule, evidence, "conflict copy %s exists, although write %d raced with no other", key, loser.Value)
+		case document.workload == history.Tree:
+			// A rename makes the content of a PUT a file-side write to the new key, so either can lose.
+		case len(c.finalPaths[loser.Value]) > 1:
+			c.reportViolation(ConflictRule, evidence, "write %d is kept more than once: %v", loser.Value, c.finalPaths[loser.Value])
+		case loser.Side == history.Object && !c.canOverlapExport(loser):
+			c.reportViolation(ConflictRule, evidence, "the bucket must win, but object write %d became conflict copy %s", loser.Value, key)
+		}
+	}
+}
+
+// hasRace reports whether some other mutation was not yet visible on the mount when write began.
+func hasRace(document *document, write *history.Operation) bool {
+	for _, other := range slices.Backward(document.mutations) {
+		if other != write && !isVisibleOnMount(document, other, write.Call) {
+			return true
+		}
+	}
+	return false
+}
+
+// dependsOnShiftedClock reports whether write renames a temporary file across directories, and
+// the gateways' clocks disagreed since the document's creation. P6 then permits a needless conflict copy.
+func (c *checker) dependsOnShiftedClock(write *history.Operation) bool {
+	first := c.documentsByName[write.Document].mutations[0]
+	return write.TemporaryDirectory != "" && slices.ContainsFunc(c.Faults, func(fault history.Fault) bool {
+		return fault.Name == history.GatewayClockJump && fault.Start < write.Return && first.Call < fault.End
+	})
+}
+
+// isVisibleOnMount reports whether the file side certainly had mutation before the given time.
+func isVisibleOnMount(document *document, mutation *history.Operation, before time.Duration) bool {
+	if mutation.Side == history.File {
+		return mutation.GetCompletion() < before
+	}
+	return mutation.Kind == history.Write && slices.ContainsFunc(document.reads, func(read *history.Operation) bool {
+		return read.Side == history.File && read.Value == mutation.Value && read.Return < before
+	})
+}
+
+// canOverlapExport reports whether upload may have completed after the next export that the bucket
+// ranks above it. Only such an upload can lose a race.
+func (c *checker) canOverlapExport(upload *history.Operation) bool {
+	index := findFirstIndex(c.positions[upload.Value], upload.Path)
+	for _, version := range c.Final.Versions[upload.Path][index+1:] {
+		if version.IsDeleteMarker {
+			return true
+		}
+		for _, id := range version.Content.Writes {
+			if write := c.writes[id]; write != nil && write.VersionID != version.ID {
+				return write.SaveCall < upload.GetCompletion()
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,111 @@
+package check
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/testing/verify/history"
+)
+
+const (
+	// ConvergenceLimit is the time bound of P3.
+	ConvergenceLimit = 60 * time.Second
+	// outageLimit is the documented 5 s after which a shard without the bucket refuses saves, plus
+	// a tolerance for requests that were in flight when the outage began.
+	outageLimit = 8 * time.Second
+	// storeRejoinTime is how long after a fault the other store nodes may still count a node as down.
+	storeRejoinTime = 5 * time.Second
+	// evidenceLimit bounds the operations that are reported as the context of a final state.
+	evidenceLimit = 6
+)
+
+// checkConvergence checks P3 on the final state: every mount has exactly the bucket's files.
+func (c *checker) checkConvergence() {
+	reported := map[string]bool{}
+	reportDifference := func(path, host string, fileContent, objectContent any) {
+		if !reported[path] {
+			reported[path] = true
+			c.reportViolation(Convergence, c.getLastMutations(path), "%s did not converge: %s has %v, the bucket has %v",
+				path, host, fileContent, objectContent)
+			c.result.Violations[len(c.result.Violations)-1].Path = path
+		}
+	}
+	for host, files := range c.Final.Mounts {
+		for path, content := range files {
+			c.countCheck(Convergence)
+			if object, exists := c.objects[path]; !exists {
+				reportDifference(path, host, content.Writes, "no object")
+			} else if !slices.Equal(content.Writes, object.Writes) {
+				reportDifference(path, host, content.Writes, object.Writes)
+			}
+		}
+		for key, object := range c.objects {
+			if _, exists := files[key]; !exists {
+				reportDifference(key, host, "no file", object.Writes)
+			}
+		}
+	}
+}
+
+func (c *checker) getLastMutations(path string) []*history.Operation {
+	document := c.documentsByName[path]
+	if document == nil {
+		return nil
+	}
+	return document.mutations[max(0, len(document.mutations)-evidenceLimit):]
+}
+
+// checkStaleness checks that no read misses a write of the other side that is older than
+// ConvergenceLimit. Without faults that is P3. A mount must also keep the bound during faults, by
+// failing the read if necessary, which is P7.
+func (c *checker) checkStaleness(document *document) {
+	for _, read := range document.reads {
+		promise := Convergence
+		if c.hasFaultBetween(read.Call-ConvergenceLimit, read.Return) {
+			promise = PartitionSafety
+		}
+		write := c.writes[read.Value]
+		if write == nil || write.Side == read.Side || document.workload == history.Tree ||
+			(read.Side == history.Object && (promise == PartitionSafety || document.workload.HasObjectWriters())) {
+			continue
+		}
+		c.countCheck(promise)
+		start, _ := slices.BinarySearchFunc(document.mutations, write, history.CompareCalls)
+		for _, newer := range document.mutations[start:] {
+			if newer.Call > read.Call-ConvergenceLimit {
+				break
+			}
+			if isBeforeOnSameSide(write, newer) && newer.GetCompletion() < read.Call-ConvergenceLimit {
+				c.reportViolation(promise, listOperations(write, newer, read),
+					"%s: write %d was read more than %s after the other side replaced it", read.Path, write.Value, ConvergenceLimit)
+				return
+			}
+		}
+	}
+}
+
+func (c *checker) hasFaultBetween(start, end time.Duration) bool {
+	return slices.ContainsFunc(c.Faults, func(fault history.Fault) bool { return fault.Start < end && start < fault.End })
+}
+
+// checkBucketOutages checks P7: gateways that cannot reach the bucket stop accepting saves.
+func (c *checker) checkBucketOutages() {
+	for _, fault := range c.Faults {
+		// A store node that is down when the outage begins learns of it late.
+		if fault.Name != history.BucketOutage || slices.ContainsFunc(c.Faults, func(other history.Fault) bool {
+			return strings.HasPrefix(other.Name, "store-") && other.Start < fault.Start && fault.Start < other.End+storeRejoinTime
+		}) {
+			continue
+		}
+		c.countCheck(PartitionSafety)
+		for _, write := range c.Operations {
+			if write.Kind == history.Write && write.Side == history.File && write.Method != history.Replace &&
+				write.SaveCall > fault.Start+outageLimit && write.GetCompletion() < fault.End {
+				c.reportViolation(PartitionSafety, listOperations(write), "a save was accepted %s after all gateways lost the bucket",
+					(write.SaveCall - fault.Start).Round(time.Millisecond))
+				break
+			}
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package check
+
+import (
+	"slices"
+	"strings"
+
+	"duplexfs.dev/duplexfs/internal/testing/verify/history"
+)
+
+// checkAcknowledgedWrites checks P1 and P6: each acknowledged write is in the final state, under
+// its name or in a conflict copy, or was replaced by a mutation whose side already had it.
+func (c *checker) checkAcknowledgedWrites(document *document) {
+	for index, write := range document.mutations {
+		if write.Kind != history.Write || !write.IsAcknowledged() {
+			continue
+		}
+		c.countCheck(Durability)
+		isReplacement := func(mutation *history.Operation) bool { return canReplaceOnMount(mutation, write) }
+		if c.isInFinalState(write) || slices.ContainsFunc(document.mutations[index+1:], isReplacement) ||
+			slices.ContainsFunc(document.mutations[:index], isReplacement) || c.isReplacedInBucket(document, write) {
+			continue
+		}
+		neighbors := document.mutations[max(0, index-evidenceLimit/2):min(len(document.mutations), index+evidenceLimit/2+1)]
+		promise := Durability
+		if slices.ContainsFunc(neighbors, func(other *history.Operation) bool { return other.Side != write.Side && other.Return > write.Call }) {
+			promise = ConflictRule
+		}
+		c.reportViolation(promise, neighbors,
+			"acknowledged write %d to %s is lost: it is in no file or conflict copy, and no writer that could see it replaced it",
+			write.Value, write.Path)
+	}
+}
+
+func (c *checker) isInFinalState(write *history.Operation) bool {
+	return slices.ContainsFunc(c.finalPaths[write.Value], func(path string) bool {
+		return path == write.Path || isConflictCopyOf(path, write.Path) || history.GetWorkload(path) == history.Tree
+	})
+}
+
+// canReplaceOnMount reports whether mutation may have replaced write without a race.
+func canReplaceOnMount(mutation, write *history.Operation) bool {
+	switch {
+	case mutation.Side != history.File:
+		return false
+	case mutation.Base != 0:
+		return mutation.Base == write.Value
+	case mutation.Kind == history.Delete, mutation.Method == history.Replace && write.Side == history.File:
+		return mutation.GetCompletion() > write.Call
+	case mutation.Method == history.Truncate, mutation.Method == history.Replace:
+		return mutation.Acquired > max(write.Call, write.SaveCall)
+	default:
+		return false
+	}
+}
+
+// isReplacedInBucket reports whether write reached the bucket and an object client made the next version.
+func (c *checker) isReplacedInBucket(document *document, write *history.Operation) bool {
+	return slices.ContainsFunc(c.positions[write.Value], func(position versionPosition) bool {
+		versions := c.Final.Versions[position.key]
+		return position.index+1 < len(versions) && slices.ContainsFunc(document.mutations, func(mutation *history.Operation) bool {
+			return mutation.Path == position.key && canBeAuthor(mutation, versions[position.index+1])
+		})
+	})
+}
+
+// canBeAuthor reports whether the request of an object client may have created version.
+func canBeAuthor(mutation *history.Operation, version history.Version) bool {
+	switch {
+	case mutation.Side != history.Object:
+		return false
+	case mutation.IsAcknowledged():
+		return mutation.VersionID == version.ID
+	case mutation.Kind == history.Delete:
+		return version.IsDeleteMarker
+	default:
+		return slices.Contains(version.Content.Writes, mutation.Value)
+	}
+}
+
+// getTreeRoot returns the first two components of path. No rename leaves that directory.
+func getTreeRoot(path string) string {
+	components := strings.SplitN(path, "/", 3)
+	return strings.Join(components[:min(2, len(components))], "/")
+}
+
+// checkFinalPath checks that a document which only one side wrote ends at the path that the
+// renames give it, and at no other.
+func (c *checker) checkFinalPath(document *document) {
+	if document.workload != history.Tree || len(document.mutations) == 0 {
+		return
+	}
+	last := document.mutations[len(document.mutations)-1]
+	if slices.ContainsFunc(document.mutations, func(mutation *history.Operation) bool {
+		return !mutation.IsAcknowledged() || (mutation != last && !isBeforeOnSameSide(mutation, last))
+	}) {
+		return
+	}
+	expectedPath, evidence := last.Path, listOperations(last)
+	for _, rename := range c.renames[getTreeRoot(last.Path)] {
+		if rename.GetCompletion() < last.Call || !strings.HasPrefix(expectedPath+"/", rename.Path+"/") {
+			continue
+		}
+		// A PUT that was not yet imported at the rename may end under either prefix.
+		if !rename.IsAcknowledged() || !isVisibleOnMount(document, last, rename.Call) {
+			return
+		}
+		expectedPath = rename.NewPath + strings.TrimPrefix(expectedPath, rename.Path)
+		evidence = append(evidence, rename)
+	}
+	c.countCheck(Convergence)
+	for _, write := range document.mutations {
+		var expectedPaths []string
+		if write == last {
+			expectedPaths = []string{expectedPath}
+		} else if write.Side == history.Object {
+			continue // It may have stayed under an earlier prefix.
+		}
+		if paths := c.finalPaths[write.Value]; write.Kind == history.Write && !slices.Equal(paths, expectedPaths) {
+			c.reportViolation(Convergence, append(evidence, write), "write %d ends at paths %v, expected %v", write.Value, paths, expectedPaths)
+		}
+	}
+}

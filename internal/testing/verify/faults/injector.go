@@ -1,0 +1,208 @@
+// Package faults injects a seeded schedule of faults into a development cluster.
+//
+// Each domain (gateways, store nodes, hosts, bucket requests, the feed) has its own sequence of
+// faults. The sequences run concurrently, so faults occur alone and combined. Disks are damaged only
+// within a fixed minority of each tier, which is the limit of P1.
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/verify/history"
+)
+
+const crashLogLines = 3
+
+// Config describes a schedule.
+type Config struct {
+	Seed     uint64
+	Cluster  *devcluster.Cluster
+	Recorder *history.Recorder
+	Kinds    []Kind
+	// Interval is the mean time between the end of a fault and the next one of its domain.
+	Interval time.Duration
+	// ClockDirectory is the value of testbuild.ClockVariable in the cluster's processes.
+	ClockDirectory string
+	// RunWithUnsavedWrite calls action while a process on the host holds a lock and unsaved data.
+	RunWithUnsavedWrite func(host int, action func())
+}
+
+// Injector runs a schedule.
+type Injector struct {
+	Config
+	domains map[Domain]*domainState
+
+	mutex       sync.Mutex
+	storeFaults control.Faults
+	crashes     []string
+}
+
+type domainState struct {
+	// mutex is held during each fault of the domain.
+	mutex  sync.Mutex
+	random *rand.Rand
+	// processes is shuffled. Only its first minority loses or corrupts disks.
+	processes           []*devcluster.Process
+	isCorrupted         map[*devcluster.Process]bool
+	isMinorityDestroyed bool
+}
+
+// NewInjector returns an injector that has not injected anything.
+func NewInjector(config Config) *Injector {
+	injector := &Injector{Config: config, domains: map[Domain]*domainState{}}
+	processes := map[Domain][]*devcluster.Process{Gateway: config.Cluster.Gateways, Store: config.Cluster.Stores, Host: config.Cluster.Hosts}
+	for index, domain := range []Domain{Gateway, Store, Host, Bucket, Feed} {
+		state := &domainState{
+			random:      rand.New(rand.NewPCG(config.Seed, ^uint64(index))),
+			isCorrupted: map[*devcluster.Process]bool{},
+		}
+		state.processes = shuffleProcesses(state.random, processes[domain])
+		injector.domains[domain] = state
+	}
+	return injector
+}
+
+// Run injects faults until schedule ends, and returns once all of them are repaired. ctx bounds the repairs.
+func (i *Injector) Run(ctx, schedule context.Context) error {
+	var group errgroup.Group
+	for domain, state := range i.domains {
+		kinds := slices.DeleteFunc(slices.Clone(i.Kinds), func(kind Kind) bool { return kind.domain != domain })
+		if len(kinds) > 0 {
+			group.Go(func() error { return i.runSequence(ctx, schedule, state, kinds) })
+		}
+	}
+	return group.Wait()
+}
+
+func (i *Injector) runSequence(ctx, schedule context.Context, state *domainState, kinds []Kind) error {
+	for clock.Sleep(schedule, drawDuration(state.random, i.Interval/4, i.Interval*7/4)) == nil {
+		kind := kinds[state.random.IntN(len(kinds))]
+		state.mutex.Lock()
+		current := &fault{Injector: i, domainState: state, ctx: ctx, schedule: schedule}
+		current.record = history.Fault{Name: kind.Name, Start: i.Recorder.Now()}
+		err := i.restartExitedProcesses(ctx, state)
+		if err == nil {
+			err = kind.inject(current)
+		}
+		state.mutex.Unlock()
+		if errors.Is(err, errNotApplicable) {
+			continue
+		}
+		if current.record.End == 0 {
+			current.record.End = i.Recorder.Now()
+		}
+		i.Recorder.RecordFault(current.record)
+		if err != nil {
+			return fmt.Errorf("fault %s on %s: %w", kind.Name, current.record.Target, err)
+		}
+	}
+	return nil
+}
+
+// RepairCluster removes the late effects of faults after Run. It restarts each process that has
+// exited, and clears the store's faults, because a request to set them can apply after it timed out.
+func (i *Injector) RepairCluster(ctx context.Context) (err error) {
+	for _, domain := range []Domain{Store, Gateway, Host} {
+		err = errors.Join(err, i.restartExitedProcesses(ctx, i.domains[domain]))
+	}
+	if err != nil {
+		return err
+	}
+	return i.updateStoreFaults(ctx, func(faults *control.Faults) { *faults = control.Faults{} })
+}
+
+func (i *Injector) restartExitedProcesses(ctx context.Context, state *domainState) error {
+	exited := slices.DeleteFunc(slices.Clone(state.processes), (*devcluster.Process).IsRunning)
+	for _, process := range exited {
+		if !state.isCorrupted[process] {
+			i.mutex.Lock()
+			i.crashes = append(i.crashes, fmt.Sprintf("%s exited without a fault that explains it:\n%s", process.Name, process.ReadLogTail(crashLogLines)))
+			i.mutex.Unlock()
+		}
+	}
+	return state.restartProcesses(ctx, exited, true)
+}
+
+// GetCrashes describes each process exit that no fault explains.
+func (i *Injector) GetCrashes() []string {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return slices.Clone(i.crashes)
+}
+
+// restartProcesses starts processes concurrently. A node with a corrupted disk gets an empty one
+// if it has exited by itself or does not start, as its operator would do.
+func (s *domainState) restartProcesses(ctx context.Context, processes []*devcluster.Process, hasExited bool) error {
+	var group errgroup.Group
+	for _, process := range processes {
+		group.Go(func() error {
+			if !s.isCorrupted[process] {
+				return process.Restart(ctx)
+			}
+			if !hasExited && process.Restart(ctx) == nil {
+				return nil
+			}
+			process.Kill()
+			return errors.Join(process.WipeDisk(), process.Restart(ctx))
+		})
+	}
+	return group.Wait()
+}
+
+// errNotApplicable reports that a fault cannot be injected into this cluster or build.
+var errNotApplicable = errors.New("fault is not applicable")
+
+// fault is one injection in progress. Its function returns after it has repaired the fault.
+type fault struct {
+	*Injector
+	*domainState
+	ctx, schedule context.Context
+	record        history.Fault
+}
+
+// sleepBetween waits for a random number of seconds, or until the schedule ends.
+func (f *fault) sleepBetween(minimumSeconds, maximumSeconds int) {
+	_ = clock.Sleep(f.schedule, drawDuration(f.random, time.Duration(minimumSeconds)*time.Second, time.Duration(maximumSeconds)*time.Second))
+}
+
+func (f *fault) setTargets(processes ...*devcluster.Process) []*devcluster.Process {
+	var names []string
+	for _, process := range processes {
+		names = append(names, process.Name)
+	}
+	f.record.Target = strings.Join(names, ",")
+	return processes
+}
+
+// getMinoritySize is at most 2, because a shard has at most 5 replicas by default.
+func (f *fault) getMinoritySize() int { return min(2, (len(f.processes)-1)/2) }
+
+func (f *fault) chooseProcess() *devcluster.Process {
+	return f.setTargets(f.processes[f.random.IntN(len(f.processes))])[0]
+}
+
+func (f *fault) chooseMinority() []*devcluster.Process {
+	return f.setTargets(shuffleProcesses(f.random, f.processes)[:1+f.random.IntN(max(1, f.getMinoritySize()))]...)
+}
+
+func shuffleProcesses(random *rand.Rand, processes []*devcluster.Process) []*devcluster.Process {
+	shuffled := slices.Clone(processes)
+	random.Shuffle(len(shuffled), func(left, right int) { shuffled[left], shuffled[right] = shuffled[right], shuffled[left] })
+	return shuffled
+}
+
+func drawDuration(random *rand.Rand, minimum, maximum time.Duration) time.Duration {
+	return minimum + time.Duration(random.Int64N(int64(maximum-minimum)+1))
+}

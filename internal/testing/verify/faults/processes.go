@@ -1,0 +1,147 @@
+package faults
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/verify/testbuild"
+)
+
+// killProcesses pauses all processes first, so that none reacts to the exit of another.
+func killProcesses(processes []*devcluster.Process) {
+	for _, process := range processes {
+		process.Pause()
+	}
+	for _, process := range processes {
+		process.Kill()
+	}
+}
+
+func (f *fault) restartAfterDelay(processes ...*devcluster.Process) error {
+	f.sleepBetween(0, 4)
+	return f.restartProcesses(f.ctx, processes, false)
+}
+
+func killMinority(f *fault) error {
+	targets := f.chooseMinority()
+	killProcesses(targets)
+	return f.restartAfterDelay(targets...)
+}
+
+func restartGracefully(f *fault) error {
+	target := f.chooseProcess()
+	target.Stop()
+	return f.restartAfterDelay(target)
+}
+
+func killTier(f *fault) error {
+	killProcesses(f.setTargets(f.processes...))
+	return f.restartAfterDelay(f.processes...)
+}
+
+func killEverything(f *fault) error {
+	stores, hosts := f.domains[Store], f.domains[Host]
+	for _, other := range []*domainState{stores, hosts} {
+		other.mutex.Lock()
+		defer other.mutex.Unlock()
+	}
+	f.record.Start = f.Recorder.Now()
+	killProcesses(slices.Concat(f.processes, stores.processes, hosts.processes))
+	f.sleepBetween(0, 2)
+	for _, tier := range []*domainState{stores, f.domainState, hosts} {
+		if err := tier.restartProcesses(f.ctx, tier.processes, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func pauseMinority(f *fault) error {
+	for _, target := range f.chooseMinority() {
+		target.Pause()
+		defer target.Resume()
+	}
+	f.sleepBetween(1, 14)
+	return nil
+}
+
+// pauseLockHolder pauses a host for longer than its lease, between a write and its save.
+func pauseLockHolder(f *fault) error {
+	target, err := f.chooseProcess(), errNotApplicable
+	f.RunWithUnsavedWrite(slices.Index(f.Cluster.Hosts, target), func() {
+		f.record.Start, err = f.Recorder.Now(), nil
+		target.Pause()
+		defer target.Resume()
+		_ = clock.Sleep(f.ctx, drawDuration(f.random, 14*time.Second, 18*time.Second))
+	})
+	return err
+}
+
+func shiftClock(f *fault) error {
+	target := f.chooseProcess()
+	limit := []time.Duration{20 * time.Second, 10 * time.Minute, 48 * time.Hour}[f.random.IntN(3)]
+	offset := drawDuration(f.random, -limit, limit).Round(time.Second)
+	f.record.Target += " by " + offset.String()
+	if err := testbuild.SetClockOffset(f.ClockDirectory, target.PID(), offset); errors.Is(err, fs.ErrNotExist) {
+		return errNotApplicable
+	} else if err != nil {
+		return err
+	}
+	f.sleepBetween(2, 12)
+	return testbuild.SetClockOffset(f.ClockDirectory, target.PID(), 0)
+}
+
+// listPeers returns the processes that targets exchange RPCs with: the gateways for a host, and
+// the rest of the tier for a node.
+func (f *fault) listPeers(targets []*devcluster.Process) []*devcluster.Process {
+	if targets[0].MountPath != "" {
+		return f.Cluster.Gateways
+	}
+	return slices.DeleteFunc(slices.Clone(f.processes), func(peer *devcluster.Process) bool { return slices.Contains(targets, peer) })
+}
+
+func partitionMinority(f *fault) error {
+	targets := f.chooseMinority()
+	return f.dropTraffic(targets, f.listPeers(targets), f.listPeers(targets))
+}
+
+func partitionOneWay(f *fault) error {
+	targets := f.chooseMinority()
+	if f.random.IntN(2) == 0 {
+		f.record.Target += " outbound"
+		return f.dropTraffic(targets, f.listPeers(targets), nil)
+	}
+	f.record.Target += " inbound"
+	return f.dropTraffic(targets, nil, f.listPeers(targets))
+}
+
+func partitionPair(f *fault) error {
+	targets := []*devcluster.Process{f.chooseProcess()}
+	peer := shuffleProcesses(f.random, f.listPeers(targets))
+	if len(peer) == 0 {
+		return errNotApplicable
+	}
+	f.record.Target += " from " + peer[0].Name
+	return f.dropTraffic(targets, peer[:1], peer[:1])
+}
+
+func (f *fault) dropTraffic(targets, to, from []*devcluster.Process) error {
+	setBlockedPeers := func(to, from []*devcluster.Process) error {
+		for _, target := range targets {
+			// A node with a corrupted disk can exit at any time.
+			if err := target.SetBlockedPeers(f.ctx, to, from); err != nil && target.IsRunning() && !f.isCorrupted[target] {
+				return err
+			}
+		}
+		return nil
+	}
+	if err := setBlockedPeers(to, from); err != nil {
+		return err
+	}
+	f.sleepBetween(2, 14)
+	return setBlockedPeers(nil, nil)
+}

@@ -1,0 +1,123 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+)
+
+const (
+	adminAttemptTimeout = 5 * time.Second
+	adminRetryTimeout   = 2 * time.Minute
+	adminRetryInterval  = 200 * time.Millisecond
+)
+
+// updateStoreFaults retries, because a concurrent fault may have made the store unavailable.
+func (i *Injector) updateStoreFaults(ctx context.Context, update func(*control.Faults)) error {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	update(&i.storeFaults)
+	ctx, cancel := context.WithTimeout(ctx, adminRetryTimeout)
+	defer cancel()
+	for {
+		attempt, cancelAttempt := context.WithTimeout(ctx, adminAttemptTimeout)
+		err := i.Cluster.StoreAdmin().SetFaults(attempt, i.storeFaults)
+		cancelAttempt()
+		if err == nil || clock.Sleep(ctx, adminRetryInterval) != nil {
+			return err
+		}
+	}
+}
+
+func (f *fault) setRules(rules ...control.Rule) error {
+	return f.updateStoreFaults(f.ctx, func(faults *control.Faults) { faults.Rules = rules })
+}
+
+func (f *fault) applyRules(rules ...control.Rule) error {
+	if err := f.setRules(rules...); err != nil {
+		return err
+	}
+	f.sleepBetween(2, 12)
+	return f.setRules()
+}
+
+// withRequestRules applies each action to a random share of all requests.
+func withRequestRules(actions ...control.Action) func(*fault) error {
+	return func(f *fault) error {
+		probability := []float64{0.01, 0.05, 0.3}[f.random.IntN(3)]
+		f.record.Target = fmt.Sprint("probability ", probability)
+		var rules []control.Rule
+		for _, action := range actions {
+			rule := control.Rule{Action: action, Probability: probability}
+			if action == control.Delay {
+				rule.Delay = drawDuration(f.random, 100*time.Millisecond, 12*time.Second).Round(time.Millisecond)
+				f.record.Target += " by " + rule.Delay.String()
+			}
+			rules = append(rules, rule)
+		}
+		return f.applyRules(rules...)
+	}
+}
+
+func newBlackholeRule(service control.Service, gateways []*devcluster.Process) control.Rule {
+	rule := control.Rule{Action: control.Blackhole, Service: service}
+	for _, gateway := range gateways {
+		rule.AccessKeys = append(rule.AccessKeys, gateway.AccessKey)
+	}
+	return rule
+}
+
+// withBlockedService disconnects one or more gateways from service.
+func withBlockedService(service control.Service) func(*fault) error {
+	return func(f *fault) error {
+		gateways := shuffleProcesses(f.random, f.Cluster.Gateways)
+		return f.applyRules(newBlackholeRule(service, f.setTargets(gateways[:1+f.random.IntN(len(gateways))]...)))
+	}
+}
+
+// disconnectBucket is history.BucketOutage.
+func disconnectBucket(f *fault) error {
+	if err := f.setRules(newBlackholeRule(control.S3, f.Cluster.Gateways)); err != nil {
+		return err
+	}
+	f.record.Start = f.Recorder.Now()
+	f.sleepBetween(10, 14)
+	f.record.End = f.Recorder.Now()
+	return f.setRules()
+}
+
+func (f *fault) applyFeedFaults(feed control.FeedFaults) error {
+	f.record.Target = fmt.Sprintf("%+v", feed)
+	if err := f.updateStoreFaults(f.ctx, func(faults *control.Faults) { faults.Feed = feed }); err != nil {
+		return err
+	}
+	f.sleepBetween(5, 40)
+	return f.updateStoreFaults(f.ctx, func(faults *control.Faults) { faults.Feed = control.FeedFaults{} })
+}
+
+func (f *fault) drawFeedDelay() time.Duration {
+	return drawDuration(f.random, time.Second, 20*time.Second).Round(time.Second)
+}
+
+func delayFeed(f *fault) error {
+	delay := f.drawFeedDelay()
+	return f.applyFeedFaults(control.FeedFaults{MinDelay: delay, MaxDelay: delay})
+}
+
+func reorderFeed(f *fault) error {
+	return f.applyFeedFaults(control.FeedFaults{MaxDelay: f.drawFeedDelay()})
+}
+
+func duplicateFeed(f *fault) error {
+	return f.applyFeedFaults(control.FeedFaults{MaxDelay: f.drawFeedDelay() / 4, DuplicateRate: 0.5})
+}
+
+func stallFeed(f *fault) error { return f.applyFeedFaults(control.FeedFaults{Stalled: true}) }
+
+func dropEvents(f *fault) error {
+	return f.applyFeedFaults(control.FeedFaults{LossRate: []float64{0.01, 0.2, 1}[f.random.IntN(3)]})
+}

@@ -1,0 +1,218 @@
+// Package history owns the record of a checker run: operations, faults and the final state.
+package history
+
+import (
+	"fmt"
+	"math"
+	"path"
+	"strings"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/testing/verify/payload"
+)
+
+// Side is the interface through which an operation was made.
+type Side string
+
+// The two sides of a bucket.
+const (
+	File   Side = "file"
+	Object Side = "object"
+)
+
+// Kind is the effect of an operation.
+type Kind string
+
+// The kinds of operation.
+const (
+	Read   Kind = "read"
+	Write  Kind = "write"
+	Delete Kind = "delete"
+	Rename Kind = "rename"
+	Mkdir  Kind = "mkdir"
+	Rmdir  Kind = "rmdir"
+	// Lock spans one lock from its request to its release.
+	Lock Kind = "lock"
+)
+
+// Workload names an access pattern. It is also the first component of each of its paths.
+type Workload string
+
+// The access patterns. Each permits different outcomes.
+const (
+	// Register files are replaced by rename, from the file side only.
+	Register Workload = "register"
+	// Locked files are read and then written under an exclusive lock on the file or on a sidecar.
+	Locked Workload = "locked"
+	// Ranges files consist of fixed-size records, each written under its own byte-range lock.
+	Ranges Workload = "ranges"
+	// Append files are logs that all hosts write with O_APPEND.
+	Append Workload = "append"
+	// Shared files are written continuously from both sides.
+	Shared Workload = "shared"
+	// Race files get a few concurrent mutations and then none, so the final state shows the outcome.
+	Race Workload = "race"
+	// Tree files are in directories that are renamed.
+	Tree Workload = "tree"
+)
+
+// GetWorkload returns the workload that owns path.
+func GetWorkload(path string) Workload {
+	name, _, _ := strings.Cut(path, "/")
+	return Workload(name)
+}
+
+// HasRecords reports whether a file of the workload is a concatenation of several writes.
+func (w Workload) HasRecords() bool { return w == Append || w == Ranges }
+
+// HasObjectWriters reports whether the object side mutates files of the workload.
+func (w Workload) HasObjectWriters() bool { return w == Shared || w == Race || w == Tree }
+
+// Method is the sequence of calls that made an operation.
+type Method string
+
+// The methods of writes, reads and locks.
+const (
+	Create        Method = "create"    // open with O_CREAT and O_EXCL
+	Truncate      Method = "truncate"  // open with O_TRUNC
+	Edit          Method = "edit"      // read, then overwrite through the same handle
+	Replace       Method = "replace"   // rename a new temporary file over the path
+	AppendRecord  Method = "append"    // open with O_APPEND
+	Put           Method = "put"       // PutObject
+	Multipart     Method = "multipart" // multipart upload
+	List          Method = "list"      // a read that only looks for the name in a directory listing
+	SharedLock    Method = "shared"
+	ExclusiveLock Method = "exclusive"
+)
+
+// Values of a read that are not the id of a write.
+const (
+	Absent payload.WriteID = -1
+	Empty  payload.WriteID = -2
+)
+
+// Never is the completion time of a failed mutation, which may take effect at any later time.
+const Never = time.Duration(math.MaxInt64)
+
+// Operation is one action of a client. Times are monotonic and count from the start of the run.
+type Operation struct {
+	Client string `json:"client"`
+	Side   Side   `json:"side"`
+	Kind   Kind   `json:"kind"`
+	Method Method `json:"method,omitempty"`
+	// Document identifies the file, or the record of a Ranges file, across renames.
+	Document           string `json:"document"`
+	Path               string `json:"path"`
+	NewPath            string `json:"new_path,omitempty"`
+	TemporaryDirectory string `json:"temporary_directory,omitempty"`
+	RecordIndex        int    `json:"record_index,omitempty"`
+
+	Call time.Duration `json:"call"`
+	// Acquired is when open returned for a write, or when a lock was granted.
+	Acquired time.Duration `json:"acquired,omitempty"`
+	// SaveCall is when the call that publishes a file write began. For a lock it is when the last
+	// successful save under it began, which proves that the lease had not expired by then.
+	SaveCall time.Duration `json:"save_call,omitempty"`
+	Return   time.Duration `json:"return"`
+
+	// Value is the write that was made or read. It is 0 for a read of several records.
+	Value payload.WriteID `json:"value,omitempty"`
+	// Base is the value that a writer read through its handle or under its lock, or 0 if it read none.
+	Base payload.WriteID `json:"base,omitempty"`
+	Size int             `json:"size,omitempty"`
+	// Content is what a read returned.
+	Content   payload.Content `json:"content,omitzero"`
+	VersionID string          `json:"version_id,omitempty"`
+	Error     string          `json:"error,omitempty"`
+}
+
+// IsAcknowledged reports whether the operation succeeded.
+func (o *Operation) IsAcknowledged() bool { return o.Error == "" }
+
+// GetCompletion returns the latest time at which the operation can have taken effect on its side.
+func (o *Operation) GetCompletion() time.Duration {
+	if o.IsAcknowledged() {
+		return o.Return
+	}
+	return Never
+}
+
+func (o *Operation) String() string {
+	text := fmt.Sprintf("[%9.4f %9.4f] %s %s %s %s", o.Call.Seconds(), o.Return.Seconds(), o.Client, o.Side, o.Kind, o.Path)
+	appendField := func(isPresent bool, format string, value any) {
+		if isPresent {
+			text += " " + fmt.Sprintf(format, value)
+		}
+	}
+	appendField(o.NewPath != "", "to %s", o.NewPath)
+	appendField(o.Method != "", "(%s)", o.Method)
+	appendField(o.TemporaryDirectory != "", "from %s/", o.TemporaryDirectory)
+	appendField(o.Value > 0, "value=%d", o.Value)
+	appendField(o.Value == Absent, "value=%s", "absent")
+	appendField(o.Value == Empty, "value=%s", "empty")
+	appendField(len(o.Content.Writes) > 1, "records=%v", o.Content.Writes)
+	appendField(o.Base != 0, "base=%d", o.Base)
+	appendField(o.Size != 0, "size=%d", o.Size)
+	appendField(o.Acquired != 0, "acquired=%.4f", o.Acquired.Seconds())
+	appendField(o.SaveCall != 0, "save_call=%.4f", o.SaveCall.Seconds())
+	appendField(o.VersionID != "", "version=%s", o.VersionID)
+	appendField(o.Error != "", "error=%q", o.Error)
+	return text
+}
+
+// Fault is one injected fault. It was in force at most from Start to End.
+type Fault struct {
+	Name   string        `json:"name"`
+	Target string        `json:"target,omitempty"`
+	Start  time.Duration `json:"start"`
+	End    time.Duration `json:"end"`
+}
+
+// BucketOutage is the name of the fault that disconnects every gateway from the bucket. Its Start
+// and End are inner bounds: it was in force during the whole interval.
+const BucketOutage = "bucket-outage"
+
+// GatewayClockJump is the name of the fault that shifts the wall clock of a gateway.
+const GatewayClockJump = "gateway-clock-jump"
+
+func (f Fault) String() string {
+	return fmt.Sprintf("[%9.4f %9.4f] fault %s %s", f.Start.Seconds(), f.End.Seconds(), f.Name, f.Target)
+}
+
+// Version is one version of a key.
+type Version struct {
+	ID             string          `json:"id"`
+	IsDeleteMarker bool            `json:"is_delete_marker,omitempty"`
+	Content        payload.Content `json:"content,omitzero"`
+}
+
+// State is the content of both sides after the load has stopped.
+type State struct {
+	// Mounts maps a host to its files by path. The path of a directory ends with a slash.
+	Mounts map[string]map[string]payload.Content `json:"mounts"`
+	// Versions maps a key to its versions, oldest first.
+	Versions map[string][]Version `json:"versions"`
+}
+
+// GetObjects returns the current content of each key that exists, and the directories that the keys imply.
+func (s *State) GetObjects() map[string]payload.Content {
+	objects := map[string]payload.Content{}
+	for key, versions := range s.Versions {
+		if current := versions[len(versions)-1]; !current.IsDeleteMarker {
+			objects[key] = current.Content
+			for parent := path.Dir(key); parent != "."; parent = path.Dir(parent) {
+				objects[parent+"/"] = payload.Content{}
+			}
+		}
+	}
+	return objects
+}
+
+// History is the record of one run. Paths are relative to the run's root directory.
+type History struct {
+	Operations []*Operation `json:"operations"`
+	Faults     []Fault      `json:"faults"`
+	// IsStrict is set if the mounts use --consistency=strict.
+	IsStrict bool  `json:"is_strict"`
+	Final    State `json:"final"`
+}

@@ -1,0 +1,207 @@
+// Package verify checks the promises P1 to P7 from outside. A run records the operations of real
+// clients while faults are injected, waits for both sides to converge, and checks the record.
+package verify
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/verify/check"
+	"duplexfs.dev/duplexfs/internal/testing/verify/faults"
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
+	"duplexfs.dev/duplexfs/internal/testing/verify/history"
+	"duplexfs.dev/duplexfs/internal/testing/verify/s3client"
+	"duplexfs.dev/duplexfs/internal/testing/verify/testbuild"
+	"duplexfs.dev/duplexfs/internal/testing/verify/workload"
+)
+
+const repairInterval = 2 * time.Second
+
+// Config describes a run.
+type Config struct {
+	Seed uint64
+	// Duration is the time under load and faults.
+	Duration  time.Duration
+	ThinkTime time.Duration
+	// ConvergenceTimeout is the time that both sides have to converge once load and faults have ended.
+	ConvergenceTimeout time.Duration
+	// RequireNoErrors makes each failed file operation a violation.
+	RequireNoErrors bool
+	// IsStrict selects mounts with --consistency=strict, and checks P4 across both sides.
+	IsStrict bool
+	// OutputDirectory receives a subdirectory for each run, which is kept if the run fails.
+	OutputDirectory string
+
+	// Existing is a running cluster whose faults are injected by others. The fields below apply
+	// only if it is nil.
+	Existing *devcluster.Info
+	// Cluster is the cluster to start, without its Directory.
+	Cluster       devcluster.Config
+	Faults        []faults.Kind
+	FaultInterval time.Duration
+}
+
+// run is the state of one seed.
+type run struct {
+	Config
+	report   *Report
+	recorder *history.Recorder
+	// cluster and injector are nil for an existing cluster.
+	cluster  *devcluster.Cluster
+	injector *faults.Injector
+	clients  *workload.Workload
+	reader   *stateReader
+}
+
+// Run executes one seed. The current executable must call fileagent.ServeIfRequested.
+func Run(ctx context.Context, config Config) *Report {
+	r := &run{Config: config, report: &Report{Seed: config.Seed}}
+	if err := r.executeInDirectory(ctx); err != nil {
+		r.report.Error = err.Error()
+	}
+	if r.report.IsSuccessful() || ctx.Err() != nil {
+		_ = os.RemoveAll(r.report.Directory)
+		r.report.Directory = ""
+	}
+	return r.report
+}
+
+func (r *run) executeInDirectory(ctx context.Context) (err error) {
+	if err := os.MkdirAll(r.OutputDirectory, 0o755); err != nil {
+		return err
+	}
+	if r.report.Directory, err = os.MkdirTemp(r.OutputDirectory, fmt.Sprintf("duplexfs-seed-%d-", r.Seed)); err != nil {
+		return err
+	}
+	if r.Existing != nil {
+		return r.checkCluster(ctx, r.Existing)
+	}
+	config := r.Cluster
+	config.Directory, config.FaultInjection = r.report.Directory, true
+	config.Env = append([]string{testbuild.ClockVariable + "=" + r.getClockDirectory()}, config.Env...)
+	if r.IsStrict {
+		config.MountArgs = append([]string{"--consistency=strict"}, config.MountArgs...)
+	}
+	if err := os.Mkdir(r.getClockDirectory(), 0o700); err != nil {
+		return err
+	}
+	if r.cluster, err = devcluster.Start(ctx, config); err != nil {
+		return fmt.Errorf("start cluster: %w", err)
+	}
+	err = errors.Join(r.checkCluster(ctx, &r.cluster.Info), r.cluster.Stop())
+	for _, process := range r.cluster.ListProcesses() {
+		r.report.checkLogForPanic(process.LogPath)
+		if process.DataDirectory != "" {
+			err = errors.Join(err, process.WipeDisk()) // A campaign of failed runs must not fill the disk.
+		}
+	}
+	return err
+}
+
+func (r *run) getClockDirectory() string {
+	directory, _ := filepath.Abs(filepath.Join(r.report.Directory, "clocks"))
+	return directory
+}
+
+func (r *run) checkCluster(ctx context.Context, info *devcluster.Info) error {
+	if err := r.startClients(info); err != nil {
+		return fmt.Errorf("start clients: %w", err)
+	}
+	defer r.clients.Stop()
+	defer context.AfterFunc(ctx, r.clients.Stop)()
+
+	err := r.applyLoad(ctx)
+	r.report.summarizeLoad(r.recorder.GetHistory(), r.RequireNoErrors)
+	if err != nil {
+		return err
+	}
+	record, err := r.waitForConvergence(ctx)
+	if r.injector != nil {
+		for _, crash := range r.injector.GetCrashes() {
+			r.report.addViolation(check.Availability, crash)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	record.IsStrict = r.IsStrict
+	r.report.summarizeChecks(record)
+	if r.report.IsSuccessful() {
+		return nil
+	}
+	return writeHistory(filepath.Join(r.report.Directory, "history.txt"), r.report, record)
+}
+
+func (r *run) startClients(info *devcluster.Info) error {
+	if len(info.Mounts) == 0 {
+		return errors.New("the cluster has no mounts")
+	}
+	rootDirectory := fmt.Sprintf("verify-%d-%08x", r.Seed, rand.Uint32())
+	agent, err := fileagent.Start(info.Mounts[0].Path)
+	if err != nil {
+		return err
+	}
+	defer agent.Stop()
+	if err := agent.Mkdir(rootDirectory); err != nil {
+		return err
+	}
+	r.recorder, r.report.StartTime = history.NewRecorder(), time.Now()
+	r.reader = &stateReader{mounts: info.Mounts, rootDirectory: rootDirectory, bucket: s3client.New(info, rootDirectory+"/")}
+	r.clients, err = workload.Start(workload.Config{
+		Seed: r.Seed, Mounts: info.Mounts, RootDirectory: rootDirectory, Bucket: r.reader.bucket, Recorder: r.recorder, ThinkTime: r.ThinkTime,
+	})
+	return err
+}
+
+// applyLoad returns once every fault is repaired and every operation has returned. Clients that
+// are still blocked after ConvergenceTimeout are stopped, which fails the later service probe.
+func (r *run) applyLoad(ctx context.Context) error {
+	schedule, cancel := context.WithTimeout(ctx, r.Duration)
+	defer cancel()
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		r.clients.Run(schedule)
+	}()
+	err := r.injectFaults(ctx, schedule)
+	if err != nil {
+		cancel()
+		r.clients.Stop()
+	}
+	<-schedule.Done()
+	defer time.AfterFunc(r.ConvergenceTimeout, r.clients.Stop).Stop()
+	for {
+		select {
+		case <-finished:
+			return err
+		case <-time.After(repairInterval):
+			err = cmp.Or(err, r.repairCluster(ctx))
+		}
+	}
+}
+
+func (r *run) repairCluster(ctx context.Context) error {
+	if r.injector == nil {
+		return nil
+	}
+	return r.injector.RepairCluster(ctx)
+}
+
+func (r *run) injectFaults(ctx, schedule context.Context) error {
+	if r.cluster == nil {
+		r.recorder.RecordFault(history.Fault{Name: "external", End: r.recorder.Now() + r.Duration})
+		return nil
+	}
+	r.injector = faults.NewInjector(faults.Config{
+		Seed: r.Seed, Cluster: r.cluster, Recorder: r.recorder, Kinds: r.Faults, Interval: r.FaultInterval,
+		ClockDirectory: r.getClockDirectory(), RunWithUnsavedWrite: r.clients.RunWithUnsavedWrite,
+	})
+	return r.injector.Run(ctx, schedule)
+}

@@ -1,0 +1,97 @@
+package verify
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/platform/failpoint"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/testing/verify/check"
+	"duplexfs.dev/duplexfs/internal/testing/verify/faults"
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
+)
+
+func TestMain(m *testing.M) {
+	fileagent.ServeIfRequested()
+	devclustertest.Main(m)
+}
+
+// newTestConfig has a convergence timeout above the limit of P3, because tests assert no speed.
+func newTestConfig(t *testing.T, seed uint64, faultPatterns string) Config {
+	kinds, err := faults.SelectKinds(strings.Split(faultPatterns, ","))
+	require.NoError(t, err)
+	return Config{
+		Seed: seed, Duration: 15 * time.Second, ThinkTime: 80 * time.Millisecond, ConvergenceTimeout: 3 * time.Minute,
+		OutputDirectory: t.TempDir(), Faults: kinds, FaultInterval: 4 * time.Second,
+		Cluster: devcluster.Config{Binary: devclustertest.BuildBinary(t, "-tags", "failpoint"), Hosts: 2},
+	}
+}
+
+func formatReport(report *Report) string {
+	var text strings.Builder
+	report.WriteText(&text)
+	return text.String()
+}
+
+func requireSuccess(t *testing.T, report *Report) {
+	require.True(t, report.IsSuccessful(), formatReport(report))
+	for _, promise := range []check.Promise{check.Durability, check.Atomicity, check.Convergence, check.MonotonicReads, check.MutualExclusion} {
+		require.Positive(t, report.CheckCounts[promise], promise)
+	}
+}
+
+func TestPromisesHoldUnderSeededFaults(t *testing.T) {
+	t.Parallel()
+	for index, patterns := range []string{"*", "gateway-*", "host-*,bucket-*,feed-*"} {
+		t.Run(patterns, func(t *testing.T) {
+			t.Parallel()
+			report := Run(t.Context(), newTestConfig(t, uint64(index+1), patterns))
+			requireSuccess(t, report)
+			require.NotEmpty(t, report.Faults)
+		})
+	}
+}
+
+func TestPromisesHoldOnExistingCluster(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig(t, 1, "none")
+	config.Duration, config.Existing = 5*time.Second, &devclustertest.Start(t, config.Cluster).Info
+	requireSuccess(t, Run(t.Context(), config))
+}
+
+func TestBuildWithoutSafetyMechanismIsCaught(t *testing.T) {
+	t.Parallel()
+	// A seed fixes the faults but not the timing, so detection by one run is likely but not certain.
+	const maximumSeeds = 5
+	for _, test := range []struct {
+		mechanism     failpoint.Mechanism
+		faultPatterns string
+		expected      check.Promise
+	}{
+		{failpoint.Fencing, "host-pause-lock-holder", check.MutualExclusion},
+		{failpoint.ConditionalExport, "feed-delay", check.ConflictRule},
+		{failpoint.Fsync, "gateway-power-loss", check.Durability},
+		{failpoint.SnapshotReads, "none", check.Atomicity},
+		{failpoint.Audit, "none", check.ConflictRule},
+	} {
+		t.Run(string(test.mechanism), func(t *testing.T) {
+			t.Parallel()
+			config := newTestConfig(t, 1, test.faultPatterns)
+			config.Duration, config.FaultInterval, config.ConvergenceTimeout = 8*time.Second, 2*time.Second, 15*time.Second
+			config.Cluster.Env = []string{"DUPLEXFS_FAILPOINT=" + string(test.mechanism)}
+			config.Cluster.MountArgs = []string{"--timeout", "20s"} // Without fsync the cluster may never recover.
+			for ; config.Seed <= maximumSeeds; config.Seed++ {
+				report := Run(t.Context(), config)
+				t.Log(formatReport(report))
+				if report.ViolationCounts[test.expected] > 0 {
+					return
+				}
+			}
+			t.Fatalf("%d seeds found no violation of %s", maximumSeeds, test.expected)
+		})
+	}
+}

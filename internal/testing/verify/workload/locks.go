@@ -1,0 +1,163 @@
+package workload
+
+import (
+	"errors"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
+	"duplexfs.dev/duplexfs/internal/testing/verify/history"
+)
+
+const (
+	smallRangesPath = "ranges/small.dat"
+	largeRangesPath = "ranges/large.dat"
+	sidecarLockPath = "locked/sidecar.lock"
+	recordCount     = 3
+	// recordSize makes neighboring records share a page.
+	recordSize = 1500
+)
+
+// guardedDocument is a document and the lock that every writer of it holds.
+type guardedDocument struct {
+	target
+	lockPath string
+	lock     fileagent.Lock
+}
+
+func (g *guardedDocument) isRecord() bool   { return g.lock.Length != 0 }
+func (g *guardedDocument) hasSidecar() bool { return g.lockPath != g.path }
+
+func newLockedFile(kind fileagent.LockKind) guardedDocument {
+	path := fmt.Sprintf("locked/%s.dat", kind)
+	return guardedDocument{newTarget(path), path, fileagent.Lock{Kind: kind}}
+}
+
+func newLockedRecord(path string, index int, kind fileagent.LockKind) guardedDocument {
+	return guardedDocument{
+		target{document: fmt.Sprintf("%s#%d", path, index), path: path, recordIndex: index, size: recordSize},
+		path, fileagent.Lock{Kind: kind, Offset: int64(index * recordSize), Length: recordSize},
+	}
+}
+
+var lockedFiles = []guardedDocument{
+	newLockedFile(fileagent.Flock), newLockedFile(fileagent.POSIX), newLockedFile(fileagent.OFD),
+	{newTarget("locked/sidecar.dat"), sidecarLockPath, fileagent.Lock{Kind: fileagent.Flock}},
+}
+
+func runLockedStep(c *fileClient) {
+	document := chooseElement(c.random, lockedFiles...)
+	document.lock.IsShared, document.lock.IsNonBlocking = c.random.IntN(4) == 0, c.random.IntN(4) == 0
+	c.runCriticalSection(document, c.delaySave)
+}
+
+func runRangesStep(c *fileClient) {
+	path := smallRangesPath
+	if c.random.IntN(400) == 0 {
+		path = largeRangesPath
+	}
+	c.runCriticalSection(newLockedRecord(path, c.random.IntN(recordCount), chooseElement(c.random, fileagent.POSIX, fileagent.OFD)), c.delaySave)
+}
+
+// runCriticalSection locks, reads and, under an exclusive lock, saves once or twice. It calls
+// beforeSave while it holds the lock and unsaved data.
+func (c *fileClient) runCriticalSection(document guardedDocument, beforeSave func()) {
+	lock := c.startOperation(history.Lock, document.target)
+	lock.Method = history.ExclusiveLock
+	if document.lock.IsShared {
+		lock.Method = history.SharedLock
+	}
+	file, err := c.agent.Open(document.lockPath, unix.O_RDWR)
+	if err != nil {
+		c.finishOperation(lock, err)
+		return
+	}
+	if err = file.Lock(document.lock); err == nil {
+		lock.Acquired = c.recorder.Now()
+		c.accessUnderLock(file, document, lock, beforeSave)
+	} else if document.lock.IsNonBlocking && errors.Is(err, unix.EAGAIN) {
+		err = nil
+	}
+	_ = file.Close() // Each save has recorded its own outcome.
+	c.finishOperation(lock, err)
+}
+
+func (c *fileClient) accessUnderLock(file *fileagent.File, document guardedDocument, lock *history.Operation, beforeSave func()) {
+	previous := c.readUnderLock(file, document)
+	if document.lock.IsShared {
+		beforeSave()
+		// fsync fails on a locked handle once its lease has expired.
+		if now := c.recorder.Now(); file.Sync() == nil {
+			lock.SaveCall = now
+		}
+		return
+	}
+	for remaining := 1 + c.random.IntN(2); remaining > 0 && previous.IsAcknowledged(); remaining-- {
+		var write *history.Operation
+		if document.hasSidecar() {
+			write = c.writeDocument(document.target, history.Replace, beforeSave)
+		} else {
+			write = c.writeUnderLock(file, document, beforeSave, remaining == 1 && c.random.IntN(2) == 0)
+		}
+		write.Base = previous.Value
+		if write.IsAcknowledged() {
+			lock.SaveCall = write.SaveCall
+		}
+		previous = write
+	}
+}
+
+func (c *fileClient) readUnderLock(file *fileagent.File, document guardedDocument) *history.Operation {
+	if document.hasSidecar() {
+		return c.readDocument(document.target)
+	}
+	read := c.startOperation(history.Read, document.target)
+	var data []byte
+	var err error
+	if document.isRecord() {
+		data, err = file.ReadRange(document.lock.Offset, document.lock.Length)
+	} else {
+		data, err = file.ReadToEnd(0)
+	}
+	setReadResult(read, data)
+	return c.finishOperation(read, err)
+}
+
+func (c *fileClient) writeUnderLock(file *fileagent.File, document guardedDocument, beforeSave func(), isSavedByUnlock bool) *history.Operation {
+	write, data := c.startWrite(document.target, history.Edit)
+	var err error
+	if document.isRecord() {
+		err = file.WriteRange(document.lock.Offset, data)
+	} else {
+		err = overwriteContent(file, data)
+	}
+	if err != nil {
+		return c.finishOperation(write, err)
+	}
+	beforeSave()
+	write.SaveCall = c.recorder.Now()
+	if isSavedByUnlock {
+		return c.finishOperation(write, file.Unlock(document.lock))
+	}
+	return c.finishOperation(write, file.Sync())
+}
+
+// createRangesFile writes the records of a Ranges file, followed by one of tailSize bytes that never changes.
+func (c *fileClient) createRangesFile(path string, tailSize int) *history.Operation {
+	var writes []*history.Operation
+	var content []byte
+	for index := range recordCount + 1 {
+		record := newLockedRecord(path, index, fileagent.POSIX).target
+		if index == recordCount {
+			record.size = tailSize
+		}
+		write, data := c.startWrite(record, history.Create)
+		writes, content = append(writes, write), append(content, data...)
+	}
+	err := c.agent.WriteFile(path, content)
+	for _, write := range writes {
+		c.finishOperation(write, err)
+	}
+	return writes[0]
+}

@@ -1,0 +1,264 @@
+// Package workload runs the clients of the checker on real mounts and on the S3 API, and records
+// every operation. The constants of type history.Workload describe the access patterns.
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
+	"duplexfs.dev/duplexfs/internal/testing/verify/history"
+	"duplexfs.dev/duplexfs/internal/testing/verify/s3client"
+)
+
+const (
+	documentsPerWorkload = 3
+	recordsPerLog        = 60
+)
+
+// Config describes the clients of a run.
+type Config struct {
+	Seed   uint64
+	Mounts []devcluster.MountInfo
+	// RootDirectory is an existing, empty directory on the mounts. Bucket is limited to its prefix.
+	RootDirectory string
+	Bucket        *s3client.Client
+	Recorder      *history.Recorder
+	// ThinkTime is the mean delay of a client between its actions.
+	ThinkTime time.Duration
+}
+
+// Workload is the set of all clients.
+type Workload struct {
+	config      Config
+	clientCount uint64
+	agents      []*fileagent.Agent
+	startErr    error
+	loops       []clientLoop
+	// probes has one client per host that belongs to no loop.
+	probes []*fileClient
+
+	appendCount atomic.Int64
+	currentLog  atomic.Int64
+}
+
+type clientLoop struct {
+	client  *client
+	runStep func()
+}
+
+// Start starts the client processes and creates the initial files.
+func Start(config Config) (*Workload, error) {
+	w := &Workload{config: config}
+	for host := range config.Mounts {
+		w.probes = append(w.probes, w.startFileClient(host, "probe"))
+		w.addFileLoop(host, "reader", func(c *fileClient) { c.readDocument(w.drawReadTarget(c.random)) })
+		w.addFileLoop(host, "register", runRegisterStep)
+		w.addFileLoop(host, "locked-0", runLockedStep)
+		w.addFileLoop(host, "locked-1", runLockedStep)
+		w.addFileLoop(host, "ranges", runRangesStep)
+		w.addFileLoop(host, "append", w.runAppendStep)
+		w.addFileLoop(host, "shared", runSharedFileStep)
+		w.addGroupLoop(host, "race-0", (*clientGroup).runRace)
+		w.addGroupLoop(host, "race-1", (*clientGroup).runRace)
+		w.addGroupLoop(host, "tree", (*clientGroup).runTree)
+		w.addObjectLoop(fmt.Sprint("reader-", host), func(c *objectClient) { c.readDocument(w.drawReadTarget(c.random)) })
+	}
+	w.addObjectLoop("shared", runSharedObjectStep)
+	if w.startErr == nil {
+		w.startErr = w.createInitialFiles()
+	}
+	if w.startErr != nil {
+		w.Stop()
+		return nil, w.startErr
+	}
+	return w, nil
+}
+
+func (w *Workload) newClient(name string, side history.Side) client {
+	w.clientCount++
+	return client{name: name, side: side, recorder: w.config.Recorder, random: rand.New(rand.NewPCG(w.config.Seed, w.clientCount))}
+}
+
+func (w *Workload) startFileClient(host int, name string) *fileClient {
+	mount := w.config.Mounts[host%len(w.config.Mounts)]
+	agent, err := fileagent.Start(filepath.Join(mount.Path, w.config.RootDirectory))
+	if err != nil {
+		w.startErr = err
+	} else {
+		w.agents = append(w.agents, agent)
+	}
+	return &fileClient{w.newClient(mount.Host+"/"+name, history.File), agent}
+}
+
+func (w *Workload) newObjectClient(name string) *objectClient {
+	return &objectClient{w.newClient("api/"+name, history.Object), w.config.Bucket}
+}
+
+func (w *Workload) addFileLoop(host int, name string, runStep func(*fileClient)) {
+	c := w.startFileClient(host, name)
+	w.loops = append(w.loops, clientLoop{&c.client, func() { runStep(c) }})
+}
+
+func (w *Workload) addObjectLoop(name string, runStep func(*objectClient)) {
+	c := w.newObjectClient(name)
+	w.loops = append(w.loops, clientLoop{&c.client, func() { runStep(c) }})
+}
+
+func (w *Workload) addGroupLoop(host int, name string, runScenario func(*clientGroup)) {
+	group := &clientGroup{name: fmt.Sprint("g", len(w.loops))}
+	for index := range group.files {
+		clientName := fmt.Sprintf("%s-%s-%d", name, group.name, index)
+		group.files[index], group.objects[index] = w.startFileClient(host+index, clientName), w.newObjectClient(clientName)
+	}
+	w.loops = append(w.loops, clientLoop{&group.files[0].client, func() { runScenario(group) }})
+}
+
+func (w *Workload) createInitialFiles() error {
+	creator := w.probes[0]
+	directories := []string{"register", "locked", "ranges", "append", "shared", "race", "tree"}
+	for index := range raceDirectoryCount {
+		directories = append(directories, fmt.Sprint("race/d", index))
+	}
+	targets := []target{newTarget(sidecarLockPath), getLogTarget(0)}
+	for _, document := range lockedFiles {
+		targets = append(targets, document.target)
+	}
+	for index := range documentsPerWorkload {
+		targets = append(targets, getDocumentTarget(history.Register, index), getDocumentTarget(history.Shared, index))
+	}
+	for _, directory := range directories {
+		if operation := creator.createDirectory(directory); !operation.IsAcknowledged() {
+			return errors.New(operation.Error)
+		}
+	}
+	writes := []*history.Operation{creator.createRangesFile(smallRangesPath, recordSize), creator.createRangesFile(largeRangesPath, 6<<20)}
+	for _, target := range targets {
+		writes = append(writes, creator.writeDocument(target, history.Create, func() {}))
+	}
+	for _, write := range writes {
+		if !isSuccessful(write) {
+			return fmt.Errorf("create initial file: %v", write)
+		}
+	}
+	return nil
+}
+
+// Run repeats the actions of all clients until ctx ends, and waits for those in progress.
+func (w *Workload) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	for _, loop := range w.loops {
+		group.Go(func() {
+			for ctx.Err() == nil {
+				loop.runStep()
+				loop.client.sleepUpTo(2 * w.config.ThinkTime)
+			}
+		})
+	}
+	group.Wait()
+}
+
+// Stop ends the client processes. File operations in progress fail.
+func (w *Workload) Stop() {
+	for _, agent := range w.agents {
+		agent.Stop()
+	}
+}
+
+// RunWithUnsavedWrite calls action while a process on host holds an exclusive lock and unsaved
+// data, and then lets the process save. It does not call action if the lock or the write fails.
+func (w *Workload) RunWithUnsavedWrite(host int, action func()) {
+	probe := w.probes[host]
+	_ = probe.agent.AttachMount() // The host may have been remounted. The open below records a failure.
+	probe.runCriticalSection(chooseElement(probe.random, lockedFiles...), sync.OnceFunc(action))
+}
+
+// ProbeService checks that every host can take each exclusive lock, and can save.
+func (w *Workload) ProbeService() error {
+	for _, probe := range w.probes {
+		if err := probe.agent.AttachMount(); err != nil {
+			return fmt.Errorf("%s: %w", probe.name, err)
+		}
+		for _, document := range append([]guardedDocument{{lockPath: smallRangesPath, lock: fileagent.Lock{Kind: fileagent.POSIX}}}, lockedFiles...) {
+			file, err := probe.agent.Open(document.lockPath, os.O_RDWR)
+			if err == nil {
+				document.lock.IsNonBlocking = true
+				err = errors.Join(file.Lock(document.lock), file.Unlock(document.lock), file.Close())
+			}
+			if err != nil {
+				return fmt.Errorf("%s: %w", probe.name, err)
+			}
+		}
+		if write := probe.writeDocument(getDocumentTarget(history.Register, 0), history.Replace, func() {}); !write.IsAcknowledged() {
+			return fmt.Errorf("%s: %s", probe.name, write.Error)
+		}
+	}
+	return nil
+}
+
+func getDocumentTarget(workload history.Workload, index int) target {
+	return newTarget(fmt.Sprintf("%s/f%d.dat", workload, index))
+}
+
+func drawDocumentTarget(random *rand.Rand, workload history.Workload) target {
+	return getDocumentTarget(workload, random.IntN(documentsPerWorkload))
+}
+
+func getLogTarget(number int64) target {
+	log := getDocumentTarget(history.Append, int(number))
+	log.size = 700
+	return log
+}
+
+func (w *Workload) drawReadTarget(random *rand.Rand) target {
+	return chooseElement(random, drawDocumentTarget(random, history.Register), drawDocumentTarget(random, history.Shared),
+		chooseElement(random, lockedFiles...).target, getLogTarget(w.currentLog.Load()))
+}
+
+func runRegisterStep(c *fileClient) {
+	if target := drawDocumentTarget(c.random, history.Register); c.random.IntN(2) == 0 {
+		c.writeDocument(target, history.Replace, c.delaySave)
+	} else {
+		c.readDocument(target)
+	}
+}
+
+func (w *Workload) runAppendStep(c *fileClient) {
+	if count := w.appendCount.Add(1); count%recordsPerLog != 0 {
+		c.writeDocument(getLogTarget(w.currentLog.Load()), history.AppendRecord, c.delaySave)
+	} else if isSuccessful(c.writeDocument(getLogTarget(count), history.Create, func() {})) {
+		w.currentLog.Store(count)
+	}
+}
+
+// runSharedFileStep uses only writes whose base is known. With any other, some later write could
+// always explain a lost one.
+func runSharedFileStep(c *fileClient) {
+	target := drawDocumentTarget(c.random, history.Shared)
+	if c.random.IntN(5) > 0 {
+		c.readDocument(target)
+	} else if c.writeDocument(target, history.Edit, c.delaySave) == nil {
+		c.writeDocument(target, history.Create, c.delaySave)
+	}
+}
+
+func runSharedObjectStep(c *objectClient) {
+	switch target := drawDocumentTarget(c.random, history.Shared); c.random.IntN(40) {
+	case 0:
+		c.deleteDocument(target)
+	case 1:
+		c.writeDocument(target, history.Multipart, func() { c.sleepUpTo(time.Second) })
+	case 2, 3, 4, 5, 6:
+		c.writeDocument(target, history.Put, func() {})
+	default:
+		c.readDocument(target)
+	}
+}
