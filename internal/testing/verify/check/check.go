@@ -88,11 +88,22 @@ func (c *checker) checkFinalState() {
 type document struct {
 	name     string
 	workload history.Workload
-	// reads holds the successful reads.
-	reads []*history.Operation
+	// reads holds the successful reads, and readAttempts also the failed ones.
+	reads, readAttempts []*history.Operation
 	// mutations holds the writes and deletes, including the failed ones.
 	mutations []*history.Operation
 	locks     []*history.Operation
+}
+
+// findLastRead returns the last read that the process of save made before it and that may have
+// opened the file, or nil.
+func (d *document) findLastRead(save *history.Operation) *history.Operation {
+	for _, read := range slices.Backward(d.readAttempts) {
+		if read.Client == save.Client && read.Return < save.Call && read.Value != history.Absent {
+			return read
+		}
+	}
+	return nil
 }
 
 // versionPosition locates a version in the history of its key.
@@ -154,6 +165,7 @@ func (c *checker) indexOperation(operation *history.Operation) {
 	}
 	switch operation.Kind {
 	case history.Read:
+		target.readAttempts = append(target.readAttempts, operation)
 		if operation.IsAcknowledged() {
 			target.reads = append(target.reads, operation)
 		}

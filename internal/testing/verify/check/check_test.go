@@ -76,6 +76,15 @@ func (b *builder) addStaleSave() {
 	save.Call, save.Acquired = put.Call-2, put.Call-1
 }
 
+// addSaveAfterStaleRead adds PUT 1, a read of it, PUT 2, and save 3 of the reader with its export.
+func (b *builder) addSaveAfterStaleRead() {
+	b.addPut(1)
+	b.addRead(history.File, 1)
+	b.addPut(2)
+	b.addSave(history.Truncate, 3, 0)
+	b.addVersion(b.path, 3)
+}
+
 func TestEachDefectViolatesItsPromise(t *testing.T) {
 	const racePath, copyPath = "race/f.dat", "race/f.conflict-x.dat"
 	for _, test := range []struct {
@@ -107,6 +116,23 @@ func TestEachDefectViolatesItsPromise(t *testing.T) {
 			b.addRead(history.File, 1)
 			b.addSave(history.Truncate, 2, 0)
 			b.addVersion(copyPath, 2)
+		}},
+		{"PUT that a stale reader replaced is kept as conflict copy", racePath, "", func(b *builder) {
+			b.addSaveAfterStaleRead()
+			b.addVersion(copyPath, 2)
+		}},
+		{"PUT that the writer had read becomes a conflict copy", racePath, ConflictRule, func(b *builder) {
+			b.addPut(1)
+			b.addRead(history.File, 1)
+			b.addSave(history.Truncate, 2, 0)
+			b.addVersion(racePath, 2)
+			b.addVersion(copyPath, 1)
+		}},
+		{"save just before a PUT is kept as conflict copy", racePath, "", func(b *builder) {
+			b.addSave(history.Create, 1, 0)
+			b.addVersion(racePath, 1)
+			b.addPut(2)
+			b.addVersion(copyPath, 1)
 		}},
 		{"lost save", racePath, Durability, func(b *builder) { b.addSave(history.Create, 1, 0) }},
 		{"failed save without effect", racePath, "", func(b *builder) { b.addSave(history.Create, 1, 0).Error = "EIO" }},

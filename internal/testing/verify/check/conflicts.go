@@ -27,7 +27,7 @@ func (c *checker) checkConflictCopies() {
 			// A rename makes the content of a PUT a file-side write to the new key, so either can lose.
 		case len(c.finalPaths[loser.Value]) > 1:
 			c.reportViolation(ConflictRule, evidence, "write %d is kept more than once: %v", loser.Value, c.finalPaths[loser.Value])
-		case loser.Side == history.Object && !c.canOverlapExport(loser):
+		case loser.Side == history.Object && !c.canOverlapExport(loser) && !canLoseToSave(document, loser):
 			c.reportViolation(ConflictRule, evidence, "the bucket must win, but object write %d became conflict copy %s", loser.Value, key)
 		}
 	}
@@ -77,4 +77,15 @@ func (c *checker) canOverlapExport(upload *history.Operation) bool {
 		}
 	}
 	return false
+}
+
+// canLoseToSave reports whether a process that had read an earlier version may have replaced upload.
+func canLoseToSave(document *document, upload *history.Operation) bool {
+	return slices.ContainsFunc(document.mutations, func(save *history.Operation) bool {
+		if !save.IsBlindSave() || save.GetCompletion() < upload.Call {
+			return false
+		}
+		read := document.findLastRead(save)
+		return read != nil && (read.Value != upload.Value || !read.IsAcknowledged())
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"io"
 	"log"
 	"os"
+	"runtime"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -76,6 +77,7 @@ func ServeIfRequested() {
 }
 
 func serveRequests() error {
+	runtime.LockOSThread() // A lock advances and saves the handles that its own thread uses.
 	decoder, encoder := gob.NewDecoder(os.Stdin), gob.NewEncoder(os.Stdout)
 	state := server{root: -1}
 	for {

@@ -129,6 +129,9 @@ type Operation struct {
 // IsAcknowledged reports whether the operation succeeded.
 func (o *Operation) IsAcknowledged() bool { return o.Error == "" }
 
+// IsBlindSave reports whether the operation replaces a file's content without reading it.
+func (o *Operation) IsBlindSave() bool { return o.Method == Truncate || o.Method == Replace }
+
 // GetCompletion returns the latest time at which the operation can have taken effect on its side.
 func (o *Operation) GetCompletion() time.Duration {
 	if o.IsAcknowledged() {
