@@ -3,14 +3,19 @@
 # $(call require_program,PROGRAM,WHAT TO INSTALL)
 require_program = @command -v $(1) >/dev/null || { echo "missing prerequisite: $(1) (install $(2))" >&2; exit 1; }
 
+unit_test_packages = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./internal/... | awk '!/devclustertest/ {print $$1}')
+
 build: check-go
 	go build ./cmd/duplexfs
 
 demo: check-fuse build
 	./duplexfs demo
 
+# -count=1 because the end-to-end tests build the product in a subprocess, which the test cache cannot see.
 test: check-go check-fuse
-	go test -timeout 60m ./...
+	test/install-prerequisites
+	go test -count=1 -timeout 60m ./...
+	go test -race -timeout 60m $(unit_test_packages)
 
 generate: check-go
 	go generate ./...

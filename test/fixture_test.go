@@ -26,7 +26,8 @@ import (
 )
 
 const (
-	conditionTimeout = 150 * time.Second
+	// conditionTimeout is the limit of P3.
+	conditionTimeout = 60 * time.Second
 	pollInterval     = 100 * time.Millisecond
 )
 

@@ -156,7 +156,7 @@ func (d *daemon) terminate(signal syscall.Signal) {
 func (m *machine) createMountPoint() string {
 	path, err := filepath.EvalSymlinks(m.t.TempDir())
 	require.NoError(m.t, err)
-	m.t.Cleanup(func() { _ = exec.Command("fusermount3", "-uz", path).Run() })
+	m.t.Cleanup(func() { require.NoError(m.t, devcluster.DetachMount(path)) })
 	return path
 }
 

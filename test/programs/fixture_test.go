@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	timeout      = 3 * time.Minute
+	timeout      = time.Minute
 	pollInterval = 20 * time.Millisecond
 )
 

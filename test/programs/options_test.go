@@ -70,7 +70,7 @@ func checkMountHelper(s scenario) {
 		echo content > $H0/f; mkdir mnt; ln -s $BINARY mount.duplexfs; options=ro,_netdev,tls-dir=$TLS,log-file=$PWD/log
 		expect_failure 'no such file' ./mount.duplexfs $GATEWAY:/absent mnt -o $options
 		expect_failure 'unknown flag' ./mount.duplexfs $GATEWAY mnt -o $options,misspelled
-		./mount.duplexfs $GATEWAY:/mount-helper mnt -o $options; trap 'fusermount3 -uz mnt' EXIT
+		./mount.duplexfs $GATEWAY:/mount-helper mnt -o $options; trap 'umount -l mnt || fusermount3 -uz mnt' EXIT
 		[ "$(cat mnt/f)" = content ]; expect_failure Read-only rm mnt/f; grep -q mounted log`,
 		"BINARY="+devclustertest.BuildBinary(s), "TLS="+s.cluster.Hosts[0].TLSDirectory, "GATEWAY="+s.cluster.Gateways[0].Address)
 }

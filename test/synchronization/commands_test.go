@@ -41,7 +41,7 @@ func startFixture(t *testing.T, config devcluster.Config) fixture {
 func (f fixture) getPath(name string) string { return filepath.Join(f.Hosts[0].MountPath, name) }
 
 func (f fixture) tryCommand(arguments ...string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(f.t.Context(), 3*time.Minute)
+	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
 	defer cancel()
 	return exec.CommandContext(ctx, f.Config.Binary, append(arguments, "--json", "--cluster", f.InfoPath())...).CombinedOutput()
 }

@@ -23,7 +23,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
-const conditionTimeout = 150 * time.Second
+const conditionTimeout = 60 * time.Second
 
 func TestMain(m *testing.M) { devclustertest.Main(m) }
 

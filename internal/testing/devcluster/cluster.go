@@ -170,7 +170,7 @@ func (c *Cluster) lockDirectory() (err error) {
 }
 
 func (c *Cluster) removeRuntimeFiles() error {
-	return errors.Join(detachMount(c.joinPath(mountsDirectory)), os.RemoveAll(c.InfoPath()))
+	return errors.Join(DetachMount(c.joinPath(mountsDirectory)), os.RemoveAll(c.InfoPath()))
 }
 
 func (c *Cluster) defineProcesses() (err error) {

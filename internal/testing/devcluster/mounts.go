@@ -59,8 +59,8 @@ func checkMounted(path string) error {
 	return err
 }
 
-// detachMount lazily unmounts the FUSE file systems at or below path.
-func detachMount(path string) error {
+// DetachMount lazily unmounts the FUSE file systems at or below path.
+func DetachMount(path string) error {
 	mounts, err := mountinfo.GetMounts(mountinfo.PrefixFilter(path))
 	for _, mount := range mounts {
 		if !strings.HasPrefix(mount.FSType, "fuse") {

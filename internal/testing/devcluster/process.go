@@ -137,7 +137,7 @@ func (p *Process) start(ctx context.Context) error {
 	if p.MountPath != "" {
 		// SIGTERM lets an orphaned mount unmount itself.
 		deathSignal, checkReady = syscall.SIGTERM, func(context.Context) error { return checkMounted(p.MountPath) }
-		if err := detachMount(p.MountPath); err != nil {
+		if err := DetachMount(p.MountPath); err != nil {
 			return err
 		}
 	}
