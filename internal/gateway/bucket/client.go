@@ -16,8 +16,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	awsconfig "github.com/aws/aws-sdk-go-v2/config"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/spf13/pflag"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
@@ -42,8 +40,11 @@ type Config struct {
 	WebhookTokenFile string
 	// RequireProbe makes every write fail with status.Unavailable until Probe has succeeded.
 	RequireProbe bool
-	// Credentials replaces the AWS credential chain.
+	// Credentials replaces the standard AWS configuration.
 	Credentials aws.CredentialsProvider
+	Encryption  Encryption
+
+	aws awsSettings
 }
 
 // AddFlags binds config to flags.
@@ -52,6 +53,8 @@ func AddFlags(flags *pflag.FlagSet, config *Config) {
 	flags.StringVar(&config.Region, "region", "", "region of the bucket (default from the AWS configuration)")
 	flags.StringVar(&config.Bucket, "bucket", "", "`name` of the bucket, which must have versioning enabled")
 	flags.StringVar(&config.Prefix, "prefix", "", "serve only the keys under this `prefix`")
+	flags.StringVar(&config.Encryption.Method, "sse", "", "server-side encryption `method` to request: AES256, aws:kms or aws:kms:dsse (default the bucket's)")
+	flags.StringVar(&config.Encryption.KMSKeyID, "sse-kms-key-id", "", "`id` of the KMS key for objects that have none")
 	flags.StringVar(&config.QueueURL, "queue-url", "", "`URL` of the SQS queue that receives the bucket's events")
 	flags.StringVar(&config.WebhookListen, "webhook-listen", "", "`address` on which to accept the bucket's events by HTTP POST")
 	flags.StringVar(&config.WebhookTokenFile, "webhook-token-file", "", "`file` with the bearer token of the webhook")
@@ -81,14 +84,12 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 	if config.Prefix != "" && !strings.HasSuffix(config.Prefix, "/") {
 		config.Prefix += "/"
 	}
+	if err := config.Encryption.validate(); err != nil {
+		return nil, err
+	}
 	if config.Credentials == nil {
-		loaded, err := awsconfig.LoadDefaultConfig(ctx, awsconfig.WithRegion(config.Region))
-		if err != nil {
-			return nil, fmt.Errorf("load the AWS configuration: %w", err)
-		}
-		config.Credentials, config.Region = loaded.Credentials, loaded.Region
-		if config.Endpoint == "" {
-			config.Endpoint = aws.ToString(loaded.BaseEndpoint)
+		if err := config.loadAWSSettings(ctx); err != nil {
+			return nil, err
 		}
 	}
 	if config.Region == "" {
@@ -98,10 +99,9 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{
-		config:     config,
-		store:      newEndpoint(bucketURL, "s3", config),
-		bucketPath: strings.TrimSuffix(bucketURL.Path, "/"),
+	client := &Client{config: config, bucketPath: strings.TrimSuffix(bucketURL.Path, "/")}
+	if client.store, err = newEndpoint(bucketURL, "s3", config); err != nil {
+		return nil, err
 	}
 	if !config.RequireProbe {
 		client.capabilities.Store(&allCapabilities)
@@ -111,7 +111,9 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		client.queue = newEndpoint(queueURL, "sqs", config)
+		if client.queue, err = newEndpoint(queueURL, "sqs", config); err != nil {
+			return nil, err
+		}
 	}
 	if config.WebhookListen != "" {
 		if client.webhookToken, err = readWebhookToken(config.WebhookTokenFile); err != nil {
@@ -119,23 +121,6 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 		}
 	}
 	return client, nil
-}
-
-func resolveBucketURL(ctx context.Context, config Config) (*url.URL, error) {
-	if config.Endpoint != "" {
-		base, err := parseHTTPURL("--s3-endpoint", config.Endpoint)
-		if err != nil {
-			return nil, err
-		}
-		base.Path = strings.TrimSuffix(base.Path, "/") + "/" + config.Bucket
-		return base, nil
-	}
-	parameters := s3.EndpointParameters{Bucket: &config.Bucket, Region: &config.Region}
-	resolved, err := s3.NewDefaultEndpointResolverV2().ResolveEndpoint(ctx, parameters)
-	if err != nil {
-		return nil, fmt.Errorf("resolve the endpoint of bucket %q in region %q: %w", config.Bucket, config.Region, err)
-	}
-	return &resolved.URI, nil
 }
 
 func parseHTTPURL(flagName, value string) (*url.URL, error) {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -22,6 +23,9 @@ import (
 const (
 	// retriedTimeout is short because a second attempt is cheap. It doubles with each attempt.
 	retriedTimeout = 4 * time.Second
+	// slowListingTimeout applies from the second attempt of a listing of current objects, which takes
+	// minutes if S3 must skip millions of delete markers. TCP keepalives end it if the server is gone.
+	slowListingTimeout = 15 * time.Minute
 	// writeTimeout is longer because a write that times out blocks its key for WriteLifetime.
 	writeTimeout = 10 * time.Second
 	// minBytesPerSecond is the transfer rate that extends the timeout of a large request.
@@ -47,14 +51,18 @@ type timeSample struct {
 	bootTime time.Time
 }
 
-func newEndpoint(address *url.URL, service string, config Config) *endpoint {
+func newEndpoint(address *url.URL, service string, config Config) (*endpoint, error) {
+	dialer, err := newDialer(address, config.aws.transport)
+	if err != nil {
+		return nil, err
+	}
 	e := &endpoint{
-		pool:        &connectionPool{address: address},
+		pool:        &connectionPool{dialer: dialer},
 		signer:      signer{host: address.Host, region: config.Region, service: service},
 		credentials: config.Credentials,
 	}
 	e.serverTime.Store(&timeSample{bootTime: time.Now().Add(-clock.Now())})
-	return e
+	return e, nil
 }
 
 // send returns a successful response or an *Error.
@@ -63,7 +71,11 @@ func (e *endpoint) send(ctx context.Context, request *request) (*response, error
 		return e.sendOnce(ctx, request, writeTimeout)
 	}
 	for attempt := 0; ; attempt++ {
-		response, err := e.sendOnce(ctx, request, retriedTimeout<<attempt)
+		timeout := retriedTimeout << attempt
+		if attempt > 0 && request.operation == listObjects {
+			timeout = slowListingTimeout
+		}
+		response, err := e.sendOnce(ctx, request, timeout)
 		if !isTransient(err) || attempt+1 == maxAttemptCount {
 			return response, err
 		}
@@ -107,7 +119,7 @@ func (e *endpoint) sendOnce(ctx context.Context, request *request, timeout time.
 
 func (e *endpoint) exchange(ctx context.Context, request *request, now, timeout time.Duration) (*response, *Error) {
 	for _, header := range request.headers {
-		if strings.ContainsAny(header.name, "\r\n: ") || strings.ContainsAny(header.value, "\r\n") {
+		if !isValidHeader(header) {
 			message := fmt.Sprintf("header %q has a character that HTTP does not permit", header.name)
 			return nil, &Error{status: status.Error{Code: status.InvalidArgument, Message: message}}
 		}
@@ -121,6 +133,9 @@ func (e *endpoint) exchange(ctx context.Context, request *request, now, timeout 
 		return nil, newTransportError(request, false, err)
 	}
 	defer e.pool.release(connection)
+	if e.signer.avoidsQuery.Load() && request.issuedAt != 0 && clock.Now()-request.issuedAt > signatureLifetime {
+		return nil, newTransportError(request, false, errors.New("the write expired before it was sent"))
+	}
 	signingTime := cmp.Or(connection.serverTime, e.serverTime.Load()).bootTime.Add(cmp.Or(request.issuedAt, now))
 	connection.head = e.signer.appendHead(connection.head[:0], request, credentials, signingTime)
 	bodyBytes := request.countBodyBytes()
@@ -137,10 +152,17 @@ func (e *endpoint) exchange(ctx context.Context, request *request, now, timeout 
 		return response, nil
 	}
 	failure := decodeResponseError(request, response)
+	if cache, isCache := e.credentials.(*aws.CredentialsCache); isCache && isExpiryCode(failure.ServiceCode) {
+		cache.Invalidate()
+	}
 	if response.httpStatus == http.StatusForbidden && skew.Abs() > signatureLifetime {
 		failure.status.Code = status.Unavailable // the response to HEAD has no body that could name the cause
 	}
 	return nil, failure
+}
+
+func isValidHeader(header field) bool {
+	return !strings.ContainsAny(header.name, "\r\n: ") && !strings.ContainsAny(header.value, "\r\n")
 }
 
 func (e *endpoint) observeDate(dateHeader string) *timeSample {

@@ -56,6 +56,16 @@ func NewTimeoutError(message string) error {
 	return &Error{isOutcomeUnknown: true, status: status.Error{Code: status.Unavailable, Message: message}}
 }
 
+// isExpiryCode reports whether an error code of S3 or SQS asks for new credentials.
+func isExpiryCode(serviceCode string) bool {
+	return strings.Contains(serviceCode, "ExpiredToken") || serviceCode == "TokenRefreshRequired"
+}
+
+// isRefused reports whether the store answered that the request is forbidden or invalid.
+func isRefused(err error) bool {
+	return status.Is(err, status.PermissionDenied) || status.Is(err, status.InvalidArgument)
+}
+
 func isTransient(err error) bool {
 	code := status.GetCode(err)
 	return code == status.Unavailable || code == status.Overloaded
@@ -100,7 +110,14 @@ func newServiceError(request *request, httpStatus int, document errorDocument) *
 // classifyServiceError looks at the code before httpStatus, which is 200 for an error inside the
 // body of a copy, a completion or a batch delete.
 func classifyServiceError(request *request, httpStatus int, document errorDocument) status.Code {
+	if isExpiryCode(document.Code) {
+		return status.Unavailable
+	}
 	switch document.Code {
+	case "InvalidRequest":
+		if request.operation == getObjectRange { // the object is encrypted with a customer's key
+			return status.PermissionDenied
+		}
 	case "PreconditionFailed", "ConditionalRequestConflict":
 		return status.Stale
 	case "InvalidObjectState", "ObjectNotInActiveTierError":
@@ -109,7 +126,7 @@ func classifyServiceError(request *request, httpStatus int, document errorDocume
 		return status.Overloaded
 	case "NoSuchBucket", "NoSuchUpload":
 		return status.InvalidArgument
-	case "RequestTimeout", "RequestTimeTooSkewed", "ExpiredToken", "BadDigest", "IncompleteBody":
+	case "RequestTimeout", "RequestTimeTooSkewed", "BadDigest", "IncompleteBody":
 		return status.Unavailable
 	case "AccessDenied":
 		if strings.Contains(document.Message, "expired") {

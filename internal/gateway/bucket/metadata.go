@@ -37,9 +37,9 @@ var preservedHeaders = map[string]string{}
 
 func init() {
 	for _, name := range []string{
-		"cache-control", "content-disposition", "content-encoding", "content-language", "expires",
-		"x-amz-website-redirect-location", storageClassHeader, "x-amz-server-side-encryption",
-		"x-amz-server-side-encryption-aws-kms-key-id", "x-amz-server-side-encryption-bucket-key-enabled",
+		cacheControlHeader, "content-disposition", "content-encoding", "content-language", "expires",
+		"x-amz-website-redirect-location", storageClassHeader, encryptionHeader,
+		kmsKeyHeader, "x-amz-server-side-encryption-bucket-key-enabled",
 	} {
 		preservedHeaders[http.CanonicalHeaderKey(name)] = name
 	}
@@ -63,6 +63,8 @@ type Object struct {
 	// Metadata and TagCount are not set in a listing.
 	Metadata Metadata
 	TagCount int
+	// Refusal is the error of a HEAD that the store refused for this object alone. Metadata is then unknown.
+	Refusal error
 }
 
 // GuessContentType returns the content type for the extension of key.
@@ -113,11 +115,7 @@ func (m *Metadata) SetAttributes(kind model.Kind, attributes model.Attributes) {
 	for _, item := range items {
 		m.SetUser(item.name, item.value)
 	}
-	byteCount := 0
-	for name, value := range m.User {
-		byteCount += len(name) + len(value)
-	}
-	if byteCount > maxUserMetadataBytes {
+	if m.isUserMetadataTooLarge() {
 		for _, item := range items {
 			delete(m.User, item.name)
 		}
@@ -177,6 +175,7 @@ func (r *request) addMetadata(metadata *Metadata) {
 	if metadata == nil {
 		return
 	}
+	metadata = metadata.encodeOverflow()
 	if metadata.ContentType != "" {
 		r.addHeader("content-type", metadata.ContentType)
 	}
@@ -207,6 +206,7 @@ func decodeObject(key string, header http.Header) *Object {
 			object.Metadata.Headers[lowerName] = strings.Join(values, ",")
 		}
 	}
+	object.Metadata.decodeOverflow()
 	return object
 }
 

@@ -40,6 +40,7 @@ func (c *Client) CreateUpload(ctx context.Context, key string, metadata *Metadat
 	request := c.newRequest(createUpload, key)
 	request.addSubresource("uploads")
 	request.addMetadata(metadata)
+	request.addEncryption(c.config.Encryption)
 	var result struct {
 		UploadID string `xml:"UploadId"`
 	}

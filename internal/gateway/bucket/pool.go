@@ -4,13 +4,11 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"net/url"
 	"sync"
 	"syscall"
 	"time"
@@ -19,7 +17,6 @@ import (
 )
 
 const (
-	dialTimeout = 3 * time.Second
 	// maxIdleTime is below the idle timeout of any known store, so that a write rarely meets a
 	// closing connection, which would leave its outcome unknown.
 	maxIdleTime = 4 * time.Second
@@ -35,7 +32,7 @@ const (
 // connectionPool is an HTTP/1.1 client that does all I/O in the calling goroutine. Unlike
 // http.Transport it has no goroutines per connection, and it tells whether a request was sent.
 type connectionPool struct {
-	address *url.URL
+	dialer
 
 	mutex sync.Mutex
 	idle  []*connection // least recently used first
@@ -99,26 +96,6 @@ func (p *connectionPool) closeIdle() {
 	for idle := p.popIdle(); idle != nil; idle = p.popIdle() {
 		idle.Close()
 	}
-}
-
-func (p *connectionPool) dial(ctx context.Context) (*connection, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	port := cmp.Or(p.address.Port(), p.address.Scheme)
-	stream, err := new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(p.address.Hostname(), port))
-	if err != nil {
-		return nil, err
-	}
-	socket, err := stream.(*net.TCPConn).SyscallConn()
-	if err == nil && p.address.Scheme == "https" {
-		secured := tls.Client(stream, &tls.Config{ServerName: p.address.Hostname()})
-		stream, err = secured, secured.HandshakeContext(ctx)
-	}
-	if err != nil {
-		stream.Close()
-		return nil, err
-	}
-	return &connection{Conn: stream, socket: socket, reader: bufio.NewReaderSize(stream, 16<<10)}, nil
 }
 
 // isOpen reports whether the server has neither closed the idle connection nor written to it.

@@ -64,7 +64,25 @@ func (c *Client) Probe(ctx context.Context) error {
 	p := &prober{client: &Client{config: c.config, store: c.store, bucketPath: c.bucketPath}, key: probePrefix + rand.Text() + "/object"}
 	p.client.capabilities.Store(&allCapabilities)
 	defer p.removeVersions(ctx)
-	var found Capabilities
+	found, err := p.findCapabilities(ctx)
+	if status.Is(err, status.PermissionDenied) && !c.store.signer.avoidsQuery.Swap(true) {
+		found, err = p.findCapabilities(ctx)
+		c.store.signer.avoidsQuery.Store(err == nil)
+	}
+	if isRefused(err) {
+		return status.Errorf(status.Unsupported, "bucket %q refuses a request that the gateway needs: %v; "+
+			"check the gateway's permissions, and set --sse and --sse-kms-key-id if the bucket policy requires encryption headers", c.config.Bucket, err)
+	} else if err != nil {
+		return fmt.Errorf("probe bucket %q: %w", c.config.Bucket, err)
+	}
+	c.capabilities.Store(&found)
+	if found != allCapabilities {
+		slog.Warn("the store lacks some features of Amazon S3; using safe equivalents", "capabilities", fmt.Sprintf("%+v", found))
+	}
+	return nil
+}
+
+func (p *prober) findCapabilities(ctx context.Context) (found Capabilities, err error) {
 	var conditionalPut bool
 	writeConditions := []Condition{{ETag: mismatchedETag}, {}}
 	for _, test := range []struct {
@@ -79,26 +97,20 @@ func (c *Client) Probe(ctx context.Context) error {
 		{&found.ConditionalBatchDelete, p.deleteObjects, writeConditions[:1]},
 		{&found.IfMatchNeedsObject, p.putOverDeleteMarker, writeConditions[:1]},
 	} {
-		var err error
 		if *test.result, err = retryTest(ctx, func() (bool, error) { return p.isEnforced(ctx, test.write, test.failures) }); err != nil {
-			return fmt.Errorf("probe bucket %q: %w", c.config.Bucket, err)
+			return found, err
 		}
 		if !conditionalPut {
-			return status.Errorf(status.Unsupported,
+			return found, status.Errorf(status.Unsupported,
 				"the store does not enforce If-Match and If-None-Match on PutObject, so an export could overwrite an object client's write")
 		}
 	}
 	for result, test := range map[*bool]func(context.Context) (bool, error){&found.HeadCountsTags: p.isTagCountReported, &found.FlatKeys: p.hasFlatKeys} {
-		var err error
 		if *result, err = retryTest(ctx, func() (bool, error) { return test(ctx) }); err != nil {
-			return fmt.Errorf("probe bucket %q: %w", c.config.Bucket, err)
+			return found, err
 		}
 	}
-	c.capabilities.Store(&found)
-	if found != allCapabilities {
-		slog.Warn("the store lacks some features of Amazon S3; using safe equivalents", "capabilities", fmt.Sprintf("%+v", found))
-	}
-	return nil
+	return found, nil
 }
 
 // MonitorVersioning calls CheckVersioning periodically until ctx ends.
@@ -138,6 +150,8 @@ func retryTest(ctx context.Context, test func() (bool, error)) (bool, error) {
 	}
 }
 
+var errProbeObjectChanged = status.Errorf(status.Unavailable, "a delayed request of an earlier attempt changed the probe object")
+
 type prober struct {
 	client *Client
 	key    string
@@ -146,9 +160,27 @@ type prober struct {
 // probeWrite replaces or deletes current under condition.
 type probeWrite func(ctx context.Context, current *model.ObjectRef, condition Condition) error
 
+// replaceObject writes new bytes to the scratch key. It adds a condition only if the bucket policy
+// requires one, because the store's conditions are still untested.
+func (p *prober) replaceObject(ctx context.Context, metadata *Metadata) (model.ObjectRef, error) {
+	body := []byte(rand.Text())
+	written, err := p.client.Put(ctx, p.key, metadata, Condition{Unconditional: true}, body)
+	if !status.Is(err, status.PermissionDenied) {
+		return written, err
+	}
+	var condition Condition
+	if current, err := p.client.Head(ctx, p.key, ""); err == nil {
+		condition.ETag = current.ETag
+	}
+	if written, err = p.client.Put(ctx, p.key, metadata, condition, body); status.Is(err, status.Stale) {
+		err = errProbeObjectChanged
+	}
+	return written, err
+}
+
 // isEnforced reports whether write has no effect under each of failures, and succeeds under a condition that holds.
 func (p *prober) isEnforced(ctx context.Context, write probeWrite, failures []Condition) (bool, error) {
-	current, err := p.client.Put(ctx, p.key, nil, Condition{Unconditional: true}, []byte(rand.Text()))
+	current, err := p.replaceObject(ctx, nil)
 	if err != nil {
 		return false, err
 	}
@@ -163,7 +195,7 @@ func (p *prober) isEnforced(ctx context.Context, write probeWrite, failures []Co
 	}
 	if status.Is(err, status.Stale) {
 		if object, headErr := p.client.Head(ctx, p.key, ""); headErr != nil || object.Version != current.Version {
-			return false, status.Errorf(status.Unavailable, "a delayed request of an earlier attempt changed the probe object")
+			return false, errProbeObjectChanged
 		}
 	}
 	return err == nil, ignoreRefusal(err)
@@ -171,7 +203,7 @@ func (p *prober) isEnforced(ctx context.Context, write probeWrite, failures []Co
 
 // isTagCountReported is also true of a store without tags, whose count of 0 is right.
 func (p *prober) isTagCountReported(ctx context.Context) (bool, error) {
-	if _, err := p.client.Put(ctx, p.key, &Metadata{Tags: "probe=1"}, Condition{Unconditional: true}); err != nil {
+	if _, err := p.replaceObject(ctx, &Metadata{Tags: "probe=1"}); err != nil {
 		return true, ignoreRefusal(err)
 	}
 	object, err := p.client.Head(ctx, p.key, "")

@@ -9,8 +9,36 @@ import (
 )
 
 // Head describes a version of key, or the current one if version is empty. It returns
-// status.NotFound for an absent key or a delete marker.
+// status.NotFound for an absent key or a delete marker. A version that the gateway may list but not
+// read has Object.Refusal.
 func (c *Client) Head(ctx context.Context, key string, version model.VersionID) (*Object, error) {
+	object, err := c.sendHead(ctx, key, version)
+	if !isRefused(err) {
+		return object, err
+	}
+	// The refusal has no body. If it concerns every request, such as expired credentials, the
+	// listing names the cause or repairs it.
+	var listed *Version
+	err = c.ScanHistory(ctx, key, func(candidate *Version) bool {
+		if version == "" || candidate.Version == version {
+			listed = candidate
+		}
+		return listed == nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if object, err = c.sendHead(ctx, key, version); !isRefused(err) {
+		return object, err
+	}
+	if listed == nil || listed.IsDeleteMarker {
+		return nil, status.Errorf(status.NotFound, "key %q has no object with version %q", key, version)
+	}
+	listed.Refusal = err
+	return &listed.Object, nil
+}
+
+func (c *Client) sendHead(ctx context.Context, key string, version model.VersionID) (*Object, error) {
 	request := c.newRequest(headObject, key)
 	request.addQuery("versionId", string(version))
 	response, err := c.store.send(ctx, request)

@@ -24,6 +24,8 @@ const (
 type signer struct {
 	host, region, service string
 	cached                atomic.Pointer[signingContext]
+	// avoidsQuery is set for a bucket whose policy requires the Authorization header.
+	avoidsQuery atomic.Bool
 }
 
 // signingContext holds the values that are equal for all requests of one second.
@@ -54,7 +56,7 @@ func (s *signer) getContext(secretKey string, now time.Time) *signingContext {
 // version is signed in the query, the only form that has a settable expiry.
 func (s *signer) appendHead(buffer []byte, request *request, credentials aws.Credentials, now time.Time) []byte {
 	context := s.getContext(credentials.SecretAccessKey, now)
-	isPresigned := request.operation.createsVersion
+	isPresigned := request.operation.createsVersion && !s.avoidsQuery.Load()
 	payloadHash := unsignedPayload
 	headers := append(append(make([]field, 0, 16), field{"host", s.host}), request.headers...)
 	if s.service != "s3" {

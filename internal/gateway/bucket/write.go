@@ -86,6 +86,7 @@ func (c *Client) Put(ctx context.Context, key string, metadata *Metadata, condit
 	request.addChecksum("x-amz-checksum-crc32c", crc32.New(castagnoliTable))
 	request.addHeader("x-amz-sdk-checksum-algorithm", "CRC32C")
 	request.addMetadata(metadata)
+	request.addEncryption(c.config.Encryption)
 	request.addCondition(condition)
 	response, err := c.store.send(ctx, request)
 	if status.Is(err, status.Stale) && c.isBlockedByDirectory(ctx, key, condition) {
@@ -114,6 +115,7 @@ func (c *Client) Copy(ctx context.Context, key string, source *model.ObjectRef, 
 		request.addHeader("x-amz-metadata-directive", "REPLACE")
 		request.addMetadata(metadata)
 	}
+	request.addEncryption(c.config.Encryption)
 	request.addCondition(condition)
 	var result struct{ ETag string }
 	response, err := c.store.sendForXML(ctx, request, &result)

@@ -102,6 +102,9 @@ func (s *Service) buildMetadata(ctx context.Context, upload *Upload, source *mod
 	metadata := &bucket.Metadata{}
 	if origin := cmp.Or(upload.Origin, source); origin != nil {
 		object, err := s.bucket.Head(ctx, origin.Key, origin.Version)
+		if err == nil {
+			err = object.Refusal // without its tags, the new version could escape the policy that protects the old one
+		}
 		if err == nil && needsTags && s.bucket.MayHaveTags(object) {
 			object.Metadata.Tags, err = s.bucket.GetTags(ctx, origin.Key, origin.Version)
 		}

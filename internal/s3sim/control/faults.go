@@ -20,6 +20,7 @@ type Faults struct {
 	// Excess requests get 503 SlowDown. 0 is unlimited.
 	PrefixWriteRate float64    `json:"prefix_write_rate,omitempty"`
 	PrefixReadRate  float64    `json:"prefix_read_rate,omitempty"`
+	Policy          Policy     `json:"policy,omitzero"`
 	Feed            FeedFaults `json:"feed,omitzero"`
 }
 

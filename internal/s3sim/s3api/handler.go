@@ -84,7 +84,7 @@ func (x *exchange) serveRequest() (err error) {
 	if x.signature, err = x.Verifier.Verify(x.request, x.query, string(control.S3), "", x.source.lastProgress); err != nil {
 		return err
 	}
-	if err := x.rejectUnsupportedHeaders(); err != nil {
+	if err := cmp.Or(x.rejectUnsupportedHeaders(), x.checkPolicy()); err != nil {
 		return err
 	}
 	if x.bucketName != "" && x.operation.name != "CreateBucket" {
@@ -118,7 +118,7 @@ func (x *exchange) injectFaults(keys ...string) (err error) {
 	x.losesReply, err = x.Injector.Inject(x.ctx, &fault.Request{
 		AccessKey: x.signature.AccessKey, Service: control.S3, Operation: x.operation.name, Keys: keys,
 		IsWrite:       x.isWrite(),
-		IsConditional: x.isWrite() && (x.getHeader("If-Match") != "" || x.getHeader("If-None-Match") != ""),
+		IsConditional: x.isConditionalWrite(),
 		Writer:        x.writer,
 	})
 	return err
