@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
@@ -19,14 +18,15 @@ import (
 // leaseKeeper decides when the host leases of one shard expire. Renewals are not replicated: a new
 // leader starts every lease afresh, which can only make it last longer than its host believes.
 type leaseKeeper struct {
+	clock  *serviceClock
 	expire func(namespace.LeaseRecord)
 
 	mutex sync.Mutex
 	// Invariant: a timer that has fired is never started again.
-	timers map[model.LeaseEpoch]*time.Timer
+	timers map[model.LeaseEpoch]*serviceTimer
 }
 
-func newLeaseKeeper(ctx context.Context, leader *shard.Leader) *leaseKeeper {
+func newLeaseKeeper(ctx context.Context, leader *shard.Leader, serviceTime *serviceClock) *leaseKeeper {
 	expire := func(lease namespace.LeaseRecord) {
 		for ctx.Err() == nil {
 			if _, err := namespace.ExpireLease.Call(ctx, leader, leader.Shard, &protocol.LeaseRequest{Epoch: lease.Epoch}); err == nil {
@@ -37,14 +37,14 @@ func newLeaseKeeper(ctx context.Context, leader *shard.Leader) *leaseKeeper {
 			_ = clock.Sleep(ctx, retryDelay)
 		}
 	}
-	return &leaseKeeper{expire: expire, timers: map[model.LeaseEpoch]*time.Timer{}}
+	return &leaseKeeper{clock: serviceTime, expire: expire, timers: map[model.LeaseEpoch]*serviceTimer{}}
 }
 
 func (k *leaseKeeper) addLease(lease namespace.LeaseRecord) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	if k.timers[lease.Epoch] == nil {
-		k.timers[lease.Epoch] = time.AfterFunc(lease.Duration, func() { k.expire(lease) })
+		k.timers[lease.Epoch] = k.clock.AfterFunc(lease.Duration, func() { k.expire(lease) })
 	}
 }
 
@@ -66,14 +66,6 @@ func (k *leaseKeeper) removeLease(epoch model.LeaseEpoch) {
 	if timer := k.timers[epoch]; timer != nil {
 		timer.Stop()
 		delete(k.timers, epoch)
-	}
-}
-
-func (k *leaseKeeper) stopTimers() {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	for _, timer := range k.timers {
-		timer.Stop()
 	}
 }
 

@@ -27,6 +27,7 @@ const (
 type term struct {
 	leader      *shard.Leader
 	directories *dirlease.Table[*rpc.Conn]
+	clock       *serviceClock
 	leases      *leaseKeeper
 }
 
@@ -44,8 +45,9 @@ func (s *Server) getTerm(id statemachine.ShardID) (*term, error) {
 }
 
 func (s *Server) runTerm(ctx context.Context, leader *shard.Leader) {
-	t := &term{leader: leader, leases: newLeaseKeeper(ctx, leader)}
-	defer t.leases.stopTimers()
+	t := &term{leader: leader, clock: newServiceClock()}
+	go t.clock.run(ctx, func(ctx context.Context) error { return leader.Read(ctx, func(*statemachine.View) {}) })
+	t.leases = newLeaseKeeper(ctx, leader, t.clock)
 	t.directories = dirlease.NewTable(func(ctx context.Context, conn *rpc.Conn, directory model.InodeID) error {
 		_, err := mountrpc.RecallDirectory.Call(ctx, conn, &dirlease.Recall{Shard: leader.Shard, Directory: directory})
 		return err
