@@ -54,7 +54,10 @@ func replaceHiddenEntry(txn *statemachine.Txn, hidden, entry *Entry) {
 		putForward(txn, hidden.Stat.Inode, &Forward{RemovalReason: RemovalDeleted})
 		return
 	}
-	revision := hidden.Stat.Revision + 1
+	revision := hidden.Stat.Revision
+	if !hidden.isSuspended() { // A suspended file is empty, so its handles already have the new file's content.
+		revision++
+	}
 	entry.Stat.Inode, entry.Change, entry.RenameCount = hidden.Stat.Inode, hidden.Change, hidden.RenameCount
 	entry.Stat.Revision, entry.Stat.AppendBase, entry.Stat.ImportRevision, entry.MergeFloor = revision, revision, revision, revision
 }

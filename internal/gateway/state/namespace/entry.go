@@ -90,17 +90,17 @@ func commitChange(txn *statemachine.Txn, directory *Directory, entry *Entry, hos
 }
 
 // unlinkEntry destroys an inode for a file program. Its locks remain until they are released.
-func unlinkEntry(txn *statemachine.Txn, directory *Directory, entry *Entry) {
+func unlinkEntry(txn *statemachine.Txn, directory *Directory, entry *Entry, remover model.LeaseEpoch) {
 	onEntryUnlinked(txn, directory, entry)
 	setExtents(txn, entry, nil)
 	deleteEntry(txn, entry)
-	putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalUnlinked})
+	putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalUnlinked, Remover: remover})
 }
 
 // dropDeletedEntry destroys an inode whose object was deleted. A later save to it makes a conflict copy.
 func dropDeletedEntry(txn *statemachine.Txn, entry *Entry) {
 	setExtents(txn, entry, nil)
-	if getLocks(txn, entry.Stat.Inode) != nil {
+	if getLocks(txn, entry.Stat.Inode) != nil || entry.isSuspended() {
 		entry.State, entry.Conflict, entry.Provisional = EntryHidden, nil, nil
 		putEntry(txn, entry)
 		return

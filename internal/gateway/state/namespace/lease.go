@@ -126,33 +126,3 @@ func dropReleasedLocks(reader kv.Reader, locks *LockSet) bool {
 	}
 	return len(locks.Held)+len(locks.Waiters) < count
 }
-
-// settleProvisional publishes or removes a stored entry if the lease of its Provisional has ended.
-func settleProvisional(txn *statemachine.Txn, entry *Entry) {
-	provisional := entry.Provisional
-	if provisional == nil || entry.State != EntryLive || !wasRegistered(txn, provisional.Epoch) {
-		return
-	}
-	var host string
-	if lease := GetLease(txn, provisional.Epoch); lease != nil {
-		if !lease.Fenced {
-			return
-		}
-		host = lease.Host
-	}
-	applyProvisional(txn, entry, host)
-}
-
-func applyProvisional(txn *statemachine.Txn, entry *Entry, host string) {
-	provisional, directory := entry.Provisional, getParent(txn, entry)
-	if !provisional.Publish {
-		unlinkEntry(txn, directory, entry)
-		// No program asked for this removal, so another host's save to the inode must survive.
-		putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalDeleted})
-		dropDeletedEntry(txn, entry)
-		return
-	}
-	addRevision(txn, entry, provisional.Retained, nil, provisional.Size)
-	entry.Stat.Attributes.ModifyTime = txn.Time
-	commitChange(txn, directory, entry, host)
-}

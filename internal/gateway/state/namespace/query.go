@@ -57,7 +57,7 @@ func getFile(view *statemachine.View, query *FileQuery) (*Result, error) {
 		return redirect, err
 	}
 	if file.entry == nil && file.forward.RemovalReason == RemovalUnlinked {
-		return nil, &status.Error{Code: status.NotFound, Message: "the file was unlinked", Detail: protocol.DetailUnlinked}
+		return nil, &status.Error{Code: status.NotFound, Message: "the file was unlinked", Detail: uint64(file.forward.Remover)}
 	}
 	if file.entry == nil {
 		return nil, errNotFound

@@ -19,7 +19,7 @@ const (
 	EntryLive EntryState = iota
 	// EntryBusy marks the subject of an unfinished rename or rmdir. Nothing else may change it.
 	EntryBusy
-	// EntryHidden keeps a locked inode with its name after the object was deleted.
+	// EntryHidden keeps a locked inode with its name after the object was deleted, or a suspended one.
 	EntryHidden
 )
 
@@ -55,6 +55,9 @@ type Entry struct {
 	RenameCount uint64
 	Sync        EntrySync
 	Displaced   *Displacement
+	// The revisions after TruncationBase, up to TruncationRevision, changed the size and wrote no byte.
+	TruncationBase     model.Revision
+	TruncationRevision model.Revision
 
 	location             model.Location
 	isIndexedConflict    bool
@@ -80,7 +83,7 @@ type WrittenRange struct {
 }
 
 // Provisional says what happens to an entry if the lease Epoch ends before its content changes:
-// with Publish it is cut to Retained bytes and extended to Size, and otherwise it is removed.
+// with Publish it is cut to Retained bytes and extended to Size, and otherwise it is suspended.
 type Provisional struct {
 	Epoch    model.LeaseEpoch
 	Publish  bool
@@ -143,6 +146,8 @@ type Forward struct {
 	RenameCount uint64
 	// Displaced is that of a deleted entry.
 	Displaced *Displacement
+	// Remover is the lease under which a file program removed the inode, or 0.
+	Remover model.LeaseEpoch
 }
 
 // LeaseRecord is a host lease as each shard knows it.

@@ -271,8 +271,8 @@ func (z *Displacement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o, err = z.Stat.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stat")
@@ -374,6 +374,16 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Displaced", "Copy")
 			return
 		}
+	}
+	o, err = z.TruncationBase.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TruncationBase")
+		return
+	}
+	o, err = z.TruncationRevision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TruncationRevision")
+		return
 	}
 	return
 }
@@ -668,6 +678,22 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.TruncationBase.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TruncationBase")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.TruncationRevision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TruncationRevision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -718,6 +744,7 @@ func (z *Entry) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Displaced.Revision.Msgsize() + z.Displaced.Copy.Msgsize()
 	}
+	s += z.TruncationBase.Msgsize() + z.TruncationRevision.Msgsize()
 	return
 }
 
@@ -820,38 +847,10 @@ func (z EntryState) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z RemovalReason) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *RemovalReason) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = RemovalReason(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z RemovalReason) Msgsize() (s int) {
-	s = msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Forward) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint8(o, uint8(z.RemovalReason))
 	o, err = z.Location.MarshalMsg(o)
 	if err != nil {
@@ -874,6 +873,11 @@ func (z *Forward) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Displaced", "Copy")
 			return
 		}
+	}
+	o, err = z.Remover.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Remover")
+		return
 	}
 	return
 }
@@ -960,6 +964,14 @@ func (z *Forward) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Remover.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Remover")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -980,6 +992,7 @@ func (z *Forward) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Displaced.Revision.Msgsize() + z.Displaced.Copy.Msgsize()
 	}
+	s += z.Remover.Msgsize()
 	return
 }
 
@@ -1238,6 +1251,34 @@ func (z *Provisional) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Provisional) Msgsize() (s int) {
 	s = 1 + z.Epoch.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z RemovalReason) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RemovalReason) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = RemovalReason(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z RemovalReason) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 

@@ -18,7 +18,7 @@ func removeName(txn *statemachine.Txn, command *RemoveCommand) (*Result, error) 
 	case !entry.isDirectory() && request.IsDirectory:
 		return nil, errNotDirectory
 	case !entry.isDirectory():
-		unlinkEntry(txn, directory, entry)
+		unlinkEntry(txn, directory, entry, request.ID.Epoch)
 		touchDirectory(txn, directory, entry)
 		return newResult(protocol.OutcomeApplied, entry), nil
 	}
@@ -67,7 +67,7 @@ func finishRemoval(txn *statemachine.Txn, removal *Removal) {
 	result := newFailure(errNotEmpty)
 	if removal.Removed {
 		txn.Emit(DirectoryChanged{entry.Stat.Inode})
-		unlinkEntry(txn, parent, entry)
+		unlinkEntry(txn, parent, entry, removal.ID.Epoch)
 		touchDirectory(txn, parent, entry)
 		result = newResult(protocol.OutcomeApplied, entry)
 	} else {

@@ -73,7 +73,7 @@ func receiveMove(txn *statemachine.Txn, move *Move) {
 		installConflictingMove(txn, directory, move, target.location.Name)
 	default:
 		onEntryReplaced(target, &move.Entry)
-		unlinkEntry(txn, directory, target)
+		unlinkEntry(txn, directory, target, move.Command.Request.ID.Epoch)
 		installMove(txn, directory, move)
 	}
 }

@@ -15,6 +15,9 @@ const (
 	maxWrittenRanges    = 512
 )
 
+// CauseFileRemoval is the Conflict.Cause of bytes whose file another host unlinked or replaced.
+const CauseFileRemoval = "file-removal"
+
 func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 	request := &command.Request
 	file, err := resolveFile(txn, &command.Origin, request.File)
@@ -24,6 +27,11 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 	if err := checkChunks(txn, request.Writes); err != nil {
 		return nil, err
 	}
+	if file.entry == nil && !request.Abandon {
+		if resumed, isResumed := resumeEntry(txn, request.File, request.ID.Epoch); isResumed {
+			file = resumed
+		}
+	}
 	outcome := classifySave(&file, request)
 	entry := file.entry
 	switch {
@@ -32,19 +40,19 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 			applyProvisional(txn, entry, command.Origin.Host)
 		}
 		return newResult(protocol.OutcomeUnlinked, nil), nil
+	case request.Provisional && entry == nil:
+		outcome = protocol.OutcomeUnlinked
 	case request.Provisional:
 		recordProvisional(txn, entry, request)
-		if entry == nil {
-			outcome = protocol.OutcomeUnlinked
-		} else {
-			outcome = protocol.OutcomeApplied
+		outcome = protocol.OutcomeApplied
+	case outcome == protocol.OutcomeConflict && entry != nil && len(request.Writes) > 0 && entry.isOnlyTruncatedSince(request.Base):
+		if outcome, err = protocol.OutcomeApplied, includeBase(txn, request); err == nil {
+			err = publishSave(txn, command, &file, false)
 		}
 	case outcome == protocol.OutcomeConflict:
 		entry, err = saveConflictCopy(txn, command, &file)
 	case outcome == protocol.OutcomeApplied, outcome == protocol.OutcomeMerged && !isEmptySave(request):
-		if err = publishWrites(txn, entry, request, outcome == protocol.OutcomeMerged); err == nil {
-			commitChange(txn, file.directory, entry, command.Origin.Host)
-		}
+		err = publishSave(txn, command, &file, outcome == protocol.OutcomeMerged)
 	}
 	if err != nil {
 		return nil, err
@@ -63,11 +71,12 @@ func isEmptySave(request *protocol.SaveRequest) bool {
 func classifySave(file *resolution, request *protocol.SaveRequest) protocol.Outcome {
 	entry := file.entry
 	switch {
-	case entry == nil && (file.forward.RemovalReason == RemovalUnlinked || isEmptySave(request)):
+	case entry == nil && isEmptySave(request),
+		file.forward.RemovalReason == RemovalUnlinked && (file.forward.Remover == request.ID.Epoch || len(request.Writes) == 0):
 		return protocol.OutcomeUnlinked
 	case entry == nil:
 		return protocol.OutcomeConflict
-	case request.Base == entry.Stat.Revision:
+	case request.Base == entry.Stat.Revision && request.BaseSize == entry.Stat.Size: // The copy of an append is shorter than its handle.
 		return protocol.OutcomeApplied
 	case isEmptySave(request):
 		return protocol.OutcomeMerged
@@ -87,26 +96,55 @@ func isDisjointFromNewer(entry *Entry, request *protocol.SaveRequest) bool {
 	})
 }
 
-func recordProvisional(txn *statemachine.Txn, entry *Entry, request *protocol.SaveRequest) {
-	if entry != nil && entry.Stat.Kind == model.KindFile && entry.Stat.Revision == request.Base {
-		entry.Provisional = &Provisional{Epoch: request.ID.Epoch, Publish: true, Retained: request.Retained, Size: request.Size, Time: txn.Time}
-		putEntry(txn, entry)
-	}
+// isOnlyTruncatedSince reports whether the revisions after base exist and wrote no byte.
+func (e *Entry) isOnlyTruncatedSince(base model.Revision) bool {
+	return e.TruncationRevision == e.Stat.Revision && e.TruncationBase <= base && base < e.Stat.Revision
 }
 
-func publishWrites(txn *statemachine.Txn, entry *Entry, request *protocol.SaveRequest, isMerge bool) error {
+// recordTruncation follows the addition of a revision without writes.
+func (e *Entry) recordTruncation() {
+	if previous := e.Stat.Revision - 1; e.TruncationRevision != previous {
+		e.TruncationBase = previous
+	}
+	e.TruncationRevision = e.Stat.Revision
+}
+
+// includeBase makes request independent of the stored content: the bytes that it retains become writes.
+func includeBase(txn *statemachine.Txn, request *protocol.SaveRequest) error {
+	if request.Retained == 0 {
+		return nil
+	}
+	if request.BaseSnapshot == nil {
+		return newBaseRequiredError(request)
+	}
+	request.Writes, request.Retained = request.BaseSnapshot.Extents.Clip(0, request.Retained).Overlay(request.Writes), 0
+	return checkChunks(txn, request.Writes)
+}
+
+func newBaseRequiredError(request *protocol.SaveRequest) error {
+	return status.Errorf(status.BaseRequired, "revision %d is no longer current", request.Base)
+}
+
+// moveAppend makes request append to content of baseSize bytes.
+func moveAppend(request *protocol.SaveRequest, baseSize uint64) {
+	for index := range request.Writes {
+		request.Writes[index].Offset += baseSize - request.BaseSize
+	}
+	request.Size += baseSize - request.BaseSize
+	request.BaseSize, request.Retained = baseSize, baseSize
+}
+
+func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, isMerge bool) error {
+	request, entry := &command.Request, file.entry
 	if entry.Stat.Kind != model.KindFile {
 		return status.Errorf(status.InvalidArgument, "inode %d is not a regular file", entry.Stat.Inode)
+	}
+	if isMerge && request.Append {
+		moveAppend(request, entry.Stat.Size)
 	}
 	retained, size, writes := request.Retained, request.Size, request.Writes
 	if isMerge {
 		retained, size = entry.Stat.Size, max(size, entry.Stat.Size)
-		if request.Append {
-			size = entry.Stat.Size + request.Size - request.BaseSize
-			for index := range writes {
-				writes[index].Offset += entry.Stat.Size - request.BaseSize
-			}
-		}
 	}
 	if added := writes.CountInlineBytes(); added > 0 && added+entry.Extents.CountInlineBytes() > maxEntryInlineBytes &&
 		entry.Extents.Clip(0, retained).Overlay(writes).CountInlineBytes() > maxEntryInlineBytes {
@@ -116,6 +154,9 @@ func publishWrites(txn *statemachine.Txn, entry *Entry, request *protocol.SaveRe
 	floor, written := entry.MergeFloor, entry.Written
 	isMergeable := request.Locked && retained == entry.Stat.Size && !getLocks(txn, entry.Stat.Inode).isLockedEntirely()
 	addRevision(txn, entry, retained, writes, size)
+	if len(writes) == 0 {
+		entry.recordTruncation()
+	}
 	request.Mask.Copy(&entry.Stat.Attributes, &request.Attributes)
 	entry.Stat.Attributes.ModifyTime = request.ModifyTime
 	if isMergeable {
@@ -127,6 +168,7 @@ func publishWrites(txn *statemachine.Txn, entry *Entry, request *protocol.SaveRe
 		}
 		entry.MergeFloor, entry.Written = floor, written
 	}
+	commitChange(txn, file.directory, entry, command.Origin.Host)
 	return nil
 }
 
@@ -148,31 +190,32 @@ func findDisplacedBase(txn *statemachine.Txn, command *SaveCommand, file *resolu
 func saveConflictCopy(txn *statemachine.Txn, command *SaveCommand, file *resolution) (*Entry, error) {
 	request, winner := &command.Request, file.entry
 	if existing, found := findDisplacedBase(txn, command, file); found {
-		if err := publishWrites(txn, existing.entry, request, false); err != nil {
-			return nil, err
-		}
-		commitChange(txn, existing.directory, existing.entry, command.Origin.Host)
-		return existing.entry, nil
+		return existing.entry, publishSave(txn, command, &existing, false)
 	}
 	base := request.BaseSnapshot
 	if base == nil {
-		return nil, status.Errorf(status.BaseRequired, "revision %d is no longer current", request.Base)
+		return nil, newBaseRequiredError(request)
 	}
 	directory, err := openDirectory(txn, &command.Origin, request.File.Location.Directory)
 	if err != nil {
 		return nil, err
 	}
-	extents := base.Extents.Clip(0, request.Retained).Overlay(request.Writes)
-	if err := checkChunks(txn, extents); err != nil {
-		return nil, err
-	}
 	cause := CauseConcurrentSave
-	if winner == nil {
+	switch {
+	case winner == nil && file.forward.RemovalReason == RemovalUnlinked:
+		cause = CauseFileRemoval
+	case winner == nil:
 		cause = CauseObjectDelete
-	} else if request.Base < winner.Stat.ImportRevision {
+	case request.Base < winner.Stat.ImportRevision:
 		cause = CauseObjectWrite
 	}
-	content := model.Snapshot{Stat: model.Stat{Kind: model.KindFile, Attributes: base.Stat.Attributes, Size: request.Size}, Extents: extents}
+	if cause == CauseFileRemoval && request.Append && request.Retained == request.BaseSize {
+		moveAppend(request, 0) // The remover has dealt with the earlier lines of the log.
+	}
+	if err := includeBase(txn, request); err != nil {
+		return nil, err
+	}
+	content := model.Snapshot{Stat: model.Stat{Kind: model.KindFile, Attributes: base.Stat.Attributes, Size: request.Size}, Extents: request.Writes}
 	request.Mask.Copy(&content.Stat.Attributes, &request.Attributes)
 	content.Stat.Attributes.ModifyTime = request.ModifyTime
 	return createConflictCopy(txn, directory, request.File.Location.Name, &content, command.Origin.Host, cause), nil

@@ -1,0 +1,96 @@
+package namespace
+
+import (
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+)
+
+// A created file that was never saved is suspended when its creator's lease ends: the name becomes
+// free, but the inode stays there as a hidden entry. The next create or save resumes it, so the
+// handles and locks of a host that was only paused still refer to the file at that name.
+
+const (
+	tableSuspended = 0x68 // time, inode: model.Location
+	// suspensionLifetime is the least time for which a suspended entry is kept. A later save makes a conflict copy.
+	suspensionLifetime = 24 * time.Hour
+)
+
+func recordProvisional(txn *statemachine.Txn, entry *Entry, request *protocol.SaveRequest) {
+	if entry.Stat.Kind == model.KindFile && entry.Stat.Revision == request.Base {
+		entry.Provisional = &Provisional{Epoch: request.ID.Epoch, Publish: true, Retained: request.Retained, Size: request.Size, Time: txn.Time}
+		putEntry(txn, entry)
+	}
+}
+
+// settleProvisional publishes or suspends a stored entry if the lease of its Provisional has ended.
+func settleProvisional(txn *statemachine.Txn, entry *Entry) {
+	provisional := entry.Provisional
+	if provisional == nil || entry.State != EntryLive || !wasRegistered(txn, provisional.Epoch) {
+		return
+	}
+	var host string
+	if lease := GetLease(txn, provisional.Epoch); lease != nil {
+		if !lease.Fenced {
+			return
+		}
+		host = lease.Host
+	}
+	applyProvisional(txn, entry, host)
+}
+
+func applyProvisional(txn *statemachine.Txn, entry *Entry, host string) {
+	provisional, directory := entry.Provisional, getParent(txn, entry)
+	if !provisional.Publish {
+		suspendEntry(txn, directory, entry)
+		return
+	}
+	addRevision(txn, entry, provisional.Retained, nil, provisional.Size)
+	entry.recordTruncation()
+	entry.Stat.Attributes.ModifyTime = txn.Time
+	commitChange(txn, directory, entry, host)
+}
+
+// isSuspended is false for a nil entry.
+func (e *Entry) isSuspended() bool { return e != nil && e.State == EntryHidden && e.Unsaved }
+
+func suspendEntry(txn *statemachine.Txn, directory *Directory, entry *Entry) {
+	reclaimSuspendedEntries(txn)
+	onEntryUnlinked(txn, directory, entry)
+	entry.State, entry.Conflict, entry.Provisional, entry.Sync = EntryHidden, nil, nil, EntrySync{}
+	putEntry(txn, entry)
+	touchDirectory(txn, directory, entry)
+	kv.SetRecord(txn, kv.MakeKey(tableSuspended, uint64(txn.Time), uint64(entry.Stat.Inode)), &entry.location)
+}
+
+// resumeEntry makes file visible again if it is suspended, as a file that epoch has created.
+func resumeEntry(txn *statemachine.Txn, file model.FileRef, epoch model.LeaseEpoch) (resumed resolution, isResumed bool) {
+	entry := getEntry(txn, file.Location)
+	if !entry.isSuspended() || entry.Stat.Inode != file.Inode {
+		return resumed, false
+	}
+	directory := getParent(txn, entry)
+	entry.State, entry.Provisional = EntryLive, &Provisional{Epoch: epoch}
+	putEntry(txn, entry)
+	touchDirectory(txn, directory, entry)
+	return resolution{entry: entry, directory: directory}, true
+}
+
+func reclaimSuspendedEntries(txn *statemachine.Txn) {
+	var keys []string
+	end := kv.MakeKey(tableSuspended, uint64(max(0, txn.Time-int64(suspensionLifetime))))
+	txn.Scan([]byte{tableSuspended}, end, func(key, _ []byte) bool {
+		keys = append(keys, string(key))
+		return len(keys) < reclaimBatchSize
+	})
+	for _, key := range keys {
+		if entry := getEntry(txn, *kv.GetRecord[model.Location](txn, []byte(key))); entry.isSuspended() {
+			entry.Unsaved = false
+			dropDeletedEntry(txn, entry)
+		}
+		txn.Delete([]byte(key))
+	}
+}
