@@ -41,7 +41,7 @@ func addBenchmark(command *cobra.Command, defaultHosts, defaultSeedObjects int, 
 	target.addFlags(command.Flags(), defaultHosts, defaultSeedObjects)
 	command.Flags().StringVar(&target.infoPath, "cluster", "", "cluster.json of a running cluster (default: start a temporary one)")
 	command.Flags().StringVar(&target.config.Directory, "dir", "", "keep the temporary cluster's data and logs in this directory")
-	for _, name := range []string{"dir", "gateways", "stores", "hosts", "store-profile", "seed-objects", "pprof", "gateway-arg", "store-arg", "mount-arg"} {
+	for _, name := range []string{"dir", "gateways", "stores", "hosts", "store-profile", "round-trip", "seed-objects", "pprof", "gateway-arg", "store-arg", "mount-arg"} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}
 	if command.Args == nil {

@@ -37,6 +37,7 @@ func addClaimsBenchmark(command *cobra.Command, run func(context.Context, claims
 	flags.DurationVar(&config.Duration, "duration", 30*time.Second, "length of the measured load")
 	flags.Uint64Var(&config.Seed, "seed", 0, "seed of the schedule (default random)")
 	flags.IntVar(&config.DocumentCount, "documents", defaultClaimsDocuments, "number of documents that the load draws from")
+	flags.IntVar(&config.DocumentSetCount, "document-sets", 1, "divide the documents and the load into this many sets, each with its own popularity ranking")
 	flags.BoolVar(&config.Sparse, "sparse", false, "prepare only the documents that the schedule uses; implied without enough --seed-objects")
 	flags.BoolVar(&config.SkipPreparation, "skip-preparation", false, "do not list the directories first, because an earlier run has")
 	flags.IntVar(&config.GeneratorCount, "generators", 1, "number of processes that share the load, each with its own mounts")

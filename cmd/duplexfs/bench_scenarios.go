@@ -152,3 +152,17 @@ func init() {
 		return scenario.RunMemory(ctx, target.temporary)
 	})
 }
+
+func init() {
+	command := &cobra.Command{
+		Use:     "round-trips",
+		Short:   "Count the sequential round trips of each action of the claims workload",
+		Example: "  duplexfs bench round-trips",
+	}
+	target := addBenchmark(command, 8, 0, func(ctx context.Context, info *devcluster.Info) (any, error) {
+		return scenario.RunRoundTrips(ctx, info)
+	})
+	// A long round trip keeps the processing time out of the counts.
+	target.config.RoundTrip = 20 * time.Millisecond
+	command.Flags().Lookup("round-trip").DefValue = target.config.RoundTrip.String()
+}

@@ -25,6 +25,7 @@ func (f *devClusterFlags) addFlags(flags *pflag.FlagSet, defaultHosts, defaultSe
 	flags.IntVar(&f.config.Stores, "stores", 0, "nodes of the simulated store (default 3, or what the directory was created with)")
 	flags.IntVar(&f.config.Hosts, "hosts", defaultHosts, "mounts")
 	flags.StringVar(&f.config.StoreProfile, "store-profile", "local", "local (nothing injected) or s3 (15 ms per request; late, duplicated and reordered events)")
+	flags.DurationVar(&f.config.RoundTrip, "round-trip", 0, "delay of each round trip between a mount and a gateway, and between gateways")
 	flags.IntVar(&f.layer.Count, "seed-objects", defaultSeedObjects, "generated documents that the bucket starts with; they use no disk")
 	flags.IntVar(&f.layer.SizeDivisor, "size-divisor", 64, "divides the sizes of generated documents, whose mean is 700 KB")
 	flags.BoolVar(&f.config.Profiling, "pprof", false, "serve pprof from each mount as from each node, at its debug_address in cluster.json")

@@ -39,6 +39,7 @@ type Cluster struct {
 
 	Gateways, Stores, Hosts []*Process
 
+	relays    []*Process
 	hostCount atomic.Int64
 	stopOnce  sync.Once
 	lockFile  *os.File
@@ -115,6 +116,9 @@ func (c *Cluster) RestartAll(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := startProcesses(ctx, c.relays, 1); err != nil {
+		return err
+	}
 	if err := startProcesses(ctx, c.Gateways, len(c.Gateways)); err != nil {
 		return err
 	}
@@ -130,7 +134,7 @@ func (c *Cluster) RestartAll(ctx context.Context) error {
 // Stop unmounts, stops all processes and removes cluster.json. The data stays. Later calls do nothing.
 func (c *Cluster) Stop() (err error) {
 	c.stopOnce.Do(func() {
-		for _, processes := range [][]*Process{c.Hosts, c.Gateways, c.Stores} {
+		for _, processes := range [][]*Process{c.Hosts, c.Gateways, c.Stores, c.relays} {
 			runOnEach(processes, (*Process).Stop)
 		}
 		err = c.removeRuntimeFiles()
@@ -184,6 +188,9 @@ func (c *Cluster) defineProcesses() (err error) {
 		return err
 	}
 	if err := c.defineGateways(); err != nil {
+		return err
+	}
+	if err := c.defineNetwork(); err != nil {
 		return err
 	}
 	for range c.Config.Hosts {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
@@ -31,6 +32,8 @@ type Config struct {
 
 	// StoreProfile is "local" (the default) or "s3".
 	StoreProfile string
+	// RoundTrip is added to all traffic between mounts and gateways, and among gateways.
+	RoundTrip time.Duration
 	// ExternalStore replaces the simulated store.
 	ExternalStore *ExternalStore
 	// FaultInjection enables disk and network faults, and makes Process.Kill lose unsynced writes.
@@ -55,6 +58,9 @@ type ExternalStore struct {
 }
 
 func (c *Config) validate() error {
+	if c.RoundTrip < 0 {
+		return fmt.Errorf("the round trip is %v, expected at least 0", c.RoundTrip)
+	}
 	for name, count := range map[string]int{"gateways": c.Gateways, "stores": c.Stores, "hosts": c.Hosts} {
 		if count < 0 || count > maxProcessCount {
 			return fmt.Errorf("the number of %s is %d, expected 0 to %d", name, count, maxProcessCount)

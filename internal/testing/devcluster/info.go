@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
@@ -26,6 +27,9 @@ type Info struct {
 	StoreProfile      string        `json:"store_profile,omitempty"`
 	BaseLayer         simdata.Layer `json:"base_layer,omitzero"`
 	AdminTLSDirectory string        `json:"admin_tls_dir"`
+	// RoundTrip is the injected one. EchoAddresses are where the network floor is measured.
+	RoundTrip     time.Duration `json:"round_trip,omitempty"`
+	EchoAddresses []string      `json:"echo_addresses,omitempty"`
 
 	Mounts   []MountInfo `json:"mounts"`
 	Gateways []NodeInfo  `json:"gateways"`

@@ -36,7 +36,9 @@ type Config struct {
 	Seed                 uint64
 	// DocumentCount is the size of the set from which documents are drawn.
 	DocumentCount int
-	SizeDivisor   int
+	// DocumentSetCount divides the documents and the load into sets with independent rankings. 0 stands for 1.
+	DocumentSetCount int
+	SizeDivisor      int
 	// IntakeShare is the share of new keys that go to the flat intake directory.
 	IntakeShare float64
 
@@ -65,6 +67,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("file load %v, object load %v and duration %v must be positive", c.FileLoad, c.ObjectLoad, c.Duration)
 	case c.DocumentCount < minDocumentCount || c.DocumentCount > maxDocumentCount:
 		return fmt.Errorf("the document count is %d, expected %d to %d", c.DocumentCount, minDocumentCount, maxDocumentCount)
+	case c.DocumentSetCount < 0 || c.DocumentSetCount > c.DocumentCount/minDocumentCount:
+		return fmt.Errorf("the document set count is %d, expected 1 to %d", c.DocumentSetCount, c.DocumentCount/minDocumentCount)
 	case c.SizeDivisor < 1 || c.SizeDivisor > maxSizeDivisor:
 		return fmt.Errorf("the size divisor is %d, expected 1 to %d", c.SizeDivisor, maxSizeDivisor)
 	case c.GeneratorIndex < 0 || c.GeneratorIndex >= c.GeneratorCount || c.GeneratorCount > maxGeneratorCount:
@@ -76,6 +80,8 @@ func (c *Config) validate() error {
 	}
 	return nil
 }
+
+func (c *Config) getSetCount() int { return max(c.DocumentSetCount, 1) }
 
 // getRates returns the actions per second of this generator, by kind.
 func (c *Config) getRates() (rates [actionKindCount]float64) {

@@ -33,6 +33,9 @@ type Report struct {
 	Save          bench.Latency            `json:"save"`
 	Stat          bench.Latency            `json:"stat"`
 	CachedRead    bench.Latency            `json:"cached_read"`
+	Read          bench.Latency            `json:"read"`
+	CacheHitRate  float64                  `json:"cache_hit_rate,omitempty"`
+	NetworkFloor  map[string]bench.Latency `json:"network_floor,omitempty"`
 	MountToBucket bench.Latency            `json:"mount_to_bucket"`
 	BucketToMount bench.Latency            `json:"bucket_to_mount"`
 	FeedDelayMs   int64                    `json:"injected_feed_delay_ms"`
@@ -54,7 +57,8 @@ type Report struct {
 	WriteRequestsPerSave float64            `json:"bucket_writes_per_save"`
 	ReadRequestsPerPut   float64            `json:"bucket_heads_and_lists_per_put"`
 
-	FinalChecks int `json:"final_checks"`
+	FinalChecks       int     `json:"final_checks"`
+	FinalCheckSeconds float64 `json:"final_check_seconds"`
 	*bench.Problems
 	MissedLimits []string `json:"missed_limits"`
 	WithinLimits bool     `json:"within_limits"`
@@ -66,6 +70,8 @@ func (r *Results) BuildReport() *Report {
 		Parameters: r.Parameters, Mounts: r.MountCount, PreparedDocuments: r.PreparedDocuments,
 		Save: r.Save.Summarize(), Stat: r.Actions[statAction].Summarize(), CachedRead: r.CachedRead.Summarize(),
 		MountToBucket: r.Visibility[fileSide].Summarize(), BucketToMount: r.Visibility[objectSide].Summarize(),
+		Read: r.Actions[readAction].Summarize(), NetworkFloor: map[string]bench.Latency{},
+		FinalCheckSeconds: bench.ComputeRatio(r.FinalCheckTime, time.Second),
 		FeedDelayMs:       r.FeedDelay.Milliseconds(),
 		VisibilityTrendMs: computeTrend(r.Timeline, func(second Second) int64 { return second.MaxVisibilityMs }),
 		QueuedEventsTrend: computeTrend(r.Timeline, func(second Second) int64 { return second.QueuedEvents }),
@@ -96,6 +102,14 @@ func (r *Results) BuildReport() *Report {
 	report.WriteRequestsPerSave = bench.ComputeRatio(r.sumRequests("PutObject", "CopyObject", "DeleteObject", "DeleteObjects",
 		"CreateMultipartUpload", "UploadPart", "UploadPartCopy", "CompleteMultipartUpload"), saveCount)
 	report.ReadRequestsPerPut = bench.ComputeRatio(r.sumRequests("HeadObject", "ListObjectsV2", "ListObjectVersions"), putCount)
+	if readCount := counts[readAction] + counts[editAction] + counts[raceAction]; len(r.BucketRequests) > 0 {
+		report.CacheHitRate = bench.ComputeRatio(readCount-r.sumRequests("GetObject"), readCount)
+	}
+	for index := range r.NetworkFloor {
+		if floor := r.NetworkFloor[index].Summarize(); floor.Count > 0 {
+			report.NetworkFloor[fmt.Sprint(index+1)] = floor
+		}
+	}
 	report.MissedLimits = report.listMissedLimits()
 	report.WithinLimits = len(report.MissedLimits) == 0
 	return report

@@ -23,6 +23,7 @@ type Parameters struct {
 	DurationSeconds float64 `json:"duration_seconds"`
 	Seed            uint64  `json:"seed"`
 	Documents       int     `json:"documents"`
+	DocumentSets    int     `json:"document_sets"`
 	SizeDivisor     int     `json:"size_divisor"`
 	StoreProfile    string  `json:"store_profile"`
 	Generators      int     `json:"generators"`
@@ -36,13 +37,15 @@ type Results struct {
 	PreparedDocuments int
 	FinalChecks       int
 	Elapsed           time.Duration
+	FinalCheckTime    time.Duration
 	FeedDelay         time.Duration
 
 	Problems         bench.Problems
 	Actions          [actionKindCount]bench.Histogram
 	Save, CachedRead bench.Histogram
-	Visibility       [2]bench.Histogram // By the side that wrote.
-	Bytes            [2]int64           // Read and written, by side.
+	Visibility       [2]bench.Histogram           // By the side that wrote.
+	NetworkFloor     [floorLength]bench.Histogram // By the number of round trips, less 1.
+	Bytes            [2]int64                     // Read and written, by side.
 	Edits            map[int]EditRange
 	Usage            bench.Usage
 	BucketRequests   map[string]int64
@@ -66,7 +69,8 @@ func newResults(config *Config) *Results {
 	return &Results{
 		Parameters: Parameters{
 			Load: config.FileLoad, ObjectLoad: config.ObjectLoad, DurationSeconds: config.Duration.Seconds(), Seed: config.Seed,
-			Documents: config.DocumentCount, SizeDivisor: config.SizeDivisor, StoreProfile: config.Cluster.StoreProfile, Generators: config.GeneratorCount,
+			Documents: config.DocumentCount, DocumentSets: config.getSetCount(),
+			SizeDivisor: config.SizeDivisor, StoreProfile: config.Cluster.StoreProfile, Generators: config.GeneratorCount,
 		},
 		GeneratorIndex: config.GeneratorIndex,
 		MountCount:     len(config.Cluster.Mounts),
@@ -125,7 +129,7 @@ func (r *Results) addEdits(edits map[int]EditRange) {
 			r.Problems.AddViolation("P5", fmt.Errorf("%d locked edits of the document of rank %d wrote only the sequences %d to %d", merged.Count, rank, merged.First, merged.Last))
 		}
 	}
-	maps.DeleteFunc(r.Edits, func(rank int, _ EditRange) bool { return rank >= sharedEditRankLimit })
+	maps.DeleteFunc(r.Edits, func(rank int, _ EditRange) bool { return rank >= sharedEditRankLimit*r.Parameters.DocumentSets })
 }
 
 // MergeResults combines the results of all generators of one run, given in any order.
@@ -159,6 +163,7 @@ func (r *Results) addResults(part *Results) {
 	r.MountCount += part.MountCount
 	r.FinalChecks += part.FinalChecks
 	r.Elapsed = max(r.Elapsed, part.Elapsed)
+	r.FinalCheckTime = max(r.FinalCheckTime, part.FinalCheckTime)
 	r.Problems.Merge(&part.Problems)
 	r.Save.Merge(&part.Save)
 	r.CachedRead.Merge(&part.CachedRead)
@@ -166,6 +171,9 @@ func (r *Results) addResults(part *Results) {
 	r.addEdits(part.Edits)
 	for kind := range r.Actions {
 		r.Actions[kind].Merge(&part.Actions[kind])
+	}
+	for index := range r.NetworkFloor {
+		r.NetworkFloor[index].Merge(&part.NetworkFloor[index])
 	}
 	for side := range r.Visibility {
 		r.Visibility[side].Merge(&part.Visibility[side])

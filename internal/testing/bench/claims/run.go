@@ -78,6 +78,7 @@ func Run(ctx context.Context, config Config) (*Results, error) {
 	if err := g.checkFinalState(ctx); err != nil {
 		return nil, context.Cause(ctx)
 	}
+	g.results.FinalCheckTime = g.getElapsed() - g.results.Elapsed
 	g.results.addEdits(g.history.edits)
 	return g.results, nil
 }
@@ -116,6 +117,9 @@ func (g *generator) applyLoad(ctx context.Context) {
 	defer cancel()
 	var background, workers sync.WaitGroup
 	background.Go(func() { g.monitorBacklog(scheduleCtx) })
+	for _, address := range g.config.Cluster.EchoAddresses {
+		background.Go(func() { g.probeNetworkFloor(scheduleCtx, address) })
+	}
 	if g.config.DuringLoad != nil {
 		background.Go(func() { g.results.Problems.AddFailure(g.config.DuringLoad(scheduleCtx)) })
 	}

@@ -67,9 +67,11 @@ const noRank = -1
 func generateSchedule(config *Config) iter.Seq[action] {
 	return func(yield func(action) bool) {
 		random := rand.New(rand.NewPCG(config.Seed, uint64(config.GeneratorIndex)))
-		classSize := config.DocumentCount / classCount
-		readRanks := rand.NewZipf(random, zipfExponent, 1, uint64(config.DocumentCount-1))
-		writeRanks := rand.NewZipf(random, zipfExponent, 1, uint64(classSize-1))
+		classSize, setCount := config.DocumentCount/classCount, config.getSetCount()
+		readRanks := rand.NewZipf(random, zipfExponent, 1, uint64(classSize/setCount*classCount-1))
+		writeRanks := rand.NewZipf(random, zipfExponent, 1, uint64(classSize/setCount-1))
+		// The sets are interleaved, so that a low rank is popular with any number of sets.
+		drawRank := func(indexInSet, class int) int { return (indexInSet*setCount+random.IntN(setCount))*classCount + class }
 		rates, totalRate := config.getRates(), config.estimateActionCount()/config.Duration.Seconds()
 		raceIndex := config.GeneratorIndex
 		for seconds := random.ExpFloat64() / totalRate; seconds < config.Duration.Seconds(); seconds += random.ExpFloat64() / totalRate {
@@ -79,13 +81,14 @@ func generateSchedule(config *Config) iter.Seq[action] {
 			}
 			switch next.kind {
 			case statAction, readAction, listAction, getAction:
-				next.rank = int(readRanks.Uint64())
+				rankInSet := int(readRanks.Uint64())
+				next.rank = drawRank(rankInSet/classCount, rankInSet%classCount)
 			case editAction:
-				next.rank = int(writeRanks.Uint64())*classCount + editedClass
+				next.rank = drawRank(int(writeRanks.Uint64()), editedClass)
 			case replaceAction:
-				next.rank = int(writeRanks.Uint64())*classCount + replacedClass
+				next.rank = drawRank(int(writeRanks.Uint64()), replacedClass)
 			case overwriteAction:
-				next.rank = int(writeRanks.Uint64())*classCount + overwrittenClass
+				next.rank = drawRank(int(writeRanks.Uint64()), overwrittenClass)
 			case raceAction:
 				// Each race has its own document: a second edit could replace the first before its export.
 				next.rank = (classSize-1-raceIndex%classSize)*classCount + overwrittenClass

@@ -51,3 +51,14 @@ func TestThroughputBenchmarksGetCorrectAnswers(t *testing.T) {
 	_, err = files.RunOperations(ctx, info.GetMountPaths(), 50)
 	require.NoError(t, err)
 }
+
+func TestNoActionIsFasterThanTheInjectedRoundTrip(t *testing.T) {
+	t.Parallel()
+	report, err := RunRoundTrips(t.Context(), &devclustertest.Start(t, devcluster.Config{Hosts: 3, Stores: 1, RoundTrip: 5 * time.Millisecond}).Info)
+	require.NoError(t, err)
+	require.Len(t, report.Actions, len(sampledActions))
+	for name, counts := range report.Actions {
+		require.GreaterOrEqual(t, min(counts.Active, counts.Idle), 1.0, name)
+	}
+	require.GreaterOrEqual(t, report.ContendedCycle, 1.0)
+}
