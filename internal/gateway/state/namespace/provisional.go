@@ -14,7 +14,7 @@ import (
 // handles and locks of a host that was only paused still refer to the file at that name.
 
 const (
-	tableSuspended = 0x68 // time, inode: model.Location
+	tableSuspended = 0x5c // time, inode: model.Location
 	// suspensionLifetime is the least time for which a suspended entry is kept. A later save makes a conflict copy.
 	suspensionLifetime = 24 * time.Hour
 )
