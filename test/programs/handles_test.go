@@ -246,7 +246,7 @@ func checkUnlinkedFileStaysUsable(s scenario) {
 	content := strings.Repeat("x", 300_000)
 	s.writeFile(s.getPath(0, "f"), content)
 	file := s.openFile(s.getPath(0, "f"), os.O_RDWR)
-	require.NoError(s, os.Remove(s.getPath(1, "f")))
+	require.NoError(s, os.Remove(s.getPath(0, "f")))
 	s.writeAt(file, "y", 0)
 	require.NoError(s, file.Sync())
 	require.NoError(s, file.Chmod(0o600))
