@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash"
 	"io"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -96,16 +97,11 @@ func (b *Backend) writeChunks(ctx context.Context, name *objects.Name, payload *
 	extents := make([]objects.Extent, (payload.Size+chunkref.MaxSize-1)/chunkref.MaxSize)
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(chunkWritesPerUpload + 1)
-	var pinning sync.WaitGroup
-	defer pinning.Wait()
-	pinning.Go(func() {
-		for clock.Sleep(ctx, chunkref.PinInterval) == nil {
-			mutex.Lock()
-			refs := listChunks(extents)
-			mutex.Unlock()
-			_ = b.chunks.Pin(ctx, refs) // The mutation fails if a chunk was collected.
-		}
-	})
+	defer b.KeepExtents(ctx, func() []objects.Extent {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return slices.Clone(extents)
+	})()
 
 	workers.Go(func() error {
 		var hashing sync.WaitGroup
@@ -151,6 +147,21 @@ func listChunks(extents []objects.Extent) (refs []chunkref.Ref) {
 		}
 	}
 	return refs
+}
+
+// KeepExtents pins the chunks of listExtents periodically, until stop is called.
+func (b *Backend) KeepExtents(ctx context.Context, listExtents func() []objects.Extent) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var pinning sync.WaitGroup
+	pinning.Go(func() {
+		for clock.Sleep(ctx, chunkref.PinInterval) == nil {
+			_ = b.PinExtents(ctx, listExtents()) // The mutation fails if a chunk was collected.
+		}
+	})
+	return func() {
+		cancel()
+		pinning.Wait()
+	}
 }
 
 // PinExtents keeps the chunks of extents for chunkref.PinInterval, so that a copy can refer to them

@@ -184,5 +184,8 @@ func (x *exchange) receiveContent(version *objects.Version, isPart bool) error {
 	}
 	version.Summary.Size = body.Length
 	computed.assignTo(version)
+	if extents := version.Content.Extents; len(extents) > 0 {
+		defer x.Backend.KeepExtents(x.ctx, func() []objects.Extent { return extents })()
+	}
 	return x.injectFaults(x.key)
 }

@@ -113,8 +113,11 @@ func validateKey(key string) error {
 	return nil
 }
 
-// injectFaults runs once for each request, after its body has been received.
+// injectFaults runs once for each request, after its body has been received. A delay does not count
+// toward the commit deadline, because Amazon S3 does not bound the time that it takes to commit.
 func (x *exchange) injectFaults(keys ...string) (err error) {
+	x.source.recordProgress()
+	defer func() { x.source.lastProgress = time.Now() }()
 	x.losesReply, err = x.Injector.Inject(x.ctx, &fault.Request{
 		AccessKey: x.signature.AccessKey, Service: control.S3, Operation: x.operation.name, Keys: keys,
 		IsWrite:       x.isWrite(),

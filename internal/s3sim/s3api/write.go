@@ -108,16 +108,19 @@ func (x *exchange) deleteObjects() error {
 		return err
 	}
 	keys := make([]string, len(request.Objects))
+	for index, object := range request.Objects {
+		keys[index] = object.Key
+	}
+	if err := x.injectFaults(keys...); err != nil {
+		return err
+	}
 	mutations := make([]objects.Mutation, len(request.Objects))
 	for index, object := range request.Objects {
-		keys[index], mutations[index] = object.Key, x.newMutation(objects.Delete, object.Key, objects.Removed)
+		mutations[index] = x.newMutation(objects.Delete, object.Key, objects.Removed)
 		mutations[index].Condition.IfMatch = parseIfMatch(object.ETag)
 		if object.VersionID != "" {
 			mutations[index].Selector, _ = objects.ParseID(object.Key, object.VersionID)
 		}
-	}
-	if err := x.injectFaults(keys...); err != nil {
-		return err
 	}
 	results, err := x.Backend.MutateAll(x.ctx, mutations)
 	if err != nil {
