@@ -35,7 +35,7 @@ func (c *call) saveFile(ctx context.Context, request *protocol.SaveRequest) (*pr
 		c.restrictAttributes(&base.Stat.Attributes)
 		command.Request.BaseSnapshot = &base
 	}
-	return c.runMutation(ctx, &mutation{operation: namespace.Save.ID, command: command})
+	return c.runMutation(ctx, &mutation{operation: namespace.Save.ID, command: command, fileSize: request.Size})
 }
 
 func (c *call) setAttributes(ctx context.Context, request *protocol.SetAttributesRequest) (*protocol.FileReply, error) {

@@ -33,6 +33,8 @@ type mutation struct {
 	operation statemachine.OperationID
 	command   command
 	admission admission
+	// fileSize is the size of the file after a save.
+	fileSize uint64
 	// isReadOnly permits the mutation to a read-only host.
 	isReadOnly bool
 	// names are checked in the bucket if their directory is unlisted.
@@ -88,10 +90,13 @@ func (c *call) admitMutation(ctx context.Context, m *mutation, id model.RequestI
 	if id.Slot >= model.SlotCount {
 		return status.Errorf(status.InvalidArgument, "request slot %d is not below %d", id.Slot, model.SlotCount)
 	}
-	if m.admission == admitAlways {
-		return nil
+	switch m.admission {
+	case admitWithExport:
+		return c.Syncer.AdmitExport(ctx, c.term.leader.Shard, m.fileSize)
+	case admitWithBucket:
+		return c.Syncer.Admit(ctx, c.term.leader.Shard)
 	}
-	return c.Syncer.Admit(ctx, c.term.leader.Shard, m.admission == admitWithExport)
+	return nil
 }
 
 func (c *call) checkNames(ctx context.Context, names []model.Location) error {

@@ -62,7 +62,7 @@ func (c *call) findName(ctx context.Context, location model.Location, checkBucke
 	if !skipsBucket && (err == nil || status.Is(err, status.NotFound)) {
 		// A mount can open a file with the reply to any lookup.
 		isDirectory := err == nil && result.Reply.Snapshot.Stat.Kind == model.KindDirectory
-		needsCheck = checkBucket || c.Syncer.IsFeedStale() || !isDirectory && !c.Syncer.NoteOpen(location)
+		needsCheck = checkBucket || c.Syncer.NeedsCheck(location) || !isDirectory && !c.Syncer.NoteOpen(location)
 	}
 	if !needsCheck {
 		return result, err
@@ -77,7 +77,7 @@ func (c *call) findName(ctx context.Context, location model.Location, checkBucke
 func (c *call) getFile(ctx context.Context, request *protocol.GetFileRequest) (*protocol.FileReply, error) {
 	query := &namespace.FileQuery{Origin: makeOrigin(c.identity), File: request.File}
 	result, err := followRenames(ctx, c.term.leader, namespace.GetFile, query, &query.File.Location)
-	if err == nil && request.File.Inode != model.RootDirectory && (request.CheckBucket || c.Syncer.IsFeedStale()) {
+	if err == nil && request.File.Inode != model.RootDirectory && (request.CheckBucket || c.Syncer.NeedsCheck(query.File.Location)) {
 		if err = c.Syncer.CheckName(ctx, query.File.Location); err == nil {
 			result, err = followRenames(ctx, c.term.leader, namespace.GetFile, query, &query.File.Location)
 		}
@@ -122,7 +122,7 @@ func (c *call) readDirectory(ctx context.Context, request *protocol.ReadDirector
 		query.Request.Limit = maxPageLength
 	}
 	reply, err := namespace.ReadDirectory.Call(ctx, c.term.leader, request.GetShard(), query)
-	if err == nil && request.After == "" && c.Syncer.IsFeedStale() {
+	if err == nil && request.After == "" && !c.Syncer.NoteListing(request.Directory) {
 		if err := c.Syncer.ListDirectory(ctx, request.Directory, true); err != nil {
 			return nil, err
 		}

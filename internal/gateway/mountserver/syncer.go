@@ -21,13 +21,18 @@ type Syncer interface {
 	// NoteOpen schedules a rate-limited check of a name that is in use, which heals a lost event.
 	// It does not block, and reports false if the caller must use CheckName instead.
 	NoteOpen(location model.Location) bool
+	// NoteListing is NoteOpen for a directory that a host lists. It reports false if the caller must
+	// use ListDirectory with refresh, as it must also while imports are late.
+	NoteListing(directory model.InodeID) bool
 	// ImportSubtree returns once directory and all its descendants are listed.
 	ImportSubtree(ctx context.Context, directory model.InodeID) error
 	// AwaitExport returns once every change of file that preceded the call is in the bucket.
 	AwaitExport(ctx context.Context, file model.FileRef) error
-	// Admit waits while shard, which this node leads, has no contact with the bucket. If addsExport
-	// is set, it also waits while the export backlog is too long.
-	Admit(ctx context.Context, shard statemachine.ShardID, addsExport bool) error
-	// IsFeedStale reports whether imports are so late that reads must check the bucket.
-	IsFeedStale() bool
+	// Admit waits while shard, which this node leads, has no contact with the bucket.
+	Admit(ctx context.Context, shard statemachine.ShardID) error
+	// AdmitExport is Admit for a change of a file of fileSize bytes. It also waits while the export
+	// backlog of such files is too long.
+	AdmitExport(ctx context.Context, shard statemachine.ShardID, fileSize uint64) error
+	// NeedsCheck reports whether imports are so late that a read of location must use CheckName.
+	NeedsCheck(location model.Location) bool
 }

@@ -109,9 +109,17 @@ func (s *Service) hasBucketContact() bool {
 	return !s.health.isBucketUnreachable.Load() && s.bucket.GetLastContact() != 0
 }
 
-// Admit waits while this node has no contact with the bucket and, if addsExport is set, while its
-// export backlog is too long.
-func (s *Service) Admit(ctx context.Context, shard statemachine.ShardID, addsExport bool) error {
+// Admit waits while this node has no contact with the bucket.
+func (s *Service) Admit(ctx context.Context, shard statemachine.ShardID) error {
+	return s.awaitAdmission(ctx, shard, false)
+}
+
+// AdmitExport also waits while the export backlog is too long.
+func (s *Service) AdmitExport(ctx context.Context, shard statemachine.ShardID, _ uint64) error {
+	return s.awaitAdmission(ctx, shard, true)
+}
+
+func (s *Service) awaitAdmission(ctx context.Context, shard statemachine.ShardID, addsExport bool) error {
 	for {
 		cause := "the gateway has no contact with the bucket"
 		if s.hasBucketContact() {

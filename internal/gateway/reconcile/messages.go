@@ -62,8 +62,12 @@ type ShardStatus struct {
 	ImportBacklog uint64
 	ExportBacklog uint64
 	MoveBacklog   uint64
-	// ExportLag is the age of the oldest unexported file operation, other than on a stuck key.
-	ExportLag  time.Duration
+	// ExportLag is the age of the oldest unexported file operation, under whichever leader it was made.
+	ExportLag time.Duration
+	// ExportOverdue is ExportLag without stuck keys and the planned delay of repeated exports.
+	ExportOverdue time.Duration
+	// IsLagKnown is false until a new leader has read every mark. The two ages are lower bounds meanwhile.
+	IsLagKnown bool
 	StuckCount uint64
 	// StuckKeys and Walks are samples of bounded length.
 	StuckKeys []StuckKey

@@ -462,13 +462,15 @@ func (z PathRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint64(o, z.ImportBacklog)
 	o = msgp.AppendUint64(o, z.ExportBacklog)
 	o = msgp.AppendUint64(o, z.MoveBacklog)
 	o = msgp.AppendDuration(o, z.ExportLag)
+	o = msgp.AppendDuration(o, z.ExportOverdue)
+	o = msgp.AppendBool(o, z.IsLagKnown)
 	o = msgp.AppendUint64(o, z.StuckCount)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.StuckKeys)))
 	for za0001 := range z.StuckKeys {
@@ -537,6 +539,22 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.ExportLag, bts, err = msgp.ReadDurationBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "ExportLag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ExportOverdue, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExportOverdue")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsLagKnown, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsLagKnown")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -640,7 +658,7 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardStatus) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.StuckKeys {
 		s += 1 + msgp.StringPrefixSize + len(z.StuckKeys[za0001].Key) + msgp.StringPrefixSize + len(z.StuckKeys[za0001].Cause) + msgp.DurationSize
 	}

@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sync/errgroup"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
@@ -25,14 +23,6 @@ const (
 	maxScanPageCost = 1000
 	// scanPageLength is the number of directories between two checkpoints.
 	scanPageLength = 256
-
-	// openedNameDelay is the time from the use of a name to its check. All uses meanwhile share it.
-	openedNameDelay = 40 * time.Second
-	// Above earlyOpenedNameCount names are checked before they are due. maxOpenedNameCount is small
-	// enough for a full queue to drain within the rest of 60 s.
-	earlyOpenedNameCount  = 30_000
-	maxOpenedNameCount    = 40_000
-	openedNameConcurrency = 256
 )
 
 // scanDirectories compares each listed directory of the shard with the bucket, over and over.
@@ -144,67 +134,4 @@ func (s *Service) importScannedKeys(ctx context.Context, keys []engine.KeyHints)
 		}
 	}
 	return nil
-}
-
-// openedNames is the queue of names whose check is due after openedNameDelay.
-type openedNames struct {
-	mutex   sync.Mutex
-	members map[model.Location]struct{}
-	queue   []openedName
-}
-
-type openedName struct {
-	location model.Location
-	dueTime  time.Duration
-}
-
-// NoteOpen schedules a check of a name that is in use, which heals a lost event. It does not block.
-// It reports false if the checks are behind, and the caller must then check the name itself.
-func (s *Service) NoteOpen(location model.Location) bool {
-	names := &s.openedNames
-	names.mutex.Lock()
-	defer names.mutex.Unlock()
-	if _, isQueued := names.members[location]; isQueued || len(names.queue) >= maxOpenedNameCount {
-		return isQueued
-	}
-	if names.members == nil {
-		names.members = map[model.Location]struct{}{}
-	}
-	names.members[location] = struct{}{}
-	names.queue = append(names.queue, openedName{location, clock.Now() + openedNameDelay})
-	return true
-}
-
-func (n *openedNames) takeDueName() (location model.Location, isDue bool) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if len(n.queue) == 0 || n.queue[0].dueTime > clock.Now() && len(n.queue) <= earlyOpenedNameCount {
-		return location, false
-	}
-	location, n.queue = n.queue[0].location, n.queue[1:]
-	delete(n.members, location)
-	return location, true
-}
-
-func (s *Service) checkOpenedNames(ctx context.Context) {
-	var workers errgroup.Group
-	workers.SetLimit(openedNameConcurrency)
-	for clock.Sleep(ctx, 200*time.Millisecond) == nil {
-		for first, isDue := s.openedNames.takeDueName(); isDue; first, isDue = s.openedNames.takeDueName() {
-			workers.Go(func() error {
-				for location, isDue := first, true; isDue; location, isDue = s.openedNames.takeDueName() {
-					for engine.IgnoreStale(s.engine.CheckName(ctx, location)) != nil {
-						if clock.Sleep(ctx, time.Second) != nil {
-							return nil
-						}
-						if s.NoteOpen(location) {
-							break
-						}
-					}
-				}
-				return nil
-			})
-		}
-	}
-	_ = workers.Wait()
 }

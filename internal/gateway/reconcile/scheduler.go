@@ -247,7 +247,7 @@ func (s *scheduler) releaseDueExports() time.Duration {
 // addMoveMarks schedules the export of keys at once. It does not block.
 func (s *scheduler) addMoveMarks(keys []string) {
 	for _, key := range keys {
-		if !s.tryLoadMark(key, keytable.ClassMove) {
+		if !s.tryLoadMark(key, keytable.ClassMove, 0) {
 			s.requestLoad(keytable.ClassMove)
 			return
 		}
@@ -255,8 +255,8 @@ func (s *scheduler) addMoveMarks(keys []string) {
 }
 
 // loadMark schedules the export of a key from the key table at once. It waits for capacity.
-func (s *scheduler) loadMark(key string, class keytable.Class) error {
-	for !s.tryLoadMark(key, class) {
+func (s *scheduler) loadMark(key string, class keytable.Class, markTime time.Duration) error {
+	for !s.tryLoadMark(key, class, markTime) {
 		if err := s.hasCapacity[class].wait(s.ctx); err != nil {
 			return err
 		}
@@ -264,19 +264,21 @@ func (s *scheduler) loadMark(key string, class keytable.Class) error {
 	return nil
 }
 
-func (s *scheduler) tryLoadMark(key string, class keytable.Class) bool {
+func (s *scheduler) tryLoadMark(key string, class keytable.Class, markTime time.Duration) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if class == keytable.ClassMove && s.moveCount >= maxMoveCount || class == keytable.ClassOrdinary && len(s.tasks) >= maxTaskCount {
 		return false
 	}
 	t := s.getOrAddTask(key)
+	if class == keytable.ClassOrdinary {
+		t.recordMarkTime(clock.Now())
+		t.markTime = min(t.markTime, markTime)
+	}
 	if t.isDelayed || t.failure != nil && t.failure.needsExport {
 		return true
 	}
-	if class == keytable.ClassOrdinary {
-		t.recordMarkTime(clock.Now())
-	} else if !t.isCountedMove {
+	if class == keytable.ClassMove && !t.isCountedMove {
 		t.isCountedMove = true
 		s.moveCount++
 	}

@@ -115,7 +115,7 @@ func TestMoveHasBoundedMemoryAndDoesNotDelaySaves(t *testing.T) {
 		return nil
 	}})
 	loadedCount := 0
-	for s.tryLoadMark(fmt.Sprint(loadedCount), keytable.ClassMove) {
+	for s.tryLoadMark(fmt.Sprint(loadedCount), keytable.ClassMove, 0) {
 		loadedCount++
 	}
 	s.addMark("saved")
@@ -123,7 +123,7 @@ func TestMoveHasBoundedMemoryAndDoesNotDelaySaves(t *testing.T) {
 	close(release)
 	require.Equal(t, maxMoveCount, loadedCount)
 	for ; loadedCount < keyCount; loadedCount++ {
-		require.NoError(t, s.loadMark(fmt.Sprint(loadedCount), keytable.ClassMove))
+		require.NoError(t, s.loadMark(fmt.Sprint(loadedCount), keytable.ClassMove, 0))
 	}
 	waitUntil(t, func() bool { return movedCount.Load() == keyCount && s.countTasks() == 0 })
 }

@@ -24,7 +24,8 @@ var (
 	admitWaitSeconds    = promauto.NewCounter(prometheus.CounterOpts{Name: "duplexfs_backpressure_seconds_total", Help: "Time that saves and locks waited for the bucket or the export backlog."})
 
 	feedLagGauge       = newGauge("duplexfs_feed_lag_seconds", "Import lag, from canaries and the ages of events.")
-	exportLagGauge     = newGauge("duplexfs_export_lag_seconds", "Age of the oldest unexported file operation, other than on a stuck key.")
+	exportLagGauge     = newGauge("duplexfs_export_lag_seconds", "Age of the oldest unexported file operation.")
+	exportOverdueGauge = newGauge("duplexfs_export_overdue_seconds", "The export lag without stuck keys and the planned delay of repeated exports.")
 	importBacklogGauge = newGauge("duplexfs_import_backlog_keys", "Keys with unprocessed hints.")
 	exportBacklogGauge = newGauge("duplexfs_export_backlog_keys", "Keys that file operations have marked for export.")
 	moveBacklogGauge   = newGauge("duplexfs_move_backlog_keys", "Keys that directory moves have marked for export.")
@@ -53,8 +54,9 @@ func (s *Service) GetStatus(ctx context.Context) *NodeStatus {
 }
 
 func (t *term) getStatus(ctx context.Context) (ShardStatus, error) {
+	isLagKnown := t.hasLoadedMarks.Load()
 	report := t.scheduler.getStatus()
-	report.Shard = t.leader.Shard
+	report.Shard, report.IsLagKnown = t.leader.Shard, isLagKnown
 	statistics, err := keytable.GetStatistics.Call(ctx, t.leader, report.Shard, &wire.Empty{})
 	if err != nil {
 		return report, err
@@ -80,6 +82,9 @@ func (s *scheduler) getStatus() (report ShardStatus) {
 				report.StuckKeys = append(report.StuckKeys, StuckKey{Key: key, Cause: t.failure.err.Error(), Duration: now - t.failure.startTime})
 			}
 		} else if t.markTime != 0 {
+			report.ExportOverdue = max(report.ExportOverdue, now-t.markTime)
+		}
+		if t.markTime != 0 {
 			report.ExportLag = max(report.ExportLag, now-t.markTime)
 		}
 	}
@@ -88,7 +93,10 @@ func (s *scheduler) getStatus() (report ShardStatus) {
 
 // SumShards returns the total backlogs and the greatest lag of the node's shards.
 func (n *NodeStatus) SumShards() (total ShardStatus) {
+	total.IsLagKnown = true
 	for _, shard := range n.Shards {
+		total.IsLagKnown = total.IsLagKnown && shard.IsLagKnown
+		total.ExportOverdue = max(total.ExportOverdue, shard.ExportOverdue)
 		total.ImportBacklog += shard.ImportBacklog
 		total.ExportBacklog += shard.ExportBacklog
 		total.MoveBacklog += shard.MoveBacklog
@@ -111,6 +119,7 @@ func (s *Service) publishMetrics(ctx context.Context) {
 		reachableGauge.Set(reachable)
 		feedLagGauge.Set(report.FeedLag.Seconds())
 		exportLagGauge.Set(total.ExportLag.Seconds())
+		exportOverdueGauge.Set(total.ExportOverdue.Seconds())
 		importBacklogGauge.Set(float64(total.ImportBacklog))
 		exportBacklogGauge.Set(float64(total.ExportBacklog))
 		moveBacklogGauge.Set(float64(total.MoveBacklog))

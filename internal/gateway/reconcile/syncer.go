@@ -16,7 +16,9 @@ const exportPollInterval = 5 * time.Millisecond
 
 // CheckName returns once the entry at location reflects the bucket as of the call.
 func (s *Service) CheckName(ctx context.Context, location model.Location) error {
-	return s.nameChecks.Do(ctx, location, func() error { return s.engine.CheckName(ctx, location) })
+	return s.nameChecks.Do(ctx, location, func() error {
+		return s.recordCheck(location, func() error { return s.engine.CheckName(ctx, location) })
+	})
 }
 
 // ListDirectory returns once directory is listed. With refresh it compares it with the bucket again.
@@ -26,11 +28,16 @@ func (s *Service) ListDirectory(ctx context.Context, directory model.InodeID, re
 		return err
 	}
 	return s.refreshes.Do(ctx, directory, func() error {
+		return s.compareDirectory(ctx, directory, &engine.Repair{Engine: s.engine, ImportKeys: s.importKeys})
+	})
+}
+
+func (s *Service) compareDirectory(ctx context.Context, directory model.InodeID, repair *engine.Repair) error {
+	return s.recordCheck(model.Location{Directory: directory}, func() error {
 		record, err := s.engine.GetCurrentDirectory(ctx, directory)
 		if err != nil {
 			return err
 		}
-		repair := engine.Repair{Engine: s.engine, ImportKeys: s.importKeys}
 		return repair.ComparePrefix(ctx, record.Prefix)
 	})
 }

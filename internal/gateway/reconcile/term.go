@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
@@ -62,6 +63,8 @@ type term struct {
 	engine    engine.Engine
 	scheduler *scheduler
 	imports   importJobs
+	// hasLoadedMarks is set once the scheduler has every mark of ClassOrdinary from earlier terms.
+	hasLoadedMarks atomic.Bool
 
 	marksPending       [keytable.ClassCount]trigger
 	walksPending       trigger
@@ -159,15 +162,27 @@ func (t *term) loadMarks(ctx context.Context, class keytable.Class) error {
 		if err != nil {
 			return err
 		}
-		for _, query.After = range page.Keys {
-			if err := t.scheduler.loadMark(query.After, class); err != nil {
+		for index, key := range page.Keys {
+			if err := t.scheduler.loadMark(key, class, convertMarkTime(page.MarkTimes[index])); err != nil {
 				return err
 			}
+			query.After = key
 		}
 		if len(page.Keys) < query.Limit {
+			if class == keytable.ClassOrdinary {
+				t.hasLoadedMarks.Store(true)
+			}
 			return clock.Sleep(ctx, 100*time.Millisecond) // each pass skips the deleted rows of the index again
 		}
 	}
+}
+
+// convertMarkTime returns a keytable.Mark.Time on the clock of clock.Now.
+func convertMarkTime(unixNanoseconds int64) time.Duration {
+	if unixNanoseconds == 0 {
+		return clock.Now()
+	}
+	return clock.Now() - max(time.Since(time.Unix(0, unixNanoseconds)), 0)
 }
 
 func (t *term) checkEmptyDirectories(ctx context.Context) error {

@@ -59,6 +59,9 @@ type Engine struct {
 	ApplyTransition func(context.Context, keytable.Transition) (bool, error)
 	// ReadMovedSource runs ReadSources for one key, possibly in a batch.
 	ReadMovedSource func(ctx context.Context, key string) (*namespace.ExportSource, error)
+	// AdmitWrite, if not nil, precedes the intent of each write. size is 0 for a delete. ExportKey
+	// returns its error, and the key stays marked.
+	AdmitWrite func(key string, size uint64) error
 	// ImportKeys serves the procedures that file operations wait for.
 	ImportKeys Importer
 	// GenerateNonce returns a number that no other export has used.

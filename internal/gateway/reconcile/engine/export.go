@@ -60,6 +60,11 @@ func (e *Engine) ExportKey(ctx context.Context, key *Key) error {
 		if !needsWrite(state, source) {
 			return e.advanceRecord(ctx, state, keytable.Transition{ClearMark: state.Record.Mark.Count})
 		}
+		if e.AdmitWrite != nil {
+			if err := e.AdmitWrite(key.Name, source.Snapshot.Stat.Size); err != nil {
+				return err
+			}
+		}
 		err = e.writeKey(ctx, state, source)
 		if status.Is(err, status.Stale) {
 			if err := e.ImportKey(ctx, key, Hints{IsForced: true}); err != nil {
@@ -85,6 +90,15 @@ func (e *Engine) readSource(ctx context.Context, key string, changed model.Inode
 		return nil, e.refreshForRetry(ctx, id)
 	}
 	return source, err
+}
+
+// GetSourceSize returns the size of the entry at the path of key, or 0 if there is none.
+func (e *Engine) GetSourceSize(ctx context.Context, key string) (uint64, error) {
+	source, err := e.readSource(ctx, key, 0)
+	if err != nil {
+		return 0, err
+	}
+	return source.Snapshot.Stat.Size, nil
 }
 
 // ReadSources returns the entry at the path of each of keys, with one resolution per prefix and one

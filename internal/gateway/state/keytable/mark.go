@@ -74,12 +74,15 @@ func PrefetchRecords(txn *statemachine.Txn, keys []string) {
 func addMark(txn *statemachine.Txn, record *Record, notice *Notice) {
 	switch {
 	case record.Mark == nil:
-		record.Mark = &Mark{Class: notice.Class}
+		record.Mark = &Mark{Class: notice.Class, Time: txn.Time}
 		indexMark(txn, notice.Class, notice.Key)
 	case notice.Class < record.Mark.Class:
 		unindexMark(txn, record.Mark.Class, notice.Key)
-		record.Mark.Class = notice.Class
+		record.Mark.Class, record.Mark.Time = notice.Class, txn.Time
 		indexMark(txn, notice.Class, notice.Key)
+	}
+	if record.Intent == nil || record.Intent.MarkCount == record.Mark.Count {
+		record.Mark.NextTime = txn.Time
 	}
 	record.Mark.Count++
 	if notice.Directory != 0 {
@@ -89,9 +92,13 @@ func addMark(txn *statemachine.Txn, record *Record, notice *Notice) {
 
 // clearMark removes the mark of record unless the key was marked again after count.
 func clearMark(txn *statemachine.Txn, key string, record *Record, count uint64) {
-	if record.Mark != nil && record.Mark.Count == count {
+	switch {
+	case record.Mark == nil:
+	case record.Mark.Count == count:
 		unindexMark(txn, record.Mark.Class, key)
 		record.Mark = nil
+	default:
+		record.Mark.Time = record.Mark.NextTime
 	}
 }
 
@@ -115,7 +122,16 @@ func listMarks(view *statemachine.View, query *MarkQuery) (*KeyList, error) {
 	if kv.GetUint64(view, makeMarkCountKey(query.Class)) == 0 {
 		return nil, nil
 	}
-	return &KeyList{listIndex(view, makeMarkKey(query.Class, ""), query.After, query.Limit)}, nil
+	list := &KeyList{Keys: listIndex(view, makeMarkKey(query.Class, ""), query.After, query.Limit)}
+	list.MarkTimes = make([]int64, len(list.Keys))
+	if query.Class == ClassOrdinary {
+		for index, key := range list.Keys {
+			if mark := getRecord(view, key).Mark; mark != nil {
+				list.MarkTimes[index] = mark.Time
+			}
+		}
+	}
+	return list, nil
 }
 
 // listIndex returns up to limit object keys that sort after the key after, from the index at prefix.

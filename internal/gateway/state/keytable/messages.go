@@ -143,7 +143,11 @@ type MarkQuery struct {
 }
 
 // KeyList is the response of ListMarks.
-type KeyList struct{ Keys []string }
+type KeyList struct {
+	Keys []string
+	// MarkTimes has the Mark.Time of each key, or 0 for ClassMove.
+	MarkTimes []int64
+}
 
 // RangeQuery asks for up to Limit keys that are directly under Prefix, exist, and sort after After.
 type RangeQuery struct {

@@ -558,11 +558,15 @@ func (z *ImportResults) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *KeyList) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
 	for za0001 := range z.Keys {
 		o = msgp.AppendString(o, z.Keys[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.MarkTimes)))
+	for za0002 := range z.MarkTimes {
+		o = msgp.AppendInt64(o, z.MarkTimes[za0002])
 	}
 	return
 }
@@ -597,6 +601,27 @@ func (z *KeyList) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MarkTimes")
+			return
+		}
+		if cap(z.MarkTimes) >= int(zb0003) {
+			z.MarkTimes = (z.MarkTimes)[:zb0003]
+		} else {
+			z.MarkTimes = make([]int64, zb0003)
+		}
+		for za0002 := range z.MarkTimes {
+			z.MarkTimes[za0002], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MarkTimes", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -615,6 +640,7 @@ func (z *KeyList) Msgsize() (s int) {
 	for za0001 := range z.Keys {
 		s += msgp.StringPrefixSize + len(z.Keys[za0001])
 	}
+	s += msgp.ArrayHeaderSize + (len(z.MarkTimes) * (msgp.Int64Size))
 	return
 }
 

@@ -41,6 +41,9 @@ type Mark struct {
 	Class Class
 	// Directory holds the entry that changed last. It is 0 after only releases and directory moves.
 	Directory model.InodeID
+	// Time is when the oldest unexported change was marked, in Unix nanoseconds, or 0 if that is
+	// unknown. NextTime replaces it after a write that missed later changes. They serve reports only.
+	Time, NextTime int64
 }
 
 // Class selects the share of capacity that a mark uses.

@@ -8,9 +8,9 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 )
 
-func TestFullQueueOfOpenedNamesRefusesAndDrainsEarly(t *testing.T) {
+func TestFullQueueOfUsedNamesRefusesAndDrainsEarly(t *testing.T) {
 	service := &Service{}
-	for index := range model.InodeID(maxOpenedNameCount) {
+	for index := range model.InodeID(maxUsedNameCount) {
 		require.True(t, service.NoteOpen(model.Location{Directory: index}))
 	}
 	excess := model.Location{Name: "excess"}

@@ -1,0 +1,135 @@
+package reconcile
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/errgroup"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+const (
+	// usedNameDelay is the time from the use of a name to its check. All uses meanwhile share it.
+	usedNameDelay = 40 * time.Second
+	// Above earlyUsedNameCount names are checked before they are due. maxUsedNameCount is small
+	// enough for a full queue to drain within the rest of 60 s.
+	earlyUsedNameCount  = 30_000
+	maxUsedNameCount    = 40_000
+	usedNameConcurrency = 256
+	// checkLifetime is how long reads share one check while the feed is stale. Without it, each
+	// holder of a popular lock would wait for bucket requests of its own.
+	checkLifetime = 5 * time.Second
+)
+
+// openedNames is the queue of locations whose check is due after usedNameDelay. A location without a
+// name stands for the listing of its directory.
+type openedNames struct {
+	mutex   sync.Mutex
+	members map[model.Location]struct{}
+	queue   []usedName
+}
+
+type usedName struct {
+	location model.Location
+	dueTime  time.Duration
+}
+
+// NoteOpen schedules a check of a name that is in use, which heals a lost event. It does not block.
+// It reports false if the checks are behind, and the caller must then check the name itself.
+func (s *Service) NoteOpen(location model.Location) bool { return s.openedNames.addName(location) }
+
+// NoteListing is NoteOpen for a directory that a host lists. It also reports false if the feed is
+// stale and the directory has no recent check.
+func (s *Service) NoteListing(directory model.InodeID) bool {
+	location := model.Location{Directory: directory}
+	return s.openedNames.addName(location) && !s.NeedsCheck(location)
+}
+
+// NeedsCheck reports whether the feed is stale and location has no recent check.
+func (s *Service) NeedsCheck(location model.Location) bool {
+	if !s.IsFeedStale() {
+		return false
+	}
+	checkTime, isChecked := checkTimes.GetIfPresent(location)
+	return !isChecked || clock.Now()-checkTime > checkLifetime
+}
+
+// recordCheck runs check, which compares location with the bucket.
+func (s *Service) recordCheck(location model.Location, check func() error) error {
+	startTime := clock.Now()
+	err := check()
+	if err == nil && s.IsFeedStale() {
+		checkTimes.Set(location, startTime)
+	}
+	return err
+}
+
+func (n *openedNames) addName(location model.Location) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if _, isQueued := n.members[location]; isQueued || len(n.queue) >= maxUsedNameCount {
+		return isQueued
+	}
+	if n.members == nil {
+		n.members = map[model.Location]struct{}{}
+	}
+	n.members[location] = struct{}{}
+	n.queue = append(n.queue, usedName{location, clock.Now() + usedNameDelay})
+	return true
+}
+
+func (n *openedNames) takeDueName() (location model.Location, isDue bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if len(n.queue) == 0 || n.queue[0].dueTime > clock.Now() && len(n.queue) <= earlyUsedNameCount {
+		return location, false
+	}
+	location, n.queue = n.queue[0].location, n.queue[1:]
+	delete(n.members, location)
+	return location, true
+}
+
+func (s *Service) checkOpenedNames(ctx context.Context) {
+	var workers errgroup.Group
+	workers.SetLimit(usedNameConcurrency)
+	for clock.Sleep(ctx, 200*time.Millisecond) == nil {
+		for first, isDue := s.openedNames.takeDueName(); isDue; first, isDue = s.openedNames.takeDueName() {
+			workers.Go(func() error {
+				for location, isDue := first, true; isDue; location, isDue = s.openedNames.takeDueName() {
+					for engine.IgnoreStale(s.checkUsedName(ctx, location)) != nil {
+						if clock.Sleep(ctx, time.Second) != nil {
+							return nil
+						}
+						if s.openedNames.addName(location) {
+							break
+						}
+					}
+				}
+				return nil
+			})
+		}
+	}
+	_ = workers.Wait()
+}
+
+func (s *Service) checkUsedName(ctx context.Context, location model.Location) error {
+	if location.Name != "" {
+		return s.engine.CheckName(ctx, location)
+	}
+	// The scan rate does not apply, because the listings of hosts bound these requests.
+	return s.compareDirectory(ctx, location.Directory, &engine.Repair{
+		Engine: s.engine, ImportKeys: s.importScannedKeys,
+		Throttle: func(_ context.Context, itemCount int) error {
+			scannedVersionCount.Add(float64(itemCount))
+			return nil
+		},
+	})
+}
+
+// checkTimes holds when the last check of a name or listing began, while the feed is stale.
+var checkTimes = otter.Must(&otter.Options[model.Location, time.Duration]{MaximumSize: 100_000})
