@@ -1,10 +1,15 @@
 // Package model owns the data types that mounts, the namespace and the key table share.
 package model
 
-import "duplexfs.dev/duplexfs/internal/cluster/statemachine"
+import (
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+)
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Location FileRef RequestID
+//msgp:vartuple Location FileRef RequestID ShardTime
+//msgp:replace statemachine.ShardID with:uint32
 
 // InodeID is a stable inode number. Its bits hold the home shard, the allocating shard and that
 // shard's counter.
@@ -31,6 +36,8 @@ const (
 	RootDirectory = RootParent + 1
 	// SlotCount is the most mutations that one lease can have in flight.
 	SlotCount = 256
+	// SettleTime is how long after its deadline, on any clock, a mutation is visible or never will be.
+	SettleTime = statemachine.MaxCommitDelay * 10 / 9
 )
 
 // MakeInodeID assembles an id. home is 0 for anything but a directory.
@@ -92,4 +99,20 @@ type RequestID struct {
 	Epoch    LeaseEpoch
 	Slot     uint16
 	Sequence uint64
+	// Deadlines limits this attempt to the listed shards and terms. Without any, it has no limit.
+	Deadlines []ShardTime
+}
+
+// ShardTime is a time on the boot clock of one shard's leader in one term.
+type ShardTime struct {
+	Shard  statemachine.ShardID
+	Term   uint64
+	Uptime int64
+}
+
+// IsValidAt reports whether the request may take effect at now.
+func (id *RequestID) IsValidAt(now ShardTime) bool {
+	return len(id.Deadlines) == 0 || slices.ContainsFunc(id.Deadlines, func(deadline ShardTime) bool {
+		return deadline.Shard == now.Shard && deadline.Term == now.Term && now.Uptime < deadline.Uptime
+	})
 }

@@ -3,6 +3,7 @@
 package model
 
 import (
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -210,13 +211,21 @@ func (z Location) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z RequestID) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *RequestID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o = msgp.AppendUint16(o, z.Slot)
 	o = msgp.AppendUint64(o, z.Sequence)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Deadlines)))
+	for za0001 := range z.Deadlines {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint32(o, uint32(z.Deadlines[za0001].Shard))
+		o = msgp.AppendUint64(o, z.Deadlines[za0001].Term)
+		o = msgp.AppendInt64(o, z.Deadlines[za0001].Uptime)
+	}
 	return
 }
 
@@ -257,6 +266,65 @@ func (z *RequestID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Deadlines")
+			return
+		}
+		if cap(z.Deadlines) >= int(zb0003) {
+			z.Deadlines = (z.Deadlines)[:zb0003]
+		} else {
+			z.Deadlines = make([]ShardTime, zb0003)
+		}
+		for za0001 := range z.Deadlines {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deadlines", za0001)
+				return
+			}
+			for zb0004 > 0 {
+				{
+					var zb0005 uint32
+					zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Deadlines", za0001, "Shard")
+						return
+					}
+					z.Deadlines[za0001].Shard = statemachine.ShardID(zb0005)
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Deadlines[za0001].Term, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deadlines", za0001, "Term")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Deadlines[za0001].Uptime, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deadlines", za0001, "Uptime")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -270,8 +338,8 @@ func (z *RequestID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z RequestID) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size
+func (z *RequestID) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Deadlines) * (19 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size))
 	return
 }
 
@@ -300,6 +368,72 @@ func (z *Revision) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Revision) Msgsize() (s int) {
 	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ShardTime) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, uint32(z.Shard))
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendInt64(o, z.Uptime)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ShardTime) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+			z.Shard = statemachine.ShardID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Uptime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Uptime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ShardTime) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 

@@ -52,6 +52,7 @@ type LookupReply struct {
 	Snapshot   model.Snapshot
 	HasExtents bool
 	Lease      dirlease.Grant
+	Clock      model.ShardTime
 }
 
 // GetFileRequest asks for the current state of an inode. Its options are those of LookupRequest.
@@ -81,6 +82,9 @@ const (
 	OutcomeUnlinked
 	// OutcomeQueued means that a lock request waits. In reply to Cancel it means not granted.
 	OutcomeQueued
+	// OutcomeLate means that a mutation changed nothing, because it was not valid at the reply's Clock.
+	// The host may send it again, under the same id, with new deadlines.
+	OutcomeLate
 )
 
 // FileReply describes an inode after a call.
@@ -90,7 +94,14 @@ type FileReply struct {
 	Snapshot           model.Snapshot
 	HasExtents         bool
 	ExtendedAttributes []model.ExtendedAttribute
+	Clock              model.ShardTime
 }
+
+// Clocked is a reply with a reading of a shard leader's clock, from which a host computes deadlines.
+type Clocked interface{ GetClock() *model.ShardTime }
+
+func (r *LookupReply) GetClock() *model.ShardTime { return &r.Clock }
+func (r *FileReply) GetClock() *model.ShardTime   { return &r.Clock }
 
 // ReadDirectoryRequest asks for up to Limit entries whose names sort after After.
 type ReadDirectoryRequest struct {

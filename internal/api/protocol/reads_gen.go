@@ -161,8 +161,8 @@ func (z *DirectoryEntry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FileReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint8(o, uint8(z.Outcome))
 	o, err = z.Location.MarshalMsg(o)
 	if err != nil {
@@ -182,6 +182,11 @@ func (z *FileReply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "ExtendedAttributes", za0001)
 			return
 		}
+	}
+	o, err = z.Clock.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Clock")
+		return
 	}
 	return
 }
@@ -252,6 +257,14 @@ func (z *FileReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Clock.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clock")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -270,6 +283,7 @@ func (z *FileReply) Msgsize() (s int) {
 	for za0001 := range z.ExtendedAttributes {
 		s += z.ExtendedAttributes[za0001].Msgsize()
 	}
+	s += z.Clock.Msgsize()
 	return
 }
 
@@ -501,8 +515,8 @@ func (z *LeaseRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LookupReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBool(o, z.Found)
 	o, err = z.Snapshot.MarshalMsg(o)
 	if err != nil {
@@ -513,6 +527,11 @@ func (z *LookupReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Lease.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lease")
+		return
+	}
+	o, err = z.Clock.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Clock")
 		return
 	}
 	return
@@ -559,6 +578,14 @@ func (z *LookupReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Clock.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clock")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -573,7 +600,7 @@ func (z *LookupReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LookupReply) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + z.Snapshot.Msgsize() + msgp.BoolSize + z.Lease.Msgsize()
+	s = 1 + msgp.BoolSize + z.Snapshot.Msgsize() + msgp.BoolSize + z.Lease.Msgsize() + z.Clock.Msgsize()
 	return
 }
 

@@ -69,6 +69,9 @@ func (p *Proposal) Wait(ctx context.Context) (any, error) {
 	}
 }
 
+// Done is closed once Wait no longer blocks.
+func (p *Proposal) Done() <-chan struct{} { return p.done }
+
 func failProposals(proposals []*Proposal, err error) {
 	for _, proposal := range proposals {
 		proposal.err = err

@@ -33,6 +33,7 @@ type Leader struct {
 	start   time.Time
 	signals signalTable
 	mailbox *mailbox
+	barrier commitBarrier
 
 	isChangingReplicas atomic.Bool
 	lastTransferAge    atomic.Int64 // a time.Duration since start
@@ -98,6 +99,9 @@ func (l *Leader) Call(ctx context.Context, shard statemachine.ShardID, id statem
 }
 
 func (l *Leader) runQuery(ctx context.Context, handler *statemachine.Handler, request wire.Message) (response wire.Message, err error) {
+	if err := l.barrier.awaitOverdue(ctx); err != nil {
+		return nil, err
+	}
 	if readErr := l.Read(ctx, func(view *statemachine.View) { response, err = handler.Read(view, request) }); readErr != nil {
 		return nil, readErr
 	}

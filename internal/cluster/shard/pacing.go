@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/cluster/replication"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
@@ -29,5 +30,12 @@ func (l *Leader) submitCommand(id statemachine.OperationID, request wire.Message
 	if isUrgent {
 		submit = l.node.host.Submit
 	}
-	return submit(l.Shard, l.Term, encodeCommand(id, l.ShardCount(), request))
+	command := encodeCommand(id, l.ShardCount(), request)
+	var proposal *replication.Proposal
+	l.barrier.addCommand(func(uptime time.Duration) <-chan struct{} {
+		setCommandUptime(command, uptime)
+		proposal = submit(l.Shard, l.Term, command)
+		return proposal.Done()
+	})
+	return proposal
 }

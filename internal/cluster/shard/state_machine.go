@@ -7,7 +7,6 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/cluster/replication"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
-	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/disk"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
@@ -25,8 +24,12 @@ func encodeCommand(id statemachine.OperationID, shardCount int, request wire.Mes
 	command = binary.BigEndian.AppendUint16(command, uint16(id))
 	command = binary.BigEndian.AppendUint16(command, uint16(shardCount))
 	command = binary.BigEndian.AppendUint64(command, uint64(time.Now().UnixNano()))
-	command = binary.BigEndian.AppendUint64(command, uint64(clock.Now()))
+	command = binary.BigEndian.AppendUint64(command, 0) // for setCommandUptime
 	return wire.Append(command, request)
+}
+
+func setCommandUptime(command []byte, uptime time.Duration) {
+	binary.BigEndian.PutUint64(command[13:], uint64(uptime))
 }
 
 // stateMachine is the replication.StateMachine of a Node.

@@ -59,7 +59,9 @@ func (c *call) runMutation(ctx context.Context, m *mutation) (*protocol.FileRepl
 			if m.prepare != nil {
 				err = m.prepare(ctx, origin.PreparedDirectory)
 			}
-		case result.Step == namespace.StepRetry && result.Code == status.OK:
+		case result.Reply.Outcome == protocol.OutcomeLate && id.IsValidAt(result.Reply.Clock): // the result of an earlier call
+			origin.Attempt = result.NextAttempt
+		case result.Step == namespace.StepRetry && result.Code == status.OK && result.Reply.Outcome != protocol.OutcomeLate:
 			origin.Attempt, *location = result.NextAttempt, result.Reply.Location
 		case result.Code == status.OK:
 			return &result.Reply, nil
@@ -89,6 +91,9 @@ func (c *call) admitMutation(ctx context.Context, m *mutation, id model.RequestI
 	}
 	if id.Slot >= model.SlotCount {
 		return status.Errorf(status.InvalidArgument, "request slot %d is not below %d", id.Slot, model.SlotCount)
+	}
+	if count := len(id.Deadlines); count > c.Node.ShardCount() {
+		return status.Errorf(status.InvalidArgument, "the request has %d deadlines for %d shards", count, c.Node.ShardCount())
 	}
 	switch m.admission {
 	case admitWithExport:

@@ -14,6 +14,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 )
@@ -99,6 +100,9 @@ func handleAtLeader[Request, Response any](s *Server, method rpc.Method[Request,
 		}
 		start := time.Now()
 		response, err := serve(&call{s, term, conn, conn.Identity()}, ctx, request)
+		if reply, isClocked := any(response).(protocol.Clocked); isClocked && err == nil && reply.GetClock().Shard == 0 {
+			*reply.GetClock() = model.ShardTime{Shard: term.leader.Shard, Term: term.leader.Term, Uptime: int64(clock.Now())}
+		}
 		duration.Observe(time.Since(start).Seconds())
 		return response, err
 	})

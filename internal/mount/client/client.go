@@ -69,6 +69,7 @@ type Client struct {
 	deadline atomic.Pointer[sharedDeadline]
 
 	lease          atomic.Pointer[lease]
+	clocks         shardClocks
 	renewalRequest chan struct{}
 	waiterCount    atomic.Uint64
 	uploadSlots    chan struct{}
@@ -200,7 +201,11 @@ func (c *Client) getContext() context.Context {
 
 // call sends a protocol.Routed request to the leader of its shard.
 func call[Request, Response any](ctx context.Context, c *Client, method rpc.Method[Request, Response], request *Request) (*Response, error) {
-	return membership.CallShard(ctx, c.router, any(request).(protocol.Routed).GetShard(), method, request)
+	response, err := membership.CallShard(ctx, c.router, any(request).(protocol.Routed).GetShard(), method, request)
+	if reply, isClocked := any(response).(protocol.Clocked); isClocked && err == nil {
+		c.clocks.recordReading(*reply.GetClock())
+	}
+	return response, err
 }
 
 // spreadShard returns the shard whose leader transfers one stripe of a file, so that a large file

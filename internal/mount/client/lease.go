@@ -16,7 +16,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/mount/process"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/failpoint"
-	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -103,19 +102,6 @@ func (l *lease) freeSlot(id model.RequestID) {
 	l.freeSlots = append(l.freeSlots, id)
 	l.mutex.Unlock()
 	<-l.slotTokens
-}
-
-// mutate sends request under a new id of held, which it stores in *id.
-func mutate[Request any](ctx context.Context, c *Client, held *lease,
-	method rpc.Method[Request, protocol.FileReply], request *Request, id *model.RequestID,
-) (reply *protocol.FileReply, err error) {
-	if *id, err = held.takeSlot(ctx); err != nil {
-		return nil, err
-	}
-	defer held.freeSlot(*id)
-	reply, err = call(ctx, c, method, request)
-	c.noteFencing(held, err)
-	return reply, err
 }
 
 // noteFencing fences the host if err says that held has expired.

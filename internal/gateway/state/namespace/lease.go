@@ -103,8 +103,8 @@ func confirmFence(txn *statemachine.Txn, request *protocol.LeaseRequest) {
 }
 
 func releaseLease(txn *statemachine.Txn, request *protocol.LeaseRequest) {
+	retireResults(txn, GetLease(txn, request.Epoch))
 	txn.Delete(kv.MakeKey(tableLease, uint64(request.Epoch)))
-	kv.DeletePrefix(txn, kv.MakeKey(tableSlot, uint64(request.Epoch)), model.SlotCount)
 	for _, locks := range getAllLocks(txn) {
 		if dropReleasedLocks(txn, locks) {
 			commitLocks(txn, locks)

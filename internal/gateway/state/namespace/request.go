@@ -1,11 +1,19 @@
 package namespace
 
 import (
+	"cmp"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const (
+	tableRetiredLease = 0x58 // the count of released leases; index modulo retiredLeaseCount: epoch
+	// retiredLeaseCount is the number of released leases whose results are kept.
+	retiredLeaseCount = 4096
 )
 
 // Mutation is a command that a host requested.
@@ -38,13 +46,15 @@ func (c *LockCommand) GetHeader() (*Origin, model.RequestID, *model.Location) {
 	return &c.Origin, c.Request.ID, &c.Request.File.Location
 }
 
-// applyOnce adds the lease check and the deduplication of retries to a mutation. Failures are
-// remembered too, so that a delayed duplicate cannot succeed after the host was told of a failure.
+// applyOnce adds the deduplication of retries and the lease and deadline checks to a mutation. Failures
+// are remembered too, so that a delayed duplicate cannot succeed after the host was told of a failure.
+// Results outlive their lease, so status.Fenced means that the mutation never applied.
 func applyOnce[M Mutation](apply func(*statemachine.Txn, M) (*Result, error)) func(*statemachine.Txn, M) (*Result, error) {
 	return func(txn *statemachine.Txn, command M) (*Result, error) {
 		origin, id, _ := command.GetHeader()
-		if err := CheckLease(txn, id.Epoch, origin.Host); err != nil {
-			return nil, err
+		leaseErr := CheckLease(txn, id.Epoch, origin.Host)
+		if leaseErr != nil && !isFormerHolder(txn, id.Epoch, origin.Host) {
+			return nil, leaseErr
 		}
 		if stored := getResult(txn, id); stored != nil && stored.Sequence >= id.Sequence {
 			if stored.Sequence > id.Sequence {
@@ -53,6 +63,13 @@ func applyOnce[M Mutation](apply func(*statemachine.Txn, M) (*Result, error)) fu
 			if stored.Step != StepRetry || origin.Attempt < stored.NextAttempt {
 				return stored, nil
 			}
+		}
+		if leaseErr != nil {
+			return nil, leaseErr
+		}
+		if late := checkDeadline(txn, &id); late != nil {
+			late.NextAttempt = origin.Attempt
+			return late, nil
 		}
 		result, err := apply(txn, command)
 		switch {
@@ -89,6 +106,22 @@ func awaitResult(view *statemachine.View, id *model.RequestID) (*Result, error) 
 		return nil, statemachine.NewPending(makeSlotSignal(*id), "the request waits for another shard")
 	}
 	return stored, nil
+}
+
+// retireResults keeps the results of a released lease, in place of those of the oldest one.
+func retireResults(txn *statemachine.Txn, lease *LeaseRecord) {
+	key := kv.MakeKey(tableRetiredLease, kv.Increment(txn, []byte{tableRetiredLease})%retiredLeaseCount)
+	if oldest := kv.GetUint64(txn, key); oldest != 0 {
+		kv.DeletePrefix(txn, kv.MakeKey(tableSlot, oldest), model.SlotCount+1)
+	}
+	kv.SetUint64(txn, key, uint64(lease.Epoch))
+	kv.SetRecord(txn, kv.MakeKey(tableSlot, uint64(lease.Epoch)), lease)
+}
+
+// isFormerHolder reports whether host may read the results of epoch, which has expired.
+func isFormerHolder(reader kv.Reader, epoch model.LeaseEpoch, host string) bool {
+	lease := cmp.Or(GetLease(reader, epoch), kv.GetRecord[LeaseRecord](reader, kv.MakeKey(tableSlot, uint64(epoch))))
+	return lease != nil && lease.Host == host
 }
 
 func getResult(reader kv.Reader, id model.RequestID) *Result {
