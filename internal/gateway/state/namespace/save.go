@@ -76,8 +76,8 @@ func classifySave(file *resolution, request *protocol.SaveRequest) protocol.Outc
 		return protocol.OutcomeUnlinked
 	case entry == nil:
 		return protocol.OutcomeConflict
-	case request.Base == entry.Stat.Revision && request.BaseSize == entry.Stat.Size: // The copy of an append is shorter than its handle.
-		return protocol.OutcomeApplied
+	case request.Base == entry.Stat.Revision && (request.Retained == 0 || request.BaseSize == entry.Stat.Size):
+		return protocol.OutcomeApplied // The sizes differ for the conflict copy of an append, which is shorter than its handle.
 	case isEmptySave(request):
 		return protocol.OutcomeMerged
 	case request.Base < entry.Stat.ImportRevision, request.Retained < request.BaseSize:
