@@ -1,6 +1,5 @@
 package main
 
-// version is set by deploy/build-package.
-var version = "development"
+import "duplexfs.dev/duplexfs/internal/platform/version"
 
-func init() { rootCommand.Version = version }
+func init() { rootCommand.Version = version.Release }

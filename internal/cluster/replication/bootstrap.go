@@ -74,7 +74,8 @@ func (h *Host) adoptFounding(record *founding) {
 	for _, initial := range record.Groups {
 		if self := initial.Membership.findNode(h.config.NodeID); self != nil && self.Disk == h.identity.Disk {
 			stored := newStoredReplica(GroupID(initial.Group), state.Metadata{
-				Index: 1, Term: 1, Replica: wire.Encode(&replicaRecord{self.ID, self.Disk, initial.Membership}),
+				Index: 1, Term: 1,
+				Replica: wire.Encode(&replicaRecord{ID: self.ID, Disk: self.Disk, Membership: initial.Membership, Version: h.config.clusterVersion}),
 			})
 			partition := h.storage.state.OpenPartition(initial.Group, stored.metadata)
 			partition.Flush()

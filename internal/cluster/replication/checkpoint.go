@@ -47,7 +47,10 @@ func (h *Host) tickCheckpoint() {
 		}
 		h.postEvent(func() {
 			for replica, index := range flushedIndexes {
-				replica.checkpointIndex = max(replica.checkpointIndex, index)
+				// The snapshot that replaces a stopped replica can precede index.
+				if !replica.stopped {
+					replica.checkpointIndex = max(replica.checkpointIndex, index)
+				}
 			}
 			last.isRunning = false
 			h.truncateLog()

@@ -17,6 +17,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/platform/version"
 )
 
 const (
@@ -32,6 +34,8 @@ type testNode struct {
 	running    atomic.Pointer[runningNode]
 	syncDelay  atomic.Int64
 	isDiskFull atomic.Bool
+	// upgradeCount is added to the cluster version at the next start.
+	upgradeCount uint32
 }
 
 type runningNode struct {
@@ -149,19 +153,20 @@ func (c *testCluster) dialNode(from, to NodeID) (net.Conn, error) {
 
 func (c *testCluster) startNodes(ids ...NodeID) {
 	for _, id := range ids {
-		node, machine := c.nodes[id], &journalMachine{t: c.t}
+		node, machine := c.nodes[id], &journalMachine{t: c.t, upgradeCount: c.nodes[id].upgradeCount}
 		if node.running.Load() != nil {
 			continue
 		}
 		host, err := Open(Config{
-			NodeID:       id,
-			Directory:    testDirectory,
-			FS:           errorfs.Wrap(node.fs, errorfs.InjectorFunc(node.injectDiskFault)),
-			CacheBytes:   1 << 20,
-			Dial:         func(_ context.Context, to NodeID) (net.Conn, error) { return c.dialNode(id, to) },
-			StateMachine: machine,
-			segmentBytes: 16 << 10,
-			overlayBytes: 32 << 10,
+			NodeID:         id,
+			Directory:      testDirectory,
+			FS:             errorfs.Wrap(node.fs, errorfs.InjectorFunc(node.injectDiskFault)),
+			CacheBytes:     1 << 20,
+			Dial:           func(_ context.Context, to NodeID) (net.Conn, error) { return c.dialNode(id, to) },
+			StateMachine:   machine,
+			segmentBytes:   16 << 10,
+			overlayBytes:   32 << 10,
+			clusterVersion: version.Cluster + node.upgradeCount,
 		})
 		require.NoError(c.t, err)
 		node.running.Store(&runningNode{host, machine})

@@ -94,7 +94,7 @@ func TestNodeThatForgotWritesDoesNotVote(t *testing.T) {
 			require.Never(t, func() bool {
 				leader, term := c.findLeader(0)
 				return leader != nil && c.tryRead(leader, 0, term) == nil
-			}, 2*verificationTimeout, 50*time.Millisecond)
+			}, 4*time.Second, 50*time.Millisecond)
 			c.startNodes(1)
 			c.verifyReplicas()
 		})

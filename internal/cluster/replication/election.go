@@ -52,10 +52,12 @@ func (r *replica) checkLeader() {
 	r.host.sendControl(r.group, msgCheckLeader, r.id, r.support.leader, r.support.term)
 }
 
-// admitVoteRequest reports whether a vote for request would break no lease.
+// admitVoteRequest reports whether a vote for request would break no lease and lose no entry.
 func (r *replica) admitVoteRequest(request *raftpb.Message) bool {
 	host := r.host
 	switch {
+	case !r.mayElect(logPosition{request.GetLogTerm(), request.GetIndex()}):
+		return false
 	case len(request.Context) > 0:
 		// This is a transfer: the leader of the previous term has revoked its lease.
 		if request.GetTerm() > r.support.term {
@@ -80,6 +82,12 @@ func (r *replica) tickFollower() {
 	host := r.host
 	for _, remote := range r.remotes {
 		remote.peer.requireContact(memberPingInterval)
+		if remote.voteTerm == r.hardState.Term && !r.support.isActive() {
+			remote.peer.requireContact(leaderPingInterval)
+		}
+	}
+	if !r.isVerified() {
+		r.queryPositions()
 	}
 	if r.support.isActive() {
 		// Support follows the leader's node, so it would outlast a replica that was deleted while it led.
@@ -89,7 +97,7 @@ func (r *replica) tickFollower() {
 		return
 	}
 	r.leaderHint.Store(0)
-	if host.now-host.startTime < supportDuration || !r.isVerified() {
+	if host.now-host.startTime < supportDuration || !r.mayElect(r.getLastPosition()) {
 		return
 	}
 	if r.electionTime == 0 {

@@ -15,8 +15,14 @@ type GroupStatus struct {
 	Applied  uint64
 	// Target is the last argument of SetReplicas. Voters and Learners are sorted.
 	Target, Voters, Learners []NodeID
-	// Healthy is set on the leader if the voters equal the target, and all know that, are live and are caught up.
+	// Current lists, on the leader, the voters that are live, are caught up and know the membership.
+	Current []NodeID
+	// Healthy is set on the leader if the voters equal the target and all are current.
 	Healthy bool
+	// IsUnverified is set while a restarted replica lacks the proof that it is current. Awaited lists
+	// the members whose answers it waits for.
+	IsUnverified bool
+	Awaited      []NodeID
 }
 
 // GetStatus describes each replica of this node, in the order of the groups.
@@ -51,9 +57,20 @@ func (r *replica) getStatus() GroupStatus {
 	}
 	slices.Sort(group.Voters)
 	slices.Sort(group.Learners)
-	group.Healthy = group.IsLeader && r.membership.isAtTarget() &&
-		!slices.ContainsFunc(r.remotes, func(remote *remoteReplica) bool {
-			return remote.maxCommitIndex < r.membershipIndex || !r.isCaughtUp(remote)
-		})
+	if group.IsLeader {
+		group.Current = []NodeID{r.host.config.NodeID}
+		for _, remote := range r.remotes {
+			if !remote.IsLearner && remote.maxCommitIndex >= r.membershipIndex && r.isCaughtUp(remote) {
+				group.Current = append(group.Current, remote.peer.node)
+			}
+		}
+	}
+	group.Healthy = r.membership.isAtTarget() && len(group.Current) == len(group.Target)
+	group.IsUnverified = !r.mayElect(r.getLastPosition())
+	if !r.isVerified() {
+		for _, remote := range r.listUnanswered() {
+			group.Awaited = append(group.Awaited, remote.peer.node)
+		}
+	}
 	return group
 }

@@ -12,10 +12,7 @@ import (
 	"golang.org/x/time/rate"
 )
 
-const (
-	protocolVersion  = 1
-	handshakeTimeout = 2 * time.Second
-)
+const handshakeTimeout = 2 * time.Second
 
 var (
 	// errRedial ends a connection whose hellos are outdated, or come from a node without a cluster.
@@ -26,7 +23,7 @@ var (
 func (p *peer) makeHello(isSnapshot bool) *hello {
 	h := p.host
 	return &hello{
-		Version:     protocolVersion,
+		Version:     h.config.clusterVersion,
 		Node:        h.config.NodeID,
 		IsSnapshot:  isSnapshot,
 		Disk:        h.identity.Disk,
@@ -39,8 +36,8 @@ func (p *peer) makeHello(isSnapshot bool) *hello {
 func (p *peer) validateHello(received *hello) error {
 	own := p.host.founding
 	switch {
-	case received.Version != protocolVersion:
-		return fmt.Errorf("protocol version is %d, expected %d", received.Version, protocolVersion)
+	case received.Version != p.host.config.clusterVersion:
+		return fmt.Errorf("cluster version is %d, expected %d", received.Version, p.host.config.clusterVersion)
 	case received.Node != p.node || p.node == p.host.config.NodeID:
 		return fmt.Errorf("it has node id %d, and this node has id %d", received.Node, p.host.config.NodeID)
 	case own != nil && received.Founding != nil && own.ClusterID != received.Founding.ClusterID:

@@ -22,6 +22,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/version"
 )
 
 // NodeID identifies a node, from 1 to 2^32-1.
@@ -65,6 +66,8 @@ type Config struct {
 	// Tests lower these limits to force log truncation and flushes.
 	segmentBytes int
 	overlayBytes int64
+	// clusterVersion is version.Cluster, except in tests of upgrades.
+	clusterVersion uint32
 }
 
 // Host runs the replicas of one node. Its methods are safe for concurrent use.
@@ -85,7 +88,9 @@ type Host struct {
 	now       time.Duration
 	startTime time.Duration
 	identity  identity
-	founding  *founding
+	// isDiskTrusted is set if this process created the disk, or an operator vouched for it.
+	isDiskTrusted bool
+	founding      *founding
 	// layout is the argument of Bootstrap until the cluster is founded.
 	layout map[GroupID][]NodeID
 	peers  map[NodeID]*peer
@@ -110,6 +115,7 @@ func Open(config Config) (*Host, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, 64<<20)
 	config.segmentBytes = cmp.Or(config.segmentBytes, 16<<20)
 	config.overlayBytes = cmp.Or(config.overlayBytes, 32<<20)
+	config.clusterVersion = cmp.Or(config.clusterVersion, version.Cluster)
 	ctx, cancel := context.WithCancel(context.Background())
 	storage, recovered, err := openStorage(ctx, config)
 	if err != nil {

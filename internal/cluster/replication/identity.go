@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
@@ -13,8 +12,6 @@ import (
 const (
 	maxIncarnations = 64
 	maxWitnesses    = 4
-	// verificationTimeout is how long a restarted replica waits for members that do not answer, before it takes part.
-	verificationTimeout = 2 * time.Second
 )
 
 func newRandomID() uint64 { return rand.Uint64()>>1 | 1 }
@@ -25,7 +22,7 @@ func (h *Host) startIncarnation() error {
 	if stored := getRegister[identity](log, registerIdentity); stored != nil {
 		h.identity = *stored
 	} else {
-		h.identity.Disk = newRandomID()
+		h.identity.Disk, h.isDiskTrusted = newRandomID(), true
 	}
 	history := append(h.identity.Incarnations, incarnation{newRandomID(), log.GetOpenSequence()})
 	h.identity.Incarnations = history[max(0, len(history)-maxIncarnations):]
@@ -38,8 +35,8 @@ func (h *Host) startIncarnation() error {
 	if h.founding = getRegister[founding](log, registerFounding); h.founding != nil {
 		close(h.founded)
 	} else {
-		// This disk has no replica, so it has neither promises to keep nor a history to verify.
-		h.startTime -= max(verificationTimeout, supportDuration)
+		// This disk has no replica, so it has no promises to keep.
+		h.startTime -= supportDuration
 	}
 	return nil
 }
@@ -70,12 +67,6 @@ func (h *Host) retireDisk(reporter NodeID) {
 	for _, peer := range h.peers {
 		peer.disconnect()
 	}
-}
-
-// isVerified reports whether the other members have had the chance to contradict the history of this disk.
-func (r *replica) isVerified() bool {
-	return r.host.now-r.host.startTime >= verificationTimeout ||
-		!slices.ContainsFunc(r.remotes, func(remote *remoteReplica) bool { return remote.peer.disk == 0 })
 }
 
 // recordWitness remembers the durable log sequence that the peer reports.

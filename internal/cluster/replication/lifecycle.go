@@ -29,6 +29,7 @@ func (h *Host) restoreReplicas(recovered []*storedReplica) {
 		case stored.record.Disk != h.identity.Disk:
 			h.retireReplica(stored.group, stored.record)
 		case h.founding != nil:
+			stored.upgradeRecord(h.config.clusterVersion)
 			h.startReplica(stored)
 		}
 	}
@@ -41,6 +42,7 @@ func (h *Host) startReplica(stored *storedReplica) *replica {
 		group:             stored.group,
 		id:                stored.record.ID,
 		disk:              stored.record.Disk,
+		lineage:           stored.record.Lineage,
 		partition:         h.storage.state.OpenPartition(uint32(stored.group), applied),
 		log:               stored.entries,
 		hardState:         stored.hardState,

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -14,6 +15,14 @@ const (
 	msgCheckLeader
 	// msgRemoved states that the receiver is no longer a member.
 	msgRemoved
+	// msgQueryPosition asks for msgCommitPosition if the receiver holds a lease, and otherwise for msgLastPosition.
+	msgQueryPosition
+	// msgLastPosition has the sender's Term, and the LogTerm and Index of its last entry.
+	msgLastPosition
+	// msgCommitPosition has the sender's Term, and the LogTerm and Index of the group's last committed entry.
+	msgCommitPosition
+	// msgRequestSnapshot states that the sender has another lineage than the leader of Term.
+	msgRequestSnapshot
 )
 
 // heartbeatContextBytes is the size of a heartbeat response's context: support epoch u64 | commit index u64.
@@ -37,9 +46,17 @@ func (h *Host) receiveMessage(sender *peer, group GroupID, message *raftpb.Messa
 	case kind == msgNotLeader && r != nil:
 		r.releaseSupport(message)
 		r.notifyIfRemoved(from)
+	case kind == msgQueryPosition:
+		sender.sendMessage(group, makePositionAnswer(r, message))
+	case exists && r.stopped:
+	case exists && (kind == msgLastPosition || kind == msgCommitPosition):
+		r.recordPosition(sender, message)
+	case exists && r.isVerified():
+		r.receiveMessage(sender, message)
 	case exists:
-		if !r.stopped && r.isVerified() {
-			r.receiveMessage(sender, message)
+		// The leader may have been elected after its answer, or be missing from this replica's membership.
+		if kind == raftpb.MsgHeartbeat {
+			h.sendControl(group, msgQueryPosition, to, from, 0)
 		}
 	// A replica that does not exist yet answers like an empty log, so that its leader sends a snapshot.
 	case kind == raftpb.MsgHeartbeat:
@@ -59,7 +76,7 @@ func (r *replica) receiveMessage(sender *peer, message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgApp:
 		r.supportLeader(sender, message)
-		if r.host.writer.isBacklogged {
+		if r.host.writer.isBacklogged || !r.admitAppend(message) {
 			return
 		}
 	case raftpb.MsgAppResp:
@@ -73,7 +90,9 @@ func (r *replica) receiveMessage(sender *peer, message *raftpb.Message) {
 		r.supportLeader(sender, message)
 		message.Context = make([]byte, heartbeatContextBytes)
 		binary.LittleEndian.PutUint64(message.Context, sender.supportEpoch)
-		if !r.hasApplyBacklog() {
+		if !r.sharesLineage(message) {
+			r.host.sendControl(r.group, msgRequestSnapshot, r.id, message.GetFrom(), message.GetTerm())
+		} else if !r.hasApplyBacklog() {
 			binary.LittleEndian.PutUint64(message.Context[8:], message.GetCommit())
 		}
 	case raftpb.MsgHeartbeatResp:
@@ -90,7 +109,16 @@ func (r *replica) receiveMessage(sender *peer, message *raftpb.Message) {
 	case raftpb.MsgTimeoutNow:
 		r.releaseSupport(message)
 		r.electionTime = r.host.now + supportDuration
-	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+	case raftpb.MsgVoteResp:
+		if remote != nil && !message.GetReject() && !r.recordVote(remote, message.GetTerm()) {
+			return
+		}
+	case raftpb.MsgPreVoteResp:
+	case msgRequestSnapshot:
+		if remote != nil && !slices.Contains(r.snapshotReceivers, remote.ID) {
+			r.startSnapshot(remote.ID, message.GetTerm())
+		}
+		return
 	default:
 		return
 	}

@@ -26,6 +26,10 @@ type replicaRecord struct {
 	ID         uint64
 	Disk       uint64
 	Membership membership
+	// Version is the cluster version that produced the state, or 0 for version 1.
+	Version uint32
+	// Lineage is equal on replicas whose states agree; see lineage.go.
+	Lineage uint64
 }
 
 // hardState is the log register of a group.
@@ -96,4 +100,5 @@ type snapshotHeader struct {
 	Index      uint64
 	Term       uint64
 	Membership membership
+	Lineage    uint64
 }

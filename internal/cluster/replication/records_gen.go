@@ -859,8 +859,8 @@ func (z *membership) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *replicaRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint64(o, z.Disk)
 	o, err = z.Membership.MarshalMsg(o)
@@ -868,6 +868,8 @@ func (z *replicaRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Membership")
 		return
 	}
+	o = msgp.AppendUint32(o, z.Version)
+	o = msgp.AppendUint64(o, z.Lineage)
 	return
 }
 
@@ -904,6 +906,22 @@ func (z *replicaRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Version, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Lineage, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lineage")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -918,15 +936,15 @@ func (z *replicaRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *replicaRecord) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Membership.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Membership.Msgsize() + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *snapshotHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, z.Group)
 	o = msgp.AppendUint64(o, z.Replica)
 	o = msgp.AppendUint64(o, z.LeaderTerm)
@@ -937,6 +955,7 @@ func (z *snapshotHeader) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Membership")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Lineage)
 	return
 }
 
@@ -997,6 +1016,14 @@ func (z *snapshotHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Lineage, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lineage")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1011,7 +1038,7 @@ func (z *snapshotHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *snapshotHeader) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Membership.Msgsize()
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Membership.Msgsize() + msgp.Uint64Size
 	return
 }
 

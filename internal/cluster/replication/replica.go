@@ -17,6 +17,7 @@ type replica struct {
 	group     GroupID
 	id        uint64
 	disk      uint64
+	lineage   uint64
 	partition *state.Partition
 	applier   *applier
 	proposals proposalQueue
@@ -41,6 +42,9 @@ type replica struct {
 	formerMembers []uint64
 	leadership    *leadership
 	support       support
+	verification  verification
+	// snapshotReceivers has the replica id of each snapshot that is being sent.
+	snapshotReceivers []uint64
 	// electionTime is when to campaign, or 0 if no election is scheduled.
 	electionTime    time.Duration
 	failedElections int
@@ -60,6 +64,8 @@ type remoteReplica struct {
 	supportEpoch, commitIndex uint64
 	// maxCommitIndex is the highest commitIndex that it has reported.
 	maxCommitIndex uint64
+	// voteTerm is the last term in which it voted for this replica.
+	voteTerm uint64
 }
 
 // isReplaced reports whether the node now runs on a disk that does not hold this replica.
@@ -76,7 +82,9 @@ func (r *replica) findRemote(id uint64) *remoteReplica {
 	return nil
 }
 
-func (r *replica) getRecord() *replicaRecord { return &replicaRecord{r.id, r.disk, r.membership} }
+func (r *replica) getRecord() *replicaRecord {
+	return &replicaRecord{r.id, r.disk, r.membership, r.host.config.clusterVersion, r.lineage}
+}
 
 // markReady schedules processReady for this round.
 func (r *replica) markReady() {
@@ -163,7 +171,10 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 		return
 	case raftpb.MsgTimeoutNow:
 		r.revokeLease(peer.node)
+	case raftpb.MsgHeartbeat:
+		message.RejectHint = &r.lineage
 	case raftpb.MsgApp:
+		message.RejectHint = &r.lineage
 		if peer.outbound == nil {
 			r.raft.ReportUnreachable(to)
 		}

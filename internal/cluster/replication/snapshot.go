@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -46,9 +47,10 @@ func (r *replica) startSnapshot(to, term uint64) {
 	h := r.host
 	receiver := h.getPeer(getNodeID(to))
 	sent := receiver.makeHello(true)
+	r.snapshotReceivers = append(r.snapshotReceivers, to)
 	h.goroutines.Go(func() {
 		outcome := raft.SnapshotFinish
-		if err := r.sendSnapshot(receiver, sent, &snapshotHeader{Group: uint32(r.group), Replica: to, LeaderTerm: term}); err != nil {
+		if err := r.sendSnapshot(receiver, sent, &snapshotHeader{Group: uint32(r.group), Replica: to, LeaderTerm: term, Lineage: r.lineage}); err != nil {
 			if clock.Sleep(h.ctx, snapshotRetryDelay) != nil {
 				return
 			}
@@ -56,6 +58,7 @@ func (r *replica) startSnapshot(to, term uint64) {
 			outcome = raft.SnapshotFailure
 		}
 		h.postEvent(func() {
+			r.snapshotReceivers = slices.DeleteFunc(r.snapshotReceivers, func(id uint64) bool { return id == to })
 			if r.leadership != nil && r.leadership.term == term {
 				r.raft.ReportSnapshot(to, outcome)
 			}
@@ -106,7 +109,7 @@ func (h *Host) receiveSnapshot(c *connection) error {
 		return err
 	}
 	group := GroupID(header.Group)
-	record := &replicaRecord{ID: header.Replica, Membership: header.Membership}
+	record := &replicaRecord{ID: header.Replica, Membership: header.Membership, Version: h.config.clusterVersion, Lineage: header.Lineage}
 	err = h.callOnLoop(func() error {
 		if h.busy[group] {
 			return fmt.Errorf("group %d is being received or deleted", group)
@@ -151,7 +154,11 @@ func (h *Host) validateSnapshot(header *snapshotHeader) error {
 	if r == nil || r.id != header.Replica {
 		return nil
 	}
-	if !r.isVerified() || header.LeaderTerm < r.hardState.Term || header.Index <= r.hardState.Commit || r.log.hasEntry(header.Index, header.Term) {
+	isNeeded := header.Index > r.hardState.Commit && !r.log.hasEntry(header.Index, header.Term)
+	if header.Lineage != r.lineage {
+		isNeeded = header.Index >= r.log.baseIndex
+	}
+	if !r.isVerified() || header.LeaderTerm < r.hardState.Term || !isNeeded {
 		return errors.New("the replica does not need the snapshot")
 	}
 	return nil
@@ -160,17 +167,26 @@ func (h *Host) validateSnapshot(header *snapshotHeader) error {
 // installSnapshot replaces the replica. The old one keeps its log entries until the new state is durable.
 func (h *Host) installSnapshot(header *snapshotHeader, stored *storedReplica, staged *state.StagedSnapshot) error {
 	var old *replica
+	logSynced := make(chan struct{})
 	err := h.callOnLoop(func() error {
 		if err := h.validateSnapshot(header); err != nil {
 			return err
 		}
 		if old = h.getReplicas()[stored.group]; old != nil {
 			old.stop()
+			old.checkpointIndex = min(old.checkpointIndex, header.Index)
 		}
+		h.runWhenDurable(func() { close(logSynced) })
 		return nil
 	})
 	if err != nil {
 		return err
+	}
+	// The new replica treats the entries that it takes over as durable.
+	select {
+	case <-logSynced:
+	case <-h.ctx.Done():
+		return errClosed
 	}
 	if old != nil {
 		old.partition.Close()
@@ -185,7 +201,12 @@ func (h *Host) installSnapshot(header *snapshotHeader, stored *storedReplica, st
 			h.retireReplica(stored.group, stored.record)
 		case old != nil && old.id == header.Replica:
 			stored.hardState = old.hardState
-			h.startReplica(stored).support = old.support
+			if old.log.hasEntry(header.Index, header.Term) {
+				// Only the lineage changes. The entries after the snapshot may have been acknowledged.
+				stored.entries = &entryLog{baseIndex: old.log.baseIndex, baseTerm: old.log.baseTerm, slots: old.log.slots}
+			}
+			started := h.startReplica(stored)
+			started.support, started.verification = old.support, old.verification
 		default:
 			h.startReplica(stored)
 		}

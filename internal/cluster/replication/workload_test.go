@@ -19,17 +19,23 @@ import (
 
 const tableRecords = 'r'
 
-var countKey = []byte("count")
+var (
+	countKey = []byte("count")
+	// Each command adds journalMachine.upgradeCount to upgradeSumKey, so its effect differs between versions.
+	upgradeSumKey = []byte("upgrade sum")
+)
 
 // journalMachine stores each command under the next number, which is its result.
 type journalMachine struct {
-	t     testing.TB
-	terms sync.Map
+	t            testing.TB
+	terms        sync.Map
+	upgradeCount uint32
 }
 
 func (m *journalMachine) Apply(txn kv.Txn, _ Position, command []byte) any {
 	number := kv.Increment(txn, countKey)
 	txn.Set(kv.MakeKey(tableRecords, number), command)
+	kv.SetUint64(txn, upgradeSumKey, kv.GetUint64(txn, upgradeSumKey)+uint64(m.upgradeCount))
 	return number
 }
 

@@ -14,14 +14,13 @@ const (
 	// MaxMessageBytes limits the encoding of one request or response.
 	MaxMessageBytes = 64 << 20
 
-	protocolVersion = 1
-	headerBytes     = 12
+	headerBytes = 12
 )
 
 type frameKind uint8
 
 const (
-	kindHello frameKind = iota + 1 // the first frame of each end; the method field holds protocolVersion
+	kindHello frameKind = iota + 1 // the first frame of each end; the method field holds version.Cluster
 	kindRequest
 	kindResponse
 	kindError

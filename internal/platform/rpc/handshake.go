@@ -10,6 +10,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/version"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 
 // Dial connects to the node at address and serves its calls with mux. It fails with
 // status.PermissionDenied if either end refuses the other's certificate, status.Unsupported for
-// another protocol version, and otherwise status.Unavailable.
+// another cluster version, and otherwise status.Unavailable.
 func Dial(ctx context.Context, address string, credentials *pki.Credentials, mux *Mux) (*Conn, error) {
 	return DialConfig(ctx, address, credentials.ClientConfig(), credentials.Identity().Role, mux)
 }
@@ -106,7 +107,7 @@ func performHandshake(tcpConn *net.TCPConn, wrap func(net.Conn, *tls.Config) *tl
 }
 
 func writeHello(destination io.Writer, kind frameKind) error {
-	_, err := destination.Write(appendFrame(nil, frameHeader{kind: kind, method: protocolVersion}, nil))
+	_, err := destination.Write(appendFrame(nil, frameHeader{kind: kind, method: version.Cluster}, nil))
 	return err
 }
 
@@ -125,8 +126,9 @@ func readHello(source io.Reader) (frameKind, error) {
 	if header.kind == kindError {
 		return 0, decodeError(payload)
 	}
-	if (header.kind != kindHello && header.kind != kindStream) || header.method != protocolVersion {
-		return 0, status.Errorf(status.Unsupported, "the peer uses protocol version %d, expected %d", header.method, protocolVersion)
+	if (header.kind != kindHello && header.kind != kindStream) || header.method != version.Cluster {
+		return 0, status.Errorf(status.Unsupported, "cluster version %d cannot connect to cluster version %d: run one release on all gateways and hosts",
+			header.method, version.Cluster)
 	}
 	return header.kind, nil
 }

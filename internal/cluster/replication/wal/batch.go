@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"unsafe"
+
+	"duplexfs.dev/duplexfs/internal/platform/version"
 )
 
 // A batch starts on a block boundary, so that a torn write cannot damage an earlier batch:
@@ -12,7 +14,6 @@ import (
 //
 // The checksum covers the bytes from version to the last record. A record is: length u32 | kind u8 | data.
 const (
-	formatVersion     = 1
 	blockBytes        = 4096
 	batchHeaderBytes  = 32
 	recordHeaderBytes = 5
@@ -63,7 +64,7 @@ func (b *Batch) appendRecord(kind byte, header, body []byte) []byte {
 }
 
 func (b *Batch) encode() []byte {
-	binary.LittleEndian.PutUint32(b.buffer[4:], formatVersion)
+	binary.LittleEndian.PutUint32(b.buffer[4:], version.Cluster)
 	binary.LittleEndian.PutUint32(b.buffer[8:], uint32(len(b.buffer)))
 	binary.LittleEndian.PutUint32(b.buffer[12:], b.segment)
 	binary.LittleEndian.PutUint64(b.buffer[16:], b.salt)

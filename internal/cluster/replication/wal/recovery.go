@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"duplexfs.dev/duplexfs/internal/platform/version"
 )
 
 // Open recovers the log in directory, and calls visit with each plain record in order. The record
@@ -101,8 +103,8 @@ func (r *recovery) replaySegment(segment uint32) error {
 		case !intact || intactBytes > 0 && header.salt != salt:
 			offset += blockBytes
 			continue
-		case header.version != formatVersion:
-			return fmt.Errorf("format version is %d, expected %d", header.version, formatVersion)
+		case header.version > version.Cluster:
+			return fmt.Errorf("it was written by cluster version %d, and this build has version %d", header.version, version.Cluster)
 		case offset != intactBytes:
 			return fmt.Errorf("%w: invalid batch at offset %d", ErrCorrupted, intactBytes)
 		case r.sequence != 0 && header.sequence != r.sequence+1:

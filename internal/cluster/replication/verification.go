@@ -1,0 +1,115 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// logPosition identifies an entry of a group's log.
+type logPosition struct{ term, index uint64 }
+
+func (p logPosition) isBefore(other logPosition) bool {
+	return cmp.Or(cmp.Compare(p.term, other.term), cmp.Compare(p.index, other.index)) < 0
+}
+
+// verification is a replica's proof that it is current. A restarted replica may run on an old copy of
+// its disk, so it ignores Raft messages until it has the log position of every other member, or of a
+// leader with a valid lease. No timeout replaces these answers. Each follows a hello, whose witnesses
+// would have retired the disk if the sender remembered a lost write.
+type verification struct {
+	isComplete      bool
+	hasLeaderAnswer bool
+	answered        []NodeID
+	// Invariant: once isComplete, a log that reaches voteFloor has every entry committed before the restart.
+	voteFloor logPosition
+}
+
+// VouchForDisk states that the disk is not an old copy, so that its replicas take part without
+// verification until the process ends.
+func (h *Host) VouchForDisk() error {
+	return h.callOnLoop(func() error {
+		h.isDiskTrusted = true
+		return nil
+	})
+}
+
+func (r *replica) isVerified() bool {
+	proof := &r.verification
+	// The delay lets a candidate notice the restart; see recordVote.
+	proof.isComplete = proof.isComplete || r.host.isDiskTrusted || len(r.listUnanswered()) == 0 ||
+		proof.hasLeaderAnswer && r.host.now-r.host.startTime >= supportDuration
+	return proof.isComplete
+}
+
+// mayElect reports whether the replica may vote for a candidate, including itself, whose log ends at last.
+func (r *replica) mayElect(last logPosition) bool {
+	return r.host.isDiskTrusted || r.isVerified() && !last.isBefore(r.verification.voteFloor)
+}
+
+func (r *replica) listUnanswered() []*remoteReplica {
+	return slices.DeleteFunc(slices.Clone(r.remotes), func(remote *remoteReplica) bool {
+		return slices.Contains(r.verification.answered, remote.peer.node)
+	})
+}
+
+func (r *replica) getPosition(index uint64) logPosition {
+	term, _ := r.log.Term(index) // the log always has its commit index and its last index
+	return logPosition{term, index}
+}
+
+func (r *replica) getLastPosition() logPosition { return r.getPosition(r.log.getLastIndex()) }
+
+func (r *replica) queryPositions() {
+	for _, remote := range r.listUnanswered() {
+		r.host.sendControl(r.group, msgQueryPosition, r.id, remote.ID, 0)
+	}
+}
+
+// makePositionAnswer answers query for r, which is nil if the node has no replica of the group.
+func makePositionAnswer(r *replica, query *raftpb.Message) *raftpb.Message {
+	answer := &raftpb.Message{Type: msgLastPosition.Enum(), From: query.To, To: query.From}
+	if r == nil {
+		return answer
+	}
+	r.processReady()
+	position := r.getLastPosition()
+	if lease := r.lease.Load(); lease != nil && r.leadership.isAnnounced && lease.isValid(r.host.now) {
+		answer.Type, position = msgCommitPosition.Enum(), r.getPosition(r.hardState.Commit)
+	}
+	answer.Term, answer.LogTerm, answer.Index = new(r.hardState.Term), &position.term, &position.index
+	return answer
+}
+
+func (r *replica) recordPosition(sender *peer, answer *raftpb.Message) {
+	proof, position := &r.verification, logPosition{answer.GetLogTerm(), answer.GetIndex()}
+	if r.isVerified() {
+		return
+	}
+	if !slices.Contains(proof.answered, sender.node) {
+		proof.answered = append(proof.answered, sender.node)
+	}
+	if proof.hasLeaderAnswer {
+		return
+	}
+	proof.hasLeaderAnswer = answer.GetType() == msgCommitPosition
+	if proof.hasLeaderAnswer || proof.voteFloor.isBefore(position) {
+		proof.voteFloor = position
+	}
+	if answer.GetTerm() > r.hardState.Term {
+		// A follower takes only the term from this message. It then refuses the leaders of terms that it may have seen end.
+		r.stepRaft(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread), Term: answer.Term})
+	}
+}
+
+// recordVote reports whether a candidate may count the vote of voter in term. It may not while it has no
+// contact with an earlier voter, which could have restarted without its vote and rejoined the previous leader.
+func (r *replica) recordVote(voter *remoteReplica, term uint64) bool {
+	if slices.ContainsFunc(r.remotes, func(other *remoteReplica) bool { return other.voteTerm == term && !other.isLive() }) {
+		return false
+	}
+	voter.voteTerm = term
+	return true
+}
