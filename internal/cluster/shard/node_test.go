@@ -28,11 +28,14 @@ import (
 var (
 	advanceCounter = statemachine.NewCommand[statemachine.Envelope, wire.Empty](900, "test.advance")
 	awaitCounter   = statemachine.NewQuery[statemachine.Envelope, statemachine.Envelope](901, "test.await")
-	counterMessage = statemachine.NewMessage[statemachine.Envelope](902, "test.message")
+	counterMessage = statemachine.NewMessage[statemachine.Envelope](counterMessageID, "test.message")
 	counterKey     = []byte{0xf0}
 )
 
-const outOfOrder = 1 << 60
+const (
+	counterMessageID = 902
+	outOfOrder       = 1 << 60
+)
 
 func registerCounter(registry *statemachine.Registry) {
 	advanceCounter.Handle(registry, func(txn *statemachine.Txn, request *statemachine.Envelope) (*wire.Empty, error) {

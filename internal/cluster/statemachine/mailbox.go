@@ -124,7 +124,8 @@ func applyDelivery(txn *Txn, delivery *Delivery) (*OutboxPosition, error) {
 			continue
 		}
 		if _, err := txn.Apply(envelope.ID, envelope.Payload); err != nil {
-			panic(fmt.Sprintf("message %d from shard %d: %v", envelope.Sequence, delivery.Source, err))
+			// A retry would fail in the same way, and block every later message of the source.
+			txn.Defects = append(txn.Defects, fmt.Errorf("skipped message %d from shard %d: %w", envelope.Sequence, delivery.Source, err))
 		}
 		received++
 	}

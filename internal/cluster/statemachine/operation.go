@@ -37,6 +37,12 @@ type Caller interface {
 	ShardCount() int
 }
 
+// Validator is optionally implemented by the request of a command. A leader proposes the command only
+// if Validate returns nil.
+type Validator interface {
+	Validate(shardCount int) error
+}
+
 // Operation is the part that commands and queries share.
 type Operation[Request, Response any] struct {
 	ID   OperationID
@@ -122,7 +128,7 @@ func (o Operation[Request, Response]) addHandler(registry *Registry) *Handler {
 	return handler
 }
 
-// Handle registers apply, which must be deterministic. Writes are not rolled back, so apply
+// Handle registers apply, which must be deterministic. An error rolls no write back, so apply
 // validates before it writes. A nil response stands for the zero Response.
 func (c Command[Request, Response]) Handle(registry *Registry, apply func(*Txn, *Request) (*Response, error)) {
 	c.addHandler(registry).Apply = eraseTypes(apply)

@@ -64,11 +64,13 @@ func (s *Simulator) Call(_ context.Context, shard ShardID, id OperationID, reque
 	return response, err
 }
 
-// Update runs apply as one log entry of shard.
+// Update runs apply as one log entry of shard. Unlike a replica, it panics on a defect.
 func (s *Simulator) Update(shard ShardID, apply func(*Txn)) {
 	s.index++
 	txn := s.registry.NewTxn(s.States[shard], LogPosition{shard, s.ShardCount(), s.Term, s.index, s.Time, s.Uptime})
-	apply(txn)
+	if apply(txn); len(txn.Defects) > 0 {
+		panic(txn.Defects[0])
+	}
 	s.Events = append(s.Events, txn.Events...)
 }
 

@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"fmt"
+	"runtime/debug"
 
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -45,6 +46,8 @@ type Txn struct {
 	// Signals and Events collect the effects for the leader's memory. Followers discard them.
 	Signals []Signal
 	Events  []any
+	// Defects describes each command that panicked and each message that was skipped. Both are bugs.
+	Defects []error
 
 	registry *Registry
 	local    []localMessage
@@ -71,7 +74,21 @@ func (t *Txn) Raise(signal Signal) { t.Signals = append(t.Signals, signal) }
 func (t *Txn) Emit(event any) { t.Events = append(t.Events, event) }
 
 // Apply runs one encoded command, and then every message that it sent to its own shard.
-func (t *Txn) Apply(id OperationID, payload []byte) (wire.Message, error) {
+//
+// If the state is a kv.Reverter, as that of a replica is, a command that panics has no effect and
+// fails with status.Internal. Every replica would otherwise stop at that entry, at each start.
+func (t *Txn) Apply(id OperationID, payload []byte) (response wire.Message, err error) {
+	if reverter, canRevert := t.Txn.(kv.Reverter); canRevert {
+		savepoint, signals, events := reverter.GetSavepoint(), t.Signals, t.Events
+		defer func() {
+			if cause := recover(); cause != nil {
+				reverter.RevertTo(savepoint)
+				t.Signals, t.Events, t.local = signals, events, nil
+				response, err = nil, status.Errorf(status.Internal, "operation %d was rolled back after a panic: %v", id, cause)
+				t.Defects = append(t.Defects, fmt.Errorf("%w\n%s", err, debug.Stack()))
+			}
+		}()
+	}
 	handler, request, err := t.registry.DecodeRequest(id, payload)
 	if err != nil {
 		return nil, err
@@ -79,7 +96,7 @@ func (t *Txn) Apply(id OperationID, payload []byte) (wire.Message, error) {
 	if handler.Apply == nil {
 		return nil, status.Errorf(status.InvalidArgument, "operation %s is not a command", handler.Name)
 	}
-	response, err := handler.Apply(t, request)
+	response, err = handler.Apply(t, request)
 	for len(t.local) > 0 {
 		message := t.local[0]
 		t.local = t.local[1:]

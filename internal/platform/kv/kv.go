@@ -26,6 +26,14 @@ type Txn interface {
 	Delete(key []byte)
 }
 
+// Reverter is implemented by a Txn whose writes can be undone.
+type Reverter interface {
+	// GetSavepoint identifies the writes so far.
+	GetSavepoint() int
+	// RevertTo undoes the writes after savepoint.
+	RevertTo(savepoint int)
+}
+
 // Prefetch tells reader that Get will soon be called for keys, which are mostly adjacent.
 // It changes no result.
 func Prefetch(reader Reader, keys [][]byte) {

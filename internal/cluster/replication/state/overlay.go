@@ -61,16 +61,19 @@ func newOverlay(expectedCount int) *overlay {
 	}
 }
 
-func (o *overlay) set(key, value []byte) {
+func (o *overlay) set(key, value []byte) undoRecord {
 	write := o.byKey[string(key)]
-	if write == nil {
+	isNew := write == nil
+	if isNew {
 		write = &pendingWrite{key: string(key), startedAsSet: value != nil}
 		o.byKey[write.key] = write
 		o.writes = append(o.writes, newSortedWrite(write))
 		o.byteCount += int64(len(key) + writeOverheadBytes)
 	}
 	o.byteCount += int64(len(value) - len(write.value))
+	undo := undoRecord{write, write.value, isNew}
 	write.value = slices.Clip(value)
+	return undo
 }
 
 func (o *overlay) listSorted() []sortedWrite {

@@ -30,6 +30,7 @@ type Partition struct {
 	metadata         Metadata
 	dirty            bool
 	active, flushing *overlay
+	undoLog          []undoRecord
 }
 
 // OpenPartition returns the partition id, whose stored data must correspond to metadata. A new
@@ -68,6 +69,7 @@ func (p *Partition) Update(update func(kv.Txn, *Metadata)) bool {
 	}
 	bytesBefore := p.active.byteCount
 	update((*transaction)(p), &p.metadata)
+	(*transaction)(p).discardUndoFrom(0)
 	p.dirty = true
 	ownBytes := p.active.byteCount
 	totalBytes := p.store.overlayBytes.Add(ownBytes - bytesBefore)

@@ -14,6 +14,10 @@ func (t *transaction) Get(key []byte) []byte {
 	if write := t.active.byKey[string(key)]; write != nil {
 		return write.value
 	}
+	return t.getBelowActive(key)
+}
+
+func (t *transaction) getBelowActive(key []byte) []byte {
 	if t.flushing != nil {
 		if write := t.flushing.byKey[string(key)]; write != nil {
 			return write.value
@@ -22,9 +26,9 @@ func (t *transaction) Get(key []byte) []byte {
 	return (*Partition)(t).getStored(key)
 }
 
-func (t *transaction) Set(key, value []byte) { t.active.set(key, value) }
+func (t *transaction) Set(key, value []byte) { t.writeKey(key, value) }
 
-func (t *transaction) Delete(key []byte) { t.active.set(key, nil) }
+func (t *transaction) Delete(key []byte) { t.writeKey(key, nil) }
 
 func (t *transaction) Scan(start, end []byte, visit visitor) {
 	if end != nil && bytes.Compare(start, end) >= 0 {
