@@ -17,11 +17,11 @@ import (
 func init() {
 	group := newCommandGroup("node", "List, drain and remove gateways; add one with duplexfs join")
 	addSystemCommand(group, operationTimeout, listNodes, &cobra.Command{
-		Use: "list", Short: "List the gateways with their health, replicas and leaders", Example: "  duplexfs node list",
+		Use: "list", Short: "List the gateways with their health, replicas, leaders and version", Example: "  duplexfs node list",
 	})
 	addSystemCommand(group, noTimeout, waitForShards, &cobra.Command{
 		Use:     "wait",
-		Short:   "Wait until every replica is in place, running and caught up",
+		Short:   "Wait until every replica and chunk copy is in place and no disk is full",
 		Example: "  systemctl restart duplexfs-gateway && duplexfs node wait --timeout 10m",
 	})
 	addSystemCommand(group, noTimeout, newNodeAction(shard.Client.DrainNode), &cobra.Command{
@@ -40,19 +40,37 @@ func init() {
 		Example: "  duplexfs node remove 4",
 		Args:    cobra.ExactArgs(1),
 	})
+	addSystemCommand(group, operationTimeout, newNodeAction(func(client shard.Client, ctx context.Context, id membership.NodeID, _ func(int)) error {
+		return client.VouchForNode(ctx, id)
+	}), &cobra.Command{
+		Use:   "vouch ID",
+		Short: "Let a restarted gateway vote although a peer is gone for good",
+		Long: "A restarted gateway votes only once its peers have proven that its disk is current. If one of them is gone for good,\n" +
+			"this command replaces the proof, until the gateway's next start.\n" +
+			"Never vouch for a disk that was restored from a backup or a snapshot: acknowledged saves would be lost.",
+		Example: "  duplexfs node vouch 2",
+		Args:    cobra.ExactArgs(1),
+	})
 	addSystemCommand(group, noTimeout, setReplicaCount, &cobra.Command{
 		Use: "set-replicas COUNT", Short: "Change the number of replicas of every shard", Example: "  duplexfs node set-replicas 7", Args: cobra.ExactArgs(1),
 	})
 }
 
 func listNodes(ctx context.Context, call systemCall) error {
-	overview := shard.FetchOverview(ctx, call.client.Router)
+	return printOverview(call, shard.FetchOverview(ctx, call.client.Router))
+}
+
+func printOverview(call systemCall, overview *shard.Overview) error {
 	return call.printReport(overview, func(output io.Writer) {
-		fmt.Fprintln(output, "ID\tADDRESS\tZONE\tSTATE\tHEALTH\tREPLICAS\tLEADERS")
+		fmt.Fprintln(output, "ID\tADDRESS\tZONE\tSTATE\tHEALTH\tREPLICAS\tLEADERS\tVERSION")
 		for _, node := range overview.Nodes {
-			fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%s\t%d\t%d\n", node.ID, node.Address, node.Zone, node.State, node.Health, node.ReplicaCount, node.LeaderCount)
+			fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\n",
+				node.ID, node.Address, node.Zone, node.State, node.Health, node.ReplicaCount, node.LeaderCount, node.FormatVersion())
 		}
 		fmt.Fprintf(output, "%d of %d shards are healthy. Replicas per shard: %d.\n", overview.ShardCount-overview.UnhealthyCount, overview.ShardCount, overview.ReplicaCount)
+		for _, problem := range overview.Problems {
+			fmt.Fprintln(output, "Problem:", problem)
+		}
 	})
 }
 
@@ -65,10 +83,14 @@ func trackRemaining(call systemCall, run func(report func(remaining int)) error)
 }
 
 func waitForShards(ctx context.Context, call systemCall) error {
-	if err := trackRemaining(call, func(report func(int)) error { return call.client.WaitUntilHealthy(ctx, report) }); err != nil {
+	var overview *shard.Overview
+	if err := trackRemaining(call, func(report func(int)) (err error) {
+		overview, err = call.client.WaitUntilHealthy(ctx, report)
+		return err
+	}); err != nil {
 		return err
 	}
-	return listNodes(ctx, call)
+	return printOverview(call, overview)
 }
 
 func newNodeAction(action func(shard.Client, context.Context, membership.NodeID, func(int)) error) func(context.Context, systemCall) error {

@@ -201,6 +201,7 @@ func TestObjectsAndEventsSurviveRestartWithoutOneNode(t *testing.T) {
 	store.Cluster.StopAll()
 	store.Cluster.StartNode(2)
 	store.Cluster.StartNode(3)
+	store.Cluster.VouchForRunningNodes()
 	store.Cluster.WaitUntilReady()
 
 	clients := store.NewClients(2, store.Root)

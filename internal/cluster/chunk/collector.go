@@ -6,13 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
-	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
-	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
@@ -22,46 +18,6 @@ type idleChunks struct {
 	term      uint64
 	updatedAt time.Duration
 	idleTimes map[chunkref.Ref]time.Duration
-}
-
-// Pin restarts the grace period of unreferenced chunks. It disregards chunks that do not exist.
-func (s *Store) Pin(ctx context.Context, refs []chunkref.Ref) error {
-	byShard := map[statemachine.ShardID][]chunkref.Ref{}
-	for _, ref := range refs {
-		if err := ref.Validate(s.node.ShardCount()); err != nil {
-			return err
-		}
-		byShard[ref.Shard] = append(byShard[ref.Shard], ref)
-	}
-	// The timeout keeps one unavailable shard from delaying the next pins of the others.
-	ctx, cancel := context.WithTimeout(ctx, PinInterval/2)
-	defer cancel()
-	var group errgroup.Group
-	for shardID, shardRefs := range byShard {
-		group.Go(func() error {
-			_, err := membership.CallShard(ctx, s.node.Router(), shardID, pinMethod, &chunkref.RefList{Refs: shardRefs})
-			return err
-		})
-	}
-	return group.Wait()
-}
-
-func (s *Store) servePin(_ context.Context, _ *rpc.Conn, request *chunkref.RefList) (*wire.Empty, error) {
-	if len(request.Refs) == 0 {
-		return nil, nil
-	}
-	shardID := request.Refs[0].Shard
-	if _, err := s.node.GetLeader(shardID); err != nil {
-		return nil, err
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if idle := s.idle[shardID]; idle != nil {
-		for _, ref := range request.Refs {
-			delete(idle.idleTimes, ref)
-		}
-	}
-	return nil, nil
 }
 
 // trackIdleChunks advances the idle times of a shard that this node leads.
@@ -90,10 +46,8 @@ func (s *Store) trackIdleChunks(shardID statemachine.ShardID, unreferenced []chu
 	s.idle[shardID] = current
 }
 
-// listExpired returns the chunks whose grace period is over, by the term-bound caller of their shard.
-func (s *Store) listExpired() map[statemachine.Caller][]chunkref.Ref {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+// listExpiredLocked returns the chunks whose grace period is over, by the term-bound caller of their shard.
+func (s *Store) listExpiredLocked() map[statemachine.Caller][]chunkref.Ref {
 	expired := map[statemachine.Caller][]chunkref.Ref{}
 	for shardID, idle := range s.idle {
 		leader, err := s.node.GetLeader(shardID)
@@ -113,16 +67,19 @@ func (s *Store) listExpired() map[statemachine.Caller][]chunkref.Ref {
 // collectGarbage deletes the records of expired chunks. It does nothing while any shard is
 // unavailable, because that shard may hold an undelivered reference.
 func (s *Store) collectGarbage(ctx context.Context) error {
-	if len(s.listExpired()) == 0 {
+	s.mutex.Lock()
+	expired := s.listExpiredLocked()
+	s.mutex.Unlock()
+	if len(expired) == 0 {
 		return nil
 	}
 	barriers, err := s.readBarriers(ctx)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, remoteRequestTimeout)
-	defer cancel()
-	for leader, refs := range s.listExpired() {
+	// The calls have no timeout, because the collection must not end before they have applied or their term is over.
+	defer s.endCollection()
+	for leader, refs := range s.beginCollection() {
 		shardID := refs[0].Shard
 		for batch := range slices.Chunk(refs, batchRefCount) {
 			_, callErr := chunkref.Collect.Call(ctx, leader, shardID, &chunkref.CollectRequest{Refs: batch, Barrier: barriers[shardID]})
@@ -130,6 +87,25 @@ func (s *Store) collectGarbage(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+func (s *Store) beginCollection() map[statemachine.Caller][]chunkref.Ref {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	expired := s.listExpiredLocked()
+	s.collecting = refSet{}
+	for _, refs := range expired {
+		for _, ref := range refs {
+			s.collecting[ref] = true
+		}
+	}
+	return expired
+}
+
+func (s *Store) endCollection() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.collecting = nil
 }
 
 // readBarriers returns the chunkref.CollectRequest.Barrier of each shard.

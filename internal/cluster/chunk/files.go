@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,10 +23,9 @@ import (
 
 const (
 	// directoryName carries the version of the format.
-	directoryName   = "chunks-v1"
-	blockBytes      = 16 << 10
-	maxReserveBytes = 1 << 30
-	checksumBytes   = 4
+	directoryName = "chunks-v1"
+	blockBytes    = 16 << 10
+	checksumBytes = 4
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -70,7 +68,7 @@ func computeChecksum(id chunkref.ID, blockIndex uint64, block []byte) uint32 {
 
 // writeChunk returns once the file is durable. It replaces an existing file.
 func (f *fileStore) writeChunk(ref chunkref.Ref, data []byte, bypassCache bool) error {
-	if err := errors.Join(f.checkSpace(len(data)), f.createDirectory(ref.Shard)); err != nil {
+	if err := errors.Join(disk.CheckReserve(f.fs, f.root, len(data)), f.createDirectory(ref.Shard)); err != nil {
 		return err
 	}
 	var checksums []byte
@@ -88,15 +86,6 @@ func (f *fileStore) writeChunk(ref chunkref.Ref, data []byte, bypassCache bool) 
 		return err
 	}
 	return disk.SyncDirectory(f.fs, f.getDirectory(ref.Shard))
-}
-
-// checkSpace keeps a reserve for the Raft log, so that a huge file fails with ENOSPC and stops nothing else.
-func (f *fileStore) checkSpace(byteCount int) error {
-	usage, err := f.fs.GetDiskUsage(f.root)
-	if reserve := min(usage.TotalBytes/10, maxReserveBytes); err == nil && usage.AvailBytes < reserve+uint64(byteCount) {
-		return fmt.Errorf("%d bytes are free and %d are reserved: %w", usage.AvailBytes, reserve, syscall.ENOSPC)
-	}
-	return nil
 }
 
 func (f *fileStore) createDirectory(shard statemachine.ShardID) error {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,6 +38,8 @@ type inventory struct {
 	// missing maps each record without an intact file to whether it is referenced.
 	missing      map[chunkref.Ref]bool
 	unreferenced []chunkref.Ref
+	// hasAllRecords is false if the replica cannot be read yet.
+	hasAllRecords bool
 }
 
 func (s *Store) runMaintenance(ctx context.Context) {
@@ -58,6 +61,7 @@ func (s *Store) runPass(ctx context.Context) (inventoryTime time.Duration, failu
 	}
 	s.missedInLastPass, s.missedInThisPass = s.missedInThisPass, refSet{}
 	var result Status
+	abandoned := refSet{}
 	for shardID := statemachine.ShardID(1); int(shardID) <= topology.ShardCount(); shardID++ {
 		isHolder := slices.Contains(topology.Shards[shardID].ListHolders(), s.node.ID())
 		if !isHolder && !slices.Contains(shardsWithFiles, shardID) {
@@ -70,12 +74,13 @@ func (s *Store) runPass(ctx context.Context) (inventoryTime time.Duration, failu
 			s.trackIdleChunks(shardID, found.unreferenced)
 			result.FileCount += found.fileCount
 			result.ByteCount += found.byteCount
-			result.MissingCount += s.repairChunks(ctx, found.missing)
+			result.MissingCount += s.repairChunks(ctx, found.missing, abandoned)
 			err = s.removeSurplusFiles(ctx, topology, shardID, found.unrecorded, isHolder)
 		}
 		failures = errors.Join(failures, err)
 	}
 	s.status.Store(&result)
+	s.abandoned.Store(&abandoned)
 	storedBytes.Set(float64(result.ByteCount))
 	missingChunks.Set(float64(result.MissingCount))
 	return inventoryTime, errors.Join(failures, s.collectGarbage(ctx))
@@ -93,8 +98,7 @@ func (s *Store) takeInventory(shardID statemachine.ShardID, isHolder bool) (*inv
 	if !isHolder {
 		return found, nil
 	}
-	// A replica that cannot be read yet counts as one that is behind.
-	_ = s.scanRecords(shardID, func(ref chunkref.Ref, referenceCount int64) {
+	err = s.scanRecords(shardID, func(ref chunkref.Ref, referenceCount int64) {
 		if !files[ref] || s.isDamaged(ref) {
 			found.missing[ref] = referenceCount != 0
 		}
@@ -103,6 +107,7 @@ func (s *Store) takeInventory(shardID statemachine.ShardID, isHolder bool) (*inv
 		}
 		delete(files, ref)
 	})
+	found.hasAllRecords = err == nil
 	return found, nil
 }
 
@@ -130,7 +135,9 @@ func (s *Store) scanRecords(shardID statemachine.ShardID, visit func(chunkref.Re
 }
 
 // repairChunks fetches the missing chunks, and returns the number of referenced ones that it could not.
-func (s *Store) repairChunks(ctx context.Context, missing map[chunkref.Ref]bool) int {
+// It adds the unreferenced ones that it could not fetch to abandoned.
+func (s *Store) repairChunks(ctx context.Context, missing map[chunkref.Ref]bool, abandoned refSet) int {
+	var abandonedMutex sync.Mutex
 	var failureCount atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(repairConcurrency)
@@ -143,7 +150,13 @@ func (s *Store) repairChunks(ctx context.Context, missing map[chunkref.Ref]bool)
 		}
 		group.Go(func() error {
 			err := s.repairChunk(ctx, ref)
-			if err == nil || !isReferenced {
+			if err == nil {
+				return nil
+			}
+			if !isReferenced {
+				abandonedMutex.Lock()
+				defer abandonedMutex.Unlock()
+				abandoned[ref] = true
 				return nil
 			}
 			failureCount.Add(1)

@@ -50,6 +50,7 @@ var (
 	loadMethod        = rpc.NewMethod[loadRequest, loadResponse](151, "chunk.load")
 	findMissingMethod = rpc.NewMethod[findMissingRequest, chunkref.RefList](152, "chunk.find_missing")
 	pinMethod         = rpc.NewMethod[chunkref.RefList, wire.Empty](153, "chunk.pin")
+	confirmMethod     = rpc.NewMethod[chunkref.RefList, wire.Empty](154, "chunk.confirm")
 )
 
 type refSet map[chunkref.Ref]bool
@@ -63,17 +64,23 @@ type Store struct {
 
 	laggingBytes *semaphore.Weighted
 	diskWrites   *semaphore.Weighted
+	// healthChecks admits one inventory at a time, because /readyz has no authentication.
+	healthChecks *semaphore.Weighted
 	// damaged has a key for each chunkref.Ref whose local file could not be read. The file stays until
 	// a repair replaces it, because its other blocks may be the last copy.
 	damaged sync.Map
 	// lastSource is, for each shard, the node that most recently had a chunk that this node lacked.
 	lastSource [membership.MaxShardCount + 1]atomic.Uint64
 	status     atomic.Pointer[Status]
+	// abandoned holds the unreferenced chunks that the last pass could not fetch, such as those of failed writes.
+	abandoned atomic.Pointer[refSet]
 	// Only the maintenance goroutine uses these two.
 	missedInLastPass, missedInThisPass refSet
 
 	mutex sync.Mutex
 	idle  map[statemachine.ShardID]*idleChunks
+	// collecting holds the chunks for which a pin comes too late, because chunkref.Collect is in flight.
+	collecting refSet
 }
 
 // Open registers the store's handlers with node, whose registry must have chunkref.Register.
@@ -89,14 +96,18 @@ func Open(node *shard.Node) (*Store, error) {
 		passInterval: defaultPassInterval,
 		laggingBytes: semaphore.NewWeighted(maxLaggingBytes),
 		diskWrites:   semaphore.NewWeighted(maxDiskWriteCount),
+		healthChecks: semaphore.NewWeighted(1),
 		idle:         map[statemachine.ShardID]*idleChunks{},
 	}
 	s.status.Store(&Status{})
+	s.abandoned.Store(&refSet{})
 	rpc.Handle(node.Mux(), storeMethod, pki.RoleNode, s.serveStore)
 	rpc.Handle(node.Mux(), loadMethod, pki.RoleNode, s.serveLoad)
 	rpc.Handle(node.Mux(), findMissingMethod, pki.RoleNode, s.serveFindMissing)
 	rpc.Handle(node.Mux(), pinMethod, pki.RoleNode, s.servePin)
+	rpc.Handle(node.Mux(), confirmMethod, pki.RoleNode, s.serveConfirm)
 	node.AddDrainCheck(s.countFiles)
+	node.AddHealthCheck(s.checkCopies)
 	return s, nil
 }
 

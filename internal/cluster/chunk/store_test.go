@@ -251,7 +251,7 @@ func TestDrainedNodeHandsOverItsOnlyCopies(t *testing.T) {
 type almostFullFS struct{ vfs.FS }
 
 func (almostFullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: maxReserveBytes + 3}, nil
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1<<30 + 3}, nil
 }
 
 func TestChunksLeaveReserveOnDisk(t *testing.T) {

@@ -59,7 +59,12 @@ func Check(txn *statemachine.Txn, ref Ref) error {
 	if err := ref.Validate(txn.ShardCount); err != nil || ref.Shard != txn.Shard {
 		return err
 	}
-	if stored := kv.GetRecord[record](txn, makeRecordKey(ref.ID)); stored == nil || stored.Size != ref.Size {
+	return CheckRecord(txn, ref)
+}
+
+// CheckRecord returns status.DataLoss unless reader, which is the state of ref.Shard, has the record of ref.
+func CheckRecord(reader kv.Reader, ref Ref) error {
+	if stored := kv.GetRecord[record](reader, makeRecordKey(ref.ID)); stored == nil || stored.Size != ref.Size {
 		return status.Errorf(status.DataLoss, "chunk %s of %d bytes does not exist", ref.ID, ref.Size)
 	}
 	return nil
@@ -74,8 +79,9 @@ func (ref Ref) Validate(shardCount int) error {
 	return nil
 }
 
-// Retain adds a reference to a chunk of any shard. The chunk must be pinned, or referenced by this
-// shard. A record that moves to another shard takes its references along, without Retain or Release.
+// Retain adds a reference to a chunk of any shard. A chunk of another shard must have been confirmed
+// (see chunk.Store.Confirm), or be referenced by this shard.
+// A record that moves to another shard takes its references along, without Retain or Release.
 func Retain(txn *statemachine.Txn, ref Ref) {
 	if ref.Shard == txn.Shard {
 		addReferences(txn, ref.ID, 1)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -34,6 +35,30 @@ func CallNode[Request, Response any](ctx context.Context, router *Router, node N
 		return nil, err
 	}
 	return method.Call(ctx, conn, request)
+}
+
+// Reply is the result of calling one node. Response is nil unless Err is.
+type Reply[Response any] struct {
+	Node     NodeID
+	Response *Response
+	Err      error
+}
+
+// CallNodes calls nodes concurrently, once each and for at most timeout, and returns the replies in their order.
+func CallNodes[Request, Response any](ctx context.Context, router *Router, nodes []NodeID, timeout time.Duration,
+	method rpc.Method[Request, Response], request *Request) []Reply[Response] {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	replies := make([]Reply[Response], len(nodes))
+	var calls sync.WaitGroup
+	for index, node := range nodes {
+		calls.Go(func() {
+			response, err := CallNode(ctx, router, node, method, request)
+			replies[index] = Reply[Response]{node, response, err}
+		})
+	}
+	calls.Wait()
+	return replies
 }
 
 // CallShard calls the leader of shard, with the retries of Router.Route.

@@ -34,4 +34,8 @@ type ShardReport struct {
 	Target []uint64
 	// IsHealthy is set if the voters equal the target, and all are live and caught up.
 	IsHealthy bool
+	// Current lists the voters that are live and caught up.
+	Current []uint64
+	// Applied is the index of the last entry in the leader's state.
+	Applied uint64
 }

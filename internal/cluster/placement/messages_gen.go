@@ -173,8 +173,8 @@ func (z *PollRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
@@ -186,6 +186,11 @@ func (z *ShardReport) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Target[za0002])
 	}
 	o = msgp.AppendBool(o, z.IsHealthy)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Current)))
+	for za0003 := range z.Current {
+		o = msgp.AppendUint64(o, z.Current[za0003])
+	}
+	o = msgp.AppendUint64(o, z.Applied)
 	return
 }
 
@@ -268,6 +273,35 @@ func (z *ShardReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Current")
+			return
+		}
+		if cap(z.Current) >= int(zb0005) {
+			z.Current = (z.Current)[:zb0005]
+		} else {
+			z.Current = make([]uint64, zb0005)
+		}
+		for za0003 := range z.Current {
+			z.Current[za0003], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Current", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Applied, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -282,6 +316,6 @@ func (z *ShardReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardReport) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Target) * (msgp.Uint64Size)) + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Target) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Current) * (msgp.Uint64Size)) + msgp.Uint64Size
 	return
 }

@@ -58,17 +58,26 @@ func (c Client) pollTopology(ctx context.Context, isDone func(*membership.Topolo
 	}
 }
 
-// WaitUntilHealthy returns once CountUnhealthyShards is 0. report receives each count.
-func (c Client) WaitUntilHealthy(ctx context.Context, report func(remaining int)) error {
-	err := c.pollTopology(ctx, func(topology *membership.Topology) (bool, error) {
-		remaining := CountUnhealthyShards(topology, FetchReports(ctx, c.Router))
-		report(remaining)
-		return remaining == 0, nil
+// WaitUntilHealthy returns the first healthy Overview. report receives each Overview.UnhealthyCount.
+func (c Client) WaitUntilHealthy(ctx context.Context, report func(remaining int)) (*Overview, error) {
+	last := &Overview{Problems: []string{"the system shard does not answer; see duplexfs status"}}
+	err := c.pollTopology(ctx, func(*membership.Topology) (bool, error) {
+		if overview := FetchOverview(ctx, c.Router); ctx.Err() == nil {
+			last = overview
+			report(last.UnhealthyCount)
+		}
+		return last.IsHealthy, nil
 	})
 	if err != nil {
-		return fmt.Errorf("wait for healthy shards: %w", err)
+		return nil, fmt.Errorf("the cluster is %s: %w", last.FormatHealth(), err)
 	}
-	return nil
+	return last, nil
+}
+
+// VouchForNode states that the disk of the running node id is not an old copy. It needs no quorum.
+func (c Client) VouchForNode(ctx context.Context, id membership.NodeID) error {
+	_, err := membership.CallNode(ctx, c.Router, id, vouchMethod, &wire.Empty{})
+	return err
 }
 
 // DrainNode returns once node id has no replica and, unless it is down, has passed its drain checks.

@@ -25,8 +25,8 @@ const (
 // ErrRemoved is the error of Run on a node that was removed from its cluster.
 var ErrRemoved = errors.New("this node was removed from the cluster; to use the machine again, delete its data and join as a new node")
 
-// FetchReport returns the shards that a node leads.
-var FetchReport = rpc.NewMethod[wire.Empty, placement.NodeReport](53, "shard.fetch_report")
+// fetchReportMethod returns the shards that a node leads.
+var fetchReportMethod = rpc.NewMethod[wire.Empty, placement.NodeReport](53, "shard.fetch_report")
 
 // foundCluster creates the Raft groups of a layout. It does nothing for an existing cluster.
 func (n *Node) foundCluster(ctx context.Context, layout *membership.Topology) error {
@@ -139,6 +139,8 @@ func (n *Node) serveFetchReport(context.Context, *rpc.Conn, *wire.Empty) (*place
 				Voters:    slices.Sorted(slices.Values(group.Voters)),
 				Target:    slices.Sorted(slices.Values(group.Target)),
 				IsHealthy: group.Healthy,
+				Current:   group.Current,
+				Applied:   group.Applied,
 			})
 		}
 	}

@@ -2,11 +2,12 @@ package shard
 
 import (
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/placement"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple executeRequest executeResponse nodeRecord
+//msgp:vartuple executeRequest executeResponse nodeRecord healthRequest nodeHealth
 //msgp:replace statemachine.ShardID with:uint32
 //msgp:replace statemachine.OperationID with:uint16
 
@@ -24,4 +25,12 @@ type executeResponse struct {
 type nodeRecord struct {
 	NodeID   uint64
 	Topology *membership.Topology
+}
+
+type healthRequest struct{ Leaders []placement.ShardReport }
+
+type nodeHealth struct {
+	Release        string
+	ClusterVersion int
+	Problems       []string
 }

@@ -4,6 +4,7 @@ package shard
 
 import (
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/placement"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -119,6 +120,154 @@ func (z *executeResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *executeResponse) Msgsize() (s int) {
 	s = 1 + msgp.BytesPrefixSize + len(z.Payload)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *healthRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Leaders)))
+	for za0001 := range z.Leaders {
+		o, err = z.Leaders[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaders", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *healthRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaders")
+			return
+		}
+		if cap(z.Leaders) >= int(zb0002) {
+			z.Leaders = (z.Leaders)[:zb0002]
+		} else {
+			z.Leaders = make([]placement.ShardReport, zb0002)
+		}
+		for za0001 := range z.Leaders {
+			bts, err = z.Leaders[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leaders", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *healthRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Leaders {
+		s += z.Leaders[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *nodeHealth) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Release)
+	o = msgp.AppendInt(o, z.ClusterVersion)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Problems)))
+	for za0001 := range z.Problems {
+		o = msgp.AppendString(o, z.Problems[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *nodeHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Release, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Release")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ClusterVersion, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClusterVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Problems")
+			return
+		}
+		if cap(z.Problems) >= int(zb0002) {
+			z.Problems = (z.Problems)[:zb0002]
+		} else {
+			z.Problems = make([]string, zb0002)
+		}
+		for za0001 := range z.Problems {
+			z.Problems[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Problems", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *nodeHealth) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Release) + msgp.IntSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Problems {
+		s += msgp.StringPrefixSize + len(z.Problems[za0001])
+	}
 	return
 }
 

@@ -29,7 +29,7 @@ import (
 
 // Node is one member of a cluster, and a statemachine.Caller for all of its shards.
 //
-// Use it in this order: NewNode; register handlers, OnLeader and AddDrainCheck; Run; Close.
+// Use it in this order: NewNode; register handlers, OnLeader, AddDrainCheck and AddHealthCheck; Run; Close.
 type Node struct {
 	config      Config
 	credentials *pki.Credentials
@@ -41,6 +41,7 @@ type Node struct {
 
 	leaderWorkers []func(context.Context, *Leader)
 	drainChecks   []func() int
+	healthChecks  []func(context.Context) error
 
 	// opened is closed once host is set.
 	opened chan struct{}
@@ -90,7 +91,9 @@ func NewNode(ctx context.Context, config Config) (*Node, error) {
 	rpc.Handle(n.Mux(), executeMethod, pki.RoleNode|pki.RoleAdmin, n.serveExecute)
 	rpc.Handle(n.Mux(), membership.FetchTopology, pki.RoleNode|pki.RoleHost|pki.RoleAdmin, n.serveFetchTopology)
 	rpc.Handle(n.Mux(), placement.PollNode, pki.RoleNode, n.servePoll)
-	rpc.Handle(n.Mux(), FetchReport, pki.RoleNode|pki.RoleAdmin, n.serveFetchReport)
+	rpc.Handle(n.Mux(), fetchReportMethod, pki.RoleNode|pki.RoleAdmin, n.serveFetchReport)
+	rpc.Handle(n.Mux(), checkHealthMethod, pki.RoleNode|pki.RoleAdmin, n.serveCheckHealth)
+	rpc.Handle(n.Mux(), vouchMethod, pki.RoleNode|pki.RoleAdmin, n.serveVouch)
 	n.debugMux = debugserver.NewHandler(n.Mux(), config.FaultInjection)
 	n.debugMux.HandleFunc("GET /readyz", n.serveReadiness)
 	return n, nil
@@ -220,6 +223,10 @@ func (n *Node) Run(ctx context.Context) error {
 	tasks, serveCtx := errgroup.WithContext(serveCtx)
 	tasks.Go(func() error {
 		n.server.Serve(serveCtx, n.listener)
+		return nil
+	})
+	tasks.Go(func() error {
+		n.fs.PublishMetrics(serveCtx)
 		return nil
 	})
 	tasks.Go(func() error { return n.foundCluster(serveCtx, initial) })

@@ -2,18 +2,30 @@ package shard
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"slices"
-	"sync"
+	"strings"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/placement"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+const (
+	reportTimeout      = 3 * time.Second
+	healthCheckTimeout = 20 * time.Second
 )
 
 // Overview summarizes the nodes and shards of a cluster for operators.
 type Overview struct {
-	Nodes []NodeOverview `json:"nodes"`
+	IsHealthy bool `json:"healthy"`
+	// Problems has one sentence for each reason why the cluster is not healthy.
+	Problems []string       `json:"problems"`
+	Nodes    []NodeOverview `json:"nodes"`
 	// ShardCount includes the system shard.
 	ShardCount     int `json:"shards"`
 	UnhealthyCount int `json:"unhealthy_shards"`
@@ -27,69 +39,132 @@ type NodeOverview struct {
 	Zone    string            `json:"zone"`
 	// State is active, draining or drained.
 	State string `json:"state"`
-	// Health is up, impaired, down or lost.
+	// Health is up, impaired, degraded, incompatible, down or lost.
 	Health       string `json:"health"`
 	ReplicaCount int    `json:"replicas"`
 	LeaderCount  int    `json:"leaders"`
+	// Release and ClusterVersion are absent if the node does not answer.
+	Release        string `json:"release,omitempty"`
+	ClusterVersion int    `json:"cluster_version,omitempty"`
 }
 
-// FetchOverview asks every node directly, so it needs no quorum.
+// FetchOverview asks every node directly, so it needs no quorum. The cluster is healthy if every node
+// is (see Node.listProblems), and every shard has a leader and no replica that is moving.
 func FetchOverview(ctx context.Context, router *membership.Router) *Overview {
-	topology, reports := router.Topology(), FetchReports(ctx, router)
+	topology := router.Topology()
+	reports, leaders := fetchReports(ctx, router, topology.ListNodes())
+	var reachable []membership.NodeID
+	for _, report := range reports {
+		if report.Err == nil {
+			reachable = append(reachable, report.Node)
+		}
+	}
+	checks := membership.CallNodes(ctx, router, reachable, healthCheckTimeout, checkHealthMethod, &healthRequest{leaders})
 	overview := &Overview{
+		IsHealthy:      true,
+		Problems:       []string{},
 		ShardCount:     len(topology.Shards),
-		UnhealthyCount: CountUnhealthyShards(topology, reports),
+		UnhealthyCount: countUnhealthyShards(topology, leaders),
 		ReplicaCount:   min(topology.ReplicaCount, topology.CountActiveNodes()),
 	}
-	for _, id := range topology.ListNodes() {
-		member := topology.GetMember(id)
-		node := NodeOverview{ID: id, Address: member.Address, Zone: member.Zone, State: member.State.String(), Health: "down", ReplicaCount: topology.CountReplicas(id)}
+	for _, report := range reports {
+		member := topology.GetMember(report.Node)
+		node := NodeOverview{ID: member.ID, Address: member.Address, Zone: member.Zone, State: member.State.String(), ReplicaCount: topology.CountReplicas(member.ID)}
 		if member.IsDrained {
 			node.State = "drained"
 		}
-		if report := reports[id]; report != nil {
-			node.Health, node.LeaderCount = "up", len(report.Shards)
-			if report.IsImpaired {
-				node.Health = "impaired"
-			}
-		} else if member.IsLost {
-			node.Health = "lost"
+		if report.Err == nil {
+			overview.addReachableNode(node, report.Response, checks[slices.Index(reachable, node.ID)])
+		} else {
+			overview.addUnreachableNode(node, member, report.Err)
 		}
-		overview.Nodes = append(overview.Nodes, node)
 	}
+	leaderlessCount := len(topology.Shards) - len(leaders)
+	overview.AddProblem(leaderlessCount > 0, "shards without a leader: %d", leaderlessCount)
+	overview.AddProblem(overview.UnhealthyCount > leaderlessCount, "shards with a replica that is down, behind or moving: %d", overview.UnhealthyCount-leaderlessCount)
 	return overview
 }
 
-// FetchReports returns the report of each node that answers.
-func FetchReports(ctx context.Context, router *membership.Router) map[membership.NodeID]*placement.NodeReport {
-	reports := map[membership.NodeID]*placement.NodeReport{}
-	var mutex sync.Mutex
-	var group sync.WaitGroup
-	for _, id := range router.Topology().ListNodes() {
-		group.Go(func() {
-			if report, err := membership.CallNode(ctx, router, id, FetchReport, &wire.Empty{}); err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				reports[id] = report
-			}
-		})
+// AddProblem makes the cluster unhealthy if isPresent.
+func (o *Overview) AddProblem(isPresent bool, format string, arguments ...any) {
+	if isPresent {
+		o.IsHealthy, o.Problems = false, append(o.Problems, fmt.Sprintf(format, arguments...))
 	}
-	group.Wait()
-	return reports
 }
 
-// CountUnhealthyShards returns the number of shards that have no leader in reports, or a replica
-// that is moving, down or behind.
-func CountUnhealthyShards(topology *membership.Topology, reports map[membership.NodeID]*placement.NodeReport) int {
-	planned := topology.Clone() // includes the moves that the controller is about to start
-	placement.Plan(planned)
-	isHealthy := map[statemachine.ShardID]bool{}
-	for _, report := range reports {
-		for _, shard := range report.Shards {
-			if expected := planned.Shards[shard.Shard]; shard.IsHealthy && expected.IsSettled() && slices.Equal(shard.Voters, expected.Replicas) {
-				isHealthy[shard.Shard] = true
+func (o *Overview) addReachableNode(node NodeOverview, report *placement.NodeReport, check membership.Reply[nodeHealth]) {
+	health := check.Response
+	if check.Err != nil {
+		health = &nodeHealth{Problems: []string{"its health is unknown: " + check.Err.Error()}}
+	}
+	node.Health, node.LeaderCount = "up", len(report.Shards)
+	node.Release, node.ClusterVersion = health.Release, health.ClusterVersion
+	if report.IsImpaired {
+		node.Health = "impaired"
+	}
+	for _, problem := range health.Problems {
+		node.Health = "degraded"
+		o.AddProblem(true, "gateway %d: %s", node.ID, problem)
+	}
+	o.Nodes = append(o.Nodes, node)
+}
+
+func (o *Overview) addUnreachableNode(node NodeOverview, member *membership.Member, err error) {
+	if status.Is(err, status.Unsupported) {
+		node.Health = "incompatible"
+		o.AddProblem(true, "gateway %d runs another cluster version: %v", node.ID, err)
+	} else {
+		if node.Health = "down"; member.IsLost {
+			node.Health = "lost"
+		}
+		// Once its replicas are rebuilt elsewhere, no data depends on the node.
+		o.AddProblem(node.ReplicaCount > 0, "gateway %d does not answer", node.ID)
+	}
+	o.Nodes = append(o.Nodes, node)
+}
+
+// FormatHealth returns "healthy", or "degraded" with each problem.
+func (o *Overview) FormatHealth() string {
+	if o.IsHealthy {
+		return "healthy"
+	}
+	return "degraded: " + strings.Join(o.Problems, "; ")
+}
+
+// FormatVersion returns the release and the cluster version.
+func (n NodeOverview) FormatVersion() string {
+	if n.ClusterVersion == 0 {
+		return "unknown"
+	}
+	return fmt.Sprintf("%s (cluster %d)", n.Release, n.ClusterVersion)
+}
+
+// fetchReports returns the reply of each node, and the report of each shard's newest leader.
+func fetchReports(ctx context.Context, router *membership.Router, nodes []membership.NodeID) ([]membership.Reply[placement.NodeReport], []placement.ShardReport) {
+	replies := membership.CallNodes(ctx, router, nodes, reportTimeout, fetchReportMethod, &wire.Empty{})
+	leaders := map[statemachine.ShardID]placement.ShardReport{}
+	for _, reply := range replies {
+		if reply.Err != nil {
+			continue
+		}
+		for _, report := range reply.Response.Shards {
+			if report.Term > leaders[report.Shard].Term {
+				leaders[report.Shard] = report
 			}
 		}
 	}
-	return len(topology.Shards) - len(isHealthy)
+	return replies, slices.Collect(maps.Values(leaders))
+}
+
+// countUnhealthyShards returns the number of shards that have no leader, or a replica that is moving, down or behind.
+func countUnhealthyShards(topology *membership.Topology, leaders []placement.ShardReport) int {
+	planned := topology.Clone() // includes the moves that the controller is about to start
+	placement.Plan(planned)
+	count := len(topology.Shards)
+	for _, shard := range leaders {
+		if expected := planned.Shards[shard.Shard]; shard.IsHealthy && expected.IsSettled() && slices.Equal(shard.Voters, expected.Replicas) {
+			count--
+		}
+	}
+	return count
 }

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/placement"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
@@ -36,8 +39,31 @@ func (n *Node) CheckReady(ctx context.Context) error {
 	return nil
 }
 
+// checkOwnHealth adds this node's part of FetchOverview to CheckReady. The failure of another node
+// leaves this one ready, so that a load balancer keeps the survivors.
+func (n *Node) checkOwnHealth(ctx context.Context) error {
+	var leaders []placement.ShardReport
+	err := n.CheckReady(ctx)
+	if err == nil {
+		var nodes []membership.NodeID
+		for shard := range statemachine.ShardID(n.ShardCount() + 1) {
+			nodes = append(nodes, n.router.GetLeader(shard))
+		}
+		slices.Sort(nodes)
+		if _, leaders = fetchReports(ctx, n.router, slices.Compact(nodes)); len(leaders) < len(nodes) {
+			err = fmt.Errorf("shards whose leader is changing: %d", len(nodes)-len(leaders))
+		}
+	}
+	if n.isOpen() {
+		for _, problem := range n.listProblems(ctx, leaders) {
+			err = errors.Join(err, errors.New(problem))
+		}
+	}
+	return err
+}
+
 func (n *Node) serveReadiness(writer http.ResponseWriter, request *http.Request) {
-	if err := n.CheckReady(request.Context()); err != nil {
+	if err := n.checkOwnHealth(request.Context()); err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}

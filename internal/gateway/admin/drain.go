@@ -22,7 +22,7 @@ func (c *Client) Drain(ctx context.Context, reportRemaining func(keyCount uint64
 		remainingCount := current.ExportBacklog + current.MoveBacklog
 		reportRemaining(remainingCount)
 		quietCount++
-		if remainingCount > current.StuckCount || len(current.Moves) > 0 || current.hasTransitions || current.unreportedShardCount > 0 {
+		if remainingCount > current.StuckCount || len(current.Moves) > 0 || current.hasTransitions || !current.IsBacklogKnown {
 			quietCount = 0
 		}
 		if quietCount == quietPollCount {

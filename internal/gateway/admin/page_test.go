@@ -66,7 +66,7 @@ func TestPageShowsNamesAsTextAndAlertsUseExistingMetrics(t *testing.T) {
 	require.Equal(t, 3, strings.Count(document, "<svg"))
 	require.NotContains(t, document, "NaN")
 
-	rules, err := os.ReadFile("../../deploy/prometheus/alerts.yml")
+	rules, err := os.ReadFile("../../../deploy/prometheus/alerts.yml")
 	require.NoError(t, err)
 	_, metrics := f.fetchPath("/metrics", nil)
 	names := regexp.MustCompile(`duplexfs_\w+`).FindAllString(string(rules), -1)

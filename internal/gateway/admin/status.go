@@ -2,7 +2,7 @@ package admin
 
 import (
 	"context"
-	"fmt"
+	"encoding/json"
 	"sync"
 	"time"
 
@@ -22,13 +22,14 @@ const (
 
 // Status describes a cluster.
 type Status struct {
-	IsHealthy bool `json:"healthy"`
-	// Problems has one sentence for each reason why the cluster is not healthy.
-	Problems []string `json:"problems"`
+	// Overview also holds the problems of synchronization.
 	*shard.Overview
 	HostCount int  `json:"hosts"`
 	HasFeed   bool `json:"has_feed"`
 
+	// IsBacklogKnown is false while a shard has not reported. The figures below then omit that shard,
+	// and are shown as unknown.
+	IsBacklogKnown   bool    `json:"backlog_known"`
 	ImportLagSeconds float64 `json:"import_lag_seconds"`
 	ImportBacklog    uint64  `json:"import_backlog"`
 	ExportLagSeconds float64 `json:"export_lag_seconds"`
@@ -41,12 +42,26 @@ type Status struct {
 	StuckCount uint64     `json:"stuck_count"`
 	StuckKeys  []StuckKey `json:"stuck_keys"`
 
-	ChunkBytes        uint64 `json:"chunk_bytes"`
-	MissingChunkCount int    `json:"missing_chunk_copies"`
+	ChunkBytes uint64 `json:"chunk_bytes"`
 
-	// unreportedShardCount counts the data shards that the figures above leave out.
-	unreportedShardCount int
-	hasTransitions       bool
+	hasTransitions bool
+}
+
+// MarshalJSON writes null for each figure that is unknown.
+func (s *Status) MarshalJSON() ([]byte, error) {
+	type plainStatus Status
+	encoded, err := json.Marshal((*plainStatus)(s))
+	if err != nil || s.IsBacklogKnown {
+		return encoded, err
+	}
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal(encoded, &fields); err != nil {
+		return nil, err
+	}
+	for _, name := range []string{"hosts", "import_lag_seconds", "import_backlog", "export_lag_seconds", "export_backlog", "move_backlog", "stuck_count"} {
+		fields[name] = nil
+	}
+	return json.Marshal(fields)
 }
 
 // Move is a renamed directory.
@@ -81,56 +96,35 @@ func (s *Server) serveNodeStatus(ctx context.Context, _ *rpc.Conn, _ *wire.Empty
 	return report, nil
 }
 
-// CallAllNodes calls every node at once, and returns the responses in order of node id, with nil for
-// a node that did not answer.
-func CallAllNodes[Response any](ctx context.Context, router *membership.Router, method rpc.Method[wire.Empty, Response]) ([]membership.NodeID, []*Response) {
-	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
-	defer cancel()
-	nodes := router.Topology().ListNodes()
-	responses := make([]*Response, len(nodes))
-	var calls sync.WaitGroup
-	for index, node := range nodes {
-		calls.Go(func() { responses[index], _ = membership.CallNode(ctx, router, node, method, &wire.Empty{}) })
-	}
-	calls.Wait()
-	return nodes, responses
-}
-
 // GetStatus asks every gateway directly, so it works without a quorum.
 func (c *Client) GetStatus(ctx context.Context) *Status {
-	result := &Status{Problems: []string{}, Moves: []Move{}, StuckKeys: []StuckKey{}}
+	result := &Status{Moves: []Move{}, StuckKeys: []StuckKey{}}
 	var overview sync.WaitGroup
 	overview.Go(func() { result.Overview = shard.FetchOverview(ctx, c.router) })
-	nodes, reports := CallAllNodes(ctx, c.router, nodeStatusMethod)
+	replies := membership.CallNodes(ctx, c.router, c.router.Topology().ListNodes(), nodeTimeout, nodeStatusMethod, &wire.Empty{})
 	overview.Wait()
 
+	for _, node := range result.Nodes {
+		result.AddProblem(node.Health == "lost" && node.ReplicaCount == 0, "gateway %d is lost: restart it or run duplexfs node remove", node.ID)
+	}
 	isReported := map[statemachine.ShardID]bool{}
-	for index, report := range reports {
-		if report == nil {
-			result.addProblem(true, "gateway %d does not answer", nodes[index])
+	for _, reply := range replies {
+		if reply.Err != nil {
 			continue
 		}
-		result.addProblem(!report.Sync.IsBucketReachable, "gateway %d has no contact with the bucket, or found its versioning suspended", nodes[index])
-		result.addReport(report)
-		for _, shardStatus := range report.Sync.Shards {
+		result.AddProblem(!reply.Response.Sync.IsBucketReachable, "gateway %d has no contact with the bucket, or found its versioning suspended", reply.Node)
+		result.addReport(reply.Response)
+		for _, shardStatus := range reply.Response.Sync.Shards {
 			isReported[shardStatus.Shard] = true
 		}
 	}
-	result.unreportedShardCount = c.router.ShardCount() - len(isReported)
-	result.addProblem(result.unreportedShardCount > 0, "shards without a leader: %d", result.unreportedShardCount)
-	result.addProblem(result.UnhealthyCount > 0, "shards with a replica that is down, behind or moving: %d", result.UnhealthyCount)
-	result.addProblem(result.MissingChunkCount > 0, "chunk copies to rebuild: %d", result.MissingChunkCount)
-	result.addProblem(result.ImportLagSeconds > maxHealthyLag.Seconds(), "the change feed is stalled or %.0f s behind", result.ImportLagSeconds)
-	result.addProblem(result.ExportLagSeconds > maxHealthyLag.Seconds(), "exports are %.0f s behind", result.ExportLagSeconds)
-	result.addProblem(result.StuckCount > 0, "stuck keys: %d", result.StuckCount)
-	result.IsHealthy = len(result.Problems) == 0
+	unreportedCount := c.router.ShardCount() - len(isReported)
+	result.IsBacklogKnown = unreportedCount == 0
+	result.AddProblem(!result.IsBacklogKnown, "shards whose backlog is unknown: %d", unreportedCount)
+	result.AddProblem(result.ImportLagSeconds > maxHealthyLag.Seconds(), "the change feed is stalled or %.0f s behind", result.ImportLagSeconds)
+	result.AddProblem(result.ExportLagSeconds > maxHealthyLag.Seconds(), "exports are %.0f s behind", result.ExportLagSeconds)
+	result.AddProblem(result.StuckCount > 0, "stuck keys: %d", result.StuckCount)
 	return result
-}
-
-func (s *Status) addProblem(isPresent bool, format string, arguments ...any) {
-	if isPresent {
-		s.Problems = append(s.Problems, fmt.Sprintf(format, arguments...))
-	}
 }
 
 func (s *Status) addReport(report *nodeStatus) {
@@ -145,7 +139,6 @@ func (s *Status) addReport(report *nodeStatus) {
 	s.MoveBacklog += total.MoveBacklog
 	s.StuckCount += total.StuckCount
 	s.ChunkBytes += report.Chunks.ByteCount
-	s.MissingChunkCount += report.Chunks.MissingCount
 	for _, walk := range total.Walks {
 		s.Moves = append(s.Moves, Move{walk.Prefix, walk.Cursor})
 	}

@@ -22,22 +22,26 @@ func quoteText[Text ~string](text Text) string {
 	return cmp.Or(string(text), "-")
 }
 
+// FormatFigure formats a value that is collected from all shards, or returns "unknown".
+func (s *Status) FormatFigure(format string, value any) string {
+	if !s.IsBacklogKnown {
+		return "unknown"
+	}
+	return fmt.Sprintf(format, value)
+}
+
 // Print writes s as text.
 func (s *Status) Print(output io.Writer) {
-	health := "healthy"
-	if !s.IsHealthy {
-		health = "degraded: " + strings.Join(s.Problems, "; ")
-	}
-	importLag := fmt.Sprintf("lag %.1f s", s.ImportLagSeconds)
-	if !s.HasFeed {
+	importLag := "lag " + s.FormatFigure("%.1f s", s.ImportLagSeconds)
+	if !s.HasFeed && s.IsBacklogKnown {
 		importLag = "no change feed"
 	}
-	fmt.Fprintf(output, "Health:\t%s\n", health)
+	fmt.Fprintf(output, "Health:\t%s\n", s.FormatHealth())
 	fmt.Fprintf(output, "Shards:\t%d of %d healthy, %d replicas each\n", s.ShardCount-s.UnhealthyCount, s.ShardCount, s.ReplicaCount)
-	fmt.Fprintf(output, "Hosts:\t%d\n", s.HostCount)
-	fmt.Fprintf(output, "Import:\t%s, backlog %d\n", importLag, s.ImportBacklog)
-	fmt.Fprintf(output, "Export:\tlag %.1f s, backlog %d\n", s.ExportLagSeconds, s.ExportBacklog)
-	fmt.Fprintf(output, "Moves:\tbacklog %d\n", s.MoveBacklog)
+	fmt.Fprintf(output, "Hosts:\t%s\n", s.FormatFigure("%d", s.HostCount))
+	fmt.Fprintf(output, "Import:\t%s, backlog %s\n", importLag, s.FormatFigure("%d", s.ImportBacklog))
+	fmt.Fprintf(output, "Export:\tlag %s, backlog %s\n", s.FormatFigure("%.1f s", s.ExportLagSeconds), s.FormatFigure("%d", s.ExportBacklog))
+	fmt.Fprintf(output, "Moves:\tbacklog %s\n", s.FormatFigure("%d", s.MoveBacklog))
 	fmt.Fprintf(output, "Chunks:\t%s on all gateways\n", humanize.IBytes(s.ChunkBytes))
 	fmt.Fprintln(output, "\nGATEWAY\tADDRESS\tSTATE\tHEALTH\tLEADERS")
 	for _, node := range s.Nodes {

@@ -13,7 +13,8 @@ import (
 // FS is the file system of one node. Paths are ordinary paths of the operating system.
 type FS struct {
 	vfs.FS
-	faulty *FaultFS
+	directory string
+	faulty    *FaultFS
 }
 
 // Open creates directory, private to its owner, and returns the file system for it. With
@@ -26,10 +27,10 @@ func Open(directory string, faultInjection bool) (*FS, error) {
 		return nil, fmt.Errorf("restrict access to the data directory: %w", err)
 	}
 	if !faultInjection {
-		return &FS{FS: vfs.Default}, nil
+		return &FS{FS: vfs.Default, directory: directory}, nil
 	}
 	faulty := NewFaultFS(directory)
-	return &FS{FS: faulty, faulty: faulty}, nil
+	return &FS{FS: faulty, directory: directory, faulty: faulty}, nil
 }
 
 // Close stops fault injection and writes back unsynced data, as a clean shutdown of a machine does.

@@ -118,6 +118,15 @@ func (f *FaultFS) checkSpace(path string) error {
 	return nil
 }
 
+// GetDiskUsage implements vfs.FS.
+func (f *FaultFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := f.FS.GetDiskUsage(path)
+	if f.faults.Load().Full {
+		usage.AvailBytes, usage.UsedBytes = 0, usage.TotalBytes
+	}
+	return usage, err
+}
+
 // waitForDelay returns early if the delay is lowered meanwhile.
 func (f *FaultFS) waitForDelay() {
 	for start := time.Now(); ; {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 )
 
 const fullDiskRetryInterval = 100 * time.Millisecond
+
+// waitingWriteCount is the number of RetryWhileFull calls of this process that wait for space.
+var waitingWriteCount atomic.Int64
 
 // RetryWhileFull repeats operation while it fails for lack of space, until ctx ends. It returns the last error.
 func RetryWhileFull(ctx context.Context, operation func() error) error {
@@ -20,6 +24,8 @@ func RetryWhileFull(ctx context.Context, operation func() error) error {
 			return err
 		}
 		if attempt == 0 {
+			waitingWriteCount.Add(1)
+			defer waitingWriteCount.Add(-1)
 			slog.Error("the disk is full; a write waits until space is free", "error", err.Error())
 		}
 		if clock.Sleep(ctx, fullDiskRetryInterval) != nil {

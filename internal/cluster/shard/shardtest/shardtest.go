@@ -224,6 +224,17 @@ func (c *Cluster) NewRouter(identity pki.Identity, mux *rpc.Mux) *membership.Rou
 	return router
 }
 
+// VouchForRunningNodes lets restarted nodes vote while a peer stays down.
+func (c *Cluster) VouchForRunningNodes() {
+	c.t.Helper()
+	client := shard.Client{Router: c.NewRouter(pki.Identity{Role: pki.RoleAdmin, Name: "operator"}, nil)}
+	for _, node := range c.Nodes() {
+		require.EventuallyWithT(c.t, func(collect *assert.CollectT) {
+			require.NoError(collect, client.VouchForNode(c.t.Context(), node.ID()))
+		}, waitTimeout, pollInterval)
+	}
+}
+
 // WaitUntilReady waits until every running node reaches a leader of every shard.
 func (c *Cluster) WaitUntilReady() {
 	c.t.Helper()
@@ -234,15 +245,13 @@ func (c *Cluster) WaitUntilReady() {
 	}
 }
 
-// WaitUntilHealthy waits until every running node sees every shard with all replicas in place,
-// live and caught up.
+// WaitUntilHealthy waits until every running node sees a healthy cluster.
 func (c *Cluster) WaitUntilHealthy() {
 	c.t.Helper()
 	c.WaitUntilReady()
 	for _, node := range slices.Backward(c.Nodes()) { // a new node has the newest topology
 		require.EventuallyWithT(c.t, func(collect *assert.CollectT) {
-			topology := node.Router().Topology()
-			require.Zero(collect, shard.CountUnhealthyShards(topology, shard.FetchReports(c.t.Context(), node.Router())), "%+v", topology)
+			require.Empty(collect, shard.FetchOverview(c.t.Context(), node.Router()).Problems, "%+v", node.Router().Topology())
 		}, waitTimeout, pollInterval, "node %d sees unhealthy shards", node.ID())
 	}
 }

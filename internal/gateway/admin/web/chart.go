@@ -35,6 +35,8 @@ var chartDefinitions = []chartDefinition{
 
 type chart struct {
 	Title string
+	// NeedsAllShards is set if the values mean nothing while a shard does not report.
+	NeedsAllShards bool
 	// Limit is the value at the top edge, and Span the time between the left and the right edge.
 	Limit float64
 	Span  time.Duration
@@ -69,7 +71,10 @@ func buildChart(definition chartDefinition, nodes []*samples) chart {
 		series[lineIndex], sampleCount = values, max(sampleCount, len(values))
 	}
 	magnitude := math.Pow(10, math.Floor(math.Log10(peak)))
-	result := chart{Title: definition.title, Limit: math.Ceil(peak/magnitude) * magnitude, Span: time.Duration(sampleCount-1) * sampleInterval}
+	result := chart{
+		Title: definition.title, NeedsAllShards: !definition.isRate,
+		Limit: math.Ceil(peak/magnitude) * magnitude, Span: time.Duration(sampleCount-1) * sampleInterval,
+	}
 	for lineIndex, values := range series {
 		var points []byte
 		for age, value := range values {

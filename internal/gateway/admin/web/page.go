@@ -11,7 +11,9 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
 const (
@@ -57,10 +59,14 @@ func (s *Server) servePage(writer http.ResponseWriter, request *http.Request) {
 	defer cancel()
 	var content page
 	var queries sync.WaitGroup
-	queries.Go(func() { content.Status = s.client.GetStatus(ctx) })
+	queries.Go(func() { content.Status = s.client.GetStatus(request.Context()) })
 	queries.Go(func() { content.Locks = makeTable(s.client.ListLocks(ctx)) })
 	queries.Go(func() { content.Conflicts = makeTable(s.client.ListConflicts(ctx, "")) })
-	_, histories := admin.CallAllNodes(ctx, s.node.Router(), historyMethod)
+	var histories []*samples
+	router := s.node.Router()
+	for _, reply := range membership.CallNodes(ctx, router, router.Topology().ListNodes(), listTimeout, historyMethod, &wire.Empty{}) {
+		histories = append(histories, reply.Response)
+	}
 	for _, definition := range chartDefinitions {
 		content.Charts = append(content.Charts, buildChart(definition, histories))
 	}
