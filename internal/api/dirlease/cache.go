@@ -59,7 +59,7 @@ func NewCache(capacity int, onDropped func(model.Location, model.InodeID)) *Cach
 }
 
 // Get returns the directory at location and the remaining time of its lease. The result is false if
-// it is not cached or the lease has ended. The times in the Stat are those of its last lookup.
+// it is not cached or the lease has ended.
 func (c *Cache) Get(location model.Location) (model.Stat, time.Duration, bool) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
@@ -100,14 +100,26 @@ func (c *Cache) FinishLookup(ticket Ticket, grant *Grant, stat *model.Stat) {
 	case grant.Version.Counter < shard.version.Counter:
 		return
 	default:
-		for _, directory := range grant.Changed {
-			c.dropDirectory(shard, directory)
+		for _, change := range grant.Changed {
+			c.applyChange(shard, change)
 		}
 	}
 	shard.version = grant.Version
 	shard.expiry = max(shard.expiry, ticket.sendTime+trustedDuration)
 	if grant.Cacheable && ticket.recallCount == shard.recallCount {
 		c.addDirectory(shard, ticket.location, stat)
+	}
+}
+
+func (c *Cache) applyChange(shard *shardCache, change Change) {
+	if change.ModifyTime == 0 {
+		c.dropDirectory(shard, change.Directory)
+		return
+	}
+	location, isCached := shard.locations[change.Directory]
+	if stat := shard.stats[location]; isCached && change.ModifyTime > stat.ChangeTime {
+		stat.Attributes.ModifyTime, stat.ChangeTime = change.ModifyTime, change.ModifyTime
+		shard.stats[location] = stat
 	}
 }
 

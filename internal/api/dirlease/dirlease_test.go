@@ -104,7 +104,7 @@ func TestNewLeaderAndLogOverflowResetHolder(t *testing.T) {
 
 	f.sendLookup()()
 	for range maxLogLength + 1 {
-		f.table.RecordChange(1)
+		f.table.RecordChange(Change{Directory: 1})
 	}
 	f.renewLease()
 	require.False(t, f.isStored())

@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Version Grant Recall
+//msgp:vartuple Version Change Grant Recall
 //msgp:replace statemachine.ShardID with:uint32
 
 // Version is a holder's position in a shard's log of directory changes.
@@ -16,12 +16,20 @@ type Version struct {
 	Counter     uint64
 }
 
+// Change is one element of the log of directory changes.
+type Change struct {
+	Directory model.InodeID
+	// ModifyTime, if not 0, is the directory's new modification and change time. Nothing else has
+	// changed, so a holder keeps its copy.
+	ModifyTime int64
+}
+
 // Grant renews a lease. It is part of each lookup reply.
 type Grant struct {
 	Version Version
-	// Reset invalidates every cached directory of the shard, and Changed only the listed ones.
+	// Reset invalidates every cached directory of the shard, and Changed applies to the listed ones.
 	Reset   bool
-	Changed []model.InodeID
+	Changed []Change
 	// Cacheable permits caching the directory that the same reply returns.
 	Cacheable bool
 }

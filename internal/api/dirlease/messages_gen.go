@@ -3,10 +3,66 @@
 package dirlease
 
 import (
-	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"github.com/tinylib/msgp/msgp"
 )
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Directory.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Directory")
+		return
+	}
+	o = msgp.AppendInt64(o, z.ModifyTime)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Directory.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Directory")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ModifyTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ModifyTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Change) Msgsize() (s int) {
+	s = 1 + z.Directory.Msgsize() + msgp.Int64Size
+	return
+}
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
@@ -20,11 +76,14 @@ func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Reset)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Changed)))
 	for za0001 := range z.Changed {
-		o, err = z.Changed[za0001].MarshalMsg(o)
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Changed[za0001].Directory.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Changed", za0001)
+			err = msgp.WrapError(err, "Changed", za0001, "Directory")
 			return
 		}
+		o = msgp.AppendInt64(o, z.Changed[za0001].ModifyTime)
 	}
 	o = msgp.AppendBool(o, z.Cacheable)
 	return
@@ -90,13 +149,39 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Changed) >= int(zb0003) {
 			z.Changed = (z.Changed)[:zb0003]
 		} else {
-			z.Changed = make([]model.InodeID, zb0003)
+			z.Changed = make([]Change, zb0003)
 		}
 		for za0001 := range z.Changed {
-			bts, err = z.Changed[za0001].UnmarshalMsg(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Changed", za0001)
 				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.Changed[za0001].Directory.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Changed", za0001, "Directory")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Changed[za0001].ModifyTime, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Changed", za0001, "ModifyTime")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -126,7 +211,7 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Grant) Msgsize() (s int) {
 	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Changed {
-		s += z.Changed[za0001].Msgsize()
+		s += 1 + z.Changed[za0001].Directory.Msgsize() + msgp.Int64Size
 	}
 	s += msgp.BoolSize
 	return

@@ -14,7 +14,7 @@ import (
 
 const (
 	// maxLogLength bounds the changes that a grant lists. A holder that is further behind is reset.
-	maxLogLength = 1024
+	maxLogLength = 8192
 	// holderRetention is how long an idle holder can resume without a reset.
 	holderRetention = 5 * time.Minute
 	filterWordCount = 256
@@ -30,7 +30,7 @@ type Table[H comparable] struct {
 
 	mutex sync.Mutex
 	// Invariant: log ends with the change whose number is counter.
-	log      []model.InodeID
+	log      []Change
 	changing map[model.InodeID]int
 	holders  map[H]*holder
 }
@@ -63,15 +63,20 @@ func (t *Table[H]) Grant(key H, known Version, directory model.InodeID, readCoun
 	}
 	record.expiry = max(record.expiry, expiry)
 	grant := Grant{Version: Version{record.incarnation, t.counter.Load()}}
-	changed, isComplete := t.getChangesAfter(known.Counter)
-	if grant.Reset = !isComplete || known.Incarnation != record.incarnation; !grant.Reset {
-		grant.Changed = slices.Clone(changed)
-	}
 	if directory != 0 && t.changing[directory] == 0 {
-		changed, isComplete = t.getChangesAfter(readCounter)
-		grant.Cacheable = isComplete && !slices.Contains(changed, directory)
+		changes, isComplete := t.getChangesAfter(readCounter)
+		grant.Cacheable = isComplete && !slices.ContainsFunc(changes, func(change Change) bool { return change.Directory == directory })
 		word, bit := hashDirectory(directory)
 		record.filter[word] |= bit
+	}
+	changes, isComplete := t.getChangesAfter(known.Counter)
+	if grant.Reset = !isComplete || known.Incarnation != record.incarnation; grant.Reset {
+		return grant
+	}
+	for _, change := range changes {
+		if word, bit := hashDirectory(change.Directory); record.filter[word]&bit != 0 {
+			grant.Changed = append(grant.Changed, change)
+		}
 	}
 	return grant
 }
@@ -84,7 +89,7 @@ func (t *Table[H]) BeginChange(ctx context.Context, directory model.InodeID) err
 	var recalls sync.WaitGroup
 	t.mutex.Lock()
 	t.changing[directory]++
-	t.appendChange(directory)
+	t.appendChange(Change{Directory: directory})
 	now := clock.Now()
 	for key, record := range t.holders {
 		if remaining := record.expiry - now; remaining > 0 && record.filter[word]&bit != 0 {
@@ -112,14 +117,14 @@ func (t *Table[H]) EndChange(directory model.InodeID) {
 	if t.changing[directory]--; t.changing[directory] == 0 {
 		delete(t.changing, directory)
 	}
-	t.appendChange(directory)
+	t.appendChange(Change{Directory: directory})
 }
 
-// RecordChange makes holders drop directory at their next renewal, so within Duration.
-func (t *Table[H]) RecordChange(directory model.InodeID) {
+// RecordChange makes holders apply change at their next renewal, so within Duration.
+func (t *Table[H]) RecordChange(change Change) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.appendChange(directory)
+	t.appendChange(change)
 }
 
 // DropIdleHolders frees the records of holders that have not renewed for a long time.
@@ -134,12 +139,12 @@ func (t *Table[H]) DropIdleHolders() {
 	}
 }
 
-func (t *Table[H]) appendChange(directory model.InodeID) {
-	t.log = append(t.log[max(0, len(t.log)-maxLogLength+1):], directory)
+func (t *Table[H]) appendChange(change Change) {
+	t.log = append(t.log[max(0, len(t.log)-maxLogLength+1):], change)
 	t.counter.Add(1)
 }
 
-func (t *Table[H]) getChangesAfter(counter uint64) (changed []model.InodeID, isComplete bool) {
+func (t *Table[H]) getChangesAfter(counter uint64) (changes []Change, isComplete bool) {
 	count := t.counter.Load() - counter
 	if count > uint64(len(t.log)) {
 		return nil, false

@@ -11,6 +11,24 @@ const (
 	KindFile Kind = iota + 1
 	KindDirectory
 	KindSymlink
+	KindFIFO
+	KindSocket
+)
+
+// IsSpecial reports whether inodes of the kind have no content, and so are never exported.
+func (k Kind) IsSpecial() bool { return k == KindFIFO || k == KindSocket }
+
+// PermissionSource says where the owner, group and mode of a directory come from.
+type PermissionSource uint8
+
+// The permission sources.
+const (
+	// PermissionsOwn were set by a file program or are stored in the directory's marker.
+	PermissionsOwn PermissionSource = iota
+	// PermissionsInherited are those of an ancestor, or the gateway's defaults.
+	PermissionsInherited
+	// PermissionsUnknown means that the marker has not been read yet. Only gateways see it.
+	PermissionsUnknown
 )
 
 // Attributes are the settable attributes of an inode. Times are Unix nanoseconds.
@@ -37,6 +55,9 @@ type Stat struct {
 	ImportRevision Revision
 	// HasExtendedAttributes spares most getxattr calls a request.
 	HasExtendedAttributes bool
+	PermissionSource      PermissionSource
+	// ExtraLinkCount is the number of names that the inode has besides its first.
+	ExtraLinkCount uint8
 }
 
 // Snapshot is one revision with its content.

@@ -168,6 +168,34 @@ func (z Kind) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z PermissionSource) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PermissionSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = PermissionSource(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z PermissionSource) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -231,8 +259,8 @@ func (z *Snapshot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Stat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
@@ -262,6 +290,8 @@ func (z *Stat) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.HasExtendedAttributes)
+	o = msgp.AppendUint8(o, uint8(z.PermissionSource))
+	o = msgp.AppendUint8(o, z.ExtraLinkCount)
 	return
 }
 
@@ -350,6 +380,26 @@ func (z *Stat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PermissionSource")
+				return
+			}
+			z.PermissionSource = PermissionSource(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ExtraLinkCount, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExtraLinkCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -364,6 +414,6 @@ func (z *Stat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Stat) Msgsize() (s int) {
-	s = 1 + z.Inode.Msgsize() + msgp.Uint8Size + z.Attributes.Msgsize() + msgp.Int64Size + msgp.Uint64Size + z.Revision.Msgsize() + z.AppendBase.Msgsize() + z.ImportRevision.Msgsize() + msgp.BoolSize
+	s = 1 + z.Inode.Msgsize() + msgp.Uint8Size + z.Attributes.Msgsize() + msgp.Int64Size + msgp.Uint64Size + z.Revision.Msgsize() + z.AppendBase.Msgsize() + z.ImportRevision.Msgsize() + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size
 	return
 }

@@ -2,6 +2,9 @@ package protocol
 
 import "duplexfs.dev/duplexfs/internal/api/model"
 
+// SetPermissions selects the attributes that decide access.
+const SetPermissions = SetMode | SetUID | SetGID
+
 // Copy sets the fields of target that m selects to those of source.
 func (m AttributeMask) Copy(target, source *model.Attributes) {
 	if m&SetMode != 0 {

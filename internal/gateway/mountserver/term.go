@@ -93,7 +93,7 @@ func (t *term) handleEvent(event any) {
 	case namespace.LeaseEnded:
 		t.leases.removeLease(event.Epoch)
 	case namespace.DirectoryChanged:
-		t.directories.RecordChange(event.Inode)
+		t.directories.RecordChange(dirlease.Change{Directory: event.Inode, ModifyTime: event.ModifyTime})
 	case namespace.ConflictInfo:
 		conflictCount.WithLabelValues(event.Conflict.Cause).Inc()
 		slog.Warn("conflict copy created", "audit", true, "path", event.Path, "original_path", event.Conflict.OriginalPath,

@@ -20,6 +20,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/content"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/resolver"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
@@ -59,7 +60,7 @@ type Dependencies struct {
 	Node     *shard.Node
 	Bucket   *bucket.Client
 	Content  *content.Service
-	Resolver engine.Resolver
+	Resolver *resolver.Resolver
 }
 
 // Service implements mountserver.Syncer.
@@ -102,6 +103,7 @@ func New(config Config, dependencies Dependencies) *Service {
 		engine: &engine.Engine{
 			Caller: node, Store: newStore(dependencies.Bucket, dependencies.Content), Resolver: dependencies.Resolver,
 			Clock: bootClock{}, Defaults: config.Defaults, GenerateNonce: rand.Uint64, TrustsEvents: config.TrustsEvents,
+			LookupName:      dependencies.Resolver.LookupName,
 			CoveredPrefixes: otter.Must(&otter.Options[string, bool]{MaximumSize: 100_000}),
 		},
 		terms:           make([]atomic.Pointer[term], node.ShardCount()+1),

@@ -39,7 +39,7 @@ func New(router *membership.Router, mux *rpc.Mux) *Resolver {
 func (r *Resolver) Resolve(ctx context.Context, prefix string) (directory model.InodeID, depth int, err error) {
 	names := keymap.EncodePrefix(prefix)
 	for directory = model.RootDirectory; depth < len(names); {
-		stat, err := r.lookupName(ctx, model.Location{Directory: directory, Name: names[depth]})
+		stat, err := r.LookupName(ctx, model.Location{Directory: directory, Name: names[depth]})
 		switch {
 		case err != nil:
 			return 0, 0, err
@@ -51,7 +51,8 @@ func (r *Resolver) Resolve(ctx context.Context, prefix string) (directory model.
 	return directory, depth, nil
 }
 
-func (r *Resolver) lookupName(ctx context.Context, location model.Location) (model.Stat, error) {
+// LookupName returns the entry at location, or the zero Stat. A directory usually comes from the cache.
+func (r *Resolver) LookupName(ctx context.Context, location model.Location) (model.Stat, error) {
 	if stat, _, isTrusted := r.cache.Get(location); isTrusted {
 		return stat, nil
 	}

@@ -42,9 +42,6 @@ type Clock interface {
 	Sleep(ctx context.Context, duration time.Duration) error
 }
 
-// Defaults are the attributes of objects that no file gateway wrote.
-type Defaults struct{ File, Directory model.Attributes }
-
 // Engine holds what the procedures use. It is safe for concurrent use, but the caller must
 // serialize the procedures that take a Key, for each key.
 type Engine struct {
@@ -54,6 +51,8 @@ type Engine struct {
 	Resolver Resolver
 	Clock    Clock
 	Defaults Defaults
+	// LookupName, if not nil, finds the directories whose permissions replace Defaults.
+	LookupName NameLookup
 	// ApplyTransition runs keytable.Apply through Caller, possibly in a batch. An Outcome holds in any
 	// term, so it may go to a later leader, which then need not wait for bucket.WriteLifetime.
 	ApplyTransition func(context.Context, keytable.Transition) (bool, error)
@@ -170,19 +169,6 @@ func getVersionID(object *bucket.Object) model.VersionID {
 		return ""
 	}
 	return object.Version
-}
-
-// getAttributes returns the kind and the attributes of the entry for object.
-func (e *Engine) getAttributes(object *bucket.Object) (model.Kind, model.Attributes) {
-	if strings.HasSuffix(object.Key, "/") && object.Size == 0 {
-		_, attributes := object.GetAttributes(e.Defaults.Directory)
-		return model.KindDirectory, attributes
-	}
-	kind, attributes := object.GetAttributes(e.Defaults.File)
-	if kind == model.KindDirectory {
-		kind = model.KindFile
-	}
-	return kind, attributes
 }
 
 func (e *Engine) limitConcurrency(limit int) int {

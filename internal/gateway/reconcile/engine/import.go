@@ -96,7 +96,9 @@ func (e *Engine) deliverVersion(ctx context.Context, state keyState, object *buc
 	request, resolve := &keytable.Import{Mode: mode}, e.findDirectory
 	if object != nil {
 		request.Version, request.WriteTime = keytable.NewVersion(&object.ObjectRef), object.LastModified.UnixNano()
-		request.Kind, request.Attributes = e.getAttributes(object)
+		if err := e.setImportAttributes(ctx, request, object); err != nil {
+			return err
+		}
 		resolve = e.createDirectories
 	}
 	var err error

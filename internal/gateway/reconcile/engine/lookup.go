@@ -71,7 +71,7 @@ func (e *Engine) checkFile(ctx context.Context, key string, entry *namespace.Ent
 		if !entry.NeedsMetadata {
 			return nil
 		}
-		return e.setMetadata(ctx, []namespace.Metadata{e.makeMetadata(entry, current)})
+		return e.setMetadata(ctx, []namespace.EntrySummary{*entry}, []*bucket.Object{current})
 	}
 	reply, err := e.getRecord(ctx, key)
 	if err != nil {
@@ -130,16 +130,16 @@ func (e *Engine) FillPage(ctx context.Context, query *namespace.SummaryQuery) er
 // fillMetadata completes those of entries that need metadata. They are in one directory.
 func (e *Engine) fillMetadata(ctx context.Context, entries []namespace.EntrySummary) error {
 	entries = slices.DeleteFunc(entries, func(entry namespace.EntrySummary) bool { return !entry.NeedsMetadata })
-	metadata := make([]namespace.Metadata, len(entries))
+	objects := make([]*bucket.Object, len(entries))
 	err := e.runConcurrently(ctx, len(entries), metadataConcurrency, func(ctx context.Context, index int) error {
 		object, err := e.headSource(ctx, &entries[index])
-		metadata[index] = e.makeMetadata(&entries[index], object)
+		objects[index] = object
 		return err
 	})
 	if err != nil || len(entries) == 0 {
 		return err
 	}
-	return e.setMetadata(ctx, metadata)
+	return e.setMetadata(ctx, entries, objects)
 }
 
 // headSource returns the object that stores the attributes of entry, or nil.
@@ -164,19 +164,4 @@ func (e *Engine) headSource(ctx context.Context, entry *namespace.EntrySummary) 
 		return nil, nil
 	}
 	return e.headObject(ctx, entry.Sync.Source.Key, entry.Sync.Source.Version)
-}
-
-func (e *Engine) makeMetadata(entry *namespace.EntrySummary, object *bucket.Object) namespace.Metadata {
-	metadata := namespace.Metadata{File: model.FileRef{Location: entry.Location, Inode: entry.Stat.Inode}, Revision: entry.Stat.Revision}
-	if object != nil {
-		if kind, attributes := e.getAttributes(object); (kind == model.KindDirectory) == (entry.Stat.Kind == model.KindDirectory) {
-			metadata.Kind, metadata.Attributes = kind, attributes
-		}
-	}
-	return metadata
-}
-
-func (e *Engine) setMetadata(ctx context.Context, metadata []namespace.Metadata) error {
-	_, err := namespace.SetMetadata.Call(ctx, e.Caller, metadata[0].File.Location.Directory.Home(), &namespace.MetadataBatch{Entries: metadata})
-	return err
 }

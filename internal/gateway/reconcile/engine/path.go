@@ -70,7 +70,12 @@ func (e *Engine) createDirectories(ctx context.Context, prefix string) (model.In
 }
 
 func (e *Engine) addSubdirectory(ctx context.Context, parent model.InodeID, prefix string, fromListing bool) (model.InodeID, error) {
-	ids, err := e.addSubdirectories(ctx, []namespace.Subdirectory{{Parent: parent, Prefix: prefix}}, fromListing)
+	defaults, isFinal, err := e.findDefaults(ctx, prefix, e.LookupName)
+	if err != nil {
+		return 0, err
+	}
+	subdirectory := namespace.Subdirectory{Parent: parent, Prefix: prefix, Attributes: &defaults.Directory, NeedsMetadata: !isFinal}
+	ids, err := e.addSubdirectories(ctx, []namespace.Subdirectory{subdirectory}, fromListing)
 	if err != nil {
 		return 0, err
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 )
 
@@ -11,6 +12,7 @@ import (
 //msgp:vartuple KeyQuery RecordReply Transition Outcome TransitionBatch TransitionResults Import ImportBatch ImportResult ImportResults
 //msgp:vartuple Export ExportBatch Notice NoticeBatch MarkQuery KeyList RangeQuery KeyVersion RangeReply Reclamation PrefixPage Statistics
 //msgp:replace statemachine.ShardID with:uint32
+//msgp:replace protocol.AttributeMask with:uint8
 //msgp:replace Class with:uint8
 
 // KeyQuery is the request of GetRecord.
@@ -92,6 +94,10 @@ type Import struct {
 	WriteTime int64
 	// Previous is the base that Version follows. The key table sets it.
 	Previous model.VersionID
+	// Missing selects the Attributes that the object does not store. They have the values for a new key.
+	Missing protocol.AttributeMask
+	// NeedsMetadata says that those values depend on a directory whose permissions are not known yet.
+	NeedsMetadata bool
 }
 
 // ImportBatch is the payload of the message that carries imports.

@@ -4,6 +4,7 @@ package keytable
 
 import (
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -174,8 +175,8 @@ func (z *ExportBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.Key)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
@@ -204,6 +205,8 @@ func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Previous")
 		return
 	}
+	o = msgp.AppendUint8(o, uint8(z.Missing))
+	o = msgp.AppendBool(o, z.NeedsMetadata)
 	return
 }
 
@@ -284,6 +287,26 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Missing")
+				return
+			}
+			z.Missing = protocol.AttributeMask(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NeedsMetadata, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsMetadata")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -298,7 +321,7 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Import) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Key) + z.Directory.Msgsize() + msgp.Uint8Size + z.Version.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.Int64Size + z.Previous.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(z.Key) + z.Directory.Msgsize() + msgp.Uint8Size + z.Version.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.Int64Size + z.Previous.Msgsize() + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 

@@ -31,6 +31,12 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 	}
 	previous, attributes := entry.Stat.Attributes, &entry.Stat.Attributes
 	request.Mask.Copy(attributes, &request.Attributes)
+	if request.Mask&protocol.SetPermissions != 0 {
+		entry.Stat.PermissionSource = model.PermissionsOwn
+	}
+	if entry.isDirectory() && request.Mask&protocol.SetModifyTime != 0 {
+		supersedeTouches(txn, entry)
+	}
 	previous.AccessTime = attributes.AccessTime
 	if previous != *attributes {
 		commitChange(txn, file.directory, entry, command.Origin.Host)

@@ -146,11 +146,13 @@ type ConflictList struct {
 	More      bool
 }
 
-// Touch carries a directory's modification time (or 0) and SuffixBound to its entry.
+// Touch carries a directory's TouchTime and SuffixBound to its entry.
 type Touch struct {
 	Directory   model.FileRef
 	Time        int64
 	SuffixBound int
+	// NeedsConfirmation says that the home sends no later time before it has an answer.
+	NeedsConfirmation bool
 }
 
 // Removal asks a directory's home to delete it if it is empty, and carries the answer back.

@@ -1671,8 +1671,8 @@ func (z Step) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Touch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Directory")
@@ -1680,6 +1680,7 @@ func (z *Touch) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendInt(o, z.SuffixBound)
+	o = msgp.AppendBool(o, z.NeedsConfirmation)
 	return
 }
 
@@ -1716,6 +1717,14 @@ func (z *Touch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NeedsConfirmation, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsConfirmation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1730,6 +1739,6 @@ func (z *Touch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Touch) Msgsize() (s int) {
-	s = 1 + z.Directory.Msgsize() + msgp.Int64Size + msgp.IntSize
+	s = 1 + z.Directory.Msgsize() + msgp.Int64Size + msgp.IntSize + msgp.BoolSize
 	return
 }

@@ -43,6 +43,7 @@ func createEntry(txn *statemachine.Txn, command *CreateCommand) (*Result, error)
 	if existing != nil {
 		replaceHiddenEntry(txn, existing, entry)
 	}
+	inheritObjectMetadata(txn, entry)
 	commitChange(txn, directory, entry, command.Origin.Host)
 	touchDirectory(txn, directory, entry)
 	return newResult(protocol.OutcomeApplied, entry), nil

@@ -21,7 +21,7 @@ const (
 	tableRegisteredLease  = 0x35 // home: highest counter of a lease registered here
 	tableSlot             = 0x36 // epoch, slot: Result
 	tableLocks            = 0x37 // inode: LockSet
-	tableForward          = 0x38 // generation, inode: Forward
+	tableForward          = 0x38 // generation, inode: Forward; generation, directory, name: FormerFile
 	tableGeneration       = 0x39
 	tableLeaseCounter     = 0x3a
 	tableMoveQueue        = 0x3b // on the root's shard: MoveQueue
@@ -83,10 +83,12 @@ var (
 	fenceConfirmed  = statemachine.NewMessage[protocol.LeaseRequest](442, "namespace.fence_confirmed")
 	leaseReleased   = statemachine.NewMessage[protocol.LeaseRequest](443, "namespace.lease_released")
 
-	directoryCreated = statemachine.NewMessage[Directory](450, "namespace.directory_created")
-	directoryTouched = statemachine.NewMessage[Touch](451, "namespace.directory_touched")
-	removalRequested = statemachine.NewMessage[Removal](452, "namespace.removal_requested")
-	removalDecided   = statemachine.NewMessage[Removal](453, "namespace.removal_decided")
+	directoryCreated  = statemachine.NewMessage[Directory](450, "namespace.directory_created")
+	directoryTouched  = statemachine.NewMessage[Touch](451, "namespace.directory_touched")
+	touchConfirmed    = statemachine.NewMessage[Touch](480, "namespace.touch_confirmed")
+	touchesSuperseded = statemachine.NewMessage[Touch](481, "namespace.touches_superseded")
+	removalRequested  = statemachine.NewMessage[Removal](452, "namespace.removal_requested")
+	removalDecided    = statemachine.NewMessage[Removal](453, "namespace.removal_decided")
 
 	moveQueued        = statemachine.NewMessage[Move](460, "namespace.move_queued")
 	ancestorChecked   = statemachine.NewMessage[Move](461, "namespace.ancestor_checked")
@@ -129,6 +131,8 @@ func Register(registry *statemachine.Registry) {
 
 	directoryCreated.Handle(registry, installDirectory)
 	directoryTouched.Handle(registry, applyTouch)
+	touchConfirmed.Handle(registry, confirmTouch)
+	touchesSuperseded.Handle(registry, raiseTouchTime)
 	removalRequested.Handle(registry, decideRemoval)
 	removalDecided.Handle(registry, finishRemoval)
 

@@ -45,6 +45,9 @@ func lookupName(view *statemachine.View, query *FileQuery) (*Result, error) {
 	if entry.NeedsMetadata && !query.Origin.NamesChecked {
 		return nil, errUnlisted
 	}
+	if entry.NeedsMetadata && entry.isDirectory() {
+		entry.Stat.PermissionSource = model.PermissionsUnknown
+	}
 	return newContentResult(entry), nil
 }
 

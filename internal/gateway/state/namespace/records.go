@@ -58,6 +58,8 @@ type Entry struct {
 	// The revisions after TruncationBase, up to TruncationRevision, changed the size and wrote no byte.
 	TruncationBase     model.Revision
 	TruncationRevision model.Revision
+	// TouchTime is that of the last Touch or utimes call that set the times of a directory.
+	TouchTime int64
 
 	location             model.Location
 	isIndexedConflict    bool
@@ -118,7 +120,7 @@ type Directory struct {
 	Listed bool
 	// KeyLimit is the longest key, in bytes, below the prefix that the gateway serves.
 	KeyLimit int
-	// TouchTime is the last modification time that was sent to the directory's entry.
+	// TouchTime is the time of the last change of the entries. It increases with each one.
 	TouchTime int64
 	// SuffixBound bounds the length of any descendant's key after Prefix. It lags by the delivery
 	// of a lazy message per level, and never shrinks.
@@ -126,6 +128,8 @@ type Directory struct {
 	// RenameCount is that of the entry at Location.
 	RenameCount uint64
 	Sync        DirectorySync
+	// AwaitsConfirmation is set while a Touch with NeedsConfirmation is unanswered.
+	AwaitsConfirmation bool
 }
 
 // RemovalReason says why an inode is no longer at a location.

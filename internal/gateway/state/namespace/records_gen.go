@@ -82,8 +82,8 @@ func (z *Conflict) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Directory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -105,6 +105,7 @@ func (z *Directory) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Sync")
 		return
 	}
+	o = msgp.AppendBool(o, z.AwaitsConfirmation)
 	return
 }
 
@@ -189,6 +190,14 @@ func (z *Directory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AwaitsConfirmation, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitsConfirmation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -203,7 +212,7 @@ func (z *Directory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Directory) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.Location.Msgsize() + msgp.StringPrefixSize + len(z.Prefix) + msgp.BoolSize + msgp.IntSize + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + z.Sync.Msgsize()
+	s = 1 + z.ID.Msgsize() + z.Location.Msgsize() + msgp.StringPrefixSize + len(z.Prefix) + msgp.BoolSize + msgp.IntSize + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + z.Sync.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -271,8 +280,8 @@ func (z *Displacement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o, err = z.Stat.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stat")
@@ -385,6 +394,7 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "TruncationRevision")
 		return
 	}
+	o = msgp.AppendInt64(o, z.TouchTime)
 	return
 }
 
@@ -694,6 +704,14 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TouchTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TouchTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -744,7 +762,7 @@ func (z *Entry) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Displaced.Revision.Msgsize() + z.Displaced.Copy.Msgsize()
 	}
-	s += z.TruncationBase.Msgsize() + z.TruncationRevision.Msgsize()
+	s += z.TruncationBase.Msgsize() + z.TruncationRevision.Msgsize() + msgp.Int64Size
 	return
 }
 

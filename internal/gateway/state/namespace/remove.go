@@ -66,7 +66,7 @@ func finishRemoval(txn *statemachine.Txn, removal *Removal) {
 	txn.Raise(statemachine.Signal(entry.Stat.Inode))
 	result := newFailure(errNotEmpty)
 	if removal.Removed {
-		txn.Emit(DirectoryChanged{entry.Stat.Inode})
+		txn.Emit(DirectoryChanged{Inode: entry.Stat.Inode})
 		unlinkEntry(txn, parent, entry, removal.ID.Epoch)
 		touchDirectory(txn, parent, entry)
 		result = newResult(protocol.OutcomeApplied, entry)

@@ -72,7 +72,6 @@ func receiveMove(txn *statemachine.Txn, move *Move) {
 		move.Command.Request.Target = chooseConflictLocation(txn, directory, target.location.Name, move.Entry.Stat.Inode, move.Command.Origin.Host)
 		installConflictingMove(txn, directory, move, target.location.Name)
 	default:
-		onEntryReplaced(target, &move.Entry)
 		unlinkEntry(txn, directory, target, move.Command.Request.ID.Epoch)
 		installMove(txn, directory, move)
 	}
@@ -151,7 +150,7 @@ func relinkDirectory(txn *statemachine.Txn, move *Move) {
 	if directory, err := getDirectory(txn, entry.Stat.Inode); err == nil && entry.RenameCount > directory.RenameCount {
 		directory.Location, directory.RenameCount = entry.location, entry.RenameCount
 		putDirectory(txn, directory)
-		sendTouch(txn, directory, 0)
+		sendTouch(txn, directory, false)
 	}
 	decideMove(txn, move, newResult(protocol.OutcomeApplied, entry))
 }

@@ -1,8 +1,6 @@
 package namespace
 
 import (
-	"cmp"
-
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
@@ -27,6 +25,7 @@ func onEntryChanged(txn *statemachine.Txn, directory *Directory, entry *Entry, h
 // onEntryArrived runs on the target shard of a rename, before the entry is stored.
 func onEntryArrived(txn *statemachine.Txn, directory *Directory, entry *Entry, host string) {
 	entry.Sync.Host = host
+	inheritObjectMetadata(txn, entry)
 	if entry.isDirectory() {
 		prefixUpdated.Send(txn, entry.Stat.Inode.Home(), makePrefixUpdate(directory, entry))
 	} else if !entry.Unsaved {
@@ -34,16 +33,10 @@ func onEntryArrived(txn *statemachine.Txn, directory *Directory, entry *Entry, h
 	}
 }
 
-// onEntryReplaced runs before a rename of successor unlinks the file target.
-func onEntryReplaced(target, successor *Entry) {
-	if successor.Creator != 0 && successor.Stat.Kind == target.Stat.Kind {
-		successor.Sync.Replaced = cmp.Or(target.Sync.Replaced, target.Sync.Source)
-	}
-}
-
 // onEntryLeft runs on the source shard of a rename that succeeded, before the old entry is deleted.
 // The old key stays until the inode releases it, after its export under the new one.
 func onEntryLeft(txn *statemachine.Txn, directory *Directory, entry *Entry) {
+	recordFormerFile(txn, entry)
 	queueEmptyCheck(txn, directory.ID, fileSide)
 	if entry.isDirectory() {
 		if !directory.Listed {
@@ -66,8 +59,8 @@ func onEntryRestored(txn *statemachine.Txn, directory *Directory, entry *Entry) 
 
 // onEntryUnlinked runs before the file side destroys an inode: unlink, rmdir or a rename over it.
 func onEntryUnlinked(txn *statemachine.Txn, directory *Directory, entry *Entry) {
-	releaseSource(txn, entry)
 	onEntryLeft(txn, directory, entry)
+	releaseSource(txn, entry)
 }
 
 // onDirectoryRemoved runs on the home of an empty directory, before its record is deleted.

@@ -90,6 +90,7 @@ func moveToConflictCopy(txn *statemachine.Txn, directory *Directory, entry *Entr
 
 // replaceContent gives entry, or a new entry if that is nil, the imported version. The caller stores it.
 func replaceContent(txn *statemachine.Txn, directory *Directory, location model.Location, entry *Entry, request *keytable.Import) *Entry {
+	attributes := resolveImportedAttributes(txn, directory, location, entry, request)
 	if entry != nil && entry.Stat.Kind != request.Kind { // an inode never changes its kind
 		setExtents(txn, entry, nil)
 		deleteEntry(txn, entry)
@@ -103,11 +104,11 @@ func replaceContent(txn *statemachine.Txn, directory *Directory, location model.
 	object := request.Version.MakeRef(request.Key)
 	entry.AddImportedRevision(txn, object)
 	entry.Change++
-	entry.Stat.Attributes, entry.Sync = request.Attributes, EntrySync{Source: object}
-	isUnchecked := request.Mode == keytable.ImportAnnounced && !directory.Listed && (!wasVisible || entry.NeedsMetadata)
+	entry.Stat.Attributes, entry.Sync = attributes, EntrySync{Source: object}
+	isUnchecked := (request.NeedsMetadata || request.Mode == keytable.ImportAnnounced && !directory.Listed) && (!wasVisible || entry.NeedsMetadata)
 	entry.NeedsMetadata = request.Mode == keytable.ImportListed || request.Mode == keytable.ImportTrusted || isUnchecked
 	if request.Mode == keytable.ImportListed {
-		propagateTouch(txn, directory, 0, measureSuffix(directory, entry))
+		recordDescendant(txn, directory, measureSuffix(directory, entry))
 	} else if !wasVisible {
 		touchDirectory(txn, directory, entry)
 	}
@@ -123,7 +124,8 @@ func recoverVersion(txn *statemachine.Txn, directory *Directory, location model.
 		commitChange(txn, directory, replaceContent(txn, directory, location, entry, request), bucketHost)
 		return
 	}
-	shadowed := &Entry{location: location, Stat: model.Stat{Kind: request.Kind, Attributes: request.Attributes}}
+	attributes := resolveImportedAttributes(txn, directory, location, entry, request)
+	shadowed := &Entry{location: location, Stat: model.Stat{Kind: request.Kind, Attributes: attributes}}
 	shadowed.Sync.Source = request.Version.MakeRef(request.Key)
 	shadowed.AddImportedRevision(txn, shadowed.Sync.Source)
 	moveToConflictCopy(txn, directory, shadowed, CauseShadowedVersion)

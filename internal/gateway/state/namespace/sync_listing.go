@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"math"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
@@ -66,16 +67,16 @@ func addSubdirectory(txn *statemachine.Txn, batch *SubdirectoryBatch, subdirecto
 		parent.Sync.Coverage |= CoverageEvents
 		putDirectory(txn, parent)
 	}
-	attributes := batch.Attributes
+	attributes := *cmp.Or(subdirectory.Attributes, &batch.Attributes)
 	attributes.ModifyTime, attributes.AccessTime = txn.Time, txn.Time
 	entry := newDirectoryEntry(txn, parent, location.Name, attributes, isKnownAbsent)
-	entry.NeedsMetadata = !isKnownAbsent
+	entry.NeedsMetadata, entry.Stat.PermissionSource = !isKnownAbsent || subdirectory.NeedsMetadata, model.PermissionsInherited
 	putEntry(txn, entry)
 	if isKnownAbsent {
 		touchDirectory(txn, parent, entry)
 		pruneDeferred.Send(txn, entry.Stat.Inode.Home(), new(entry.getRef())) // the key can be deleted before its import
 	} else {
-		propagateTouch(txn, parent, 0, measureSuffix(parent, entry))
+		recordDescendant(txn, parent, measureSuffix(parent, entry))
 	}
 	return entry.Stat.Inode, nil
 }
@@ -181,11 +182,15 @@ func setMetadata(txn *statemachine.Txn, batch *MetadataBatch) (*wire.Empty, erro
 		if entry == nil || !entry.NeedsMetadata || entry.Stat.Revision != metadata.Revision {
 			continue
 		}
-		entry.NeedsMetadata = false
 		if metadata.Kind != 0 {
-			entry.Stat.Kind, entry.Stat.Attributes = metadata.Kind, metadata.Attributes
+			entry.Stat.Kind = metadata.Kind
+			entry.applyMetadata(&metadata)
 		}
+		entry.NeedsMetadata = false
 		putEntry(txn, entry)
+		if entry.isDirectory() {
+			txn.Emit(DirectoryChanged{Inode: entry.Stat.Inode})
+		}
 	}
 	return nil, nil
 }

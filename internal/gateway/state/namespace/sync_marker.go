@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
@@ -59,11 +60,14 @@ func importMarker(txn *statemachine.Txn, directory *Directory, request *keytable
 		return
 	}
 	marker.Change++
-	marker.Stat.Attributes, marker.NeedsMetadata = request.Attributes, request.Mode == keytable.ImportListed
+	metadata := &Metadata{File: directory.GetRef(), Attributes: request.Attributes, Missing: request.Missing}
+	// A marker without permissions is copied as it is when its directory moves.
+	marker.Stat.Attributes = request.Attributes
+	marker.NeedsMetadata = request.Mode == keytable.ImportListed || request.Missing&protocol.SetPermissions != 0
 	marker.Sync = EntrySync{Source: request.Version.MakeRef(request.Key), Change: marker.Change}
 	putEntry(txn, marker)
-	if !marker.NeedsMetadata {
-		markerImported.Send(txn, directory.Location.Directory.Home(), &Metadata{File: directory.GetRef(), Attributes: request.Attributes})
+	if request.Mode != keytable.ImportListed && !request.NeedsMetadata {
+		markerImported.Send(txn, directory.Location.Directory.Home(), metadata)
 	}
 }
 
@@ -80,7 +84,11 @@ func getReferencedEntry(reader kv.Reader, file model.FileRef) *Entry {
 
 func applyMarkerAttributes(txn *statemachine.Txn, marker *Metadata) {
 	if entry := getReferencedEntry(txn, marker.File); entry != nil && entry.State == EntryLive {
-		entry.Stat.Attributes, entry.Stat.ChangeTime, entry.NeedsMetadata = marker.Attributes, txn.Time, false
+		if !entry.NeedsMetadata { // a stored time must not hide later changes of the entries
+			marker.Attributes.ModifyTime = max(marker.Attributes.ModifyTime, entry.Stat.Attributes.ModifyTime)
+		}
+		entry.applyMetadata(marker)
+		entry.Stat.ChangeTime = txn.Time
 		putEntry(txn, entry)
 		txn.Emit(DirectoryChanged{Inode: entry.Stat.Inode})
 	}

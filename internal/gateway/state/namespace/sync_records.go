@@ -2,13 +2,15 @@ package namespace
 
 import (
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 )
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple EntrySync DirectorySync PrefixOrder PrefixUpdate KeyLocation KeyLocations ExportSource ExportSources Subdirectory SubdirectoryBatch
 //msgp:vartuple DirectoryList ListedObject Listing ListingBatch KeyRange ImportCheckpoint SummaryQuery
-//msgp:vartuple Metadata MetadataBatch EntrySummary EntrySummaries WalkPosition WalkInfo WalkList DirectoryPage DirectoryRecords
+//msgp:replace protocol.AttributeMask with:uint8
+//msgp:vartuple FormerFile Metadata MetadataBatch EntrySummary EntrySummaries WalkPosition WalkInfo WalkList DirectoryPage DirectoryRecords
 
 // EntrySync relates an inode to the bucket. It moves with the inode.
 type EntrySync struct {
@@ -20,11 +22,17 @@ type EntrySync struct {
 	// Change and Revision are the values that the entry had when it equalled Source.
 	Change   uint64
 	Revision model.Revision
-	// Replaced is the source of the file that a temporary file was renamed over. That is how editors
-	// save, so the next export inherits its metadata.
+	// Replaced is the version of the file that had this name before. The next export inherits its metadata.
 	Replaced *model.ObjectRef
 	// SourceIsFirstExtent replaces Source in a stored entry, which makes a clean one a third smaller.
 	SourceIsFirstExtent bool
+}
+
+// FormerFile is what a name keeps of the file that a program has unlinked or renamed away.
+type FormerFile struct {
+	// Object is the version that has the name's tags, user metadata and content type.
+	Object     model.ObjectRef
+	Attributes model.Attributes
 }
 
 // Coverage says how much of the bucket a directory reflects. It only gains bits.
@@ -95,6 +103,10 @@ type ExportSources struct{ Sources []*ExportSource }
 type Subdirectory struct {
 	Parent model.InodeID
 	Prefix string
+	// Attributes, if set, replaces those of the batch.
+	Attributes *model.Attributes
+	// NeedsMetadata says that the permissions of an ancestor are not known yet.
+	NeedsMetadata bool
 }
 
 // SubdirectoryBatch is the request of AddSubdirectories.
@@ -159,6 +171,8 @@ type Metadata struct {
 	Revision   model.Revision
 	Kind       model.Kind
 	Attributes model.Attributes
+	// Missing selects the Attributes that the object does not store.
+	Missing protocol.AttributeMask
 }
 
 // MetadataBatch is the request of SetMetadata.

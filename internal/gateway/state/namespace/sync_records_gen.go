@@ -4,6 +4,7 @@ package namespace
 
 import (
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -848,6 +849,67 @@ func (z *ExportSources) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *FormerFile) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Object.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Object")
+		return
+	}
+	o, err = z.Attributes.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Attributes")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FormerFile) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Object.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Object")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Attributes.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Attributes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FormerFile) Msgsize() (s int) {
+	s = 1 + z.Object.Msgsize() + z.Attributes.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ImportCheckpoint) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1458,8 +1520,8 @@ func (z *ListingBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -1480,6 +1542,7 @@ func (z *Metadata) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Attributes")
 		return
 	}
+	o = msgp.AppendUint8(o, uint8(z.Missing))
 	return
 }
 
@@ -1524,6 +1587,18 @@ func (z *Metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Missing")
+				return
+			}
+			z.Missing = protocol.AttributeMask(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1538,7 +1613,7 @@ func (z *Metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Metadata) Msgsize() (s int) {
-	s = 1 + z.File.Msgsize() + z.Revision.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize()
+	s = 1 + z.File.Msgsize() + z.Revision.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.Uint8Size
 	return
 }
 
@@ -1760,14 +1835,24 @@ func (z *PrefixUpdate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Subdirectory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Parent.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Parent")
 		return
 	}
 	o = msgp.AppendString(o, z.Prefix)
+	if z.Attributes == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Attributes.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Attributes")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.NeedsMetadata)
 	return
 }
 
@@ -1796,6 +1881,33 @@ func (z *Subdirectory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Attributes = nil
+		} else {
+			if z.Attributes == nil {
+				z.Attributes = new(model.Attributes)
+			}
+			bts, err = z.Attributes.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Attributes")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NeedsMetadata, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsMetadata")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1811,6 +1923,12 @@ func (z *Subdirectory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Subdirectory) Msgsize() (s int) {
 	s = 1 + z.Parent.Msgsize() + msgp.StringPrefixSize + len(z.Prefix)
+	if z.Attributes == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Attributes.Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -1821,14 +1939,11 @@ func (z *SubdirectoryBatch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Subdirectories)))
 	for za0001 := range z.Subdirectories {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Subdirectories[za0001].Parent.MarshalMsg(o)
+		o, err = z.Subdirectories[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Subdirectories", za0001, "Parent")
+			err = msgp.WrapError(err, "Subdirectories", za0001)
 			return
 		}
-		o = msgp.AppendString(o, z.Subdirectories[za0001].Prefix)
 	}
 	o, err = z.Attributes.MarshalMsg(o)
 	if err != nil {
@@ -1860,36 +1975,10 @@ func (z *SubdirectoryBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Subdirectories = make([]Subdirectory, zb0002)
 		}
 		for za0001 := range z.Subdirectories {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Subdirectories[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Subdirectories", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				bts, err = z.Subdirectories[za0001].Parent.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Subdirectories", za0001, "Parent")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Subdirectories[za0001].Prefix, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Subdirectories", za0001, "Prefix")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1927,7 +2016,7 @@ func (z *SubdirectoryBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *SubdirectoryBatch) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Subdirectories {
-		s += 1 + z.Subdirectories[za0001].Parent.Msgsize() + msgp.StringPrefixSize + len(z.Subdirectories[za0001].Prefix)
+		s += z.Subdirectories[za0001].Msgsize()
 	}
 	s += z.Attributes.Msgsize() + msgp.BoolSize
 	return

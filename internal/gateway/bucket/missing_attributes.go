@@ -1,0 +1,20 @@
+package bucket
+
+import "duplexfs.dev/duplexfs/internal/api/protocol"
+
+// FindMissingAttributes selects the attributes for which GetAttributes uses a default.
+func (m *Metadata) FindMissingAttributes() (missing protocol.AttributeMask) {
+	for _, item := range [...]struct {
+		mask protocol.AttributeMask
+		name string
+		base int
+	}{{protocol.SetMode, permissionsName, 8}, {protocol.SetUID, ownerName, 10}, {protocol.SetGID, groupName, 10}} {
+		if text := m.User[item.name]; parseUint32(text, item.base, 0) != parseUint32(text, item.base, 1) {
+			missing |= item.mask
+		}
+	}
+	if text := m.User[modifyTimeName]; parseTime(text, 0) != parseTime(text, 1) {
+		missing |= protocol.SetModifyTime
+	}
+	return missing
+}
