@@ -66,10 +66,13 @@ func (e *Engine) ExportKey(ctx context.Context, key *Key) error {
 			}
 		}
 		err = e.writeKey(ctx, state, source)
-		if status.Is(err, status.Stale) {
+		if status.Is(err, status.Stale) || status.Is(err, status.DataLoss) {
 			if err := e.ImportKey(ctx, key, Hints{IsForced: true}); err != nil {
 				return err
 			}
+		}
+		if status.Is(err, status.DataLoss) {
+			return e.salvageSource(ctx, source, err)
 		}
 		return err
 	})

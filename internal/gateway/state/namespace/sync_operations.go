@@ -78,6 +78,7 @@ func registerSync(registry *statemachine.Registry) {
 
 	GetExportSource.Handle(registry, getExportSource)
 	GetExportSources.Handle(registry, getExportSources)
+	SalvageFile.Handle(registry, salvageFile)
 	MarkEntry.Handle(registry, markLocation)
 	AddSubdirectories.Handle(registry, addSubdirectories)
 	ApplyListings.Handle(registry, applyListings)

@@ -1,0 +1,54 @@
+package namespace
+
+import (
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple DeletedVersions
+
+// CauseDeletedBase is the Conflict.Cause of a file that lacks the bytes of a permanently deleted version.
+const CauseDeletedBase = "deleted-base"
+
+// DeletedVersions lists versions that File refers to, and that the bucket no longer has.
+type DeletedVersions struct {
+	File    model.FileRef
+	Objects []model.ObjectRef
+}
+
+// SalvageFile keeps the remaining bytes of a file at their offsets in a conflict copy, which can be
+// exported. They are not a whole revision, so they never keep the file's own name.
+var SalvageFile = statemachine.NewCommand[DeletedVersions, wire.Empty](470, "namespace.salvage_file")
+
+func salvageFile(txn *statemachine.Txn, request *DeletedVersions) (*wire.Empty, error) {
+	entry := getReferencedEntry(txn, request.File)
+	directory, err := getDirectory(txn, request.File.Location.Directory)
+	if err != nil || entry == nil || entry.State != EntryLive {
+		return nil, err
+	}
+	remaining := slices.DeleteFunc(slices.Clone(entry.Extents), func(extent model.Extent) bool {
+		return extent.Object != nil && slices.Contains(request.Objects, *extent.Object)
+	})
+	if len(remaining) == len(entry.Extents) {
+		return nil, nil
+	}
+	content := &model.Snapshot{Stat: model.Stat{Kind: model.KindFile, Attributes: entry.Stat.Attributes}, Extents: remaining}
+	if len(remaining) > 0 {
+		content.Stat.Size = remaining[len(remaining)-1].End()
+	}
+	if entry.Conflict != nil && entry.Stat.Kind == model.KindFile {
+		addRevision(txn, entry, 0, remaining, content.Stat.Size)
+		entry.Conflict.Cause = CauseDeletedBase
+		commitChange(txn, directory, entry, entry.Sync.Host)
+		txn.Emit(describeConflict(directory, entry))
+		return nil, nil
+	}
+	createConflictCopy(txn, directory, entry.location.Name, content, entry.Sync.Host, CauseDeletedBase)
+	onEntryUnlinked(txn, directory, entry)
+	dropDeletedEntry(txn, entry)
+	return nil, nil
+}
