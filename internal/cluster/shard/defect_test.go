@@ -9,6 +9,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/shard/shardtest"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
@@ -72,4 +73,15 @@ func TestInvalidMessageBlocksNoLaterMessage(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 5, position.Sequence)
 	requireCounterOnEveryReplica(t, c, 2, 2)
+}
+
+func TestInvalidCommandIsNotProposed(t *testing.T) {
+	c := startDefectiveCluster(t)
+	topology := c.Node(1).Router().Topology().Clone()
+	topology.Shards[1] = membership.Placement{}
+	_, err := membership.ReplaceTopology.Call(t.Context(), c.Node(1), statemachine.SystemShard, topology)
+	require.Equal(t, status.InvalidArgument, status.GetCode(err))
+	_, err = c.Node(1).Call(t.Context(), 1, 999, &wire.Empty{})
+	require.Equal(t, status.Unsupported, status.GetCode(err))
+	c.WaitUntilHealthy()
 }

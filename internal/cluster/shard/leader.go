@@ -109,6 +109,11 @@ func (l *Leader) runQuery(ctx context.Context, handler *statemachine.Handler, re
 }
 
 func (l *Leader) runCommand(ctx context.Context, id statemachine.OperationID, request wire.Message) (wire.Message, error) {
+	if validator, ok := request.(statemachine.Validator); ok {
+		if err := validator.Validate(l.ShardCount()); err != nil {
+			return nil, err
+		}
+	}
 	result, err := l.submitCommand(id, request).Wait(ctx)
 	if err != nil {
 		return nil, err

@@ -2,25 +2,30 @@ package shard
 
 import (
 	"encoding/binary"
-	"fmt"
+	"log/slog"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"duplexfs.dev/duplexfs/internal/cluster/replication"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
-	"duplexfs.dev/duplexfs/internal/platform/disk"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/version"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
-// A command in the log is, big-endian: the format version (1 byte), the operation id (2), the shard
+// A command in the log is, big-endian: the cluster version (1 byte), the operation id (2), the shard
 // count (2), the proposer's wall clock (8) and boot clock (8), and the encoded request.
-const (
-	commandVersion     = 1
-	commandHeaderBytes = 21
-)
+const commandHeaderBytes = 21
+
+var defectCount = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "duplexfs_command_defects_total",
+	Help: "Commands that panicked and were rolled back, and messages between shards that were skipped.",
+})
 
 func encodeCommand(id statemachine.OperationID, shardCount int, request wire.Message) []byte {
-	command := append(make([]byte, 0, commandHeaderBytes+request.Msgsize()), commandVersion)
+	command := append(make([]byte, 0, commandHeaderBytes+request.Msgsize()), version.Cluster)
 	command = binary.BigEndian.AppendUint16(command, uint16(id))
 	command = binary.BigEndian.AppendUint16(command, uint16(shardCount))
 	command = binary.BigEndian.AppendUint64(command, uint64(time.Now().UnixNano()))
@@ -42,20 +47,21 @@ type applyResult struct {
 }
 
 func (m *stateMachine) Apply(state kv.Txn, position replication.Position, command []byte) any {
-	// Skipping a command that a newer leader applied would make this replica diverge.
 	id := statemachine.OperationID(binary.BigEndian.Uint16(command[1:]))
-	if _, err := m.config.Registry.GetHandler(id); err != nil || command[0] != commandVersion {
-		disk.ExitOnError("apply a command", fmt.Errorf("operation %d in format %d needs a newer version of duplexfs", id, command[0]))
-	}
 	result := &applyResult{txn: m.config.Registry.NewTxn(state, statemachine.LogPosition{
-		Shard:      position.Group,
-		ShardCount: int(binary.BigEndian.Uint16(command[3:])),
-		Term:       position.Term,
-		Index:      position.Index,
-		Time:       int64(binary.BigEndian.Uint64(command[5:])),
-		Uptime:     int64(binary.BigEndian.Uint64(command[13:])),
+		Shard:          position.Group,
+		ShardCount:     int(binary.BigEndian.Uint16(command[3:])),
+		Term:           position.Term,
+		Index:          position.Index,
+		Time:           int64(binary.BigEndian.Uint64(command[5:])),
+		Uptime:         int64(binary.BigEndian.Uint64(command[13:])),
+		ClusterVersion: int(command[0]),
 	})}
 	result.response, result.err = result.txn.Apply(id, command[commandHeaderBytes:])
+	for _, defect := range result.txn.Defects {
+		defectCount.Inc()
+		slog.Error("a command was rejected because of a bug", "shard", position.Group, "index", position.Index, "error", defect)
+	}
 	return result
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/version"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
@@ -67,7 +68,7 @@ func (s *Simulator) Call(_ context.Context, shard ShardID, id OperationID, reque
 // Update runs apply as one log entry of shard. Unlike a replica, it panics on a defect.
 func (s *Simulator) Update(shard ShardID, apply func(*Txn)) {
 	s.index++
-	txn := s.registry.NewTxn(s.States[shard], LogPosition{shard, s.ShardCount(), s.Term, s.index, s.Time, s.Uptime})
+	txn := s.registry.NewTxn(s.States[shard], LogPosition{shard, s.ShardCount(), s.Term, s.index, s.Time, s.Uptime, version.Cluster})
 	if apply(txn); len(txn.Defects) > 0 {
 		panic(txn.Defects[0])
 	}

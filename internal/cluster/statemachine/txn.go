@@ -28,6 +28,10 @@ type LogPosition struct {
 	Time int64
 	// Uptime is the proposer's boot clock in nanoseconds. It is comparable only within one Term.
 	Uptime int64
+	// ClusterVersion is the proposer's version.Cluster, which is lower in a log replayed after an upgrade.
+	// Such a command must allocate the same ids and send as many messages to each other shard as it did
+	// then, because later entries and the logs of other shards refer to them by number.
+	ClusterVersion int
 }
 
 // Signal names a condition that an operation waits for. Collisions only cause spurious retries.
