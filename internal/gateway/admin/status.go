@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	nodeTimeout = 5 * time.Second
+	nodeTimeout      = 5 * time.Second
+	maxStuckKeyCount = 20
 	// maxHealthyLag is a quarter of the time within which both sides must converge.
 	maxHealthyLag = 15 * time.Second
 )
@@ -45,6 +46,8 @@ type Status struct {
 	ChunkBytes uint64 `json:"chunk_bytes"`
 
 	hasTransitions bool
+	// exportOverdue is the export lag without stuck keys and planned delays.
+	exportOverdue time.Duration
 }
 
 // MarshalJSON writes null for each figure that is unknown.
@@ -115,14 +118,16 @@ func (c *Client) GetStatus(ctx context.Context) *Status {
 		result.AddProblem(!reply.Response.Sync.IsBucketReachable, "gateway %d has no contact with the bucket, or found its versioning suspended", reply.Node)
 		result.addReport(reply.Response)
 		for _, shardStatus := range reply.Response.Sync.Shards {
-			isReported[shardStatus.Shard] = true
+			if shardStatus.IsLagKnown {
+				isReported[shardStatus.Shard] = true
+			}
 		}
 	}
 	unreportedCount := c.router.ShardCount() - len(isReported)
 	result.IsBacklogKnown = unreportedCount == 0
 	result.AddProblem(!result.IsBacklogKnown, "shards whose backlog is unknown: %d", unreportedCount)
 	result.AddProblem(result.ImportLagSeconds > maxHealthyLag.Seconds(), "the change feed is stalled or %.0f s behind", result.ImportLagSeconds)
-	result.AddProblem(result.ExportLagSeconds > maxHealthyLag.Seconds(), "exports are %.0f s behind", result.ExportLagSeconds)
+	result.AddProblem(result.exportOverdue > maxHealthyLag, "exports are %.0f s behind", result.exportOverdue.Seconds())
 	result.AddProblem(result.StuckCount > 0, "stuck keys: %d", result.StuckCount)
 	return result
 }
@@ -134,6 +139,7 @@ func (s *Status) addReport(report *nodeStatus) {
 	s.hasTransitions = s.hasTransitions || report.HasTransitions
 	s.ImportLagSeconds = max(s.ImportLagSeconds, report.Sync.FeedLag.Seconds())
 	s.ExportLagSeconds = max(s.ExportLagSeconds, total.ExportLag.Seconds())
+	s.exportOverdue = max(s.exportOverdue, total.ExportOverdue)
 	s.ImportBacklog += total.ImportBacklog
 	s.ExportBacklog += total.ExportBacklog
 	s.MoveBacklog += total.MoveBacklog
@@ -142,7 +148,7 @@ func (s *Status) addReport(report *nodeStatus) {
 	for _, walk := range total.Walks {
 		s.Moves = append(s.Moves, Move{walk.Prefix, walk.Cursor})
 	}
-	for _, stuck := range total.StuckKeys {
+	for _, stuck := range total.StuckKeys[:min(len(total.StuckKeys), maxStuckKeyCount-len(s.StuckKeys))] {
 		s.StuckKeys = append(s.StuckKeys, StuckKey{stuck.Key, stuck.Cause, stuck.Duration.Seconds()})
 	}
 }
