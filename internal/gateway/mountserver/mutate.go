@@ -117,6 +117,11 @@ func (c *call) checkNames(ctx context.Context, names []model.Location) error {
 func (c *call) proposeMutation(ctx context.Context, m *mutation) (*namespace.Result, error) {
 	origin, id, location := m.command.GetHeader()
 	home := location.Directory.Home()
+	if save, isSave := m.command.(*namespace.SaveCommand); isSave {
+		if err := c.confirmForeignChunks(ctx, &save.Request); err != nil {
+			return nil, err
+		}
+	}
 	proposalCtx := ctx
 	if directory := origin.PreparedDirectory; directory != 0 {
 		if home != c.term.leader.Shard {

@@ -30,6 +30,8 @@ const (
 type ChunkStore interface {
 	Write(ctx context.Context, shard statemachine.ShardID, data []byte) (chunkref.Ref, error)
 	Pin(ctx context.Context, refs []chunkref.Ref) error
+	// Confirm is Pin that fails with status.DataLoss unless every chunk exists.
+	Confirm(ctx context.Context, refs []chunkref.Ref) error
 }
 
 // ContentReader returns the bytes of an extent, or fails with status.DataLoss or status.Archived.
