@@ -4,12 +4,12 @@ set -euo pipefail
 
 usage() {
   cat >&2 <<TEXT
-usage: $0 certificates TLS_ROOT NODE_COUNT
-       $0 store|gateway|host INDEX TLS_ROOT DATA_DIRECTORY STORE,... GATEWAY,... [FLAG...]
+usage: $0 certificates TLS_ROOT MAX_MEMBERS
+       $0 store|gateway|host INDEX TLS_ROOT STATE_DIRECTORY STORE,... GATEWAY,... [FLAG...]
 
 Copy TLS_ROOT to every machine. INDEX counts from 0 among the machines of one role. Each FLAG goes to the
-started processes. Every role writes DATA_DIRECTORY/cluster.json. The ports are 7400 to 7402 and 9000.
-Environment: DUPLEXFS (./duplexfs), LOG_DIRECTORY (DATA_DIRECTORY), MOUNTS (34 per host), PROFILE (s3),
+started processes. Every role writes STATE_DIRECTORY/cluster.json. The ports are 7400 to 7402 and 9000.
+Environment: DUPLEXFS (./duplexfs), LOG_DIRECTORY (STATE_DIRECTORY), MOUNTS (34 per host), PROFILE (s3),
 DOCUMENTS (1000000), SIZE_DIVISOR (64).
 TEXT
   exit 2
