@@ -3,7 +3,7 @@ package protocol
 import "duplexfs.dev/duplexfs/internal/api/model"
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple CreateRequest SaveRequest AttributeChange SetAttributesRequest RemoveRequest RenameRequest LockRequest
+//msgp:vartuple CreateRequest SaveRequest AttributeChange SetAttributesRequest RemoveRequest ReadPosition RenameRequest LockRequest
 
 // CreateRequest makes an inode. A new file is not exported before its first save. It has revision
 // 0, unless it takes over the inode of a locked file whose object was deleted.
@@ -15,6 +15,9 @@ type CreateRequest struct {
 	// Exclusive makes an existing file an error. It is implied for other kinds.
 	Exclusive     bool
 	SymlinkTarget string
+	// Resumable lets SaveRequest.Resume restore a file whose lease ended before its first save. It is
+	// false for O_EXCL, where the name can serve as a lock.
+	Resumable bool
 }
 
 // SaveRequest publishes the changes that a handle made to revision Base.
@@ -52,6 +55,11 @@ type SaveRequest struct {
 	Provisional bool
 	// Abandon says that the host will not save: its create or Provisional save is settled as if the lease had ended.
 	Abandon bool
+	// MayStayOpen says that the close behind a Provisional save may not be the last one. The save is
+	// then discarded if the lease ends while the host holds a lock.
+	MayStayOpen bool
+	// Resume, if not 0, publishes nothing. It moves a never-saved file from that ended lease to the one of ID.
+	Resume model.LeaseEpoch
 }
 
 // AttributeMask selects fields of model.Attributes.
@@ -89,6 +97,16 @@ type RemoveRequest struct {
 	ID          model.RequestID
 	Location    model.Location
 	IsDirectory bool
+	// Rotated, if set, says that the host has renamed the file and then read it. What other hosts have
+	// appended since is kept as a conflict copy.
+	Rotated *ReadPosition
+}
+
+// ReadPosition says that a host has read the first Size bytes of Revision, or of an extension of it.
+type ReadPosition struct {
+	Inode    model.InodeID
+	Revision model.Revision
+	Size     uint64
 }
 
 // RenameRequest moves the entry at Source to Target.

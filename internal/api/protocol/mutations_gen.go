@@ -113,8 +113,8 @@ func (z AttributeMask) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -137,6 +137,7 @@ func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Exclusive)
 	o = msgp.AppendString(o, z.SymlinkTarget)
+	o = msgp.AppendBool(o, z.Resumable)
 	return
 }
 
@@ -197,6 +198,14 @@ func (z *CreateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Resumable, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Resumable")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -211,7 +220,7 @@ func (z *CreateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CreateRequest) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.Location.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.SymlinkTarget)
+	s = 1 + z.ID.Msgsize() + z.Location.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.SymlinkTarget) + msgp.BoolSize
 	return
 }
 
@@ -321,10 +330,80 @@ func (z *LockRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *RemoveRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *ReadPosition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
+	o, err = z.Inode.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Inode")
+		return
+	}
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Size)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReadPosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Inode.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inode")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Revision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ReadPosition) Msgsize() (s int) {
+	s = 1 + z.Inode.Msgsize() + z.Revision.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RemoveRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -336,6 +415,23 @@ func (z *RemoveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsDirectory)
+	if z.Rotated == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Rotated.Inode.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rotated", "Inode")
+			return
+		}
+		o, err = z.Rotated.Revision.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rotated", "Revision")
+			return
+		}
+		o = msgp.AppendUint64(o, z.Rotated.Size)
+	}
 	return
 }
 
@@ -372,6 +468,59 @@ func (z *RemoveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Rotated = nil
+		} else {
+			if z.Rotated == nil {
+				z.Rotated = new(ReadPosition)
+			}
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rotated")
+				return
+			}
+			for zb0002 > 0 {
+				bts, err = z.Rotated.Inode.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rotated", "Inode")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				bts, err = z.Rotated.Revision.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rotated", "Revision")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				z.Rotated.Size, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rotated", "Size")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -387,6 +536,11 @@ func (z *RemoveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RemoveRequest) Msgsize() (s int) {
 	s = 1 + z.ID.Msgsize() + z.Location.Msgsize() + msgp.BoolSize
+	if z.Rotated == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Rotated.Inode.Msgsize() + z.Rotated.Revision.Msgsize() + msgp.Uint64Size
+	}
 	return
 }
 
@@ -476,8 +630,8 @@ func (z *RenameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -530,6 +684,12 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Provisional)
 	o = msgp.AppendBool(o, z.Abandon)
+	o = msgp.AppendBool(o, z.MayStayOpen)
+	o, err = z.Resume.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Resume")
+		return
+	}
 	return
 }
 
@@ -696,6 +856,22 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayStayOpen, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayStayOpen")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Resume.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Resume")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -721,7 +897,7 @@ func (z *SaveRequest) Msgsize() (s int) {
 	} else {
 		s += z.BaseSnapshot.Msgsize()
 	}
-	s += msgp.Uint8Size + z.Attributes.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Uint8Size + z.Attributes.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Resume.Msgsize()
 	return
 }
 

@@ -36,7 +36,7 @@ func createEntry(txn *statemachine.Txn, command *CreateCommand) (*Result, error)
 		size := uint64(len(request.SymlinkTarget))
 		addRevision(txn, entry, 0, model.Extents{{Length: size, Data: []byte(request.SymlinkTarget)}}, size)
 	case model.KindFile:
-		entry.Unsaved, entry.Provisional = true, &Provisional{Epoch: request.ID.Epoch}
+		entry.Unsaved, entry.Provisional = true, &Provisional{Epoch: request.ID.Epoch, Resumable: request.Resumable}
 		entry.Creator, entry.Created = request.ID.Epoch, makeStamp(txn)
 		entry.Created.Generation = GetGeneration(txn)
 	}

@@ -21,7 +21,10 @@ const (
 
 func recordProvisional(txn *statemachine.Txn, entry *Entry, request *protocol.SaveRequest) {
 	if entry.Stat.Kind == model.KindFile && entry.Stat.Revision == request.Base {
-		entry.Provisional = &Provisional{Epoch: request.ID.Epoch, Publish: true, Retained: request.Retained, Size: request.Size, Time: txn.Time}
+		entry.Provisional = &Provisional{
+			Epoch: request.ID.Epoch, Publish: true, Retained: request.Retained, Size: request.Size, Time: txn.Time,
+			Resumable: true, MayStayOpen: request.MayStayOpen,
+		}
 		putEntry(txn, entry)
 	}
 }
@@ -45,13 +48,28 @@ func settleProvisional(txn *statemachine.Txn, entry *Entry) {
 func applyProvisional(txn *statemachine.Txn, entry *Entry, host string) {
 	provisional, directory := entry.Provisional, getParent(txn, entry)
 	if !provisional.Publish {
-		suspendEntry(txn, directory, entry)
+		discardProvisional(txn, directory, entry)
 		return
 	}
 	addRevision(txn, entry, provisional.Retained, nil, provisional.Size)
-	entry.recordTruncation()
+	recordTruncation(txn, entry)
 	entry.Stat.Attributes.ModifyTime = txn.Time
 	commitChange(txn, directory, entry, host)
+}
+
+func discardProvisional(txn *statemachine.Txn, directory *Directory, entry *Entry) {
+	switch {
+	case !entry.Unsaved:
+		entry.Provisional = nil
+		putEntry(txn, entry)
+	case entry.Provisional.Resumable:
+		suspendEntry(txn, directory, entry)
+	default:
+		unlinkEntry(txn, directory, entry, 0)
+		putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalDeleted}) // No program asked for this removal.
+		entry.Unsaved = false
+		dropDeletedEntry(txn, entry)
+	}
 }
 
 // isSuspended is false for a nil entry.
@@ -73,7 +91,8 @@ func resumeEntry(txn *statemachine.Txn, file model.FileRef, epoch model.LeaseEpo
 		return resumed, false
 	}
 	directory := getParent(txn, entry)
-	entry.State, entry.Provisional = EntryLive, &Provisional{Epoch: epoch}
+	entry.State, entry.Provisional = EntryLive, &Provisional{Epoch: epoch, Resumable: true}
+	inheritObjectMetadata(txn, entry)
 	putEntry(txn, entry)
 	touchDirectory(txn, directory, entry)
 	return resolution{entry: entry, directory: directory}, true

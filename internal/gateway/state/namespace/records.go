@@ -85,7 +85,7 @@ type WrittenRange struct {
 }
 
 // Provisional says what happens to an entry if the lease Epoch ends before its content changes:
-// with Publish it is cut to Retained bytes and extended to Size, and otherwise it is suspended.
+// with Publish it is cut to Retained bytes and extended to Size, and otherwise it loses its name.
 type Provisional struct {
 	Epoch    model.LeaseEpoch
 	Publish  bool
@@ -93,6 +93,9 @@ type Provisional struct {
 	Size     uint64
 	// Time is when the descriptor was closed, in Unix nanoseconds.
 	Time int64
+	// Resumable and MayStayOpen are those of the create and the save.
+	Resumable   bool
+	MayStayOpen bool
 }
 
 // Conflict records why a conflict copy exists.

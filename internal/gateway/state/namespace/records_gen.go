@@ -1191,8 +1191,8 @@ func (z *LockSet) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Provisional) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -1202,6 +1202,8 @@ func (z *Provisional) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Retained)
 	o = msgp.AppendUint64(o, z.Size)
 	o = msgp.AppendInt64(o, z.Time)
+	o = msgp.AppendBool(o, z.Resumable)
+	o = msgp.AppendBool(o, z.MayStayOpen)
 	return
 }
 
@@ -1254,6 +1256,22 @@ func (z *Provisional) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Resumable, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Resumable")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MayStayOpen, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayStayOpen")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1268,7 +1286,7 @@ func (z *Provisional) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Provisional) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
+	s = 1 + z.Epoch.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -18,6 +18,7 @@ func removeName(txn *statemachine.Txn, command *RemoveCommand) (*Result, error) 
 	case !entry.isDirectory() && request.IsDirectory:
 		return nil, errNotDirectory
 	case !entry.isDirectory():
+		preserveUnreadAppends(txn, directory, entry, command)
 		unlinkEntry(txn, directory, entry, request.ID.Epoch)
 		touchDirectory(txn, directory, entry)
 		return newResult(protocol.OutcomeApplied, entry), nil
@@ -27,6 +28,20 @@ func removeName(txn *statemachine.Txn, command *RemoveCommand) (*Result, error) 
 	}
 	beginRemoval(txn, entry, &Removal{ID: request.ID})
 	return &Result{Step: StepInProgress}, nil
+}
+
+// preserveUnreadAppends keeps the lines that reach a rotated log between its compression and its removal.
+func preserveUnreadAppends(txn *statemachine.Txn, directory *Directory, entry *Entry, command *RemoveCommand) {
+	read, stat := command.Request.Rotated, entry.Stat
+	if read == nil || read.Inode != stat.Inode || read.Revision < stat.AppendBase || read.Size >= stat.Size || entry.Sync.Host == command.Origin.Host {
+		return
+	}
+	unread := &model.Snapshot{Stat: stat, Extents: entry.Extents.Clip(read.Size, stat.Size)}
+	unread.Stat.Size -= read.Size
+	for index := range unread.Extents {
+		unread.Extents[index].Offset -= read.Size
+	}
+	createConflictCopy(txn, directory, entry.location.Name, unread, entry.Sync.Host, CauseFileRemoval)
 }
 
 func beginRemoval(txn *statemachine.Txn, entry *Entry, removal *Removal) {

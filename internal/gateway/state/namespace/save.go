@@ -32,7 +32,7 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 			file = resumed
 		}
 	}
-	outcome := classifySave(&file, request)
+	outcome := classifySave(txn, &file, request)
 	entry := file.entry
 	switch {
 	case request.Abandon:
@@ -40,6 +40,12 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 			applyProvisional(txn, entry, command.Origin.Host)
 		}
 		return newResult(protocol.OutcomeUnlinked, nil), nil
+	case request.Resume != 0:
+		if entry != nil && entry.Provisional != nil && entry.Provisional.Epoch == request.Resume { // The fence has not arrived yet.
+			entry.Provisional.Epoch = request.ID.Epoch
+			putEntry(txn, entry)
+		}
+		return newResult(protocol.OutcomeApplied, entry), nil
 	case request.Provisional && entry == nil:
 		outcome = protocol.OutcomeUnlinked
 	case request.Provisional:
@@ -68,11 +74,11 @@ func isEmptySave(request *protocol.SaveRequest) bool {
 }
 
 // classifySave decides between the outcomes of a save.
-func classifySave(file *resolution, request *protocol.SaveRequest) protocol.Outcome {
+func classifySave(txn *statemachine.Txn, file *resolution, request *protocol.SaveRequest) protocol.Outcome {
 	entry := file.entry
 	switch {
-	case entry == nil && isEmptySave(request),
-		file.forward.RemovalReason == RemovalUnlinked && (file.forward.Remover == request.ID.Epoch || len(request.Writes) == 0):
+	case entry == nil && isEmptySave(request), file.forward.RemovalReason == RemovalUnlinked &&
+		(file.forward.Remover == request.ID.Epoch || len(request.Writes) == 0 || txn.ClusterVersion == 1):
 		return protocol.OutcomeUnlinked
 	case entry == nil:
 		return protocol.OutcomeConflict
@@ -102,7 +108,10 @@ func (e *Entry) isOnlyTruncatedSince(base model.Revision) bool {
 }
 
 // recordTruncation follows the addition of a revision without writes.
-func (e *Entry) recordTruncation() {
+func recordTruncation(txn *statemachine.Txn, e *Entry) {
+	if txn.ClusterVersion == 1 { // A replayed save must make the conflict copy that it made then.
+		return
+	}
 	if previous := e.Stat.Revision - 1; e.TruncationRevision != previous {
 		e.TruncationBase = previous
 	}
@@ -155,7 +164,7 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 	isMergeable := request.Locked && retained == entry.Stat.Size && !getLocks(txn, entry.Stat.Inode).isLockedEntirely()
 	addRevision(txn, entry, retained, writes, size)
 	if len(writes) == 0 {
-		entry.recordTruncation()
+		recordTruncation(txn, entry)
 	}
 	request.Mask.Copy(&entry.Stat.Attributes, &request.Attributes)
 	entry.Stat.Attributes.ModifyTime = request.ModifyTime
