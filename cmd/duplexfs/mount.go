@@ -56,7 +56,6 @@ func init() {
 	flags.BoolVar(&options.kernel.NoExec, "noexec", false, "refuse to run programs from the mount")
 	flags.BoolVar(&options.kernel.AllowOther, "allow-other", os.Geteuid() == 0, "let every user access the mount, subject to permissions")
 	flags.StringVar(&options.consistency, "consistency", "standard", "standard, or strict: opens check the bucket, and opens and saves wait for their export")
-	flags.BoolVar(&options.client.ProcessWideLocks, "process-wide-locks", false, "a lock advances, and an unlock saves, every file that the process has open")
 	flags.DurationVar(&options.client.Timeout, "timeout", time.Minute, "how long an operation waits for the gateways before it fails with EIO")
 	config.BytesVar(flags, &options.client.CacheBytes, "cache-size", 32<<20, "memory for read-ahead and file content, besides the kernel's page cache")
 	flags.StringVar(&options.debugAddress, "debug-listen", "", "address that serves metrics and profiles")

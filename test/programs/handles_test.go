@@ -54,12 +54,12 @@ func checkVisibilityOfUnsavedBytes(s scenario) {
 	require.NoError(s, writer.Sync())
 
 	s.writeAt(writer, "two", 3)
-	require.Equal(s, "onetwo", s.readHandle(reader))
+	require.Equal(s, "one", s.readHandle(reader))
 	require.Equal(s, "one", s.readFile(remote))
 	s.writeAt(writer, "ONE", 0)
 	require.Equal(s, "one", s.readFile(local))
 	require.NoError(s, writer.Close())
-	require.Equal(s, "onetwo", s.readHandle(reader))
+	require.Equal(s, "one", s.readHandle(reader))
 	require.Equal(s, "ONEtwo", s.readFile(remote))
 }
 

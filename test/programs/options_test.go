@@ -3,7 +3,6 @@ package programs
 import (
 	"os"
 	"path/filepath"
-	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,12 +14,10 @@ import (
 
 func TestOptions(t *testing.T) {
 	runScenarios(t, map[string]func(scenario){
-		"permissions":        checkPermissionsBetweenUsers,
-		"root-squash":        checkRootSquash,
-		"read-only":          checkReadOnlySubdirectory,
-		"mount-helper":       checkMountHelper,
-		"process-wide-locks": checkProcessWideLocks,
-		"unguarded-records":  checkUnguardedRecordsLoseNothing,
+		"permissions":  checkPermissionsBetweenUsers,
+		"root-squash":  checkRootSquash,
+		"read-only":    checkReadOnlySubdirectory,
+		"mount-helper": checkMountHelper,
 	})
 }
 
@@ -73,42 +70,4 @@ func checkMountHelper(s scenario) {
 		./mount.duplexfs $GATEWAY:/mount-helper mnt -o $options; trap 'umount -l mnt || fusermount3 -uz mnt' EXIT
 		[ "$(cat mnt/f)" = content ]; expect_failure Read-only rm mnt/f; grep -q mounted log`,
 		"BINARY="+devclustertest.BuildBinary(s), "TLS="+s.cluster.Hosts[0].TLSDirectory, "GATEWAY="+s.cluster.Gateways[0].Address)
-}
-
-// incrementRecords lets two hosts take turns to lock x.idx and increment the digit in x.dat,
-// through handles that stay open.
-func (s scenario) incrementRecords(directories []string, turnCount int) {
-	s.writeFile(s.getPath(0, "x.idx"), "index")
-	s.writeFile(s.getPath(0, "x.dat"), "0")
-	var indexes, records []*os.File
-	for _, directory := range directories {
-		indexes = append(indexes, s.openFile(filepath.Join(directory, "x.idx"), os.O_RDWR))
-		records = append(records, s.openFile(filepath.Join(directory, "x.dat"), os.O_RDWR))
-	}
-	for turn := range turnCount {
-		index, record := indexes[turn%2], records[turn%2]
-		require.NoError(s, unix.FcntlFlock(index.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK, Len: 1}))
-		count, err := strconv.Atoi(s.readHandle(record))
-		require.NoError(s, err)
-		s.writeAt(record, strconv.Itoa(count+1), 0)
-		require.NoError(s, unix.FcntlFlock(index.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_UNLCK, Len: 1}))
-	}
-	for _, record := range records {
-		require.NoError(s, record.Close())
-	}
-}
-
-func checkProcessWideLocks(s scenario) {
-	s.incrementRecords([]string{s.addMount(pki.Identity{}, "--process-wide-locks"), s.addMount(pki.Identity{}, "--process-wide-locks")}, 7)
-	require.Equal(s, "7", s.readFile(s.getPath(2, "x.dat")))
-	require.Equal(s, []string{"x.dat", "x.idx"}, s.listNames())
-}
-
-func checkUnguardedRecordsLoseNothing(s scenario) {
-	s.incrementRecords(s.directories[:2], 7)
-	names := s.listNames()
-	require.Len(s, names, 3)
-	require.Contains(s, names[0], "x.conflict-")
-	require.Equal(s, "4", s.readFile(s.getPath(2, "x.dat")))
-	require.Equal(s, "3", s.readFile(s.getPath(2, names[0])))
 }

@@ -45,10 +45,6 @@ type Config struct {
 	CacheBytes int64
 	// Strict makes each lookup check the bucket, and each open and save wait for its export.
 	Strict bool
-	// ProcessWideLocks makes a lock advance, and an unlock save, every handle of the calling process.
-	// It lets one file's lock guard another's long-lived handle. It is off by default because it can
-	// advance a handle that another thread is reading; see journal/mount-snapshots.md.
-	ProcessWideLocks bool
 }
 
 // Client is one host. It is safe for concurrent use.
@@ -74,7 +70,8 @@ type Client struct {
 	waiterCount    atomic.Uint64
 	uploadSlots    chan struct{}
 	prefetchSlots  chan struct{}
-	bufferedBytes  atomic.Int64
+	buffers        bufferAccount
+	guards         guardTable
 	streams        streamCounter
 
 	mutex     sync.Mutex

@@ -20,6 +20,11 @@ func newSnapshot(revision model.Revision, content string) model.Snapshot {
 	}
 }
 
+func newTestHandle(base model.Snapshot) *Handle {
+	host := &Client{files: map[model.InodeID]*file{}}
+	return host.addHandle(model.FileRef{}, &base, nil, 0, OpenOptions{})
+}
+
 func renderExtents(extents model.Extents, size uint64) []byte {
 	content := make([]byte, size)
 	for _, extent := range extents {
@@ -32,13 +37,13 @@ func TestReadsAndSaveRequestMatchByteModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const original = "the content of the base revision"
 		base, expected := newSnapshot(1, original), []byte(original)
-		handle := &Handle{client: &Client{}, file: &file{}, draft: newDraft(base)}
+		handle := newTestHandle(base)
 		for step := range rapid.IntRange(1, 20).Draw(t, "steps") {
 			offset := rapid.IntRange(0, 50).Draw(t, "offset")
 			data := bytes.Repeat([]byte{byte(step + 1)}, rapid.IntRange(0, 10).Draw(t, "length"))
 			expected = append(expected, make([]byte, max(0, offset+len(data)-len(expected)))...)
 			if len(data) == 0 {
-				handle.setSize(uint64(offset))
+				handle.state.Resize(uint64(offset), 0)
 				expected = expected[:offset]
 			} else {
 				handle.appendToSegment(data, uint64(offset))
@@ -59,25 +64,25 @@ func TestReadsAndSaveRequestMatchByteModel(t *testing.T) {
 }
 
 func TestSequentialWritesFormOneExtent(t *testing.T) {
-	handle := &Handle{client: &Client{}, file: &file{}, draft: newDraft(model.Snapshot{})}
+	handle := newTestHandle(model.Snapshot{})
 	for range 1000 {
 		handle.appendToSegment([]byte("line\n"), AppendOffset)
 	}
-	require.Len(t, handle.extents, 1)
+	require.Len(t, handle.state.ListWrites(), 1)
 }
 
 func TestDirtyHandleAdvancesUnlessItWouldHideNewerBytes(t *testing.T) {
 	for offset, expected := range map[uint64]string{1: "aXaa", 2: "bbXa", 4: "bbaaX"} {
-		handle := &Handle{file: &file{}, draft: newDraft(newSnapshot(1, "aaaa"))}
-		handle.addWrite(model.Extent{Offset: offset, Length: 1, Data: []byte("X")}, false)
+		handle := newTestHandle(newSnapshot(1, "aaaa"))
+		handle.state.Write(model.Extent{Offset: offset, Length: 1, Data: []byte("X")}, false, 0)
 		require.NoError(t, handle.advanceTo(new(newSnapshot(2, "bbaa")), true))
-		require.Equal(t, expected, string(renderExtents(handle.extents, handle.size)))
+		require.Equal(t, expected, string(renderExtents(handle.state.Content())))
 	}
 }
 
 func TestOnlyAnUnlinkByAFileProgramDiscardsWrites(t *testing.T) {
 	for detail, isSaved := range map[uint64]bool{0: true, protocol.DetailUnlinked: false} {
-		handle := &Handle{client: &Client{}, file: &file{}, draft: newDraft(newSnapshot(1, "base"))}
+		handle := newTestHandle(newSnapshot(1, "base"))
 		handle.appendToSegment([]byte("scratch"), 0)
 		handle.recordReply(&protocol.GetFileRequest{}, nil, &status.Error{Code: status.NotFound, Detail: detail})
 		require.Equal(t, isSaved, handle.newSaveRequest(false) != nil)

@@ -16,6 +16,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/mount/filestate"
 	"duplexfs.dev/duplexfs/internal/mount/process"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
@@ -29,48 +30,26 @@ const (
 type file struct {
 	// mutex also guards the state of each handle.
 	mutex sync.Mutex
-	ref   model.FileRef
-	// newest is the newest state that a gateway has reported.
-	newest model.Stat
+	filestate.File
 	// checkTime is when a gateway last reported on the file, on clock.Now.
-	checkTime  time.Duration
-	isUnlinked bool
-	handles    []*Handle
-	holders    []*lockHolder
+	checkTime time.Duration
+	handles   []*Handle
+	holders   []*lockHolder
 	// segments holds the written bytes that are not in a chunk yet, by their placeholder reference.
 	segments map[*chunkref.Ref]*segment
 }
 
 func (f *file) recordStat(location model.Location, stat *model.Stat) {
-	f.checkTime, f.isUnlinked = clock.Now(), false
-	if stat.Revision > f.newest.Revision || stat.Revision == f.newest.Revision && stat.ChangeTime >= f.newest.ChangeTime {
-		f.ref.Location, f.newest = location, *stat
-	}
+	f.checkTime = clock.Now()
+	f.RecordStat(location, stat)
 }
 
-// findVisibleWriter returns the handle whose unsaved bytes other handles at revision see, or nil.
-func (f *file) findVisibleWriter(revision model.Revision) *Handle {
-	for _, handle := range f.handles {
-		if handle.base.Stat.Revision == revision && handle.isVisibleToHost() {
-			return handle
-		}
-	}
-	return nil
-}
-
-func (f *file) getVisibleStat(saved model.Stat) model.Stat {
-	if writer := f.findVisibleWriter(saved.Revision); writer != nil {
-		writer.deferredMask.Copy(&saved.Attributes, &writer.deferredAttributes)
-		saved.Size, saved.Attributes.ModifyTime = writer.size, writer.modifyTime
-	}
-	return saved
-}
-
-// deferAttributes adds a change to the first save of a file that thread has created and written.
+// deferAttributes adds a change to the first save of a file that thread's process has created and written.
 // It spares tar and cp -a up to three commands per file.
 func (f *file) deferAttributes(thread process.Thread, request *protocol.SetAttributesRequest) (stat model.Stat, isDeferred bool) {
+	caller := thread.GetProcess()
 	isEligible := func(handle *Handle) bool {
-		return handle.opener == thread && handle.base.Stat.Revision == 0 && handle.isVisibleToHost() && handle.writeLease.isTrusted()
+		return handle.opener == caller && handle.state.Base().Stat.Revision == 0 && handle.state.IsVisible() && handle.writeLease.isTrusted()
 	}
 	creators := f.listHandles(isEligible)
 	if len(creators) == 0 || request.Extended != nil {
@@ -80,12 +59,10 @@ func (f *file) deferAttributes(thread process.Thread, request *protocol.SetAttri
 	creator.operation.Lock()
 	defer creator.operation.Unlock()
 	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	if isDeferred = isEligible(creator) && creator.unresolved == nil; isDeferred {
-		creator.deferredMask |= request.Mask &^ protocol.SetModifyTime
-	}
-	f.mutex.Unlock()
-	if isDeferred {
-		stat = f.applyAttributes(request)
+		creator.state.DeferAttributes(request)
+		stat = f.GetVisibleStat(f.Newest)
 	}
 	return stat, isDeferred
 }
@@ -94,15 +71,8 @@ func (f *file) deferAttributes(thread process.Thread, request *protocol.SetAttri
 func (f *file) applyAttributes(request *protocol.SetAttributesRequest) model.Stat {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	request.Mask.Copy(&f.newest.Attributes, &request.Attributes)
-	for _, handle := range f.handles {
-		request.Mask.Copy(&handle.deferredAttributes, &request.Attributes)
-		if request.Mask&protocol.SetModifyTime != 0 {
-			handle.modifyTime = request.Attributes.ModifyTime
-		}
-		handle.notifyChange()
-	}
-	return f.getVisibleStat(f.newest)
+	f.ApplyAttributes(request)
+	return f.GetVisibleStat(f.Newest)
 }
 
 func (c *Client) findFile(inode model.InodeID) *file {
@@ -120,7 +90,7 @@ func (c *Client) observeStat(location model.Location, stat model.Stat) model.Sta
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
 	file.recordStat(location, &stat)
-	return file.getVisibleStat(stat)
+	return file.GetVisibleStat(stat)
 }
 
 // listHandles returns the open handles that isSelected accepts. It runs under their file's mutex.
@@ -146,7 +116,7 @@ func (f *file) listHandles(isSelected func(*Handle) bool) (selected []*Handle) {
 
 // expireFilesAt makes the next Refresh of each handle at location ask the gateway.
 func (c *Client) expireFilesAt(location model.Location) {
-	for _, handle := range c.listHandles(func(handle *Handle) bool { return handle.file.ref.Location == location }) {
+	for _, handle := range c.listHandles(func(handle *Handle) bool { return handle.file.Ref.Location == location }) {
 		handle.file.mutex.Lock()
 		handle.file.checkTime = 0
 		handle.notifyChange()
@@ -185,7 +155,8 @@ func (c *Client) listChunks() map[statemachine.ShardID]map[chunkref.Ref]bool {
 	chunks := map[statemachine.ShardID]map[chunkref.Ref]bool{}
 	for _, handle := range c.listHandles(func(*Handle) bool { return true }) {
 		handle.file.mutex.Lock()
-		for _, extent := range slices.Concat(handle.base.Extents, handle.extents) {
+		shown, _ := handle.state.Content()
+		for _, extent := range slices.Concat(handle.state.Base().Extents, shown) {
 			if ref := extent.Chunk; ref != nil && ref.Size > 0 {
 				if chunks[ref.Shard] == nil {
 					chunks[ref.Shard] = map[chunkref.Ref]bool{}

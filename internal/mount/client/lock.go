@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
+	"math"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -28,69 +28,6 @@ type LockOptions struct {
 	// Interrupt makes the request wait until it is granted or the channel is closed. If it is nil,
 	// a conflicting request fails with status.WouldBlock.
 	Interrupt <-chan struct{}
-}
-
-// lockHolder is the host's record of one owner's locks on one file. It is guarded by file.mutex.
-type lockHolder struct {
-	owner   Owner
-	isFlock bool
-	lease   *lease
-	// The next three describe the latest request.
-	handle      *Handle
-	description Description
-	process     process.Thread
-	// ranges lists what the owner was told that it holds.
-	ranges []model.Lock
-	// isUncertain means that a request timed out, so the gateway may hold more than ranges.
-	isUncertain  bool
-	isReleasing  bool
-	requestCount int
-}
-
-func (l *lockHolder) setRange(lock model.Lock) {
-	var kept []model.Lock
-	for _, held := range l.ranges {
-		if before := held; held.Start < lock.Start {
-			before.End = min(held.End, lock.Start)
-			kept = append(kept, before)
-		}
-		if after := held; lock.End < held.End {
-			after.Start = max(held.Start, lock.End)
-			kept = append(kept, after)
-		}
-	}
-	if l.ranges = kept; lock.Mode != model.LockNone {
-		l.ranges = append(kept, lock)
-	}
-}
-
-// isWeakenedBy reports whether lock unlocks or downgrades a byte.
-func (l *lockHolder) isWeakenedBy(lock model.Lock) bool {
-	return slices.ContainsFunc(l.ranges, func(held model.Lock) bool {
-		return held.Mode > lock.Mode && held.Start < lock.End && lock.Start < held.End
-	})
-}
-
-func (f *file) findHolder(owner Owner, isFlock bool) *lockHolder {
-	for _, holder := range f.holders {
-		if holder.owner == owner && holder.isFlock == isFlock && !holder.lease.isFenced() {
-			return holder
-		}
-	}
-	return nil
-}
-
-func (f *file) dropIdleHolders() {
-	f.holders = slices.DeleteFunc(f.holders, func(holder *lockHolder) bool {
-		return len(holder.ranges) == 0 && !holder.isUncertain && holder.requestCount == 0
-	})
-}
-
-// isLocked reports whether a lock was taken through h or by one of its writers.
-func (h *Handle) isLocked() bool {
-	return slices.ContainsFunc(h.file.holders, func(holder *lockHolder) bool {
-		return len(holder.ranges) > 0 && (holder.handle == h || slices.Contains(h.writers, holder.owner))
-	})
 }
 
 // TestLock returns a lock that conflicts with lock, or one with model.LockNone. The PID of a lock
@@ -122,6 +59,9 @@ func (h *Handle) SetLock(lock model.Lock, options LockOptions) error {
 	if err := h.awaitFileReleases(ctx); err != nil {
 		return err
 	}
+	if h.state.IsWritable() {
+		h.recordSaver(options.Thread)
+	}
 	if lock.Mode == model.LockNone {
 		return cmp.Or(h.unlockRange(ctx, lock), h.checkUsable(ctx))
 	}
@@ -136,47 +76,53 @@ func (h *Handle) SetLock(lock model.Lock, options LockOptions) error {
 		holder = &lockHolder{owner: Owner(lock.Owner), isFlock: lock.Flock, lease: held}
 		file.holders = append(file.holders, holder)
 	}
-	wasLocked, isDowngrade := h.isLocked() || len(holder.ranges) > 0, holder.isWeakenedBy(lock)
-	mustLeaveCopy := h.conflictCopy != nil && !wasLocked
+	wasLocked, weakened := h.isLocked() || len(holder.ranges) > 0, holder.listWeakened(lock)
+	mustLeaveCopy := h.state.IsConflicted() && !wasLocked
 	holder.handle, holder.description, holder.process = h, options.Description, process.Thread(lock.PID)
 	holder.isReleasing = false
 	holder.requestCount++
-	request := &protocol.LockRequest{File: file.ref, Lock: lock, KnownRevision: h.base.Stat.Revision}
+	request := &protocol.LockRequest{File: file.Ref, Lock: lock, KnownRevision: h.state.Base().Stat.Revision}
 	file.mutex.Unlock()
 
 	switch {
-	case isDowngrade:
-		err = cmp.Or(h.saveGuardedHandles(ctx, holder), h.saveChanges(ctx))
+	case len(weakened) > 0:
+		err = cmp.Or(h.saveGuardedHandles(ctx, holder, weakened), h.saveChanges(ctx))
 	case mustLeaveCopy:
-		request.KnownRevision, err = unsavedRevision, h.saveChanges(ctx)
+		request.KnownRevision, err = math.MaxUint64, h.saveChanges(ctx)
 	}
 	var reply *protocol.FileReply
 	if err == nil {
 		reply, err = h.client.requestLock(ctx, held, request, options.Interrupt)
 	}
-	if err := file.finishLockRequest(holder, lock, reply, err); err != nil {
+	granted, err := h.finishLockRequest(holder, lock, options.Thread, reply, err)
+	if err != nil {
 		return err
 	}
-	return h.advanceAfterGrant(reply, wasLocked, options.Thread)
+	if err := h.advanceAfterGrant(granted, reply, wasLocked); err != nil || lock.Flock {
+		return err
+	}
+	return h.advanceProcessHandles(holder, granted, reply, wasLocked)
 }
 
-func (f *file) finishLockRequest(holder *lockHolder, lock model.Lock, reply *protocol.FileReply, err error) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	defer f.dropIdleHolders()
+func (h *Handle) finishLockRequest(holder *lockHolder, lock model.Lock, thread process.Thread, reply *protocol.FileReply, err error) (*grant, error) {
+	file := h.file
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	defer file.dropIdleHolders()
 	holder.requestCount--
 	switch {
 	case err != nil:
 		holder.isUncertain = holder.isUncertain || isOutcomeUnknown(err)
-		return err
+		return nil, err
 	case holder.lease.isFenced():
-		return errFenced // recordLostLocks may have run already
+		return nil, errFenced // recordLostLocks may have run already
 	}
-	holder.setRange(lock)
+	granted := h.client.guards.addGrant(thread, holder.lease)
+	holder.setRange(lock, granted, &h.client.guards)
 	if reply.Outcome == protocol.OutcomeApplied {
-		f.recordStat(reply.Location, &reply.Snapshot.Stat)
+		file.recordStat(reply.Location, &reply.Snapshot.Stat)
 	}
-	return nil
+	return granted, nil
 }
 
 // requestLock returns the reply that grants request.
@@ -254,23 +200,45 @@ func (c *Client) isHolder(inode model.InodeID, lock model.Lock) bool {
 	return holder != nil && len(holder.ranges) > 0
 }
 
-func (h *Handle) advanceAfterGrant(reply *protocol.FileReply, wasLocked bool, thread process.Thread) error {
+func (h *Handle) advanceAfterGrant(granted *grant, reply *protocol.FileReply, wasLocked bool) error {
 	ctx := h.client.getContext()
 	err := h.advanceToGranted(ctx, reply, wasLocked)
 	if err == nil && h.client.config.Strict {
 		err = h.advanceToNewest(ctx, wasLocked)
 	}
-	if h.client.config.ProcessWideLocks {
-		for _, other := range h.client.listHandles(func(other *Handle) bool { return other != h }) {
-			if err == nil && thread.IsSameProcess(other.opener) {
-				other.file.mutex.Lock()
-				isLocked := other.isLocked()
-				other.file.mutex.Unlock()
-				err = other.advanceToNewest(ctx, wasLocked || isLocked)
-			}
-		}
+	if err == nil && h.state.IsWritable() {
+		h.client.guards.recordUse(granted, h)
 	}
 	return err
+}
+
+// advanceProcessHandles advances the other handles that the process has on h's file, because a POSIX
+// lock covers them all. FUSE does not tell it from an OFD lock, which covers only h.
+func (h *Handle) advanceProcessHandles(holder *lockHolder, granted *grant, reply *protocol.FileReply, wasLocked bool) error {
+	locker := granted.thread.GetProcess()
+	var outdated []*Handle
+	wasLockedByHandle := map[*Handle]bool{}
+	h.file.mutex.Lock()
+	for _, other := range h.file.handles {
+		switch {
+		case other == h || other.opener != locker || locker == 0 && !other.state.IsWritable():
+		case !other.state.IsAt(reply.Snapshot.Stat.Revision):
+			outdated, wasLockedByHandle[other] = append(outdated, other), wasLocked || other.isLockedExcept(holder)
+		case other.state.IsWritable():
+			h.client.guards.recordUse(granted, other)
+		}
+	}
+	h.file.mutex.Unlock()
+	if len(outdated) == 0 || granted.thread.IsRequestingOFDLock() {
+		return nil
+	}
+	for _, other := range outdated {
+		// A handle that has failed reports that at its own next use.
+		if err := other.advanceAfterGrant(granted, reply, wasLockedByHandle[other]); isOutcomeUnknown(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (h *Handle) advanceToGranted(ctx context.Context, reply *protocol.FileReply, wasLocked bool) error {
@@ -283,44 +251,35 @@ func (h *Handle) advanceToGranted(ctx context.Context, reply *protocol.FileReply
 		return err
 	}
 	h.file.mutex.Lock()
-	isKnown := h.conflictCopy == nil && reply.Snapshot.Stat.Revision <= h.base.Stat.Revision
+	newest := &reply.Snapshot
+	if !reply.HasExtents && (h.state.IsConflicted() || newest.Stat.Revision > h.state.Base().Stat.Revision) {
+		newest = h.file.FindSnapshot(newest.Stat.Revision)
+	}
 	h.file.mutex.Unlock()
-	if !reply.HasExtents && !isKnown {
+	if newest == nil {
 		return h.fetchAndAdvance(ctx, wasLocked)
 	}
-	return h.advanceTo(&reply.Snapshot, wasLocked)
+	return h.advanceTo(newest, wasLocked)
 }
 
-func (h *Handle) advanceToNewest(ctx context.Context, wasLocked bool) error {
-	h.operation.Lock()
-	defer h.operation.Unlock()
-	if err := h.prepareOperation(ctx); err != nil {
-		return err
-	}
-	return h.fetchAndAdvance(ctx, wasLocked)
-}
-
-func (h *Handle) fetchAndAdvance(ctx context.Context, wasLocked bool) error {
-	reply, err := call(ctx, h.client, mountrpc.GetFile, &protocol.GetFileRequest{File: h.GetFileRef(), Content: true, CheckBucket: h.client.config.Strict})
-	if err == nil {
-		err = h.advanceTo(&reply.Snapshot, wasLocked)
-	}
-	if err != nil && !isGone(err) {
-		return err
-	}
-	return h.client.awaitExport(ctx, h.GetFileRef())
-}
-
-// saveGuardedHandles saves the handles other than h whose changes holder's locks protect.
-func (h *Handle) saveGuardedHandles(ctx context.Context, holder *lockHolder) (err error) {
-	guarded := h.file.listHandles(func(other *Handle) bool { return other != h && slices.Contains(other.writers, holder.owner) })
-	if h.client.config.ProcessWideLocks {
-		guarded = append(guarded, h.client.listHandles(func(other *Handle) bool {
-			return other != h && len(other.writers) > 0 && (other.opener == h.opener || slices.Contains(other.writers, holder.owner))
-		})...)
+// saveGuardedHandles saves the handles other than h whose changes the weakened locks of holder protect.
+func (h *Handle) saveGuardedHandles(ctx context.Context, holder *lockHolder, weakened map[process.Thread]uint64) (err error) {
+	guarded := h.file.listHandles(holder.isWriterOf)
+	for thread, sequence := range weakened {
+		guarded = append(guarded, h.client.guards.listGuarded(thread, sequence)...)
 	}
 	for _, other := range guarded {
-		err = cmp.Or(err, other.saveChanges(ctx))
+		other.file.mutex.Lock()
+		hasChanges := len(other.writers) > 0
+		other.file.mutex.Unlock()
+		if other == h || !hasChanges {
+			continue
+		}
+		saveErr := other.saveChanges(ctx)
+		if isOutcomeUnknown(saveErr) {
+			return saveErr
+		}
+		err = cmp.Or(err, saveErr)
 	}
 	return err
 }
@@ -330,12 +289,17 @@ func (h *Handle) unlockRange(ctx context.Context, lock model.Lock) error {
 	file := h.file
 	file.mutex.Lock()
 	holder := file.findHolder(Owner(lock.Owner), lock.Flock)
-	isHeld := holder != nil && (holder.isUncertain || holder.isWeakenedBy(lock))
+	if holder == nil {
+		file.mutex.Unlock()
+		return nil
+	}
+	weakened := holder.listWeakened(lock)
+	isHeld := holder.isUncertain || len(weakened) > 0
 	file.mutex.Unlock()
 	if !isHeld {
 		return nil
 	}
-	guardedErr := h.saveGuardedHandles(ctx, holder)
+	guardedErr := h.saveGuardedHandles(ctx, holder, weakened)
 	if isOutcomeUnknown(guardedErr) {
 		return guardedErr
 	}
@@ -351,7 +315,7 @@ func (h *Handle) unlockRange(ctx context.Context, lock model.Lock) error {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
 	if isUnlocked {
-		holder.setRange(lock)
+		holder.setRange(lock, nil, &h.client.guards)
 		holder.isUncertain = holder.isUncertain && (lock.Start > 0 || lock.End < model.LockEnd)
 		file.dropIdleHolders()
 	}

@@ -77,7 +77,7 @@ func (h *Handle) ReadAt(buffer []byte, offset uint64) (int, error) {
 	if err := h.checkUsable(ctx); err != nil {
 		return 0, err
 	}
-	if failpoint.IsDisabled(failpoint.SnapshotReads) && h.writeLease == nil {
+	if failpoint.IsDisabled(failpoint.SnapshotReads) && !h.state.IsWritable() {
 		_ = h.advanceToNewest(ctx, false)
 	}
 	byteCount, err := h.readContent(buffer, offset)
@@ -93,22 +93,20 @@ func (h *Handle) ReadAt(buffer []byte, offset uint64) (int, error) {
 func (h *Handle) readContent(buffer []byte, offset uint64) (int, error) {
 	c, file := h.client, h.file
 	file.mutex.Lock()
-	extents, size := h.extents, h.size
-	if h.preview != nil {
-		extents, size = h.preview.extents, h.preview.size
-	}
+	extents, size := h.state.Content()
 	end := min(offset+uint64(len(buffer)), size)
 	if offset >= end {
 		file.mutex.Unlock()
 		return 0, nil
 	}
+	h.state.ObservePreview(end)
 	maxWindow := uint64(min(maxPrefetchCount*largeBlockBytes, c.config.CacheBytes*3/4))
 	if size > 2*largeBlockBytes {
 		maxWindow /= c.streams.countStream(&h.readAhead)
 	}
 	isSequential, prefetchStart, prefetchEnd := h.readAhead.recordRead(offset, end, maxWindow)
 	parts, upcoming := file.resolveSegments(extents.Clip(offset, end)), file.resolveSegments(extents.Clip(prefetchStart, prefetchEnd))
-	reader := blockReader{client: c, file: h.getSaveTarget(), isSequential: isSequential}
+	reader := blockReader{client: c, file: h.state.Target(), isSequential: isSequential}
 	file.mutex.Unlock()
 
 	if len(parts) > 1 {

@@ -9,7 +9,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
-	"duplexfs.dev/duplexfs/internal/mount/process"
+	"duplexfs.dev/duplexfs/internal/mount/filestate"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -24,41 +24,63 @@ type release struct {
 	done     chan struct{}
 }
 
-// Flush is the close of one descriptor by thread. It publishes only if the closing process wrote,
-// and releases the POSIX locks of owner.
-func (h *Handle) Flush(thread process.Thread, owner Owner) error {
-	c, file := h.client, h.file
-	ctx := c.getContext()
-	file.mutex.Lock()
-	isHolder := file.findHolder(owner, false) != nil
-	isWriter, hasUnknownWriter := slices.Contains(h.writers, owner), slices.Contains(h.writers, UnknownOwner)
-	isBare, isTouched, hasFailed := h.isDirty && len(h.writers) == 0, h.isTouched && !h.isDirty && file.newest.Size == 0, h.failure != nil
-	ref := file.ref
-	file.mutex.Unlock()
-	c.forgetLostLocks(func(lost lostLock) bool { return lost.handle == h && lost.owner == owner })
+// PredictClose reports whether a close of h could now save it, or release a lock.
+func (h *Handle) PredictClose() (canSave, canUnlock bool) {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	return h.state.IsDirty(), len(h.file.holders) > 0
+}
 
-	switch {
-	case isHolder:
-		unlock := model.Lock{Owner: uint64(owner), End: model.LockEnd}
+// Flush is the close of one descriptor. It publishes only if the closing process wrote, and releases
+// the caller's POSIX locks.
+func (h *Handle) Flush(caller Caller) error {
+	c, file := h.client, h.file
+	ctx, closer := c.getContext(), writer{caller.Thread.GetProcess(), caller.Owner}
+	file.mutex.Lock()
+	isHolder, isDirty, ref := file.findHolder(caller.Owner, false) != nil, h.state.IsDirty(), file.Ref
+	file.mutex.Unlock()
+	c.forgetLostLocks(func(lost lostLock) bool { return lost.handle == h && lost.owner == caller.Owner })
+	if isDirty {
+		h.recordSaver(caller.Thread)
+	}
+	if isHolder {
+		unlock := model.Lock{Owner: uint64(caller.Owner), End: model.LockEnd}
 		err := h.unlockRange(ctx, unlock)
 		if isOutcomeUnknown(err) {
 			c.startRelease(&release{file: ref}, func(ctx context.Context) error { return h.unlockRange(ctx, unlock) }, func() {})
 		}
-		return cmp.Or(err, h.checkUsable(ctx))
-	case isWriter, hasFailed, hasUnknownWriter && h.isOpenedBy(thread):
+		if err = cmp.Or(err, h.checkUsable(ctx)); err != nil {
+			return err
+		}
+	}
+	return h.saveAtClose(ctx, closer)
+}
+
+func (h *Handle) saveAtClose(ctx context.Context, closer writer) error {
+	h.file.mutex.Lock()
+	phase, isWriter, hasFailed, isEmpty := h.state.Phase(), h.isChangedBy(closer), h.state.Failure() != nil, h.file.Newest.Size == 0
+	h.file.mutex.Unlock()
+	switch {
+	case hasFailed, isWriter && phase > filestate.Durable:
 		return h.saveChanges(ctx)
-	case isBare && h.isOpenedBy(thread):
+	case phase == filestate.Bare && (isWriter || closer.process == h.opener):
 		return h.saveProvisionally(ctx)
-	case isTouched:
+	case phase == filestate.Touched && isEmpty:
 		return h.saveModifyTime(ctx)
 	}
 	return nil
 }
 
+// isChangedBy reports whether h has unsaved changes of closer. It requires file.mutex.
+func (h *Handle) isChangedBy(closer writer) bool {
+	return slices.ContainsFunc(h.writers, func(changer writer) bool {
+		return changer.owner == closer.owner || changer.process == closer.process && (closer.process != 0 || changer.owner == UnknownOwner)
+	})
+}
+
 func (h *Handle) saveModifyTime(ctx context.Context) error {
 	h.file.mutex.Lock()
-	h.isTouched = false
-	request := &protocol.SetAttributesRequest{File: h.file.ref, Mask: protocol.SetModifyTime, Attributes: model.Attributes{ModifyTime: h.modifyTime}}
+	request := &protocol.SetAttributesRequest{File: h.file.Ref, Mask: protocol.SetModifyTime, Attributes: model.Attributes{ModifyTime: h.state.TakeModifyTime()}}
 	h.file.mutex.Unlock()
 	if _, err := mutate(ctx, h.client, h.writeLease, mountrpc.SetAttributes, request, &request.ID); !isGone(err) {
 		return err
@@ -66,26 +88,20 @@ func (h *Handle) saveModifyTime(ctx context.Context) error {
 	return nil
 }
 
-// isOpenedBy is also true if the opening thread has ended, because its process is then unknown.
-func (h *Handle) isOpenedBy(thread process.Thread) bool {
-	return thread.IsSameProcess(h.opener) || !h.opener.IsRunning()
-}
-
 // saveProvisionally makes a bare create or truncation durable without publishing it.
 func (h *Handle) saveProvisionally(ctx context.Context) error {
 	h.operation.Lock()
 	defer h.operation.Unlock()
-	if err := h.prepareOperation(ctx); err != nil || h.isProvisional {
+	if err := h.prepareOperation(ctx); err != nil {
 		return err
 	}
 	request := h.newSaveRequest(false)
 	if request == nil || len(request.Writes) > 0 {
+		h.cancelSave()
 		return nil
 	}
 	request.Provisional = true
-	err := h.sendSave(ctx, request)
-	h.isProvisional = err == nil
-	return err
+	return h.sendSave(ctx, request)
 }
 
 // Release is the last close of a description. It does not block: the save and the release of the
@@ -103,7 +119,12 @@ func (h *Handle) Release(description Description) (isLast bool) {
 	}
 	h.referenceCount--
 	isLast = h.referenceCount == 0
-	ref, isSaving := file.ref, isLast && h.isDirty && !h.isDiscarded
+	ref, isSaving := file.Ref, h.isClosing()
+	for _, other := range file.handles {
+		if isSaving && other != h && other.state.IsWritable() {
+			other.notifyChange() // its next use waits for the save
+		}
+	}
 	file.mutex.Unlock()
 	c.forgetLostLocks(func(lost lostLock) bool { return lost.handle == h && lost.description == description })
 
@@ -142,7 +163,7 @@ func (h *Handle) saveLastChanges(ctx context.Context) error {
 		h.writeLease.freeSlot(h.unresolved.ID)
 		h.unresolved = nil
 	}
-	if len(h.file.listHandles(func(other *Handle) bool { return other != h && other.isDirty && other.failure == nil })) > 0 {
+	if len(h.file.listHandles(func(other *Handle) bool { return other != h && other.state.NeedsSave() })) > 0 {
 		return err
 	}
 	return cmp.Or(h.client.abandonFile(ctx, h.writeLease, h.GetFileRef()), err)
@@ -160,7 +181,7 @@ func (c *Client) abandonFile(ctx context.Context, held *lease, ref model.FileRef
 // abandonCreate takes over the slot of a create that timed out, and undoes the create if it applies.
 func (c *Client) abandonCreate(held *lease, request *protocol.CreateRequest) {
 	c.startRelease(&release{file: model.FileRef{Location: request.Location}, isSaving: true}, func(ctx context.Context) error {
-		reply, err := call(ctx, c, mountrpc.Create, request)
+		reply, err := sendMutation(ctx, c, held, mountrpc.Create, request, &request.ID)
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,9 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/mount/filestate"
+	"duplexfs.dev/duplexfs/internal/mount/process"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -17,8 +20,14 @@ const (
 	maxBaseExtentCount = 1024
 )
 
-// Save publishes the unsaved changes atomically. It is fsync.
-func (h *Handle) Save() error { return h.saveChanges(h.client.getContext()) }
+// Save publishes the unsaved changes atomically on behalf of the opener.
+func (h *Handle) Save() error { return h.Sync(h.opener) }
+
+// Sync is the fsync of thread, which publishes the unsaved changes atomically.
+func (h *Handle) Sync(thread process.Thread) error {
+	h.recordSaver(thread)
+	return h.saveChanges(h.client.getContext())
+}
 
 func (h *Handle) saveChanges(ctx context.Context) error {
 	h.operation.Lock()
@@ -78,7 +87,7 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *model.Lock) (isUnlock
 			return false, err
 		default:
 			h.file.mutex.Lock()
-			target := h.getSaveTarget()
+			target := h.state.Target()
 			h.file.mutex.Unlock()
 			return request.Unlock != nil, h.client.awaitExport(ctx, target)
 		}
@@ -90,7 +99,7 @@ func (h *Handle) prepareSave(ctx context.Context, inlineLimit int, needsBase boo
 	if h.canSaveInline(inlineLimit) {
 		return h.newSaveRequest(needsBase), nil
 	}
-	if err := h.uploadSegment(ctx); err != nil {
+	if err := h.uploadSegment(ctx, true); err != nil {
 		return nil, err
 	}
 	h.uploads.Wait()
@@ -104,9 +113,9 @@ func (h *Handle) prepareSave(ctx context.Context, inlineLimit int, needsBase boo
 func (h *Handle) canSaveInline(limit int) bool {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	for _, write := range h.listWrites() {
+	for _, write := range h.state.ListWrites() {
 		if limit -= int(write.Length); limit < 0 || h.openSegment == nil || write.Chunk != &h.openSegment.ref {
-			return h.isDiscarded
+			return !h.state.NeedsSave()
 		}
 	}
 	return true
@@ -115,22 +124,16 @@ func (h *Handle) canSaveInline(limit int) bool {
 func (h *Handle) newSaveRequest(needsBase bool) *protocol.SaveRequest {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	if !h.isDirty || h.isDiscarded {
-		return nil
-	}
-	request := &protocol.SaveRequest{
-		File: h.getSaveTarget(), Base: h.base.Stat.Revision, BaseSize: h.base.Stat.Size, Retained: h.retained, Size: h.size,
-		Writes: h.file.resolveSegments(h.listWrites()), ModifyTime: h.modifyTime, Append: h.isAppendOnly && h.hasWrites, Locked: h.isLocked(),
-		Mask: h.deferredMask, Attributes: h.deferredAttributes,
-	}
-	if needsBase {
-		request.BaseSnapshot = &model.Snapshot{Stat: h.base.Stat, Extents: h.base.Extents.Clip(0, h.retained)}
+	request := h.state.NewSaveRequest(needsBase)
+	if h.isSaving = request != nil; h.isSaving {
+		request.Writes, request.Locked = h.file.resolveSegments(request.Writes), h.isLocked() || h.client.guards.isGuarded(h)
 	}
 	return request
 }
 
 func (h *Handle) sendSave(ctx context.Context, request *protocol.SaveRequest) (err error) {
 	if request.ID, err = h.writeLease.takeSlot(ctx); err != nil {
+		h.cancelSave()
 		return err
 	}
 	h.unresolved = request
@@ -140,7 +143,7 @@ func (h *Handle) sendSave(ctx context.Context, request *protocol.SaveRequest) (e
 // resolveSave sends h.unresolved under its original id, so that it applies once however often it timed out.
 func (h *Handle) resolveSave(ctx context.Context) error {
 	request := h.unresolved
-	reply, err := call(ctx, h.client, mountrpc.Save, request)
+	reply, err := sendMutation(ctx, h.client, h.writeLease, mountrpc.Save, request, &request.ID)
 	if isOutcomeUnknown(err) {
 		// A later attempt must not release a lock that the owner has taken again.
 		retry := *request
@@ -149,8 +152,12 @@ func (h *Handle) resolveSave(ctx context.Context) error {
 	}
 	h.unresolved = nil
 	h.writeLease.freeSlot(request.ID)
-	if h.client.noteFencing(h.writeLease, err); err != nil || request.Provisional {
+	if err != nil {
+		h.cancelSave()
 		return err
+	}
+	if reply.Outcome == protocol.OutcomeConflict {
+		slog.Warn("a save is kept as a conflict copy", "name", request.File.Location.Name, "copy", reply.Location.Name)
 	}
 	// The save is durable whatever these calls return.
 	if h.finishSave(request, reply) {
@@ -162,7 +169,10 @@ func (h *Handle) resolveSave(ctx context.Context) error {
 
 // followMerge must succeed before the next save, which would otherwise conflict with the merged one.
 func (h *Handle) followMerge(ctx context.Context) error {
-	if !h.isBehindMerge {
+	h.file.mutex.Lock()
+	lineage := h.state.Lineage()
+	h.file.mutex.Unlock()
+	if lineage != filestate.Merged {
 		return nil
 	}
 	newer, err := h.fetchSnapshot(ctx, true)
@@ -172,43 +182,28 @@ func (h *Handle) followMerge(ctx context.Context) error {
 	return h.advanceTo(newer, true)
 }
 
-// finishSave makes the saved content h's base. After a merge that base keeps its old revision. It
-// reports whether the gateway has a much shorter description of the base.
+func (h *Handle) cancelSave() {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	h.isSaving = false
+}
+
+// finishSave reports whether the gateway has a much shorter description of h's new base.
 func (h *Handle) finishSave(request *protocol.SaveRequest, reply *protocol.FileReply) (needsExtents bool) {
-	file := h.file
-	file.mutex.Lock()
-	defer file.mutex.Unlock()
-	if reply.Outcome == protocol.OutcomeUnlinked {
-		// The gateway also discards an empty save of a deleted object, whose later saves count.
-		h.isDiscarded, h.isDirty = !h.isUnchanged(), !h.isUnchanged()
-		return false
-	}
-	saved := model.Snapshot{Stat: reply.Snapshot.Stat, Extents: h.base.Extents.Clip(0, request.Retained).Overlay(request.Writes)}
-	for index := range saved.Extents {
-		if extent := &saved.Extents[index]; extent.Revision == unsavedRevision {
-			extent.Revision = saved.Stat.Revision
-			if h.openSegment != nil && len(h.openSegment.data) > model.MaxInlineBytes {
-				extent.Data = slices.Clone(extent.Data) // frees the overwritten bytes of the segment
-			}
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	if h.openSegment != nil && len(h.openSegment.data) > model.MaxInlineBytes {
+		for index := range request.Writes {
+			request.Writes[index].Data = slices.Clone(request.Writes[index].Data) // frees the overwritten bytes of the segment
 		}
 	}
-	if saved.Stat.Inode == file.ref.Inode {
-		file.recordStat(reply.Location, &saved.Stat)
-	} else {
-		h.conflictCopy = &model.FileRef{Location: reply.Location, Inode: saved.Stat.Inode}
+	previousExtentCount := len(h.state.Base().Extents)
+	h.state.FinishSave(request, reply, h.listRelatives(&reply.Snapshot.Stat))
+	if h.isSaving = false; h.state.IsDirty() {
+		return false
 	}
-	previousExtentCount := len(h.base.Extents)
-	if h.isDiverged = reply.Outcome == protocol.OutcomeMerged; h.isDiverged {
-		saved.Stat.Revision, saved.Stat.Size = request.Base, request.Size
-	}
-	h.draft, h.isBehindMerge = newDraft(saved), h.isDiverged
-	switch {
-	case reply.Outcome == protocol.OutcomeConflict:
-		slog.Warn("a save lost a race and is kept as a conflict copy", "name", request.File.Location.Name, "copy", reply.Location.Name)
-	case reply.Outcome == protocol.OutcomeApplied && h.conflictCopy == nil:
-		h.shareSave(request)
-	}
+	h.file.checkTime = clock.Now()
 	h.dropUnsavedState()
-	return saved.Extents.CountInlineBytes() > maxBaseInlineBytes ||
-		len(saved.Extents)/maxBaseExtentCount > previousExtentCount/maxBaseExtentCount
+	extents := h.state.Base().Extents
+	return extents.CountInlineBytes() > maxBaseInlineBytes || len(extents)/maxBaseExtentCount > previousExtentCount/maxBaseExtentCount
 }

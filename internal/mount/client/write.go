@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+	"container/list"
 	"context"
 	"math"
 	"slices"
@@ -21,11 +23,14 @@ const (
 	// MaxFileSize is the size limit of an object.
 	MaxFileSize = 5 << 40
 
-	appendSaveDelay = 5 * time.Second
+	// appendSaveDelay leaves the save time to publish O_APPEND writes within 250 ms.
+	appendSaveDelay = 150 * time.Millisecond
 	maxUploadCount  = 8
-	// Above maxBufferedBytes in all open segments, a segment is uploaded once it has minSegmentBytes.
-	maxBufferedBytes = 8 << 20
-	minSegmentBytes  = 256 << 10
+	// Above softBufferLimit in all open segments, a segment is uploaded once it has minSegmentBytes.
+	// Above hardBufferLimit, writers first upload the oldest segments of any file.
+	softBufferLimit = 8 << 20
+	hardBufferLimit = 32 << 20
+	minSegmentBytes = 256 << 10
 	// A segment that outgrows maxGrownSegmentBytes moves to a recycled buffer of the full size.
 	maxGrownSegmentBytes = 512 << 10
 	// A draft with more than maxExtentCount extents rewrites its densest compactedExtentCount.
@@ -46,6 +51,8 @@ type segment struct {
 	data []byte
 	// isShared means that a slice of data may be in use, so its buffer cannot be recycled.
 	isShared bool
+	// element is the entry of an open segment in bufferAccount.owners.
+	element *list.Element
 }
 
 type segmentBuffer = [chunkref.MaxSize]byte
@@ -53,11 +60,11 @@ type segmentBuffer = [chunkref.MaxSize]byte
 var segmentBuffers = sync.Pool{New: func() any { return new(segmentBuffer) }}
 
 // WriteAt adds data to the unsaved changes.
-func (h *Handle) WriteAt(owner Owner, data []byte, offset uint64) error {
+func (h *Handle) WriteAt(caller Caller, data []byte, offset uint64) error {
 	if offset != AppendOffset && offset+uint64(len(data)) > MaxFileSize {
 		return errFileTooLarge
 	}
-	return h.changeContent(owner, offset, func(ctx context.Context) error {
+	return h.changeContent(caller, offset, func(ctx context.Context) error {
 		if err := h.bufferBytes(ctx, data, offset); err != nil {
 			return err
 		}
@@ -66,30 +73,31 @@ func (h *Handle) WriteAt(owner Owner, data []byte, offset uint64) error {
 }
 
 // SetSize is ftruncate.
-func (h *Handle) SetSize(owner Owner, size uint64) error { return h.resizeFile(owner, size, true) }
+func (h *Handle) SetSize(caller Caller, size uint64) error { return h.resizeFile(caller, size, true) }
 
 // ExtendTo is SetSize that never shrinks the file.
-func (h *Handle) ExtendTo(size uint64) error { return h.resizeFile(UnknownOwner, size, false) }
+func (h *Handle) ExtendTo(caller Caller, size uint64) error { return h.resizeFile(caller, size, false) }
 
-func (h *Handle) resizeFile(owner Owner, size uint64, canShrink bool) error {
+func (h *Handle) resizeFile(caller Caller, size uint64, canShrink bool) error {
 	if size > MaxFileSize {
 		return errFileTooLarge
 	}
-	return h.changeContent(owner, size, func(context.Context) error {
+	return h.changeContent(caller, size, func(context.Context) error {
 		h.file.mutex.Lock()
 		defer h.file.mutex.Unlock()
-		if canShrink || size > h.size {
-			h.setSize(size)
+		if canShrink || size > h.state.Size() {
+			h.state.Resize(size, time.Now().UnixNano())
 		}
 		return nil
 	})
 }
 
 // ZeroRange overwrites the bytes in [start, end) with zeros, without changing the size.
-func (h *Handle) ZeroRange(start, end uint64) error {
-	return h.changeContent(UnknownOwner, start, func(context.Context) error {
+func (h *Handle) ZeroRange(caller Caller, start, end uint64) error {
+	return h.changeContent(caller, start, func(context.Context) error {
 		h.file.mutex.Lock()
-		extents := h.extents.Clip(start, end)
+		extents, _ := h.state.Content()
+		extents = extents.Clip(start, end)
 		h.file.mutex.Unlock()
 		for _, extent := range extents {
 			if err := h.rewriteRange(extent.Offset, extent.End(), func([]byte, uint64) (int, error) { return 0, nil }); err != nil {
@@ -101,41 +109,40 @@ func (h *Handle) ZeroRange(start, end uint64) error {
 }
 
 // changeContent runs change, which begins at offset. If it fails, h can never be saved again.
-func (h *Handle) changeContent(owner Owner, offset uint64, change func(context.Context) error) error {
+func (h *Handle) changeContent(caller Caller, offset uint64, change func(context.Context) error) error {
 	ctx := h.client.getContext()
 	if offset == AppendOffset {
-		h.saveOtherAppenders(ctx)
+		h.recordSaver(caller.Thread)
+		h.saveSiblings(ctx)
 	}
-	err := h.savePreviewedWriter(ctx, offset)
+	err := cmp.Or(h.Use(caller.Thread), h.savePreviewedWriter(ctx, offset), h.client.limitBuffers(ctx))
+	changer := writer{cmp.Or(caller.Thread.GetProcess(), h.opener), caller.Owner}
 	h.operation.Lock()
 	defer h.operation.Unlock()
 	if err == nil {
 		err = h.prepareOperation(ctx)
 	}
 	if err == nil {
-		h.recordWriter(owner)
+		h.recordWriter(changer)
 		err = change(ctx)
 	}
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
 	h.recordFailure(err)
-	h.updatePreviews()
+	h.showChanges()
 	if offset == AppendOffset && h.appendTimer == nil {
 		h.appendTimer = time.AfterFunc(appendSaveDelay, h.saveAppends)
 	}
 	return err
 }
 
-func (h *Handle) recordWriter(owner Owner) {
+func (h *Handle) recordWriter(changer writer) {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	if h.preview != nil {
-		h.replaceDraft(h.draft)
+	h.state.EndPreview()
+	if !slices.Contains(h.writers, changer) {
+		h.writers = append(h.writers, changer)
 	}
-	if !slices.Contains(h.writers, owner) {
-		h.writers = append(h.writers, owner)
-	}
-	h.modifyTime = time.Now().UnixNano()
 }
 
 func (h *Handle) saveAppends() {
@@ -154,7 +161,7 @@ func (h *Handle) bufferBytes(ctx context.Context, data []byte, offset uint64) er
 			offset += uint64(byteCount)
 		}
 		if isFull {
-			if err := h.uploadSegment(ctx); err != nil {
+			if err := h.uploadSegment(ctx, false); err != nil {
 				return err
 			}
 		}
@@ -168,7 +175,7 @@ func (h *Handle) appendToSegment(data []byte, offset uint64) (byteCount int, isF
 	defer file.mutex.Unlock()
 	open := h.openSegment
 	if open == nil {
-		open = &segment{}
+		open = &segment{element: h.client.buffers.addSegment(h)}
 		if file.segments == nil {
 			file.segments = map[*chunkref.Ref]*segment{}
 		}
@@ -176,30 +183,29 @@ func (h *Handle) appendToSegment(data []byte, offset uint64) (byteCount int, isF
 	}
 	byteCount = min(len(data), chunkref.MaxSize-len(open.data))
 	write := model.Extent{Offset: offset, Length: uint64(byteCount), Chunk: &open.ref, SourceOffset: uint64(len(open.data))}
-	if offset == AppendOffset {
-		write.Offset = h.size
-	}
+	previousCapacity := cap(open.data)
 	if cap(open.data) < chunkref.MaxSize && (h.isStreaming || len(open.data)+byteCount > maxGrownSegmentBytes) {
 		open.data = append(segmentBuffers.Get().(*segmentBuffer)[:0], open.data...)
 	}
 	open.data = append(open.data, data[:byteCount]...)
-	h.addWrite(write, offset == AppendOffset)
+	h.state.Write(write, offset == AppendOffset, time.Now().UnixNano())
 	h.isStreaming = len(open.data) == chunkref.MaxSize
-	isOverBudget := h.client.bufferedBytes.Add(int64(byteCount)) > maxBufferedBytes
+	h.client.buffers.allocatedBytes.Add(int64(cap(open.data) - previousCapacity))
+	isOverBudget := h.client.buffers.writtenBytes.Add(int64(byteCount)) > softBufferLimit
 	return byteCount, h.isStreaming || isOverBudget && len(open.data) >= minSegmentBytes
 }
 
 // uploadSegment starts to store the open segment, if there is one, as a chunk. It requires h.operation.
-func (h *Handle) uploadSegment(ctx context.Context) error {
+func (h *Handle) uploadSegment(ctx context.Context, isAwaited bool) error {
 	c, file := h.client, h.file
 	file.mutex.Lock()
-	uploaded, directory := h.openSegment, h.getSaveTarget().Location.Directory
+	uploaded, directory := h.openSegment, h.state.Target().Location.Directory
 	file.mutex.Unlock()
 	if uploaded == nil {
 		return nil
 	}
-	// The last segment of a small save does not queue behind bulk uploads. Its caller waits for it.
-	needsSlot := len(uploaded.data) >= minSegmentBytes
+	// The last segment of a small save does not queue behind bulk uploads.
+	needsSlot := !isAwaited || len(uploaded.data) >= minSegmentBytes
 	if needsSlot {
 		select {
 		case c.uploadSlots <- struct{}{}:
@@ -208,7 +214,9 @@ func (h *Handle) uploadSegment(ctx context.Context) error {
 		}
 	}
 	file.mutex.Lock()
-	h.closeSegment()
+	if h.openSegment != nil { // nil if h was closed meanwhile
+		h.closeSegment()
+	}
 	file.mutex.Unlock()
 	stripe := h.streamedCount
 	if len(uploaded.data) == chunkref.MaxSize {
@@ -235,13 +243,14 @@ func (h *Handle) uploadSegment(ctx context.Context) error {
 }
 
 func (h *Handle) closeSegment() {
-	h.client.bufferedBytes.Add(-int64(len(h.openSegment.data)))
+	h.client.buffers.removeSegment(h.openSegment)
 	h.openSegment = nil
 }
 
 // dropUnsavedState follows a save or the last release.
 func (h *Handle) dropUnsavedState() {
 	if h.openSegment != nil {
+		h.file.ResolveFrozenPreviews(h.file.resolveSegments)
 		delete(h.file.segments, &h.openSegment.ref)
 		h.closeSegment()
 	}
@@ -249,7 +258,6 @@ func (h *Handle) dropUnsavedState() {
 		h.appendTimer.Stop()
 	}
 	h.appendTimer, h.writers, h.isStreaming = nil, nil, false
-	h.detachPreviews()
 }
 
 // resolveSegments turns the extents that refer to a segment into inline extents, in place.
@@ -269,8 +277,8 @@ func (f *file) resolveSegments(extents model.Extents) model.Extents {
 func (h *Handle) compactExtents() error {
 	h.file.mutex.Lock()
 	var start, end uint64
-	if len(h.extents) > len(h.base.Extents)+maxExtentCount {
-		start, end = h.findDensestRange(compactedExtentCount)
+	if extents, _ := h.state.Content(); len(extents) > len(h.state.Base().Extents)+maxExtentCount {
+		start, end = h.state.FindDensestRange(compactedExtentCount)
 	}
 	h.file.mutex.Unlock()
 	return h.rewriteRange(start, end, h.ReadAt)

@@ -53,11 +53,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 			stat, err = fs.client.GetStat(target.getRef())
 		}
 	case target.handle != nil:
-		// A request without a handle may be another process's stat, which a fenced handle must not fail.
-		if err = target.handle.Refresh(); input.Flags()&fuse.FUSE_GETATTR_FH == 0 {
-			err = nil
-		}
-		fs.announceGrowth(&target)
+		err = fs.refreshHandle(input, &target)
 	case clock.Now()-target.replyTime > fileAttributeTimeout:
 		stat, err = fs.client.GetStat(target.getRef())
 	}
@@ -173,10 +169,10 @@ func (fs *fileSystem) setAttributes(header *fuse.InHeader, request *protocol.Set
 // truncateFile is ftruncate, which is published with the handle's next save, or truncate, which is
 // published at once.
 func (fs *fileSystem) truncateFile(input *fuse.SetAttrIn, target *node, size uint64) (stat model.Stat, err error) {
-	owner, thread := client.Owner(input.LockOwner), getThread(&input.InHeader)
+	caller, thread := newCaller(&input.InHeader, input.LockOwner), getThread(&input.InHeader)
 	if id, isSet := input.GetFh(); isSet {
 		handle := fs.getDescription(id).handle
-		err = handle.SetSize(owner, size)
+		err = handle.SetSize(caller, size)
 		return handle.GetStat(), err
 	}
 	handle := target.handle
@@ -186,8 +182,8 @@ func (fs *fileSystem) truncateFile(input *fuse.SetAttrIn, target *node, size uin
 		}
 		defer handle.Release(0)
 	}
-	if err = handle.SetSize(owner, size); err == nil {
-		err = handle.Save()
+	if err = handle.SetSize(caller, size); err == nil {
+		err = handle.Sync(thread)
 	}
 	return handle.GetStat(), err
 }

@@ -36,6 +36,7 @@ type fileSystem struct {
 
 	mutex sync.Mutex
 	nodeTable
+	open openNodes
 	// retries holds the threads whose open was refused with ESTALE.
 	retries          map[process.Thread]time.Duration
 	descriptions     map[uint64]*description
@@ -50,6 +51,7 @@ func Serve(ctx context.Context, device *fusedev.Device, host *client.Client, log
 		client:        host,
 		device:        device,
 		errorLogging:  rate.Sometimes{First: 10, Interval: time.Second},
+		open:          newOpenNodes(),
 		retries:       map[process.Thread]time.Duration{},
 		descriptions:  map[uint64]*description{},
 		listings:      map[uint64]*listing{},

@@ -11,22 +11,29 @@ import (
 	"duplexfs.dev/duplexfs/internal/mount/client"
 )
 
+func newCaller(header *fuse.InHeader, lockOwner uint64) client.Caller {
+	return client.Caller{Thread: getThread(header), Owner: client.Owner(lockOwner)}
+}
+
 func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	fs.mutex.Lock()
-	opened := fs.descriptions[input.Fh]
-	if input.ReadFlags&fuse.READ_LOCKOWNER == 0 { // only direct reads name their process
-		opened.node.hasPages = true
+	opened := fs.getDescription(input.Fh)
+	if input.ReadFlags&fuse.READ_LOCKOWNER == 0 { // only direct reads name their lock owner
+		fs.recordPages(opened.node)
 	}
-	fs.mutex.Unlock()
+	if err := opened.handle.Use(getThread(&input.InHeader)); err != nil {
+		return nil, fs.convertError(err)
+	}
 	byteCount, err := opened.handle.ReadAt(buffer[:input.Size], input.Offset)
 	return fuse.ReadResultData(buffer[:byteCount]), fs.convertError(err)
 }
 
 func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	opened := fs.getDescription(input.Fh)
-	owner, offset := client.UnknownOwner, input.Offset
+	caller, offset := newCaller(&input.InHeader, 0), input.Offset
 	if input.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
-		owner = client.Owner(input.LockOwner)
+		caller.Owner = client.Owner(input.LockOwner)
+	} else {
+		fs.recordPages(opened.node)
 	}
 	isWriteback := input.WriteFlags&fuse.WRITE_CACHE != 0
 	if input.Flags&syscall.O_APPEND != 0 && !isWriteback {
@@ -37,10 +44,10 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 		err = fs.removePrivileges(&input.InHeader, opened.handle.GetStat())
 	}
 	if err == nil {
-		err = opened.handle.WriteAt(owner, data, offset)
+		err = opened.handle.WriteAt(caller, data, offset)
 	}
 	if err == nil && opened.isDirect && input.Flags&syscall.O_DSYNC != 0 && !isWriteback {
-		err = opened.handle.Save()
+		err = opened.handle.Sync(caller.Thread)
 	}
 	return uint32(len(data)), fs.convertError(err)
 }
@@ -48,26 +55,35 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 // Fallocate reserves nothing, because a bucket has no limit.
 func (fs *fileSystem) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse.Status {
 	handle, end := fs.getDescription(input.Fh).handle, input.Offset+input.Length
+	caller := newCaller(&input.InHeader, 0)
 	var err error
 	switch input.Mode &^ unix.FALLOC_FL_KEEP_SIZE {
 	case 0:
 	case unix.FALLOC_FL_PUNCH_HOLE, unix.FALLOC_FL_ZERO_RANGE:
-		err = handle.ZeroRange(input.Offset, end)
+		err = handle.ZeroRange(caller, input.Offset, end)
 	default:
 		return fuse.ENOTSUP
 	}
 	if err == nil && input.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
-		err = handle.ExtendTo(end)
+		err = handle.ExtendTo(caller, end)
 	}
 	return fs.convertError(err)
 }
 
 func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
-	return fs.convertError(fs.getDescription(input.Fh).handle.Save())
+	opened, thread := fs.getDescription(input.Fh), getThread(&input.InHeader)
+	fs.dropWriterPages(thread, opened.isSibling)
+	defer fs.dropReplacedPages(opened)
+	return fs.convertError(opened.handle.Sync(thread))
 }
 
 func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
-	return fs.convertError(fs.getDescription(input.Fh).handle.Flush(getThread(&input.InHeader), client.Owner(input.LockOwner)))
+	opened, caller := fs.getDescription(input.Fh), newCaller(&input.InHeader, input.LockOwner)
+	if canSave, canUnlock := opened.handle.PredictClose(); canSave || canUnlock {
+		fs.dropWriterPages(caller.Thread, func(other *node) bool { return canUnlock || opened.isSibling(other) })
+		defer fs.dropReplacedPages(opened)
+	}
+	return fs.convertError(opened.handle.Flush(caller))
 }
 
 var typeByLockMode = [...]uint32{model.LockNone: syscall.F_UNLCK, model.LockShared: syscall.F_RDLCK, model.LockExclusive: syscall.F_WRLCK}
@@ -100,20 +116,14 @@ func (fs *fileSystem) SetLkw(interrupt <-chan struct{}, input *fuse.LkIn) fuse.S
 }
 
 func (fs *fileSystem) setLock(input *fuse.LkIn, interrupt <-chan struct{}) fuse.Status {
-	handle, target := fs.getDescription(input.Fh).handle, fs.copyNode(input.NodeId)
-	if target.isWritable && target.hasPages {
-		fs.device.InvalidatePages(target.id) // mapped stores belong to the save that an unlock makes
+	opened, thread, lock := fs.getDescription(input.Fh), getThread(&input.InHeader), convertLock(input)
+	fs.dropWriterPages(thread, isAnyNode)
+	err := opened.handle.SetLock(lock, client.LockOptions{Thread: thread, Description: client.Description(input.Fh), Interrupt: interrupt})
+	if err == nil && lock.Mode != model.LockNone {
+		fs.expireWriterAttributes(opened.node)
+		fs.dropWriterPages(thread, isAnyNode)
 	}
-	generation := handle.GetGeneration()
-	err := handle.SetLock(convertLock(input), client.LockOptions{
-		Thread: getThread(&input.InHeader), Description: client.Description(input.Fh), Interrupt: interrupt,
-	})
-	if handle.GetGeneration() != generation && handle == target.handle {
-		fs.mutex.Lock()
-		fs.nodes[target.id].stat = handle.GetStat()
-		fs.mutex.Unlock()
-		fs.device.InvalidatePages(target.id)
-	}
+	fs.dropReplacedPages(opened)
 	if code := fs.convertError(err); code != fuse.Status(syscall.ENOSPC) {
 		return code
 	}

@@ -46,6 +46,8 @@ type node struct {
 	isContended bool
 	// hasPages means that the kernel may have pages: those of stat's content if the node is not writable.
 	hasPages bool
+	// replacementCount is that of handle's generation when the pages were last dropped.
+	replacementCount uint64
 
 	// entryChangeTime is when this host last changed a directory's entries, in Unix nanoseconds.
 	entryChangeTime int64

@@ -9,6 +9,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/mount/client"
+	"duplexfs.dev/duplexfs/internal/mount/filestate"
 	"duplexfs.dev/duplexfs/internal/mount/process"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/failpoint"
@@ -118,7 +119,7 @@ func (fs *fileSystem) openHandle(input *fuse.OpenIn, target *node, options clien
 			return nil, err
 		}
 	} else if options.Truncate {
-		err = handle.SetSize(client.UnknownOwner, 0)
+		err = handle.SetSize(newCaller(&input.InHeader, 0), 0)
 	}
 	if err == nil && input.Mode&fuse.OPEN_KILL_SUIDGID != 0 {
 		err = fs.removePrivileges(&input.InHeader, handle.GetStat())
@@ -135,7 +136,7 @@ func (fs *fileSystem) addDescription(target *node, handle *client.Handle, watch 
 	if target.handle == nil {
 		fs.bindHandle(target, handle, watch, flags&syscall.O_TRUNC != 0)
 		target.isWritable, target.isExecutable = writes, flags&openFlagExecute != 0
-		if target.isContended {
+		if fs.open.addNode(target); target.isContended {
 			fs.setEntry(target.location, target)
 		}
 	}
@@ -216,12 +217,13 @@ func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 	delete(fs.descriptions, input.Fh)
 	target, handle := released.node, released.handle
 	if isLast := handle.Release(client.Description(input.Fh)); isLast && target.handle == handle {
+		fs.open.removeNode(target)
 		newest := handle.GetNewestRevision()
 		if target.hasChanged() {
 			target.invalidationTime = clock.Now()
 		}
 		target.handle, target.watch, target.stat = nil, nil, handle.GetStat()
-		target.hasPages = target.hasPages && !target.isWritable && handle.GetGeneration() == 0 && target.stat.Revision == newest
+		target.hasPages = target.hasPages && !target.isWritable && handle.GetGeneration() == filestate.Generation{} && target.stat.Revision == newest
 		target.stat.Revision = newest // the oldest that the next open may return
 	}
 	target.dropUse()

@@ -1,9 +1,13 @@
 package fusefs
 
 import (
+	"cmp"
 	"sync/atomic"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"duplexfs.dev/duplexfs/internal/mount/client"
+	"duplexfs.dev/duplexfs/internal/mount/filestate"
 )
 
 // A cached read ends at the size that the kernel has for the node, and returns zeros between the
@@ -24,12 +28,14 @@ type changeWatch struct {
 
 func (fs *fileSystem) watchChanges(options *client.OpenOptions) *changeWatch {
 	watch := &changeWatch{}
-	options.OnChange = func() {
-		if !watch.hasChanged.Swap(true) {
-			fs.device.InvalidateAttributes(watch.nodeID.Load())
-		}
-	}
+	options.OnChange = func() { fs.noteChange(watch) }
 	return watch
+}
+
+func (fs *fileSystem) noteChange(watch *changeWatch) {
+	if !watch.hasChanged.Swap(true) {
+		fs.device.InvalidateAttributes(watch.nodeID.Load())
+	}
 }
 
 // bindHandle makes handle define the size and the pages of target. It requires fs.mutex.
@@ -42,15 +48,29 @@ func (fs *fileSystem) bindHandle(target *node, handle *client.Handle, watch *cha
 		fs.device.InvalidateAttributes(target.id)
 	}
 	target.hasPages = target.hasPages && hasSameContent(stat, target.stat)
-	target.handle, target.watch, target.stat = handle, watch, stat
+	target.handle, target.watch, target.stat, target.replacementCount = handle, watch, stat, 0
 }
 
 func (n *node) hasChanged() bool { return n.watch != nil && n.watch.hasChanged.Load() }
 
+// refreshHandle precedes the reply to a GETATTR of an open node. A request without a handle is an
+// fstat, or another process's stat, which must neither advance the handle nor fail because it is fenced.
+func (fs *fileSystem) refreshHandle(input *fuse.GetAttrIn, target *node) (err error) {
+	thread, hasHandle := getThread(&input.InHeader), input.Flags()&fuse.FUSE_GETATTR_FH != 0
+	if target.isWritable && (hasHandle || thread.IsSameProcess(target.handle.Opener())) {
+		err = target.handle.Use(thread)
+	}
+	if refreshErr := target.handle.Refresh(); hasHandle {
+		err = cmp.Or(err, refreshErr)
+	}
+	fs.announceGrowth(target)
+	return err
+}
+
 // announceGrowth raises the kernel's size if the node's handle has advanced to longer content.
 func (fs *fileSystem) announceGrowth(before *node) {
 	size := before.handle.GetStat().Size
-	if size <= before.stat.Size || before.handle.GetGeneration() == 0 {
+	if size <= before.stat.Size || before.handle.GetGeneration() == (filestate.Generation{}) {
 		return
 	}
 	var last [1]byte

@@ -6,10 +6,14 @@ package process
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strconv"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 )
 
 // Thread is a kernel thread id. It is 0 for the kernel and for callers outside this PID namespace.
@@ -21,16 +25,33 @@ const maxAncestorCount = 64
 
 // IsSameProcess reports whether t and other are threads of one running process.
 func (t Thread) IsSameProcess(other Thread) bool {
-	if t == other {
-		return true
-	}
-	_, err := os.Stat(fmt.Sprintf("/proc/%d/task/%d", t, other))
-	return err == nil
+	return t == other || t.GetProcess().hasThread(other)
 }
 
-// GetProcess returns the id of t's process, or 0 if t has ended.
+// knownProcesses is a direct-mapped cache from threads to their processes. Each hit is verified.
+var knownProcesses [4096]atomic.Uint32
+
+// GetProcess returns the id of t's process, or 0 if t has ended. It usually costs one system call.
 func (t Thread) GetProcess() Thread {
-	return Thread(readField(fmt.Sprintf("/proc/%d/status", t), "Tgid"))
+	known := &knownProcesses[int(t)%len(knownProcesses)]
+	if candidate := Thread(known.Load()); candidate.hasThread(t) {
+		return candidate
+	}
+	if t == 0 || t.hasThread(t) {
+		return t
+	}
+	found := Thread(readField(fmt.Sprintf("/proc/%d/status", t), "Tgid"))
+	known.Store(uint32(found))
+	return found
+}
+
+// hasThread sends no signal: signal 0 only checks that member belongs to the process t.
+func (t Thread) hasThread(member Thread) bool {
+	if t == 0 {
+		return false
+	}
+	err := unix.Tgkill(int(t), int(member), 0)
+	return err == nil || errors.Is(err, unix.EPERM)
 }
 
 // IsRunning reports whether t exists.
@@ -39,15 +60,17 @@ func (t Thread) IsRunning() bool {
 	return err == nil
 }
 
+// ListAncestry returns t's process, its parent, and so on.
+func (t Thread) ListAncestry() (ancestry []Thread) {
+	for t = t.GetProcess(); t != 0 && len(ancestry) < maxAncestorCount; t = Thread(readField(fmt.Sprintf("/proc/%d/status", t), "PPid")) {
+		ancestry = append(ancestry, t)
+	}
+	return ancestry
+}
+
 // IsDescendantOf reports whether t belongs to the process of ancestor or to one of its descendants.
 func (t Thread) IsDescendantOf(ancestor Thread) bool {
-	for count := 0; t != 0 && count < maxAncestorCount; count++ {
-		if t.IsSameProcess(ancestor) {
-			return true
-		}
-		t = Thread(readField(fmt.Sprintf("/proc/%d/status", t), "PPid"))
-	}
-	return false
+	return t != 0 && (t.IsSameProcess(ancestor) || slices.Contains(t.ListAncestry(), ancestor.GetProcess()))
 }
 
 // HasDescriptor reports whether t has a descriptor of a file whose inode number is inode. It must

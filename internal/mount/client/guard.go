@@ -1,0 +1,119 @@
+package client
+
+import (
+	"container/list"
+	"sync"
+	"sync/atomic"
+
+	"duplexfs.dev/duplexfs/internal/mount/process"
+)
+
+// grant is one successful lock request. It lasts while any of its bytes is locked.
+type grant struct {
+	thread process.Thread
+	lease  *lease
+	// sequence orders the grants of a host. firstSequence is that of the oldest grant that this one replaced.
+	sequence, firstSequence uint64
+	// rangeCount is guarded by the mutex of the locked file.
+	rangeCount int
+	element    *list.Element
+}
+
+// guardTable records which handles each thread has used while it held a lock, since a lock on one
+// file often guards another. Its mutex is taken last.
+type guardTable struct {
+	sequence atomic.Uint64
+
+	mutex   sync.Mutex
+	threads map[process.Thread]*threadGuards
+}
+
+type threadGuards struct {
+	// Invariant: grants is not empty, and ordered by sequence.
+	grants list.List
+	// handles holds the sequence of the newest grant under which each handle was used.
+	handles map[*Handle]uint64
+}
+
+func (t *guardTable) addGrant(thread process.Thread, held *lease) *grant {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.threads == nil {
+		t.threads = map[process.Thread]*threadGuards{}
+	}
+	if t.threads[thread] == nil {
+		t.threads[thread] = &threadGuards{handles: map[*Handle]uint64{}}
+	}
+	sequence := t.sequence.Add(1)
+	added := &grant{thread: thread, lease: held, sequence: sequence, firstSequence: sequence}
+	added.element = t.threads[thread].grants.PushBack(added)
+	return added
+}
+
+func (t *guardTable) removeGrant(removed *grant) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if guards := t.threads[removed.thread]; guards != nil {
+		if guards.grants.Remove(removed.element); guards.grants.Len() == 0 {
+			delete(t.threads, removed.thread)
+		}
+	}
+}
+
+// findNewGrant returns the newest grant that thread holds, or nil if it has used handle since.
+func (t *guardTable) findNewGrant(thread process.Thread, handle *Handle) *grant {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	guards := t.threads[thread]
+	if guards == nil {
+		return nil
+	}
+	newest := guards.grants.Back().Value.(*grant)
+	if newest.lease.isFenced() {
+		delete(t.threads, thread)
+	} else if guards.handles[handle] < newest.sequence {
+		return newest
+	}
+	return nil
+}
+
+func (t *guardTable) recordUse(held *grant, handle *Handle) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if guards := t.threads[held.thread]; guards != nil {
+		guards.handles[handle] = held.sequence
+	}
+}
+
+// listGuarded returns the handles that thread has used under the grant with sequence or a newer one.
+func (t *guardTable) listGuarded(thread process.Thread, sequence uint64) (guarded []*Handle) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if guards := t.threads[thread]; guards != nil {
+		for handle, useSequence := range guards.handles {
+			if useSequence >= sequence {
+				guarded = append(guarded, handle)
+			}
+		}
+	}
+	return guarded
+}
+
+func (t *guardTable) isGuarded(handle *Handle) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, guards := range t.threads {
+		if guards.handles[handle] != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *guardTable) removeHandle(handle *Handle) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, guards := range t.threads {
+		delete(guards.handles, handle)
+	}
+}

@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/mount/filestate"
+	"duplexfs.dev/duplexfs/internal/mount/process"
+)
+
+// isUnsavedAppender reports whether h has O_APPEND writes. Their offset is not final before they
+// are saved, so another handle saves them instead of previewing them.
+func (h *Handle) isUnsavedAppender() bool {
+	return h.state.Phase() == filestate.Appended && h.state.NeedsSave() && !h.isLocked()
+}
+
+// isClosing reports whether the last close of h has returned, but its save has not finished.
+func (h *Handle) isClosing() bool { return h.referenceCount == 0 && h.state.NeedsSave() }
+
+func (h *Handle) isBehind(other *Handle) bool { return other != h && other.isUnsavedAppender() }
+
+func (h *Handle) isBehindSibling() bool { return slices.ContainsFunc(h.file.handles, h.isBehind) }
+
+// saveSiblings saves the O_APPEND writes of the file's other handles. It must not be called under h.operation.
+func (h *Handle) saveSiblings(ctx context.Context) {
+	for _, appender := range h.file.listHandles(h.isBehind) {
+		_ = appender.saveChanges(ctx) // the appender's own fsync or close reports the error
+	}
+}
+
+// joinWriters shows a new handle the unsaved bytes that are visible on this host, and the revisions
+// that the host has learned of since the open began.
+func (h *Handle) joinWriters(ctx context.Context) error {
+	h.file.mutex.Lock()
+	isBehind := h.isBehindSibling() || h.file.Newest.Revision > h.state.Base().Stat.Revision
+	h.file.mutex.Unlock()
+	if isBehind {
+		h.saveSiblings(ctx)
+		if err := h.advanceToNewest(ctx, false); err != nil {
+			return err
+		}
+	}
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	h.previewWriters()
+	h.state.ObservePreview(MaxFileSize)
+	return nil
+}
+
+// previewWriters requires file.mutex.
+func (h *Handle) previewWriters() {
+	for _, other := range h.file.handles {
+		if other.canBePreviewed() {
+			h.state.StartPreview(other.state)
+		}
+	}
+}
+
+// showChanges follows a change of h. It requires file.mutex.
+func (h *Handle) showChanges() {
+	if h.canBePreviewed() {
+		for _, other := range h.file.handles {
+			other.state.StartPreview(h.state)
+		}
+	}
+}
+
+func (h *Handle) canBePreviewed() bool {
+	return h.state.IsVisible() && !h.isUnsavedAppender() && !h.writeLease.isFenced()
+}
+
+// savePreviewedWriter makes the previewed bytes h's base if a change at offset builds on them. It
+// must not be called under h.operation.
+func (h *Handle) savePreviewedWriter(ctx context.Context, offset uint64) error {
+	writers := h.file.listHandles(func(other *Handle) bool { return h.state.IsPreviewing(other.state) && h.state.PrepareChange(offset) })
+	if len(writers) == 0 {
+		return nil
+	}
+	return writers[0].saveChanges(ctx)
+}
+
+// recordSaver attributes h's next saves to thread, whose process may have ended when they finish.
+func (h *Handle) recordSaver(thread process.Thread) {
+	saver := thread.GetProcess()
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	if len(h.saverAncestry) > 0 && h.saverAncestry[0] == saver {
+		return
+	}
+	if slices.ContainsFunc(h.file.handles, func(other *Handle) bool { return other.opener != h.opener && other.state.IsWritable() }) {
+		h.saverAncestry = saver.ListAncestry()
+	}
+}
+
+// listRelatives returns the handles that may follow h's save of saved. It requires file.mutex.
+func (h *Handle) listRelatives(saved *model.Stat) (relatives []*filestate.Handle) {
+	for _, other := range h.file.handles {
+		isRelative := other.opener == h.opener && h.opener != 0 || slices.Contains(h.saverAncestry, other.opener)
+		if other != h && isRelative && !other.isSaving && (saved.ImportRevision <= other.state.Base().Stat.Revision || !other.isLocked()) {
+			relatives = append(relatives, other.state)
+		}
+	}
+	return relatives
+}

@@ -1,0 +1,73 @@
+package filestate
+
+import "duplexfs.dev/duplexfs/internal/api/model"
+
+// IsAt reports whether an Advance to revision would have no effect.
+func (h *Handle) IsAt(revision model.Revision) bool {
+	return h.isAttached() && h.base.Stat.Revision >= revision && !h.hasFrozenPreview()
+}
+
+// CanExtendTo reports whether newer has every byte that h has shown.
+func (h *Handle) CanExtendTo(newer *model.Stat) bool {
+	revision := h.base.Stat.Revision
+	return h.hasBaseContent() && h.isAttached() && h.preview == nil && newer.Revision > revision && newer.AppendBase <= revision
+}
+
+// ExtendTo moves h to newer if that only appends to its base.
+func (h *Handle) ExtendTo(newer *model.Snapshot) {
+	if h.CanExtendTo(&newer.Stat) {
+		h.replaceDraft(newDraft(*newer), &h.generation.Extensions)
+	}
+}
+
+// AdvanceOptions describes the circumstances of an Advance.
+type AdvanceOptions struct {
+	// WasLocked means that the handle's owner already held a lock on the file.
+	WasLocked bool
+	// HidesChanges means that a byte of ListOverlaps differs between the base and the newer revision.
+	HidesChanges bool
+}
+
+// Advance moves h and its changes to newer, the newest revision when a lock was granted or a save
+// was merged. It stays behind if its next save could then replace bytes that its user has not seen.
+func (h *Handle) Advance(newer *model.Snapshot, options AdvanceOptions) {
+	if h.lineage == Merged {
+		h.lineage = Diverged
+	}
+	switch base := &h.base.Stat; {
+	case newer.Stat.Inode != h.Target().Inode:
+		if !options.WasLocked && !h.IsDirty() && newer.Stat.Inode == h.file.Ref.Inode {
+			h.conflictCopy, h.lineage = nil, Exact
+			h.replaceDraft(newDraft(*newer), &h.generation.Replacements)
+		}
+	case newer.Stat.Revision == base.Revision && h.hasFrozenPreview():
+		h.EndPreview()
+	case newer.Stat.Revision <= base.Revision:
+	case newer.Stat.ImportRevision > base.Revision && (options.WasLocked || !h.hasBaseContent()):
+	case options.HidesChanges, h.HasWrites() && h.isTruncated():
+	default:
+		h.lineage = Exact
+		h.replaceDraft(h.rebaseOnto(*newer), &h.generation.Replacements)
+	}
+}
+
+// RecordExtents takes another description of a revision. After an export, that frees chunks and inline bytes.
+func (h *Handle) RecordExtents(snapshot *model.Snapshot) {
+	if h.lineage == Exact && snapshot.Stat.Inode == h.base.Stat.Inode && snapshot.Stat.Revision == h.base.Stat.Revision {
+		h.replaceBaseExtents(snapshot.Extents)
+	}
+}
+
+// MarkUnlinked records that this host removed h's Target.
+func (h *Handle) MarkUnlinked() { h.lineage = Unlinked }
+
+// replaceDraft increments counter, a field of h.generation.
+func (h *Handle) replaceDraft(replacement draft, counter *uint64) {
+	h.freezePreviews()
+	h.draft, h.preview = replacement, nil
+	if h.condition == interrupted && !h.IsDirty() {
+		h.condition = usable
+	}
+	*counter++
+	h.onChange()
+}

@@ -1,0 +1,77 @@
+// Package filestate owns the state of a file's open handles on one host: which revision each reads,
+// what it has changed, and what it sees of the others. It does no I/O and reads no clock. The caller
+// serializes the calls for one File, sends the requests that a Handle builds, and reports the replies.
+//
+// The state of a Handle is the product of its Phase, its Lineage and its condition.
+package filestate
+
+import (
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+)
+
+// File is what the open handles of one inode share.
+type File struct {
+	// Ref and Newest are the newest location and state that a gateway has reported.
+	Ref    model.FileRef
+	Newest model.Stat
+	// IsUnlinked means that the file had no name when a gateway last reported on it.
+	IsUnlinked bool
+
+	handles []*Handle
+	// changeCount orders the changes of different handles.
+	changeCount uint64
+}
+
+// Open adds a clean handle that reads base. onChange is called when the handle's content or
+// attributes change, or may have, other than by its own write.
+func (f *File) Open(base model.Snapshot, isWritable bool, onChange func()) *Handle {
+	opened := &Handle{draft: newDraft(base), file: f, isWritable: isWritable, onChange: onChange}
+	f.handles = append(f.handles, opened)
+	return opened
+}
+
+// Close removes h from its file. Its unsaved changes are never published.
+func (h *Handle) Close() {
+	h.freezePreviews()
+	h.condition = closed
+	h.file.handles = slices.DeleteFunc(h.file.handles, func(other *Handle) bool { return other == h })
+}
+
+// RecordStat takes a gateway's report, which may be older than an earlier one.
+func (f *File) RecordStat(location model.Location, stat *model.Stat) {
+	f.IsUnlinked = false
+	if stat.Revision > f.Newest.Revision || stat.Revision == f.Newest.Revision && stat.ChangeTime >= f.Newest.ChangeTime {
+		f.Ref.Location, f.Newest = location, *stat
+	}
+}
+
+// FindSnapshot returns a copy of revision if that is the base of a handle, and otherwise nil.
+func (f *File) FindSnapshot(revision model.Revision) *model.Snapshot {
+	for _, handle := range f.handles {
+		if handle.isAttached() && handle.base.Stat.Revision == revision {
+			return new(handle.base)
+		}
+	}
+	return nil
+}
+
+// ApplyAttributes keeps a later save from undoing request.
+func (f *File) ApplyAttributes(request *protocol.SetAttributesRequest) {
+	request.Mask.Copy(&f.Newest.Attributes, &request.Attributes)
+	for _, handle := range f.handles {
+		request.Mask.Copy(&handle.deferredAttributes, &request.Attributes)
+		if request.Mask&protocol.SetModifyTime != 0 {
+			handle.modifyTime = request.Attributes.ModifyTime
+		}
+		handle.onChange()
+	}
+}
+
+// DeferAttributes makes request part of h's next save.
+func (h *Handle) DeferAttributes(request *protocol.SetAttributesRequest) {
+	h.deferredMask |= request.Mask &^ protocol.SetModifyTime
+	h.file.ApplyAttributes(request)
+}

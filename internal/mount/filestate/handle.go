@@ -1,0 +1,151 @@
+package filestate
+
+import "duplexfs.dev/duplexfs/internal/api/model"
+
+// Lineage relates a handle's base to the revisions of its Target.
+type Lineage uint8
+
+// The lineages.
+const (
+	// Exact means that the base has the content of the revision that it names.
+	Exact Lineage = iota
+	// Merged follows a save that was merged into a newer revision. The base has the handle's own
+	// content under the old revision number, so the next save would conflict before an Advance.
+	Merged
+	// Diverged is Merged after an Advance was refused.
+	Diverged
+	// Unlinked means that this host removed the Target, so saves have no effect.
+	Unlinked
+)
+
+// condition says whether a handle's changes may be published.
+type condition uint8
+
+const (
+	usable condition = iota
+	// interrupted means that a writer was killed, so the changes must not replace the base.
+	interrupted
+	// failed and closed are permanent, and publish nothing.
+	failed
+	closed
+)
+
+// Handle is one revision of a file plus the changes made through one open.
+type Handle struct {
+	draft
+	lineage   Lineage
+	condition condition
+	// failure is the cause of the condition failed.
+	failure error
+	// conflictCopy receives the saves after a conflict.
+	conflictCopy *model.FileRef
+	// Invariant: preview is nil unless hasBaseContent.
+	preview *preview
+
+	file       *File
+	isWritable bool
+	onChange   func()
+	// changeIndex is file.changeCount after the handle's latest change.
+	changeIndex uint64
+	generation  Generation
+}
+
+// Generation counts the times that a handle's content changed other than by its own writes.
+type Generation struct {
+	// Extensions counts the changes that kept every byte, and Replacements the others.
+	Extensions, Replacements uint64
+}
+
+// Generation returns the zero value until h first advances.
+func (h *Handle) Generation() Generation { return h.generation }
+
+// Lineage relates Base to the revisions of Target.
+func (h *Handle) Lineage() Lineage { return h.lineage }
+
+// IsWritable reports whether h was opened for writing. It never changes.
+func (h *Handle) IsWritable() bool { return h.isWritable }
+
+// IsConflicted reports whether Target is a conflict copy.
+func (h *Handle) IsConflicted() bool { return h.conflictCopy != nil }
+
+// Target returns the file that holds h's base revision and receives its saves.
+func (h *Handle) Target() model.FileRef {
+	if h.conflictCopy != nil {
+		return *h.conflictCopy
+	}
+	return h.file.Ref
+}
+
+// isAttached reports whether h's base is a revision of the file.
+func (h *Handle) isAttached() bool { return h.lineage == Exact && h.conflictCopy == nil }
+
+// Content returns what h reads. The extents are valid until the next change of the File.
+func (h *Handle) Content() (extents model.Extents, size uint64) {
+	shown := h.getShownDraft()
+	return shown.extents, shown.size
+}
+
+// Stat describes Content, with the file's newest known owner and mode.
+func (h *Handle) Stat() model.Stat {
+	stat, shown := h.file.Newest, h.getShownDraft()
+	for _, writer := range h.file.handles {
+		writer.deferredMask.Copy(&stat.Attributes, &writer.deferredAttributes)
+	}
+	if shown.IsDirty() || stat.Revision != h.base.Stat.Revision || h.conflictCopy != nil {
+		stat.Attributes.ModifyTime = shown.modifyTime
+	}
+	stat.Kind, stat.Size, stat.Revision = h.base.Stat.Kind, shown.size, h.base.Stat.Revision
+	return stat
+}
+
+// MarkCreated records that the open of h created the file.
+func (h *Handle) MarkCreated() { h.phase = Bare }
+
+// Write replaces the bytes that write covers. With isAppend, its offset is the handle's size.
+func (h *Handle) Write(write model.Extent, isAppend bool, modifyTime int64) {
+	if isAppend {
+		write.Offset = h.size
+	}
+	h.beginChange(h.getPhaseAfterWrite(write.Offset, isAppend), modifyTime)
+	h.addWrite(write, isAppend)
+}
+
+// Resize is O_TRUNC and ftruncate.
+func (h *Handle) Resize(size uint64, modifyTime int64) {
+	h.beginChange(h.getPhaseAfterResize(size), modifyTime)
+	h.setSize(size)
+}
+
+func (h *Handle) beginChange(next Phase, modifyTime int64) {
+	h.EndPreview()
+	if !h.isVisibleIn(next) {
+		h.freezePreviews()
+	}
+	for _, other := range h.file.handles {
+		if other.IsPreviewing(h) {
+			other.onChange()
+		}
+	}
+	h.file.changeCount++
+	h.changeIndex, h.modifyTime = h.file.changeCount, modifyTime
+}
+
+// Interrupt records that a signal killed a process that was changing h. If h IsOverwriting, its next
+// save becomes a conflict copy, and a truncation alone is not published.
+func (h *Handle) Interrupt() {
+	if h.condition == usable && h.IsOverwriting() && h.phase != Durable {
+		h.condition = interrupted
+	}
+}
+
+// Fail records that written bytes or the lease are lost. Nothing more of h is ever published or shown.
+func (h *Handle) Fail(cause error) {
+	if h.condition < failed {
+		h.freezePreviews()
+		h.condition, h.failure = failed, cause
+		h.onChange()
+	}
+}
+
+// Failure returns the cause that was first given to Fail, or nil.
+func (h *Handle) Failure() error { return h.failure }

@@ -1,0 +1,97 @@
+package filestate
+
+import (
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+)
+
+// NeedsSave reports whether h has changes that may be published.
+func (h *Handle) NeedsSave() bool {
+	return h.lineage != Unlinked && (h.condition == usable && h.IsDirty() || h.condition == interrupted && h.HasWrites())
+}
+
+// NewSaveRequest returns nil unless NeedsSave. h must not change until FinishSave, or until the
+// request is known to have failed.
+func (h *Handle) NewSaveRequest(needsBase bool) *protocol.SaveRequest {
+	if !h.NeedsSave() {
+		return nil
+	}
+	request := &protocol.SaveRequest{
+		File: h.Target(), Base: h.base.Stat.Revision, BaseSize: h.base.Stat.Size, Retained: h.retained, Size: h.size,
+		Writes: h.ListWrites(), ModifyTime: h.modifyTime, Append: h.phase == Appended,
+		Mask: h.deferredMask, Attributes: h.deferredAttributes,
+	}
+	if needsBase {
+		request.BaseSnapshot = &model.Snapshot{Stat: h.base.Stat, Extents: h.base.Extents.Clip(0, h.retained)}
+	}
+	return request
+}
+
+// FinishSave makes the saved content h's base. relatives lists the handles that were opened by the
+// saving process or by one of its ancestors, and have no save in flight.
+func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileReply, relatives []*Handle) {
+	switch {
+	case request.Provisional:
+		if h.phase == Bare {
+			h.phase = Durable
+		}
+		return
+	case reply.Outcome == protocol.OutcomeUnlinked && h.hasBaseContent():
+		h.phase = Clean // the gateway also discards an empty save of a deleted object, whose later saves count
+		return
+	case reply.Outcome == protocol.OutcomeUnlinked:
+		h.lineage = Unlinked
+		return
+	}
+	saved := model.Snapshot{Stat: reply.Snapshot.Stat, Extents: h.base.Extents.Clip(0, request.Retained).Overlay(request.Writes)}
+	for index := range saved.Extents {
+		if extent := &saved.Extents[index]; extent.Revision == unsavedRevision {
+			extent.Revision = saved.Stat.Revision
+		}
+	}
+	if saved.Stat.Inode == h.file.Ref.Inode {
+		h.file.RecordStat(reply.Location, &saved.Stat)
+	} else {
+		h.conflictCopy = &model.FileRef{Location: reply.Location, Inode: saved.Stat.Inode}
+	}
+	if h.lineage = Exact; reply.Outcome == protocol.OutcomeMerged || saved.Stat.Size != request.Size {
+		h.lineage, saved.Stat.Revision, saved.Stat.Size = Merged, min(request.Base, saved.Stat.Revision-1), request.Size
+	}
+	if h.isAttached() {
+		for _, other := range h.file.handles {
+			if other != h {
+				other.followSave(h, request, &saved, slices.Contains(relatives, other))
+			}
+		}
+	}
+	h.freezePreviews()
+	if h.draft = newDraft(saved); h.condition == interrupted {
+		h.condition = usable
+	}
+}
+
+// followSave advances h, if it should, to the revision that saver has published with request.
+func (h *Handle) followSave(saver *Handle, request *protocol.SaveRequest, saved *model.Snapshot, isRelative bool) {
+	switch {
+	case h.IsPreviewing(saver) && (h.preview.isObserved || !h.isWritable || isRelative):
+		h.replaceDraft(newDraft(*saved), &h.generation.Extensions)
+	case h.IsPreviewing(saver):
+		h.EndPreview()
+	case !isRelative, !h.isWritable, h.HasWrites(), !h.isAttached(), saved.Stat.Revision <= h.base.Stat.Revision,
+		saved.Stat.ImportRevision > h.base.Stat.Revision && !h.hasBaseContent():
+		h.onChange()
+	case h.hasBaseContent(), h.changeIndex < saver.changeIndex && request.Retained <= h.retained && (saver.isTruncated() || h.size == 0):
+		h.replaceDraft(newDraft(*saved), &h.generation.Replacements)
+	default:
+		// h has a truncation that saver did not see. It does not remove bytes that were written later.
+		rebased := h.rebaseOnto(*saved)
+		if h.changeIndex < saver.changeIndex && h.isTruncated() {
+			for _, write := range request.Writes {
+				rebased.addWrite(write, request.Append)
+			}
+		}
+		h.replaceDraft(rebased, &h.generation.Replacements)
+	}
+}

@@ -1,0 +1,107 @@
+package fusefs
+
+import (
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/mount/process"
+)
+
+// A lock or a save can advance or save other handles than its own. The functions here keep the
+// kernel's pages and attributes of those handles coherent. They wait for locked pages, so no READ,
+// WRITE or SETATTR request may call them.
+
+// openNodes indexes the nodes that have a handle. It is guarded by fileSystem.mutex.
+type openNodes struct {
+	byInode map[model.InodeID][]*node
+	// The writable nodes of which the kernel may cache attributes, and pages.
+	attributeCachers, pageCachers map[*node]struct{}
+}
+
+func newOpenNodes() openNodes {
+	return openNodes{map[model.InodeID][]*node{}, map[*node]struct{}{}, map[*node]struct{}{}}
+}
+
+func (o *openNodes) addNode(added *node) {
+	o.byInode[added.stat.Inode] = append(o.byInode[added.stat.Inode], added)
+	if added.isWritable {
+		if o.attributeCachers[added] = struct{}{}; added.hasPages {
+			o.pageCachers[added] = struct{}{}
+		}
+	}
+}
+
+func (o *openNodes) removeNode(removed *node) {
+	inode := removed.stat.Inode
+	if o.byInode[inode] = slices.DeleteFunc(o.byInode[inode], func(other *node) bool { return other == removed }); len(o.byInode[inode]) == 0 {
+		delete(o.byInode, inode)
+	}
+	delete(o.attributeCachers, removed)
+	delete(o.pageCachers, removed)
+}
+
+// recordPages notes that the kernel is about to cache a page of the open node target.
+func (fs *fileSystem) recordPages(target *node) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if target.hasPages = true; target.isWritable {
+		fs.open.pageCachers[target] = struct{}{}
+	}
+}
+
+func isAnyNode(*node) bool { return true }
+
+// isSibling requires fs.mutex.
+func (d *description) isSibling(other *node) bool {
+	return other != d.node && other.stat.Inode == d.node.stat.Inode
+}
+
+// dropWriterPages writes back and drops the pages of the selected writable nodes that thread may have
+// opened or inherited. Their mapped stores then belong to the next save, and their next access is a request.
+func (fs *fileSystem) dropWriterPages(thread process.Thread, isSelected func(*node) bool) {
+	openerByID := map[uint64]process.Thread{}
+	fs.mutex.Lock()
+	for cacher := range fs.open.pageCachers {
+		if isSelected(cacher) {
+			openerByID[cacher.id] = cacher.handle.Opener()
+		}
+	}
+	fs.mutex.Unlock()
+	for id, opener := range openerByID {
+		if thread.IsDescendantOf(opener) || !opener.IsRunning() {
+			fs.device.InvalidatePages(id)
+		}
+	}
+}
+
+// expireWriterAttributes makes the next fstat of each writable node, other than locked, a request.
+func (fs *fileSystem) expireWriterAttributes(locked *node) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	for cacher := range fs.open.attributeCachers {
+		if cacher != locked {
+			fs.noteChange(cacher.watch)
+			delete(fs.open.attributeCachers, cacher)
+		}
+	}
+}
+
+// dropReplacedPages drops the pages of each handle of opened's file that has advanced to other bytes.
+func (fs *fileSystem) dropReplacedPages(opened *description) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	for _, target := range slices.Clone(fs.open.byInode[opened.node.stat.Inode]) {
+		handle := target.handle
+		if handle == nil {
+			continue
+		}
+		if count := handle.GetGeneration().Replacements; count != target.replacementCount {
+			target.stat = handle.GetStat()
+			fs.mutex.Unlock()
+			fs.device.InvalidatePages(target.id)
+			if fs.mutex.Lock(); target.handle == handle {
+				target.replacementCount = count
+			}
+		}
+	}
+}
