@@ -5,16 +5,19 @@ import (
 	"bytes"
 	"context"
 	"flag"
+	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
@@ -87,27 +90,53 @@ func checkTree(t *testing.T, path string) {
 	require.DirExists(t, filepath.Join(path, "empty"))
 }
 
-// writeFixture archives a cluster that has one tree exported and checkpointed, and was killed with
-// another only in its log.
+func waitForCheckpoint(t *testing.T, node *devcluster.Process, after time.Time) {
+	require.Eventually(t, func() bool { return getCheckpointTime(node).After(after) }, waitTimeout, pollInterval)
+}
+
+func getCheckpointTime(node *devcluster.Process) time.Time {
+	tables, _ := filepath.Glob(filepath.Join(node.DataDirectory, "raft", "state", "*.sst"))
+	if len(tables) > 0 {
+		if newest, err := os.Stat(tables[len(tables)-1]); err == nil {
+			return newest.ModTime()
+		}
+	}
+	return time.Time{}
+}
+
+// writeFixture archives a killed cluster with three trees. "exported" is in the bucket and in every
+// checkpoint. "pending" is in the checkpoint of one gateway and the log of the others. "logged" is
+// only in the logs.
 func writeFixture(t *testing.T, archive string) {
 	require.NoFileExists(t, archive)
-	c := devclustertest.Start(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: []string{"--export-delay=5s"}})
+	c := devclustertest.Start(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
 	writeTree(t, filepath.Join(c.Hosts[0].MountPath, "exported"))
 	runCommand(t, c.Config.Binary, "drain", "--cluster", c.InfoPath())
 	drainTime := time.Now()
-	for _, node := range []*devcluster.Process{c.Gateways[0], c.Stores[0]} {
-		require.Eventually(t, func() bool {
-			tables, _ := filepath.Glob(filepath.Join(node.DataDirectory, "raft", "state", "*.sst"))
-			if len(tables) == 0 {
-				return false
-			}
-			newest, err := os.Stat(tables[len(tables)-1])
-			return err == nil && newest.ModTime().After(drainTime)
-		}, waitTimeout, pollInterval)
+	for _, node := range slices.Concat(c.Stores, c.Gateways) {
+		waitForCheckpoint(t, node, drainTime)
 	}
+	require.NoError(t, c.StoreAdmin().SetFaults(t.Context(), control.Faults{Rules: []control.Rule{
+		{Action: control.Throttle, Operations: []string{"PutObject"}, KeyPrefix: "pending"},
+		{Action: control.Throttle, Operations: []string{"PutObject"}, KeyPrefix: "logged"},
+	}}))
 	writeTree(t, filepath.Join(c.Hosts[0].MountPath, "pending"))
+	restartTime := time.Now()
+	require.NoError(t, c.Gateways[2].Restart(t.Context())) // a start ends with a checkpoint
+	waitForCheckpoint(t, c.Gateways[2], restartTime)
+	writeTree(t, filepath.Join(c.Hosts[0].MountPath, "logged"))
 	c.KillAll()
-	runCommand(t, "tar", "-czf", archive, "--numeric-owner", "-C", c.Config.Directory, "data")
+	require.True(t, getCheckpointTime(c.Gateways[0]).Before(restartTime), "the checkpoints of the gateways must differ")
+	// The replicated topology has the addresses in state.json, so a quorum forms only on those.
+	runCommand(t, "tar", "-czf", archive, "--numeric-owner", "-C", c.Config.Directory, "data", "state.json")
+}
+
+// lockAddresses waits until no other run of this test uses the addresses of the archives.
+func lockAddresses(t *testing.T) {
+	file, err := os.OpenFile(filepath.Join(os.TempDir(), fmt.Sprintf("duplexfs-formats-%d.lock", os.Getuid())), os.O_CREATE, 0o600)
+	require.NoError(t, err)
+	t.Cleanup(func() { file.Close() })
+	require.NoError(t, unix.Flock(int(file.Fd()), unix.LOCK_EX))
 }
 
 func TestEarlierDataDirectoriesOpen(t *testing.T) {
@@ -117,22 +146,45 @@ func TestEarlierDataDirectoriesOpen(t *testing.T) {
 	archives, err := filepath.Glob("testdata/*.tar.gz")
 	require.NoError(t, err)
 	require.NotEmpty(t, archives)
+	lockAddresses(t)
 	for _, archive := range archives {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
-			directory := t.TempDir()
-			runCommand(t, "tar", "-xzf", archive, "--no-same-owner", "-C", directory)
-			c := devclustertest.Start(t, devcluster.Config{Directory: directory, Gateways: 1, Stores: 1})
-			require.Eventually(t, func() bool {
-				topology, _ := os.ReadFile(filepath.Join(c.Gateways[0].DataDirectory, "topology"))
-				return bytes.Contains(topology, []byte(c.Gateways[0].Address))
-			}, waitTimeout, pollInterval, "the gateway has not registered its new address")
-			host, err := c.AddHost(t.Context())
-			require.NoError(t, err)
-			checkTree(t, filepath.Join(host.MountPath, "exported"))
-			checkTree(t, filepath.Join(host.MountPath, "pending"))
-			writeTree(t, filepath.Join(host.MountPath, "new"))
-			runCommand(t, c.Config.Binary, "drain", "--cluster", c.InfoPath())
-			runCommand(t, c.Config.Binary, "fsck", "--content", "--cluster", c.InfoPath())
+			t.Parallel()
+			checkArchive(t, archive)
 		})
 	}
+}
+
+func checkArchive(t *testing.T, archive string) {
+	config, trees := devcluster.Config{Directory: t.TempDir()}, []string{"exported", "pending", "logged"}
+	if filepath.Base(archive) == "v1.tar.gz" { // has one gateway and no state.json
+		config.Gateways, config.Stores, trees = 1, 1, trees[:2]
+	}
+	runCommand(t, "tar", "-xzf", archive, "--no-same-owner", "-C", config.Directory)
+	c := devclustertest.Start(t, config)
+	require.NoError(t, c.StoreAdmin().SetFaults(t.Context(), control.Faults{}))
+	require.Eventually(t, func() bool {
+		topology, _ := os.ReadFile(filepath.Join(c.Gateways[0].DataDirectory, "topology"))
+		return bytes.Contains(topology, []byte(c.Gateways[0].Address))
+	}, waitTimeout, pollInterval, "the gateway has not registered its new address")
+	host, err := c.AddHost(t.Context())
+	require.NoError(t, err)
+	checkTrees := func() {
+		for _, tree := range trees {
+			checkTree(t, filepath.Join(host.MountPath, tree))
+		}
+	}
+	checkTrees()
+	writeTree(t, filepath.Join(host.MountPath, "new"))
+	trees = append(trees, "new")
+	// Each restart hands shards to replicas that took the state of their first leader.
+	for _, gateway := range c.Gateways {
+		runCommand(t, c.Config.Binary, "node", "wait", "--cluster", c.InfoPath())
+		host.Stop()
+		gateway.Stop()
+		require.NoError(t, c.RestartAll(t.Context()))
+		checkTrees()
+	}
+	runCommand(t, c.Config.Binary, "drain", "--cluster", c.InfoPath())
+	runCommand(t, c.Config.Binary, "fsck", "--content", "--cluster", c.InfoPath())
 }
