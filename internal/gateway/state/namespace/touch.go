@@ -20,6 +20,14 @@ const (
 
 // touchDirectory records that entry was added to directory or removed from it.
 func touchDirectory(txn *statemachine.Txn, directory *Directory, entry *Entry) {
+	// The logs of other shards refer to messages by number, and version 1 sent one Touch per second.
+	if second := int64(time.Second); txn.ClusterVersion == 1 {
+		if txn.Time/second == directory.TouchTime/second {
+			recordDescendant(txn, directory, measureSuffix(directory, entry))
+			return
+		}
+		directory.TouchTime = 0
+	}
 	isBusy, wasWaiting := time.Duration(txn.Time-directory.TouchTime) < busyInterval, directory.AwaitsConfirmation
 	directory.TouchTime, directory.AwaitsConfirmation = max(txn.Time, directory.TouchTime+1), isBusy || wasWaiting
 	directory.Sync.HasHadEntry = true
@@ -101,7 +109,9 @@ func confirmTouch(txn *statemachine.Txn, touch *Touch) {
 // supersedeTouches keeps the earlier changes of a directory from undoing a utimes call on entry.
 func supersedeTouches(txn *statemachine.Txn, entry *Entry) {
 	entry.TouchTime = max(entry.TouchTime, txn.Time)
-	touchesSuperseded.Send(txn, entry.Stat.Inode.Home(), &Touch{Directory: entry.getRef(), Time: entry.TouchTime})
+	if txn.ClusterVersion != 1 {
+		touchesSuperseded.Send(txn, entry.Stat.Inode.Home(), &Touch{Directory: entry.getRef(), Time: entry.TouchTime})
+	}
 }
 
 // raiseTouchTime makes later changes count even if the clock of the directory's home is behind.
