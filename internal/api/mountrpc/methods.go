@@ -36,6 +36,8 @@ var (
 	ReadExtent = rpc.NewMethod[protocol.ReadExtentRequest, protocol.Bytes](413, "mount.read_extent")
 	// AwaitExport returns once the bucket has every save of the file that preceded the call.
 	AwaitExport = rpc.NewMethod[protocol.GetFileRequest, wire.Empty](414, "mount.await_export")
+	// AwaitName is AwaitExport for whatever has a name. It also waits for the deletion of keys that have no entry.
+	AwaitName = rpc.NewMethod[protocol.AwaitNameRequest, wire.Empty](480, "mount.await_name")
 )
 
 // Chunks. Both calls may go to any gateway.
@@ -72,6 +74,10 @@ var (
 	// TestLock returns a conflicting lock, or one with model.LockNone.
 	TestLock = rpc.NewMethod[protocol.LockRequest, model.Lock](442, "mount.test_lock")
 )
+
+// RestorePrefix creates the missing directories of a prefix, as a new key under it would. They
+// disappear again unless they get an entry.
+var RestorePrefix = rpc.NewMethod[protocol.RestorePrefixRequest, wire.Empty](481, "mount.restore_prefix")
 
 // RecallDirectory is called by a gateway on the connection of a directory lease holder.
 var RecallDirectory = rpc.NewMethod[dirlease.Recall, wire.Empty](450, "mount.recall_directory")

@@ -108,6 +108,8 @@ type ReadDirectoryRequest struct {
 	Directory model.InodeID
 	After     string
 	Limit     uint32
+	// CheckBucket compares the directory with the bucket before its first page.
+	CheckBucket bool
 }
 
 // DirectoryEntry is one entry of a listing.

@@ -122,7 +122,8 @@ func (c *call) readDirectory(ctx context.Context, request *protocol.ReadDirector
 		query.Request.Limit = maxPageLength
 	}
 	reply, err := namespace.ReadDirectory.Call(ctx, c.term.leader, request.GetShard(), query)
-	if err == nil && request.After == "" && !c.Syncer.NoteListing(request.Directory) {
+	isAuthorized := err == nil || status.Is(err, status.Unlisted)
+	if request.After == "" && (isAuthorized && request.CheckBucket || err == nil && !c.Syncer.NoteListing(request.Directory)) {
 		if err := c.Syncer.ListDirectory(ctx, request.Directory, true); err != nil {
 			return nil, err
 		}
@@ -139,6 +140,9 @@ func (c *call) readDirectory(ctx context.Context, request *protocol.ReadDirector
 
 func (c *call) awaitExport(ctx context.Context, request *protocol.GetFileRequest) (*wire.Empty, error) {
 	file, err := c.getFile(ctx, request)
+	if err == nil && file.Snapshot.Stat.Kind == model.KindDirectory { // a message changes its marker
+		err = statemachine.FlushOutbox(ctx, c.Node, file.Location.Directory.Home(), request.File.Inode.Home())
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -76,6 +76,8 @@ func Register(config Config) {
 	handleAtLeader(s, mountrpc.GetFile, (*call).getFile)
 	handleAtLeader(s, mountrpc.ReadDirectory, (*call).readDirectory)
 	handleAtLeader(s, mountrpc.AwaitExport, (*call).awaitExport)
+	handleAtLeader(s, mountrpc.AwaitName, (*call).awaitName)
+	handleAtLeader(s, mountrpc.RestorePrefix, (*call).restorePrefix)
 	handleAtLeader(s, mountrpc.Create, (*call).createEntry)
 	handleAtLeader(s, mountrpc.Save, (*call).saveFile)
 	handleAtLeader(s, mountrpc.SetAttributes, (*call).setAttributes)

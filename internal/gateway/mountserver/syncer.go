@@ -28,6 +28,10 @@ type Syncer interface {
 	ImportSubtree(ctx context.Context, directory model.InodeID) error
 	// AwaitExport returns once every change of file that preceded the call is in the bucket.
 	AwaitExport(ctx context.Context, file model.FileRef) error
+	// AwaitName returns once the keys of request reflect every change that preceded the call.
+	AwaitName(ctx context.Context, request *protocol.AwaitNameRequest) error
+	// RestorePrefix creates the implicit directories that are missing on the path to prefix.
+	RestorePrefix(ctx context.Context, prefix string) error
 	// Admit waits while shard, which this node leads, has no contact with the bucket.
 	Admit(ctx context.Context, shard statemachine.ShardID) error
 	// AdmitExport is Admit for a change of a file of fileSize bytes. It also waits while the export

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -9,10 +10,13 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
@@ -86,9 +90,10 @@ func (s *Service) serveImportPath(ctx context.Context, request *PathRequest) (*I
 	return s.pollImport(ctx, entry.Stat.Inode)
 }
 
-func (s *Service) serveSyncPath(ctx context.Context, request *PathRequest) (*wire.Empty, error) {
+func (s *Service) serveSyncPath(ctx context.Context, conn *rpc.Conn, request *PathRequest) (*wire.Empty, error) {
 	names, err := splitPath(request.Path)
-	if err != nil {
+	origin := namespace.Origin{Host: conn.Identity().Name, Prefix: conn.Identity().Prefix}
+	if err := cmp.Or(err, origin.CheckPrefix(keymap.DecodePrefix(names))); err != nil {
 		return nil, err
 	}
 	entry, err := s.checkPath(ctx, names)
@@ -106,6 +111,37 @@ func (s *Service) serveSyncPath(ctx context.Context, request *PathRequest) (*wir
 		err = status.Errorf(status.Internal, "%v", err)
 	}
 	return nil, err
+}
+
+// RestorePrefix creates the implicit directories that are missing on the path to prefix.
+func (s *Service) RestorePrefix(ctx context.Context, prefix string) error {
+	return s.engine.RestorePrefix(ctx, prefix)
+}
+
+// AwaitName returns once the keys of request reflect every change that preceded the call.
+func (s *Service) AwaitName(ctx context.Context, request *protocol.AwaitNameRequest) error {
+	location := request.Location
+	directory, err := s.engine.GetCurrentDirectory(ctx, location.Directory)
+	if err != nil {
+		return err
+	}
+	entry, err := s.engine.GetSummary(ctx, location)
+	switch {
+	case entry == nil:
+	case request.IsDirectory && entry.Stat.Kind == model.KindDirectory:
+		if err = statemachine.FlushOutbox(ctx, s.node, request.GetShard(), entry.Stat.Inode.Home()); err == nil {
+			err = s.syncSubtree(ctx, entry.Stat.Inode)
+		}
+	default:
+		err = s.AwaitExport(ctx, model.FileRef{Location: location, Inode: entry.Stat.Inode})
+	}
+	if err != nil {
+		return err
+	}
+	if request.IsDirectory {
+		return s.awaitDeletes(ctx, directory.GetKey(location.Name, model.KindDirectory))
+	}
+	return s.awaitDelete(ctx, directory.GetKey(location.Name, model.KindFile))
 }
 
 func (s *Service) syncSubtree(ctx context.Context, root model.InodeID) error {

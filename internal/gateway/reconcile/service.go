@@ -123,7 +123,7 @@ func New(config Config, dependencies Dependencies) *Service {
 	mux, tools := node.Mux(), pki.RoleAdmin|pki.RoleNode
 	handleCall(mux, FetchStatus, tools, func(ctx context.Context, _ *wire.Empty) (*NodeStatus, error) { return s.GetStatus(ctx), nil })
 	handleCall(mux, ImportPath, tools, s.serveImportPath)
-	handleCall(mux, SyncPath, tools, s.serveSyncPath)
+	rpc.Handle(mux, SyncPath, tools|pki.RoleHost, s.serveSyncPath)
 	handleCall(mux, submitHints, pki.RoleNode, s.serveHints)
 	handleCall(mux, pollImport, pki.RoleNode, s.serveImportPoll)
 	handleCall(mux, reportCanary, pki.RoleNode, s.serveCanary)

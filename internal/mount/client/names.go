@@ -83,6 +83,7 @@ func (c *Client) GetExtendedAttributes(ref model.FileRef) ([]model.ExtendedAttri
 
 // ReadDirectory returns one page of a listing.
 func (c *Client) ReadDirectory(request *protocol.ReadDirectoryRequest) (*protocol.ReadDirectoryReply, error) {
+	request.CheckBucket = c.config.Strict
 	return call(c.getContext(), c, mountrpc.ReadDirectory, request)
 }
 
@@ -98,13 +99,13 @@ func (c *Client) ReadSymlink(ref model.FileRef, stat model.Stat) ([]byte, error)
 	return target, err
 }
 
-// CreateEntry makes a directory or a symlink.
+// CreateEntry makes an inode of any kind but a regular file.
 func (c *Client) CreateEntry(thread process.Thread, request *protocol.CreateRequest) (model.Stat, error) {
 	reply, err := mutateAs(c, thread, mountrpc.Create, request, &request.ID)
 	if err != nil {
 		return model.Stat{}, err
 	}
-	return reply.Snapshot.Stat, nil
+	return reply.Snapshot.Stat, c.awaitNames(reply.Snapshot.Stat.Kind, request.Location)
 }
 
 // restoreDirectory returns the directory at the last known path of lost, and creates it if necessary.
@@ -138,28 +139,26 @@ func (c *Client) lookupDirectory(location model.Location) (model.Stat, error) {
 	return stat, err
 }
 
-// RemoveEntry is unlink and rmdir.
-func (c *Client) RemoveEntry(thread process.Thread, request *protocol.RemoveRequest) error {
-	_, err := mutateAs(c, thread, mountrpc.Remove, request, &request.ID)
-	if err == nil {
-		c.expireFilesAt(request.Location)
+// RemoveEntry is unlink and rmdir. It returns the time of the change on the gateway's clock.
+func (c *Client) RemoveEntry(thread process.Thread, request *protocol.RemoveRequest) (changeTime int64, err error) {
+	reply, err := mutateAs(c, thread, mountrpc.Remove, request, &request.ID)
+	if err != nil {
+		return 0, err
 	}
-	return err
+	c.expireFilesAt(request.Location)
+	return reply.Snapshot.Stat.ChangeTime, c.awaitNames(reply.Snapshot.Stat.Kind, request.Location)
 }
 
-// RenameEntry moves an entry.
-func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequest) error {
+// RenameEntry moves an entry. It returns the time of the change on the gateway's clock.
+func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequest) (changeTime int64, err error) {
 	reply, err := mutateAs(c, thread, mountrpc.Rename, request, &request.ID)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	stat := reply.Snapshot.Stat
 	c.expireFilesAt(request.Target)
 	c.observeStat(reply.Location, stat)
-	if stat.Kind == model.KindDirectory {
-		return nil
-	}
-	return c.awaitExport(c.getContext(), model.FileRef{Location: reply.Location, Inode: stat.Inode})
+	return stat.ChangeTime, c.awaitNames(stat.Kind, reply.Location, request.Source)
 }
 
 // SetAttributes changes attributes and returns the result as LookupName does.
@@ -179,7 +178,8 @@ func (c *Client) SetAttributes(thread process.Thread, request *protocol.SetAttri
 	if err != nil {
 		return model.Stat{}, err
 	}
-	return c.observeStat(reply.Location, reply.Snapshot.Stat), nil
+	stat := c.observeStat(reply.Location, reply.Snapshot.Stat)
+	return stat, c.awaitExport(c.getContext(), model.FileRef{Location: reply.Location, Inode: stat.Inode})
 }
 
 // mutateAs sends a mutation that belongs to no handle.
@@ -201,6 +201,21 @@ func (c *Client) awaitExport(ctx context.Context, ref model.FileRef) error {
 	}
 	if _, err := call(ctx, c, mountrpc.AwaitExport, &protocol.GetFileRequest{File: ref}); !isGone(err) {
 		return err
+	}
+	return nil
+}
+
+// awaitNames waits, under strict consistency, until the bucket reflects the names that an inode of
+// kind has gained or lost.
+func (c *Client) awaitNames(kind model.Kind, locations ...model.Location) error {
+	if !c.config.Strict {
+		return nil
+	}
+	for _, location := range locations {
+		request := &protocol.AwaitNameRequest{Location: location, IsDirectory: kind == model.KindDirectory}
+		if _, err := call(c.getContext(), c, mountrpc.AwaitName, request); err != nil && !isGone(err) {
+			return err
+		}
 	}
 	return nil
 }

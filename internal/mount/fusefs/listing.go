@@ -1,26 +1,95 @@
 package fusefs
 
 import (
+	"slices"
+	"sort"
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/klauspost/compress/s2"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
 const pageLength = 1024
 
 // listing is an open directory. Pages continue from the last name, so an entry that exists
-// throughout is listed exactly once. An offset is the index of an entry.
+// throughout is listed exactly once. An offset is the index of an entry. The pages are kept until a
+// rewind, so that an offset means the same however the directory changes.
 type listing struct {
-	dots []protocol.DirectoryEntry
-
-	mutex       sync.Mutex
+	mutex sync.Mutex
+	pages []listingPage
+	// entries is the decoded page that starts at firstOffset.
 	entries     []protocol.DirectoryEntry
 	firstOffset uint64
+	entryCount  uint64
 	lastName    string
 	hasMore     bool
+}
+
+type listingPage struct {
+	firstOffset uint64
+	// compressed is nil until another page is needed, which spares small directories the work.
+	compressed []byte
+}
+
+func (l *listing) rewindEntries(directory *node) {
+	l.pages, l.firstOffset, l.lastName, l.hasMore = []listingPage{{}}, 0, "", true
+	l.entries = []protocol.DirectoryEntry{
+		{Name: ".", Stat: directory.stat},
+		{Name: "..", Stat: model.Stat{Inode: directory.location.Directory, Kind: model.KindDirectory}},
+	}
+	l.entryCount = uint64(len(l.entries))
+}
+
+func (l *listing) findPage(offset uint64) *listingPage {
+	return &l.pages[sort.Search(len(l.pages), func(index int) bool { return l.pages[index].firstOffset > offset })-1]
+}
+
+// compressEntries must precede a replacement of l.entries.
+func (l *listing) compressEntries() {
+	page := l.findPage(l.firstOffset)
+	if page.compressed != nil {
+		return
+	}
+	for index, entry := range l.entries {
+		l.entries[index].Stat = model.Stat{Inode: entry.Stat.Inode, Kind: entry.Stat.Kind}
+	}
+	page.compressed = slices.Clone(s2.Encode(nil, wire.Encode(&protocol.ReadDirectoryReply{Entries: l.entries})))
+}
+
+func (l *listing) appendPage(page *protocol.ReadDirectoryReply) {
+	if l.hasMore = page.More; len(page.Entries) == 0 {
+		return
+	}
+	if l.lastName == "" { // the first page follows "." and ".."
+		l.entries = append(l.entries, page.Entries...)
+	} else {
+		l.compressEntries()
+		l.pages, l.entries, l.firstOffset = append(l.pages, listingPage{firstOffset: l.entryCount}), page.Entries, l.entryCount
+	}
+	l.entryCount += uint64(len(page.Entries))
+	l.lastName = page.Entries[len(page.Entries)-1].Name
+}
+
+// getEntry requires an offset below l.entryCount.
+func (l *listing) getEntry(offset uint64) (*protocol.DirectoryEntry, error) {
+	if offset < l.firstOffset || offset-l.firstOffset >= uint64(len(l.entries)) {
+		page := l.findPage(offset)
+		encoded, err := s2.Decode(nil, page.compressed)
+		if err != nil {
+			return nil, err
+		}
+		decoded, err := wire.Decode[protocol.ReadDirectoryReply](encoded)
+		if err != nil {
+			return nil, err
+		}
+		l.compressEntries()
+		l.entries, l.firstOffset = decoded.Entries, page.firstOffset
+	}
+	return &l.entries[offset-l.firstOffset], nil
 }
 
 func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -29,19 +98,9 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.O
 	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	directory := fs.nodes[input.NodeId]
-	opened := &listing{dots: []protocol.DirectoryEntry{
-		{Name: ".", Stat: directory.stat},
-		{Name: "..", Stat: model.Stat{Inode: directory.location.Directory, Kind: model.KindDirectory}},
-	}}
-	opened.rewindEntries()
 	fs.descriptionCount++
-	out.Fh, fs.listings[fs.descriptionCount] = fs.descriptionCount, opened
+	out.Fh, fs.listings[fs.descriptionCount] = fs.descriptionCount, &listing{}
 	return fuse.OK
-}
-
-func (l *listing) rewindEntries() {
-	l.entries, l.firstOffset, l.lastName, l.hasMore = l.dots, 0, "", true
 }
 
 func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
@@ -50,39 +109,32 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.D
 	fs.mutex.Unlock()
 	opened.mutex.Lock()
 	defer opened.mutex.Unlock()
-	if input.Offset == 0 || input.Offset < opened.firstOffset {
-		opened.rewindEntries()
+	if input.Offset == 0 || opened.pages == nil {
+		opened.rewindEntries(new(fs.copyNode(input.NodeId)))
 	}
 	for offset := input.Offset; ; offset++ {
-		for offset-opened.firstOffset >= uint64(len(opened.entries)) {
+		for offset >= opened.entryCount {
 			if !opened.hasMore {
 				return fuse.OK
 			}
-			if err := fs.readPage(opened, input.Offset); err != nil {
+			page, err := fs.readPage(input.NodeId, opened.lastName)
+			if err != nil {
 				return fs.convertError(err)
 			}
+			opened.appendPage(page)
 		}
-		entry := &opened.entries[offset-opened.firstOffset]
+		entry, err := opened.getEntry(offset)
+		if err != nil {
+			return fs.convertError(err)
+		}
 		if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Mode: typeByKind[entry.Stat.Kind], Ino: uint64(entry.Stat.Inode), Off: offset + 1}) {
 			return fuse.OK
 		}
 	}
 }
 
-// readPage appends the next page. It keeps the entries from keptOffset, because the kernel asks
-// again for those that did not fit in the caller's buffer.
-func (fs *fileSystem) readPage(opened *listing, keptOffset uint64) error {
-	page, err := fs.client.ReadDirectory(&protocol.ReadDirectoryRequest{Directory: opened.dots[0].Stat.Inode, After: opened.lastName, Limit: pageLength})
-	if err != nil {
-		return err
-	}
-	droppedCount := min(keptOffset-opened.firstOffset, uint64(len(opened.entries)))
-	opened.entries = append(opened.entries[droppedCount:], page.Entries...)
-	opened.firstOffset += droppedCount
-	if opened.hasMore = page.More; len(page.Entries) > 0 {
-		opened.lastName = page.Entries[len(page.Entries)-1].Name
-	}
-	return nil
+func (fs *fileSystem) readPage(id uint64, after string) (*protocol.ReadDirectoryReply, error) {
+	return fs.client.ReadDirectory(&protocol.ReadDirectoryRequest{Directory: fs.makeLocation(id, "").Directory, After: after, Limit: pageLength})
 }
 
 func (fs *fileSystem) ReleaseDir(input *fuse.ReleaseIn) {

@@ -107,7 +107,8 @@ func (fs *fileSystem) removeName(header *fuse.InHeader, name string, isDirectory
 	fs.mutex.Lock()
 	defer fs.beginDirectoryChange(fs.entries[location])()
 	fs.mutex.Unlock()
-	if err := fs.client.RemoveEntry(getThread(header), &protocol.RemoveRequest{Location: location, IsDirectory: isDirectory}); err != nil {
+	_, err := fs.client.RemoveEntry(getThread(header), &protocol.RemoveRequest{Location: location, IsDirectory: isDirectory})
+	if err != nil {
 		return fs.convertError(err)
 	}
 	fs.mutex.Lock()
@@ -131,7 +132,7 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 	defer fs.beginDirectoryChange(moved)()
 	defer fs.beginDirectoryChange(fs.entries[target])()
 	fs.mutex.Unlock()
-	if err := fs.client.RenameEntry(getThread(header), &protocol.RenameRequest{Source: source, Target: target, NoReplace: input.Flags != 0}); err != nil {
+	if _, err := fs.client.RenameEntry(getThread(header), &protocol.RenameRequest{Source: source, Target: target, NoReplace: input.Flags != 0}); err != nil {
 		return fs.convertError(err)
 	}
 	fs.mutex.Lock()

@@ -38,10 +38,21 @@ func getParent(reader kv.Reader, entry *Entry) *Directory {
 // openDirectory is getDirectory for a directory that must be inside origin.Prefix.
 func openDirectory(reader kv.Reader, origin *Origin, id model.InodeID) (*Directory, error) {
 	directory, err := getDirectory(reader, id)
-	if err == nil && !strings.HasPrefix(directory.Prefix, origin.Prefix) {
-		return nil, status.Errorf(status.PermissionDenied, "the certificate of host %q is limited to prefix %q", origin.Host, origin.Prefix)
+	if err == nil {
+		err = origin.CheckPrefix(directory.Prefix)
 	}
-	return directory, err
+	if err != nil {
+		return nil, err
+	}
+	return directory, nil
+}
+
+// CheckPrefix returns status.PermissionDenied unless prefix is inside o.Prefix.
+func (o *Origin) CheckPrefix(prefix string) error {
+	if !strings.HasPrefix(prefix, o.Prefix) {
+		return status.Errorf(status.PermissionDenied, "the certificate of host %q is limited to prefix %q", o.Host, o.Prefix)
+	}
+	return nil
 }
 
 func putDirectory(txn *statemachine.Txn, directory *Directory) {

@@ -1,0 +1,35 @@
+package mountserver
+
+import (
+	"cmp"
+	"context"
+	"strings"
+	"unicode/utf8"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+func (c *call) awaitName(ctx context.Context, request *protocol.AwaitNameRequest) (*wire.Empty, error) {
+	if err := c.checkLocation(request.Location); err != nil {
+		return nil, err
+	}
+	if _, err := c.getDirectory(ctx, makeOrigin(c.identity), request.Location.Directory); err != nil {
+		return nil, err
+	}
+	return nil, c.Syncer.AwaitName(ctx, request)
+}
+
+func (c *call) restorePrefix(ctx context.Context, request *protocol.RestorePrefixRequest) (*wire.Empty, error) {
+	prefix := request.Prefix
+	if !strings.HasSuffix(prefix, "/") || len(prefix) > c.Root.KeyLimit || !utf8.ValidString(prefix) || strings.HasPrefix(prefix, keymap.ReservedPrefix) {
+		return nil, status.Errorf(status.InvalidArgument, "%.100q is not the prefix of a directory", prefix)
+	}
+	origin := makeOrigin(c.identity)
+	if err := cmp.Or(checkWritable(c.identity), origin.CheckPrefix(prefix)); err != nil {
+		return nil, err
+	}
+	return nil, c.Syncer.RestorePrefix(ctx, prefix)
+}

@@ -1,0 +1,11 @@
+package engine
+
+import "context"
+
+// RestorePrefix creates the implicit directories that are missing on the path to prefix.
+func (e *Engine) RestorePrefix(ctx context.Context, prefix string) error {
+	return e.repeatWhileStale(ctx, func() error {
+		_, err := e.createDirectories(ctx, prefix)
+		return err
+	})
+}
