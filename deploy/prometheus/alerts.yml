@@ -21,7 +21,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found corrupt or outdated data on its disk. Replace the disk if this repeats."
       - alert: DuplexfsExportLagging
-        expr: duplexfs_export_lag_seconds > 15
+        expr: duplexfs_export_overdue_seconds > 15
         for: 15s
         labels: {severity: critical, promise: P3}
         annotations:
@@ -39,10 +39,10 @@ groups:
         annotations:
           summary: "{{ $value }} keys cannot be synchronized. duplexfs status shows the cause."
       - alert: DuplexfsFeedMessagesMalformed
-        expr: sum(increase(duplexfs_bucket_malformed_messages_total[10m])) > 0
+        expr: sum(increase(duplexfs_bucket_malformed_messages_total[10m])) + sum(increase(duplexfs_bucket_invalid_events_total[10m])) > 0
         labels: {severity: warning, promise: P3}
         annotations:
-          summary: The change feed carries messages that are not S3 events. They are discarded.
+          summary: The change feed carries messages that are not valid S3 events. They are discarded.
       - alert: DuplexfsExportOutcomesUnknown
         expr: sum(increase(duplexfs_export_unknown_outcomes_total[10m])) > 10
         labels: {severity: warning, promise: P4}

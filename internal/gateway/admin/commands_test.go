@@ -141,10 +141,13 @@ func TestArchivedAndEncryptedObjects(t *testing.T) {
 
 	f.runScript(0, "echo more >>edited; mv source renamed; echo new >archived")
 	f.requireCommand("drain")
-	for _, key := range []string{"edited", "renamed"} {
+	delete(encryption, "x-amz-storage-class")
+	// New bytes get no storage class with a minimum duration.
+	for key, expectedClass := range map[string]string{"edited": "", "renamed": "STANDARD_IA"} {
 		object, err := f.bucket.Head(t.Context(), key, "")
 		require.NoError(t, err)
 		require.Subset(t, object.Metadata.Headers, encryption, key)
+		require.Equal(t, expectedClass, object.Metadata.Headers["x-amz-storage-class"], key)
 	}
 	_, body, err := f.bucket.Get(t.Context(), "archived", "")
 	require.NoError(t, err, "a save over an archived object must be readable")

@@ -2,13 +2,14 @@ package bucket
 
 import (
 	"errors"
-	"fmt"
 	"net/url"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
 
+	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 )
 
@@ -39,6 +40,8 @@ type Event struct {
 	Sequencer string
 }
 
+const maxVersionIDBytes = 1024
+
 var errUnknownMessage = errors.New("the message is not an S3, SNS or EventBridge notification")
 
 // appendEvents appends the events in message that concern the served keys. message is an S3
@@ -54,8 +57,8 @@ func (c *Client) appendEvents(events []Event, message string) ([]Event, error) {
 	switch {
 	case records.IsArray():
 		records.ForEach(func(_, record gjson.Result) bool {
-			events, err = c.appendRecord(events, record)
-			return err == nil
+			events = c.appendRecord(events, record)
+			return true
 		})
 	case root.Get("source").Str == "aws.s3":
 		detail := root.Get("detail")
@@ -73,7 +76,7 @@ func (c *Client) appendEvents(events []Event, message string) ([]Event, error) {
 	return events, err
 }
 
-func (c *Client) appendRecord(events []Event, record gjson.Result) ([]Event, error) {
+func (c *Client) appendRecord(events []Event, record gjson.Result) []Event {
 	var name, eventTime string
 	var entity gjson.Result
 	record.ForEach(func(key, value gjson.Result) bool {
@@ -91,10 +94,11 @@ func (c *Client) appendRecord(events []Event, record gjson.Result) ([]Event, err
 	event.Kind = classifyEventName(name)
 	key, err := url.QueryUnescape(event.Key)
 	if err != nil {
-		return events, fmt.Errorf("decode the event's key %q: %w", event.Key, err)
+		invalidEvents.Inc()
+		return events
 	}
 	event.Key = key
-	return c.appendIfServed(events, entity.Get("bucket.name").Str, event), nil
+	return c.appendIfServed(events, entity.Get("bucket.name").Str, event)
 }
 
 // decodeEventObject copies its strings, so that a queued event does not retain the whole message.
@@ -148,6 +152,10 @@ func classifyEventBridgeType(detailType, deletionType string) EventKind {
 func (c *Client) appendIfServed(events []Event, bucketName string, event Event) []Event {
 	key, isServed := strings.CutPrefix(event.Key, c.config.Prefix)
 	if !isServed || event.Key == "" || event.Kind == 0 || bucketName != c.config.Bucket || strings.HasPrefix(key, probePrefix) {
+		return events
+	}
+	if !utf8.ValidString(event.Key) || len(event.Key) > keymap.MaxKeyBytes || len(event.Version) > maxVersionIDBytes {
+		invalidEvents.Inc()
 		return events
 	}
 	event.Key = key

@@ -15,11 +15,14 @@ var (
 	malformedMessages = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "duplexfs_bucket_malformed_messages_total", Help: "Feed messages that could not be decoded.",
 	})
+	invalidEvents = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "duplexfs_bucket_invalid_events_total", Help: "Events that were discarded because no object can have their key or version id.",
+	})
 )
 
-// EventHandler processes a batch of events. It returns nil once their effect is durable; after an
-// error they are delivered again. It is called concurrently.
-type EventHandler func(ctx context.Context, events []Event) error
+// EventHandler processes a batch of events. It returns one result for each: nil once its effect is
+// durable. After an error the event's message is delivered again. It is called concurrently.
+type EventHandler func(ctx context.Context, events []Event) []error
 
 // HasFeed reports whether a change feed is configured. Without one, only scanning finds changes.
 func (c *Client) HasFeed() bool { return c.queue != nil || c.config.WebhookListen != "" }
@@ -27,7 +30,7 @@ func (c *Client) HasFeed() bool { return c.queue != nil || c.config.WebhookListe
 // ConsumeFeed passes the events of every configured feed to handle until ctx ends. It outlasts feed
 // outages, and returns an error only if the webhook cannot listen.
 func (c *Client) ConsumeFeed(ctx context.Context, handle EventHandler) error {
-	countAndHandle := func(ctx context.Context, events []Event) error {
+	countAndHandle := func(ctx context.Context, events []Event) []error {
 		if len(events) == 0 {
 			return nil
 		}

@@ -92,12 +92,12 @@ func TestWebhook(t *testing.T) {
 	client, err := Open(t.Context(), config)
 	require.NoError(t, err)
 	var handledKeys []string
-	handler := client.newWebhookHandler(func(_ context.Context, events []Event) error {
+	handler := client.newWebhookHandler(func(_ context.Context, events []Event) []error {
 		if events[0].Key == "failing" {
-			return errors.New("no quorum")
+			return []error{errors.New("no quorum")}
 		}
 		handledKeys = append(handledKeys, events[0].Key)
-		return nil
+		return []error{nil}
 	})
 	valid := makeNotification("s3:ObjectCreated:Put", "claims", "served%2Fa")
 	for _, test := range []struct {

@@ -85,9 +85,11 @@ func (m *Metadata) SetUser(name, value string) {
 	m.User[name] = value
 }
 
-// RemoveArchiveClass selects the default storage class in place of one that needs a restore before each read.
-func (m *Metadata) RemoveArchiveClass() {
-	if class := m.Headers[storageClassHeader]; class == "GLACIER" || class == "DEEP_ARCHIVE" {
+// RemoveColdStorageClass selects the default storage class in place of one that bills each version
+// for a minimum duration, or needs a restore before each read.
+func (m *Metadata) RemoveColdStorageClass() {
+	switch m.Headers[storageClassHeader] {
+	case "STANDARD_IA", "ONEZONE_IA", "GLACIER_IR", "GLACIER", "DEEP_ARCHIVE":
 		delete(m.Headers, storageClassHeader)
 	}
 }

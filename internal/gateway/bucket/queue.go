@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"log/slog"
@@ -17,6 +18,10 @@ import (
 
 const (
 	maxBatchMessages = 10
+	// SQS can return fewer messages than it has. So a batch indicates a backlog if it has at least
+	// backlogBatchMessages, or if one of them spent backlogQueueTime in the queue.
+	backlogBatchMessages = 8
+	backlogQueueTime     = 200 * time.Millisecond
 	// maxPollerCount bounds the batches in progress. Each poller holds one until it is handled.
 	maxPollerCount = 256
 	// longPollTime also bounds how long a poll on a dead connection hides new events.
@@ -28,8 +33,8 @@ const (
 	queueRetryDelay = 500 * time.Millisecond
 )
 
-// queueConsumer polls SQS with as many pollers as the load needs: one more after each full batch,
-// and one fewer after each partial batch, but always one that is not busy handling.
+// queueConsumer polls SQS with as many pollers as the load needs: one more after each batch that
+// indicates a backlog, and one fewer after any other, but always one that is not busy handling.
 type queueConsumer struct {
 	client *Client
 	handle EventHandler
@@ -44,6 +49,19 @@ type queueConsumer struct {
 type receiptEntry struct {
 	ID            string `json:"Id"`
 	ReceiptHandle string
+}
+
+// messageBatch is the result of one receive.
+type messageBatch struct {
+	messages []queueMessage
+	// events holds the events of all messages, in their order.
+	events     []Event
+	hasBacklog bool
+}
+
+type queueMessage struct {
+	receiptHandle string
+	eventCount    int
 }
 
 func (q *queueConsumer) run(ctx context.Context) {
@@ -66,26 +84,23 @@ func (q *queueConsumer) startPoller(ctx context.Context, delay time.Duration) {
 
 func (q *queueConsumer) poll(ctx context.Context, delay time.Duration) {
 	for ctx.Err() == nil && (delay == 0 || clock.Sleep(ctx, delay) == nil) {
-		events, receipts, err := q.receiveBatch(ctx)
-		isFull := len(receipts) == maxBatchMessages
+		batch, err := q.receiveBatch(ctx)
 		isLastReceiver := q.receiverCount.Add(-1) == 0
 		delay = batchingDelay
-		if isFull {
+		if batch.hasBacklog {
 			delay = 0
 		}
-		if len(receipts) > 0 {
-			if isFull || isLastReceiver {
+		if len(batch.messages) > 0 {
+			if batch.hasBacklog || isLastReceiver {
 				q.startPoller(ctx, delay)
 			}
-			if err = q.handle(ctx, events); err == nil {
-				err = q.deleteBatch(ctx, receipts)
-			}
+			err = q.handleBatch(ctx, &batch)
 		}
 		if err != nil && ctx.Err() == nil {
 			q.errorLog.Do(func() { slog.Warn("the change feed failed; retrying", "error", err) })
-			delay, isFull = queueRetryDelay, false
+			delay, batch.hasBacklog = queueRetryDelay, false
 		}
-		if isFull {
+		if batch.hasBacklog {
 			q.receiverCount.Add(1)
 		} else if !q.receiverCount.CompareAndSwap(0, 1) {
 			return
@@ -93,31 +108,71 @@ func (q *queueConsumer) poll(ctx context.Context, delay time.Duration) {
 	}
 }
 
-// receiveBatch returns a receipt for a malformed message too, so that it is deleted and not redelivered forever.
-func (q *queueConsumer) receiveBatch(ctx context.Context) (events []Event, receipts []receiptEntry, err error) {
+// handleBatch deletes each message whose events have all had their effect. That includes a malformed
+// message, which has none.
+func (q *queueConsumer) handleBatch(ctx context.Context, batch *messageBatch) error {
+	results := q.handle(ctx, batch.events)
+	receipts := make([]receiptEntry, 0, len(batch.messages))
+	for index, message := range batch.messages {
+		if err := cmp.Or(results[:message.eventCount]...); err == nil {
+			receipts = append(receipts, receiptEntry{strconv.Itoa(index), message.receiptHandle})
+		} else if ctx.Err() == nil {
+			q.errorLog.Do(func() { slog.Warn("an event was not imported and will be delivered again", "error", err) })
+		}
+		results = results[message.eventCount:]
+	}
+	if len(receipts) == 0 {
+		return nil
+	}
+	return q.deleteBatch(ctx, receipts)
+}
+
+// The message attributes whose difference is the time in the queue, in milliseconds on the clock of SQS.
+const (
+	sendTimeAttribute    = "SentTimestamp"
+	receiveTimeAttribute = "ApproximateFirstReceiveTimestamp"
+)
+
+func (q *queueConsumer) receiveBatch(ctx context.Context) (batch messageBatch, err error) {
 	response, err := q.call(ctx, receiveMessage, longPollTime, struct {
 		QueueURL                                                string `json:"QueueUrl"`
 		MaxNumberOfMessages, WaitTimeSeconds, VisibilityTimeout int
-	}{q.client.config.QueueURL, maxBatchMessages, int(longPollTime.Seconds()), int(visibilityTimeout.Seconds())})
+		MessageSystemAttributeNames                             []string
+	}{
+		q.client.config.QueueURL, maxBatchMessages, int(longPollTime.Seconds()), int(visibilityTimeout.Seconds()),
+		[]string{sendTimeAttribute, receiveTimeAttribute},
+	})
 	if err != nil {
-		return nil, nil, err
+		return batch, err
 	}
 	gjson.GetBytes(response.body, "Messages").ForEach(func(_, message gjson.Result) bool {
-		message.ForEach(func(key, value gjson.Result) bool {
-			switch key.Str {
-			case "ReceiptHandle":
-				receipts = append(receipts, receiptEntry{strconv.Itoa(len(receipts)), value.Str})
-			case "Body":
-				if events, err = q.client.appendEvents(events, value.Str); err != nil {
-					malformedMessages.Inc()
-					q.errorLog.Do(func() { slog.Warn("discarding a feed message", "error", err) })
-				}
-			}
-			return true
-		})
+		q.decodeMessage(&batch, message)
 		return true
 	})
-	return events, receipts, nil
+	batch.hasBacklog = batch.hasBacklog || len(batch.messages) >= backlogBatchMessages
+	return batch, nil
+}
+
+func (q *queueConsumer) decodeMessage(batch *messageBatch, encoded gjson.Result) {
+	var receiptHandle string
+	previousCount := len(batch.events)
+	encoded.ForEach(func(key, value gjson.Result) bool {
+		switch key.Str {
+		case "ReceiptHandle":
+			receiptHandle = value.Str
+		case "Attributes":
+			queueMilliseconds := value.Get(receiveTimeAttribute).Int() - value.Get(sendTimeAttribute).Int()
+			batch.hasBacklog = batch.hasBacklog || queueMilliseconds >= backlogQueueTime.Milliseconds()
+		case "Body":
+			var err error
+			if batch.events, err = q.client.appendEvents(batch.events, value.Str); err != nil {
+				malformedMessages.Inc()
+				q.errorLog.Do(func() { slog.Warn("discarding a feed message", "error", err) })
+			}
+		}
+		return true
+	})
+	batch.messages = append(batch.messages, queueMessage{receiptHandle, len(batch.events) - previousCount})
 }
 
 // deleteBatch disregards failed entries: their messages are delivered again, which is harmless.

@@ -197,9 +197,9 @@ func TestQueueRedeliversEventsAfterHandlerError(t *testing.T) {
 	defer cancel()
 	var mutex sync.Mutex
 	var hasFailed atomic.Bool
-	require.NoError(t, client.ConsumeFeed(ctx, func(_ context.Context, events []bucket.Event) error {
+	require.NoError(t, client.ConsumeFeed(ctx, func(_ context.Context, events []bucket.Event) []error {
 		if !hasFailed.Swap(true) {
-			return errors.New("no quorum")
+			return slices.Repeat([]error{errors.New("no quorum")}, len(events))
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -210,7 +210,7 @@ func TestQueueRedeliversEventsAfterHandlerError(t *testing.T) {
 		if len(pending) == 0 {
 			cancel()
 		}
-		return nil
+		return make([]error, len(events))
 	}))
 	require.Empty(t, pending)
 }

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -43,7 +44,7 @@ func (c *Client) newWebhookHandler(handle EventHandler) http.Handler {
 		if err != nil {
 			malformedMessages.Inc()
 			http.Error(writer, err.Error(), http.StatusBadRequest)
-		} else if err := handle(request.Context(), events); err != nil {
+		} else if err := cmp.Or(handle(request.Context(), events)...); err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		}
 	}))

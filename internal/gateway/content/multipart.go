@@ -6,19 +6,18 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 const (
-	uploadedPartBytes = 8 << 20
-	copiedPartBytes   = 128 << 20
-	partConcurrency   = 16
-	abortTimeout      = 2 * time.Second
+	uploadedPartBytes         = 8 << 20
+	copiedPartBytes           = 128 << 20
+	obsolescenceCheckInterval = time.Second
+	abortTimeout              = 2 * time.Second
 )
 
 // partPlan is the range [start, end) of a file. The store copies it from object, if that is set.
@@ -67,7 +66,7 @@ func (s *Service) uploadInParts(ctx context.Context, upload *Upload, metadata *b
 	if err != nil {
 		return model.ObjectRef{}, err
 	}
-	written, err := s.sendParts(ctx, upload, multipart)
+	written, err := s.completeUpload(ctx, upload, multipart)
 	if err != nil {
 		abortContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
 		defer cancel()
@@ -78,18 +77,9 @@ func (s *Service) uploadInParts(ctx context.Context, upload *Upload, metadata *b
 	return written, err
 }
 
-func (s *Service) sendParts(ctx context.Context, upload *Upload, multipart *bucket.MultipartUpload) (model.ObjectRef, error) {
-	plans := planParts(upload.Snapshot.Extents, upload.Snapshot.Stat.Size)
-	parts := make([]bucket.Part, len(plans))
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(partConcurrency)
-	for index, plan := range plans {
-		group.Go(func() (err error) {
-			parts[index], err = s.sendPart(groupContext, multipart, index+1, plan, upload.Snapshot.Extents)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+func (s *Service) completeUpload(ctx context.Context, upload *Upload, multipart *bucket.MultipartUpload) (model.ObjectRef, error) {
+	parts, err := s.sendParts(ctx, upload, multipart)
+	if err != nil {
 		return model.ObjectRef{}, err
 	}
 	condition, err := upload.renewCondition(ctx)
@@ -99,15 +89,48 @@ func (s *Service) sendParts(ctx context.Context, upload *Upload, multipart *buck
 	return multipart.Complete(ctx, parts, condition)
 }
 
+// sendParts fails with status.Stale as soon as the upload is obsolete.
+func (s *Service) sendParts(ctx context.Context, upload *Upload, multipart *bucket.MultipartUpload) ([]bucket.Part, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer startRepeating(ctx, obsolescenceCheckInterval, func(ctx context.Context) {
+		if upload.IsObsolete != nil && upload.IsObsolete(ctx) {
+			cancel(status.Errorf(status.Stale, "export %q: the file was removed or truncated during the upload", upload.Key))
+		}
+	})()
+	share := s.partBudget.openShare()
+	defer share.close()
+
+	plans := planParts(upload.Snapshot.Extents, upload.Snapshot.Stat.Size)
+	parts := make([]bucket.Part, len(plans))
+	var senders sync.WaitGroup
+	for index, plan := range plans {
+		release, err := share.acquire(ctx, plan.countBufferedBytes())
+		if err != nil {
+			break
+		}
+		senders.Go(func() {
+			defer release()
+			if parts[index], err = s.sendPart(ctx, multipart, index+1, plan, upload.Snapshot.Extents); err != nil {
+				cancel(err)
+			}
+		})
+	}
+	senders.Wait()
+	return parts, context.Cause(ctx)
+}
+
+func (p partPlan) countBufferedBytes() uint64 {
+	if p.object != nil {
+		return 0
+	}
+	return p.end - p.start
+}
+
 func (s *Service) sendPart(ctx context.Context, multipart *bucket.MultipartUpload, number int, plan partPlan, extents model.Extents) (bucket.Part, error) {
 	if plan.object != nil {
 		return multipart.CopyPart(ctx, number, plan.object, plan.sourceOffset, plan.end-plan.start)
 	}
-	weight := int64(min(plan.end-plan.start, partBudgetBytes))
-	if err := s.partBudget.Acquire(ctx, weight); err != nil {
-		return bucket.Part{}, err
-	}
-	defer s.partBudget.Release(weight)
 	body, err := s.ReadRange(ctx, extents, plan.start, plan.end)
 	if err != nil {
 		return bucket.Part{}, err
@@ -123,15 +146,22 @@ func (s *Service) startPinning(ctx context.Context, extents model.Extents) (stop
 			refs = append(refs, *extent.Chunk)
 		}
 	}
+	return startRepeating(ctx, chunkref.PinInterval, func(ctx context.Context) {
+		_ = s.chunks.Pin(ctx, refs) // a lost chunk fails this upload, and the newer save is exported instead
+	})
+}
+
+// startRepeating calls run after each interval, until ctx ends or stop is called.
+func startRepeating(ctx context.Context, interval time.Duration, run func(context.Context)) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	var pinner sync.WaitGroup
-	pinner.Go(func() {
-		for clock.Sleep(ctx, chunkref.PinInterval) == nil {
-			_ = s.chunks.Pin(ctx, refs) // a lost chunk fails this upload, and the newer save is exported instead
+	var runner sync.WaitGroup
+	runner.Go(func() {
+		for clock.Sleep(ctx, interval) == nil {
+			run(ctx)
 		}
 	})
 	return func() {
 		cancel()
-		pinner.Wait()
+		runner.Wait()
 	}
 }

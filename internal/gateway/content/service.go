@@ -18,11 +18,11 @@ import (
 )
 
 const (
-	// The budgets bound the bytes in memory for each kind of transfer. Single PUTs have their own,
-	// so that small files never queue behind the parts of a large one.
+	// The budgets bound the bytes in memory for each kind of transfer. Small files have their own,
+	// so that they never queue behind large ones.
 	downloadBudgetBytes = 96 << 20
 	putBudgetBytes      = 48 << 20
-	partBudgetBytes     = 64 << 20
+	partBudgetBytes     = 128 << 20
 
 	cacheEntryOverheadBytes = 256
 	extentReadConcurrency   = 8
@@ -52,7 +52,7 @@ type Service struct {
 
 	downloadBudget *semaphore.Weighted
 	putBudget      *semaphore.Weighted
-	partBudget     *semaphore.Weighted
+	partBudget     partBudget
 }
 
 type objectRange struct {
@@ -73,7 +73,7 @@ func NewService(client *bucket.Client, chunks ChunkStore, cacheBytes int64) *Ser
 		}),
 		downloadBudget: semaphore.NewWeighted(downloadBudgetBytes),
 		putBudget:      semaphore.NewWeighted(putBudgetBytes),
-		partBudget:     semaphore.NewWeighted(partBudgetBytes),
+		partBudget:     partBudget{bytes: semaphore.NewWeighted(partBudgetBytes)},
 	}
 }
 

@@ -15,8 +15,9 @@ const (
 	// maxPutBytes and maxCopyBytes keep a single write well within bucket.WriteLifetime.
 	maxPutBytes  = 8 << 20
 	maxCopyBytes = 64 << 20
-	// maxWriteThroughBytes is the largest export that is cached, so that its next read needs no GET.
-	maxWriteThroughBytes = 1 << 20
+	// MaxSmallFileBytes is the largest export that has the budget of small files. Such an export is
+	// also cached, so that its next read needs no GET.
+	MaxSmallFileBytes = 1 << 20
 )
 
 // Upload describes one attempt to write a revision to the bucket.
@@ -34,6 +35,8 @@ type Upload struct {
 	// Confirm verifies that the caller is still entitled to write. It is called just before the
 	// write if Condition.IssuedAt is older than bucket.MaxIssueAge.
 	Confirm func(context.Context) error
+	// IsObsolete, if not nil, is polled during a multipart upload. True aborts it with status.Stale.
+	IsObsolete func(context.Context) bool
 }
 
 // Upload creates at most one version, by PUT, server-side copy or multipart upload. Its errors are
@@ -123,7 +126,7 @@ func (s *Service) buildMetadata(ctx context.Context, upload *Upload, source *mod
 		metadata.ContentType = bucket.GuessContentType(upload.Key)
 	}
 	if source == nil {
-		metadata.RemoveArchiveClass() // a save must stay readable
+		metadata.RemoveColdStorageClass()
 	}
 	for name, value := range upload.UserMetadata {
 		// An item is cleared and not omitted, because a SeaweedFS copy keeps the omitted items.
@@ -139,10 +142,14 @@ func (s *Service) buildMetadata(ctx context.Context, upload *Upload, source *mod
 
 func (s *Service) putObject(ctx context.Context, upload *Upload, metadata *bucket.Metadata) (model.ObjectRef, error) {
 	size := upload.getSize()
-	if err := s.putBudget.Acquire(ctx, int64(size)); err != nil {
+	budget := s.putBudget
+	if size > MaxSmallFileBytes {
+		budget = s.partBudget.bytes
+	}
+	if err := budget.Acquire(ctx, int64(size)); err != nil {
 		return model.ObjectRef{}, err
 	}
-	defer s.putBudget.Release(int64(size))
+	defer budget.Release(int64(size))
 	body, err := s.ReadRange(ctx, upload.Snapshot.Extents, 0, size)
 	if err != nil {
 		return model.ObjectRef{}, err
@@ -152,7 +159,7 @@ func (s *Service) putObject(ctx context.Context, upload *Upload, metadata *bucke
 		return model.ObjectRef{}, err
 	}
 	written, err := s.bucket.Put(ctx, upload.Key, metadata, condition, body...)
-	if err == nil && size > 0 && size <= maxWriteThroughBytes {
+	if err == nil && size > 0 && size <= MaxSmallFileBytes {
 		s.cache.Set(objectRange{written, 0, size}, bytes.Join(body, nil))
 	}
 	return written, err

@@ -2,7 +2,6 @@ package reconcile
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -29,22 +28,44 @@ const (
 	hintRetryInterval = 100 * time.Millisecond
 	// maxTrustedEventAge ensures that the tombstone of any later delete still exists.
 	maxTrustedEventAge = generationInterval / 2
+	// maxCauseBytes bounds the text of a failure, which can quote a response of the store.
+	maxCauseBytes = 2048
 )
 
-func (s *Service) newEventBatcher(shard statemachine.ShardID) *workqueue.Batcher[engine.KeyHints, string] {
-	return workqueue.NewBatcher(eventBatchDelay, eventBatchLength, func(keys []engine.KeyHints) ([]string, error) {
+func newHintResult(err error) HintResult {
+	if err == nil {
+		return HintResult{}
+	}
+	return HintResult{status.GetCode(err), formatCause(err)}
+}
+
+func formatCause(err error) string {
+	cause := err.Error()
+	return strings.ToValidUTF8(cause[:min(len(cause), maxCauseBytes)], "")
+}
+
+// makeError returns nil or a status.Unavailable error, since the work on key is repeated.
+func (r HintResult) makeError(key string) error {
+	if r.Code == status.OK {
+		return nil
+	}
+	return status.Errorf(status.Unavailable, "synchronize key %q: %s", key, r.Cause)
+}
+
+func (s *Service) newEventBatcher(shard statemachine.ShardID) *workqueue.Batcher[engine.KeyHints, HintResult] {
+	return workqueue.NewBatcher(eventBatchDelay, eventBatchLength, func(keys []engine.KeyHints) ([]HintResult, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), eventTimeout)
 		defer cancel()
 		return s.sendHints(ctx, &HintRequest{Shard: shard, Keys: keys})
 	})
 }
 
-func (s *Service) sendHints(ctx context.Context, request *HintRequest) ([]string, error) {
+func (s *Service) sendHints(ctx context.Context, request *HintRequest) ([]HintResult, error) {
 	reply, err := membership.CallShard(ctx, s.node.Router(), request.Shard, submitHints, request)
 	if err != nil {
 		return nil, err
 	}
-	return reply.Failures, nil
+	return reply.Results, nil
 }
 
 func (s *Service) makeHints(event *bucket.Event) engine.Hints {
@@ -62,29 +83,37 @@ func (s *Service) makeHints(event *bucket.Event) engine.Hints {
 }
 
 // handleEvents is the bucket.EventHandler.
-func (s *Service) handleEvents(ctx context.Context, events []bucket.Event) error {
-	s.health.recordEventAges(events)
-	futures := make([]workqueue.Future[string], 0, len(events))
+func (s *Service) handleEvents(ctx context.Context, events []bucket.Event) []error {
+	futures, results := make([]workqueue.Future[HintResult], len(events)), make([]error, len(events))
 	for index := range events {
-		event := &events[index]
-		if !engine.IsReserved(event.Key) {
+		if event := &events[index]; !engine.IsReserved(event.Key) {
 			batcher := s.eventBatchers[keytable.GetShard(event.Key, s.node.ShardCount())]
-			futures = append(futures, batcher.Add(engine.KeyHints{Key: event.Key, Hints: s.makeHints(event)}))
-		} else if name, isCanary := strings.CutPrefix(event.Key, canaryPrefix); isCanary {
-			s.forwardCanary(ctx, name)
+			futures[index] = batcher.Add(engine.KeyHints{Key: event.Key, Hints: s.makeHints(event)})
 		}
 	}
-	for _, future := range futures {
-		failure, err := future.Wait(ctx)
-		if err != nil {
-			return err
-		}
-		if failure != "" {
-			return errors.New(failure)
+	for index := range events {
+		if event := &events[index]; engine.IsReserved(event.Key) {
+			s.health.ReceiveReservedKey(ctx, event.Key)
+		} else {
+			results[index] = s.awaitEvent(ctx, event, futures[index])
 		}
 	}
-	eventCount.Add(float64(len(futures)))
-	return nil
+	return results
+}
+
+func (s *Service) awaitEvent(ctx context.Context, event *bucket.Event, future workqueue.Future[HintResult]) error {
+	result, err := future.Wait(ctx)
+	if err != nil {
+		return err
+	}
+	// The event of a failing key returns for days. Its age says nothing about the feed.
+	if result.Code == status.OK || result.Code == status.Pending || result.Code == status.Overloaded {
+		s.health.Feed.RecordEvent(event.Key, event.Time)
+	}
+	if result.Code == status.OK {
+		eventCount.Inc()
+	}
+	return result.makeError(event.Key)
 }
 
 func (s *Service) serveHints(_ context.Context, request *HintRequest) (*HintReply, error) {
@@ -92,11 +121,17 @@ func (s *Service) serveHints(_ context.Context, request *HintRequest) (*HintRepl
 	if err != nil {
 		return nil, err
 	}
-	failures := t.scheduler.submitHints(request.Keys, request.IsInteractive, hintTimeout)
+	keys := slices.Clone(request.Keys)
+	for index := range keys {
+		if s.ownVersions.isEcho(keys[index].Key, keys[index].Hints) {
+			keys[index].Hints = engine.Hints{}
+		}
+	}
+	results := t.scheduler.submitHints(keys, request.IsInteractive, hintTimeout)
 	if t.leader.Context().Err() != nil {
 		return nil, errTermEnded
 	}
-	return &HintReply{Failures: failures}, nil
+	return &HintReply{Results: results}, nil
 }
 
 // importKeys is the engine.Importer of file operations. It repeats failed imports until ctx ends or
@@ -104,28 +139,35 @@ func (s *Service) serveHints(_ context.Context, request *HintRequest) (*HintRepl
 func (s *Service) importKeys(ctx context.Context, keys []engine.KeyHints) error {
 	for deadline := clock.Now() + stuckDuration; ; {
 		failed, err := s.importOnce(ctx, keys, true)
-		isOverdue := clock.Now() > deadline && err != nil && !strings.HasSuffix(err.Error(), causeInProgress)
-		if err == nil || isOverdue || s.health.isBucketUnreachable.Load() || clock.Sleep(ctx, hintRetryInterval) != nil {
+		isOverdue := clock.Now() > deadline && slices.ContainsFunc(failed, func(key failedKey) bool { return key.code != status.Pending })
+		if err == nil || isOverdue || s.health.IsBucketUnreachable() || clock.Sleep(ctx, hintRetryInterval) != nil {
 			return err
 		}
-		keys = failed
+		keys = make([]engine.KeyHints, len(failed))
+		for index := range failed {
+			keys[index] = failed[index].KeyHints
+		}
 	}
 }
 
+type failedKey struct {
+	engine.KeyHints
+	code status.Code
+}
+
 // importOnce returns the keys that were not imported, and the cause for one of them.
-func (s *Service) importOnce(ctx context.Context, keys []engine.KeyHints, isInteractive bool) (failed []engine.KeyHints, cause error) {
+func (s *Service) importOnce(ctx context.Context, keys []engine.KeyHints, isInteractive bool) (failed []failedKey, cause error) {
 	getShard := func(key *engine.KeyHints) statemachine.ShardID {
 		return keytable.GetShard(key.Key, s.node.ShardCount())
 	}
 	keytable.GroupByShard(keys, getShard, func(shard statemachine.ShardID, group []engine.KeyHints) {
 		for batch := range slices.Chunk(group, eventBatchLength) {
-			failures, err := s.sendHints(ctx, &HintRequest{Shard: shard, Keys: batch, IsInteractive: isInteractive})
-			if err != nil {
-				failed, cause = append(failed, batch...), err
-			}
-			for index, failure := range failures {
-				if failure != "" {
-					failed, cause = append(failed, batch[index]), status.Errorf(status.Unavailable, "synchronize key %q: %s", batch[index].Key, failure)
+			results, err := s.sendHints(ctx, &HintRequest{Shard: shard, Keys: batch, IsInteractive: isInteractive})
+			for index, key := range batch {
+				if err != nil {
+					failed, cause = append(failed, failedKey{key, status.GetCode(err)}), err
+				} else if result := results[index]; result.Code != status.OK {
+					failed, cause = append(failed, failedKey{key, result.Code}), result.makeError(key.Key)
 				}
 			}
 		}

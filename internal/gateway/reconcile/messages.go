@@ -7,11 +7,13 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple HintRequest HintReply SubtreeRequest PathRequest ImportProgress Canary FeedLag StuckKey ShardStatus NodeStatus
+//msgp:vartuple HintRequest HintResult HintReply SubtreeRequest PathRequest ImportProgress StuckKey ShardStatus NodeStatus
 //msgp:replace statemachine.ShardID with:uint32
+//msgp:replace status.Code with:uint8
 
 // HintRequest asks the leader of Shard to import keys.
 type HintRequest struct {
@@ -21,8 +23,15 @@ type HintRequest struct {
 	IsInteractive bool
 }
 
-// HintReply has one element for each key: empty if its hints have had their effect, or else the cause.
-type HintReply struct{ Failures []string }
+// HintReply has one result for each key.
+type HintReply struct{ Results []HintResult }
+
+// HintResult has the Code status.OK once the hints of a key have had their effect, status.Pending
+// while the work is in progress, and otherwise that of the failure.
+type HintResult struct {
+	Code  status.Code
+	Cause string
+}
 
 // SubtreeRequest starts or polls the import of a subtree.
 type SubtreeRequest struct{ Directory model.InodeID }
@@ -36,16 +45,6 @@ type ImportProgress struct {
 	// KeyCount restarts at 0 when the import resumes under a new leader.
 	KeyCount uint64
 }
-
-// FeedLag is the age of the newest canary whose event has arrived.
-type FeedLag struct {
-	Lag time.Duration
-	// IsMeasured is false before the first canary.
-	IsMeasured bool
-}
-
-// Canary names a canary whose event has arrived. The empty name only asks for the FeedLag.
-type Canary struct{ Name string }
 
 // StuckKey is a key whose import or export keeps failing.
 type StuckKey struct {
@@ -78,7 +77,9 @@ type ShardStatus struct {
 type NodeStatus struct {
 	HasFeed bool
 	// FeedLag is the import lag, from canaries and the ages of events.
-	FeedLag           time.Duration
+	FeedLag time.Duration
+	// IsFeedLagKnown is false until the first canary arrives. FeedLag is the time since the start meanwhile.
+	IsFeedLagKnown    bool
 	IsFeedStale       bool
 	IsBucketReachable bool
 	Shards            []ShardStatus

@@ -4,14 +4,17 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/admission"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
 
@@ -46,13 +49,14 @@ type keyWorker interface {
 type scheduler struct {
 	// ctx ends with the term, and exportContext a little later.
 	ctx, exportContext context.Context
-	service            *Service
+	workers            *workers
+	exportDelay        time.Duration
 	worker             keyWorker
 	// requestLoad asks for another pass of loadMark over the marks of a class.
 	requestLoad      func(keytable.Class)
 	hasDelayed       trigger
 	hasCapacity      [keytable.ClassCount]trigger
-	workers          sync.WaitGroup
+	running          sync.WaitGroup
 	placeholderCount atomic.Int64
 
 	mutex sync.Mutex
@@ -76,7 +80,7 @@ type task struct {
 	// same for the marks that the running export may have missed.
 	markTime, nextMarkTime time.Duration
 	// pool is where the task is queued, or nil.
-	pool          *workqueue.Pool
+	pool          *workqueue.Pool[job]
 	needsExport   bool
 	isDelayed     bool
 	isRunning     bool
@@ -85,6 +89,7 @@ type task struct {
 	// isExportNext keeps a stream of hints from starving a due export.
 	isExportNext bool
 	failure      *failure
+	export       exportState
 }
 
 // failure describes the consecutive failures of a task.
@@ -106,7 +111,7 @@ type delayedExport struct {
 
 // hintCall collects the results of one HintRequest.
 type hintCall struct {
-	failures       []string
+	results        []HintResult
 	remainingCount int
 	done           chan struct{}
 }
@@ -117,18 +122,15 @@ type hintWaiter struct {
 }
 
 func (w hintWaiter) setResult(err error) {
-	w.call.failures[w.index] = ""
-	if err != nil {
-		w.call.failures[w.index] = err.Error()
-	}
+	w.call.results[w.index] = newHintResult(err)
 	if w.call.remainingCount--; w.call.remainingCount == 0 {
 		close(w.call.done)
 	}
 }
 
-func newScheduler(ctx, exportContext context.Context, service *Service, worker keyWorker, requestLoad func(keytable.Class)) *scheduler {
+func newScheduler(ctx, exportContext context.Context, workers *workers, exportDelay time.Duration, worker keyWorker, requestLoad func(keytable.Class)) *scheduler {
 	return &scheduler{
-		ctx: ctx, exportContext: exportContext, service: service, worker: worker, requestLoad: requestLoad,
+		ctx: ctx, exportContext: exportContext, workers: workers, exportDelay: exportDelay, worker: worker, requestLoad: requestLoad,
 		hasDelayed: newTrigger(), hasCapacity: [...]trigger{newTrigger(), newTrigger()},
 		tasks: map[string]*task{}, settleTime: clock.Now() + bucket.WriteLifetime,
 	}
@@ -143,22 +145,27 @@ func (s *scheduler) getOrAddTask(key string) *task {
 	return t
 }
 
-// causeInProgress is the element of HintReply.Failures for work that has not failed.
-const causeInProgress = "the work is still in progress"
+var (
+	// resultInProgress is the result of work that has neither finished nor failed.
+	resultInProgress = HintResult{status.Pending, "the work is still in progress"}
+	errTooManyTasks  = status.Errorf(status.Overloaded, "the shard has too many keys in progress")
+)
 
-var errTooManyTasks = errors.New("the shard has too many keys in progress")
-
-// submitHints returns HintReply.Failures for keys, after at most timeout. The work continues afterwards.
-func (s *scheduler) submitHints(keys []engine.KeyHints, isInteractive bool, timeout time.Duration) []string {
-	call := &hintCall{failures: make([]string, len(keys)), remainingCount: len(keys), done: make(chan struct{})}
+// submitHints returns the result for each of keys, after at most timeout. The work continues afterwards.
+func (s *scheduler) submitHints(keys []engine.KeyHints, isInteractive bool, timeout time.Duration) []HintResult {
+	call := &hintCall{results: make([]HintResult, len(keys)), remainingCount: len(keys), done: make(chan struct{})}
 	s.mutex.Lock()
 	for index, key := range keys {
 		waiter := hintWaiter{call, index}
+		if key.Hints.IsEmpty() {
+			waiter.setResult(nil)
+			continue
+		}
 		if len(s.tasks) >= 2*maxTaskCount {
 			waiter.setResult(errTooManyTasks)
 			continue
 		}
-		call.failures[index] = causeInProgress
+		call.results[index] = resultInProgress
 		t := s.getOrAddTask(key.Key)
 		t.hints.Merge(key.Hints)
 		t.waiters, t.isInteractive = append(t.waiters, waiter), t.isInteractive || isInteractive
@@ -170,13 +177,13 @@ func (s *scheduler) submitHints(keys []engine.KeyHints, isInteractive bool, time
 	defer timer.Stop()
 	select {
 	case <-call.done:
-		return call.failures
+		return call.results
 	case <-timer.C:
 	case <-s.ctx.Done():
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return append([]string(nil), call.failures...)
+	return slices.Clone(call.results)
 }
 
 // addMark schedules the export of key after the export delay. It does not block.
@@ -192,7 +199,7 @@ func (s *scheduler) addMark(key string) {
 	t.recordMarkTime(now)
 	if !t.isDelayed {
 		t.isDelayed = true
-		if s.delayed = append(s.delayed, delayedExport{t, now + s.service.config.ExportDelay}); len(s.delayed) == 1 {
+		if s.delayed = append(s.delayed, delayedExport{t, now + s.exportDelay}); len(s.delayed) == 1 {
 			s.hasDelayed.fire()
 		}
 	}
@@ -200,7 +207,7 @@ func (s *scheduler) addMark(key string) {
 
 // addPlaceholderMark is addMark with placeholderDelay.
 func (s *scheduler) addPlaceholderMark(key string) {
-	delay := placeholderDelay - s.service.config.ExportDelay
+	delay := placeholderDelay - s.exportDelay
 	if s.placeholderCount.Add(1) > maxTaskCount {
 		delay = 0
 	}
@@ -220,7 +227,7 @@ func (t *task) recordMarkTime(now time.Duration) {
 }
 
 func (s *scheduler) releaseDelayedExports() {
-	tick := min(exportTick, s.service.config.ExportDelay)
+	tick := min(exportTick, s.exportDelay)
 	for s.hasDelayed.wait(s.ctx) == nil {
 		for remaining := s.releaseDueExports(); remaining > 0 && clock.Sleep(s.ctx, max(remaining, tick)) == nil; {
 			remaining = s.releaseDueExports()
@@ -289,38 +296,44 @@ func (s *scheduler) tryLoadMark(key string, class keytable.Class, markTime time.
 
 // dispatchTask queues t in the pool of its most urgent work, or removes it if it has none.
 func (s *scheduler) dispatchTask(t *task) {
-	var pool *workqueue.Pool
-	switch {
-	case t.isRunning:
+	var pool *workqueue.Pool[job]
+	if t.isRunning || s.ctx.Err() != nil {
 		return
+	}
+	hasHints, hasSave, class := !t.hints.IsEmpty() || len(t.waiters) > 0, t.needsExport && t.markTime != 0, admission.Classify(t.export.size)
+	if hasSave && t.failure == nil {
+		s.workers.backlog.QueueExport(&t.export.backlogShare, t.export.size)
+	}
+	switch {
 	case t.isInteractive:
-		pool = s.service.interactivePool
-	case t.needsExport && t.markTime != 0: // a save must not wait behind an import backlog
-		pool = s.service.exportPool
-	case !t.hints.IsEmpty() || len(t.waiters) > 0:
-		pool = s.service.importPool
+		pool = s.workers.interactivePool
+	case hasSave && (class == admission.ClassSmall || !hasHints): // a small save must not wait behind an import backlog
+		pool = s.workers.exportPools[class]
+	case hasHints:
+		pool = s.workers.importPool
 	case t.needsExport:
-		pool = s.service.movePool
+		pool = s.workers.movePool
 	default:
 		s.retireTask(t)
 		return
 	}
 	if t.pool != pool {
 		t.pool = pool
-		pool.Submit(func() { s.runTask(t, pool) })
+		pool.Submit(job{s, t, pool})
 	}
 }
 
 func (s *scheduler) retireTask(t *task) {
 	if t.isCountedMove {
 		t.isCountedMove = false
-		if s.moveCount--; s.moveCount == moveConcurrency {
+		if s.moveCount--; s.moveCount == maxMoveConcurrency {
 			s.hasCapacity[keytable.ClassMove].fire()
 		}
 	}
-	if t.isDelayed || t.failure != nil {
+	if t.isDelayed || t.failure != nil || t.export.deferTimer != nil {
 		return
 	}
+	t.export.backlogShare.Remove(false)
 	delete(s.tasks, t.key.Name)
 	if len(s.tasks) == maxTaskCount-1 {
 		s.hasCapacity[keytable.ClassOrdinary].fire()
@@ -328,14 +341,14 @@ func (s *scheduler) retireTask(t *task) {
 }
 
 // runTask runs the import of t or, if it has no hints, its export.
-func (s *scheduler) runTask(t *task, pool *workqueue.Pool) {
+func (s *scheduler) runTask(t *task, pool *workqueue.Pool[job]) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if t.pool != pool || s.ctx.Err() != nil { // a more urgent pool took the task
 		return
 	}
-	s.workers.Add(1)
-	defer s.workers.Done()
+	s.running.Add(1)
+	defer s.running.Done()
 	var hints engine.Hints
 	var waiters []hintWaiter
 	if t.pool, t.isRunning = nil, true; !t.isExportNext {
@@ -344,7 +357,7 @@ func (s *scheduler) runTask(t *task, pool *workqueue.Pool) {
 	}
 	isExport := hints.IsEmpty() && len(waiters) == 0 || hints.NeedsExport
 	if isExport {
-		t.needsExport, t.nextMarkTime = false, 0
+		s.beginExport(t, hints.NeedsExport)
 	}
 	t.isExportNext = t.needsExport
 	s.mutex.Unlock()
@@ -353,16 +366,21 @@ func (s *scheduler) runTask(t *task, pool *workqueue.Pool) {
 		err = s.worker.ImportKey(s.ctx, &t.key, hints)
 	}
 	if isExport && err == nil {
-		err = s.worker.ExportKey(s.exportContext, &t.key)
+		startTime := time.Now()
+		if err = s.worker.ExportKey(s.exportContext, &t.key); pool == s.workers.movePool {
+			s.workers.recordMoveResult(startTime, err)
+		}
 	}
 	s.mutex.Lock()
 	t.isRunning = false
 	for _, waiter := range waiters {
 		waiter.setResult(err)
 	}
-	if err != nil {
+	switch {
+	case isExport && s.finishExport(t, err):
+	case err != nil:
 		s.scheduleRetry(t, hints, isExport, err)
-	} else {
+	default:
 		s.recordSuccess(t, isExport)
 	}
 	s.dispatchTask(t)
@@ -373,7 +391,12 @@ func (s *scheduler) waitForWorkers() {
 	s.mutex.Lock()
 	s.delayed = nil
 	s.mutex.Unlock() // no worker starts after this
-	s.workers.Wait()
+	s.running.Wait()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, t := range s.tasks {
+		t.export.backlogShare.Remove(false)
+	}
 }
 
 func (s *scheduler) recordSuccess(t *task, isExport bool) {

@@ -14,7 +14,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
-	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
 
 type fakeWorker struct {
@@ -31,12 +30,12 @@ func (w fakeWorker) ExportKey(_ context.Context, key *engine.Key) error { return
 func startScheduler(t *testing.T, worker fakeWorker) *scheduler {
 	var group sync.WaitGroup
 	t.Cleanup(group.Wait)
-	service := &Service{config: Config{ExportDelay: time.Millisecond}}
-	for _, pool := range []**workqueue.Pool{&service.interactivePool, &service.importPool, &service.exportPool, &service.movePool} {
-		*pool = workqueue.NewPool(4)
-		group.Go(func() { (*pool).Run(t.Context()) })
+	workers := newWorkers()
+	for _, pool := range append(workers.exportPools[:], workers.interactivePool, workers.importPool, workers.movePool) {
+		pool.SetLimit(4)
 	}
-	s := newScheduler(t.Context(), t.Context(), service, worker, func(keytable.Class) {})
+	group.Go(func() { workers.stopAfter(t.Context()) })
+	s := newScheduler(t.Context(), t.Context(), workers, time.Millisecond, worker, func(keytable.Class) {})
 	group.Go(s.releaseDelayedExports)
 	return s
 }
@@ -65,7 +64,7 @@ func TestHintsCoalesceWhileTheKeyIsExported(t *testing.T) {
 	s.addMark("a")
 	<-started
 	for _, version := range []model.VersionID{"v1", "v2", "v1"} {
-		require.Equal(t, []string{causeInProgress}, s.submitHints(announceVersion("a", version), false, time.Millisecond))
+		require.Equal(t, []HintResult{resultInProgress}, s.submitHints(announceVersion("a", version), false, time.Millisecond))
 	}
 	require.Empty(t, imported)
 	close(release)
@@ -91,7 +90,7 @@ func TestFailingExportIsRetriedAndBlocksNoOtherWork(t *testing.T) {
 	waitUntil(t, func() bool { return attemptCount.Load() >= 2 })
 	s.addMark("other")
 	waitUntil(t, func() bool { return otherCount.Load() == 1 })
-	require.Equal(t, []string{""}, s.submitHints(announceVersion("denied", "v1"), true, time.Minute))
+	require.Equal(t, []HintResult{{}}, s.submitHints(announceVersion("denied", "v1"), true, time.Minute))
 
 	s.mutex.Lock()
 	s.tasks["denied"].failure.startTime -= stuckDuration

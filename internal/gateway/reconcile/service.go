@@ -20,6 +20,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/content"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/health"
 	"duplexfs.dev/duplexfs/internal/gateway/resolver"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
@@ -41,18 +42,8 @@ var (
 )
 
 var (
-	submitHints  = rpc.NewMethod[HintRequest, HintReply](310, "reconcile.submit_hints")
-	pollImport   = rpc.NewMethod[SubtreeRequest, ImportProgress](311, "reconcile.poll_import")
-	reportCanary = rpc.NewMethod[Canary, FeedLag](312, "reconcile.report_canary")
-)
-
-// The numbers of keys that one node works on at a time. Each kind of work has its own workers, so
-// that none starves another.
-const (
-	interactiveConcurrency = 256
-	importConcurrency      = 1024
-	exportConcurrency      = 512
-	moveConcurrency        = 2048
+	submitHints = rpc.NewMethod[HintRequest, HintReply](310, "reconcile.submit_hints")
+	pollImport  = rpc.NewMethod[SubtreeRequest, ImportProgress](311, "reconcile.poll_import")
 )
 
 // Dependencies are the parts of the gateway that a Service uses.
@@ -73,18 +64,21 @@ type Service struct {
 	// terms holds the current term of each shard that the node leads.
 	terms []atomic.Pointer[term]
 
-	interactivePool, importPool, exportPool, movePool *workqueue.Pool
+	workers *workers
+	health  *health.Monitor
 
-	eventBatchers []*workqueue.Batcher[engine.KeyHints, string]
+	eventBatchers []*workqueue.Batcher[engine.KeyHints, HintResult]
 	nameChecks    workqueue.Coalescer[model.Location]
 	listings      workqueue.Coalescer[model.InodeID]
 	refreshes     workqueue.Coalescer[model.InodeID]
 	pageFills     workqueue.Coalescer[namespace.SummaryQuery]
-	openedNames   openedNames
-	scanLimiter   *rate.Limiter
+	usedNames     usedNames
+	// checkTimes holds when the last check of a name or listing began, while the feed is stale.
+	checkTimes  *otter.Cache[model.Location, time.Duration]
+	scanLimiter *rate.Limiter
 	// auditedVersions holds the hashes of the noncurrent versions that a scan has had audited.
 	auditedVersions *otter.Cache[uint64, struct{}]
-	health          health
+	ownVersions     ownVersions
 }
 
 type bootClock struct{}
@@ -101,22 +95,21 @@ func New(config Config, dependencies Dependencies) *Service {
 	s := &Service{
 		config: config, node: node, bucket: dependencies.Bucket,
 		engine: &engine.Engine{
-			Caller: node, Store: newStore(dependencies.Bucket, dependencies.Content), Resolver: dependencies.Resolver,
+			Caller: node, Resolver: dependencies.Resolver,
 			Clock: bootClock{}, Defaults: config.Defaults, GenerateNonce: rand.Uint64, TrustsEvents: config.TrustsEvents,
 			LookupName:      dependencies.Resolver.LookupName,
 			CoveredPrefixes: otter.Must(&otter.Options[string, bool]{MaximumSize: 100_000}),
 		},
 		terms:           make([]atomic.Pointer[term], node.ShardCount()+1),
-		interactivePool: workqueue.NewPool(interactiveConcurrency),
-		importPool:      workqueue.NewPool(importConcurrency),
-		exportPool:      workqueue.NewPool(exportConcurrency),
-		movePool:        workqueue.NewPool(moveConcurrency),
+		workers:         newWorkers(),
+		health:          health.NewMonitor(node, dependencies.Bucket),
+		checkTimes:      otter.Must(&otter.Options[model.Location, time.Duration]{MaximumSize: 100_000}),
 		scanLimiter:     rate.NewLimiter(rate.Limit(config.ScanRate), maxScanPageCost),
 		auditedVersions: otter.Must(&otter.Options[uint64, struct{}]{MaximumSize: 100_000}),
 	}
+	s.engine.Store = newStore(dependencies.Bucket, dependencies.Content, &s.ownVersions, s.engine.GetSourceSize)
 	s.engine.ImportKeys = s.importKeys
 	s.engine.EnableAuditCache()
-	s.health.initialize()
 	for id := range statemachine.ShardID(node.ShardCount() + 1) {
 		s.eventBatchers = append(s.eventBatchers, s.newEventBatcher(id))
 	}
@@ -126,7 +119,6 @@ func New(config Config, dependencies Dependencies) *Service {
 	rpc.Handle(mux, SyncPath, tools|pki.RoleHost, s.serveSyncPath)
 	handleCall(mux, submitHints, pki.RoleNode, s.serveHints)
 	handleCall(mux, pollImport, pki.RoleNode, s.serveImportPoll)
-	handleCall(mux, reportCanary, pki.RoleNode, s.serveCanary)
 	node.OnLeader(s.leadShard)
 	return s
 }
@@ -146,10 +138,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, run := range []func(context.Context){
-		s.interactivePool.Run, s.importPool.Run, s.exportPool.Run, s.movePool.Run,
-		s.monitorBucket, s.monitorFeed, s.checkOpenedNames, s.publishMetrics,
-	} {
+	for _, run := range []func(context.Context){s.workers.stopAfter, s.health.Run, s.checkUsedNames, s.publishMetrics} {
 		group.Go(func() { run(ctx) })
 	}
 	if err := s.bucket.ConsumeFeed(ctx, s.handleEvents); err != nil && ctx.Err() == nil {

@@ -23,14 +23,15 @@ var (
 	scannedVersionCount = promauto.NewCounter(prometheus.CounterOpts{Name: "duplexfs_scanned_versions_total", Help: "Versions and prefixes that the repair scan listed."})
 	admitWaitSeconds    = promauto.NewCounter(prometheus.CounterOpts{Name: "duplexfs_backpressure_seconds_total", Help: "Time that saves and locks waited for the bucket or the export backlog."})
 
-	feedLagGauge       = newGauge("duplexfs_feed_lag_seconds", "Import lag, from canaries and the ages of events.")
-	exportLagGauge     = newGauge("duplexfs_export_lag_seconds", "Age of the oldest unexported file operation.")
-	exportOverdueGauge = newGauge("duplexfs_export_overdue_seconds", "The export lag without stuck keys and the planned delay of repeated exports.")
-	importBacklogGauge = newGauge("duplexfs_import_backlog_keys", "Keys with unprocessed hints.")
-	exportBacklogGauge = newGauge("duplexfs_export_backlog_keys", "Keys that file operations have marked for export.")
-	moveBacklogGauge   = newGauge("duplexfs_move_backlog_keys", "Keys that directory moves have marked for export.")
-	stuckKeyGauge      = newGauge("duplexfs_stuck_keys", "Keys whose import or export keeps failing.")
-	reachableGauge     = newGauge("duplexfs_bucket_reachable", "1 while the gateway has contact with the bucket.")
+	feedLagGauge         = newGauge("duplexfs_feed_lag_seconds", "Import lag, from canaries and the ages of events.")
+	exportLagGauge       = newGauge("duplexfs_export_lag_seconds", "Age of the oldest unexported file operation.")
+	exportOverdueGauge   = newGauge("duplexfs_export_overdue_seconds", "The export lag without stuck keys and the planned delay of repeated exports.")
+	importBacklogGauge   = newGauge("duplexfs_import_backlog_keys", "Keys with unprocessed hints.")
+	exportBacklogGauge   = newGauge("duplexfs_export_backlog_keys", "Keys that file operations have marked for export.")
+	moveBacklogGauge     = newGauge("duplexfs_move_backlog_keys", "Keys that directory moves have marked for export.")
+	moveConcurrencyGauge = newGauge("duplexfs_move_concurrency", "Limit on the keys that directory moves work on at a time. It falls when the store throttles.")
+	stuckKeyGauge        = newGauge("duplexfs_stuck_keys", "Keys whose import or export keeps failing.")
+	reachableGauge       = newGauge("duplexfs_bucket_reachable", "1 while the gateway has contact with the bucket.")
 )
 
 func newGauge(name, help string) prometheus.Gauge {
@@ -39,9 +40,9 @@ func newGauge(name, help string) prometheus.Gauge {
 
 // GetStatus describes this gateway and the shards that it leads.
 func (s *Service) GetStatus(ctx context.Context) *NodeStatus {
-	report := &NodeStatus{HasFeed: s.bucket.HasFeed(), IsFeedStale: s.IsFeedStale(), IsBucketReachable: s.hasBucketContact()}
+	report := &NodeStatus{HasFeed: s.bucket.HasFeed(), IsFeedStale: s.health.Feed.IsStale(), IsBucketReachable: s.health.HasBucketContact()}
 	if report.HasFeed {
-		_, report.FeedLag = s.health.getLags()
+		report.FeedLag, report.IsFeedLagKnown = s.health.Feed.GetLag(), s.health.Feed.IsMeasured()
 	}
 	for index := range s.terms {
 		if t := s.terms[index].Load(); t != nil {
@@ -79,7 +80,7 @@ func (s *scheduler) getStatus() (report ShardStatus) {
 		}
 		if t.failure.isStuck(now) {
 			if report.StuckCount++; report.StuckCount <= maxSampleLength {
-				report.StuckKeys = append(report.StuckKeys, StuckKey{Key: key, Cause: t.failure.err.Error(), Duration: now - t.failure.startTime})
+				report.StuckKeys = append(report.StuckKeys, StuckKey{Key: key, Cause: formatCause(t.failure.err), Duration: now - t.failure.startTime})
 			}
 		} else if t.markTime != 0 {
 			report.ExportOverdue = max(report.ExportOverdue, now-t.markTime)
@@ -104,6 +105,7 @@ func (n *NodeStatus) SumShards() (total ShardStatus) {
 		total.ExportLag = max(total.ExportLag, shard.ExportLag)
 		total.StuckKeys, total.Walks = append(total.StuckKeys, shard.StuckKeys...), append(total.Walks, shard.Walks...)
 	}
+	total.StuckKeys, total.Walks = total.StuckKeys[:min(len(total.StuckKeys), maxSampleLength)], total.Walks[:min(len(total.Walks), maxSampleLength)]
 	return total
 }
 

@@ -16,8 +16,11 @@ const deleteBatchDelay = 10 * time.Millisecond
 // store implements engine.Store. It combines concurrent deletes into DeleteObjects requests.
 type store struct {
 	*bucket.Client
-	content *content.Service
-	deletes *workqueue.Batcher[deletion, bucket.DeleteResult]
+	content     *content.Service
+	ownVersions *ownVersions
+	// getSourceSize is engine.Engine.GetSourceSize.
+	getSourceSize func(ctx context.Context, key string) (uint64, error)
+	deletes       *workqueue.Batcher[deletion, bucket.DeleteResult]
 }
 
 type deletion struct {
@@ -25,14 +28,23 @@ type deletion struct {
 	condition bucket.Condition
 }
 
-func newStore(client *bucket.Client, contentService *content.Service) *store {
-	s := &store{Client: client, content: contentService}
+func newStore(client *bucket.Client, contentService *content.Service, versions *ownVersions, getSourceSize func(context.Context, string) (uint64, error)) *store {
+	s := &store{Client: client, content: contentService, ownVersions: versions, getSourceSize: getSourceSize}
 	s.deletes = workqueue.NewBatcher(deleteBatchDelay, bucket.MaxDeletionCount, s.sendDeletions)
 	return s
 }
 
 func (s *store) Upload(ctx context.Context, upload *content.Upload) (model.ObjectRef, error) {
-	return s.content.Upload(ctx, upload)
+	// A newer revision of a similar size does not end an upload, or a busy file would never be exported.
+	upload.IsObsolete = func(ctx context.Context) bool {
+		size, err := s.getSourceSize(ctx, upload.Key)
+		return err == nil && size <= upload.Snapshot.Stat.Size/2
+	}
+	object, err := s.content.Upload(ctx, upload)
+	if err == nil {
+		s.ownVersions.addVersion(upload.Key, object.Version)
+	}
+	return object, err
 }
 
 func (s *store) Delete(ctx context.Context, key string, condition bucket.Condition) (model.VersionID, error) {
@@ -42,6 +54,9 @@ func (s *store) Delete(ctx context.Context, key string, condition bucket.Conditi
 	}
 	if err != nil {
 		return "", err
+	}
+	if result.Err == nil {
+		s.ownVersions.addVersion(key, result.Marker)
 	}
 	return result.Marker, result.Err
 }

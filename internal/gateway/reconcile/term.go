@@ -93,7 +93,8 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 	t.engine.ReadMovedSource = func(_ context.Context, key string) (*namespace.ExportSource, error) {
 		return sources.Add(key).Wait(context.Background())
 	}
-	t.scheduler = newScheduler(ctx, exportContext, s, &t.engine, func(class keytable.Class) { t.marksPending[class].fire() })
+	t.scheduler = newScheduler(ctx, exportContext, s.workers, s.config.ExportDelay, &t.engine, func(class keytable.Class) { t.marksPending[class].fire() })
+	t.engine.AdmitWrite = t.scheduler.admitWrite
 	leader.Subscribe(t.receiveEvent)
 	for previous := s.terms[leader.Shard].Load(); previous == nil || previous.leader.Term < leader.Term; previous = s.terms[leader.Shard].Load() {
 		s.terms[leader.Shard].CompareAndSwap(previous, t)
@@ -204,7 +205,7 @@ func (t *term) checkEmptyDirectories(ctx context.Context) error {
 // reclaimTombstones pauses while the feed is stale, because a late event can need a tombstone for its audit.
 func (t *term) reclaimTombstones(ctx context.Context) error {
 	for clock.Sleep(ctx, tickInterval) == nil {
-		if t.service.bucket.HasFeed() && t.service.IsFeedStale() {
+		if t.service.bucket.HasFeed() && t.service.health.Feed.IsStale() {
 			continue
 		}
 		statistics, err := t.countTick(ctx)

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/errgroup"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -26,9 +25,9 @@ const (
 	checkLifetime = 5 * time.Second
 )
 
-// openedNames is the queue of locations whose check is due after usedNameDelay. A location without a
+// usedNames is the queue of locations whose check is due after usedNameDelay. A location without a
 // name stands for the listing of its directory.
-type openedNames struct {
+type usedNames struct {
 	mutex   sync.Mutex
 	members map[model.Location]struct{}
 	queue   []usedName
@@ -41,21 +40,21 @@ type usedName struct {
 
 // NoteOpen schedules a check of a name that is in use, which heals a lost event. It does not block.
 // It reports false if the checks are behind, and the caller must then check the name itself.
-func (s *Service) NoteOpen(location model.Location) bool { return s.openedNames.addName(location) }
+func (s *Service) NoteOpen(location model.Location) bool { return s.usedNames.addName(location) }
 
 // NoteListing is NoteOpen for a directory that a host lists. It also reports false if the feed is
 // stale and the directory has no recent check.
 func (s *Service) NoteListing(directory model.InodeID) bool {
 	location := model.Location{Directory: directory}
-	return s.openedNames.addName(location) && !s.NeedsCheck(location)
+	return s.usedNames.addName(location) && !s.NeedsCheck(location)
 }
 
 // NeedsCheck reports whether the feed is stale and location has no recent check.
 func (s *Service) NeedsCheck(location model.Location) bool {
-	if !s.IsFeedStale() {
+	if !s.health.Feed.IsStale() {
 		return false
 	}
-	checkTime, isChecked := checkTimes.GetIfPresent(location)
+	checkTime, isChecked := s.checkTimes.GetIfPresent(location)
 	return !isChecked || clock.Now()-checkTime > checkLifetime
 }
 
@@ -63,13 +62,13 @@ func (s *Service) NeedsCheck(location model.Location) bool {
 func (s *Service) recordCheck(location model.Location, check func() error) error {
 	startTime := clock.Now()
 	err := check()
-	if err == nil && s.IsFeedStale() {
-		checkTimes.Set(location, startTime)
+	if err == nil && s.health.Feed.IsStale() {
+		s.checkTimes.Set(location, startTime)
 	}
 	return err
 }
 
-func (n *openedNames) addName(location model.Location) bool {
+func (n *usedNames) addName(location model.Location) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if _, isQueued := n.members[location]; isQueued || len(n.queue) >= maxUsedNameCount {
@@ -83,7 +82,7 @@ func (n *openedNames) addName(location model.Location) bool {
 	return true
 }
 
-func (n *openedNames) takeDueName() (location model.Location, isDue bool) {
+func (n *usedNames) takeDueName() (location model.Location, isDue bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if len(n.queue) == 0 || n.queue[0].dueTime > clock.Now() && len(n.queue) <= earlyUsedNameCount {
@@ -94,18 +93,18 @@ func (n *openedNames) takeDueName() (location model.Location, isDue bool) {
 	return location, true
 }
 
-func (s *Service) checkOpenedNames(ctx context.Context) {
+func (s *Service) checkUsedNames(ctx context.Context) {
 	var workers errgroup.Group
 	workers.SetLimit(usedNameConcurrency)
 	for clock.Sleep(ctx, 200*time.Millisecond) == nil {
-		for first, isDue := s.openedNames.takeDueName(); isDue; first, isDue = s.openedNames.takeDueName() {
+		for first, isDue := s.usedNames.takeDueName(); isDue; first, isDue = s.usedNames.takeDueName() {
 			workers.Go(func() error {
-				for location, isDue := first, true; isDue; location, isDue = s.openedNames.takeDueName() {
+				for location, isDue := first, true; isDue; location, isDue = s.usedNames.takeDueName() {
 					for engine.IgnoreStale(s.checkUsedName(ctx, location)) != nil {
 						if clock.Sleep(ctx, time.Second) != nil {
 							return nil
 						}
-						if s.openedNames.addName(location) {
+						if s.usedNames.addName(location) {
 							break
 						}
 					}
@@ -130,6 +129,3 @@ func (s *Service) checkUsedName(ctx context.Context, location model.Location) er
 		},
 	})
 }
-
-// checkTimes holds when the last check of a name or listing began, while the feed is stale.
-var checkTimes = otter.Must(&otter.Options[model.Location, time.Duration]{MaximumSize: 100_000})

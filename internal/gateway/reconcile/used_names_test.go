@@ -17,7 +17,7 @@ func TestFullQueueOfUsedNamesRefusesAndDrainsEarly(t *testing.T) {
 	require.False(t, service.NoteOpen(excess))
 	require.True(t, service.NoteOpen(model.Location{Directory: 1}), "a queued name needs no second check")
 
-	_, isDue := service.openedNames.takeDueName()
+	_, isDue := service.usedNames.takeDueName()
 	require.True(t, isDue)
 	require.True(t, service.NoteOpen(excess))
 }

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -16,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"duplexfs.dev/duplexfs/internal/platform/governor"
+	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
 
 const (
@@ -88,9 +88,8 @@ type Device struct {
 	// capabilities is what the kernel offered. It is set before any other request is served.
 	capabilities uint64
 
-	requests        chan *buffer
-	idleWorkerCount atomic.Int32
-	active          activeRequests
+	workers *workqueue.Pool[*buffer]
+	active  activeRequests
 	// notifications is read-locked by each blocking notification, which needs the loop to keep running.
 	notifications sync.RWMutex
 }
@@ -98,7 +97,7 @@ type Device struct {
 func newDevice(directory string, file *os.File) (*Device, error) {
 	conn, err := file.SyscallConn()
 	return &Device{
-		directory: directory, file: file, conn: conn, requests: make(chan *buffer),
+		directory: directory, file: file, conn: conn,
 		active: activeRequests{startTimes: map[*fuse.InHeader]time.Time{}},
 	}, err
 }
@@ -113,7 +112,8 @@ func (d *Device) Serve(ctx context.Context, fileSystem fuse.RawFileSystem, optio
 	options.Logger = slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn)
 	d.server = fuse.NewProtocolServer(fileSystem, &options)
 	defer d.file.Close()
-	defer close(d.requests)
+	d.workers = workqueue.NewPool(workqueue.Unlimited, maxIdleWorkerCount, d.answerRequest)
+	defer d.workers.Close()
 	defer context.AfterFunc(ctx, func() {
 		d.notifications.Lock() // never unlocked
 		_ = d.file.SetReadDeadline(time.Now())
@@ -167,24 +167,9 @@ func (d *Device) dispatchRequest(input *buffer, byteCount int) *buffer {
 	case opcodeForget, opcodeBatchForget, opcodeRelease, opcodeReleaseDir:
 		d.answerRequest(request)
 	default:
-		select {
-		case d.requests <- request:
-		default:
-			go d.runWorker(request) // bounded by the number of blocked callers
-		}
+		d.workers.Submit(request) // bounded by the number of blocked callers
 	}
 	return input
-}
-
-// runWorker stays for further requests, so that its stack does not have to grow again.
-func (d *Device) runWorker(request *buffer) {
-	for request != nil {
-		d.answerRequest(request)
-		if request = nil; d.idleWorkerCount.Add(1) <= maxIdleWorkerCount {
-			request = <-d.requests
-		}
-		d.idleWorkerCount.Add(-1)
-	}
 }
 
 func (d *Device) answerRequest(request *buffer) {

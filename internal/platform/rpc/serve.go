@@ -3,11 +3,11 @@ package rpc
 import (
 	"context"
 	"fmt"
-	"sync"
 
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
+	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
 
 const maxIdleWorkers = 256
@@ -20,41 +20,8 @@ type servedRequest struct {
 	cancel  context.CancelFunc
 }
 
-// idleWorkers is a stack of handler goroutines. Reusing the most recent one avoids growing a new
-// goroutine stack for every call.
-var idleWorkers struct {
-	sync.Mutex
-	stack []chan *servedRequest
-}
-
-func startHandler(request *servedRequest) {
-	idleWorkers.Lock()
-	last := len(idleWorkers.stack) - 1
-	if last < 0 {
-		idleWorkers.Unlock()
-		go runWorker(request)
-		return
-	}
-	worker := idleWorkers.stack[last]
-	idleWorkers.stack = idleWorkers.stack[:last]
-	idleWorkers.Unlock()
-	worker <- request
-}
-
-func runWorker(request *servedRequest) {
-	requests := make(chan *servedRequest, 1)
-	for {
-		request.conn.serveRequest(request)
-		idleWorkers.Lock()
-		if len(idleWorkers.stack) == maxIdleWorkers {
-			idleWorkers.Unlock()
-			return
-		}
-		idleWorkers.stack = append(idleWorkers.stack, requests)
-		idleWorkers.Unlock()
-		request = <-requests
-	}
-}
+// handlers runs the calls of all connections. The limits of each peer bound their number.
+var handlers = workqueue.NewPool(workqueue.Unlimited, maxIdleWorkers, func(request *servedRequest) { request.conn.serveRequest(request) })
 
 // admitRequest starts the handler, or refuses the call if the peer is over its limits.
 func (c *Conn) admitRequest(header frameHeader, payload []byte) error {
@@ -76,7 +43,7 @@ func (c *Conn) admitRequest(header frameHeader, payload []byte) error {
 	request.ctx, request.cancel = context.WithCancel(context.Background())
 	c.served[header.callID] = request
 	c.mutex.Unlock()
-	startHandler(request)
+	handlers.Submit(request)
 	return nil
 }
 

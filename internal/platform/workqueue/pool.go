@@ -1,94 +1,109 @@
-// Package workqueue owns the concurrency primitives of the reconcile service: a worker pool, a
-// batcher and a coalescer.
+// Package workqueue owns the primitives that schedule concurrent work: a worker pool and its
+// adaptive limit, a batcher and a coalescer.
 package workqueue
 
 import (
-	"context"
+	"math"
 	"sync"
-	"time"
 )
 
-// Pool runs jobs in FIFO order. Its goroutines are reused, so their stacks grow only once. Its users
-// bound the queue.
-type Pool struct {
+// Unlimited is the limit of a Pool that starts every job at once.
+const Unlimited = math.MaxInt
+
+// Pool runs jobs in FIFO order. It reuses the goroutine that ran last, whose stack has already
+// grown. Its users bound the number of jobs.
+type Pool[Job any] struct {
+	run       func(Job)
+	idleLimit int
+	workers   sync.WaitGroup
+
 	mutex        sync.Mutex
 	limit        int
 	runningCount int
-	queue        []func()
-	idleWorkers  []chan func()
-	meanDuration time.Duration
-	isClosed     bool
-	workers      sync.WaitGroup
+	// Invariant: queue is empty while runningCount is below limit.
+	queue       []Job
+	idleWorkers []chan Job
+	isClosed    bool
 }
 
-// NewPool returns a pool that runs up to limit jobs at a time.
-func NewPool(limit int) *Pool { return &Pool{limit: limit} }
+// NewPool returns a pool that calls run for up to limit jobs at a time, and keeps up to idleLimit
+// goroutines between jobs.
+func NewPool[Job any](limit, idleLimit int, run func(Job)) *Pool[Job] {
+	return &Pool[Job]{run: run, limit: limit, idleLimit: idleLimit}
+}
 
-// Submit queues job. It does not block.
-func (p *Pool) Submit(job func()) {
+// Submit starts or queues job. It does not block.
+func (p *Pool[Job]) Submit(job Job) {
+	var worker chan Job
+	p.mutex.Lock()
+	switch {
+	case p.isClosed:
+	case p.runningCount < p.limit:
+		worker = p.reserveWorker()
+	default:
+		p.queue = append(p.queue, job)
+	}
+	p.mutex.Unlock()
+	if worker != nil {
+		worker <- job
+	}
+}
+
+// SetLimit changes the number of concurrent jobs. It interrupts none.
+func (p *Pool[Job]) SetLimit(limit int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.queue = append(p.queue, job)
-	p.startJobs()
+	for p.limit = limit; len(p.queue) > 0 && p.runningCount < limit; {
+		p.reserveWorker() <- p.dequeueJob()
+	}
 }
 
-// EstimateDelay returns how long a new job would wait, given the duration of recent jobs.
-func (p *Pool) EstimateDelay() time.Duration {
+// Close discards queued and later jobs. Each goroutine ends after its running job.
+func (p *Pool[Job]) Close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.meanDuration * time.Duration(len(p.queue)) / time.Duration(p.limit)
-}
-
-// Run waits until ctx ends, discards the queued jobs, and waits for the running ones.
-func (p *Pool) Run(ctx context.Context) {
-	<-ctx.Done()
-	p.mutex.Lock()
 	for _, worker := range p.idleWorkers {
 		close(worker)
 	}
-	p.isClosed, p.idleWorkers = true, nil
-	p.mutex.Unlock()
-	p.workers.Wait()
+	p.isClosed, p.idleWorkers, p.queue = true, nil, nil
 }
 
-func (p *Pool) takeJob() func() {
-	if len(p.queue) == 0 || p.runningCount >= p.limit || p.isClosed {
-		return nil
-	}
+// Wait returns once every goroutine of a closed pool has ended.
+func (p *Pool[Job]) Wait() { p.workers.Wait() }
+
+func (p *Pool[Job]) dequeueJob() Job {
 	job := p.queue[0]
-	p.queue[0], p.queue = nil, p.queue[1:]
-	p.runningCount++
+	clear(p.queue[:1])
+	p.queue = p.queue[1:]
 	return job
 }
 
-func (p *Pool) startJobs() {
-	for job := p.takeJob(); job != nil; job = p.takeJob() {
-		if last := len(p.idleWorkers) - 1; last >= 0 {
-			p.idleWorkers[last] <- job
-			p.idleWorkers = p.idleWorkers[:last]
-		} else {
-			p.workers.Go(func() { p.runWorker(job) })
-		}
+// reserveWorker returns the channel of a goroutine that waits for exactly one job.
+func (p *Pool[Job]) reserveWorker() chan Job {
+	p.runningCount++
+	if last := len(p.idleWorkers) - 1; last >= 0 {
+		worker := p.idleWorkers[last]
+		p.idleWorkers = p.idleWorkers[:last]
+		return worker
 	}
+	worker := make(chan Job, 1)
+	p.workers.Go(func() {
+		for job := range worker {
+			p.run(job)
+			p.releaseWorker(worker)
+		}
+	})
+	return worker
 }
 
-func (p *Pool) runWorker(job func()) {
-	inbox := make(chan func(), 1)
-	for job != nil {
-		start := time.Now()
-		job()
-		duration := time.Since(start)
-		p.mutex.Lock()
-		p.meanDuration += (duration - p.meanDuration) / 256
-		p.runningCount--
-		job = p.takeJob()
-		isIdle := job == nil && !p.isClosed
-		if isIdle {
-			p.idleWorkers = append(p.idleWorkers, inbox)
-		}
-		p.mutex.Unlock()
-		if isIdle {
-			job = <-inbox
-		}
+func (p *Pool[Job]) releaseWorker(worker chan Job) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.queue) > 0 && p.runningCount <= p.limit {
+		worker <- p.dequeueJob()
+	} else if p.runningCount--; p.isClosed || len(p.idleWorkers) >= p.idleLimit {
+		close(worker)
+	} else {
+		p.idleWorkers = append(p.idleWorkers, worker)
 	}
 }

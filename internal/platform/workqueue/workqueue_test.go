@@ -3,31 +3,70 @@ package workqueue
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 )
 
-func TestPoolBoundsConcurrencyAndEstimatesDelay(t *testing.T) {
+func TestPoolFollowsItsLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool := NewPool(4)
-		go pool.Run(t.Context())
 		var finishedCount atomic.Int64
+		pool := NewPool(4, 2, func(duration time.Duration) {
+			time.Sleep(duration)
+			finishedCount.Add(1)
+		})
 		for range 8000 {
-			pool.Submit(func() {
-				time.Sleep(time.Second)
-				finishedCount.Add(1)
-			})
+			pool.Submit(time.Second)
 		}
 		time.Sleep(1000*time.Second + time.Millisecond)
 		require.EqualValues(t, 4000, finishedCount.Load())
-		require.InDelta(t, 1000, pool.EstimateDelay().Seconds(), 5)
+		pool.SetLimit(1)
 		time.Sleep(1000 * time.Second)
+		require.EqualValues(t, 4000+4+999, finishedCount.Load())
+		pool.SetLimit(Unlimited)
+		time.Sleep(2 * time.Second)
 		require.EqualValues(t, 8000, finishedCount.Load())
-		require.Zero(t, pool.EstimateDelay())
+		pool.Close()
+		pool.Submit(0)
+		pool.Wait()
+		require.EqualValues(t, 8000, finishedCount.Load())
+	})
+}
+
+func TestAdaptiveLimitUsesTheRateWithLittleThrottling(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestsPerSecond, jobCount = 3500, 100_000
+		service := rate.NewLimiter(requestsPerSecond, requestsPerSecond)
+		var throttledCount atomic.Int64
+		var jobs sync.WaitGroup
+		var limit *AdaptiveLimit
+		var pool *Pool[int]
+		pool = NewPool(0, 2048, func(job int) {
+			startTime := time.Now()
+			if time.Sleep(30 * time.Millisecond); service.Allow() {
+				limit.RecordSuccess()
+				jobs.Done()
+				return
+			}
+			throttledCount.Add(1)
+			limit.RecordThrottling(startTime)
+			pool.Submit(job)
+		})
+		defer pool.Close()
+		limit = NewAdaptiveLimit(256, 2048, pool.SetLimit)
+		startTime := time.Now()
+		jobs.Add(jobCount)
+		for job := range jobCount {
+			pool.Submit(job)
+		}
+		jobs.Wait()
+		require.Less(t, throttledCount.Load(), int64(jobCount/20))
+		require.Greater(t, jobCount/time.Since(startTime).Seconds(), 0.9*requestsPerSecond, "on the simulated clock")
 	})
 }
 

@@ -34,6 +34,8 @@ type FeedFaults struct {
 	DuplicateRate float64 `json:"duplicate_rate,omitempty"`
 	// LossRate is the probability that a write commits without its event.
 	LossRate float64 `json:"loss_rate,omitempty"`
+	// BatchLimit, if not 0, bounds the messages of one receive, since SQS can return fewer than it has.
+	BatchLimit uint `json:"batch_limit,omitempty"`
 	// Stalled makes the queue appear empty. The events are delivered once it is cleared.
 	Stalled bool `json:"stalled,omitempty"`
 }

@@ -25,6 +25,9 @@ type Message struct {
 	// Time is when the event was committed, in Unix nanoseconds.
 	Time         int64
 	ReceiveCount int
+	// SendTime is when the message entered the queue, after the injected delay. Like FirstReceiveTime
+	// it is in Unix nanoseconds.
+	SendTime, FirstReceiveTime int64
 }
 
 // Update deletes a message, or hides it for Visibility from now.

@@ -67,8 +67,8 @@ func (z Handle) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, uint32(z.Handle.Shard))
@@ -80,6 +80,8 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendInt(o, z.ReceiveCount)
+	o = msgp.AppendInt64(o, z.SendTime)
+	o = msgp.AppendInt64(o, z.FirstReceiveTime)
 	return
 }
 
@@ -154,6 +156,22 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SendTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SendTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FirstReceiveTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstReceiveTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -168,7 +186,7 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Message) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint32Size + msgp.Uint64Size + z.Event.Msgsize() + msgp.Int64Size + msgp.IntSize
+	s = 1 + 1 + msgp.Uint32Size + msgp.Uint64Size + z.Event.Msgsize() + msgp.Int64Size + msgp.IntSize + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"container/heap"
 	"math/rand/v2"
 	"sync"
@@ -27,9 +28,11 @@ type delivery struct {
 	id    uint64
 	batch *loadedBatch
 	// visibleAt is on the clock of queue.now.
-	visibleAt    time.Duration
-	receiveCount int
-	heapIndex    int
+	visibleAt time.Duration
+	// sendTime and firstReceiveTime are those of Message.
+	sendTime, firstReceiveTime int64
+	receiveCount               int
+	heapIndex                  int
 }
 
 // queue is the delivery state of one shard, in its leader's memory. Only the deletion of events is
@@ -38,7 +41,8 @@ type queue struct {
 	mutex sync.Mutex
 	// now advances once per tick, so that messages become visible in groups and replies are full.
 	now        time.Duration
-	isStalled  bool
+	wallTime   int64
+	faults     control.FeedFaults
 	schedule   deliveryHeap
 	deliveries map[uint64]*delivery
 	// finished lists the batches without messages that are still stored.
@@ -52,14 +56,14 @@ func newQueue() *queue {
 }
 
 func (q *queue) hasVisibleLocked() bool {
-	return !q.isStalled && len(q.schedule) > 0 && q.schedule[0].visibleAt <= q.now
+	return !q.faults.Stalled && len(q.schedule) > 0 && q.schedule[0].visibleAt <= q.now
 }
 
 // getLoadLimit returns the number of stored events that the next tick can take.
 func (q *queue) getLoadLimit() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.isStalled || len(q.schedule) >= maxLoadCount && q.schedule[0].visibleAt < q.now {
+	if q.faults.Stalled || len(q.schedule) >= maxLoadCount && q.schedule[0].visibleAt < q.now {
 		return 0
 	}
 	return min(maxLoadCount, maxLoadedMessages-len(q.schedule))
@@ -69,7 +73,7 @@ func (q *queue) getLoadLimit() int {
 func (q *queue) advance(now time.Duration, wallTime int64, faults control.FeedFaults, batches []*objects.EventBatch) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.now, q.isStalled = now, faults.Stalled
+	q.now, q.wallTime, q.faults = now, wallTime, faults
 	for _, stored := range batches {
 		batch := &loadedBatch{EventBatch: stored}
 		age := max(time.Duration(wallTime-stored.Time), 0)
@@ -78,7 +82,7 @@ func (q *queue) advance(now time.Duration, wallTime int64, faults control.FeedFa
 				continue
 			}
 			delay := faults.MinDelay + time.Duration(rand.Float64()*float64(faults.MaxDelay-faults.MinDelay))
-			scheduled := &delivery{id: id, batch: batch, visibleAt: now + max(delay-age, 0)}
+			scheduled := &delivery{id: id, batch: batch, visibleAt: now + max(delay-age, 0), sendTime: stored.Time + int64(delay)}
 			q.deliveries[id] = scheduled
 			batch.messageCount++
 			heap.Push(&q.schedule, scheduled)
@@ -104,12 +108,14 @@ func (q *queue) receiveMessages(request *receiveRequest) *receiveResponse {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	response := &receiveResponse{Messages: make([]Message, 0, request.Limit)}
-	for len(response.Messages) < request.Limit && q.hasVisibleLocked() {
+	limit := min(request.Limit, cmp.Or(int(q.faults.BatchLimit), request.Limit))
+	for len(response.Messages) < limit && q.hasVisibleLocked() {
 		next := q.schedule[0]
 		next.receiveCount++
+		next.firstReceiveTime = cmp.Or(next.firstReceiveTime, q.wallTime)
 		q.hideLocked(next, request.Visibility)
 		event := next.batch.Events[next.id/2-next.batch.FirstNumber]
-		response.Messages = append(response.Messages, Message{Handle{request.Shard, next.id}, event, next.batch.Time, next.receiveCount})
+		response.Messages = append(response.Messages, Message{Handle{request.Shard, next.id}, event, next.batch.Time, next.receiveCount, next.sendTime, next.firstReceiveTime})
 	}
 	response.HasMore = q.hasVisibleLocked()
 	return response

@@ -4,6 +4,7 @@ import (
 	"crypto/md5"
 	"encoding/binary"
 	"encoding/hex"
+	"slices"
 	"strconv"
 	"time"
 
@@ -91,7 +92,7 @@ func (h *Handler) encodeMessages(messages []feed.Message, request *parameters) [
 	}
 	response := make(jsonText, 0, typicalMessageSize*len(messages)).addStrings(`{"Messages":[`)
 	body := make(jsonText, 0, typicalMessageSize)
-	withAttributes := request.requestsAttribute("SentTimestamp") || request.requestsAttribute("ApproximateReceiveCount")
+	withAttributes := slices.ContainsFunc([]string{"SentTimestamp", "ApproximateFirstReceiveTimestamp", "ApproximateReceiveCount"}, request.requestsAttribute)
 	for index := range messages {
 		message := &messages[index]
 		body = h.appendNotification(body[:0], message)
@@ -99,7 +100,8 @@ func (h *Handler) encodeMessages(messages []feed.Message, request *parameters) [
 		response = response.addStrings(`{"MessageId":"`).addHex(id[:]).addStrings(`","ReceiptHandle":"`).addHex(receipt[:]).
 			addStrings(`","MD5OfBody":"`).addHex(digest[:]).addStrings(`","Body":"`).addEmbedded(body).addStrings(`"`)
 		if withAttributes {
-			response = response.addStrings(`,"Attributes":{"SentTimestamp":"`).addNumber(message.Time / int64(time.Millisecond)).
+			response = response.addStrings(`,"Attributes":{"SentTimestamp":"`).addNumber(message.SendTime / int64(time.Millisecond)).
+				addStrings(`","ApproximateFirstReceiveTimestamp":"`).addNumber(message.FirstReceiveTime / int64(time.Millisecond)).
 				addStrings(`","ApproximateReceiveCount":"`).addNumber(int64(message.ReceiveCount)).addStrings(`"}`)
 		}
 		response = response.addStrings("},")

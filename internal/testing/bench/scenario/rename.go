@@ -15,6 +15,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
 	"duplexfs.dev/duplexfs/internal/testing/bench"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
@@ -30,6 +31,8 @@ type RenameConfig struct {
 	IsFlat bool `json:"flat"`
 	// WriteRate is the number of API writes per second under the old prefix. Hosts edit a tenth as many files.
 	WriteRate int `json:"api_writes_per_second"`
+	// PrefixWriteRate, if not 0, limits the writes per second that the move and the writers share.
+	PrefixWriteRate float64 `json:"prefix_write_rate"`
 	// KillGateway and RenameAgain disturb the move with a crash, and with a second rename and a rename back.
 	KillGateway bool `json:"kill_gateway"`
 	RenameAgain bool `json:"rename_again"`
@@ -69,14 +72,20 @@ func RunRename(ctx context.Context, info *devcluster.Info, config RenameConfig) 
 	if config.KillGateway && len(info.Gateways) < 3 {
 		return nil, fmt.Errorf("the cluster has %d gateways, but a failover needs 3", len(info.Gateways))
 	}
-	return runSession(ctx, info, "rename", func(s *session) (*RenameReport, error) {
+	return runSession(ctx, info, "rename", func(s *session) (_ *RenameReport, err error) {
 		r := &renameRun{session: s, oldRoot: s.directory + "/old/", newRoot: s.directory + "/new/", writes: map[string]treeWrite{}}
 		r.report.RenameConfig, r.currentRoot = config, r.oldRoot
 		if err := r.createTree(); err != nil {
 			return nil, fmt.Errorf("create the tree: %w", err)
 		}
+		if config.PrefixWriteRate != 0 {
+			defer func() { err = errors.Join(err, clearStoreFaults(ctx, info)) }()
+			if err := setStoreFaults(ctx, info, func(faults *control.Faults) { faults.PrefixWriteRate = config.PrefixWriteRate }); err != nil {
+				return nil, err
+			}
+		}
 		stopWriters := r.startWriters()
-		err := clock.Sleep(ctx, disturbanceInterval)
+		err = clock.Sleep(ctx, disturbanceInterval)
 		if err == nil {
 			r.report.ThroughputReport, err = s.measureThroughput(config.FileCount, r.moveTree)
 		}

@@ -1,0 +1,18 @@
+package bucket
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEventsOfImpossibleKeysAreDiscarded(t *testing.T) {
+	const prefix = "served/"
+	longestKey := prefix + strings.Repeat("a", 1024-len(prefix))
+	for encodedKey, expectedCount := range map[string]int{longestKey: 1, longestKey + "a": 0, prefix + "%FF%FE": 0, prefix + "%zz": 0} {
+		events, err := eventDecoder.appendEvents(nil, makeNotification("ObjectCreated:Put", "claims", encodedKey))
+		require.Len(t, events, expectedCount, encodedKey)
+		require.NoError(t, err)
+	}
+}

@@ -1,0 +1,170 @@
+// Package admission owns the back-pressure on saves: it measures the export backlog of one gateway,
+// and makes a save wait while its export would be late.
+package admission
+
+import (
+	"container/list"
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/gateway/content"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+// SizeClass groups files by size. Each class has its own workers and backlog, so large exports delay
+// neither the exports nor the saves of small files.
+type SizeClass uint8
+
+// The size classes.
+const (
+	ClassSmall SizeClass = iota
+	ClassMedium
+	ClassLarge
+	ClassCount
+)
+
+const (
+	// drainTime is how long the export of a full backlog takes, at the recent rate.
+	drainTime = 5 * time.Second
+	// maxQueueTime is how long an export may have waited for a worker before saves wait too.
+	maxQueueTime = 10 * time.Second
+	// An export costs its size in bytes, within these bounds. The lower one stands for its requests.
+	// The upper one keeps a single huge file from blocking others, which share the transfer with it.
+	minCost = 64 << 10
+	maxCost = 256 << 20
+	// reservationTime covers the time from the admission of a save until its export is queued.
+	reservationTime = time.Second
+	pollInterval    = 20 * time.Millisecond
+)
+
+// minCapacities holds the backlog that each class accepts whatever its recent rate.
+var minCapacities = [ClassCount]uint64{128 << 20, 256 << 20, 4 * maxCost}
+
+// Classify returns the class of a file of fileSize bytes.
+func Classify(fileSize uint64) SizeClass {
+	switch {
+	case fileSize <= content.MaxSmallFileBytes:
+		return ClassSmall
+	case fileSize <= 64<<20:
+		return ClassMedium
+	}
+	return ClassLarge
+}
+
+func getCost(fileSize uint64) uint64 { return min(max(fileSize, minCost), maxCost) }
+
+// Backlog accounts for the exports that are queued or running. It is safe for concurrent use.
+type Backlog struct{ classes [ClassCount]classBacklog }
+
+type classBacklog struct {
+	minCapacity uint64
+	// firstWaiter is a FIFO lock. Its holder is the next save to be admitted.
+	firstWaiter chan struct{}
+
+	mutex sync.Mutex
+	cost  uint64
+	// queueTimes has the time.Time at which each export without a worker was queued, oldest first.
+	queueTimes list.List
+	// exportedCost sums the cost of finished exports. It decays with the time constant drainTime.
+	exportedCost float64
+	decayTime    time.Time
+}
+
+// NewBacklog returns an empty Backlog.
+func NewBacklog() *Backlog {
+	b := &Backlog{}
+	for class, minCapacity := range minCapacities {
+		b.classes[class].minCapacity, b.classes[class].firstWaiter = minCapacity, make(chan struct{}, 1)
+	}
+	return b
+}
+
+// Export is the share of one key in a Backlog. The zero value has none. Its owner serializes its uses.
+type Export struct {
+	class     *classBacklog
+	cost      uint64
+	queueTime *list.Element
+}
+
+// QueueExport adds export, unless it is in the backlog already, as one that waits for a worker.
+func (b *Backlog) QueueExport(export *Export, fileSize uint64) {
+	if export.class == nil {
+		b.addExport(export, fileSize, true)
+	}
+}
+
+// StartExport accounts for export as one that has a worker.
+func (b *Backlog) StartExport(export *Export, fileSize uint64) {
+	export.Remove(false)
+	b.addExport(export, fileSize, false)
+}
+
+func (b *Backlog) addExport(export *Export, fileSize uint64, isQueued bool) {
+	c := &b.classes[Classify(fileSize)]
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	*export = Export{class: c, cost: getCost(fileSize)}
+	if c.cost += export.cost; isQueued {
+		export.queueTime = c.queueTimes.PushBack(time.Now())
+	}
+}
+
+// Remove takes e out of its backlog. If isExported is set, it counts toward the recent rate.
+func (e *Export) Remove(isExported bool) {
+	c := e.class
+	if c == nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.cost -= e.cost; e.queueTime != nil {
+		c.queueTimes.Remove(e.queueTime)
+	}
+	if isExported {
+		now := time.Now()
+		c.exportedCost, c.decayTime = c.getExportedCost(now)+float64(e.cost), now
+	}
+	*e = Export{}
+}
+
+func (c *classBacklog) getExportedCost(now time.Time) float64 {
+	return c.exportedCost * math.Exp(-float64(now.Sub(c.decayTime))/float64(drainTime))
+}
+
+func (c *classBacklog) hasCapacity() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if oldest := c.queueTimes.Front(); oldest != nil && time.Since(oldest.Value.(time.Time)) > maxQueueTime {
+		return false
+	}
+	return c.cost < c.minCapacity || float64(c.cost) < c.getExportedCost(time.Now())
+}
+
+// HasCapacity reports whether the save of a file of fileSize bytes may proceed without AwaitCapacity.
+func (b *Backlog) HasCapacity(fileSize uint64) bool {
+	c := &b.classes[Classify(fileSize)]
+	return len(c.firstWaiter) == 0 && c.hasCapacity()
+}
+
+// AwaitCapacity admits the saves of each class in FIFO order. It fails with status.Unavailable if ctx ends.
+func (b *Backlog) AwaitCapacity(ctx context.Context, fileSize uint64) error {
+	c := &b.classes[Classify(fileSize)]
+	select {
+	case c.firstWaiter <- struct{}{}:
+		defer func() { <-c.firstWaiter }()
+	case <-ctx.Done():
+	}
+	for err := ctx.Err(); err == nil; err = clock.Sleep(ctx, pollInterval) {
+		if c.hasCapacity() {
+			// Without a reservation, all waiters would be admitted before the first export is queued.
+			var reservation Export
+			b.StartExport(&reservation, fileSize)
+			time.AfterFunc(reservationTime, func() { reservation.Remove(false) })
+			return nil
+		}
+	}
+	return status.Errorf(status.Unavailable, "the export backlog is too long for a file of %d bytes", fileSize)
+}

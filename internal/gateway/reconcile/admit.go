@@ -1,0 +1,55 @@
+package reconcile
+
+import (
+	"context"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const contactPollInterval = 20 * time.Millisecond
+
+// Admit waits while this node has no contact with the bucket.
+func (s *Service) Admit(ctx context.Context, shard statemachine.ShardID) error {
+	if s.health.HasBucketContact() {
+		return nil
+	}
+	return s.waitAsLeader(ctx, shard, func(ctx context.Context) error {
+		for !s.health.HasBucketContact() {
+			if clock.Sleep(ctx, contactPollInterval) != nil {
+				return status.Errorf(status.Unavailable, "the gateway has no contact with the bucket")
+			}
+		}
+		return nil
+	})
+}
+
+// AdmitExport also waits while the export of a file of fileSize bytes would be late.
+func (s *Service) AdmitExport(ctx context.Context, shard statemachine.ShardID, fileSize uint64) error {
+	if backlog := s.workers.backlog; !backlog.HasCapacity(fileSize) {
+		if err := s.waitAsLeader(ctx, shard, func(ctx context.Context) error { return backlog.AwaitCapacity(ctx, fileSize) }); err != nil {
+			return err
+		}
+	}
+	return s.Admit(ctx, shard)
+}
+
+// waitAsLeader runs wait with a context that also ends when this node stops leading shard.
+func (s *Service) waitAsLeader(ctx context.Context, shard statemachine.ShardID, wait func(context.Context) error) error {
+	leader, err := s.node.GetLeader(shard)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(leader.Context(), cancel)()
+	startTime := time.Now()
+	waitErr := wait(ctx)
+	admitWaitSeconds.Add(time.Since(startTime).Seconds())
+	if _, err := s.node.GetLeader(shard); err != nil {
+		return err
+	}
+	return waitErr
+}

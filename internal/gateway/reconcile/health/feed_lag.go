@@ -1,0 +1,92 @@
+package health
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+const (
+	// maxFeedLag is the lag beyond which the feed is stale.
+	maxFeedLag = 30 * time.Second
+	// The ages of events count in an interval that has at least minSampledKeyCount distinct keys.
+	minSampledKeyCount = 2
+	maxSampledKeyCount = 256
+)
+
+// FeedLag estimates how late events arrive. Canaries measure an idle or stalled feed. They can
+// overtake a backlog, since the queue is not ordered, so the median age of recent events counts too.
+type FeedLag struct {
+	isMeasured, isStale atomic.Bool
+
+	mutex sync.Mutex
+	// canaryTime is when the newest canary that has arrived was sent. It starts as the process's start.
+	canaryTime time.Duration
+	// eventAges has one sample per key in the current interval. medianAge is that of the previous one.
+	eventAges map[string]time.Duration
+	medianAge time.Duration
+}
+
+func newFeedLag() *FeedLag {
+	return &FeedLag{canaryTime: clock.Now(), eventAges: map[string]time.Duration{}}
+}
+
+// IsMeasured reports whether a canary has arrived.
+func (f *FeedLag) IsMeasured() bool { return f.isMeasured.Load() }
+
+// IsStale reports whether imports are so late that reads must check the bucket. That holds until
+// the first canary arrives, since the queue can have a backlog, and so always without a feed.
+func (f *FeedLag) IsStale() bool { return !f.IsMeasured() || f.isStale.Load() }
+
+// GetLag returns the estimate. It is meaningful once IsMeasured.
+func (f *FeedLag) GetLag() time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return max(clock.Now()-f.canaryTime, f.medianAge)
+}
+
+// RecordEvent samples an event of key that the store dated eventTime.
+func (f *FeedLag) RecordEvent(key string, eventTime time.Time) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !eventTime.IsZero() && len(f.eventAges) < maxSampledKeyCount {
+		f.eventAges[key] = time.Since(eventTime)
+	}
+}
+
+func (f *FeedLag) getCanaryAge() time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return clock.Now() - f.canaryTime
+}
+
+func (f *FeedLag) recordCanary(sendTime time.Duration) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !f.IsMeasured() || sendTime > f.canaryTime {
+		f.canaryTime = sendTime
+	}
+	if clock.Now()-f.canaryTime > maxFeedLag {
+		f.isStale.Store(true)
+	}
+	f.isMeasured.Store(true)
+}
+
+// finishInterval updates the estimate from the samples, and discards them.
+func (f *FeedLag) finishInterval() {
+	f.mutex.Lock()
+	if f.medianAge = 0; len(f.eventAges) >= minSampledKeyCount {
+		f.medianAge = slices.Sorted(maps.Values(f.eventAges))[(len(f.eventAges)-1)/2]
+	}
+	clear(f.eventAges)
+	f.mutex.Unlock()
+	lag := f.GetLag()
+	if isStale := lag > maxFeedLag; f.isStale.Swap(isStale) != isStale {
+		slog.Warn("the state of the change feed changed", "stale", isStale, "lag", lag)
+	}
+}

@@ -1,0 +1,81 @@
+// Package health owns what a gateway knows about its bucket: whether that answers, and how far its
+// change feed is behind.
+package health
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/cluster/shard"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
+)
+
+// maxBucketSilence is the time without a response after which the bucket is unreachable.
+const maxBucketSilence = 5 * time.Second
+
+// Monitor is safe for concurrent use.
+type Monitor struct {
+	Feed *FeedLag
+
+	node                *shard.Node
+	bucket              *bucket.Client
+	processID           uint64
+	isBucketUnreachable atomic.Bool
+}
+
+// NewMonitor registers a Monitor with node, which must not be running yet.
+func NewMonitor(node *shard.Node, client *bucket.Client) *Monitor {
+	m := &Monitor{Feed: newFeedLag(), node: node, bucket: client, processID: rand.Uint64()}
+	rpc.Handle(node.Mux(), reportCanary, pki.RoleNode, m.serveCanary)
+	return m
+}
+
+// Run monitors the bucket and its feed until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	if m.bucket.HasFeed() {
+		group.Go(func() { m.monitorFeed(ctx) })
+	}
+	m.monitorBucket(ctx)
+}
+
+// IsBucketUnreachable reports whether the bucket has been silent for maxBucketSilence.
+func (m *Monitor) IsBucketUnreachable() bool { return m.isBucketUnreachable.Load() }
+
+// HasBucketContact reports whether the bucket has ever answered and is not unreachable.
+func (m *Monitor) HasBucketContact() bool {
+	return !m.IsBucketUnreachable() && m.bucket.GetLastContact() != 0
+}
+
+// monitorBucket sends a request whenever no other has been answered recently.
+func (m *Monitor) monitorBucket(ctx context.Context) {
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	// Counting ticks instead of time keeps a process that was paused from blaming the bucket.
+	const tick = 500 * time.Millisecond
+	var silence, lastContact time.Duration
+	for clock.Sleep(ctx, tick) == nil {
+		if silence += tick; m.bucket.GetLastContact() != lastContact {
+			silence, lastContact = tick, m.bucket.GetLastContact()
+		}
+		if silence >= 2*time.Second {
+			probes.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, maxBucketSilence)
+				defer cancel()
+				_, _ = m.bucket.Head(ctx, bucket.ReservedPrefix+"contact", "") // any answer updates GetLastContact
+			})
+		}
+		if isUnreachable := silence >= maxBucketSilence; m.isBucketUnreachable.Swap(isUnreachable) != isUnreachable {
+			slog.Warn("contact with the bucket changed", "reachable", !isUnreachable)
+			m.node.SetImpaired(isUnreachable)
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package reconcile
+
+import (
+	"context"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/admission"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/workqueue"
+)
+
+// The numbers of keys that one node works on at a time. Each kind of work has its own workers, so
+// that none starves another.
+const (
+	interactiveConcurrency = 256
+	importConcurrency      = 1024
+	smallExportConcurrency = 512
+	largeExportConcurrency = 64
+	// Moves adapt to throttling, because they share the request rate of a prefix with the user's services.
+	initialMoveConcurrency = 256
+	maxMoveConcurrency     = 2048
+)
+
+// job is the place of a task in the queue of pool.
+type job struct {
+	scheduler *scheduler
+	task      *task
+	pool      *workqueue.Pool[job]
+}
+
+// workers is what the schedulers of one node share.
+type workers struct {
+	interactivePool, importPool, movePool *workqueue.Pool[job]
+	exportPools                           [admission.ClassCount]*workqueue.Pool[job]
+
+	moveLimit *workqueue.AdaptiveLimit
+	backlog   *admission.Backlog
+	// lastWrites holds the last export of each key whose next one may have to wait for getExportInterval.
+	lastWrites *otter.Cache[string, bucketWrite]
+}
+
+func newWorkers() *workers {
+	newPool := func(limit int) *workqueue.Pool[job] {
+		return workqueue.NewPool(limit, limit, func(j job) { j.scheduler.runTask(j.task, j.pool) })
+	}
+	w := &workers{
+		interactivePool: newPool(interactiveConcurrency), importPool: newPool(importConcurrency), movePool: newPool(maxMoveConcurrency),
+		exportPools: [...]*workqueue.Pool[job]{newPool(smallExportConcurrency), newPool(largeExportConcurrency), newPool(largeExportConcurrency)},
+		backlog:     admission.NewBacklog(),
+		lastWrites:  otter.Must(&otter.Options[string, bucketWrite]{MaximumSize: 10_000}),
+	}
+	w.moveLimit = workqueue.NewAdaptiveLimit(initialMoveConcurrency, maxMoveConcurrency, func(limit int) {
+		w.movePool.SetLimit(limit)
+		moveConcurrencyGauge.Set(float64(limit))
+	})
+	return w
+}
+
+// stopAfter waits until ctx ends, discards the queued jobs, and waits for the running ones.
+func (w *workers) stopAfter(ctx context.Context) {
+	<-ctx.Done()
+	for _, pool := range append(w.exportPools[:], w.interactivePool, w.importPool, w.movePool) {
+		pool.Close()
+		defer pool.Wait()
+	}
+}
+
+func (w *workers) recordMoveResult(startTime time.Time, err error) {
+	if err == nil {
+		w.moveLimit.RecordSuccess()
+	} else if status.Is(err, status.Overloaded) {
+		w.moveLimit.RecordThrottling(startTime)
+	}
+}
