@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/verify/check"
 	"duplexfs.dev/duplexfs/internal/testing/verify/faults"
 	"duplexfs.dev/duplexfs/internal/testing/verify/testbuild"
+	"duplexfs.dev/duplexfs/internal/testing/verify/workload"
 )
 
 type verifyOptions struct {
@@ -28,7 +30,7 @@ type verifyOptions struct {
 }
 
 func init() {
-	var options verifyOptions
+	options := verifyOptions{Config: verify.Config{HasVariants: true}}
 	command := &cobra.Command{
 		Use:   "verify",
 		Short: "Check the promises P1 to P7 under load and faults",
@@ -52,6 +54,8 @@ Faults:
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "time under load and faults in each run")
 	flags.DurationVar(&options.ThinkTime, "think-time", 40*time.Millisecond, "mean delay of each client between its actions")
 	flags.DurationVar(&options.ConvergenceTimeout, "convergence-timeout", check.ConvergenceLimit, "time that both sides have to converge after the load")
+	flags.StringSliceVar(&options.Workloads, "workloads", workload.ListNames(), "workloads to run")
+	flags.DurationVar(&options.HandleAge, "handle-age", 0, "minimum age at which the idle workload uses its handles (default: --duration or 5m, by seed)")
 	flags.BoolVar(&options.RequireNoErrors, "require-no-errors", false, "treat each failed file operation as a violation")
 	flags.BoolVar(&options.IsStrict, "strict", false, "use mounts with --consistency=strict, and check P4 across both sides")
 	flags.StringVar(&options.OutputDirectory, "dir", os.TempDir(), "directory for clusters, and for the history and logs of failed runs")
@@ -59,12 +63,13 @@ Faults:
 	flags.StringVar(&options.clusterPath, "cluster", "", "cluster.json of an existing cluster whose mounts are on this machine")
 	flags.StringSliceVar(&options.faultPatterns, "faults", []string{"*"}, "names or glob patterns of the faults to inject, or none")
 	flags.DurationVar(&options.FaultInterval, "fault-interval", 10*time.Second, "mean time between two faults of one domain")
-	flags.IntVar(&options.Cluster.Gateways, "gateways", 3, "number of gateways")
+	flags.IntVar(&options.Cluster.Gateways, "gateways", 0, "number of gateways (default: 3, 5, 7 or 9, by seed)")
+	flags.StringVar(&options.Cluster.Binary, "binary", "", "duplexfs executable of the cluster, to check another version (default: this one)")
 	flags.IntVar(&options.Cluster.Stores, "stores", 3, "number of store nodes")
 	flags.IntVar(&options.Cluster.Hosts, "hosts", 3, "number of mounts")
 	flags.StringArrayVar(&options.Cluster.GatewayArgs, "gateway-arg", nil, "extra argument for each gateway (repeatable)")
 	flags.StringArrayVar(&options.Cluster.MountArgs, "mount-arg", nil, "extra argument for each mount (repeatable)")
-	for _, name := range []string{"gateway-arg", "mount-arg", "faults", "fault-interval", "gateways", "stores", "hosts"} {
+	for _, name := range []string{"binary", "gateway-arg", "mount-arg", "faults", "fault-interval", "gateways", "stores", "hosts"} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}
 	command.AddCommand(&cobra.Command{
@@ -83,6 +88,11 @@ func runVerify(ctx context.Context, options *verifyOptions) (err error) {
 	if options.runCount < 1 || options.parallelism < 1 || options.Duration <= 0 || options.FaultInterval <= 0 || options.ThinkTime < 0 {
 		return fmt.Errorf("--runs %d, --parallel %d, --duration %s and --fault-interval %s must be positive, and --think-time %s must not be negative",
 			options.runCount, options.parallelism, options.Duration, options.FaultInterval, options.ThinkTime)
+	}
+	for _, name := range options.Workloads {
+		if !slices.Contains(workload.ListNames(), name) {
+			return fmt.Errorf("workload %q is none of: %s", name, strings.Join(workload.ListNames(), ", "))
+		}
 	}
 	if options.Faults, err = faults.SelectKinds(options.faultPatterns); err != nil {
 		return err

@@ -15,7 +15,7 @@ const convergencePollInterval = 250 * time.Millisecond
 // waitForConvergence requires a complete comparison of both sides that starts within
 // ConvergenceTimeout and finds nothing. A comparison takes seconds, so between two of them it polls
 // only the paths that differed. The history has no final state if the last one could not read it.
-func (r *run) waitForConvergence(ctx context.Context) (*history.History, error) {
+func (r *run) waitForConvergence(ctx context.Context) (record *history.History, hasConverged bool) {
 	start := time.Now()
 	limit, cancel := context.WithTimeout(ctx, r.ConvergenceTimeout)
 	defer cancel()
@@ -24,8 +24,8 @@ func (r *run) waitForConvergence(ctx context.Context) (*history.History, error) 
 	}
 	for {
 		isLate := limit.Err() != nil
-		r.report.ConvergenceSeconds = time.Since(start).Seconds()
-		record := r.recorder.GetHistory()
+		r.report.ConvergenceSeconds = max(r.report.ConvergenceSeconds, time.Since(start).Seconds())
+		record = r.recorder.GetHistory()
 		var violations []check.Violation
 		state, readErr := r.reader.readState(ctx)
 		if readErr == nil {
@@ -43,10 +43,10 @@ func (r *run) waitForConvergence(ctx context.Context) (*history.History, error) 
 		case isLate:
 			r.report.addViolation(check.Convergence, fmt.Sprintf("the sides were first found equal after %.0f s", r.report.ConvergenceSeconds))
 		default:
-			return record, nil
+			return record, true
 		}
 		if isLate {
-			return record, ctx.Err()
+			return record, false
 		}
 		r.waitForPaths(ctx, limit, violations)
 	}

@@ -39,6 +39,8 @@ type Counts struct {
 // Report is the outcome of one run.
 type Report struct {
 	Seed uint64 `json:"seed"`
+	// Variant lists, as flags, the settings that the seed can select.
+	Variant string `json:"variant,omitempty"`
 	// StartTime is the wall-clock time from which the times in the history count.
 	StartTime time.Time `json:"start_time"`
 	Counts
@@ -121,7 +123,7 @@ func (r *Report) WriteText(output io.Writer) {
 	if !r.IsSuccessful() {
 		outcome = "FAILED"
 	}
-	fmt.Fprintf(output, "seed %d: %s, %s\n", r.Seed, outcome, r.Counts)
+	fmt.Fprintf(output, "%s: %s, %s\n", strings.TrimSpace(fmt.Sprintf("seed %d %s", r.Seed, r.Variant)), outcome, r.Counts)
 	if r.ConvergenceSeconds > check.ConvergenceLimit.Seconds()/2 {
 		fmt.Fprintf(output, "  last difference: %s\n", r.LastDifference)
 	}

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/verify/check"
 	"duplexfs.dev/duplexfs/internal/testing/verify/faults"
@@ -30,6 +31,10 @@ type Config struct {
 	// Duration is the time under load and faults.
 	Duration  time.Duration
 	ThinkTime time.Duration
+	// Workloads is a subset of workload.ListNames.
+	Workloads []string
+	// HandleAge is the minimum time between the open and the use of the handles of the idle workload.
+	HandleAge time.Duration
 	// ConvergenceTimeout is the time that both sides have to converge once load and faults have ended.
 	ConvergenceTimeout time.Duration
 	// RequireNoErrors makes each failed file operation a violation.
@@ -46,6 +51,8 @@ type Config struct {
 	Cluster       devcluster.Config
 	Faults        []faults.Kind
 	FaultInterval time.Duration
+	// HasVariants lets the seed select the settings that are zero or absent. See applyVariant.
+	HasVariants bool
 }
 
 // run is the state of one seed.
@@ -63,6 +70,7 @@ type run struct {
 // Run executes one seed. The current executable must call fileagent.ServeIfRequested.
 func Run(ctx context.Context, config Config) *Report {
 	r := &run{Config: config, report: &Report{Seed: config.Seed}}
+	r.report.Variant = r.applyVariant()
 	if err := r.executeInDirectory(ctx); err != nil {
 		r.report.Error = err.Error()
 	}
@@ -117,18 +125,24 @@ func (r *run) checkCluster(ctx context.Context, info *devcluster.Info) error {
 	defer r.clients.Stop()
 	defer context.AfterFunc(ctx, r.clients.Stop)()
 
-	err := r.applyLoad(ctx)
-	r.report.summarizeLoad(r.recorder.GetHistory(), r.RequireNoErrors)
-	if err != nil {
+	handlesOpened := time.Now()
+	if err := r.applyLoad(ctx); err != nil {
+		r.report.summarizeLoad(r.recorder.GetHistory(), r.RequireNoErrors)
 		return err
 	}
-	record, err := r.waitForConvergence(ctx)
+	record, hasConverged := r.waitForConvergence(ctx)
+	if hasConverged {
+		_ = clock.Sleep(ctx, r.HandleAge-time.Since(handlesOpened))
+		r.clients.UseIdleHandles()
+		record, _ = r.waitForConvergence(ctx)
+	}
+	r.report.summarizeLoad(record, r.RequireNoErrors)
 	if r.injector != nil {
 		for _, crash := range r.injector.GetCrashes() {
 			r.report.addViolation(check.Availability, crash)
 		}
 	}
-	if err != nil {
+	if err := ctx.Err(); err != nil {
 		return err
 	}
 	record.IsStrict = r.IsStrict
@@ -155,7 +169,8 @@ func (r *run) startClients(info *devcluster.Info) error {
 	r.recorder, r.report.StartTime = history.NewRecorder(), time.Now()
 	r.reader = &stateReader{mounts: info.Mounts, rootDirectory: rootDirectory, bucket: s3client.New(info, rootDirectory+"/")}
 	r.clients, err = workload.Start(workload.Config{
-		Seed: r.Seed, Mounts: info.Mounts, RootDirectory: rootDirectory, Bucket: r.reader.bucket, Recorder: r.recorder, ThinkTime: r.ThinkTime,
+		Seed: r.Seed, Names: r.Workloads, Mounts: info.Mounts, RootDirectory: rootDirectory,
+		Bucket: r.reader.bucket, Recorder: r.recorder, ThinkTime: r.ThinkTime,
 	})
 	return err
 }

@@ -13,6 +13,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/verify/check"
 	"duplexfs.dev/duplexfs/internal/testing/verify/faults"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
+	"duplexfs.dev/duplexfs/internal/testing/verify/workload"
 )
 
 func TestMain(m *testing.M) {
@@ -20,13 +21,12 @@ func TestMain(m *testing.M) {
 	devclustertest.Main(m)
 }
 
-// newTestConfig has a convergence timeout above the limit of P3, because tests assert no speed.
 func newTestConfig(t *testing.T, seed uint64, faultPatterns string) Config {
 	kinds, err := faults.SelectKinds(strings.Split(faultPatterns, ","))
 	require.NoError(t, err)
 	return Config{
-		Seed: seed, Duration: 15 * time.Second, ThinkTime: 80 * time.Millisecond, ConvergenceTimeout: 3 * time.Minute,
-		OutputDirectory: t.TempDir(), Faults: kinds, FaultInterval: 4 * time.Second,
+		Seed: seed, Duration: 15 * time.Second, ThinkTime: 80 * time.Millisecond, ConvergenceTimeout: check.ConvergenceLimit,
+		OutputDirectory: t.TempDir(), Workloads: workload.ListNames(), Faults: kinds, FaultInterval: 4 * time.Second,
 		Cluster: devcluster.Config{Binary: devclustertest.BuildBinary(t, "-tags", "failpoint"), Hosts: 2},
 	}
 }

@@ -1,7 +1,8 @@
 // Package check decides whether a history keeps the promises P1 to P7. It is a pure function of
 // the history, and knows only what the user documentation states.
 //
-// A failed mutation has an unknown outcome: it may take effect at any time after its call, or never.
+// A failed mutation has an unknown outcome: it may take effect later, or never. One that was made
+// under a lock may not take effect after that lock has passed on.
 package check
 
 import (

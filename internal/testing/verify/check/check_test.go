@@ -85,6 +85,16 @@ func (b *builder) addSaveAfterStaleRead() {
 	b.addVersion(b.path, 3)
 }
 
+// addFailedRenameAndNextLock adds save 1, save 2 that fails under a lock and ends in the file, and another lock.
+func (b *builder) addFailedRenameAndNextLock() {
+	b.addSave(history.Create, 1, 0)
+	lock := b.addOperation(history.File, history.Lock, history.ExclusiveLock)
+	rename := b.addSave(history.Replace, 2, 1)
+	rename.Lock, rename.Error, lock.Return = lock, "EIO", b.now
+	b.addOperation(history.File, history.Lock, history.SharedLock)
+	b.addVersion(b.path, 2)
+}
+
 func TestEachDefectViolatesItsPromise(t *testing.T) {
 	const racePath, copyPath = "race/f.dat", "race/f.conflict-x.dat"
 	for _, test := range []struct {
@@ -164,7 +174,7 @@ func TestEachDefectViolatesItsPromise(t *testing.T) {
 			b.now = outageLimit
 			b.addSave(history.Create, 1, 0)
 			b.addVersion(b.path, 1)
-			b.Faults = []history.Fault{{Name: history.BucketOutage, End: time.Minute}}
+			b.Faults = []history.Fault{{Name: "store-kill", Start: -time.Second, End: time.Second}, {Name: history.BucketOutage, End: time.Minute}}
 		}},
 		{"open misses the last save", "register/f.dat", MonotonicReads, func(b *builder) {
 			b.addSave(history.Create, 1, 0)
@@ -178,6 +188,15 @@ func TestEachDefectViolatesItsPromise(t *testing.T) {
 			b.addSave(history.Edit, 3, 1)
 			b.addVersion(b.path, 2)
 			b.addVersion(b.path, 3)
+		}},
+		{"failed rename applies before the next lock", "locked/f.dat", "", func(b *builder) {
+			b.addFailedRenameAndNextLock()
+			b.addRead(history.File, 2)
+		}},
+		{"failed rename applies after its lock has passed on", "locked/f.dat", MutualExclusion, func(b *builder) {
+			b.addFailedRenameAndNextLock()
+			b.addRead(history.File, 1)
+			b.addRead(history.File, 2)
 		}},
 		{"exclusive lock during a shared lock", "locked/f.dat", MutualExclusion, func(b *builder) {
 			shared := b.addOperation(history.File, history.Lock, history.SharedLock)

@@ -21,7 +21,7 @@ func (c *checker) checkConflictCopies() {
 		switch {
 		case document.workload == history.Locked || document.workload == history.Ranges:
 			c.reportViolation(MutualExclusion, listOperations(loser), "conflict copy %s exists, although every writer held an exclusive lock", key)
-		case !document.workload.HasObjectWriters() || (loser.Side == history.File && !hasRace(document, loser) && !c.dependsOnShiftedClock(loser)):
+		case !document.workload.HasObjectWriters() || (loser.Side == history.File && !hasRace(document, loser)):
 			c.reportViolation(ConflictRule, evidence, "conflict copy %s exists, although write %d raced with no other", key, loser.Value)
 		case document.workload == history.Tree:
 			// A rename makes the content of a PUT a file-side write to the new key, so either can lose.
@@ -41,15 +41,6 @@ func hasRace(document *document, write *history.Operation) bool {
 		}
 	}
 	return false
-}
-
-// dependsOnShiftedClock reports whether write renames a temporary file across directories, and
-// the gateways' clocks disagreed since the document's creation. P6 then permits a needless conflict copy.
-func (c *checker) dependsOnShiftedClock(write *history.Operation) bool {
-	first := c.documentsByName[write.Document].mutations[0]
-	return write.TemporaryDirectory != "" && slices.ContainsFunc(c.Faults, func(fault history.Fault) bool {
-		return fault.Name == history.GatewayClockJump && fault.Start < write.Return && first.Call < fault.End
-	})
 }
 
 // isVisibleOnMount reports whether the file side certainly had mutation before the given time.

@@ -2,7 +2,6 @@ package check
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/testing/verify/history"
@@ -14,8 +13,6 @@ const (
 	// outageLimit is the documented 5 s after which a shard without the bucket refuses saves, plus
 	// a tolerance for requests that were in flight when the outage began.
 	outageLimit = 8 * time.Second
-	// storeRejoinTime is how long after a fault the other store nodes may still count a node as down.
-	storeRejoinTime = 5 * time.Second
 	// evidenceLimit bounds the operations that are reported as the context of a final state.
 	evidenceLimit = 6
 )
@@ -92,15 +89,12 @@ func (c *checker) hasFaultBetween(start, end time.Duration) bool {
 // checkBucketOutages checks P7: gateways that cannot reach the bucket stop accepting saves.
 func (c *checker) checkBucketOutages() {
 	for _, fault := range c.Faults {
-		// A store node that is down when the outage begins learns of it late.
-		if fault.Name != history.BucketOutage || slices.ContainsFunc(c.Faults, func(other history.Fault) bool {
-			return strings.HasPrefix(other.Name, "store-") && other.Start < fault.Start && fault.Start < other.End+storeRejoinTime
-		}) {
+		if fault.Name != history.BucketOutage {
 			continue
 		}
 		c.countCheck(PartitionSafety)
 		for _, write := range c.Operations {
-			if write.Kind == history.Write && write.Side == history.File && write.Method != history.Replace &&
+			if write.Kind == history.Write && write.Side == history.File &&
 				write.SaveCall > fault.Start+outageLimit && write.GetCompletion() < fault.End {
 				c.reportViolation(PartitionSafety, listOperations(write), "a save was accepted %s after all gateways lost the bucket",
 					(write.SaveCall - fault.Start).Round(time.Millisecond))

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -40,11 +41,36 @@ func (c *checker) checkLinearizability(document *document) {
 		return operation.Side == history.File &&
 			(operation.IsAcknowledged() || isRead[operation.Value] || findFirstIndex(c.positions[operation.Value], operation.Path) >= 0)
 	})
+	for index, operation := range operations {
+		if !operation.IsAcknowledged() && operation.Lock != nil {
+			operations[index] = c.limitToLockHandover(document, operation)
+		}
+	}
 	promise := MutualExclusion
 	if document.workload == history.Register {
 		promise = MonotonicReads
 	}
 	c.searchLinearization(promise, "reads and writes of "+document.name, operations, registerModel, convertRegisterOperations)
+}
+
+// limitToLockHandover takes a failed write that took effect, and returns a copy that must do so
+// before the next holder of its lock was granted.
+func (c *checker) limitToLockHandover(document *document, write *history.Operation) *history.Operation {
+	successors := filterOperations(document.locks, func(lock *history.Operation) bool {
+		// The reply to an earlier grant can arrive late, so Acquired alone does not order two locks.
+		return lock != write.Lock && lock.Acquired != 0 && max(lock.Call, lock.SaveCall) > write.Lock.Acquired
+	})
+	if len(successors) == 0 {
+		return write
+	}
+	next := slices.MinFunc(successors, func(left, right *history.Operation) int { return cmp.Compare(left.Acquired, right.Acquired) })
+	if next.Acquired < max(write.Call, write.SaveCall) {
+		c.reportViolation(MutualExclusion, listOperations(write.Lock, write, next), "write %d took effect, although its lock had passed on before its save", write.Value)
+		return write
+	}
+	limited := *write
+	limited.Deadline = next.Acquired
+	return &limited
 }
 
 // getFinalReads presents the final state of document on each host as a read after all operations.
@@ -54,7 +80,7 @@ func (c *checker) getFinalReads(document *document) []*history.Operation {
 	for _, operation := range slices.Concat(document.mutations, document.reads) {
 		end = max(end, operation.Return+1)
 	}
-	write := document.mutations[0]
+	write := document.mutations[len(document.mutations)-1]
 	for host, files := range c.Final.Mounts {
 		if records := files[write.Path].Writes; write.RecordIndex < len(records) {
 			reads = append(reads, &history.Operation{

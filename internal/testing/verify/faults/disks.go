@@ -1,23 +1,30 @@
 package faults
 
 import (
+	"errors"
+	"fmt"
 	"math/rand/v2"
+	"os/exec"
 	"strings"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/disk"
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
-// withDamageableNode applies damage to a node of the minority that may lose its disks. damage
-// leaves the node stopped.
+const healthTimeout = 3 * time.Minute
+
+// withDamageableNode applies damage to a node of the minority that may lose its disks, and
+// restarts the node if damage leaves it stopped.
 func withDamageableNode(damage func(*fault, *devcluster.Process) error) func(*fault) error {
 	return func(f *fault) error {
-		if f.getMinoritySize() == 0 {
+		if f.getDamageableCount() == 0 {
 			return errNotApplicable
 		}
-		target := f.setTargets(f.processes[f.random.IntN(f.getMinoritySize())])[0]
-		if err := damage(f, target); err != nil {
+		target := f.setTargets(f.processes[f.random.IntN(f.getDamageableCount())])[0]
+		if err := damage(f, target); err != nil || target.IsRunning() {
 			return err
 		}
 		return f.restartAfterDelay(target)
@@ -29,16 +36,88 @@ func wipeDisk(_ *fault, target *devcluster.Process) error {
 	return target.WipeDisk()
 }
 
-func restoreOldDisk(f *fault, target *devcluster.Process) error {
+func copyDisk(target *devcluster.Process) error {
 	target.Pause()
-	err := target.SaveDiskCopy()
-	target.Resume()
-	if err != nil {
+	defer target.Resume()
+	return target.SaveDiskCopy()
+}
+
+func restoreOldDisk(f *fault, target *devcluster.Process) error {
+	if err := copyDisk(target); err != nil {
 		return err
 	}
 	f.sleepBetween(1, 8)
 	target.Kill()
 	return target.RestoreDiskCopy()
+}
+
+// restoreOldMajority forms a majority that lacks acknowledged writes: target with an old disk, and
+// the peers that were down since that copy. The nodes that have the writes are paused meanwhile.
+func restoreOldMajority(f *fault, target *devcluster.Process) error {
+	peers := shuffleProcesses(f.random, f.listPeers([]*devcluster.Process{target}))
+	outdated, current := peers[:f.getMinoritySize()], peers[f.getMinoritySize():]
+	f.record.Target += " with " + joinNames(outdated)
+	killProcesses(outdated)
+	if err := copyDisk(target); err != nil {
+		return err
+	}
+	f.sleepBetween(4, 8)
+	for _, peer := range current {
+		peer.Pause()
+		defer peer.Resume()
+	}
+	target.Kill()
+	if err := target.RestoreDiskCopy(); err != nil {
+		return err
+	}
+	err := f.restartProcesses(f.ctx, append([]*devcluster.Process{target}, outdated...), false)
+	f.sleepBetween(6, 14)
+	return err
+}
+
+// wipeEachGateway replaces the disk of one gateway after another, as fast as `duplexfs node wait`
+// permits, while the store refuses exports. The gateways then hold the only copy of each save.
+func wipeEachGateway(f *fault) (err error) {
+	if f.getDamageableCount() == 0 {
+		return errNotApplicable
+	}
+	f.domains[Bucket].mutex.Lock()
+	defer f.domains[Bucket].mutex.Unlock()
+	f.record.Start = f.Recorder.Now()
+	rule := newGatewayRule(control.Throttle, control.S3, f.processes)
+	rule.Operations = []string{"PutObject", "UploadPart"}
+	if err := f.setRules(rule); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, f.waitUntilHealthy(), f.setRules()) }()
+	f.sleepBetween(2, 4)
+	for index, target := range f.processes {
+		if err := f.waitUntilHealthy(); err != nil || f.schedule.Err() != nil {
+			return err
+		}
+		f.setTargets(f.processes[:index+1]...)
+		if err := errors.Join(wipeDisk(f, target), target.Restart(f.ctx)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitUntilHealthy runs `duplexfs node wait`. Between attempts it restarts gateways that have exited.
+func (f *fault) waitUntilHealthy() error {
+	for deadline := time.Now().Add(healthTimeout); ; {
+		if err := f.restartExitedProcesses(f.ctx, f.domainState); err != nil {
+			return err
+		}
+		output, err := exec.CommandContext(f.ctx, f.Cluster.Config.Binary, "node", "wait", "--cluster", f.Cluster.InfoPath(),
+			"--timeout", adminAttemptTimeout.String()).CombinedOutput()
+		if err == nil {
+			return nil
+		}
+		if time.Now().After(deadline) || clock.Sleep(f.ctx, adminRetryInterval) != nil {
+			return fmt.Errorf("duplexfs node wait did not succeed within %s: %w: %s", healthTimeout, err, output)
+		}
+	}
 }
 
 func corruptDisk(f *fault, target *devcluster.Process) error {
@@ -56,12 +135,12 @@ func corruptDisk(f *fault, target *devcluster.Process) error {
 	return nil
 }
 
-// destroyMinority removes the largest minority and its disks for the rest of the run.
+// destroyMinority removes the damageable nodes and their disks for the rest of the run.
 func destroyMinority(f *fault) error {
-	if f.isMinorityDestroyed || f.getMinoritySize() == 0 {
+	if f.isMinorityDestroyed || f.getDamageableCount() == 0 {
 		return errNotApplicable
 	}
-	targets := f.setTargets(f.processes[:f.getMinoritySize()]...)
+	targets := f.setTargets(f.processes[:f.getDamageableCount()]...)
 	f.processes, f.isMinorityDestroyed = f.processes[len(targets):], true
 	killProcesses(targets)
 	for _, target := range targets {

@@ -2,7 +2,7 @@
 //
 // Each domain (gateways, store nodes, hosts, bucket requests, the feed) has its own sequence of
 // faults. The sequences run concurrently, so faults occur alone and combined. Disks are damaged only
-// within a fixed minority of each tier, which is the limit of P1.
+// within a fixed minority of each tier, which is the limit of P1, or after the cluster reports that it is healthy.
 package faults
 
 import (
@@ -53,10 +53,11 @@ type domainState struct {
 	// mutex is held during each fault of the domain.
 	mutex  sync.Mutex
 	random *rand.Rand
-	// processes is shuffled. Only its first minority loses or corrupts disks.
+	// processes is shuffled. Only its first getDamageableCount elements get damaged disks.
 	processes           []*devcluster.Process
 	isCorrupted         map[*devcluster.Process]bool
 	isMinorityDestroyed bool
+	lastFaultEnd        time.Time
 }
 
 // NewInjector returns an injector that has not injected anything.
@@ -96,6 +97,7 @@ func (i *Injector) runSequence(ctx, schedule context.Context, state *domainState
 		if err == nil {
 			err = kind.inject(current)
 		}
+		state.lastFaultEnd = time.Now()
 		state.mutex.Unlock()
 		if errors.Is(err, errNotApplicable) {
 			continue
@@ -178,23 +180,31 @@ func (f *fault) sleepBetween(minimumSeconds, maximumSeconds int) {
 }
 
 func (f *fault) setTargets(processes ...*devcluster.Process) []*devcluster.Process {
+	f.record.Target = joinNames(processes)
+	return processes
+}
+
+func joinNames(processes []*devcluster.Process) string {
 	var names []string
 	for _, process := range processes {
 		names = append(names, process.Name)
 	}
-	f.record.Target = strings.Join(names, ",")
-	return processes
+	return strings.Join(names, ",")
 }
 
-// getMinoritySize is at most 2, because a shard has at most 5 replicas by default.
-func (f *fault) getMinoritySize() int { return min(2, (len(f.processes)-1)/2) }
+func (f *fault) getMinoritySize() int { return (len(f.processes) - 1) / 2 }
+
+// getDamageableCount returns how many nodes may lose their disks at a time: a minority, and at most 2.
+func (f *fault) getDamageableCount() int { return min(2, f.getMinoritySize()) }
 
 func (f *fault) chooseProcess() *devcluster.Process {
 	return f.setTargets(f.processes[f.random.IntN(len(f.processes))])[0]
 }
 
+// chooseMinority returns the largest minority in at least half of the calls.
 func (f *fault) chooseMinority() []*devcluster.Process {
-	return f.setTargets(shuffleProcesses(f.random, f.processes)[:1+f.random.IntN(max(1, f.getMinoritySize()))]...)
+	maximum := max(1, f.getMinoritySize())
+	return f.setTargets(shuffleProcesses(f.random, f.processes)[:min(maximum, 1+f.random.IntN(2*maximum))]...)
 }
 
 func shuffleProcesses(random *rand.Rand, processes []*devcluster.Process) []*devcluster.Process {

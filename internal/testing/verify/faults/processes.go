@@ -106,30 +106,35 @@ func (f *fault) listPeers(targets []*devcluster.Process) []*devcluster.Process {
 
 func partitionMinority(f *fault) error {
 	targets := f.chooseMinority()
-	return f.dropTraffic(targets, f.listPeers(targets), f.listPeers(targets))
+	return f.dropTraffic(targets, f.listPeers(targets), f.listPeers(targets), 2, 14)
 }
 
 func partitionOneWay(f *fault) error {
 	targets := f.chooseMinority()
 	if f.random.IntN(2) == 0 {
 		f.record.Target += " outbound"
-		return f.dropTraffic(targets, f.listPeers(targets), nil)
+		return f.dropTraffic(targets, f.listPeers(targets), nil, 2, 14)
 	}
 	f.record.Target += " inbound"
-	return f.dropTraffic(targets, nil, f.listPeers(targets))
+	return f.dropTraffic(targets, nil, f.listPeers(targets), 2, 14)
 }
 
-func partitionPair(f *fault) error {
+func partitionPair(f *fault) error { return f.disconnectPair(2, 14) }
+
+// cutLink outlasts a lease and several failed calls of a mount with a short timeout.
+func cutLink(f *fault) error { return f.disconnectPair(15, 25) }
+
+func (f *fault) disconnectPair(minimumSeconds, maximumSeconds int) error {
 	targets := []*devcluster.Process{f.chooseProcess()}
 	peer := shuffleProcesses(f.random, f.listPeers(targets))
 	if len(peer) == 0 {
 		return errNotApplicable
 	}
 	f.record.Target += " from " + peer[0].Name
-	return f.dropTraffic(targets, peer[:1], peer[:1])
+	return f.dropTraffic(targets, peer[:1], peer[:1], minimumSeconds, maximumSeconds)
 }
 
-func (f *fault) dropTraffic(targets, to, from []*devcluster.Process) error {
+func (f *fault) dropTraffic(targets, to, from []*devcluster.Process, minimumSeconds, maximumSeconds int) error {
 	setBlockedPeers := func(to, from []*devcluster.Process) error {
 		for _, target := range targets {
 			// A node with a corrupted disk can exit at any time.
@@ -142,6 +147,6 @@ func (f *fault) dropTraffic(targets, to, from []*devcluster.Process) error {
 	if err := setBlockedPeers(to, from); err != nil {
 		return err
 	}
-	f.sleepBetween(2, 14)
+	f.sleepBetween(minimumSeconds, maximumSeconds)
 	return setBlockedPeers(nil, nil)
 }

@@ -14,6 +14,8 @@ const (
 	adminAttemptTimeout = 5 * time.Second
 	adminRetryTimeout   = 2 * time.Minute
 	adminRetryInterval  = 200 * time.Millisecond
+	// storeRejoinTime is how long after a fault the other store nodes may still count a node as down.
+	storeRejoinTime = 5 * time.Second
 )
 
 // updateStoreFaults retries, because a concurrent fault may have made the store unavailable.
@@ -35,6 +37,19 @@ func (i *Injector) updateStoreFaults(ctx context.Context, update func(*control.F
 
 func (f *fault) setRules(rules ...control.Rule) error {
 	return f.updateStoreFaults(f.ctx, func(faults *control.Faults) { faults.Rules = rules })
+}
+
+// setRulesOnEveryNode returns once the rules also apply on the store nodes that a concurrent fault
+// has made unreachable.
+func (f *fault) setRulesOnEveryNode(rules ...control.Rule) error {
+	if err := f.setRules(rules...); err != nil {
+		return err
+	}
+	stores := f.domains[Store]
+	stores.mutex.Lock()
+	defer stores.mutex.Unlock()
+	_ = clock.Sleep(f.ctx, storeRejoinTime-time.Since(stores.lastFaultEnd))
+	return f.setRules(rules...)
 }
 
 func (f *fault) applyRules(rules ...control.Rule) error {
@@ -63,8 +78,8 @@ func withRequestRules(actions ...control.Action) func(*fault) error {
 	}
 }
 
-func newBlackholeRule(service control.Service, gateways []*devcluster.Process) control.Rule {
-	rule := control.Rule{Action: control.Blackhole, Service: service}
+func newGatewayRule(action control.Action, service control.Service, gateways []*devcluster.Process) control.Rule {
+	rule := control.Rule{Action: action, Service: service}
 	for _, gateway := range gateways {
 		rule.AccessKeys = append(rule.AccessKeys, gateway.AccessKey)
 	}
@@ -75,13 +90,13 @@ func newBlackholeRule(service control.Service, gateways []*devcluster.Process) c
 func withBlockedService(service control.Service) func(*fault) error {
 	return func(f *fault) error {
 		gateways := shuffleProcesses(f.random, f.Cluster.Gateways)
-		return f.applyRules(newBlackholeRule(service, f.setTargets(gateways[:1+f.random.IntN(len(gateways))]...)))
+		return f.applyRules(newGatewayRule(control.Blackhole, service, f.setTargets(gateways[:1+f.random.IntN(len(gateways))]...)))
 	}
 }
 
 // disconnectBucket is history.BucketOutage.
 func disconnectBucket(f *fault) error {
-	if err := f.setRules(newBlackholeRule(control.S3, f.Cluster.Gateways)); err != nil {
+	if err := f.setRulesOnEveryNode(newGatewayRule(control.Blackhole, control.S3, f.Cluster.Gateways)); err != nil {
 		return err
 	}
 	f.record.Start = f.Recorder.Now()

@@ -2,6 +2,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"path"
@@ -91,7 +92,7 @@ const (
 	Empty  payload.WriteID = -2
 )
 
-// Never is the completion time of a failed mutation, which may take effect at any later time.
+// Never is the completion time of a failed mutation, which may take effect after it has returned.
 const Never = time.Duration(math.MaxInt64)
 
 // Operation is one action of a client. Times are monotonic and count from the start of the run.
@@ -114,12 +115,16 @@ type Operation struct {
 	// successful save under it began, which proves that the lease had not expired by then.
 	SaveCall time.Duration `json:"save_call,omitempty"`
 	Return   time.Duration `json:"return"`
+	// Deadline is when the lock of a failed write had passed on. The checks derive it.
+	Deadline time.Duration `json:"deadline,omitempty"`
 
 	// Value is the write that was made or read. It is 0 for a read of several records.
 	Value payload.WriteID `json:"value,omitempty"`
 	// Base is the value that a writer read through its handle or under its lock, or 0 if it read none.
 	Base payload.WriteID `json:"base,omitempty"`
 	Size int             `json:"size,omitempty"`
+	// Lock is the exclusive lock under which a write was made, if any.
+	Lock *Operation `json:"-"`
 	// Content is what a read returned.
 	Content   payload.Content `json:"content,omitzero"`
 	VersionID string          `json:"version_id,omitempty"`
@@ -137,7 +142,7 @@ func (o *Operation) GetCompletion() time.Duration {
 	if o.IsAcknowledged() {
 		return o.Return
 	}
-	return Never
+	return cmp.Or(o.Deadline, Never)
 }
 
 func (o *Operation) String() string {
@@ -158,6 +163,7 @@ func (o *Operation) String() string {
 	appendField(o.Size != 0, "size=%d", o.Size)
 	appendField(o.Acquired != 0, "acquired=%.4f", o.Acquired.Seconds())
 	appendField(o.SaveCall != 0, "save_call=%.4f", o.SaveCall.Seconds())
+	appendField(o.Deadline != 0, "lock_passed_on=%.4f", o.Deadline.Seconds())
 	appendField(o.VersionID != "", "version=%s", o.VersionID)
 	appendField(o.Error != "", "error=%q", o.Error)
 	return text
@@ -174,9 +180,6 @@ type Fault struct {
 // BucketOutage is the name of the fault that disconnects every gateway from the bucket. Its Start
 // and End are inner bounds: it was in force during the whole interval.
 const BucketOutage = "bucket-outage"
-
-// GatewayClockJump is the name of the fault that shifts the wall clock of a gateway.
-const GatewayClockJump = "gateway-clock-jump"
 
 func (f Fault) String() string {
 	return fmt.Sprintf("[%9.4f %9.4f] fault %s %s", f.Start.Seconds(), f.End.Seconds(), f.Name, f.Target)

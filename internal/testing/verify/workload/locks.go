@@ -24,31 +24,33 @@ type guardedDocument struct {
 	target
 	lockPath string
 	lock     fileagent.Lock
+	// isReadOnly makes the holder of an exclusive lock only read.
+	isReadOnly bool
 }
 
 func (g *guardedDocument) isRecord() bool   { return g.lock.Length != 0 }
 func (g *guardedDocument) hasSidecar() bool { return g.lockPath != g.path }
 
-func newLockedFile(kind fileagent.LockKind) guardedDocument {
-	path := fmt.Sprintf("locked/%s.dat", kind)
-	return guardedDocument{newTarget(path), path, fileagent.Lock{Kind: kind}}
+func newLockedFile(path string, kind fileagent.LockKind) guardedDocument {
+	return guardedDocument{target: newTarget(path), lockPath: path, lock: fileagent.Lock{Kind: kind}}
 }
 
 func newLockedRecord(path string, index int, kind fileagent.LockKind) guardedDocument {
 	return guardedDocument{
-		target{document: fmt.Sprintf("%s#%d", path, index), path: path, recordIndex: index, size: recordSize},
-		path, fileagent.Lock{Kind: kind, Offset: int64(index * recordSize), Length: recordSize},
+		target:   target{document: fmt.Sprintf("%s#%d", path, index), path: path, recordIndex: index, size: recordSize},
+		lockPath: path, lock: fileagent.Lock{Kind: kind, Offset: int64(index * recordSize), Length: recordSize},
 	}
 }
 
 var lockedFiles = []guardedDocument{
-	newLockedFile(fileagent.Flock), newLockedFile(fileagent.POSIX), newLockedFile(fileagent.OFD),
-	{newTarget("locked/sidecar.dat"), sidecarLockPath, fileagent.Lock{Kind: fileagent.Flock}},
+	newLockedFile("locked/flock.dat", fileagent.Flock), newLockedFile("locked/fcntl.dat", fileagent.POSIX), newLockedFile("locked/ofd.dat", fileagent.OFD),
+	{target: newTarget("locked/sidecar.dat"), lockPath: sidecarLockPath, lock: fileagent.Lock{Kind: fileagent.Flock}},
 }
 
 func runLockedStep(c *fileClient) {
 	document := chooseElement(c.random, lockedFiles...)
 	document.lock.IsShared, document.lock.IsNonBlocking = c.random.IntN(4) == 0, c.random.IntN(4) == 0
+	document.temporaryDirectory = chooseElement(c.random, "", drawSubdirectory(c.random, history.Locked))
 	c.runCriticalSection(document, c.delaySave)
 }
 
@@ -63,17 +65,23 @@ func runRangesStep(c *fileClient) {
 // runCriticalSection locks, reads and, under an exclusive lock, saves once or twice. It calls
 // beforeSave while it holds the lock and unsaved data.
 func (c *fileClient) runCriticalSection(document guardedDocument, beforeSave func()) {
+	file, err := c.agent.Open(document.lockPath, unix.O_RDWR)
+	if err != nil {
+		c.finishOperation(c.startOperation(history.Lock, document.target), err)
+		return
+	}
+	c.lockAndClose(file, document, beforeSave)
+}
+
+// lockAndClose is runCriticalSection on a lock file that is already open.
+func (c *fileClient) lockAndClose(file *fileagent.File, document guardedDocument, beforeSave func()) {
 	lock := c.startOperation(history.Lock, document.target)
 	lock.Method = history.ExclusiveLock
 	if document.lock.IsShared {
 		lock.Method = history.SharedLock
 	}
-	file, err := c.agent.Open(document.lockPath, unix.O_RDWR)
-	if err != nil {
-		c.finishOperation(lock, err)
-		return
-	}
-	if err = file.Lock(document.lock); err == nil {
+	err := file.Lock(document.lock)
+	if err == nil {
 		lock.Acquired = c.recorder.Now()
 		c.accessUnderLock(file, document, lock, beforeSave)
 	} else if document.lock.IsNonBlocking && errors.Is(err, unix.EAGAIN) {
@@ -85,7 +93,7 @@ func (c *fileClient) runCriticalSection(document guardedDocument, beforeSave fun
 
 func (c *fileClient) accessUnderLock(file *fileagent.File, document guardedDocument, lock *history.Operation, beforeSave func()) {
 	previous := c.readUnderLock(file, document)
-	if document.lock.IsShared {
+	if document.lock.IsShared || document.isReadOnly {
 		beforeSave()
 		// fsync fails on a locked handle once its lease has expired.
 		if now := c.recorder.Now(); file.Sync() == nil {
@@ -100,7 +108,7 @@ func (c *fileClient) accessUnderLock(file *fileagent.File, document guardedDocum
 		} else {
 			write = c.writeUnderLock(file, document, beforeSave, remaining == 1 && c.random.IntN(2) == 0)
 		}
-		write.Base = previous.Value
+		write.Base, write.Lock = previous.Value, lock
 		if write.IsAcknowledged() {
 			lock.SaveCall = write.SaveCall
 		}

@@ -9,7 +9,6 @@ import (
 )
 
 const (
-	raceDirectoryCount     = 4
 	visibilityTimeout      = 4 * time.Second
 	visibilityPollInterval = 50 * time.Millisecond
 )
@@ -21,6 +20,12 @@ type clientGroup struct {
 	files         [2]*fileClient
 	objects       [2]*objectClient
 	scenarioCount int
+}
+
+// allocatePath returns an unused path in a random subdirectory of workload.
+func (g *clientGroup) allocatePath(workload history.Workload) string {
+	g.scenarioCount++
+	return fmt.Sprintf("%s/%s-%d.dat", drawSubdirectory(g.files[0].random, workload), g.name, g.scenarioCount)
 }
 
 // mutationKind is a way to change a document. An empty method is a delete.
@@ -83,8 +88,7 @@ func (g *clientGroup) drawRace() race {
 
 func (g *clientGroup) runRace() {
 	scenario := g.drawRace()
-	g.scenarioCount++
-	target := newTarget(fmt.Sprintf("race/d%d/%s-%d.dat", g.scenarioCount%raceDirectoryCount, g.name, g.scenarioCount))
+	target := newTarget(g.allocatePath(history.Race))
 	target.temporaryDirectory = chooseElement(g.files[0].random, "", "race")
 	runStep := func(clientIndex int, kind mutationKind) {
 		mutation := g.runMutation(clientIndex, kind, target, g.files[clientIndex].delaySave)

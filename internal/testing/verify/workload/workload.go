@@ -6,9 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,12 +24,16 @@ import (
 const (
 	documentsPerWorkload = 3
 	recordsPerLog        = 60
+	// subdirectoryCount makes it likely that a rename between subdirectories involves two gateways.
+	subdirectoryCount = 4
 )
 
 // Config describes the clients of a run.
 type Config struct {
 	Seed   uint64
 	Mounts []devcluster.MountInfo
+	// Names is a subset of ListNames.
+	Names []string
 	// RootDirectory is an existing, empty directory on the mounts. Bucket is limited to its prefix.
 	RootDirectory string
 	Bucket        *s3client.Client
@@ -45,6 +51,7 @@ type Workload struct {
 	loops       []clientLoop
 	// probes has one client per host that belongs to no loop.
 	probes []*fileClient
+	idle   idleHandles
 
 	appendCount atomic.Int64
 	currentLog  atomic.Int64
@@ -55,24 +62,43 @@ type clientLoop struct {
 	runStep func()
 }
 
+// loopsByName has, for each selectable workload, the function that adds its clients of one host.
+var loopsByName = map[string]func(w *Workload, host int, name string){
+	"register": func(w *Workload, host int, name string) { w.addFileLoop(host, name, runRegisterStep) },
+	"locked": func(w *Workload, host int, name string) {
+		w.addFileLoop(host, name+"-0", runLockedStep)
+		w.addFileLoop(host, name+"-1", runLockedStep)
+	},
+	"ranges": func(w *Workload, host int, name string) { w.addFileLoop(host, name, runRangesStep) },
+	"append": func(w *Workload, host int, name string) { w.addFileLoop(host, name, w.runAppendStep) },
+	"shared": func(w *Workload, host int, name string) {
+		if w.addFileLoop(host, name, runSharedFileStep); host == 0 {
+			w.addObjectLoop(name, runSharedObjectStep)
+		}
+	},
+	"race": func(w *Workload, host int, name string) {
+		w.addGroupLoop(host, name, (*clientGroup).runRace)
+		w.addGroupLoop(host, name, (*clientGroup).runRace)
+	},
+	"tree": func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runTree) },
+	"idle": (*Workload).addIdleHandles,
+}
+
+// ListNames returns the name of every workload, sorted.
+func ListNames() []string { return slices.Sorted(maps.Keys(loopsByName)) }
+
 // Start starts the client processes and creates the initial files.
 func Start(config Config) (*Workload, error) {
 	w := &Workload{config: config}
+	w.idle.idleTime, w.idle.endIdleTime = context.WithCancel(context.Background())
 	for host := range config.Mounts {
 		w.probes = append(w.probes, w.startFileClient(host, "probe"))
 		w.addFileLoop(host, "reader", func(c *fileClient) { c.readDocument(w.drawReadTarget(c.random)) })
-		w.addFileLoop(host, "register", runRegisterStep)
-		w.addFileLoop(host, "locked-0", runLockedStep)
-		w.addFileLoop(host, "locked-1", runLockedStep)
-		w.addFileLoop(host, "ranges", runRangesStep)
-		w.addFileLoop(host, "append", w.runAppendStep)
-		w.addFileLoop(host, "shared", runSharedFileStep)
-		w.addGroupLoop(host, "race-0", (*clientGroup).runRace)
-		w.addGroupLoop(host, "race-1", (*clientGroup).runRace)
-		w.addGroupLoop(host, "tree", (*clientGroup).runTree)
+		for _, name := range config.Names {
+			loopsByName[name](w, host, name)
+		}
 		w.addObjectLoop(fmt.Sprint("reader-", host), func(c *objectClient) { c.readDocument(w.drawReadTarget(c.random)) })
 	}
-	w.addObjectLoop("shared", runSharedObjectStep)
 	if w.startErr == nil {
 		w.startErr = w.createInitialFiles()
 	}
@@ -80,6 +106,7 @@ func Start(config Config) (*Workload, error) {
 		w.Stop()
 		return nil, w.startErr
 	}
+	w.idle.openHandles()
 	return w, nil
 }
 
@@ -113,20 +140,25 @@ func (w *Workload) addObjectLoop(name string, runStep func(*objectClient)) {
 	w.loops = append(w.loops, clientLoop{&c.client, func() { runStep(c) }})
 }
 
-func (w *Workload) addGroupLoop(host int, name string, runScenario func(*clientGroup)) {
-	group := &clientGroup{name: fmt.Sprint("g", len(w.loops))}
+func (w *Workload) startGroup(host int, name string) *clientGroup {
+	group := &clientGroup{name: fmt.Sprint("g", w.clientCount)}
 	for index := range group.files {
 		clientName := fmt.Sprintf("%s-%s-%d", name, group.name, index)
 		group.files[index], group.objects[index] = w.startFileClient(host+index, clientName), w.newObjectClient(clientName)
 	}
+	return group
+}
+
+func (w *Workload) addGroupLoop(host int, name string, runScenario func(*clientGroup)) {
+	group := w.startGroup(host, name)
 	w.loops = append(w.loops, clientLoop{&group.files[0].client, func() { runScenario(group) }})
 }
 
 func (w *Workload) createInitialFiles() error {
 	creator := w.probes[0]
 	directories := []string{"register", "locked", "ranges", "append", "shared", "race", "tree"}
-	for index := range raceDirectoryCount {
-		directories = append(directories, fmt.Sprint("race/d", index))
+	for index := range subdirectoryCount {
+		directories = append(directories, fmt.Sprint("race/d", index), fmt.Sprint("locked/d", index))
 	}
 	targets := []target{newTarget(sidecarLockPath), getLogTarget(0)}
 	for _, document := range lockedFiles {
@@ -171,6 +203,7 @@ func (w *Workload) Stop() {
 	for _, agent := range w.agents {
 		agent.Stop()
 	}
+	w.idle.endIdleTime()
 }
 
 // RunWithUnsavedWrite calls action while a process on host holds an exclusive lock and unsaved
@@ -210,6 +243,10 @@ func getDocumentTarget(workload history.Workload, index int) target {
 
 func drawDocumentTarget(random *rand.Rand, workload history.Workload) target {
 	return getDocumentTarget(workload, random.IntN(documentsPerWorkload))
+}
+
+func drawSubdirectory(random *rand.Rand, workload history.Workload) string {
+	return fmt.Sprintf("%s/d%d", workload, random.IntN(subdirectoryCount))
 }
 
 func getLogTarget(number int64) target {
