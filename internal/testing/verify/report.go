@@ -14,6 +14,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/verify/check"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 	"duplexfs.dev/duplexfs/internal/testing/verify/history"
+	"duplexfs.dev/duplexfs/internal/testing/verify/workload"
 )
 
 // reportedViolationsPerPromise bounds a report. One defect often causes hundreds of violations.
@@ -82,7 +83,7 @@ func (r *Report) summarizeLoad(record *history.History, requireNoErrors bool) {
 			if operation.SaveCall != 0 {
 				r.LongestSaveSeconds = max(r.LongestSaveSeconds, (operation.Return - operation.SaveCall).Seconds())
 			}
-		case operation.IsAcknowledged():
+		case operation.IsAcknowledged(), operation.Error == workload.ErrKilled.Error():
 		case operation.Side == history.Object:
 			r.FailedObjectOperations++
 		default:

@@ -13,6 +13,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/verify/check"
+	"duplexfs.dev/duplexfs/internal/testing/verify/database"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 	"duplexfs.dev/duplexfs/internal/testing/verify/history"
 	"duplexfs.dev/duplexfs/internal/testing/verify/payload"
@@ -98,7 +99,7 @@ func readTree(directory string, files map[string]payload.Content) error {
 				if err != nil {
 					return err
 				}
-				contents[index] = payload.Decode(data)
+				contents[index] = decodeContent(paths[index], data)
 			}
 			return nil
 		})
@@ -144,7 +145,14 @@ func (r *stateReader) readContent(ctx context.Context, key string, version *hist
 	if err != nil {
 		return fmt.Errorf("version %s of %s: %w", version.ID, key, err)
 	}
-	version.Content = payload.Decode(data)
+	version.Content = decodeContent(key, data)
 	r.contentByVersion.Store(cacheKey, version.Content)
 	return nil
+}
+
+func decodeContent(path string, data []byte) payload.Content {
+	if history.GetWorkload(path) == history.Database {
+		return database.Decode(path, data)
+	}
+	return payload.Decode(data)
 }

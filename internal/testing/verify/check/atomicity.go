@@ -21,7 +21,7 @@ func (c *checker) checkAtomicity() {
 	for key, versions := range c.Final.Versions {
 		for _, version := range versions {
 			defect := c.findContentDefect(key, version.Content)
-			if defect == "" && !version.IsDeleteMarker && len(version.Content.Writes) == 0 && !strings.HasSuffix(key, "/") {
+			if defect == "" && !version.IsDeleteMarker && len(version.Content.Writes) == 0 && !strings.HasSuffix(key, "/") && !isJournal(key) {
 				defect = "the object is empty, and no client saved an empty file"
 			}
 			if defect != "" {
@@ -42,7 +42,7 @@ func (c *checker) findReadDefect(document *document, read *history.Operation) st
 	// A created name is visible before its first save: empty on other hosts, and with the bytes
 	// written so far on its own. Appended bytes are also visible at once on their own host.
 	isUnsavedDataVisible := func(write *history.Operation) bool {
-		isGrowing := write.Method == history.Create || (write.Method == history.AppendRecord && read.Value != history.Empty)
+		isGrowing := write.CreatesInPlace() || (write.Method == history.AppendRecord && read.Value != history.Empty)
 		return isGrowing && read.Side == history.File && write.Call < read.Return && read.Call < write.GetCompletion()
 	}
 	isIncomplete := read.Value == history.Empty || read.Content.IsTruncated
@@ -57,7 +57,7 @@ func (c *checker) findReadDefect(document *document, read *history.Operation) st
 		if write != nil && write.Document != read.Document {
 			return fmt.Sprintf("write %d belongs to %s", id, write.Path)
 		}
-		if write != nil && write.Method != history.Create && write.Method != history.AppendRecord && read.Return < write.SaveCall {
+		if write != nil && !write.CreatesInPlace() && write.Method != history.AppendRecord && read.Return < write.SaveCall {
 			return fmt.Sprintf("write %d was visible before its save began at %.4f", id, write.SaveCall.Seconds())
 		}
 	}
@@ -69,6 +69,9 @@ func (c *checker) findContentDefect(path string, content payload.Content) string
 	for _, id := range content.Writes {
 		if c.writes[id] == nil {
 			return fmt.Sprintf("no client made write %d", id)
+		}
+		if write := c.writes[id]; write.IsKilled {
+			return findUnfinishedContentDefect(path, content, write)
 		}
 	}
 	if len(content.Writes) > 1 && !history.GetWorkload(path).HasRecords() {

@@ -71,6 +71,7 @@ func CheckHistory(record *history.History) Result {
 		c.checkFinalState()
 		for _, document := range c.documents {
 			c.checkLog(document)
+			c.checkTransactions(document)
 		}
 	}
 	return c.result
@@ -82,6 +83,7 @@ func (c *checker) checkFinalState() {
 	for _, document := range c.documents {
 		c.checkAcknowledgedWrites(document)
 		c.checkFinalPath(document)
+		c.checkKilledWriters(document)
 	}
 }
 

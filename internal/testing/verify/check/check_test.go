@@ -68,12 +68,13 @@ func (b *builder) findViolations() []Violation {
 }
 
 // addStaleSave adds PUT 1, PUT 2, and save 3 of a handle that was opened between them.
-func (b *builder) addStaleSave() {
+func (b *builder) addStaleSave() *history.Operation {
 	b.addPut(1)
 	put := b.addPut(2)
 	save := b.addSave(history.Truncate, 3, 0)
 	put.Call += 10
 	save.Call, save.Acquired = put.Call-2, put.Call-1
+	return save
 }
 
 // addSaveAfterStaleRead adds PUT 1, a read of it, PUT 2, and save 3 of the reader with its export.
@@ -95,6 +96,20 @@ func (b *builder) addFailedRenameAndNextLock() {
 	b.addVersion(b.path, 2)
 }
 
+// addSaveAfterUnlink adds a save on host h0 to a file that the client remover unlinked after its open.
+func (b *builder) addSaveAfterUnlink(remover string) {
+	b.addOperation(history.File, history.Delete, "").Client = remover
+	save := b.addSave(history.Create, 1, 0)
+	save.Client, save.Call = "h0/writer", 0
+}
+
+// addKilledWrite adds PUT 1, and write 2 of a process that is killed.
+func (b *builder) addKilledWrite() {
+	b.addPut(1)
+	write := b.addSave(history.Truncate, 2, 0)
+	write.IsKilled, write.Error, write.Content.Writes = true, "killed", []payload.WriteID{2}
+}
+
 func TestEachDefectViolatesItsPromise(t *testing.T) {
 	const racePath, copyPath = "race/f.dat", "race/f.conflict-x.dat"
 	for _, test := range []struct {
@@ -106,7 +121,7 @@ func TestEachDefectViolatesItsPromise(t *testing.T) {
 			b.addStaleSave()
 			b.addVersion(copyPath, 3)
 		}},
-		{"loser dropped", racePath, ConflictRule, (*builder).addStaleSave},
+		{"loser dropped", racePath, ConflictRule, func(b *builder) { b.addStaleSave() }},
 		{"export overwrites an unseen PUT", racePath, ConflictRule, func(b *builder) {
 			b.addStaleSave()
 			b.addVersion(racePath, 3)
@@ -144,6 +159,45 @@ func TestEachDefectViolatesItsPromise(t *testing.T) {
 			b.addPut(2)
 			b.addVersion(copyPath, 1)
 		}},
+		{"PUT that a stale reader replaced is dropped", racePath, ConflictRule, (*builder).addSaveAfterStaleRead},
+		{"save during a slow PUT is dropped", racePath, ConflictRule, func(b *builder) {
+			b.addSave(history.Create, 1, 0)
+			b.addVersion(racePath, 1)
+			b.addPut(2).Call = 0
+		}},
+		{"PUT that began after a save replaces it", racePath, "", func(b *builder) {
+			b.addSave(history.Create, 1, 0)
+			b.addVersion(racePath, 1)
+			b.addPut(2)
+		}},
+		{"PUT that a save moved to its backup is kept", racePath, "", func(b *builder) {
+			b.addStaleSave().Method = history.BackupReplace
+			b.addVersion(racePath, 3)
+			b.addVersion(copyPath, 2)
+		}},
+		{"PUT that a save moved to its backup is dropped", racePath, ConflictRule, func(b *builder) {
+			b.addStaleSave().Method = history.BackupReplace
+			b.addVersion(racePath, 3)
+		}},
+		{"own host unlinks unsaved writes", racePath, "", func(b *builder) { b.addSaveAfterUnlink("h0/remover") }},
+		{"another host unlinks unsaved writes", racePath, Durability, func(b *builder) { b.addSaveAfterUnlink("h1/remover") }},
+		{"killed writer leaves a conflict copy", racePath, "", func(b *builder) {
+			b.addKilledWrite()
+			b.addVersion(copyPath, 2)
+		}},
+		{"killed writer leaves nothing", racePath, ConflictRule, (*builder).addKilledWrite},
+		{"killed writer's content is read under the name", racePath, Atomicity, func(b *builder) {
+			b.addKilledWrite()
+			b.addVersion(copyPath, 2)
+			b.addRead(history.File, 2)
+		}},
+		{"committed row is lost", "sqlite/f.db", Durability, func(b *builder) {
+			b.addSave(history.Insert, 1, 0)
+			b.addSave(history.Insert, 2, 1)
+			b.addSave(history.Insert, 3, 1)
+			b.addVersion(b.path, 1, 3)
+		}},
+		{"lost rename", racePath, Durability, func(b *builder) { b.addSave(history.Replace, 1, 0) }},
 		{"lost save", racePath, Durability, func(b *builder) { b.addSave(history.Create, 1, 0) }},
 		{"failed save without effect", racePath, "", func(b *builder) { b.addSave(history.Create, 1, 0).Error = "EIO" }},
 		{"mixed read", racePath, Atomicity, func(b *builder) { b.addRead(history.File, 0).Content.Defect = "mixed" }},

@@ -11,17 +11,21 @@ import (
 // race, exactly once, and the loser is the one that the rule names.
 func (c *checker) checkConflictCopies() {
 	for key, content := range c.objects {
-		if !IsConflictCopy(key) || len(content.Writes) == 0 || c.writes[content.Writes[0]] == nil {
+		if !IsConflictCopy(key) {
 			continue
 		}
 		c.countCheck(ConflictRule)
+		if len(content.Writes) == 0 || c.writes[content.Writes[0]] == nil {
+			c.reportViolation(ConflictRule, nil, "conflict copy %s holds no write that can have lost a race", key)
+			continue
+		}
 		loser := c.writes[content.Writes[0]]
 		document := c.documentsByName[loser.Document]
 		evidence := append(listOperations(loser), c.getLastMutations(document.name)...)
 		switch {
-		case document.workload == history.Locked || document.workload == history.Ranges:
+		case document.workload == history.Locked || document.workload == history.Ranges || document.workload == history.Database:
 			c.reportViolation(MutualExclusion, listOperations(loser), "conflict copy %s exists, although every writer held an exclusive lock", key)
-		case !document.workload.HasObjectWriters() || (loser.Side == history.File && !hasRace(document, loser)):
+		case !document.workload.HasObjectWriters() || (loser.Side == history.File && !loser.IsKilled && !hasRace(document, loser)):
 			c.reportViolation(ConflictRule, evidence, "conflict copy %s exists, although write %d raced with no other", key, loser.Value)
 		case document.workload == history.Tree:
 			// A rename makes the content of a PUT a file-side write to the new key, so either can lose.
@@ -70,11 +74,15 @@ func (c *checker) canOverlapExport(upload *history.Operation) bool {
 	return false
 }
 
-// canLoseToSave reports whether a process that had read an earlier version may have replaced upload.
+// canLoseToSave reports whether a process may have replaced upload without having seen it: one that
+// had read an earlier version, or one that moved upload away from the name after its own write began.
 func canLoseToSave(document *document, upload *history.Operation) bool {
 	return slices.ContainsFunc(document.mutations, func(save *history.Operation) bool {
 		if !save.IsBlindSave() || save.GetCompletion() < upload.Call {
 			return false
+		}
+		if save.MakesBackup() && !isVisibleOnMount(document, upload, save.Call) {
+			return true
 		}
 		read := document.findLastRead(save)
 		return read != nil && (read.Value != upload.Value || !read.IsAcknowledged())

@@ -33,7 +33,7 @@ func (c *checker) checkConvergence() {
 			c.countCheck(Convergence)
 			if object, exists := c.objects[path]; !exists {
 				reportDifference(path, host, content.Writes, "no object")
-			} else if !slices.Equal(content.Writes, object.Writes) {
+			} else if !content.Equal(object) {
 				reportDifference(path, host, content.Writes, object.Writes)
 			}
 		}
@@ -95,9 +95,9 @@ func (c *checker) checkBucketOutages() {
 		c.countCheck(PartitionSafety)
 		for _, write := range c.Operations {
 			if write.Kind == history.Write && write.Side == history.File &&
-				write.SaveCall > fault.Start+outageLimit && write.GetCompletion() < fault.End {
+				max(write.Call, write.SaveCall) > fault.Start+outageLimit && write.GetCompletion() < fault.End {
 				c.reportViolation(PartitionSafety, listOperations(write), "a save was accepted %s after all gateways lost the bucket",
-					(write.SaveCall - fault.Start).Round(time.Millisecond))
+					(max(write.Call, write.SaveCall) - fault.Start).Round(time.Millisecond))
 				break
 			}
 		}

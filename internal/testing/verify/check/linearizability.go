@@ -28,7 +28,7 @@ var registerModel = porcupine.Model{
 // write under a lock is a compare-and-swap from the value that its holder read, so a lost update
 // or an accepted write of an expired holder has no linearization.
 func (c *checker) checkLinearizability(document *document) {
-	if document.workload.HasObjectWriters() || document.workload == history.Append || len(document.mutations) == 0 {
+	if document.workload.HasObjectWriters() || document.workload == history.Append || document.workload == history.Database || len(document.mutations) == 0 {
 		return
 	}
 	reads := append(c.getFinalReads(document), document.reads...)

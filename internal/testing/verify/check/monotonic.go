@@ -105,11 +105,15 @@ func findFirstIndex(positions []versionPosition, key string) int {
 // checkAbsence requires a delete for a read that finds no content after its side had some.
 func (c *checker) checkAbsence(document *document, read *history.Operation, observations []*observation) {
 	deletes := filterOperations(document.mutations, func(mutation *history.Operation) bool {
-		return mutation.Kind == history.Delete && mutation.Call < read.Return
+		isNameVacant := mutation.MakesBackup() && (read.Call < mutation.GetCompletion() || read.Side == history.Object)
+		return (mutation.Kind == history.Delete || isNameVacant) && mutation.Call < read.Return
 	})
 	slices.Reverse(deletes)
 	isDeletable := func(write *history.Operation) bool {
-		return slices.ContainsFunc(deletes, func(deletion *history.Operation) bool { return !isBeforeOnSameSide(deletion, write) })
+		return slices.ContainsFunc(deletes, func(deletion *history.Operation) bool {
+			// A write that makes a backup vacates the name before its own content arrives.
+			return deletion != write && !isBeforeOnSameSide(deletion, write)
+		})
 	}
 	for _, seen := range observations {
 		if seen.first.Return < read.Call && !isDeletable(seen.write) {

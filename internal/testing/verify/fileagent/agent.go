@@ -24,13 +24,15 @@ const callTimeout = 3 * time.Minute
 // ErrTimeout reports a system call that did not return. The agent is unusable afterwards.
 var ErrTimeout = fmt.Errorf("system call did not return within %s", callTimeout)
 
-// Agent is a single-threaded process on one mount. Paths are relative to the mount's root.
+// Agent is a process on one mount. Except in InsertRows, one thread makes all its calls.
+// Paths are relative to the mount's root.
 // Errors wrap the errno of the system call.
 type Agent struct {
 	mountPath     string
 	command       *exec.Cmd
 	input, output io.Closer
 	stopOnce      sync.Once
+	exited        chan struct{}
 
 	mutex   sync.Mutex
 	encoder *gob.Encoder
@@ -50,7 +52,8 @@ func Start(mountPath string) (*Agent, error) {
 	if err := command.Start(); err != nil {
 		return nil, fmt.Errorf("start file agent: %w", err)
 	}
-	agent := &Agent{mountPath: mountPath, command: command, input: input, output: output, encoder: gob.NewEncoder(input), decoder: gob.NewDecoder(output)}
+	agent := &Agent{mountPath: mountPath, command: command, input: input, output: output, exited: make(chan struct{}),
+		encoder: gob.NewEncoder(input), decoder: gob.NewDecoder(output)}
 	if err := agent.AttachMount(); err != nil {
 		agent.Stop()
 		return nil, err
@@ -64,8 +67,22 @@ func (a *Agent) Stop() {
 		_ = a.command.Process.Kill()
 		_ = errors.Join(a.input.Close(), a.output.Close())
 		// A process inside a FUSE request exits only when the mount replies or ends.
-		go func() { _ = a.command.Wait() }()
+		go func() {
+			_ = a.command.Wait()
+			close(a.exited)
+		}()
 	})
+}
+
+// Kill is Stop, but returns only once the kernel has closed the descriptors of the process.
+func (a *Agent) Kill() error {
+	a.Stop()
+	select {
+	case <-a.exited:
+		return nil
+	case <-time.After(callTimeout):
+		return ErrTimeout
+	}
 }
 
 func (a *Agent) sendRequest(input request) (response, error) {

@@ -16,6 +16,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"duplexfs.dev/duplexfs/internal/testing/verify/payload"
 )
 
 const agentArgument = "file-agent"
@@ -38,6 +40,9 @@ const (
 	callMkdir    systemCall = "mkdir"
 	callStat     systemCall = "stat"
 	callReaddir  systemCall = "readdir"
+	callMmap     systemCall = "mmap"
+	callMsync    systemCall = "msync"
+	callInsert   systemCall = "insert"
 )
 
 type request struct {
@@ -48,14 +53,16 @@ type request struct {
 	Offset, Length int64
 	Data           []byte
 	Lock           unix.Flock_t
+	RowIDs         []payload.WriteID
 }
 
 type response struct {
-	Errno   unix.Errno
-	Result  int
-	Data    []byte
-	Stat    unix.Stat_t
-	Entries []Entry
+	Errno        unix.Errno
+	Result       int
+	Data         []byte
+	Stat         unix.Stat_t
+	Entries      []Entry
+	Transactions []Transaction
 }
 
 // Entry is one name in a directory.
@@ -79,7 +86,7 @@ func ServeIfRequested() {
 func serveRequests() error {
 	runtime.LockOSThread() // A lock advances and saves the handles that its own thread uses.
 	decoder, encoder := gob.NewDecoder(os.Stdin), gob.NewEncoder(os.Stdout)
-	state := server{root: -1}
+	state := server{root: -1, mappings: map[int][]byte{}}
 	for {
 		var input request
 		if err := decoder.Decode(&input); errors.Is(err, io.EOF) {
@@ -99,7 +106,12 @@ func serveRequests() error {
 
 // server resolves every path from a descriptor of the mount's root. After the mount process dies,
 // calls therefore fail with ENOTCONN, and never reach the directory below the mount point.
-type server struct{ root int }
+type server struct {
+	root int
+	// mappings is indexed by descriptor.
+	mappings map[int][]byte
+	threads  []*databaseThread
+}
 
 func (s *server) executeRequest(input *request, output *response) (err error) {
 	switch input.Call {
@@ -107,7 +119,14 @@ func (s *server) executeRequest(input *request, output *response) (err error) {
 		err = s.attachMount(input.Path)
 	case callOpen:
 		output.Result, err = unix.Openat(s.root, input.Path, input.Flags, 0o644)
+	case callMmap:
+		err = s.storeMapped(input.Descriptor, input.Data)
+	case callMsync:
+		err = unix.Msync(s.mappings[input.Descriptor], unix.MS_SYNC)
+	case callInsert:
+		output.Transactions = s.insertRows(input.Path, input.RowIDs)
 	case callClose:
+		s.removeMapping(input.Descriptor)
 		err = unix.Close(input.Descriptor)
 	case callPread:
 		buffer := make([]byte, input.Length)

@@ -45,7 +45,8 @@ const (
 	Register Workload = "register"
 	// Locked files are read and then written under an exclusive lock on the file or on a sidecar.
 	Locked Workload = "locked"
-	// Ranges files consist of fixed-size records, each written under its own byte-range lock.
+	// Ranges files consist of fixed-size records, each written under its own byte-range lock
+	// on that file or on an index file.
 	Ranges Workload = "ranges"
 	// Append files are logs that all hosts write with O_APPEND.
 	Append Workload = "append"
@@ -55,6 +56,8 @@ const (
 	Race Workload = "race"
 	// Tree files are in directories that are renamed.
 	Tree Workload = "tree"
+	// Database files are SQLite databases and their journals. Each write is a transaction that adds a row.
+	Database Workload = "sqlite"
 )
 
 // GetWorkload returns the workload that owns path.
@@ -64,7 +67,7 @@ func GetWorkload(path string) Workload {
 }
 
 // HasRecords reports whether a file of the workload is a concatenation of several writes.
-func (w Workload) HasRecords() bool { return w == Append || w == Ranges }
+func (w Workload) HasRecords() bool { return w == Append || w == Ranges || w == Database }
 
 // HasObjectWriters reports whether the object side mutates files of the workload.
 func (w Workload) HasObjectWriters() bool { return w == Shared || w == Race || w == Tree }
@@ -74,10 +77,18 @@ type Method string
 
 // The methods of writes, reads and locks.
 const (
-	Create        Method = "create"    // open with O_CREAT and O_EXCL
-	Truncate      Method = "truncate"  // open with O_TRUNC
-	Edit          Method = "edit"      // read, then overwrite through the same handle
-	Replace       Method = "replace"   // rename a new temporary file over the path
+	Create   Method = "create"   // open with O_CREAT and O_EXCL
+	Truncate Method = "truncate" // open with O_TRUNC
+	Edit     Method = "edit"     // read, then overwrite through the same handle
+	Replace  Method = "replace"  // rename a new temporary file over the path
+	Map      Method = "mmap"     // as Edit, with ftruncate and a shared mapping
+	// BackupReplace writes a temporary file, renames the path to a backup, renames the temporary
+	// file to the path, and unlinks the backup.
+	BackupReplace Method = "backup-replace"
+	// BackupCreate renames the path to a backup, writes a new file there, and unlinks the backup.
+	BackupCreate  Method = "backup-create"
+	Insert        Method = "insert"    // a SQLite transaction
+	SlowPut       Method = "slow-put"  // PutObject with a delay in the middle of its body
 	AppendRecord  Method = "append"    // open with O_APPEND
 	Put           Method = "put"       // PutObject
 	Multipart     Method = "multipart" // multipart upload
@@ -125,7 +136,9 @@ type Operation struct {
 	Size int             `json:"size,omitempty"`
 	// Lock is the exclusive lock under which a write was made, if any.
 	Lock *Operation `json:"-"`
-	// Content is what a read returned.
+	// IsKilled is set if SIGKILL ended the writer before any call that saves.
+	IsKilled bool `json:"is_killed,omitempty"`
+	// Content is what a read returned, or what the handle of a killed writer held.
 	Content   payload.Content `json:"content,omitzero"`
 	VersionID string          `json:"version_id,omitempty"`
 	Error     string          `json:"error,omitempty"`
@@ -135,7 +148,27 @@ type Operation struct {
 func (o *Operation) IsAcknowledged() bool { return o.Error == "" }
 
 // IsBlindSave reports whether the operation replaces a file's content without reading it.
-func (o *Operation) IsBlindSave() bool { return o.Method == Truncate || o.Method == Replace }
+func (o *Operation) IsBlindSave() bool {
+	return o.Method == Truncate || o.Method == Replace || o.MakesBackup()
+}
+
+// MakesBackup reports whether the operation moves the previous file away from its name.
+func (o *Operation) MakesBackup() bool { return o.Method == BackupReplace || o.Method == BackupCreate }
+
+// GetBackupPath returns where an operation that MakesBackup moves the previous file.
+func (o *Operation) GetBackupPath() string {
+	extension := path.Ext(o.Path)
+	return fmt.Sprintf("%s.bak%d%s", strings.TrimSuffix(o.Path, extension), o.Value, extension)
+}
+
+// CreatesInPlace reports whether the path of a write names its file before the first save.
+func (o *Operation) CreatesInPlace() bool { return o.Method == Create || o.Method == BackupCreate }
+
+// GetHost returns the first component of Client.
+func (o *Operation) GetHost() string {
+	host, _, _ := strings.Cut(o.Client, "/")
+	return host
+}
 
 // GetCompletion returns the latest time at which the operation can have taken effect on its side.
 func (o *Operation) GetCompletion() time.Duration {

@@ -6,7 +6,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
+	"slices"
 )
 
 // WriteID identifies one write of a run. The first id is 1.
@@ -42,6 +44,13 @@ type Content struct {
 	Defect string `json:"defect,omitempty"`
 	// IsTruncated is set if those bytes are a correct prefix of a payload.
 	IsTruncated bool `json:"is_truncated,omitempty"`
+	// Checksum covers the bytes that Writes does not determine.
+	Checksum uint32 `json:"checksum,omitempty"`
+}
+
+// Equal reports whether both describe the same bytes.
+func (c Content) Equal(other Content) bool {
+	return slices.Equal(c.Writes, other.Writes) && c.Checksum == other.Checksum
 }
 
 // Decode compares every byte of data with the payloads that its headers name.
@@ -60,6 +69,7 @@ func Decode(data []byte) Content {
 			if end := min(start+blockSize, length); !bytes.Equal(data[start:end], expected[start:end]) {
 				content.Defect = fmt.Sprintf("write %d of %d bytes differs in the block at offset %d, found %s",
 					id, size, start, describeBlock(data[start:]))
+				content.Checksum = crc32.ChecksumIEEE(data)
 				return content
 			}
 		}
@@ -71,6 +81,7 @@ func Decode(data []byte) Content {
 		content.Writes = append(content.Writes, id)
 		data = data[size:]
 	}
+	content.Checksum = crc32.ChecksumIEEE(data)
 	return content
 }
 

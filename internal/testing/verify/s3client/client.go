@@ -48,8 +48,8 @@ func New(info *devcluster.Info, prefix string) *Client {
 func (c *Client) GetFullKey(key string) *string { return aws.String(c.Prefix + key) }
 
 // PutObject returns the id of the new version.
-func (c *Client) PutObject(ctx context.Context, key string, body []byte) (string, error) {
-	output, err := c.SDK.PutObject(ctx, &s3.PutObjectInput{Bucket: c.Bucket, Key: c.GetFullKey(key), Body: bytes.NewReader(body)})
+func (c *Client) PutObject(ctx context.Context, key string, body []byte, options ...func(*s3.Options)) (string, error) {
+	output, err := c.SDK.PutObject(ctx, &s3.PutObjectInput{Bucket: c.Bucket, Key: c.GetFullKey(key), Body: bytes.NewReader(body)}, options...)
 	if err != nil {
 		return "", err
 	}

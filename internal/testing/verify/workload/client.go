@@ -12,7 +12,10 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/verify/s3client"
 )
 
-const objectRequestTimeout = 10 * time.Second
+const (
+	objectRequestTimeout = 10 * time.Second
+	slowPutDelay         = 1500 * time.Millisecond
+)
 
 // target is the subject of an operation.
 type target struct {
@@ -130,10 +133,17 @@ func (c *objectClient) writeDocument(target target, method history.Method, befor
 	}
 	operation, data := c.startWrite(target, method)
 	return c.executeRequest(operation, func(ctx context.Context) (string, error) {
-		if method == history.Put {
+		switch method {
+		case history.Put:
 			return c.bucket.PutObject(ctx, target.path, data)
+		case history.SlowPut:
+			return c.bucket.PutSlowly(ctx, target.path, data, func() {
+				beforeSave()
+				c.sleepUpTo(slowPutDelay)
+			})
+		default:
+			return c.bucket.PutMultipart(ctx, target.path, data, beforeSave)
 		}
-		return c.bucket.PutMultipart(ctx, target.path, data, beforeSave)
 	})
 }
 

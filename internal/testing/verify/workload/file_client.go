@@ -1,10 +1,7 @@
 package workload
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -20,7 +17,8 @@ const errorBackoff = 200 * time.Millisecond
 // fileClient is one process on one host. Each method records one operation.
 type fileClient struct {
 	client
-	agent *fileagent.Agent
+	agent        *fileagent.Agent
+	failureCount int
 }
 
 // finishOperation records operation. After an error the client backs off and attaches again,
@@ -28,6 +26,7 @@ type fileClient struct {
 func (c *fileClient) finishOperation(operation *history.Operation, err error) *history.Operation {
 	c.recorder.RecordOperation(operation, err)
 	if err != nil {
+		c.failureCount++
 		time.Sleep(errorBackoff)
 		_ = c.agent.AttachMount() // The next operation reports a failure.
 	}
@@ -56,73 +55,6 @@ func (c *fileClient) readDocument(target target) *history.Operation {
 	}
 	setReadResult(operation, data)
 	return c.finishOperation(operation, err)
-}
-
-// writeDocument makes one write with the given method, and calls beforeSave between its last
-// write call and its save. It returns nil if the file's existence or absence excludes the method.
-func (c *fileClient) writeDocument(target target, method history.Method, beforeSave func()) *history.Operation {
-	operation, data := c.startWrite(target, method)
-	path, flags := target.path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL
-	switch method {
-	case history.Truncate:
-		flags = unix.O_WRONLY | unix.O_TRUNC
-	case history.Edit:
-		flags = unix.O_RDWR
-	case history.AppendRecord:
-		flags = unix.O_WRONLY | unix.O_APPEND
-	case history.Replace:
-		operation.TemporaryDirectory = target.temporaryDirectory
-		path = fmt.Sprintf("%s/%s.tmp%d", cmp.Or(target.temporaryDirectory, filepath.Dir(path)), filepath.Base(path), operation.Value)
-	}
-	file, err := c.agent.Open(path, flags)
-	if isExcluded := (errors.Is(err, unix.ENOENT) && flags&unix.O_CREAT == 0) || (errors.Is(err, unix.EEXIST) && method == history.Create); isExcluded &&
-		history.GetWorkload(path).HasObjectWriters() {
-		return nil
-	} else if err != nil {
-		return c.finishOperation(operation, err)
-	}
-	operation.Acquired = c.recorder.Now()
-	if method == history.Edit {
-		if operation.Base, err = readValue(file); err == nil && operation.Base <= 0 {
-			_ = file.Close() // The creator has not saved the file yet.
-			return nil
-		}
-		if err == nil {
-			err = overwriteContent(file, data)
-		}
-	} else {
-		err = file.WriteAll(data)
-	}
-	if err != nil {
-		_ = file.Close()
-		return c.finishOperation(operation, err)
-	}
-	beforeSave()
-	operation.SaveCall = c.recorder.Now()
-	if c.random.IntN(2) == 0 {
-		err = file.Sync()
-		_ = file.Close() // fsync has decided the outcome.
-	} else {
-		err = file.Close()
-	}
-	if err == nil && method == history.Replace {
-		err = c.agent.Rename(path, target.path)
-	}
-	return c.finishOperation(operation, err)
-}
-
-func readValue(file *fileagent.File) (payload.WriteID, error) {
-	data, err := file.ReadToEnd(0)
-	var read history.Operation
-	setReadResult(&read, data)
-	return read.Value, err
-}
-
-func overwriteContent(file *fileagent.File, data []byte) error {
-	if err := file.WriteRange(0, data); err != nil {
-		return err
-	}
-	return file.Truncate(int64(len(data)))
 }
 
 // deleteDocument returns nil if the file is absent.

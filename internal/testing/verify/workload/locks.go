@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -13,6 +14,8 @@ import (
 const (
 	smallRangesPath = "ranges/small.dat"
 	largeRangesPath = "ranges/large.dat"
+	indexedDataPath = "ranges/indexed.dat"
+	indexPath       = "ranges/indexed.idx"
 	sidecarLockPath = "locked/sidecar.lock"
 	recordCount     = 3
 	// recordSize makes neighboring records share a page.
@@ -26,10 +29,14 @@ type guardedDocument struct {
 	lock     fileagent.Lock
 	// isReadOnly makes the holder of an exclusive lock only read.
 	isReadOnly bool
+	// method is how a holder overwrites the locked file. The default is history.Edit.
+	method history.Method
+	// dataFile is the open file of a record whose lock is on an index file.
+	dataFile *fileagent.File
 }
 
 func (g *guardedDocument) isRecord() bool   { return g.lock.Length != 0 }
-func (g *guardedDocument) hasSidecar() bool { return g.lockPath != g.path }
+func (g *guardedDocument) hasSidecar() bool { return g.lockPath != g.path && g.dataFile == nil }
 
 func newLockedFile(path string, kind fileagent.LockKind) guardedDocument {
 	return guardedDocument{target: newTarget(path), lockPath: path, lock: fileagent.Lock{Kind: kind}}
@@ -60,6 +67,34 @@ func runRangesStep(c *fileClient) {
 		path = largeRangesPath
 	}
 	c.runCriticalSection(newLockedRecord(path, c.random.IntN(recordCount), chooseElement(c.random, fileagent.POSIX, fileagent.OFD)), c.delaySave)
+}
+
+func runLockedMapStep(c *fileClient) {
+	document := chooseElement(c.random, lockedFiles...)
+	document.method = history.Map
+	c.runCriticalSection(document, c.delaySave)
+}
+
+// newIndexedStep returns the step of a program that locks a record in an index file, and updates it
+// in a data file that stays open until an operation fails.
+func newIndexedStep() func(*fileClient) {
+	var dataFile *fileagent.File
+	return func(c *fileClient) {
+		record := newLockedRecord(indexedDataPath, c.random.IntN(recordCount), chooseElement(c.random, fileagent.POSIX, fileagent.OFD))
+		if dataFile == nil {
+			var err error
+			if dataFile, err = c.agent.Open(record.path, unix.O_RDWR); err != nil {
+				c.finishOperation(c.startOperation(history.Read, record.target), err)
+				return
+			}
+		}
+		record.lockPath, record.dataFile = indexPath, dataFile
+		failureCount := c.failureCount
+		if c.runCriticalSection(record, c.delaySave); c.failureCount != failureCount {
+			_ = dataFile.Close()
+			dataFile = nil
+		}
+	}
 }
 
 // runCriticalSection locks, reads and, under an exclusive lock, saves once or twice. It calls
@@ -124,7 +159,7 @@ func (c *fileClient) readUnderLock(file *fileagent.File, document guardedDocumen
 	var data []byte
 	var err error
 	if document.isRecord() {
-		data, err = file.ReadRange(document.lock.Offset, document.lock.Length)
+		data, err = cmp.Or(document.dataFile, file).ReadRange(document.lock.Offset, document.lock.Length)
 	} else {
 		data, err = file.ReadToEnd(0)
 	}
@@ -133,22 +168,23 @@ func (c *fileClient) readUnderLock(file *fileagent.File, document guardedDocumen
 }
 
 func (c *fileClient) writeUnderLock(file *fileagent.File, document guardedDocument, beforeSave func(), isSavedByUnlock bool) *history.Operation {
-	write, data := c.startWrite(document.target, history.Edit)
+	write, data := c.startWrite(document.target, cmp.Or(document.method, history.Edit))
+	dataFile := cmp.Or(document.dataFile, file)
 	var err error
 	if document.isRecord() {
-		err = file.WriteRange(document.lock.Offset, data)
+		err = dataFile.WriteRange(document.lock.Offset, data)
 	} else {
-		err = overwriteContent(file, data)
+		err = overwriteContent(dataFile, write, data)
 	}
 	if err != nil {
 		return c.finishOperation(write, err)
 	}
 	beforeSave()
 	write.SaveCall = c.recorder.Now()
-	if isSavedByUnlock {
+	if isSavedByUnlock && write.Method != history.Map {
 		return c.finishOperation(write, file.Unlock(document.lock))
 	}
-	return c.finishOperation(write, file.Sync())
+	return c.finishOperation(write, syncFile(dataFile, write))
 }
 
 // createRangesFile writes the records of a Ranges file, followed by one of tailSize bytes that never changes.

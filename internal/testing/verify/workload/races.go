@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -16,7 +17,9 @@ const (
 // clientGroup has two clients of each side, the file clients on different hosts. It runs
 // scenarios, each on new paths.
 type clientGroup struct {
-	name          string
+	name string
+	// host is the host of files[0].
+	host          int
 	files         [2]*fileClient
 	objects       [2]*objectClient
 	scenarioCount int
@@ -51,6 +54,9 @@ const (
 	nested interleaving = iota
 	sequential
 	concurrent
+	// afterStaleRead lets the process of the first mutation read the document, then runs the second
+	// mutation, and then the first.
+	afterStaleRead
 )
 
 type race struct {
@@ -69,14 +75,11 @@ var requiredRaces = []race{
 }
 
 func (g *clientGroup) drawRace() race {
-	if g.scenarioCount < len(requiredRaces) {
-		return requiredRaces[g.scenarioCount]
-	}
 	random := g.files[0].random
 	scenario := race{
 		chooseElement(random, nil, &fileCreation, &fileCreation, &objectPut, &objectPut),
 		chooseElement(random, mutationKinds...), chooseElement(random, mutationKinds...),
-		chooseElement(random, nested, nested, sequential, concurrent), random.IntN(3) == 0,
+		chooseElement(random, nested, nested, sequential, concurrent, afterStaleRead), random.IntN(3) == 0,
 	}
 	for _, kind := range []*mutationKind{&scenario.first, &scenario.second} {
 		if scenario.initial == nil && (kind.method == history.Truncate || kind.method == history.Edit) {
@@ -86,8 +89,25 @@ func (g *clientGroup) drawRace() race {
 	return scenario
 }
 
-func (g *clientGroup) runRace() {
-	scenario := g.drawRace()
+func (g *clientGroup) runNextRace() {
+	if g.scenarioCount < len(requiredRaces) {
+		g.runRace(requiredRaces[g.scenarioCount])
+	} else {
+		g.runRace(g.drawRace())
+	}
+}
+
+// newRaceStep returns a step that races a write with one of methods against any other mutation.
+func newRaceStep(side history.Side, methods ...history.Method) func(*clientGroup) {
+	return func(g *clientGroup) {
+		random, scenario := g.files[0].random, g.drawRace()
+		scenario.initial = cmp.Or(scenario.initial, &objectPut)
+		*chooseElement(random, &scenario.first, &scenario.first, &scenario.second) = mutationKind{side, chooseElement(random, methods...)}
+		g.runRace(scenario)
+	}
+}
+
+func (g *clientGroup) runRace(scenario race) {
 	target := newTarget(g.allocatePath(history.Race))
 	target.temporaryDirectory = chooseElement(g.files[0].random, "", "race")
 	runStep := func(clientIndex int, kind mutationKind) {
@@ -108,6 +128,10 @@ func (g *clientGroup) runRace() {
 	case sequential:
 		runStep(0, scenario.first)
 		g.runMutation(1, scenario.second, target, g.files[1].delaySave)
+	case afterStaleRead:
+		g.files[0].readDocument(target)
+		runStep(1, scenario.second)
+		g.runMutation(0, scenario.first, target, g.files[0].delaySave)
 	case concurrent:
 		var group sync.WaitGroup
 		group.Go(func() { g.runMutation(0, scenario.first, target, g.files[0].delaySave) })

@@ -45,6 +45,8 @@ type Config struct {
 // Workload is the set of all clients.
 type Workload struct {
 	config      Config
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 	clientCount uint64
 	agents      []*fileagent.Agent
 	startErr    error
@@ -77,11 +79,26 @@ var loopsByName = map[string]func(w *Workload, host int, name string){
 		}
 	},
 	"race": func(w *Workload, host int, name string) {
-		w.addGroupLoop(host, name, (*clientGroup).runRace)
-		w.addGroupLoop(host, name, (*clientGroup).runRace)
+		w.addGroupLoop(host, name, (*clientGroup).runNextRace)
+		w.addGroupLoop(host, name, (*clientGroup).runNextRace)
 	},
-	"tree": func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runTree) },
-	"idle": (*Workload).addIdleHandles,
+	"tree":    func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runTree) },
+	"idle":    (*Workload).addIdleHandles,
+	"indexed": func(w *Workload, host int, name string) { w.addFileLoop(host, name, newIndexedStep()) },
+	"killed":  func(w *Workload, host int, name string) { w.addGroupLoop(host, name, w.runKilledWriter) },
+	"sqlite": func(w *Workload, host int, name string) {
+		w.addFileLoop(host, name, func(c *fileClient) { _ = c.insertRows(databaseThreadCount) })
+	},
+	"mmap": func(w *Workload, host int, name string) {
+		w.addFileLoop(host, name, runLockedMapStep)
+		w.addGroupLoop(host, name, newRaceStep(history.File, history.Map))
+	},
+	"backup": func(w *Workload, host int, name string) {
+		w.addGroupLoop(host, name, newRaceStep(history.File, history.BackupReplace, history.BackupCreate))
+	},
+	"slow-put": func(w *Workload, host int, name string) {
+		w.addGroupLoop(host, name, newRaceStep(history.Object, history.SlowPut))
+	},
 }
 
 // ListNames returns the name of every workload, sorted.
@@ -90,7 +107,8 @@ func ListNames() []string { return slices.Sorted(maps.Keys(loopsByName)) }
 // Start starts the client processes and creates the initial files.
 func Start(config Config) (*Workload, error) {
 	w := &Workload{config: config}
-	w.idle.idleTime, w.idle.endIdleTime = context.WithCancel(context.Background())
+	w.lifetime, w.endLifetime = context.WithCancel(context.Background())
+	w.idle.idleTime, w.idle.endIdleTime = context.WithCancel(w.lifetime)
 	for host := range config.Mounts {
 		w.probes = append(w.probes, w.startFileClient(host, "probe"))
 		w.addFileLoop(host, "reader", func(c *fileClient) { c.readDocument(w.drawReadTarget(c.random)) })
@@ -115,15 +133,22 @@ func (w *Workload) newClient(name string, side history.Side) client {
 	return client{name: name, side: side, recorder: w.config.Recorder, random: rand.New(rand.NewPCG(w.config.Seed, w.clientCount))}
 }
 
+func (w *Workload) getMount(host int) devcluster.MountInfo {
+	return w.config.Mounts[host%len(w.config.Mounts)]
+}
+
+func (w *Workload) startAgent(host int) (*fileagent.Agent, error) {
+	return fileagent.Start(filepath.Join(w.getMount(host).Path, w.config.RootDirectory))
+}
+
 func (w *Workload) startFileClient(host int, name string) *fileClient {
-	mount := w.config.Mounts[host%len(w.config.Mounts)]
-	agent, err := fileagent.Start(filepath.Join(mount.Path, w.config.RootDirectory))
+	agent, err := w.startAgent(host)
 	if err != nil {
 		w.startErr = err
 	} else {
 		w.agents = append(w.agents, agent)
 	}
-	return &fileClient{w.newClient(mount.Host+"/"+name, history.File), agent}
+	return &fileClient{client: w.newClient(w.getMount(host).Host+"/"+name, history.File), agent: agent}
 }
 
 func (w *Workload) newObjectClient(name string) *objectClient {
@@ -156,11 +181,11 @@ func (w *Workload) addGroupLoop(host int, name string, runScenario func(*clientG
 
 func (w *Workload) createInitialFiles() error {
 	creator := w.probes[0]
-	directories := []string{"register", "locked", "ranges", "append", "shared", "race", "tree"}
+	directories := []string{"register", "locked", "ranges", "append", "shared", "race", "tree", "sqlite"}
 	for index := range subdirectoryCount {
 		directories = append(directories, fmt.Sprint("race/d", index), fmt.Sprint("locked/d", index))
 	}
-	targets := []target{newTarget(sidecarLockPath), getLogTarget(0)}
+	targets := []target{newTarget(sidecarLockPath), newTarget(indexPath), getLogTarget(0)}
 	for _, document := range lockedFiles {
 		targets = append(targets, document.target)
 	}
@@ -172,7 +197,10 @@ func (w *Workload) createInitialFiles() error {
 			return errors.New(operation.Error)
 		}
 	}
-	writes := []*history.Operation{creator.createRangesFile(smallRangesPath, recordSize), creator.createRangesFile(largeRangesPath, 6<<20)}
+	writes := []*history.Operation{
+		creator.createRangesFile(smallRangesPath, recordSize), creator.createRangesFile(largeRangesPath, 6<<20),
+		creator.createRangesFile(indexedDataPath, recordSize),
+	}
 	for _, target := range targets {
 		writes = append(writes, creator.writeDocument(target, history.Create, func() {}))
 	}
@@ -181,7 +209,7 @@ func (w *Workload) createInitialFiles() error {
 			return fmt.Errorf("create initial file: %v", write)
 		}
 	}
-	return nil
+	return creator.insertRows(1)
 }
 
 // Run repeats the actions of all clients until ctx ends, and waits for those in progress.
@@ -203,7 +231,7 @@ func (w *Workload) Stop() {
 	for _, agent := range w.agents {
 		agent.Stop()
 	}
-	w.idle.endIdleTime()
+	w.endLifetime()
 }
 
 // RunWithUnsavedWrite calls action while a process on host holds an exclusive lock and unsaved
@@ -232,6 +260,10 @@ func (w *Workload) ProbeService() error {
 		}
 		if write := probe.writeDocument(getDocumentTarget(history.Register, 0), history.Replace, func() {}); !write.IsAcknowledged() {
 			return fmt.Errorf("%s: %s", probe.name, write.Error)
+		}
+		// This also rolls back a transaction that a fault has interrupted.
+		if err := probe.insertRows(1); err != nil {
+			return fmt.Errorf("%s: %s: %w", probe.name, databasePath, err)
 		}
 	}
 	return nil
