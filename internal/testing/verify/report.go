@@ -53,6 +53,9 @@ type Report struct {
 	Error string `json:"error,omitempty"`
 	// Directory has the history and the logs of a failed run.
 	Directory string `json:"directory,omitempty"`
+
+	// allViolations has one line for each violation, also for those that Violations omits.
+	allViolations bytes.Buffer
 }
 
 // IsSuccessful reports whether the run finished without a violation.
@@ -66,6 +69,7 @@ func addCount[K comparable](counts *map[K]int, key K, increment int) {
 }
 
 func (r *Report) addViolation(promise check.Promise, message string, evidence ...*history.Operation) {
+	fmt.Fprintf(&r.allViolations, "violation %s: %s\n", promise, message)
 	if addCount(&r.ViolationCounts, promise, 1); r.ViolationCounts[promise] <= reportedViolationsPerPromise {
 		r.Violations = append(r.Violations, check.Violation{Promise: promise, Message: message, Operations: evidence})
 	}
@@ -156,10 +160,11 @@ func (c Counts) String() string {
 		c.LongestSaveSeconds, c.ConvergenceSeconds)
 }
 
-// writeHistory writes one line per operation and per key, so that grep shows all about one path.
+// writeHistory writes one line per violation, operation and key, so that grep shows all about one path.
 func writeHistory(path string, report *Report, record *history.History) error {
 	var text bytes.Buffer
 	report.WriteText(&text)
+	text.Write(report.allViolations.Bytes())
 	for _, operation := range record.Operations {
 		fmt.Fprintln(&text, operation)
 	}
