@@ -65,11 +65,12 @@ Faults:
 	flags.DurationVar(&options.FaultInterval, "fault-interval", 10*time.Second, "mean time between two faults of one domain")
 	flags.IntVar(&options.Cluster.Gateways, "gateways", 0, "number of gateways (default: 3, 5, 7 or 9, by seed)")
 	flags.StringVar(&options.Cluster.Binary, "binary", "", "duplexfs executable of the cluster, to check another version (default: this one)")
+	flags.DurationVar(&options.Cluster.RoundTrip, "round-trip", 0, "delay of each round trip between a mount and a gateway, and between gateways")
 	flags.IntVar(&options.Cluster.Stores, "stores", 3, "number of store nodes")
 	flags.IntVar(&options.Cluster.Hosts, "hosts", 3, "number of mounts")
 	flags.StringArrayVar(&options.Cluster.GatewayArgs, "gateway-arg", nil, "extra argument for each gateway (repeatable)")
 	flags.StringArrayVar(&options.Cluster.MountArgs, "mount-arg", nil, "extra argument for each mount (repeatable)")
-	for _, name := range []string{"binary", "gateway-arg", "mount-arg", "faults", "fault-interval", "gateways", "stores", "hosts"} {
+	for _, name := range []string{"binary", "round-trip", "gateway-arg", "mount-arg", "faults", "fault-interval", "gateways", "stores", "hosts"} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}
 	command.AddCommand(&cobra.Command{

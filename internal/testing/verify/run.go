@@ -216,7 +216,7 @@ func (r *run) injectFaults(ctx, schedule context.Context) error {
 	}
 	r.injector = faults.NewInjector(faults.Config{
 		Seed: r.Seed, Cluster: r.cluster, Recorder: r.recorder, Kinds: r.Faults, Interval: r.FaultInterval,
-		ClockDirectory: r.getClockDirectory(), RunWithUnsavedWrite: r.clients.RunWithUnsavedWrite,
+		ClockDirectory: r.getClockDirectory(), Writers: r.clients,
 	})
 	return r.injector.Run(ctx, schedule)
 }

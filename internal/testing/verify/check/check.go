@@ -67,6 +67,7 @@ func CheckHistory(record *history.History) Result {
 		c.checkLocks(document)
 	}
 	c.checkBucketOutages()
+	c.checkLocklessWrites()
 	if record.Final.Mounts != nil {
 		c.checkFinalState()
 		for _, document := range c.documents {

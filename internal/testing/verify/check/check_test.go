@@ -197,6 +197,11 @@ func TestEachDefectViolatesItsPromise(t *testing.T) {
 			b.addSave(history.Insert, 3, 1)
 			b.addVersion(b.path, 1, 3)
 		}},
+		{"pause fails the write of a host without locks", racePath, Durability, func(b *builder) {
+			save := b.addSave(history.Create, 1, 0)
+			save.IsHostLockless, save.Error = true, "EIO"
+			b.Faults = []history.Fault{{Name: history.LocklessPause, End: b.now}}
+		}},
 		{"lost rename", racePath, Durability, func(b *builder) { b.addSave(history.Replace, 1, 0) }},
 		{"lost save", racePath, Durability, func(b *builder) { b.addSave(history.Create, 1, 0) }},
 		{"failed save without effect", racePath, "", func(b *builder) { b.addSave(history.Create, 1, 0).Error = "EIO" }},

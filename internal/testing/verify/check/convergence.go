@@ -83,7 +83,7 @@ func (c *checker) checkStaleness(document *document) {
 }
 
 func (c *checker) hasFaultBetween(start, end time.Duration) bool {
-	return slices.ContainsFunc(c.Faults, func(fault history.Fault) bool { return fault.Start < end && start < fault.End })
+	return slices.ContainsFunc(c.Faults, func(fault history.Fault) bool { return fault.Overlaps(start, end) })
 }
 
 // checkBucketOutages checks P7: gateways that cannot reach the bucket stop accepting saves.

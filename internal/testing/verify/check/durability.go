@@ -38,6 +38,21 @@ func (c *checker) checkAcknowledgedWrites(document *document) {
 	}
 }
 
+// checkLocklessWrites checks that a host without locks loses no write to a pause. Any other fault of
+// the host, the gateways or the bucket may fail the write.
+func (c *checker) checkLocklessWrites() {
+	for _, write := range c.Operations {
+		if !write.IsHostLockless || slices.ContainsFunc(c.Faults, func(fault history.Fault) bool {
+			return fault.Name != history.LocklessPause && !strings.HasPrefix(fault.Name, "feed-") && fault.Overlaps(write.Call-leaseDuration, write.Return)
+		}) {
+			continue
+		}
+		if c.countCheck(Durability); !write.IsAcknowledged() {
+			c.reportViolation(Durability, listOperations(write), "write %d failed after a pause, although its host held no lock", write.Value)
+		}
+	}
+}
+
 // isInFinalState reports whether write ends under its name or in a conflict copy. A program that
 // makes a backup may have moved its file first.
 func (c *checker) isInFinalState(document *document, write *history.Operation) bool {

@@ -35,8 +35,15 @@ type Config struct {
 	Interval time.Duration
 	// ClockDirectory is the value of testbuild.ClockVariable in the cluster's processes.
 	ClockDirectory string
-	// RunWithUnsavedWrite calls action while a process on the host holds a lock and unsaved data.
-	RunWithUnsavedWrite func(host int, action func())
+	Writers        Writers
+}
+
+// Writers calls action while a process on a host has unsaved data.
+type Writers interface {
+	// RunWithLockedWrite does so while that process holds a lock.
+	RunWithLockedWrite(host int, action func())
+	// RunWithLocklessWrite does so while no process on the host holds a lock.
+	RunWithLocklessWrite(host int, action func())
 }
 
 // Injector runs a schedule.

@@ -39,6 +39,7 @@ func listKinds() []Kind {
 	addKind("restart", restartGracefully, Gateway, Store)
 	addKind("pause", pauseMinority, Gateway, Store, Host)
 	addKind("pause-lock-holder", pauseLockHolder, Host)
+	addKind("pause-lockless-writer", pauseLocklessWriter, Host)
 	addKind("power-loss", killTier, Gateway, Store)
 	addKind("power-loss-all", killEverything, Gateway)
 	addKind("wiped-disk", withDamageableNode(wipeDisk), Gateway, Store)

@@ -18,7 +18,7 @@ func TestSelectKinds(t *testing.T) {
 		return names
 	}
 	require.Empty(t, selectNames("none"))
-	require.Contains(t, selectNames("*"), history.BucketOutage)
+	require.Subset(t, selectNames("*"), []string{history.BucketOutage, history.LocklessPause})
 	require.NotContains(t, selectNames("*"), "gateway-destroy")
 	require.Equal(t, []string{"store-kill", "host-kill", "gateway-destroy"}, selectNames("*-kill", "gateway-destroy"))
 	_, err := SelectKinds([]string{"gateway-kil"})

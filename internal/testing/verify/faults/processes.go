@@ -69,10 +69,14 @@ func pauseMinority(f *fault) error {
 	return nil
 }
 
-// pauseLockHolder pauses a host for longer than its lease, between a write and its save.
-func pauseLockHolder(f *fault) error {
+func pauseLockHolder(f *fault) error { return f.pauseWriter(f.Writers.RunWithLockedWrite) }
+
+func pauseLocklessWriter(f *fault) error { return f.pauseWriter(f.Writers.RunWithLocklessWrite) }
+
+// pauseWriter pauses a host for longer than its lease, between a write and its save.
+func (f *fault) pauseWriter(runWithWrite func(host int, action func())) error {
 	target, err := f.chooseProcess(), errNotApplicable
-	f.RunWithUnsavedWrite(slices.Index(f.Cluster.Hosts, target), func() {
+	runWithWrite(slices.Index(f.Cluster.Hosts, target), func() {
 		f.record.Start, err = f.Recorder.Now(), nil
 		target.Pause()
 		defer target.Resume()

@@ -138,6 +138,8 @@ type Operation struct {
 	Lock *Operation `json:"-"`
 	// IsKilled is set if SIGKILL ended the writer before any call that saves.
 	IsKilled bool `json:"is_killed,omitempty"`
+	// IsHostLockless is set if no process on the host held a lock during the operation.
+	IsHostLockless bool `json:"is_host_lockless,omitempty"`
 	// Content is what a read returned, or what the handle of a killed writer held.
 	Content   payload.Content `json:"content,omitzero"`
 	VersionID string          `json:"version_id,omitempty"`
@@ -213,6 +215,12 @@ type Fault struct {
 // BucketOutage is the name of the fault that disconnects every gateway from the bucket. Its Start
 // and End are inner bounds: it was in force during the whole interval.
 const BucketOutage = "bucket-outage"
+
+// LocklessPause is the name of the fault that pauses a host with unsaved data and without a lock.
+const LocklessPause = "host-pause-lockless-writer"
+
+// Overlaps reports whether the fault may have been in force between start and end.
+func (f Fault) Overlaps(start, end time.Duration) bool { return f.Start < end && start < f.End }
 
 func (f Fault) String() string {
 	return fmt.Sprintf("[%9.4f %9.4f] fault %s %s", f.Start.Seconds(), f.End.Seconds(), f.Name, f.Target)

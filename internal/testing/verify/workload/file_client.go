@@ -3,6 +3,7 @@ package workload
 import (
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,6 +20,8 @@ type fileClient struct {
 	client
 	agent        *fileagent.Agent
 	failureCount int
+	// lockUsers is read-locked by each client of the host while it may hold a file lock.
+	lockUsers *sync.RWMutex
 }
 
 // finishOperation records operation. After an error the client backs off and attaches again,

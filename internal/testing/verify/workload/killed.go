@@ -25,6 +25,8 @@ func (w *Workload) runKilledWriter(g *clientGroup) {
 	if !g.waitUntilVisible(target, initial) {
 		return
 	}
+	neighbor.lockUsers.RLock()
+	defer neighbor.lockUsers.RUnlock()
 	agent, err := w.startAgent(g.host)
 	if err != nil {
 		return // The host is down, which the other clients record.

@@ -110,6 +110,8 @@ func (c *fileClient) runCriticalSection(document guardedDocument, beforeSave fun
 
 // lockAndClose is runCriticalSection on a lock file that is already open.
 func (c *fileClient) lockAndClose(file *fileagent.File, document guardedDocument, beforeSave func()) {
+	c.lockUsers.RLock()
+	defer c.lockUsers.RUnlock()
 	lock := c.startOperation(history.Lock, document.target)
 	lock.Method = history.ExclusiveLock
 	if document.lock.IsShared {

@@ -16,6 +16,8 @@ const (
 // insertRows commits one row from each of threadCount threads. It records each transaction that can
 // have had an effect, and returns an error unless all have committed.
 func (c *fileClient) insertRows(threadCount int) error {
+	c.lockUsers.RLock()
+	defer c.lockUsers.RUnlock()
 	target := newTarget(databasePath)
 	writes, ids := make([]*history.Operation, threadCount), make([]payload.WriteID, threadCount)
 	for index := range writes {

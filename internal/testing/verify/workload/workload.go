@@ -26,6 +26,8 @@ const (
 	recordsPerLog        = 60
 	// subdirectoryCount makes it likely that a rename between subdirectories involves two gateways.
 	subdirectoryCount = 4
+	// lockReleaseDelay covers the asynchronous release of a lock that ends by close.
+	lockReleaseDelay = time.Second
 )
 
 // Config describes the clients of a run.
@@ -54,6 +56,8 @@ type Workload struct {
 	// probes has one client per host that belongs to no loop.
 	probes []*fileClient
 	idle   idleHandles
+	// lockUsers is indexed by host.
+	lockUsers []sync.RWMutex
 
 	appendCount atomic.Int64
 	currentLog  atomic.Int64
@@ -106,7 +110,7 @@ func ListNames() []string { return slices.Sorted(maps.Keys(loopsByName)) }
 
 // Start starts the client processes and creates the initial files.
 func Start(config Config) (*Workload, error) {
-	w := &Workload{config: config}
+	w := &Workload{config: config, lockUsers: make([]sync.RWMutex, len(config.Mounts))}
 	w.lifetime, w.endLifetime = context.WithCancel(context.Background())
 	w.idle.idleTime, w.idle.endIdleTime = context.WithCancel(w.lifetime)
 	for host := range config.Mounts {
@@ -148,7 +152,10 @@ func (w *Workload) startFileClient(host int, name string) *fileClient {
 	} else {
 		w.agents = append(w.agents, agent)
 	}
-	return &fileClient{client: w.newClient(w.getMount(host).Host+"/"+name, history.File), agent: agent}
+	return &fileClient{
+		client: w.newClient(w.getMount(host).Host+"/"+name, history.File), agent: agent,
+		lockUsers: &w.lockUsers[host%len(w.lockUsers)],
+	}
 }
 
 func (w *Workload) newObjectClient(name string) *objectClient {
@@ -234,12 +241,28 @@ func (w *Workload) Stop() {
 	w.endLifetime()
 }
 
-// RunWithUnsavedWrite calls action while a process on host holds an exclusive lock and unsaved
+// RunWithLockedWrite calls action while a process on host holds an exclusive lock and unsaved
 // data, and then lets the process save. It does not call action if the lock or the write fails.
-func (w *Workload) RunWithUnsavedWrite(host int, action func()) {
+func (w *Workload) RunWithLockedWrite(host int, action func()) {
 	probe := w.probes[host]
 	_ = probe.agent.AttachMount() // The host may have been remounted. The open below records a failure.
 	probe.runCriticalSection(chooseElement(probe.random, lockedFiles...), sync.OnceFunc(action))
+}
+
+// RunWithLocklessWrite is RunWithLockedWrite for a host on which no process holds a lock.
+func (w *Workload) RunWithLocklessWrite(host int, action func()) {
+	probe := w.probes[host]
+	probe.lockUsers.Lock()
+	defer probe.lockUsers.Unlock()
+	time.Sleep(lockReleaseDelay)
+	_ = probe.agent.AttachMount() // The host may have been remounted. The write below records a failure.
+	target := newTarget(fmt.Sprintf("%s/lockless-%d.dat", history.Race, probe.recorder.AllocateWriteID()))
+	if !isSuccessful(probe.writeDocument(target, history.Create, func() {})) {
+		return
+	}
+	if write := probe.writeDocument(target, chooseElement(probe.random, history.Edit, history.Truncate, history.BackupCreate), action); write != nil {
+		write.IsHostLockless = true
+	}
 }
 
 // ProbeService checks that every host can take each exclusive lock, and can save.
