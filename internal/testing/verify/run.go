@@ -33,8 +33,8 @@ type Config struct {
 	ThinkTime time.Duration
 	// Workloads is a subset of workload.ListNames.
 	Workloads []string
-	// HandleAge is the minimum time between the open and the use of the handles of the idle workload.
-	HandleAge time.Duration
+	// IdleTime is how long after the load the handles of the idle workload stay unused.
+	IdleTime time.Duration
 	// ConvergenceTimeout is the time that both sides have to converge once load and faults have ended.
 	ConvergenceTimeout time.Duration
 	// RequireNoErrors makes each failed file operation a violation.
@@ -125,15 +125,13 @@ func (r *run) checkCluster(ctx context.Context, info *devcluster.Info) error {
 	defer r.clients.Stop()
 	defer context.AfterFunc(ctx, r.clients.Stop)()
 
-	handlesOpened := time.Now()
 	if err := r.applyLoad(ctx); err != nil {
 		r.report.summarizeLoad(r.recorder.GetHistory(), r.RequireNoErrors)
 		return err
 	}
 	record, hasConverged := r.waitForConvergence(ctx)
 	if hasConverged {
-		_ = clock.Sleep(ctx, r.HandleAge-time.Since(handlesOpened))
-		r.clients.UseIdleHandles()
+		r.clients.UseIdleHandles(func() { _ = clock.Sleep(ctx, r.IdleTime) })
 		record, _ = r.waitForConvergence(ctx)
 	}
 	r.report.summarizeLoad(record, r.RequireNoErrors)

@@ -13,21 +13,21 @@ var (
 	// The default timeout of a mount outlasts every fault, so only a shorter one makes calls fail.
 	variantMountArgs = [][]string{{"--timeout=3s"}, nil, nil}
 	// A gateway forgets a rename and an unused chunk within 5 minutes.
-	variantHandleAges = [11]time.Duration{5 * time.Minute}
+	variantIdleTimes = [11]time.Duration{5 * time.Minute}
 )
 
-// applyVariant sets the gateway count, the mount timeout and the handle age from the seed, unless
+// applyVariant sets the gateway count, the mount timeout and the idle time from the seed, unless
 // they are set. It returns the equivalent flags.
 func (c *Config) applyVariant() string {
 	if !c.HasVariants || c.Existing != nil {
 		return ""
 	}
 	c.Cluster.Gateways = cmp.Or(c.Cluster.Gateways, selectBySeed(c.Seed, variantGatewayCounts))
-	c.HandleAge = cmp.Or(c.HandleAge, selectBySeed(c.Seed, variantHandleAges[:]), c.Duration)
+	c.IdleTime = cmp.Or(c.IdleTime, selectBySeed(c.Seed, variantIdleTimes[:]))
 	if len(c.Cluster.MountArgs) == 0 && !c.RequireNoErrors {
 		c.Cluster.MountArgs = selectBySeed(c.Seed, variantMountArgs)
 	}
-	return strings.Join(append([]string{fmt.Sprintf("--gateways=%d --handle-age=%s", c.Cluster.Gateways, c.HandleAge)}, c.Cluster.MountArgs...), " --mount-arg=")
+	return strings.Join(append([]string{fmt.Sprintf("--gateways=%d --idle-time=%s", c.Cluster.Gateways, c.IdleTime)}, c.Cluster.MountArgs...), " --mount-arg=")
 }
 
 func selectBySeed[T any](seed uint64, options []T) T { return options[seed%uint64(len(options))] }

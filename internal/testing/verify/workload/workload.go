@@ -54,8 +54,8 @@ type Workload struct {
 	startErr    error
 	loops       []clientLoop
 	// probes has one client per host that belongs to no loop.
-	probes []*fileClient
-	idle   idleHandles
+	probes        []*fileClient
+	idleScenarios []idleScenario
 	// lockUsers is indexed by host.
 	lockUsers []sync.RWMutex
 
@@ -112,7 +112,6 @@ func ListNames() []string { return slices.Sorted(maps.Keys(loopsByName)) }
 func Start(config Config) (*Workload, error) {
 	w := &Workload{config: config, lockUsers: make([]sync.RWMutex, len(config.Mounts))}
 	w.lifetime, w.endLifetime = context.WithCancel(context.Background())
-	w.idle.idleTime, w.idle.endIdleTime = context.WithCancel(w.lifetime)
 	for host := range config.Mounts {
 		w.probes = append(w.probes, w.startFileClient(host, "probe"))
 		w.addFileLoop(host, "reader", func(c *fileClient) { c.readDocument(w.drawReadTarget(c.random)) })
@@ -128,7 +127,7 @@ func Start(config Config) (*Workload, error) {
 		w.Stop()
 		return nil, w.startErr
 	}
-	w.idle.openHandles()
+	w.openIdleHandles()
 	return w, nil
 }
 
