@@ -71,6 +71,8 @@ var (
 	// AwaitLock takes the request that was queued. It replies as SetLock does once the lock is
 	// granted, or OutcomeQueued after a few seconds, and the host then calls it again.
 	AwaitLock = rpc.NewMethod[protocol.LockRequest, protocol.FileReply](441, "mount.await_lock")
+	// TraceFiles reports where open files have gone, and renews a lease's locks on one shard.
+	TraceFiles = rpc.NewMethod[protocol.TraceRequest, protocol.TraceReply](520, "mount.trace_files")
 	// TestLock returns a conflicting lock, or one with model.LockNone.
 	TestLock = rpc.NewMethod[protocol.LockRequest, model.Lock](442, "mount.test_lock")
 )

@@ -38,7 +38,7 @@ func (s *Server) authorizeObject(ctx context.Context, identity pki.Identity, fil
 		return err
 	}
 	query := &namespace.FileQuery{Origin: makeOrigin(identity), File: file}
-	result, err := followRenames(ctx, s.Node, namespace.GetFile, query, &query.File.Location)
+	result, err := namespace.FindFile(ctx, s.Node, query)
 	if err != nil {
 		return err
 	}

@@ -70,7 +70,7 @@ func (k *leaseKeeper) removeLease(epoch model.LeaseEpoch) {
 }
 
 func (c *call) acquireLease(ctx context.Context, request *protocol.AcquireLeaseRequest) (*protocol.Lease, error) {
-	lease, err := namespace.AcquireLease.Call(ctx, c.term.leader, request.Shard, &namespace.LeaseRecord{Host: c.identity.Name, Duration: c.LeaseDuration})
+	lease, err := namespace.AcquireLease.Call(ctx, c.term.leader, request.Shard, &namespace.LeaseRecord{Host: c.identity.Name, Duration: c.LeaseDuration, HasDeadlines: true})
 	if err != nil {
 		return nil, err
 	}

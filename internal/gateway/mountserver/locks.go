@@ -6,6 +6,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -40,7 +41,7 @@ func (c *call) setLock(ctx context.Context, request *protocol.LockRequest) (*pro
 // addContent replaces the reply of a grant with the current snapshot of its inode.
 func (c *call) addContent(ctx context.Context, reply *protocol.FileReply) (*protocol.FileReply, error) {
 	query := &namespace.FileQuery{File: model.FileRef{Location: reply.Location, Inode: reply.Snapshot.Stat.Inode}, Origin: makeOrigin(c.identity)}
-	result, err := followRenames(ctx, c.term.leader, namespace.GetFile, query, &query.File.Location)
+	result, err := namespace.FindFile(ctx, c.term.leader, query)
 	switch {
 	case status.Is(err, status.NotFound):
 		return &protocol.FileReply{Outcome: protocol.OutcomeUnlinked}, nil
@@ -56,7 +57,7 @@ func (c *call) awaitLock(ctx context.Context, request *protocol.LockRequest) (*p
 	defer cancel()
 	command := c.newLockCommand(request)
 	location := &command.Request.File.Location
-	result, err := followRenames(waitCtx, c.term.leader, namespace.AwaitLock, command, location)
+	result, err := c.queryLocks(waitCtx, namespace.AwaitLock, command)
 	switch {
 	case err != nil && waitCtx.Err() != nil:
 		return &protocol.FileReply{Outcome: protocol.OutcomeQueued, Location: *location}, nil
@@ -68,10 +69,15 @@ func (c *call) awaitLock(ctx context.Context, request *protocol.LockRequest) (*p
 }
 
 func (c *call) testLock(ctx context.Context, request *protocol.LockRequest) (*model.Lock, error) {
-	command := c.newLockCommand(request)
-	result, err := followRenames(ctx, c.term.leader, namespace.TestLock, command, &command.Request.File.Location)
+	result, err := c.queryLocks(ctx, namespace.TestLock, c.newLockCommand(request))
 	if err != nil {
 		return nil, err
 	}
 	return result.Lock, nil
+}
+
+func (c *call) queryLocks(ctx context.Context, query statemachine.Query[namespace.LockCommand, namespace.Result], command *namespace.LockCommand) (*namespace.Result, error) {
+	return namespace.FollowRenames(ctx, &command.Origin, &command.Request.File.Location, func(shard statemachine.ShardID) (*namespace.Result, error) {
+		return query.Call(ctx, c.term.leader, shard, command)
+	})
 }

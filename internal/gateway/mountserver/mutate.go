@@ -51,7 +51,9 @@ func (c *call) runMutation(ctx context.Context, m *mutation) (*protocol.FileRepl
 		return nil, err
 	}
 	for {
-		result, err := c.proposeMutation(ctx, m)
+		result, err := namespace.FollowRenames(ctx, origin, location, func(statemachine.ShardID) (*namespace.Result, error) {
+			return c.proposeMutation(ctx, m)
+		})
 		switch {
 		case err != nil:
 		case result.Step == namespace.StepPrepare:
@@ -61,8 +63,6 @@ func (c *call) runMutation(ctx context.Context, m *mutation) (*protocol.FileRepl
 			}
 		case result.Reply.Outcome == protocol.OutcomeLate && id.IsValidAt(result.Reply.Clock): // the result of an earlier call
 			origin.Attempt = result.NextAttempt
-		case result.Step == namespace.StepRetry && result.Code == status.OK && result.Reply.Outcome != protocol.OutcomeLate:
-			origin.Attempt, *location = result.NextAttempt, result.Reply.Location
 		case result.Code == status.OK:
 			return &result.Reply, nil
 		default:

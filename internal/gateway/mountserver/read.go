@@ -76,10 +76,10 @@ func (c *call) findName(ctx context.Context, location model.Location, checkBucke
 
 func (c *call) getFile(ctx context.Context, request *protocol.GetFileRequest) (*protocol.FileReply, error) {
 	query := &namespace.FileQuery{Origin: makeOrigin(c.identity), File: request.File}
-	result, err := followRenames(ctx, c.term.leader, namespace.GetFile, query, &query.File.Location)
+	result, err := namespace.FindFile(ctx, c.term.leader, query)
 	if err == nil && request.File.Inode != model.RootDirectory && (request.CheckBucket || c.Syncer.NeedsCheck(query.File.Location)) {
 		if err = c.Syncer.CheckName(ctx, query.File.Location); err == nil {
-			result, err = followRenames(ctx, c.term.leader, namespace.GetFile, query, &query.File.Location)
+			result, err = namespace.FindFile(ctx, c.term.leader, query)
 		}
 	}
 	if err != nil {
@@ -87,23 +87,6 @@ func (c *call) getFile(ctx context.Context, request *protocol.GetFileRequest) (*
 	}
 	trimReply(&result.Reply, request.Content, request.ExtendedAttributes)
 	return &result.Reply, nil
-}
-
-// followRenames runs query until it reaches the inode. It updates location, which is part of request.
-func followRenames[Request any](ctx context.Context, caller statemachine.Caller,
-	query statemachine.Query[Request, namespace.Result], request *Request, location *model.Location,
-) (*namespace.Result, error) {
-	for {
-		home := location.Directory.Home()
-		result, err := query.Call(ctx, caller, home, request)
-		if err != nil || result.Step != namespace.StepRetry {
-			return result, err
-		}
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
-		*location = result.Reply.Location
-	}
 }
 
 func trimReply(reply *protocol.FileReply, keepContent, keepExtendedAttributes bool) {

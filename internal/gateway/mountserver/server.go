@@ -4,7 +4,6 @@ package mountserver
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -53,7 +52,7 @@ type Config struct {
 // Server answers mounts.
 type Server struct {
 	Config
-	terms [model.MaxShardCount + 1]atomic.Pointer[term]
+	terms shard.TermRegistry[term]
 }
 
 // call is one request at the leader of its shard.
@@ -85,6 +84,7 @@ func Register(config Config) {
 	handleAtLeader(s, mountrpc.Rename, (*call).renameEntry)
 	handleAtLeader(s, mountrpc.SetLock, (*call).setLock)
 	handleAtLeader(s, mountrpc.AwaitLock, (*call).awaitLock)
+	handleAtLeader(s, mountrpc.TraceFiles, (*call).traceFiles)
 	handleAtLeader(s, mountrpc.TestLock, (*call).testLock)
 
 	rpc.Handle(s.Node.Mux(), recallReplaced, pki.RoleNode, s.recallReplacedDirectory)

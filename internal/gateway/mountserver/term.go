@@ -8,20 +8,16 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/dirlease"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
-	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
-const (
-	retryDelay = 20 * time.Millisecond
-	// pinsPerGeneration is the length of a generation of forwarding records, in pin intervals.
-	pinsPerGeneration = 5
-)
+const retryDelay = 20 * time.Millisecond
 
 // term is the state that lasts for one term of one shard's leader.
 type term struct {
@@ -29,25 +25,21 @@ type term struct {
 	directories *dirlease.Table[*rpc.Conn]
 	clock       *serviceClock
 	leases      *leaseKeeper
+	locks       *lockKeeper
 }
 
 func (s *Server) getTerm(id statemachine.ShardID) (*term, error) {
 	if err := s.checkShard(id); err != nil {
 		return nil, err
 	}
-	if term := s.terms[id].Load(); term != nil {
-		return term, nil
-	}
-	if _, err := s.Node.GetLeader(id); err != nil {
-		return nil, err
-	}
-	return nil, status.Errorf(status.Unavailable, "the leader of shard %d is starting", id)
+	return s.terms.GetTerm(s.Node, id)
 }
 
 func (s *Server) runTerm(ctx context.Context, leader *shard.Leader) {
 	t := &term{leader: leader, clock: newServiceClock()}
 	go t.clock.run(ctx, func(ctx context.Context) error { return leader.Read(ctx, func(*statemachine.View) {}) })
 	t.leases = newLeaseKeeper(ctx, leader, t.clock)
+	t.locks = newLockKeeper(t.clock, func(activity *namespace.LockActivity) { expireLocks(ctx, leader, activity) })
 	t.directories = dirlease.NewTable(func(ctx context.Context, conn *rpc.Conn, directory model.InodeID) error {
 		_, err := mountrpc.RecallDirectory.Call(ctx, conn, &dirlease.Recall{Shard: leader.Shard, Directory: directory})
 		return err
@@ -58,18 +50,14 @@ func (s *Server) runTerm(ctx context.Context, leader *shard.Leader) {
 			return
 		}
 	}
-	slot := &s.terms[leader.Shard]
-	for previous := slot.Load(); previous == nil || previous.leader.Term < leader.Term; previous = slot.Load() {
-		slot.CompareAndSwap(previous, t)
-	}
-	defer slot.CompareAndSwap(t, nil)
-	for clock.Sleep(ctx, pinsPerGeneration*s.PinInterval) == nil {
+	defer s.terms.AddTerm(leader, t)()
+	for clock.Sleep(ctx, protocol.PinsPerGeneration*s.PinInterval) == nil {
 		t.directories.DropIdleHolders()
 		t.reclaimForwards(ctx)
 	}
 }
 
-// loadTerm creates the root if necessary, and gives every lease of the shard its full duration.
+// loadTerm creates the root if necessary, and gives every lease and lock of the shard its full duration.
 func (s *Server) loadTerm(ctx context.Context, t *term) error {
 	if t.leader.Shard == model.RootDirectory.Home() {
 		if _, err := namespace.CreateRoot.Call(ctx, t.leader, t.leader.Shard, &s.Root); err != nil {
@@ -83,6 +71,13 @@ func (s *Server) loadTerm(ctx context.Context, t *term) error {
 	for _, lease := range list.Leases {
 		t.leases.addLease(lease)
 	}
+	locks, err := namespace.ListLockActivity.Call(ctx, t.leader, t.leader.Shard, &wire.Empty{})
+	if err != nil {
+		return err
+	}
+	for _, activity := range locks.Activities {
+		t.locks.recordActivity(activity)
+	}
 	return nil
 }
 
@@ -90,6 +85,8 @@ func (t *term) handleEvent(event any) {
 	switch event := event.(type) {
 	case namespace.LeaseAcquired:
 		t.leases.addLease(event.Lease)
+	case namespace.LockActivity:
+		t.locks.recordActivity(event)
 	case namespace.LeaseEnded:
 		t.leases.removeLease(event.Epoch)
 	case namespace.DirectoryChanged:

@@ -33,8 +33,10 @@ type file struct {
 	filestate.File
 	// checkTime is when a gateway last reported on the file, on clock.Now.
 	checkTime time.Duration
-	handles   []*Handle
-	holders   []*lockHolder
+	// locateTime is when Ref last was the file's location, on clock.Now. See updateLocations.
+	locateTime time.Duration
+	handles    []*Handle
+	holders    []*lockHolder
 	// segments holds the written bytes that are not in a chunk yet, by their placeholder reference.
 	segments map[*chunkref.Ref]*segment
 }
@@ -130,6 +132,7 @@ func (c *Client) keepFiles() {
 		ctx, cancel := context.WithTimeout(c.ctx, c.terms.PinInterval)
 		var calls errgroup.Group
 		calls.SetLimit(maintenanceParallelism)
+		calls.Go(func() error { return c.updateLocations(ctx) })
 		for shard, chunks := range c.listChunks() {
 			for batch := range slices.Chunk(slices.Collect(maps.Keys(chunks)), maxPinBatchLength) {
 				calls.Go(func() error {

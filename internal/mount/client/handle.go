@@ -12,6 +12,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/mount/filestate"
 	"duplexfs.dev/duplexfs/internal/mount/process"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -156,7 +157,7 @@ func (c *Client) addHandle(ref model.FileRef, snapshot *model.Snapshot, held *le
 	defer c.mutex.Unlock()
 	shared := c.files[ref.Inode]
 	if shared == nil {
-		shared = &file{File: filestate.File{Ref: ref, Newest: snapshot.Stat}}
+		shared = &file{File: filestate.File{Ref: ref, Newest: snapshot.Stat}, locateTime: clock.Now()}
 		c.files[ref.Inode] = shared
 	}
 	handle := &Handle{

@@ -38,6 +38,7 @@ type lease struct {
 	trustedUntil atomic.Int64
 	isExpired    atomic.Bool
 	slotTokens   chan struct{}
+	locks        lockTable
 
 	mutex sync.Mutex
 	// changed is closed and replaced after a renewal, and once a successor is installed.
@@ -186,6 +187,7 @@ func (c *Client) acquireLease(ctx context.Context) (*protocol.Lease, error) {
 
 // keepLease renews the lease, and replaces it after it has expired.
 func (c *Client) keepLease() {
+	c.tasks.Go(c.keepLocks)
 	interval := c.terms.Duration / renewalsPerLease
 	timer := time.NewTimer(interval)
 	defer timer.Stop()
@@ -214,6 +216,8 @@ func (c *Client) renewLease() (err error) {
 		sendTime := clock.Now()
 		if _, err = call(ctx, c, mountrpc.RenewLease, &protocol.LeaseRequest{Epoch: current.epoch}); err == nil {
 			current.extendTrust(sendTime, c.terms.Duration)
+		} else if isOutcomeUnknown(err) {
+			c.confirmLeaseElsewhere(current)
 		}
 		c.noteFencing(current, err)
 	}

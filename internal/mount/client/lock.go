@@ -92,7 +92,14 @@ func (h *Handle) SetLock(lock model.Lock, options LockOptions) error {
 	}
 	var reply *protocol.FileReply
 	if err == nil {
+		held.locks.recordRequest(request.File)
 		reply, err = h.client.requestLock(ctx, held, request, options.Interrupt)
+	}
+	if err == nil {
+		held.locks.recordGrant(request.File.Inode)
+		if reply.Outcome == protocol.OutcomeUnlinked && !h.client.isLocated(file) {
+			err = errLocationLost
+		}
 	}
 	granted, err := h.finishLockRequest(holder, lock, options.Thread, reply, err)
 	if err != nil {
@@ -139,6 +146,9 @@ func (c *Client) requestLock(ctx context.Context, held *lease, request *protocol
 		request.File.Location = reply.Location
 		reply, err = c.awaitLock(request, interrupt)
 		c.noteFencing(held, err)
+		if status.Is(err, status.WouldBlock) { // Another thread of the owner has undone the grant.
+			reply, err = mutate(c.getContext(), c, held, mountrpc.SetLock, request, &request.ID)
+		}
 	}
 	if interrupt == nil || !isOutcomeUnknown(err) {
 		return reply, err
@@ -314,9 +324,9 @@ func (h *Handle) unlockRange(ctx context.Context, lock model.Lock) error {
 	}
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
-	if isUnlocked {
+	if mayBeUnlocked := isOutcomeUnknown(unlockErr); isUnlocked || mayBeUnlocked {
 		holder.setRange(lock, nil, &h.client.guards)
-		holder.isUncertain = holder.isUncertain && (lock.Start > 0 || lock.End < model.LockEnd)
+		holder.isUncertain = mayBeUnlocked || holder.isUncertain && (lock.Start > 0 || lock.End < model.LockEnd)
 		file.dropIdleHolders()
 	}
 	return cmp.Or(unlockErr, saveErr, guardedErr)

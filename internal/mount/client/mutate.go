@@ -89,7 +89,7 @@ func sendMutation[Request any](ctx context.Context, c *Client, held *lease,
 	for {
 		deadline := callDeadline
 		if needsTrust {
-			deadline = min(deadline, held.getChangeDeadline())
+			deadline = min(deadline, c.getChangeDeadline(held))
 		}
 		id.Deadlines = c.clocks.convertTime(deadline, shards)
 		reply, err := call(ctx, c, method, request)
@@ -115,14 +115,14 @@ func sendMutation[Request any](ctx context.Context, c *Client, held *lease,
 	}
 }
 
-// getChangeDeadline returns the time on clock.Now before which neither l nor any of its locks expires.
-func (l *lease) getChangeDeadline() time.Duration {
-	return time.Duration(l.trustedUntil.Load())
+// getChangeDeadline returns the time on clock.Now before which neither held nor any of its locks expires.
+func (c *Client) getChangeDeadline(held *lease) time.Duration {
+	return min(time.Duration(held.trustedUntil.Load()), held.locks.getDeadline(c.terms.Duration))
 }
 
 // awaitChangeTrust waits until the change deadline of held is in the future. It fails if held has expired.
 func (c *Client) awaitChangeTrust(ctx context.Context, held *lease) error {
-	if err := c.awaitLease(ctx, held, func() bool { return held.isFenced() || clock.Now() < held.getChangeDeadline() }); err != nil {
+	if err := c.awaitLease(ctx, held, func() bool { return held.isFenced() || clock.Now() < c.getChangeDeadline(held) }); err != nil {
 		return err
 	}
 	if held.isFenced() {

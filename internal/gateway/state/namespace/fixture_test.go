@@ -43,7 +43,7 @@ func mustCall[Request, Response any](s *simulation, operation statemachine.Opera
 }
 
 func (s *simulation) addHost(name string) *host {
-	lease := mustCall(s, namespace.AcquireLease.Operation, statemachine.HashShard(name, shardCount), &namespace.LeaseRecord{Host: name})
+	lease := mustCall(s, namespace.AcquireLease.Operation, statemachine.HashShard(name, shardCount), &namespace.LeaseRecord{Host: name, HasDeadlines: true})
 	s.DeliverAll()
 	return &host{simulation: s, origin: namespace.Origin{Host: name, NamesChecked: true}, epoch: lease.Epoch}
 }

@@ -13,7 +13,7 @@ func listLeases(view *statemachine.View, _ *wire.Empty) (*LeaseList, error) {
 	list := &LeaseList{}
 	start, end := model.MakeLeaseEpoch(view.Shard, 0), model.MakeLeaseEpoch(view.Shard+1, 0)
 	view.Scan(kv.MakeKey(tableLease, uint64(start)), kv.MakeKey(tableLease, uint64(end)), func(_, value []byte) bool {
-		if lease := kv.DecodeRecord[LeaseRecord](value); !lease.Fenced {
+		if lease := kv.DecodeRecord[LeaseRecord](value); !lease.isEnding() {
 			list.Leases = append(list.Leases, *lease)
 		}
 		return true
@@ -35,7 +35,7 @@ func listLocks(view *statemachine.View, _ *wire.Empty) (*LockList, error) {
 			}
 			list.Locks = append(list.Locks, info)
 		}
-		for _, lock := range locks.Held {
+		for _, lock := range locks.held.listLocks() {
 			addLock(lock, false)
 		}
 		for waiter := range locks.getQueue().listWaiters() {

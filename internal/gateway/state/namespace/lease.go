@@ -1,8 +1,6 @@
 package namespace
 
 import (
-	"slices"
-
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
@@ -13,8 +11,8 @@ import (
 )
 
 // A lease's home broadcasts three messages in turn: registered, fenced and, once every shard has
-// confirmed the fence, released. Locks are freed only by the last, so no shard can accept a write
-// of the old holder after the next holder has the lock.
+// confirmed the fence, released. The last frees the locks, because no shard can then accept a write of
+// their holder. While a shard is unreachable, each other shard frees its own (lock_expiry.go).
 
 // LeaseAcquired is the event emitted on the home of a new lease.
 type LeaseAcquired struct{ Lease LeaseRecord }
@@ -59,6 +57,7 @@ func CheckLease(reader kv.Reader, epoch model.LeaseEpoch, host string) error {
 
 func acquireLease(txn *statemachine.Txn, request *LeaseRecord) (*LeaseRecord, error) {
 	lease := &LeaseRecord{Epoch: model.MakeLeaseEpoch(txn.Shard, kv.Increment(txn, []byte{tableLeaseCounter})), Host: request.Host, Duration: request.Duration}
+	lease.HasDeadlines = request.HasDeadlines
 	leaseRegistered.Broadcast(txn, lease)
 	txn.Emit(LeaseAcquired{*lease})
 	return lease, nil
@@ -68,10 +67,13 @@ func registerLease(txn *statemachine.Txn, lease *LeaseRecord) {
 	putLease(txn, lease)
 	kv.SetUint64(txn, kv.MakeKey(tableRegisteredLease, uint64(lease.Epoch.Home())), lease.Epoch.Counter())
 	txn.Raise(makeLeaseSignal(lease.Epoch))
+	if txn.Get(makeActivityKey(lease.Epoch)) != nil {
+		recordLockActivity(txn, lease.Epoch)
+	}
 }
 
 func expireLease(txn *statemachine.Txn, request *protocol.LeaseRequest) (*wire.Empty, error) {
-	if lease := GetLease(txn, request.Epoch); lease != nil && !lease.Fenced && request.Epoch.Home() == txn.Shard {
+	if lease := GetLease(txn, request.Epoch); lease != nil && !lease.isEnding() && request.Epoch.Home() == txn.Shard {
 		leaseFenced.Broadcast(txn, request)
 		txn.Emit(LeaseEnded{request.Epoch})
 	}
@@ -80,6 +82,19 @@ func expireLease(txn *statemachine.Txn, request *protocol.LeaseRequest) (*wire.E
 
 func fenceLease(txn *statemachine.Txn, request *protocol.LeaseRequest) {
 	lease := GetLease(txn, request.Epoch)
+	isOwn := func(lock model.Lock) bool { return lock.Epoch == lease.Epoch }
+	for _, locks := range getAllLocks(txn) {
+		lease.HeldLock = lease.HeldLock || lease.HasDeadlines && locks.held.findLock(0, model.LockEnd, isOwn) != nil
+	}
+	lease.IsFenceLocal = false
+	fenceLocally(txn, lease)
+	fenceConfirmed.Send(txn, request.Epoch.Home(), request)
+}
+
+// isEnding reports whether the lease's home has begun to fence it on every shard.
+func (l *LeaseRecord) isEnding() bool { return l.Fenced && !l.IsFenceLocal }
+
+func fenceLocally(txn *statemachine.Txn, lease *LeaseRecord) {
 	lease.Fenced = true
 	putLease(txn, lease)
 	var locations []model.Location
@@ -90,7 +105,6 @@ func fenceLease(txn *statemachine.Txn, request *protocol.LeaseRequest) {
 	for _, location := range locations {
 		settleProvisional(txn, getEntry(txn, location))
 	}
-	fenceConfirmed.Send(txn, request.Epoch.Home(), request)
 }
 
 func confirmFence(txn *statemachine.Txn, request *protocol.LeaseRequest) {
@@ -103,8 +117,13 @@ func confirmFence(txn *statemachine.Txn, request *protocol.LeaseRequest) {
 }
 
 func releaseLease(txn *statemachine.Txn, request *protocol.LeaseRequest) {
-	retireResults(txn, GetLease(txn, request.Epoch))
+	if lease := GetLease(txn, request.Epoch); lease.HasDeadlines {
+		retireResults(txn, lease)
+	} else {
+		kv.DeletePrefix(txn, kv.MakeKey(tableSlot, uint64(request.Epoch)), model.SlotCount)
+	}
 	txn.Delete(kv.MakeKey(tableLease, uint64(request.Epoch)))
+	txn.Delete(makeActivityKey(request.Epoch))
 	for _, locks := range getAllLocks(txn) {
 		if dropReleasedLocks(txn, locks) {
 			commitLocks(txn, locks)
@@ -113,16 +132,9 @@ func releaseLease(txn *statemachine.Txn, request *protocol.LeaseRequest) {
 }
 
 // dropReleasedLocks removes the locks and waiters of released leases, and reports whether any existed.
-func dropReleasedLocks(reader kv.Reader, locks *LockSet) bool {
-	isReleased := func(lock model.Lock) bool {
-		return GetLease(reader, lock.Epoch) == nil && wasRegistered(reader, lock.Epoch)
-	}
-	count := len(locks.Held) + len(locks.Waiters)
-	locks.Held = slices.DeleteFunc(locks.Held, isReleased)
-	for index := locks.getQueue().getLength() - 1; index >= 0; index-- {
-		if isReleased(locks.getQueue().getWaiter(index).lock) {
-			locks.Waiters = locks.getQueue().removeWaiter(index)
-		}
-	}
-	return len(locks.Held)+len(locks.Waiters) < count
+func dropReleasedLocks(reader kv.Reader, locks *fileLocks) bool {
+	hadLock, hadWaiter := locks.dropLeases(func(epoch model.LeaseEpoch) bool {
+		return GetLease(reader, epoch) == nil && wasRegistered(reader, epoch)
+	})
+	return hadLock || hadWaiter
 }

@@ -1,8 +1,6 @@
 package namespace
 
 import (
-	"slices"
-
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
@@ -10,34 +8,42 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
-const maxLocksPerFile = 16384
+const (
+	tableLockPage     = 0x59 // inode, page id: LockPageContent
+	tableLockActivity = 0x69 // epoch: LockActivity.Count
+
+	maxLocksPerFile = 16384
+)
 
 func makeLocksKey(inode model.InodeID) []byte { return kv.MakeKey(tableLocks, uint64(inode)) }
 
 // getLocks returns nil if inode has no lock and no waiter.
-func getLocks(reader kv.Reader, inode model.InodeID) *LockSet {
-	return kv.GetRecord[LockSet](reader, makeLocksKey(inode))
+func getLocks(reader kv.Reader, inode model.InodeID) *fileLocks {
+	if set := kv.GetRecord[LockSet](reader, makeLocksKey(inode)); set != nil {
+		return newFileLocks(reader, set)
+	}
+	return nil
 }
 
-func getAllLocks(reader kv.Reader) []*LockSet {
-	var sets []*LockSet
+func getAllLocks(reader kv.Reader) []*fileLocks {
+	var sets []*fileLocks
 	kv.ScanPrefix(reader, []byte{tableLocks}, func(_, value []byte) bool {
-		sets = append(sets, kv.DecodeRecord[LockSet](value))
+		sets = append(sets, newFileLocks(reader, kv.DecodeRecord[LockSet](value)))
 		return true
 	})
 	return sets
 }
 
-// commitLocks grants what it can and stores the set.
-func commitLocks(txn *statemachine.Txn, locks *LockSet) {
+// commitLocks grants what it can and stores the set. It leaves locks unusable.
+func commitLocks(txn *statemachine.Txn, locks *fileLocks) {
 	for _, waiter := range locks.grantWaiters() {
 		txn.Raise(waiter.getSignal())
 	}
-	if len(locks.Held) > 0 {
-		kv.SetRecord(txn, makeLocksKey(locks.File.Inode), locks)
+	if locks.held.storePages(txn, locks.LockSet); len(locks.Held)+len(locks.Pages) > 0 {
+		kv.SetRecord(txn, makeLocksKey(locks.File.Inode), locks.LockSet)
 		return
 	}
-	txn.Delete(makeLocksKey(locks.File.Inode))
+	deleteLocks(txn, locks)
 	if entry := getEntry(txn, locks.File.Location); entry != nil && entry.State == EntryHidden && entry.Stat.Inode == locks.File.Inode {
 		dropDeletedEntry(txn, entry)
 	}
@@ -45,7 +51,7 @@ func commitLocks(txn *statemachine.Txn, locks *LockSet) {
 
 // resolveLocks returns the lock set of a request's file and the result of a grant. The set is nil
 // if the result is a redirect.
-func resolveLocks(reader kv.Reader, command *LockCommand) (*LockSet, *Result, error) {
+func resolveLocks(reader kv.Reader, command *LockCommand) (*fileLocks, *Result, error) {
 	ref := command.Request.File
 	file, err := resolveFile(reader, &command.Origin, ref)
 	if redirect := file.getRedirect(); err != nil || redirect != nil {
@@ -53,7 +59,7 @@ func resolveLocks(reader kv.Reader, command *LockCommand) (*LockSet, *Result, er
 	}
 	locks := getLocks(reader, ref.Inode)
 	if locks == nil {
-		locks = &LockSet{File: ref}
+		locks = newFileLocks(reader, &LockSet{File: ref})
 	}
 	if file.entry != nil {
 		locks.File = ref
@@ -80,8 +86,10 @@ func setLock(txn *statemachine.Txn, command *LockCommand) (*Result, error) {
 		if index := locks.getQueue().findWaiter(request.ID.Epoch, request.WaiterID); index >= 0 {
 			locks.Waiters = locks.getQueue().removeWaiter(index)
 			result = queued
+		} else if !locks.isGranted(request.Lock) {
+			result = queued
 		}
-	case request.Lock.Mode != model.LockNone && len(locks.Held)+locks.getQueue().getLength() >= maxLocksPerFile:
+	case request.Lock.Mode != model.LockNone && locks.held.countLocks()+locks.getQueue().getLength() >= maxLocksPerFile:
 		return nil, status.Errorf(status.NoSpace, "the file has %d locks, which is the limit", maxLocksPerFile)
 	case request.WaiterID == 0 && locks.findConflict(request.Lock) != nil:
 		return nil, status.Errorf(status.WouldBlock, "another owner holds the lock")
@@ -96,15 +104,16 @@ func setLock(txn *statemachine.Txn, command *LockCommand) (*Result, error) {
 	default:
 		locks.setRange(request.Lock)
 	}
-	commitLocks(txn, locks)
+	if commitLocks(txn, locks); request.Lock.Mode != model.LockNone {
+		recordLockActivity(txn, request.ID.Epoch)
+	}
 	return result, nil
 }
 
 // weakenLock applies the unlock or downgrade that accompanies a save.
 func weakenLock(txn *statemachine.Txn, inode model.InodeID, request model.Lock) {
 	locks := getLocks(txn, inode)
-	if locks != nil && locks.findConflict(request) == nil &&
-		slices.ContainsFunc(locks.Held, func(held model.Lock) bool { return hasSameOwner(held, request) }) {
+	if locks != nil && locks.findConflict(request) == nil && locks.isHolder(request) {
 		locks.setRange(request)
 		commitLocks(txn, locks)
 	}
@@ -119,6 +128,9 @@ func awaitLock(view *statemachine.View, command *LockCommand) (*Result, error) {
 	if locks != nil {
 		if index := locks.getQueue().findWaiter(request.ID.Epoch, request.WaiterID); index >= 0 {
 			return nil, statemachine.NewPending(locks.getQueue().getWaiter(index).getSignal(), "the lock request is queued")
+		}
+		if !locks.isGranted(request.Lock) {
+			return nil, status.Errorf(status.WouldBlock, "lock request %d is neither queued nor granted", request.WaiterID)
 		}
 	}
 	return granted, err

@@ -1,10 +1,19 @@
 package namespace
 
 import (
-	"slices"
-
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
 )
+
+// fileLocks is a LockSet in use. Until commitLocks, held stands for its Held and Pages.
+type fileLocks struct {
+	*LockSet
+	held heldLocks
+}
+
+func newFileLocks(reader kv.Reader, set *LockSet) *fileLocks {
+	return &fileLocks{set, newHeldLocks(reader, set)}
+}
 
 func hasSameOwner(a, b model.Lock) bool {
 	return a.Epoch == b.Epoch && a.Owner == b.Owner && a.Flock == b.Flock
@@ -16,58 +25,54 @@ func isConflicting(a, b model.Lock) bool {
 }
 
 // findConflict returns a held lock that conflicts with request, or nil.
-func (s *LockSet) findConflict(request model.Lock) *model.Lock {
-	for index := range s.Held {
-		if isConflicting(s.Held[index], request) {
-			return &s.Held[index]
-		}
-	}
-	return nil
+func (s *fileLocks) findConflict(request model.Lock) *model.Lock {
+	return s.held.findLock(request.Start, request.End, func(held model.Lock) bool { return isConflicting(held, request) })
+}
+
+// isHolder reports whether the owner of request holds any lock.
+func (s *fileLocks) isHolder(request model.Lock) bool {
+	return s.held.findLock(0, model.LockEnd, func(held model.Lock) bool { return hasSameOwner(held, request) }) != nil
+}
+
+// isGranted reports whether the owner of request holds its whole range in its mode.
+func (s *fileLocks) isGranted(request model.Lock) bool {
+	return s.held.findLock(request.Start, request.Start, func(held model.Lock) bool {
+		return hasSameOwner(held, request) && held.Mode == request.Mode && held.Start <= request.Start && request.End <= held.End
+	}) != nil
 }
 
 // mustWait reports whether request is blocked by a holder or by one of the earlier waiters. An
 // owner that holds a lock does not queue behind waiters, which may be waiting for it.
-func (s *LockSet) mustWait(request model.Lock, earlier waiterQueue) bool {
+func (s *fileLocks) mustWait(request model.Lock, earlier waiterQueue) bool {
 	if s.findConflict(request) != nil {
 		return true
 	}
 	for other := range earlier.listWaiters() {
 		if isConflicting(other.lock, request) {
-			return !slices.ContainsFunc(s.Held, func(held model.Lock) bool { return hasSameOwner(held, request) })
+			return !s.isHolder(request)
 		}
 	}
 	return false
 }
 
 // setRange gives the owner of request its mode on its range, splitting and joining as POSIX does.
-func (s *LockSet) setRange(request model.Lock) {
-	joined := request
-	var kept []model.Lock
-	for _, held := range s.Held {
-		switch {
-		case !hasSameOwner(held, request) || held.End < request.Start || request.End < held.Start:
-			kept = append(kept, held)
-		case held.Mode == request.Mode:
-			joined.Start, joined.End = min(joined.Start, held.Start), max(joined.End, held.End)
-		default:
-			if before := held; held.Start < request.Start {
-				before.End = request.Start
-				kept = append(kept, before)
-			}
-			if after := held; request.End < held.End {
-				after.Start = request.End
-				kept = append(kept, after)
-			}
+func (s *fileLocks) setRange(request model.Lock) {
+	var ranges model.LockRanges
+	s.held.removeLocks(request.Start, request.End, func(held model.Lock) bool {
+		isAffected := hasSameOwner(held, request) && held.Start <= request.End && request.Start <= held.End
+		if isAffected {
+			ranges.SetRange(held)
 		}
+		return isAffected
+	})
+	ranges.SetRange(request)
+	for _, lock := range ranges {
+		s.held.addLock(lock)
 	}
-	if request.Mode != model.LockNone {
-		kept = append(kept, joined)
-	}
-	s.Held = kept
 }
 
 // grantWaiters grants the requests that no longer have to wait, in order, and returns them.
-func (s *LockSet) grantWaiters() []waiter {
+func (s *fileLocks) grantWaiters() []waiter {
 	var granted []waiter
 	for index := 0; index < s.getQueue().getLength(); index++ {
 		if next := s.getQueue().getWaiter(index); !s.mustWait(next.lock, s.Waiters[:index*waiterSize]) {
@@ -80,9 +85,23 @@ func (s *LockSet) grantWaiters() []waiter {
 	return granted
 }
 
+// dropLeases removes the locks and waiters of the leases that isSelected accepts, and reports which existed.
+func (s *fileLocks) dropLeases(isSelected func(model.LeaseEpoch) bool) (hadLock, hadWaiter bool) {
+	lockCount, waiterCount := s.held.countLocks(), s.getQueue().getLength()
+	s.held.removeLocks(0, model.LockEnd, func(held model.Lock) bool { return isSelected(held.Epoch) })
+	for index := waiterCount - 1; index >= 0; index-- {
+		if isSelected(s.getQueue().getWaiter(index).lock.Epoch) {
+			s.Waiters = s.getQueue().removeWaiter(index)
+		}
+	}
+	return s.held.countLocks() < lockCount, s.getQueue().getLength() < waiterCount
+}
+
 func (s *LockSet) getQueue() waiterQueue { return s.Waiters }
 
 // isLockedEntirely reports whether one owner holds every byte exclusively. s may be nil.
-func (s *LockSet) isLockedEntirely() bool {
-	return s != nil && len(s.Held) == 1 && s.Held[0].Mode == model.LockExclusive && s.Held[0].Start == 0 && s.Held[0].End == model.LockEnd
+func (s *fileLocks) isLockedEntirely() bool {
+	return s != nil && s.held.countLocks() == 1 && s.held.findLock(0, 0, func(held model.Lock) bool {
+		return held.Mode == model.LockExclusive && held.Start == 0 && held.End == model.LockEnd
+	}) != nil
 }

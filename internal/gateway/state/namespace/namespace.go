@@ -47,6 +47,9 @@ var (
 	AcquireLease = statemachine.NewCommand[LeaseRecord, LeaseRecord](411, "namespace.acquire_lease")
 	// ExpireLease goes to the lease's home. It fences the epoch on every shard and then frees its locks.
 	ExpireLease = statemachine.NewCommand[protocol.LeaseRequest, wire.Empty](412, "namespace.expire_lease")
+	// ExpireLocks fences a lease on this shard and frees its locks there, unless it has none or has been
+	// active since. It returns the lease if it did so.
+	ExpireLocks = statemachine.NewCommand[LockActivity, LeaseRecord](520, "namespace.expire_locks")
 	// Reclaim advances the generation of forwarding records and deletes a batch of old ones.
 	Reclaim = statemachine.NewCommand[Reclamation, Reclamation](413, "namespace.reclaim")
 )
@@ -63,12 +66,15 @@ var (
 	GetDirectory = statemachine.NewQuery[DirectoryQuery, Directory](423, "namespace.get_directory")
 	// AwaitResult waits until a mutation has left StepInProgress.
 	AwaitResult = statemachine.NewQuery[model.RequestID, Result](424, "namespace.await_result")
-	// AwaitLock waits until a queued lock request has left the queue.
+	// AwaitLock waits until a queued lock request is granted. It fails with status.WouldBlock if the
+	// request is not queued and its owner does not hold the lock.
 	AwaitLock = statemachine.NewQuery[LockCommand, Result](425, "namespace.await_lock")
 	// TestLock returns a conflicting lock in Result.Lock.
 	TestLock = statemachine.NewQuery[LockCommand, Result](426, "namespace.test_lock")
 	// ListLeases returns the live leases whose home is the shard.
 	ListLeases = statemachine.NewQuery[wire.Empty, LeaseList](427, "namespace.list_leases")
+	// ListLockActivity returns the leases that can have locks on the shard.
+	ListLockActivity = statemachine.NewQuery[wire.Empty, LockActivityList](521, "namespace.list_lock_activity")
 	// ListLocks returns the shard's held and awaited locks.
 	ListLocks = statemachine.NewQuery[wire.Empty, LockList](428, "namespace.list_locks")
 	// ListConflicts returns a page of the shard's conflict copies after a location.
@@ -110,6 +116,7 @@ func Register(registry *statemachine.Registry) {
 	CreateRoot.Handle(registry, createRoot)
 	AcquireLease.Handle(registry, acquireLease)
 	ExpireLease.Handle(registry, expireLease)
+	ExpireLocks.Handle(registry, expireLocks)
 	Reclaim.Handle(registry, reclaimForwards)
 
 	Lookup.Handle(registry, lookupName)
@@ -120,6 +127,7 @@ func Register(registry *statemachine.Registry) {
 	AwaitLock.Handle(registry, awaitLock)
 	TestLock.Handle(registry, testLock)
 	ListLeases.Handle(registry, listLeases)
+	ListLockActivity.Handle(registry, listLockActivity)
 	ListLocks.Handle(registry, listLocks)
 	ListConflicts.Handle(registry, listConflicts)
 	GetEntry.Handle(registry, describeEntry)

@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple EntryHeader Entry Stamp WrittenRange Provisional Conflict Displacement Directory Forward LeaseRecord LockSet
+//msgp:vartuple EntryHeader Entry Stamp WrittenRange Provisional Conflict Displacement Directory Forward LeaseRecord
 //msgp:replace statemachine.ShardID with:uint32
 
 // EntryState says whether an entry can be used.
@@ -165,13 +165,11 @@ type LeaseRecord struct {
 	Fenced   bool
 	// ConfirmedShards counts, on the lease's home, the shards that have fenced it.
 	ConfirmedShards int
-}
-
-// LockSet holds the locks of one inode, on the shard of its entry.
-type LockSet struct {
-	File model.FileRef
-	// Invariant: no two of Held conflict, and the ranges of one owner do not overlap.
-	Held []model.Lock
-	// Waiters is a waiterQueue.
-	Waiters []byte `msg:",zerocopy"`
+	// HasDeadlines is false for a lease of an earlier version, whose locks only its home can free.
+	HasDeadlines bool
+	// IsFenceLocal means that this shard has fenced the lease because its locks here expired, and
+	// that the fence of the home has not arrived.
+	IsFenceLocal bool
+	// HeldLock means that the lease held a lock on this shard when it was fenced here.
+	HeldLock bool
 }

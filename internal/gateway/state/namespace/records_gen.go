@@ -1017,8 +1017,8 @@ func (z *Forward) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LeaseRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -1028,6 +1028,9 @@ func (z *LeaseRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.Duration)
 	o = msgp.AppendBool(o, z.Fenced)
 	o = msgp.AppendInt(o, z.ConfirmedShards)
+	o = msgp.AppendBool(o, z.HasDeadlines)
+	o = msgp.AppendBool(o, z.IsFenceLocal)
+	o = msgp.AppendBool(o, z.HeldLock)
 	return
 }
 
@@ -1080,6 +1083,30 @@ func (z *LeaseRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasDeadlines, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasDeadlines")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsFenceLocal, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFenceLocal")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HeldLock, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HeldLock")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1094,97 +1121,7 @@ func (z *LeaseRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LeaseRecord) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.Host) + msgp.DurationSize + msgp.BoolSize + msgp.IntSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *LockSet) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.File.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "File")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
-	for za0001 := range z.Held {
-		o, err = z.Held[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Held", za0001)
-			return
-		}
-	}
-	o = msgp.AppendBytes(o, z.Waiters)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *LockSet) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.File.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "File")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Held")
-			return
-		}
-		if cap(z.Held) >= int(zb0002) {
-			z.Held = (z.Held)[:zb0002]
-		} else {
-			z.Held = make([]model.Lock, zb0002)
-		}
-		for za0001 := range z.Held {
-			bts, err = z.Held[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Held", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Waiters, bts, err = msgp.ReadBytesZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Waiters")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *LockSet) Msgsize() (s int) {
-	s = 1 + z.File.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Held {
-		s += z.Held[za0001].Msgsize()
-	}
-	s += msgp.BytesPrefixSize + len(z.Waiters)
+	s = 1 + z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.Host) + msgp.DurationSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -36,10 +36,11 @@ func beginRename(txn *statemachine.Txn, command *RenameCommand) (*Result, error)
 	if result := requirePreparation(&command.Origin, entry); result != nil {
 		return result, nil
 	}
-	move := &Move{Command: *command, Entry: *entry, Locks: getLocks(txn, entry.Stat.Inode), Ancestor: request.Target.Directory, Departure: makeStamp(txn)}
+	move := &Move{Command: *command, Entry: *entry, Locks: sendLocks(txn, entry.Stat.Inode, request.Target.Directory), Ancestor: request.Target.Directory, Departure: makeStamp(txn)}
 	if entry.Created != nil && hasAged(txn, entry) {
 		move.Entry.Creator = 0
 	}
+	dropRemovalRecord(txn, entry)
 	entry.State = EntryBusy
 	putEntry(txn, entry)
 	if move.changesAncestry() {
@@ -58,9 +59,12 @@ func hasAged(txn *statemachine.Txn, entry *Entry) bool {
 
 func receiveMove(txn *statemachine.Txn, move *Move) {
 	directory, target, err := checkMoveTarget(txn, move)
+	late := checkDeadline(txn, &move.Command.Request.ID)
 	switch {
 	case err != nil:
 		decideMove(txn, move, newFailure(err))
+	case late != nil:
+		decideMove(txn, move, late)
 	case target == nil:
 		installMove(txn, directory, move)
 	case !target.isVisible():
@@ -133,11 +137,7 @@ func storeMovedEntry(txn *statemachine.Txn, directory *Directory, move *Move) *E
 	onEntryArrived(txn, directory, entry, move.Command.Origin.Host)
 	putEntry(txn, entry)
 	touchDirectory(txn, directory, entry)
-	if move.Locks != nil {
-		move.Locks.File = entry.getRef()
-		dropReleasedLocks(txn, move.Locks)
-		commitLocks(txn, move.Locks)
-	}
+	receiveLocks(txn, entry.getRef(), move.Locks)
 	settled := *entry
 	settleProvisional(txn, &settled)
 	return entry
@@ -166,14 +166,12 @@ func decideMove(txn *statemachine.Txn, move *Move, result *Result) {
 func finishRename(txn *statemachine.Txn, decision *MoveDecision) {
 	entry := getEntry(txn, decision.Source)
 	directory := getParent(txn, entry)
-	if decision.Result.Code == status.OK {
+	hasMoved := decision.Result.Code == status.OK && decision.Result.Step == StepDone
+	if settleSentLocks(txn, entry.getRef(), hasMoved); hasMoved {
 		onEntryLeft(txn, directory, entry)
 		deleteEntry(txn, entry)
 		forwardRename(txn, entry, decision.Result.Reply.Location)
 		touchDirectory(txn, directory, entry)
-		if locks := getLocks(txn, entry.Stat.Inode); locks != nil && locks.File.Location == decision.Source {
-			txn.Delete(makeLocksKey(entry.Stat.Inode))
-		}
 	} else {
 		restoreEntry(txn, directory, entry)
 	}

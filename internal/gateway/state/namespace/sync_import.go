@@ -92,9 +92,7 @@ func moveToConflictCopy(txn *statemachine.Txn, directory *Directory, entry *Entr
 func replaceContent(txn *statemachine.Txn, directory *Directory, location model.Location, entry *Entry, request *keytable.Import) *Entry {
 	attributes := resolveImportedAttributes(txn, directory, location, entry, request)
 	if entry != nil && entry.Stat.Kind != request.Kind { // an inode never changes its kind
-		setExtents(txn, entry, nil)
-		deleteEntry(txn, entry)
-		putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalDeleted})
+		destroyEntry(txn, entry)
 		entry = nil
 	}
 	wasVisible := entry.isVisible()
@@ -137,11 +135,34 @@ func relocateEntry(txn *statemachine.Txn, entry *Entry, name string) {
 	entry.location.Name = name
 	entry.RenameCount++
 	putEntry(txn, entry)
-	putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalRenamed, Location: entry.location})
+	putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalRenamed, Location: entry.location, RenameCount: entry.RenameCount})
 	if locks := getLocks(txn, entry.Stat.Inode); locks != nil {
 		locks.File = entry.getRef()
 		commitLocks(txn, locks)
 	}
+}
+
+// moveToAlias frees the name of a file for a directory. Another file can still have the alias.
+func moveToAlias(txn *statemachine.Txn, entry *Entry, component string) error {
+	name := keymap.EncodeAlias(component)
+	if other := getEntry(txn, model.Location{Directory: entry.location.Directory, Name: name}); other != nil {
+		if other.State == EntryBusy {
+			return newBusyError(other.Stat.Inode)
+		}
+		if other.isVisible() {
+			moveToConflictCopy(txn, getParent(txn, other), other, CauseConcurrentSave)
+		}
+		destroyEntry(txn, other)
+	}
+	relocateEntry(txn, entry, name)
+	return nil
+}
+
+// destroyEntry frees the name of an inode, locked or not. A later save to it makes a conflict copy.
+func destroyEntry(txn *statemachine.Txn, entry *Entry) {
+	setExtents(txn, entry, nil)
+	deleteEntry(txn, entry)
+	putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalDeleted})
 }
 
 // restoreAliasName gives a file its plain name back once no directory has that name.

@@ -61,7 +61,9 @@ func addSubdirectory(txn *statemachine.Txn, batch *SubdirectoryBatch, subdirecto
 		return 0, nil
 	}
 	if existing != nil {
-		relocateEntry(txn, existing, keymap.EncodeAlias(component))
+		if err := moveToAlias(txn, existing, component); err != nil {
+			return 0, err
+		}
 	}
 	if !parent.Covers(CoverageEvents) { // events must restore the subdirectory if the file side removes it
 		parent.Sync.Coverage |= CoverageEvents

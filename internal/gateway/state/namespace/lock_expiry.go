@@ -1,0 +1,72 @@
+package namespace
+
+import (
+	"encoding/binary"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+// A host renews its locks on the shard that has them, and its mutations' deadlines end within a lease
+// duration of that. So the shard can free the locks of a silent host without asking any other shard.
+
+func makeActivityKey(epoch model.LeaseEpoch) []byte {
+	return kv.MakeKey(tableLockActivity, uint64(epoch))
+}
+
+// recordLockActivity makes the locks of epoch on this shard last for a whole lease duration from now.
+func recordLockActivity(txn *statemachine.Txn, epoch model.LeaseEpoch) {
+	count := kv.Increment(txn, makeActivityKey(epoch))
+	if lease := GetLease(txn, epoch); lease != nil {
+		txn.Emit(LockActivity{*lease, count})
+	}
+}
+
+// listLockActivity omits a lease whose locks a rename has brought ahead of its registration.
+func listLockActivity(view *statemachine.View, _ *wire.Empty) (*LockActivityList, error) {
+	list := &LockActivityList{}
+	kv.ScanPrefix(view, []byte{tableLockActivity}, func(key, value []byte) bool {
+		if lease := GetLease(view, model.LeaseEpoch(binary.BigEndian.Uint64(key[1:]))); lease != nil {
+			list.Activities = append(list.Activities, LockActivity{*lease, binary.BigEndian.Uint64(value)})
+		}
+		return true
+	})
+	return list, nil
+}
+
+// dropExpiredLocks returns the lock sets that change, without the locks and waiters of epoch. A set in
+// an unfinished rename is left to the shard that ends up with it.
+func dropExpiredLocks(reader kv.Reader, epoch model.LeaseEpoch) (changed []*fileLocks, heldLock bool) {
+	for _, locks := range getAllLocks(reader) {
+		hadLock, hadWaiter := locks.dropLeases(func(other model.LeaseEpoch) bool { return other == epoch })
+		if locks.Destination == 0 && (hadLock || hadWaiter) {
+			changed, heldLock = append(changed, locks), heldLock || hadLock
+		}
+	}
+	return changed, heldLock
+}
+
+// HasLocks reports whether epoch has a lock or a waiter that ExpireLocks would remove.
+func HasLocks(reader kv.Reader, epoch model.LeaseEpoch) bool {
+	changed, _ := dropExpiredLocks(reader, epoch)
+	return len(changed) > 0
+}
+
+func expireLocks(txn *statemachine.Txn, activity *LockActivity) (*LeaseRecord, error) {
+	lease := GetLease(txn, activity.Lease.Epoch)
+	if lease == nil || !lease.HasDeadlines || kv.GetUint64(txn, makeActivityKey(lease.Epoch)) != activity.Count {
+		return nil, nil
+	}
+	changed, heldLock := dropExpiredLocks(txn, lease.Epoch)
+	if len(changed) == 0 {
+		return nil, nil
+	}
+	for _, locks := range changed {
+		commitLocks(txn, locks)
+	}
+	lease.HeldLock, lease.IsFenceLocal = lease.HeldLock || heldLock, !lease.isEnding()
+	fenceLocally(txn, lease)
+	return lease, nil
+}

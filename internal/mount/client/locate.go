@@ -1,0 +1,68 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+
+	"golang.org/x/sync/errgroup"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+// A shard forgets where a file went after protocol.PinsPerGeneration pin intervals, and then cannot
+// tell a renamed file from a removed one. So a host follows each open file once per interval.
+
+var errLocationLost = errors.New("the file was renamed or removed while the host had no contact with the gateways: open it again")
+
+// isLocated reports whether the gateways still know of every rename of open since it was at its Ref.
+func (c *Client) isLocated(open *file) bool {
+	open.mutex.Lock()
+	defer open.mutex.Unlock()
+	return clock.Now()-open.locateTime < discountDrift(protocol.PinsPerGeneration*c.terms.PinInterval)
+}
+
+// updateLocations makes one call per shard, and one for each file that has moved.
+func (c *Client) updateLocations(ctx context.Context) error {
+	sendTime := clock.Now()
+	files, refs, traces := []*file{}, []model.FileRef{}, []*trace{}
+	c.mutex.Lock()
+	for _, open := range c.files {
+		open.mutex.Lock()
+		files, refs, traces = append(files, open), append(refs, open.Ref), append(traces, &trace{file: open.Ref})
+		open.mutex.Unlock()
+	}
+	c.mutex.Unlock()
+	c.traceFiles(ctx, 0, traces)
+
+	var calls errgroup.Group
+	calls.SetLimit(maintenanceParallelism)
+	for index, open := range files {
+		calls.Go(func() error {
+			traced, isFound, locateTime := traces[index], false, sendTime
+			if traced.err != nil || len(traced.leftShards) > 0 || !c.isLocated(open) {
+				reply, err := call(ctx, c, mountrpc.GetFile, &protocol.GetFileRequest{File: refs[index]})
+				if isFound = err == nil; isFound {
+					traced.file.Location = reply.Location
+				} else if traced.err != nil || traced.isUndecided || !isGone(err) {
+					return cmp.Or(traced.err, err)
+				}
+			} else if traced.isAbsent {
+				locateTime = math.MaxInt64 // An inode without an entry never moves again.
+			}
+			if isFound || c.isLocated(open) {
+				open.mutex.Lock()
+				defer open.mutex.Unlock()
+				if open.locateTime = locateTime; open.Ref == refs[index] {
+					open.Ref = traced.file
+				}
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
+}

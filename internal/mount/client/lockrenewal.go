@@ -1,0 +1,163 @@
+package client
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+const (
+	// lockChecksPerLease is how often, per lease duration, keepLocks looks for locks that need a renewal.
+	lockChecksPerLease = 10
+	// The attempts of confirmLeaseElsewhere take a fraction of the lease, so the home is soon asked again.
+	confirmationsPerLease    = 20
+	confirmationAttemptCount = 4
+)
+
+// lockTable lists the files on which a lease holds or awaits locks. The shard of each file frees them
+// once the host has been silent there for a lease duration. Its mutex precedes Client.mutex.
+type lockTable struct {
+	mutex sync.Mutex
+	files map[model.InodeID]*lockedFile
+	// oldestRenewal is 0, or no later than the renewalTime of any file with isHeld.
+	oldestRenewal time.Duration
+}
+
+type lockedFile struct {
+	ref model.FileRef
+	// renewalTime is on clock.Now. Invariant: no lock on the file expires within a lease duration of it.
+	renewalTime time.Duration
+	// isHeld is true if a program may believe that it holds a lock.
+	isHeld bool
+}
+
+// recordRequest precedes a lock request. A lock that is released soon needs no other renewal.
+func (t *lockTable) recordRequest(ref model.FileRef) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.files == nil {
+		t.files = map[model.InodeID]*lockedFile{}
+	}
+	if t.files[ref.Inode] == nil {
+		t.files[ref.Inode] = &lockedFile{ref: ref, renewalTime: clock.Now()}
+	}
+}
+
+// recordGrant precedes the reply that tells a program of a grant.
+func (t *lockTable) recordGrant(inode model.InodeID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if locked := t.files[inode]; locked != nil {
+		locked.isHeld = true
+		t.includeRenewalLocked(locked)
+	}
+}
+
+func (t *lockTable) includeRenewalLocked(locked *lockedFile) {
+	if locked.isHeld && (t.oldestRenewal == 0 || locked.renewalTime < t.oldestRenewal) {
+		t.oldestRenewal = locked.renewalTime
+	}
+}
+
+// getDeadline returns the time on clock.Now before which no held lock expires.
+func (t *lockTable) getDeadline(leaseDuration time.Duration) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.oldestRenewal == 0 {
+		return math.MaxInt64
+	}
+	return t.oldestRenewal + discountDrift(leaseDuration)
+}
+
+// keepLocks renews the locks of the current lease.
+func (c *Client) keepLocks() {
+	for clock.Sleep(c.ctx, c.terms.Duration/lockChecksPerLease) == nil {
+		if current := c.lease.Load(); !current.isExpired.Load() {
+			c.renewLocks(current)
+		}
+	}
+}
+
+func (c *Client) renewLocks(held *lease) {
+	defer held.signalChange()
+	sendTime := clock.Now()
+	traces := c.updateLockTable(held, nil, sendTime)
+	if len(traces) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, c.terms.Duration/renewalsPerLease)
+	defer cancel()
+	c.traceFiles(ctx, held.epoch, traces)
+	c.updateLockTable(held, traces, sendTime)
+	for _, finished := range traces {
+		c.noteFencing(held, finished.err)
+	}
+}
+
+// updateLockTable records the renewals that were sent at sendTime, drops the files that have no lock
+// any more, and returns those that need a renewal.
+func (c *Client) updateLockTable(held *lease, renewals []*trace, sendTime time.Duration) (due []*trace) {
+	table := &held.locks
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	for _, renewal := range renewals {
+		if locked := table.files[renewal.file.Inode]; renewal.err == nil {
+			if locked.renewalTime = sendTime; !renewal.isUndecided {
+				locked.ref = renewal.file
+			}
+		}
+	}
+	table.oldestRenewal = 0
+	for inode, locked := range table.files {
+		hasHolder, isActive := c.getLockState(held, inode)
+		locked.isHeld = locked.isHeld && isActive
+		table.includeRenewalLocked(locked)
+		if !hasHolder {
+			delete(table.files, inode)
+		} else if sendTime-locked.renewalTime >= c.terms.Duration/renewalsPerLease {
+			due = append(due, &trace{file: locked.ref})
+		}
+	}
+	return due
+}
+
+// getLockState reports whether a gateway can have a lock of held on inode, and whether a program holds or requests one.
+func (c *Client) getLockState(held *lease, inode model.InodeID) (hasHolder, isActive bool) {
+	file := c.findFile(inode)
+	if file == nil {
+		return false, false
+	}
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	for _, holder := range file.holders {
+		if holder.lease == held {
+			hasHolder, isActive = true, isActive || len(holder.ranges) > 0 || holder.requestCount > 0
+		}
+	}
+	return hasHolder, isActive
+}
+
+// confirmLeaseElsewhere keeps the host working while the home of its lease does not answer. The home
+// frees no lock before every shard has fenced the lease, so any shard can confirm it.
+func (c *Client) confirmLeaseElsewhere(held *lease) {
+	for range confirmationAttemptCount {
+		ctx, cancel := context.WithTimeout(c.ctx, c.terms.Duration/confirmationsPerLease)
+		sendTime, shard := clock.Now(), statemachine.ShardID(1+rand.IntN(c.router.ShardCount()))
+		_, err := call(ctx, c, mountrpc.TraceFiles, &protocol.TraceRequest{Shard: shard, Epoch: held.epoch})
+		cancel()
+		if err == nil {
+			held.extendTrust(sendTime, c.terms.Duration)
+		}
+		if c.noteFencing(held, err); !isOutcomeUnknown(err) {
+			return
+		}
+	}
+}

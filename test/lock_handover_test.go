@@ -1,0 +1,143 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/placement"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
+)
+
+const defaultShardCount = 12
+
+// getPlacements returns the placement of each shard, once each gateway leads its share of them.
+func (f *fixture) getPlacements(replicaCount int) []membership.Placement {
+	var members []membership.Member
+	for _, gateway := range f.cluster.Info.Gateways {
+		members = append(members, membership.Member{ID: membership.NodeID(gateway.ID)})
+	}
+	placements := placement.NewLayout(members, defaultShardCount, replicaCount).Shards
+	leaderCounts := map[int]int{}
+	for _, shard := range placements {
+		leaderCounts[int(shard.Leader)]++
+	}
+	for _, gateway := range f.cluster.Info.Gateways {
+		f.waitUntil(func() error {
+			response, err := http.Get("http://" + gateway.DebugAddress + "/metrics")
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			metrics, err := io.ReadAll(response.Body)
+			if line := fmt.Sprintln("duplexfs_shards_led", leaderCounts[gateway.ID]); !strings.Contains(string(metrics), line) {
+				return fmt.Errorf("the metrics of gateway %d lack %q", gateway.ID, line)
+			}
+			return err
+		})
+	}
+	return placements
+}
+
+// createLedDirectories returns a directory for each gateway, on a shard that it leads.
+func (f *fixture) createLedDirectories(replicaCount int) (names []string) {
+	placements := f.getPlacements(replicaCount)
+	for index := 0; len(names) < len(f.cluster.Gateways); index++ {
+		name := fmt.Sprint("d", index)
+		if int(placements[model.GetPrefixShard(f.directory+"/"+name+"/", defaultShardCount)].Leader) == len(names)+1 {
+			require.NoError(f.t, f.hosts[0].Mkdir(name))
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// cutLink drops the traffic between the first two gateways.
+func (f *fixture) cutLink() (restore func()) {
+	peers := f.cluster.Gateways[1:2]
+	require.NoError(f.t, f.cluster.Gateways[0].SetBlockedPeers(f.t.Context(), peers, peers))
+	return func() { require.NoError(f.t, f.cluster.Gateways[0].SetBlockedPeers(f.t.Context(), nil, nil)) }
+}
+
+func TestFailedRenameDoesNotOutliveItsLock(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Hosts: 1, GatewayArgs: longLease})
+	holder, directories := f.addHostWithShortTimeout(), f.createLedDirectories(3)
+	source, target, lockPath := directories[0]+"/new", directories[1]+"/doc", directories[2]+"/lock"
+	for _, path := range []string{source, target, lockPath} {
+		f.hosts[0].writeFile(path, "old")
+	}
+	lock := holder.openFile(lockPath, os.O_RDWR)
+	f.waitUntil(func() error { return lock.Lock(exclusiveFlock) })
+
+	successorLock, document := f.hosts[0].openFile(lockPath, os.O_RDWR), f.hosts[0].openFile(target, os.O_RDWR)
+
+	restoreLink := f.cutLink()
+	require.ErrorIs(t, holder.Rename(source, target), syscall.EIO)
+	f.waitUntil(func() error { return lock.Unlock(exclusiveFlock) })
+	require.NoError(t, errors.Join(successorLock.Lock(exclusiveFlock), document.WriteAll([]byte("successor")), document.Close()))
+	restoreLink()
+	f.waitForTree(tree{source: "old", target: "successor", lockPath: "old"})
+}
+
+func TestCutLinkHoldsNeitherLockNorRenameOfKilledHost(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{})
+	holder, successor, directories := f.hosts[0], f.hosts[1], f.createLedDirectories(3)
+	source, target := directories[0]+"/new", directories[1]+"/doc"
+	holder.writeFile(source, "old")
+	holder.writeFile(target, "old")
+	expected := tree{source: "old", target: "successor"}
+	var locks []*fileagent.File
+	for _, directory := range directories {
+		expected[directory+"/lock"] = "lock"
+		holder.writeFile(directory+"/lock", "lock")
+		require.NoError(t, holder.openFile(directory+"/lock", os.O_RDWR).Lock(exclusiveFlock))
+		locks = append(locks, successor.openFile(directory+"/lock", os.O_RDONLY))
+	}
+	observer, document := f.addHostWithShortTimeout(), successor.openFile(target, os.O_RDWR)
+
+	restoreLink := f.cutLink()
+	renameResult := make(chan error, 1)
+	go func() { renameResult <- holder.Rename(source, target) }()
+	f.waitUntil(func() error {
+		if _, err := observer.Stat(source); !errors.Is(err, syscall.EIO) {
+			return errors.New("the rename has not made its source busy")
+		}
+		return nil
+	})
+	f.cluster.Hosts[0].Kill()
+	require.Error(t, <-renameResult)
+	for _, lock := range locks {
+		f.waitUntil(func() error { return lock.Lock(nonBlockingFlock) })
+	}
+	require.NoError(t, errors.Join(document.WriteAll([]byte("successor")), document.Close()))
+	restoreLink()
+	f.hosts = f.hosts[1:]
+	f.waitForTree(expected)
+}
+
+// The home of any of the three leases can be among the shards that are down.
+func TestLocksExpireAndRenewWhileOtherShardsAreDown(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Hosts: 3, GatewayArgs: []string{"--replicas=1"}})
+	directory := f.createLedDirectories(1)[2]
+	f.hosts[0].writeFile(directory+"/killed", "lock")
+	f.hosts[1].writeFile("live", "lock")
+	require.NoError(t, f.hosts[1].openFile("live", os.O_RDWR).Lock(exclusiveFlock))
+	require.NoError(t, f.hosts[2].Rename("live", directory+"/live")) // Its holder must find the new shard.
+	killed, live := f.hosts[2].openFile(directory+"/killed", os.O_RDONLY), f.hosts[2].openFile(directory+"/live", os.O_RDONLY)
+	require.NoError(t, f.hosts[0].openFile(directory+"/killed", os.O_RDWR).Lock(exclusiveFlock))
+
+	f.cluster.Gateways[0].Kill()
+	f.cluster.Hosts[0].Kill()
+	f.waitUntil(func() error { return killed.Lock(nonBlockingFlock) })
+	require.ErrorIs(t, live.Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
+}
