@@ -60,6 +60,8 @@ type SaveRequest struct {
 	MayStayOpen bool
 	// Resume, if not 0, publishes nothing. It moves a never-saved file from that ended lease to the one of ID.
 	Resume model.LeaseEpoch
+	// Unfinished marks the writes of a killed process, which become a conflict copy.
+	Unfinished bool
 }
 
 // AttributeMask selects fields of model.Attributes.

@@ -630,8 +630,8 @@ func (z *RenameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -690,6 +690,7 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Resume")
 		return
 	}
+	o = msgp.AppendBool(o, z.Unfinished)
 	return
 }
 
@@ -872,6 +873,14 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unfinished, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unfinished")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -897,7 +906,7 @@ func (z *SaveRequest) Msgsize() (s int) {
 	} else {
 		s += z.BaseSnapshot.Msgsize()
 	}
-	s += msgp.Uint8Size + z.Attributes.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Resume.Msgsize()
+	s += msgp.Uint8Size + z.Attributes.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Resume.Msgsize() + msgp.BoolSize
 	return
 }
 

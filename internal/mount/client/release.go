@@ -38,8 +38,12 @@ func (h *Handle) Flush(caller Caller) error {
 	ctx, closer := c.getContext(), writer{caller.Thread.GetProcess(), caller.Owner}
 	file.mutex.Lock()
 	isHolder, isDirty, ref := file.findHolder(caller.Owner, false) != nil, h.state.IsDirty(), file.Ref
+	isOverwriting := h.state.IsOverwriting()
 	file.mutex.Unlock()
 	c.forgetLostLocks(func(lost lostLock) bool { return lost.handle == h && lost.owner == caller.Owner })
+	if isHolder || isOverwriting {
+		h.interruptIfKilled(caller.Thread, closer, isHolder)
+	}
 	if isDirty {
 		h.recordSaver(caller.Thread)
 	}
@@ -153,6 +157,7 @@ func (h *Handle) Release(description Description) (isLast bool) {
 
 // saveLastChanges gives up a draft that can never be saved.
 func (h *Handle) saveLastChanges(ctx context.Context) error {
+	h.interruptIfOpenerKilled()
 	h.operation.Lock()
 	defer h.operation.Unlock()
 	_, err := h.publishDraft(ctx, nil)

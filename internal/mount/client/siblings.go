@@ -80,6 +80,18 @@ func (h *Handle) savePreviewedWriter(ctx context.Context, offset uint64) error {
 	return writers[0].saveChanges(ctx)
 }
 
+// SaveAncestorHandles precedes a truncating open by thread. The visible bytes that its ancestors have
+// written, such as a template for an editor, come before that truncation and do not race with it.
+func (c *Client) SaveAncestorHandles(inode model.InodeID, thread process.Thread) {
+	if file := c.findFile(inode); file != nil {
+		for _, other := range file.listHandles((*Handle).canBePreviewed) {
+			if !thread.IsSameProcess(other.opener) && thread.IsDescendantOf(other.opener) {
+				_ = other.Save() // its own fsync or close reports the error
+			}
+		}
+	}
+}
+
 // recordSaver attributes h's next saves to thread, whose process may have ended when they finish.
 func (h *Handle) recordSaver(thread process.Thread) {
 	saver := thread.GetProcess()

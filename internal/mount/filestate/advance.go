@@ -35,7 +35,7 @@ func (h *Handle) Advance(newer *model.Snapshot, options AdvanceOptions) {
 		h.lineage = Diverged
 	}
 	switch base := &h.base.Stat; {
-	case newer.Stat.Inode != h.Target().Inode:
+	case h.conflictCopy != nil:
 		if !options.WasLocked && !h.IsDirty() && newer.Stat.Inode == h.file.Ref.Inode {
 			h.conflictCopy, h.lineage = nil, Exact
 			h.replaceDraft(newDraft(*newer), &h.generation.Replacements)

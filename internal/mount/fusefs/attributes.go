@@ -53,7 +53,12 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 			stat, err = fs.client.GetStat(target.getRef())
 		}
 	case target.handle != nil:
-		err = fs.refreshHandle(input, &target)
+		handle := fs.selectHandle(input, &target)
+		if err = refreshHandle(input, handle); err == nil && fs.replySecondaryAttributes(input, &target, handle, out) {
+			return fuse.OK
+		}
+		fs.dropSecondaryPages(&target)
+		fs.announceGrowth(&target)
 	case clock.Now()-target.replyTime > fileAttributeTimeout:
 		stat, err = fs.client.GetStat(target.getRef())
 	}

@@ -17,13 +17,14 @@ func newCaller(header *fuse.InHeader, lockOwner uint64) client.Caller {
 
 func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	opened := fs.getDescription(input.Fh)
+	handle := opened.handle
 	if input.ReadFlags&fuse.READ_LOCKOWNER == 0 { // only direct reads name their lock owner
-		fs.recordPages(opened.node)
+		handle = fs.recordPages(opened)
 	}
-	if err := opened.handle.Use(getThread(&input.InHeader)); err != nil {
+	if err := handle.Use(getThread(&input.InHeader)); err != nil {
 		return nil, fs.convertError(err)
 	}
-	byteCount, err := opened.handle.ReadAt(buffer[:input.Size], input.Offset)
+	byteCount, err := handle.ReadAt(buffer[:input.Size], input.Offset)
 	return fuse.ReadResultData(buffer[:byteCount]), fs.convertError(err)
 }
 
@@ -33,10 +34,12 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 	if input.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
 		caller.Owner = client.Owner(input.LockOwner)
 	} else {
-		fs.recordPages(opened.node)
+		fs.recordPages(opened)
 	}
-	isWriteback := input.WriteFlags&fuse.WRITE_CACHE != 0
-	if input.Flags&syscall.O_APPEND != 0 && !isWriteback {
+	if input.WriteFlags&fuse.WRITE_CACHE != 0 {
+		return uint32(len(data)), fs.convertError(opened.handle.WriteBack(data, offset))
+	}
+	if input.Flags&syscall.O_APPEND != 0 {
 		offset = client.AppendOffset
 	}
 	var err error
@@ -46,7 +49,7 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 	if err == nil {
 		err = opened.handle.WriteAt(caller, data, offset)
 	}
-	if err == nil && opened.isDirect && input.Flags&syscall.O_DSYNC != 0 && !isWriteback {
+	if err == nil && opened.isDirect && input.Flags&syscall.O_DSYNC != 0 {
 		err = opened.handle.Sync(caller.Thread)
 	}
 	return uint32(len(data)), fs.convertError(err)
@@ -79,6 +82,7 @@ func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status 
 
 func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
 	opened, caller := fs.getDescription(input.Fh), newCaller(&input.InHeader, input.LockOwner)
+	fs.recordClose(opened, caller.Thread)
 	if canSave, canUnlock := opened.handle.PredictClose(); canSave || canUnlock {
 		fs.dropWriterPages(caller.Thread, func(other *node) bool { return canUnlock || opened.isSibling(other) })
 		defer fs.dropReplacedPages(opened)

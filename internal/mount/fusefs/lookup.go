@@ -54,7 +54,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 		return fuse.Status(syscall.ELOOP) // another host moved the mounted subdirectory below a former child
 	}
 	selected := fs.selectNode(location, &stat, thread, isRetry)
-	selected.fallback = content
+	selected.fallback, selected.lookupThread, selected.lookupTime = content, thread, clock.Now()
 	fs.fillEntry(out, selected, thread)
 	return fuse.OK
 }

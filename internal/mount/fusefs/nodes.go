@@ -40,6 +40,15 @@ type node struct {
 	watch        *changeWatch
 	isWritable   bool
 	isExecutable bool
+	// descriptions lists the open descriptions, oldest first. Those of other handles are secondary.
+	descriptions []*description
+	// mayBeMapped means that handle has outlived a close by its opener.
+	mayBeMapped bool
+	// hasSecondaryPages means that the mapping of a secondary description has filled pages.
+	hasSecondaryPages bool
+	// lookupThread made the latest lookup, at lookupTime on clock.Now, and has not opened the node since.
+	lookupThread process.Thread
+	lookupTime   time.Duration
 	// fallback is the content that the lookup of a retried open found. That open cannot be retried again.
 	fallback *model.Snapshot
 	// isContended means that several processes open the file at once, so each lookup gets a new node.

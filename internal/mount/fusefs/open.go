@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"maps"
+	"slices"
 	"syscall"
 	"time"
 
@@ -27,9 +28,13 @@ const (
 
 // description is an open file description.
 type description struct {
-	node     *node
-	handle   *client.Handle
-	isDirect bool
+	node       *node
+	handle     *client.Handle
+	watch      *changeWatch
+	isDirect   bool
+	isWritable bool
+	// olderDescriptors lists the descriptors of the file that the opener had before.
+	olderDescriptors []int
 }
 
 func newOpenOptions(header *fuse.InHeader, flags uint32) client.OpenOptions {
@@ -75,9 +80,13 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 		return fs.requestRetry(options.Thread)
 	}
 	target.useCount++
+	isShared := isSecondRun
+	var olderDescriptors []int
+	if target.handle != nil && input.Flags&openFlagExecute == 0 {
+		olderDescriptors, isShared = fs.inspectReopen(target, options)
+	}
 	before := *target
-	// A retry that arrives at a node in use had no lookup: it reopens /proc/self/fd/N, as /dev/stdout does.
-	isShared := before.handle != nil && (before.isWritable || !options.Write)
+	target.lookupTime = 0
 	if isShared {
 		before.handle.Retain()
 	}
@@ -93,7 +102,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 		}
 		return code
 	}
-	fs.addDescription(target, handle, watch, input.Flags, out)
+	fs.addDescription(target, handle, watch, input.Flags, out).olderDescriptors = olderDescriptors
 	if size := target.stat.Size; out.OpenFlags == 0 && !options.Write && !isShared && size > 0 && size <= maxStoredBytes {
 		fs.mutex.Unlock()
 		isStored := fs.storeContent(id, handle, int(size))
@@ -115,7 +124,14 @@ func (fs *fileSystem) storeContent(id uint64, handle *client.Handle, size int) b
 
 func (fs *fileSystem) openHandle(input *fuse.OpenIn, target *node, options client.OpenOptions, isShared bool) (handle *client.Handle, err error) {
 	if handle = target.handle; !isShared {
-		if handle, err = fs.client.OpenFile(target.getRef(), &target.stat, options); err != nil {
+		if options.Truncate {
+			fs.client.SaveAncestorHandles(target.stat.Inode, options.Thread)
+		}
+		var lookedUp *model.Stat
+		if target.lookupThread == options.Thread && clock.Now()-target.lookupTime < typicalReplyDelay {
+			lookedUp = &target.stat
+		}
+		if handle, err = fs.client.OpenFile(target.getRef(), lookedUp, options); err != nil {
 			return nil, err
 		}
 	} else if options.Truncate {
@@ -131,16 +147,18 @@ func (fs *fileSystem) openHandle(input *fuse.OpenIn, target *node, options clien
 }
 
 // addDescription requires fs.mutex, and that the description is counted in target.useCount.
-func (fs *fileSystem) addDescription(target *node, handle *client.Handle, watch *changeWatch, flags uint32, out *fuse.OpenOut) {
+func (fs *fileSystem) addDescription(target *node, handle *client.Handle, watch *changeWatch, flags uint32, out *fuse.OpenOut) *description {
 	writes := getAccessMask(flags)&fuse.W_OK != 0
+	added := &description{node: target, handle: handle, watch: watch, isWritable: writes}
 	if target.handle == nil {
-		fs.bindHandle(target, handle, watch, flags&syscall.O_TRUNC != 0)
-		target.isWritable, target.isExecutable = writes, flags&openFlagExecute != 0
-		if fs.open.addNode(target); target.isContended {
+		fs.bindHandle(added, flags&syscall.O_TRUNC != 0)
+		if target.isExecutable = flags&openFlagExecute != 0; target.isContended {
 			fs.setEntry(target.location, target)
 		}
+	} else if handle != target.handle {
+		fs.noteChange(target.watch)
 	}
-	// Direct writes name their process. Cached O_SYNC writes are followed by one FSYNC, however large.
+	// Each direct read and write is a request, which can advance the handle. Cached O_SYNC writes are followed by one FSYNC, however large.
 	prefersDirect := writes && flags&syscall.O_DSYNC == 0 || !writes && target.hasChanged()
 	canMapDirect := flags&syscall.O_ACCMODE == syscall.O_WRONLY || fs.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
 	isDirect := prefersDirect && canMapDirect || handle != target.handle || failpoint.IsDisabled(failpoint.SnapshotReads)
@@ -151,7 +169,9 @@ func (fs *fileSystem) addDescription(target *node, handle *client.Handle, watch 
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	}
 	fs.descriptionCount++
-	out.Fh, fs.descriptions[fs.descriptionCount] = fs.descriptionCount, &description{target, handle, isDirect}
+	out.Fh, fs.descriptions[fs.descriptionCount] = fs.descriptionCount, added
+	added.isDirect, target.descriptions = isDirect, append(target.descriptions, added)
+	return added
 }
 
 func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
@@ -216,6 +236,7 @@ func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 	released := fs.descriptions[input.Fh]
 	delete(fs.descriptions, input.Fh)
 	target, handle := released.node, released.handle
+	target.descriptions = slices.DeleteFunc(slices.Clone(target.descriptions), func(other *description) bool { return other == released })
 	if isLast := handle.Release(client.Description(input.Fh)); isLast && target.handle == handle {
 		fs.open.removeNode(target)
 		newest := handle.GetNewestRevision()
@@ -225,6 +246,10 @@ func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 		target.handle, target.watch, target.stat = nil, nil, handle.GetStat()
 		target.hasPages = target.hasPages && !target.isWritable && handle.GetGeneration() == filestate.Generation{} && target.stat.Revision == newest
 		target.stat.Revision = newest // the oldest that the next open may return
+		if target.hasPages = target.hasPages && !target.hasSecondaryPages; len(target.descriptions) > 0 {
+			fs.bindHandle(target.descriptions[0], false)
+			fs.noteChange(target.watch)
+		}
 	}
 	target.dropUse()
 }

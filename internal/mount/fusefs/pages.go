@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/mount/client"
 	"duplexfs.dev/duplexfs/internal/mount/process"
 )
 
@@ -40,13 +41,19 @@ func (o *openNodes) removeNode(removed *node) {
 	delete(o.pageCachers, removed)
 }
 
-// recordPages notes that the kernel is about to cache a page of the open node target.
-func (fs *fileSystem) recordPages(target *node) {
+// recordPages notes that the kernel is about to cache a page through opened, and returns the handle that fills it.
+func (fs *fileSystem) recordPages(opened *description) *client.Handle {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
+	target := opened.node
 	if target.hasPages = true; target.isWritable {
 		fs.open.pageCachers[target] = struct{}{}
 	}
+	if target.isExecutable || target.mayBeMapped && !opened.isWritable {
+		return target.handle
+	}
+	target.hasSecondaryPages = target.hasSecondaryPages || opened.handle != target.handle
+	return opened.handle
 }
 
 func isAnyNode(*node) bool { return true }

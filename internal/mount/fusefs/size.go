@@ -38,8 +38,9 @@ func (fs *fileSystem) noteChange(watch *changeWatch) {
 	}
 }
 
-// bindHandle makes handle define the size and the pages of target. It requires fs.mutex.
-func (fs *fileSystem) bindHandle(target *node, handle *client.Handle, watch *changeWatch, truncates bool) {
+// bindHandle makes the handle of opened define the size and the pages of its node. It requires fs.mutex.
+func (fs *fileSystem) bindHandle(opened *description, truncates bool) {
+	target, handle, watch := opened.node, opened.handle, opened.watch
 	watch.nodeID.Store(target.id)
 	stat := handle.GetStat()
 	wasReplyDiscarded := target.invalidationTime != 0 && target.replyTime-target.invalidationTime < maxReplyDelay
@@ -49,21 +50,22 @@ func (fs *fileSystem) bindHandle(target *node, handle *client.Handle, watch *cha
 	}
 	target.hasPages = target.hasPages && hasSameContent(stat, target.stat)
 	target.handle, target.watch, target.stat, target.replacementCount = handle, watch, stat, 0
+	target.isWritable, target.isExecutable, target.mayBeMapped, target.hasSecondaryPages = opened.isWritable, false, false, false
+	fs.open.addNode(target)
 }
 
 func (n *node) hasChanged() bool { return n.watch != nil && n.watch.hasChanged.Load() }
 
 // refreshHandle precedes the reply to a GETATTR of an open node. A request without a handle is an
 // fstat, or another process's stat, which must neither advance the handle nor fail because it is fenced.
-func (fs *fileSystem) refreshHandle(input *fuse.GetAttrIn, target *node) (err error) {
+func refreshHandle(input *fuse.GetAttrIn, handle *client.Handle) (err error) {
 	thread, hasHandle := getThread(&input.InHeader), input.Flags()&fuse.FUSE_GETATTR_FH != 0
-	if target.isWritable && (hasHandle || thread.IsSameProcess(target.handle.Opener())) {
-		err = target.handle.Use(thread)
+	if hasHandle || thread.IsSameProcess(handle.Opener()) {
+		err = handle.Use(thread)
 	}
-	if refreshErr := target.handle.Refresh(); hasHandle {
+	if refreshErr := handle.Refresh(); hasHandle {
 		err = cmp.Or(err, refreshErr)
 	}
-	fs.announceGrowth(target)
 	return err
 }
 

@@ -73,13 +73,21 @@ func (t Thread) IsDescendantOf(ancestor Thread) bool {
 	return t != 0 && (t.IsSameProcess(ancestor) || slices.Contains(t.ListAncestry(), ancestor.GetProcess()))
 }
 
-// HasDescriptor reports whether t has a descriptor of a file whose inode number is inode. It must
-// not be called for a request that execve can make.
-func (t Thread) HasDescriptor(inode uint64) bool {
+// ListDescriptors returns t's descriptors of files whose inode number is inode. It must not be
+// called for a request that execve can make.
+func (t Thread) ListDescriptors(inode uint64) (descriptors []int) {
 	directory := fmt.Sprintf("/proc/%d/fdinfo/", t)
 	entries, _ := os.ReadDir(directory)
-	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return readField(directory+entry.Name(), "ino") == inode })
+	for _, entry := range entries {
+		if descriptor, err := strconv.Atoi(entry.Name()); err == nil && readField(directory+entry.Name(), "ino") == inode {
+			descriptors = append(descriptors, descriptor)
+		}
+	}
+	return descriptors
 }
+
+// HasDescriptor reports whether ListDescriptors finds any.
+func (t Thread) HasDescriptor(inode uint64) bool { return len(t.ListDescriptors(inode)) > 0 }
 
 // readField returns the number on the line "name: number" of the file at path, or 0.
 func readField(path, name string) uint64 {

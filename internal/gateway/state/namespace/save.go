@@ -13,10 +13,15 @@ const (
 	// maxEntryInlineBytes bounds the bytes that each save of a file rewrites.
 	maxEntryInlineBytes = 2 * model.MaxInlineBytes
 	maxWrittenRanges    = 512
+	// maxExclusiveWrittenRanges applies under a lock on the whole file, whose holders seldom need a merge.
+	maxExclusiveWrittenRanges = 16
 )
 
 // CauseFileRemoval is the Conflict.Cause of bytes whose file another host unlinked or replaced.
 const CauseFileRemoval = "file-removal"
+
+// CauseKilledWriter is the Conflict.Cause of the content that a killed process left unfinished.
+const CauseKilledWriter = "killed-writer"
 
 func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 	request := &command.Request
@@ -51,6 +56,12 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 	case request.Provisional:
 		recordProvisional(txn, entry, request)
 		outcome = protocol.OutcomeApplied
+	case request.Unfinished && entry != nil:
+		if entry.Provisional != nil && entry.Provisional.Epoch == request.ID.Epoch { // The copy has the truncation.
+			entry.Provisional = nil
+			putEntry(txn, entry)
+		}
+		entry, err = saveConflictCopy(txn, command, &file)
 	case outcome == protocol.OutcomeConflict && entry != nil && len(request.Writes) > 0 && entry.isOnlyTruncatedSince(request.Base):
 		if outcome, err = protocol.OutcomeApplied, includeBase(txn, request); err == nil {
 			err = publishSave(txn, command, &file, false)
@@ -80,7 +91,7 @@ func classifySave(txn *statemachine.Txn, file *resolution, request *protocol.Sav
 	case entry == nil && isEmptySave(request), file.forward.RemovalReason == RemovalUnlinked &&
 		(file.forward.Remover == request.ID.Epoch || len(request.Writes) == 0 || txn.ClusterVersion == 1):
 		return protocol.OutcomeUnlinked
-	case entry == nil:
+	case entry == nil, request.Unfinished:
 		return protocol.OutcomeConflict
 	case request.Base == entry.Stat.Revision && (request.Retained == 0 || request.BaseSize == entry.Stat.Size):
 		return protocol.OutcomeApplied // The sizes differ for the conflict copy of an append, which is shorter than its handle.
@@ -161,7 +172,7 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 	}
 
 	floor, written := entry.MergeFloor, entry.Written
-	isMergeable := request.Locked && retained == entry.Stat.Size && !getLocks(txn, entry.Stat.Inode).isLockedEntirely()
+	isMergeable := request.Locked && retained == entry.Stat.Size
 	addRevision(txn, entry, retained, writes, size)
 	if len(writes) == 0 {
 		recordTruncation(txn, entry)
@@ -169,16 +180,33 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 	request.Mask.Copy(&entry.Stat.Attributes, &request.Attributes)
 	entry.Stat.Attributes.ModifyTime = request.ModifyTime
 	if isMergeable {
-		for _, write := range writes {
-			written = append(written, WrittenRange{write.Offset, write.End(), entry.Stat.Revision})
-		}
-		if excess := len(written) - maxWrittenRanges; excess > 0 {
-			floor, written = written[excess-1].Revision, written[excess:]
-		}
 		entry.MergeFloor, entry.Written = floor, written
+		recordWrittenRanges(txn, entry, writes)
 	}
 	commitChange(txn, file.directory, entry, command.Origin.Host)
 	return nil
+}
+
+// recordWrittenRanges lets saves from older revisions merge with the newest one, which made writes.
+func recordWrittenRanges(txn *statemachine.Txn, entry *Entry, writes model.Extents) {
+	limit, isReplay := maxWrittenRanges, txn.ClusterVersion == 1 // A replayed save must make the conflict copy that it made then.
+	if getLocks(txn, entry.Stat.Inode).isLockedEntirely() {
+		if limit = maxExclusiveWrittenRanges; isReplay {
+			entry.MergeFloor, entry.Written = entry.Stat.Revision, nil
+			return
+		}
+	}
+	written := slices.DeleteFunc(entry.Written, func(older WrittenRange) bool {
+		overlaps := writes.Clip(older.Start, older.End)
+		return !isReplay && len(overlaps) == 1 && overlaps[0].Length == older.End-older.Start
+	})
+	for _, write := range writes {
+		written = append(written, WrittenRange{write.Offset, write.End(), entry.Stat.Revision})
+	}
+	if excess := len(written) - limit; excess > 0 {
+		entry.MergeFloor, written = written[excess-1].Revision, written[excess:]
+	}
+	entry.Written = written
 }
 
 // findDisplacedBase returns the conflict copy to which an import moved the base of a save, if nothing
@@ -211,6 +239,8 @@ func saveConflictCopy(txn *statemachine.Txn, command *SaveCommand, file *resolut
 	}
 	cause := CauseConcurrentSave
 	switch {
+	case request.Unfinished:
+		cause = CauseKilledWriter
 	case winner == nil && file.forward.RemovalReason == RemovalUnlinked:
 		cause = CauseFileRemoval
 	case winner == nil:

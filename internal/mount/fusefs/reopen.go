@@ -1,0 +1,93 @@
+package fusefs
+
+import (
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"duplexfs.dev/duplexfs/internal/mount/client"
+	"duplexfs.dev/duplexfs/internal/mount/process"
+)
+
+// An open through a bind-mounted file or /proc/self/fd has no lookup, so it cannot be sent to a
+// private node. If the node is in use, it gets a secondary description: a handle of its own, with
+// direct I/O, whose attributes the kernel passes to the caller without keeping them.
+
+// inspectReopen returns the caller's descriptors of the open node target, and whether the open shares
+// its handle. That is so for a file without a name, and for a writer that reopens its own descriptor,
+// as /dev/stdout does. It requires fs.mutex, and releases it meanwhile.
+func (fs *fileSystem) inspectReopen(target *node, options client.OpenOptions) (descriptors []int, isShared bool) {
+	handle, isWritable := target.handle, target.isWritable
+	fs.mutex.Unlock()
+	ref := handle.GetFileRef()
+	descriptors = options.Thread.ListDescriptors(uint64(ref.Inode))
+	if newest, err := fs.client.GetStat(ref); err == nil {
+		isShared = isWritable && options.Write && newest.Revision == handle.GetStat().Revision &&
+			(len(descriptors) > 0 || options.Thread == 0 || options.Thread.IsDescendantOf(handle.Opener()))
+	} else {
+		isShared = fs.convertError(err) == fuse.ENOENT && (isWritable || !options.Write)
+	}
+	fs.mutex.Lock()
+	return descriptors, isShared && target.handle == handle
+}
+
+// selectHandle returns the handle that a GETATTR of the open node target is about. An fstat names
+// none, so its descriptor selects the newest description that it can belong to.
+func (fs *fileSystem) selectHandle(input *fuse.GetAttrIn, target *node) *client.Handle {
+	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 {
+		return fs.getDescription(input.Fh()).handle
+	}
+	if slices.ContainsFunc(target.descriptions, func(opened *description) bool { return opened.handle != target.handle }) {
+		thread := getThread(&input.InHeader)
+		descriptor, _ := thread.GetCallDescriptor()
+		ancestry := thread.ListAncestry()
+		for _, opened := range slices.Backward(target.descriptions) {
+			if slices.Contains(ancestry, opened.handle.Opener()) && !slices.Contains(opened.olderDescriptors, descriptor) {
+				return opened.handle
+			}
+		}
+	}
+	return target.handle
+}
+
+// replySecondaryAttributes answers a GETATTR unless it is about the handle of target: that of a
+// secondary description, or a stat by path, which describes the newest revision.
+func (fs *fileSystem) replySecondaryAttributes(input *fuse.GetAttrIn, target *node, handle *client.Handle, out *fuse.AttrOut) (isAnswered bool) {
+	described, hasHandle := node{stat: handle.GetStat()}, input.Flags()&fuse.FUSE_GETATTR_FH != 0
+	isAnswered = handle != target.handle
+	if !hasHandle && described.stat.Revision < handle.GetNewestRevision() {
+		if descriptor, _ := getThread(&input.InHeader).GetCallDescriptor(); descriptor == unix.AT_FDCWD {
+			if newest, err := fs.client.GetStat(handle.GetFileRef()); err == nil {
+				described.stat, isAnswered = newest, true
+			}
+		}
+	}
+	if isAnswered {
+		// The kernel must keep the size for lseek, and a larger one for mmap. The next cached read restores it.
+		isKept := hasHandle || handle != target.handle && described.stat.Size > target.stat.Size
+		if described.fillAttributes(&out.Attr); !isKept {
+			fs.device.InvalidateAttributes(target.id)
+		}
+	}
+	return isAnswered
+}
+
+// dropSecondaryPages precedes each cached read of a node that has had a secondary description.
+func (fs *fileSystem) dropSecondaryPages(target *node) {
+	if target.hasSecondaryPages {
+		fs.mutex.Lock()
+		fs.nodes[target.id].hasSecondaryPages = false
+		fs.mutex.Unlock()
+		fs.device.InvalidatePages(target.id)
+	}
+}
+
+func (fs *fileSystem) recordClose(closed *description, thread process.Thread) {
+	isOpener := thread.IsSameProcess(closed.handle.Opener())
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if target := closed.node; isOpener && closed.handle == target.handle {
+		target.mayBeMapped = true
+	}
+}
