@@ -106,7 +106,8 @@ func (c *Cluster) ListProcesses() []*Process {
 // KillAll kills all processes at the same time.
 func (c *Cluster) KillAll() { runOnEach(c.ListProcesses(), (*Process).Kill) }
 
-// RestartAll starts each process that is not running, and returns once the cluster serves.
+// RestartAll starts each process that is not running, and returns once every node is healthy, so that
+// the cluster tolerates the next fault.
 func (c *Cluster) RestartAll(ctx context.Context) error {
 	if len(c.Stores) > 0 {
 		if err := startProcesses(ctx, c.Stores, len(c.Stores)); err != nil {
@@ -122,8 +123,11 @@ func (c *Cluster) RestartAll(ctx context.Context) error {
 	if err := startProcesses(ctx, c.Gateways, len(c.Gateways)); err != nil {
 		return err
 	}
-	if err := waitUntilReady(ctx, "the gateway cluster", c.Gateways, c.Gateways[0].CheckReady); err != nil {
-		return err
+	nodes := slices.Concat(c.Stores, c.Gateways)
+	for _, node := range nodes {
+		if err := waitUntilReady(ctx, node.Name, nodes, node.CheckReady); err != nil {
+			return err
+		}
 	}
 	if err := startProcesses(ctx, c.Hosts, maxConcurrentMounts); err != nil {
 		return err

@@ -3,6 +3,7 @@ package devcluster
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
@@ -36,7 +37,7 @@ func waitUntilReady(ctx context.Context, subject string, processes []*Process, c
 	}
 }
 
-// CheckReady returns nil if a node reports that every shard has a leader.
+// CheckReady returns nil if a node reports that it is healthy and that every shard has a leader.
 func (p *Process) CheckReady(ctx context.Context) error { return p.checkEndpoint(ctx, "/readyz") }
 
 func (p *Process) checkHealthy(ctx context.Context) error { return p.checkEndpoint(ctx, "/healthz") }
@@ -53,7 +54,8 @@ func (p *Process) checkEndpoint(ctx context.Context, path string) error {
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("GET %s: %s", request.URL, response.Status)
+		cause, _ := io.ReadAll(response.Body)
+		return fmt.Errorf("GET %s: %s: %s", request.URL, response.Status, cause)
 	}
 	return nil
 }
