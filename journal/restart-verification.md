@@ -19,6 +19,11 @@ commit index, not its last index: if it died next, no survivor might reach the e
 A replica that a leader admitted can have forgotten a vote for a silent candidate. The candidate therefore counts further votes
 only while it has contact with its earlier voters, and contact with the old disk would expose it. This case comes from reasoning; no test produces it.
 
+## What failed
+The first version fixed the floor at the first answers, and stalled in 7 of 48 new seeds of `TestRandomFaults`. It lost nothing.
+In six, a removed replica never campaigned, which is how it asks whether it is still a member. In one, a learner had the longest log after a
+power loss, so no voter reached the floor. A replica that cannot be elected now answers with its commit index, and answers are refreshed.
+
 ## Cost
 Three gateways with one down do not survive the restart of a second without an operator. From inside, that is indistinguishable from
 the fault above. `node vouch` lasts for one run of the process: a stored flag would be copied into backups.

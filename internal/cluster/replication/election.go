@@ -86,9 +86,7 @@ func (r *replica) tickFollower() {
 			remote.peer.requireContact(leaderPingInterval)
 		}
 	}
-	if !r.isVerified() {
-		r.queryPositions()
-	}
+	r.queryPositions()
 	if r.support.isActive() {
 		// Support follows the leader's node, so it would outlast a replica that was deleted while it led.
 		if r.support.incarnation != r.support.peer.incarnation || r.findRemote(r.support.leader) == nil || host.tickCount%leaderCheckTicks == 0 {
@@ -97,7 +95,7 @@ func (r *replica) tickFollower() {
 		return
 	}
 	r.leaderHint.Store(0)
-	if host.now-host.startTime < supportDuration || !r.mayElect(r.getLastPosition()) {
+	if host.now-host.startTime < supportDuration {
 		return
 	}
 	if r.electionTime == 0 {
@@ -129,7 +127,7 @@ func (r *replica) startElection() {
 	delay := electionRetryDelay << r.failedElections
 	r.electionTime = r.host.now + delay + rand.N(delay)
 	r.releaseFollowers(lostTerm)
-	if !r.host.isWriteStalled() {
+	if !r.host.isWriteStalled() && r.mayElect(r.getLastPosition()) {
 		r.stepLocal(raftpb.MsgHup)
 	}
 }

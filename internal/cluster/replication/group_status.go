@@ -20,7 +20,7 @@ type GroupStatus struct {
 	// Healthy is set on the leader if the voters equal the target and all are current.
 	Healthy bool
 	// IsUnverified is set while a restarted replica lacks the proof that it is current. Awaited lists
-	// the members whose answers it waits for.
+	// the members whose answers or entries it waits for.
 	IsUnverified bool
 	Awaited      []NodeID
 }
@@ -67,8 +67,8 @@ func (r *replica) getStatus() GroupStatus {
 	}
 	group.Healthy = r.membership.isAtTarget() && len(group.Current) == len(group.Target)
 	group.IsUnverified = !r.mayElect(r.getLastPosition())
-	if !r.isVerified() {
-		for _, remote := range r.listUnanswered() {
+	if group.IsUnverified {
+		for _, remote := range r.listAwaited(r.getLastPosition()) {
 			group.Awaited = append(group.Awaited, remote.peer.node)
 		}
 	}

@@ -86,11 +86,7 @@ func TestUpgradeCompletesUnderALeaderThatIsBehindTheCheckpointsOfItsFollowers(t 
 	c.syncState(2, true)
 	c.syncState(3, true)
 	c.upgradeNodes(1, 2, 3)
-	for _, id := range []NodeID{2, 3} {
-		c.startNodes(id)
-		host := c.getHost(id)
-		host.postEvent(func() { host.getReplicas()[0].electionTime = host.now + testTimeout })
-	}
+	c.startWithoutCampaigning(2, 3)
 	c.startNodes(1)
 	c.requireEqualStates()
 }

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -19,12 +20,14 @@ func (p logPosition) isBefore(other logPosition) bool {
 // its disk, so it ignores Raft messages until it has the log position of every other member, or of a
 // leader with a valid lease. No timeout replaces these answers. Each follows a hello, whose witnesses
 // would have retired the disk if the sender remembered a lost write.
+//
+// Invariant: once isComplete, a log that reaches leaderCommit or, without it, all of positions has
+// every entry that was committed before the restart.
 type verification struct {
-	isComplete      bool
-	hasLeaderAnswer bool
-	answered        []NodeID
-	// Invariant: once isComplete, a log that reaches voteFloor has every entry committed before the restart.
-	voteFloor logPosition
+	isComplete bool
+	// positions holds the latest answer of each node.
+	positions    map[NodeID]logPosition
+	leaderCommit *logPosition
 }
 
 // VouchForDisk states that the disk is not an old copy, so that its replicas take part without
@@ -39,19 +42,28 @@ func (h *Host) VouchForDisk() error {
 func (r *replica) isVerified() bool {
 	proof := &r.verification
 	// The delay lets a candidate notice the restart; see recordVote.
-	proof.isComplete = proof.isComplete || r.host.isDiskTrusted || len(r.listUnanswered()) == 0 ||
-		proof.hasLeaderAnswer && r.host.now-r.host.startTime >= supportDuration
+	proof.isComplete = proof.isComplete || r.host.isDiskTrusted || len(r.listAwaited(logPosition{term: math.MaxUint64})) == 0 ||
+		proof.leaderCommit != nil && r.host.now-r.host.startTime >= supportDuration
 	return proof.isComplete
 }
 
 // mayElect reports whether the replica may vote for a candidate, including itself, whose log ends at last.
 func (r *replica) mayElect(last logPosition) bool {
-	return r.host.isDiskTrusted || r.isVerified() && !last.isBefore(r.verification.voteFloor)
+	switch proof := &r.verification; {
+	case r.host.isDiskTrusted || !r.isVerified():
+		return r.host.isDiskTrusted
+	case proof.leaderCommit != nil:
+		return !last.isBefore(*proof.leaderCommit)
+	default:
+		return !slices.ContainsFunc(r.remotes, func(remote *remoteReplica) bool { return last.isBefore(proof.positions[remote.peer.node]) })
+	}
 }
 
-func (r *replica) listUnanswered() []*remoteReplica {
+// listAwaited returns the members that have not answered, or whose log ends after last.
+func (r *replica) listAwaited(last logPosition) []*remoteReplica {
 	return slices.DeleteFunc(slices.Clone(r.remotes), func(remote *remoteReplica) bool {
-		return slices.Contains(r.verification.answered, remote.peer.node)
+		position, hasAnswered := r.verification.positions[remote.peer.node]
+		return hasAnswered && !last.isBefore(position)
 	})
 }
 
@@ -62,9 +74,12 @@ func (r *replica) getPosition(index uint64) logPosition {
 
 func (r *replica) getLastPosition() logPosition { return r.getPosition(r.log.getLastIndex()) }
 
+// queryPositions also asks again for a longer log, because its holder can lose it before it is elected.
 func (r *replica) queryPositions() {
-	for _, remote := range r.listUnanswered() {
-		r.host.sendControl(r.group, msgQueryPosition, r.id, remote.ID, 0)
+	if last := r.getLastPosition(); !r.mayElect(last) {
+		for _, remote := range r.listAwaited(last) {
+			r.host.sendControl(r.group, msgQueryPosition, r.id, remote.ID, 0)
+		}
 	}
 }
 
@@ -78,6 +93,9 @@ func makePositionAnswer(r *replica, query *raftpb.Message) *raftpb.Message {
 	position := r.getLastPosition()
 	if lease := r.lease.Load(); lease != nil && r.leadership.isAnnounced && lease.isValid(r.host.now) {
 		answer.Type, position = msgCommitPosition.Enum(), r.getPosition(r.hardState.Commit)
+	} else if self := r.membership.findNode(r.host.config.NodeID); r.dispatchedIndex == r.hardState.Commit && (self == nil || self.IsLearner) {
+		// This replica cannot be elected, so no candidate might ever reach its uncommitted entries.
+		position = r.getPosition(r.hardState.Commit)
 	}
 	answer.Term, answer.LogTerm, answer.Index = new(r.hardState.Term), &position.term, &position.index
 	return answer
@@ -85,18 +103,14 @@ func makePositionAnswer(r *replica, query *raftpb.Message) *raftpb.Message {
 
 func (r *replica) recordPosition(sender *peer, answer *raftpb.Message) {
 	proof, position := &r.verification, logPosition{answer.GetLogTerm(), answer.GetIndex()}
-	if r.isVerified() {
+	if r.mayElect(r.getLastPosition()) {
 		return
 	}
-	if !slices.Contains(proof.answered, sender.node) {
-		proof.answered = append(proof.answered, sender.node)
+	if proof.positions == nil {
+		proof.positions = map[NodeID]logPosition{}
 	}
-	if proof.hasLeaderAnswer {
-		return
-	}
-	proof.hasLeaderAnswer = answer.GetType() == msgCommitPosition
-	if proof.hasLeaderAnswer || proof.voteFloor.isBefore(position) {
-		proof.voteFloor = position
+	if proof.positions[sender.node] = position; answer.GetType() == msgCommitPosition && proof.leaderCommit == nil {
+		proof.leaderCommit = &position
 	}
 	if answer.GetTerm() > r.hardState.Term {
 		// A follower takes only the term from this message. It then refuses the leaders of terms that it may have seen end.

@@ -81,3 +81,49 @@ func TestVouchedDiskVotesWithoutTheMissingMember(t *testing.T) {
 	c.clearFaults()
 	c.verifyReplicas()
 }
+
+// Node 1 answers with entries that only it has, and loses them before it can be elected.
+func TestRestartedReplicasDoNotWaitForALogThatWasWipedAfterItsAnswer(t *testing.T) {
+	c := startCluster(t, 3, 3, 1)
+	term := c.moveLeader(0, 1)
+	c.stopNodes(2, 3)
+	require.Error(t, c.tryAppend(c.getHost(1), 0, term))
+	c.stopNodes(1)
+	c.startWithoutCampaigning(1)
+	c.startNodes(2, 3)
+	for _, host := range []*runningNode{c.getHost(2), c.getHost(3)} {
+		c.waitUntil("every member has answered", func() (isVerified bool) {
+			require.NoError(t, host.callOnLoop(func() error {
+				isVerified = host.getReplicas()[0].isVerified()
+				return nil
+			}))
+			return isVerified
+		})
+	}
+	c.stopNodes(1)
+	c.nodes[1].fs = vfs.NewCrashableMem()
+	c.startNodes(1)
+	c.verifyReplicas()
+}
+
+func (c *testCluster) startWithoutCampaigning(ids ...NodeID) {
+	for _, id := range ids {
+		c.startNodes(id)
+		host := c.getHost(id)
+		host.postEvent(func() { host.getReplicas()[0].electionTime = host.now + testTimeout })
+	}
+}
+
+func TestReplicaThatWasRemovedDuringItsDowntimeAsksForItsDeletion(t *testing.T) {
+	c := startCluster(t, 4, 3, 1)
+	c.stopNodes(1)
+	c.setReplicas(0, 2, 3, 4)
+	c.waitUntilHealthy()
+	for _, id := range []NodeID{2, 3, 4} {
+		c.syncState(id, false) // a replay of the removal would notify node 1 unasked
+	}
+	c.stopNodes(2, 3, 4)
+	c.startNodes(1, 2, 3, 4)
+	c.waitUntil("node 1 has no replica", func() bool { return len(c.getHost(1).GetStatus()) == 0 })
+	c.verifyReplicas()
+}
