@@ -219,11 +219,12 @@ func TestConflictCopyOfLongestNameFitsTheLimit(t *testing.T) {
 func TestAlternatingWritesLeaveNoConflictCopy(t *testing.T) {
 	f := useSharedCluster(t)
 	f.importObject("scan.pdf", "base")
-	for _, host := range f.hosts {
+	for host := range f.hosts {
 		// The open checks the bucket, so the test does not wait for the import.
 		f.putObject("scan.pdf", "object")
-		host.writeFile("scan.pdf", "file")
+		f.startProcess(host).writeFile("scan.pdf", "file")
 		f.waitForTree(tree{"scan.pdf": "file"})
+		f.waitForRaceWindow("scan.pdf")
 	}
 }
 

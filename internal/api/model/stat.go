@@ -58,6 +58,8 @@ type Stat struct {
 	PermissionSource      PermissionSource
 	// ExtraLinkCount is the number of names that the inode has besides its first.
 	ExtraLinkCount uint8
+	// ImportIndex identifies the last object write of the name, and is greater for a later one.
+	ImportIndex uint64
 }
 
 // Snapshot is one revision with its content.

@@ -3,7 +3,7 @@ package protocol
 import "duplexfs.dev/duplexfs/internal/api/model"
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple CreateRequest SaveRequest AttributeChange SetAttributesRequest RemoveRequest ReadPosition RenameRequest LockRequest
+//msgp:vartuple LastRead CreateRequest SaveRequest AttributeChange SetAttributesRequest RemoveRequest ReadPosition RenameRequest LockRequest
 
 // CreateRequest makes an inode. A new file is not exported before its first save. It has revision
 // 0, unless it takes over the inode of a locked file whose object was deleted.
@@ -62,6 +62,13 @@ type SaveRequest struct {
 	Resume model.LeaseEpoch
 	// Unfinished marks the writes of a killed process, which become a conflict copy.
 	Unfinished bool
+	LastRead   LastRead
+}
+
+// LastRead describes what the calling process last read under the name that it changes.
+type LastRead struct {
+	Exists      bool
+	ImportIndex uint64
 }
 
 // AttributeMask selects fields of model.Attributes.
@@ -117,6 +124,8 @@ type RenameRequest struct {
 	Source    model.Location
 	Target    model.Location
 	NoReplace bool
+	// LastRead is that of Target.
+	LastRead LastRead
 }
 
 // LockRequest changes the locks of one owner. The gateway sets Lock.Epoch from ID.

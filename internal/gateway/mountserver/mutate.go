@@ -61,6 +61,9 @@ func (c *call) runMutation(ctx context.Context, m *mutation) (*protocol.FileRepl
 			if m.prepare != nil {
 				err = m.prepare(ctx, origin.PreparedDirectory)
 			}
+		case result.Unordered != nil:
+			origin.Attempt = result.NextAttempt
+			origin.Order, err = c.orderWrites(ctx, result.Unordered)
 		case result.Reply.Outcome == protocol.OutcomeLate && id.IsValidAt(result.Reply.Clock): // the result of an earlier call
 			origin.Attempt = result.NextAttempt
 		case result.Code == status.OK:

@@ -67,6 +67,7 @@ type call struct {
 func Register(config Config) {
 	s := &Server{Config: config}
 	s.Node.OnLeader(s.runTerm)
+	s.Node.OnLeader(advanceRounds)
 
 	handleAtLeader(s, mountrpc.AcquireLease, (*call).acquireLease)
 	handleAtLeader(s, mountrpc.RenewLease, (*call).renewLease)
@@ -88,6 +89,7 @@ func Register(config Config) {
 	handleAtLeader(s, mountrpc.TestLock, (*call).testLock)
 
 	rpc.Handle(s.Node.Mux(), recallReplaced, pki.RoleNode, s.recallReplacedDirectory)
+	rpc.Handle(s.Node.Mux(), readClock, pki.RoleNode, s.readLeaderClock)
 	rpc.Handle(s.Node.Mux(), mountrpc.ReadExtent, allowedRoles, s.readExtent)
 	rpc.Handle(s.Node.Mux(), mountrpc.WriteChunk, allowedRoles, s.writeChunk)
 	rpc.Handle(s.Node.Mux(), mountrpc.PinChunks, allowedRoles, s.pinChunks)

@@ -26,6 +26,8 @@ type term struct {
 	clock       *serviceClock
 	leases      *leaseKeeper
 	locks       *lockKeeper
+	// start is a clock.Now() after the election.
+	start time.Duration
 }
 
 func (s *Server) getTerm(id statemachine.ShardID) (*term, error) {
@@ -36,7 +38,7 @@ func (s *Server) getTerm(id statemachine.ShardID) (*term, error) {
 }
 
 func (s *Server) runTerm(ctx context.Context, leader *shard.Leader) {
-	t := &term{leader: leader, clock: newServiceClock()}
+	t := &term{start: clock.Now(), leader: leader, clock: newServiceClock()}
 	go t.clock.run(ctx, func(ctx context.Context) error { return leader.Read(ctx, func(*statemachine.View) {}) })
 	t.leases = newLeaseKeeper(ctx, leader, t.clock)
 	t.locks = newLockKeeper(t.clock, func(activity *namespace.LockActivity) { expireLocks(ctx, leader, activity) })
@@ -59,6 +61,9 @@ func (s *Server) runTerm(ctx context.Context, leader *shard.Leader) {
 
 // loadTerm creates the root if necessary, and gives every lease and lock of the shard its full duration.
 func (s *Server) loadTerm(ctx context.Context, t *term) error {
+	if err := startRounds(ctx, t.leader); err != nil {
+		return err
+	}
 	if t.leader.Shard == model.RootDirectory.Home() {
 		if _, err := namespace.CreateRoot.Call(ctx, t.leader, t.leader.Shard, &s.Root); err != nil {
 			return err

@@ -14,6 +14,9 @@ import (
 // maxExportDelay leaves time for one write with an unknown outcome within the 60 s of convergence.
 const maxExportDelay = 20 * time.Second
 
+// maxRaceWindowPerMiB keeps the window of the largest object within a time.Duration.
+const maxRaceWindowPerMiB = 2 * time.Minute
+
 // Config holds the settings of a Service. AddFlags documents them.
 type Config struct {
 	Defaults    engine.Defaults
@@ -23,12 +26,14 @@ type Config struct {
 	// waits for that HEAD, and because it relies on wall clocks. Turn it on if mounts never use most
 	// new keys. See journal/head-or-trust-events.md.
 	TrustsEvents bool
+	RaceWindow   engine.RaceWindow
 }
 
 // NewConfig returns the default settings.
 func NewConfig() Config {
 	return Config{
 		Defaults:    engine.Defaults{File: model.Attributes{Mode: 0o644}, Directory: model.Attributes{Mode: 0o755}},
+		RaceWindow:  engine.RaceWindow{Fixed: 2 * time.Second, PerMiB: time.Second},
 		ExportDelay: 250 * time.Millisecond,
 		ScanRate:    5000,
 	}
@@ -43,6 +48,8 @@ func AddFlags(flags *pflag.FlagSet, config *Config) {
 	flags.Var(newModeFlag(&file.Mode), "default-file-mode", "permissions of objects that have no file attributes")
 	flags.Var(newModeFlag(&directory.Mode), "default-directory-mode", "permissions of directories that have no file attributes")
 	flags.DurationVar(&config.ExportDelay, "export-delay", config.ExportDelay, "time from a file's first unexported save to its export; later saves share that version")
+	flags.DurationVar(&config.RaceWindow.Fixed, "race-window", config.RaceWindow.Fixed, "time after a save within which a PUT can have begun before it, so that the save becomes a conflict copy")
+	flags.DurationVar(&config.RaceWindow.PerMiB, "race-window-per-mib", config.RaceWindow.PerMiB, "addition to --race-window for each MiB of the PUT")
 	flags.BoolVar(&config.TrustsEvents, "trust-events", false, "import a new key from its event, and delay the HEAD until its first use; set it alike on all gateways")
 	flags.IntVar(&config.ScanRate, "scan-rate", config.ScanRate, "versions per second that this gateway lists to repair lost events; each request counts as at least 100")
 }
@@ -52,6 +59,9 @@ func (c *Config) Validate() error {
 	switch {
 	case c.ExportDelay < 0 || c.ExportDelay > maxExportDelay:
 		return fmt.Errorf("--export-delay is %v; it must be between 0 and %v", c.ExportDelay, maxExportDelay)
+	case c.RaceWindow.Fixed < 0 || c.RaceWindow.PerMiB < 0 || c.RaceWindow.PerMiB > maxRaceWindowPerMiB:
+		return fmt.Errorf("--race-window is %v and --race-window-per-mib is %v; neither may be negative, and the second is at most %v",
+			c.RaceWindow.Fixed, c.RaceWindow.PerMiB, maxRaceWindowPerMiB)
 	case c.ScanRate < 1:
 		return fmt.Errorf("--scan-rate is %d; it must be at least 1", c.ScanRate)
 	}

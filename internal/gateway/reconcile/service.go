@@ -96,7 +96,7 @@ func New(config Config, dependencies Dependencies) *Service {
 		config: config, node: node, bucket: dependencies.Bucket,
 		engine: &engine.Engine{
 			Caller: node, Resolver: dependencies.Resolver,
-			Clock: bootClock{}, Defaults: config.Defaults, GenerateNonce: rand.Uint64, TrustsEvents: config.TrustsEvents,
+			Clock: bootClock{}, Defaults: config.Defaults, GenerateNonce: rand.Uint64, TrustsEvents: config.TrustsEvents, RaceWindow: config.RaceWindow,
 			LookupName:      dependencies.Resolver.LookupName,
 			CoveredPrefixes: otter.Must(&otter.Options[string, bool]{MaximumSize: 100_000}),
 		},

@@ -13,6 +13,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
@@ -214,6 +215,11 @@ func (t *term) reclaimTombstones(ctx context.Context) error {
 		}
 		if time.Duration(statistics.TickCount)*tickInterval < generationInterval {
 			continue
+		}
+		if err := t.engine.RenewUploadTombstones(ctx, t.leader.Shard); status.Is(err, status.PermissionDenied) || status.Is(err, status.Unsupported) {
+			slog.Warn("without s3:ListBucketMultipartUploads, an upload that outlasts an unlink by 20 minutes gets no conflict copy", "error", err)
+		} else if err != nil {
+			return err
 		}
 		for request := (keytable.Reclamation{Generation: statistics.Generation + 1}); ; {
 			progress, err := keytable.Reclaim.Call(ctx, t.leader, t.leader.Shard, &request)

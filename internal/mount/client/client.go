@@ -56,6 +56,7 @@ type Client struct {
 	subdirectory string
 	directories  *dirlease.Cache
 	cache        *cache
+	reads        readHistory
 	recent       recentSnapshots
 	frontEnd     atomic.Pointer[FrontEnd]
 

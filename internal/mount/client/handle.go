@@ -169,6 +169,9 @@ func (c *Client) addHandle(ref model.FileRef, snapshot *model.Snapshot, held *le
 	shared.recordStat(ref.Location, &snapshot.Stat)
 	handle.state = shared.Open(*snapshot, held != nil, handle.notifyChange)
 	shared.handles = append(shared.handles, handle)
+	if held == nil { // The kernel can serve its reads from the page cache.
+		handle.recordRead()
+	}
 	return handle
 }
 

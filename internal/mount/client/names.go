@@ -151,6 +151,7 @@ func (c *Client) RemoveEntry(thread process.Thread, request *protocol.RemoveRequ
 
 // RenameEntry moves an entry. It returns the time of the change on the gateway's clock.
 func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequest) (changeTime int64, err error) {
+	request.LastRead = c.reads.getLastRead(thread.GetProcess(), request.Target)
 	reply, err := mutateAs(c, thread, mountrpc.Rename, request, &request.ID)
 	if err != nil {
 		return 0, err

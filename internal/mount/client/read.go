@@ -93,6 +93,9 @@ func (h *Handle) ReadAt(buffer []byte, offset uint64) (int, error) {
 func (h *Handle) readContent(buffer []byte, offset uint64) (int, error) {
 	c, file := h.client, h.file
 	file.mutex.Lock()
+	if h.state.IsWritable() || h.state.Generation().Replacements > 0 {
+		h.recordRead()
+	}
 	extents, size := h.state.Content()
 	end := min(offset+uint64(len(buffer)), size)
 	if offset >= end {

@@ -126,6 +126,7 @@ func (h *Handle) newSaveRequest(needsBase bool) *protocol.SaveRequest {
 	defer h.file.mutex.Unlock()
 	request := h.state.NewSaveRequest(needsBase)
 	if h.isSaving = request != nil; h.isSaving {
+		request.LastRead = h.client.reads.getLastRead(h.opener, request.File.Location)
 		request.Writes, request.Locked = h.file.resolveSegments(request.Writes), h.isLocked() || h.client.guards.isGuarded(h)
 	}
 	return request

@@ -16,6 +16,11 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
+const (
+	lateWriteFault  = 4
+	writeFaultCount = 5
+)
+
 var (
 	errNoSuchKey       = status.Errorf(status.NotFound, "no such key")
 	errConditionFailed = status.Errorf(status.Stale, "the condition failed")
@@ -28,16 +33,23 @@ var (
 type modelVersion struct {
 	bucket.Version
 	token string
+	// number counts the versions of the bucket.
+	number int
+	// isLate marks a gateway write that took effect after the gateway could stop waiting for it.
+	isLate bool
 }
 
 // modelBucket implements engine.Store with the semantics of Amazon S3.
 type modelBucket struct {
 	world *world
 	// histories holds the versions of each key, newest first.
-	histories     map[string][]*modelVersion
-	versionCount  int
-	pageLength    int
-	delayedWrites []func()
+	histories    map[string][]*modelVersion
+	versionCount int
+	pageLength   int
+	// By default, delayedWrites take effect before the clock advances, and lateWrites after all else.
+	delayedWrites, lateWrites []func()
+	// uploadKeys holds the key of each multipart upload in progress.
+	uploadKeys    []string
 	requestCounts map[string]int
 }
 
@@ -58,9 +70,9 @@ func (b *modelBucket) findVersion(key string, id model.VersionID) *modelVersion 
 func (b *modelBucket) insertVersion(key string, index int, token, etag string, metadata map[string]string) *modelVersion {
 	b.versionCount++
 	id := model.VersionID(fmt.Sprint("v", b.versionCount))
-	version := &modelVersion{token: token}
+	version := &modelVersion{token: token, number: b.versionCount}
 	version.ObjectRef = model.ObjectRef{Key: key, Version: id, ETag: etag, Size: uint64(len(token))}
-	version.IsDeleteMarker, version.Metadata.User, version.LastModified = etag == "", metadata, time.Unix(0, b.world.simulator.Time)
+	version.IsDeleteMarker, version.Metadata.User, version.LastModified = etag == "", metadata, b.GetTime().Truncate(time.Second)
 	b.histories[key] = slices.Insert(b.histories[key], index, version)
 	hints := engine.Hints{Created: []model.VersionID{id}, Trusted: &engine.Announcement{ETag: etag, Size: version.Size}}
 	if version.IsDeleteMarker {
@@ -169,25 +181,31 @@ func (b *modelBucket) writeConditionally(name, key string, condition bucket.Cond
 	var written model.ObjectRef
 	apply := func() error {
 		current := b.findVersion(key, "")
-		switch {
-		case b.world.now >= condition.IssuedAt+bucket.WriteLifetime:
-			return status.Errorf(status.Unavailable, "the signature has expired")
-		case current == nil && condition.ETag != "" || current != nil && current.ETag != condition.ETag:
+		if current == nil && condition.ETag != "" || current != nil && current.ETag != condition.ETag {
 			return errConditionFailed
 		}
-		b.world.oracle.checkExport(key, token)
-		written = b.insertVersion(key, 0, token, etag, metadata).ObjectRef
+		// No client of S3 can stop a late write whose condition holds again. The final state shows its repair.
+		isLate := b.world.now >= condition.IssuedAt+bucket.WriteLifetime
+		if !isLate {
+			b.world.oracle.checkExport(key, token)
+		}
+		version := b.insertVersion(key, 0, token, etag, metadata)
+		written, version.isLate = version.ObjectRef, isLate
 		return nil
 	}
 	err := b.serveRequest(name, func() error {
-		switch b.world.chooser.chooseFault(4, false) {
+		applyLater := func() { b.world.logStep("delayed %s of %s: %v", name, key, apply()) }
+		switch b.world.chooser.chooseFault(writeFaultCount, false) {
 		case 1:
 			return errThrottled
 		case 2:
 			_ = apply() // the reply is lost
 			return errTimeout
 		case 3:
-			b.delayedWrites = append(b.delayedWrites, func() { b.world.logStep("delayed %s of %s: %v", name, key, apply()) })
+			b.delayedWrites = append(b.delayedWrites, applyLater)
+			return errTimeout
+		case lateWriteFault:
+			b.lateWrites = append(b.lateWrites, applyLater)
 			return errTimeout
 		}
 		return apply()
@@ -198,7 +216,24 @@ func (b *modelBucket) writeConditionally(name, key string, condition bucket.Cond
 	return written, nil
 }
 
-func (b *modelBucket) applyDelayedWrite(index int) {
-	b.delayedWrites[index]()
-	b.delayedWrites = slices.Delete(b.delayedWrites, index, index+1)
+// appendWriteActions appends one action for each of writes, which applies and removes it.
+func appendWriteActions(actions []func(), writes *[]func()) []func() {
+	for index, apply := range *writes {
+		actions = append(actions, func() {
+			apply()
+			*writes = slices.Delete(*writes, index, index+1)
+		})
+	}
+	return actions
+}
+
+func (b *modelBucket) GetTime() time.Time { return time.Unix(0, int64(b.world.now)) }
+
+func (b *modelBucket) ScanUploads(_ context.Context, visit func(key string) error) error {
+	for _, key := range slices.Clone(b.uploadKeys) {
+		if err := visit(key); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -27,6 +27,8 @@ type Store interface {
 	ScanHistory(ctx context.Context, key string, visit func(*bucket.Version) bool) error
 	List(ctx context.Context, query bucket.ListRequest) (*bucket.Page, error)
 	ListVersions(ctx context.Context, query bucket.VersionsRequest) (*bucket.Page, error)
+	ScanUploads(ctx context.Context, visit func(key string) error) error
+	GetTime() time.Time
 	Upload(ctx context.Context, upload *content.Upload) (model.ObjectRef, error)
 	Delete(ctx context.Context, key string, condition bucket.Condition) (model.VersionID, error)
 }
@@ -46,11 +48,12 @@ type Clock interface {
 // serialize the procedures that take a Key, for each key.
 type Engine struct {
 	// Caller must be bound to the term of a key's shard for the procedures that take a Key.
-	Caller   statemachine.Caller
-	Store    Store
-	Resolver Resolver
-	Clock    Clock
-	Defaults Defaults
+	Caller     statemachine.Caller
+	Store      Store
+	Resolver   Resolver
+	Clock      Clock
+	Defaults   Defaults
+	RaceWindow RaceWindow
 	// LookupName, if not nil, finds the directories whose permissions replace Defaults.
 	LookupName NameLookup
 	// ApplyTransition runs keytable.Apply through Caller, possibly in a batch. An Outcome holds in any
@@ -78,12 +81,12 @@ type Engine struct {
 // Key is the leader's volatile state of one key.
 type Key struct {
 	Name string
-	// SettleTime is when no earlier write of the key can take effect any more. It starts as the
+	// SettleTime is when the key stops waiting for a write with an unknown outcome. It starts as the
 	// beginning of the term plus bucket.WriteLifetime.
 	SettleTime time.Duration
 }
 
-// ErrWritePending means that a write of the key can still take effect, so nothing else may happen to it.
+// ErrWritePending means that the key waits for the outcome of a write, so nothing else may happen to it.
 var ErrWritePending = status.Errorf(status.Unavailable, "the outcome of a write to the bucket is not known yet")
 
 // errChanged means that a concurrent command invalidated a step.

@@ -27,6 +27,10 @@ const ExportMetadataName = "duplexfs-export"
 
 func formatKeyHash(key string) string { return fmt.Sprintf("%08x-", uint32(xxhash.Sum64String(key))) }
 
+func formatExportID(key string, nonce uint64) string {
+	return fmt.Sprintf("%s%016x", formatKeyHash(key), nonce)
+}
+
 // parseExportMetadata returns an empty id unless object has the metadata of an export to its key.
 func parseExportMetadata(object *bucket.Object) (id string, replaced model.VersionID) {
 	if object == nil {
@@ -159,7 +163,9 @@ func needsWrite(state keyState, source *namespace.ExportSource) bool {
 	record := &state.Record
 	switch {
 	case source.File.Inode == 0:
-		return record.Base.Exists() && record.Released
+		return record.GetCurrent().Exists() && record.IsUnreferenced()
+	case record.Late != nil:
+		return true
 	case source.Sync.RefersTo(state.Name, record.Base.ID) && source.Sync.Change == source.Change:
 		return false
 	}
@@ -172,10 +178,13 @@ func (e *Engine) writeKey(ctx context.Context, state keyState, source *namespace
 	record, stat := &state.Record, &source.Snapshot.Stat
 	intent := &keytable.Intent{MarkCount: record.Mark.Count, File: source.File, Change: source.Change, Revision: stat.Revision, Size: stat.Size}
 	if intent.Nonce = e.GenerateNonce(); source.File.Inode != 0 {
-		intent.ID = fmt.Sprintf("%s%016x", formatKeyHash(state.Name), intent.Nonce)
+		intent.ID = formatExportID(state.Name, intent.Nonce)
+	}
+	if carriesSave(state, source) {
+		intent.Save = &keytable.ExportedSave{}
 	}
 	// The commit of the intent proves that this leader was entitled to write at IssuedAt.
-	condition := bucket.Condition{ETag: record.Base.ETag, IssuedAt: e.Clock.Now(), Unconditional: failpoint.IsDisabled(failpoint.ConditionalExport)}
+	condition := bucket.Condition{ETag: record.GetCurrent().ETag, IssuedAt: e.Clock.Now(), Unconditional: failpoint.IsDisabled(failpoint.ConditionalExport)}
 	err := e.advanceRecord(ctx, state, keytable.Transition{Intent: intent})
 	record.Intent = intent
 	record.Sequence++
@@ -226,7 +235,7 @@ func (e *Engine) sendWrite(ctx context.Context, state keyState, source *namespac
 	}
 	object, err := e.Store.Upload(ctx, &content.Upload{
 		Key: state.Name, Snapshot: &source.Snapshot, Origin: findOrigin(source), KeepAttributes: source.NeedsMetadata,
-		UserMetadata: map[string]string{ExportMetadataName: state.Record.Intent.ID + ":" + string(state.Record.Base.ID)},
+		UserMetadata: map[string]string{ExportMetadataName: state.Record.Intent.ID + ":" + string(state.Record.GetCurrent().ID)},
 		Condition:    condition, Confirm: confirmTerm,
 	})
 	return keytable.NewVersion(&object), err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/platform/failpoint"
@@ -19,7 +20,8 @@ const waitRecordInterval = 3 * time.Second
 // historyItem is a version or a delete marker in the history of a key.
 type historyItem struct {
 	keytable.Version
-	isMarker bool
+	isMarker  bool
+	writeTime time.Time
 }
 
 // readHistory returns the history of key, newest first, down to the oldest of versions. If one of
@@ -28,13 +30,17 @@ func (e *Engine) readHistory(ctx context.Context, key string, versions ...model.
 	var history []historyItem
 	remainingCount := len(versions)
 	err := e.Store.ScanHistory(ctx, key, func(version *bucket.Version) bool {
-		history = append(history, historyItem{keytable.NewVersion(&version.ObjectRef), version.IsDeleteMarker})
+		history = append(history, historyItem{keytable.NewVersion(&version.ObjectRef), version.IsDeleteMarker, version.LastModified})
 		if slices.Contains(versions, version.Version) {
 			remainingCount--
 		}
 		return remainingCount > 0
 	})
 	return history, err
+}
+
+func findHistoryIndex(history []historyItem, version model.VersionID) int {
+	return slices.IndexFunc(history, func(item historyItem) bool { return item.ID == version })
 }
 
 // resolveIntent records the outcome of a write whose reply was lost, or fails with ErrWritePending.
@@ -51,19 +57,20 @@ func (e *Engine) resolveIntent(ctx context.Context, state keyState) error {
 	if record.Intent.IsDelete() && !isSettled {
 		return ErrWritePending // a delete marker has no metadata that could identify it earlier
 	}
-	history, err := e.readHistory(ctx, state.Name, record.Base.ID)
+	history, err := e.readHistory(ctx, state.Name, record.GetCurrent().ID)
 	if err != nil {
 		return err
 	}
 	outcome := &keytable.Outcome{}
 	if record.Intent.IsDelete() {
-		outcome.CandidateMarkers = findDeleteMarkers(history, record.Base.ETag)
+		outcome.CandidateMarkers = findDeleteMarkers(history, record.GetCurrent().ETag)
 	} else if outcome.Version, err = e.findExport(ctx, state.Name, history, record.Intent.ID, record.Intent.Size); err != nil {
 		return err
 	}
 	if outcome.Applied = outcome.Version.Exists() || len(outcome.CandidateMarkers) > 0; !outcome.Applied && !isSettled {
 		return ErrWritePending
 	}
+	outcome.IsAbandoned = !outcome.Version.Exists()
 	return e.finishWrite(ctx, state, outcome)
 }
 
@@ -114,6 +121,11 @@ func (e *Engine) auditVersions(ctx context.Context, state keyState, announced []
 		return nil
 	}
 	auditCount.Inc()
+	if !state.Record.Base.Exists() {
+		if err := e.renewTombstone(ctx, state.Name); err != nil {
+			return err
+		}
+	}
 	history, err := e.readHistory(ctx, state.Name, suspects...)
 	e.prefetchExportMetadata(ctx, state.Name, history, suspects)
 	for index := 1; err == nil && index < len(history); index++ {
@@ -122,9 +134,9 @@ func (e *Engine) auditVersions(ctx context.Context, state keyState, announced []
 			continue
 		}
 		var isShadowed bool
-		if isShadowed, err = e.isShadowedBy(ctx, state, above, suspect.ID); isShadowed && err == nil {
+		if isShadowed, err = e.isShadowedBy(ctx, state, above, suspect.Version); isShadowed && err == nil {
 			mode := keytable.ImportShadowed
-			if above.isMarker && index == 1 && !state.Record.History.FindBurial(above.ID, suspect.ID).IsInferred {
+			if deletion := state.Record.History.FindBurial(above.ID, suspect.ID); deletion != nil && index == 1 && !deletion.IsInferred {
 				mode = keytable.ImportRestored
 			}
 			err = e.recoverVersion(ctx, state.Key, suspect.ID, mode)
@@ -133,20 +145,25 @@ func (e *Engine) auditVersions(ctx context.Context, state keyState, announced []
 	return err
 }
 
-func (e *Engine) isShadowedBy(ctx context.Context, state keyState, above historyItem, suspect model.VersionID) (bool, error) {
+func (e *Engine) isShadowedBy(ctx context.Context, state keyState, above historyItem, suspect keytable.Version) (bool, error) {
 	if above.isMarker {
-		return state.Record.History.FindBurial(above.ID, suspect) != nil, nil
+		return state.Record.History.FindBurial(above.ID, suspect.ID) != nil || canLateDeleteShadow(&state.Record, suspect), nil
 	}
 	export, err := e.getExportMetadata(ctx, state.Name, above.ID)
-	if export.id == "" || export.replaced == suspect {
+	if export.id == "" || export.replaced == suspect.ID {
 		return false, err
 	}
-	history, err := e.readHistory(ctx, state.Name, export.replaced)
+	return e.isOriginalExport(ctx, state.Name, above.Version, export)
+}
+
+// isOriginalExport is false if version has the metadata export only because an object client copied it.
+func (e *Engine) isOriginalExport(ctx context.Context, key string, version keytable.Version, export exportMetadata) (bool, error) {
+	history, err := e.readHistory(ctx, key, export.replaced)
 	if err != nil {
 		return false, err
 	}
-	original, err := e.findExport(ctx, state.Name, history, export.id, above.Size)
-	return original.ID == above.ID, err
+	original, err := e.findExport(ctx, key, history, export.id, version.Size)
+	return original.ID == version.ID, err
 }
 
 func (e *Engine) recoverVersion(ctx context.Context, key *Key, version model.VersionID, mode keytable.ImportMode) error {
@@ -158,5 +175,29 @@ func (e *Engine) recoverVersion(ctx context.Context, key *Key, version model.Ver
 	if object == nil {
 		return err
 	}
-	return e.deliverVersion(ctx, state, object, mode)
+	if late, err := e.identifyLateWrite(ctx, state, object); err != nil || late != nil {
+		return err
+	}
+	return e.deliverVersion(ctx, state, object, &keytable.Import{Mode: mode})
+}
+
+// RenewUploadTombstones must precede each generation of shard. An upload in progress can complete below
+// a delete marker of the gateway, which only the key's record tells from that of an object client.
+func (e *Engine) RenewUploadTombstones(ctx context.Context, shard statemachine.ShardID) error {
+	return e.Store.ScanUploads(ctx, func(key string) error {
+		if keytable.GetShard(key, e.Caller.ShardCount()) != shard {
+			return nil
+		}
+		return e.renewTombstone(ctx, key)
+	})
+}
+
+// renewTombstone restarts the lifetime of the record of key, if the gateway has deleted that key.
+func (e *Engine) renewTombstone(ctx context.Context, key string) error {
+	reply, err := e.getRecord(ctx, key)
+	if err != nil || reply.Record.History == nil || reply.Record.Base.Exists() || reply.Record.Generation == reply.Generation {
+		return err
+	}
+	// Any transition that invalidates this one renews the tombstone too.
+	return IgnoreStale(e.advanceRecord(ctx, keyState{&Key{Name: key}, reply}, keytable.Transition{}))
 }

@@ -66,18 +66,18 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 				return err
 			}
 			if object := hints.getTrustedObject(key.Name); e.TrustsEvents && isListed && object != nil && state.Record.Mark == nil {
-				return e.deliverVersion(ctx, state, object, keytable.ImportTrusted)
+				return e.deliverVersion(ctx, state, object, &keytable.Import{Mode: keytable.ImportTrusted})
 			}
 		}
 		current, err := e.headObject(ctx, key.Name, "")
 		switch {
 		case err != nil:
-		case getVersionID(current) != state.Record.Base.ID:
+		case getVersionID(current) != state.Record.GetCurrent().ID:
 			mode := keytable.ImportAnnounced
 			if hints.IsForced {
 				mode = keytable.ImportCurrent
 			}
-			err = e.deliverVersion(ctx, state, current, mode)
+			err = e.importCurrent(ctx, state, current, mode)
 		case isNew && (mayBeDeleted || e.TrustsEvents):
 			// The tombstone keeps a listing or a trusted event from before the delete from importing the key.
 			err = e.advanceRecord(ctx, state, keytable.Transition{Import: &keytable.Import{}})
@@ -89,17 +89,41 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 	})
 }
 
+// importCurrent handles a current version, or the absence of the key, that differs from the record.
+func (e *Engine) importCurrent(ctx context.Context, state keyState, current *bucket.Object, mode keytable.ImportMode) error {
+	late, err := e.identifyLateWrite(ctx, state, current)
+	if err != nil {
+		return err
+	}
+	if late != nil {
+		return e.adoptLateWrite(ctx, state, late)
+	}
+	return e.importChange(ctx, state, current, mode)
+}
+
+// importChange makes object, which is nil for a delete, the base of its key.
+func (e *Engine) importChange(ctx context.Context, state keyState, object *bucket.Object, mode keytable.ImportMode) error {
+	request := &keytable.Import{Mode: mode, IsRacing: object == nil && canVanishByLateDelete(&state.Record)}
+	if request.IsRacing && state.Record.IsUnreferenced() { // the gateway meant to remove the base
+		return e.advanceRecord(ctx, state, keytable.Transition{Import: request})
+	}
+	if err := e.checkRaceWindow(ctx, state, object, request); err != nil {
+		return err
+	}
+	return e.deliverVersion(ctx, state, object, request)
+}
+
 // deliverVersion imports object, or the absence of the key if object is nil. It resolves the path
 // after object was observed, so an object that was written after a rename stays at its key.
-func (e *Engine) deliverVersion(ctx context.Context, state keyState, object *bucket.Object, mode keytable.ImportMode) error {
+func (e *Engine) deliverVersion(ctx context.Context, state keyState, object *bucket.Object, request *keytable.Import) error {
 	prefix, _ := keymap.SplitKey(state.Name)
-	request, resolve := &keytable.Import{Mode: mode}, e.findDirectory
+	resolve := e.findDirectory
 	if object != nil {
 		request.Version, request.WriteTime = keytable.NewVersion(&object.ObjectRef), object.LastModified.UnixNano()
 		if err := e.setImportAttributes(ctx, request, object); err != nil {
 			return err
 		}
-		resolve = e.createDirectories
+		request.StoreTime, resolve = e.Store.GetTime().UnixNano(), e.createDirectories
 	}
 	var err error
 	if request.Directory, err = resolve(ctx, prefix); err != nil {

@@ -71,7 +71,7 @@ func makeListedObject(version *bucket.Version) namespace.ListedObject {
 
 // applyListings runs namespace.ApplyListings for directories that have one home.
 func (e *Engine) applyListings(ctx context.Context, generation uint64, listings ...namespace.Listing) error {
-	batch := &namespace.ListingBatch{Listings: listings, Generation: generation, Attributes: e.Defaults.File}
+	batch := &namespace.ListingBatch{Listings: listings, StoreTime: e.Store.GetTime().UnixNano(), Generation: generation, Attributes: e.Defaults.File}
 	_, err := namespace.ApplyListings.Call(ctx, e.Caller, listings[0].Directory.Home(), batch)
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -29,8 +30,19 @@ type oracle struct {
 	saved map[string]bool
 	// replacedFiles and replacedObjects hold the tokens that a user overwrote or deleted while they
 	// were visible on that user's side.
-	replacedFiles, replacedObjects   map[string]bool
-	foreignVersions                  map[*modelVersion]bool
+	replacedFiles, replacedObjects map[string]bool
+	foreignVersions                map[*modelVersion]bool
+	// ambiguousTokens holds the replaced tokens that the gateway cannot tell from the loser of a race.
+	ambiguousTokens map[string]bool
+	// settledTokens holds the tokens that were on the mount, two rounds ago, when the program began.
+	settledTokens map[string]bool
+	// racingTokens holds the tokens that must survive although a user replaced them.
+	racingTokens map[string]bool
+	// creations holds the bucket's versionCount at the creation of the file of each token, and imports the
+	// object write that a lookup last found at each path.
+	creations                        map[string]int
+	saveTimes                        map[string]time.Duration
+	imports                          map[string]*modelVersion
 	conflictCount                    int
 	hasRename, hasEqualETags         bool
 	hasLostEvent, hasInferredOutcome bool
@@ -40,6 +52,8 @@ func newOracle(w *world) *oracle {
 	return &oracle{
 		world: w, etags: map[string]string{"": "empty"}, saved: map[string]bool{},
 		replacedFiles: map[string]bool{}, replacedObjects: map[string]bool{}, foreignVersions: map[*modelVersion]bool{},
+		ambiguousTokens: map[string]bool{}, racingTokens: map[string]bool{}, saveTimes: map[string]time.Duration{},
+		settledTokens: map[string]bool{}, creations: map[string]int{}, imports: map[string]*modelVersion{},
 	}
 }
 
@@ -58,6 +72,31 @@ func (o *oracle) recordShadowedWrite(token string, above *modelVersion) {
 	if history := o.world.bucket.histories[above.Key]; len(history) > 1 {
 		o.saved[history[1].token] = false // the upload now supersedes it in the history
 	}
+}
+
+// recordReplacement records that an object client replaces or deletes current.
+func (o *oracle) recordReplacement(current *modelVersion, isPlainPut bool) {
+	w, token := o.world, current.token
+	isInWindow := !o.foreignVersions[current] && w.raceWindow.Fixed > 0 && w.bucket.GetTime().Sub(current.LastModified) < w.raceWindow.Fixed
+	o.ambiguousTokens[token] = o.ambiguousTokens[token] || isInWindow || current.isLate
+	if !isInWindow || !isPlainPut || o.saveTimes[token] != w.now || o.hasRename || o.hasEqualETags {
+		o.replacedObjects[token] = true
+	}
+}
+
+// recordRename records that the file with token was renamed to path, and took that name.
+func (o *oracle) recordRename(token, path string) {
+	versionCount, wasCreated := o.creations[token]
+	if imported := o.imports[path]; wasCreated && imported != nil && imported.number > versionCount {
+		o.racingTokens[imported.token] = true
+	}
+}
+
+// checkUnseenObject permits the conflict copy of an object, unless the setup imported that.
+func (o *oracle) checkUnseenObject(duplicate model.FileRef) {
+	w := o.world
+	token := w.bucket.readToken(mustCall(w, namespace.GetEntry.Operation, duplicate.Location.Directory.Home(), &duplicate.Location).Extents)
+	o.ambiguousTokens[token] = o.ambiguousTokens[token] || !o.settledTokens[token]
 }
 
 func (o *oracle) listFileTokens(shard statemachine.ShardID, includesBusy bool) map[model.InodeID]string {
@@ -156,6 +195,11 @@ func (w *world) checkConvergence() {
 	o := w.oracle
 	w.chooser = defaultChooser{}
 	w.logStep("CONVERGE")
+	if w.violation == nil && w.holder != nil { // A lock keeps an empty implicit directory on the mount.
+		w.checkLocks()
+		w.runUntilIdle("unlock .")
+	}
+	w.checkLocks()
 	for isListed := false; !isListed && w.violation == nil; {
 		isListed, w.needsScan = true, o.hasLostEvent
 		for _, directory := range w.listDirectories() {
@@ -179,8 +223,9 @@ func (w *world) checkConvergence() {
 		// After a lost reply, an object client's delete marker can pass for the gateway's own.
 		isAmbiguous := o.hasInferredOutcome && strings.Contains(o.etags[token], "-")
 		switch {
-		case o.saved[token] && !isPresent && !isReplaced:
+		case o.saved[token] && !isPresent && (!isReplaced || o.racingTokens[token]):
 			w.reportViolation("token %s is lost; the mount has %v", token, tree)
+		case o.racingTokens[token], o.ambiguousTokens[token]:
 		case token != "" && isPresent && (o.replacedFiles[token] || isReplaced && !o.hasRename && !o.hasEqualETags && !isAmbiguous):
 			w.reportViolation("token %s was replaced, but the mount has %v", token, tree)
 		}

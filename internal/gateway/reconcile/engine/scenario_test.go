@@ -29,8 +29,8 @@ func parseProgram(text string) (program []operation) {
 
 // runProgram runs program before any import or export of its steps, and checks the promises.
 func runProgram(t *testing.T, setup, program string) *world {
-	w := newWorld(false)
-	w.runUntilIdle(parseProgram(setup)...)
+	w := newWorld(settings{})
+	w.runSetup(parseProgram(setup)...)
 	clear(w.bucket.requestCounts)
 	w.usersFirst = true
 	w.runUntilIdle(parseProgram(program)...)
@@ -146,7 +146,7 @@ func (s *interruptedStore) ListVersions(ctx context.Context, query bucket.Versio
 
 func TestInterruptedImportResumesFromItsCheckpoint(t *testing.T) {
 	const keyCount = 30
-	w := newWorld(false)
+	w := newWorld(settings{})
 	for index := range keyCount {
 		w.runUntilIdle(operation(fmt.Sprintf("PUT %d/%d", index%4, index)))
 	}

@@ -9,9 +9,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 )
 
 var (
@@ -21,18 +24,22 @@ var (
 	deviationLimit = flag.Int("deviation-limit", 1, "faults and preemptions in each schedule of TestAllSchedulesKeepPromises")
 )
 
+var defaultRaceWindow = engine.RaceWindow{Fixed: 2 * time.Second, PerMiB: time.Second}
+
 // scenario is the input of one simulation, other than its schedule.
 type scenario struct {
-	setup, program           []operation
-	usersFirst, trustsEvents bool
+	setup, program []operation
+	usersFirst     bool
+	settings
 }
 
 // checkScenario returns an error with a trace if s violates a promise. Each chooser of newChooser
 // must make the same decisions.
 func checkScenario(s scenario, newChooser func() chooser) error {
 	for _, isTracing := range []bool{false, true} {
-		w := newWorld(s.trustsEvents)
-		w.runUntilIdle(s.setup...)
+		w := newWorld(s.settings)
+		w.bucket.uploadKeys = listUploadKeys(s.program)
+		w.runSetup(s.setup...)
 		w.chooser, w.usersFirst, w.isTracing = newChooser(), s.usersFirst, isTracing
 		w.runUntilIdle(s.program...)
 		if w.checkConvergence(); w.violation == nil && !isTracing {
@@ -64,11 +71,11 @@ func (c *randomChooser) chooseFault(count int, isFrequent bool) int {
 	return 1 + c.IntN(count-1)
 }
 
-func generateScenario(random *rand.Rand) scenario {
+func generateScenario(random *rand.Rand, extraVerbs string) scenario {
 	pickOne := func(options []string) string { return options[random.IntN(len(options))] }
 	paths := strings.Fields(pickOne([]string{"a", "a b", "a d/a e/a", "d e d/a e/a", "d e d/s e/s d/s/a e/s/a d/a", "d d/a d/a/b d/a%s3object e d/%s3object"}))
 	verbs := strings.Fields(pickOne([]string{"", "rename rename", "REPEAT MULTIPART COPY", "rename rename REPEAT MULTIPART COPY"}) +
-		" save save remove PUT PUT DELETE chmod " + pickOne([]string{"", "mkdir list import stat"}))
+		" save save remove PUT PUT DELETE chmod " + pickOne([]string{"", "mkdir list import stat"}) + " " + extraVerbs)
 	pickPath := func(isKey bool) string {
 		path := pickOne(paths)
 		if isKey {
@@ -78,7 +85,7 @@ func generateScenario(random *rand.Rand) scenario {
 		}
 		return path
 	}
-	s := scenario{usersFirst: random.IntN(4) > 0, trustsEvents: random.IntN(5) == 0}
+	s := scenario{usersFirst: random.IntN(4) > 0, settings: settings{trustsEvents: random.IntN(5) == 0}}
 	for range random.IntN(5) {
 		s.setup = append(s.setup, operation(pickOne([]string{"PUT ", "PUT ", "PUT d/"})+pickPath(true)))
 	}
@@ -95,11 +102,23 @@ func generateScenario(random *rand.Rand) scenario {
 }
 
 func TestRandomSchedulesKeepPromises(t *testing.T) {
+	checkRandomSchedules(t, func(random *rand.Rand) scenario { return generateScenario(random, "") })
+}
+
+func TestRandomSchedulesWithLocksAndReclamationKeepPromises(t *testing.T) {
+	checkRandomSchedules(t, func(random *rand.Rand) scenario {
+		s := generateScenario(random, "lock lock commit reclaim reclaim rename")
+		s.raceWindow = defaultRaceWindow
+		return s
+	})
+}
+
+func checkRandomSchedules(t *testing.T, generate func(*rand.Rand) scenario) {
 	group, ctx := errgroup.WithContext(t.Context())
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
 		group.Go(func() error {
-			err := checkScenario(generateScenario(rand.New(rand.NewPCG(seed, 0))), func() chooser {
+			err := checkScenario(generate(rand.New(rand.NewPCG(seed, 0))), func() chooser {
 				random := rand.New(rand.NewPCG(seed, 1))
 				return &randomChooser{random, 5 + random.IntN(90), random.IntN(30), random.IntN(5)}
 			})
@@ -153,6 +172,30 @@ func exploreSchedules(s scenario, deviations []deviation, scheduleCount *atomic.
 }
 
 func TestAllSchedulesKeepPromises(t *testing.T) {
+	checkAllSchedules(t, func(program []operation) scenario {
+		return scenario{setup: parseProgram("list .; PUT d/a; PUT b"), program: program}
+	})
+}
+
+func TestAllSchedulesUnderLockKeepPromises(t *testing.T) {
+	checkAllSchedules(t, func(program []operation) scenario {
+		return scenario{
+			setup: parseProgram("list .; PUT d/a; PUT b; lock d/a"), program: slices.Concat(program, parseProgram("lock d/a; commit .")),
+			settings: settings{raceWindow: defaultRaceWindow},
+		}
+	})
+}
+
+// The next reclamation deletes the tombstone of d/a and the forwarding record of the locked file.
+func TestAllSchedulesDuringReclamationKeepPromises(t *testing.T) {
+	checkAllSchedules(t, func(program []operation) scenario {
+		return scenario{
+			setup: parseProgram("list .; PUT d/a; lock d/a; rename d/a b; reclaim .; reclaim ."), program: slices.Concat(program, parseProgram("reclaim .; commit .")),
+		}
+	})
+}
+
+func checkAllSchedules(t *testing.T, makeScenario func(program []operation) scenario) {
 	operations := []operation{"save d/a", "remove d/a", "rename d/a b", "rename b d/a", "rename d e", "rename e d", "PUT d/a", "DELETE d/a", "REPEAT d/a", "MULTIPART d/a"}
 	programs := [][]operation{nil}
 	for range *programLength {
@@ -170,7 +213,9 @@ func TestAllSchedulesKeepPromises(t *testing.T) {
 	for _, program := range programs {
 		for _, usersFirst := range []bool{false, true} {
 			group.Go(func() error {
-				return exploreSchedules(scenario{[]operation{"list .", "PUT d/a", "PUT b"}, program, usersFirst, false}, nil, &scheduleCount)
+				s := makeScenario(program)
+				s.usersFirst = usersFirst
+				return exploreSchedules(s, nil, &scheduleCount)
 			})
 		}
 	}

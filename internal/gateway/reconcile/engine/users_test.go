@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -21,9 +22,28 @@ const hostName = "h1"
 //	REPEAT     a PUT with the bytes of the current or last version
 //	MULTIPART  an upload that began before the current version was written, and so ranks below it
 //	COPY       a server-side copy, which keeps the gateway's metadata
+//
+// Among the lower-case verbs, these need an explanation:
+//
+//	lock     opens and locks a file, or tries to as a second owner while one is locked
+//	commit   saves through the locked handle, and unlocks; its path is unused
+//	unlock   unlocks without a save; its path is unused
+//	wait     advances the clocks; its path is unused
+//	elect    gives each shard a new leader; its path is unused
+//	reclaim  lets one interval of every periodic reclamation pass; its path is unused
 type operation string
 
 func (o operation) isObjectSide() bool { return o[0] <= 'Z' }
+
+// listUploadKeys returns the keys of the uploads that program completes.
+func listUploadKeys(program []operation) (keys []string) {
+	for _, next := range program {
+		if key, isUpload := strings.CutPrefix(string(next), "MULTIPART "); isUpload {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
 
 func (w *world) startNextOperation() {
 	next := w.program[0]
@@ -43,6 +63,9 @@ func (w *world) startNextOperation() {
 
 func (w *world) runObjectOperation(verb, source, key string) {
 	b, history := w.bucket, w.bucket.histories[key]
+	if index := slices.Index(b.uploadKeys, key); verb == "MULTIPART" && index >= 0 {
+		b.uploadKeys = slices.Delete(b.uploadKeys, index, index+1)
+	}
 	var etag string
 	var metadata map[string]string
 	switch original := b.findVersion(source, ""); {
@@ -60,8 +83,9 @@ func (w *world) runObjectOperation(verb, source, key string) {
 		}
 	}
 	if current := b.findVersion(key, ""); current != nil {
-		w.oracle.replacedObjects[current.token] = true
+		w.oracle.recordReplacement(current, verb == "PUT")
 	}
+	delete(w.oracle.imports, key)
 	switch {
 	case verb == "DELETE":
 		b.insertVersion(key, 0, "", "", nil)
@@ -86,17 +110,41 @@ func (m mount) runFileOperation(verb, path, targetPath string) error {
 	if err != nil {
 		return err
 	}
-	if verb == "save" {
-		return m.saveFile(location, file)
-	}
-	if verb == "mkdir" {
+	switch verb {
+	case "save":
+		return m.saveFile(location, file, nil)
+	case "commit":
+		return m.commitLockedEdit()
+	case "unlock":
+		holder := m.holder
+		m.holder = nil
+		return m.requestLock(holder.file, holderOwner, model.LockNone)
+	case "wait":
+		m.advanceClock()
+	case "elect":
+		for shard := range listShards() {
+			m.electLeader(shard)
+		}
+	case "reclaim":
+		return m.reclaimRecords()
+	case "mkdir":
 		_, err = runMutation(m, namespace.Create, namespace.CreateCommand{Request: protocol.CreateRequest{ID: m.newID(), Location: location, Kind: model.KindDirectory}})
 	}
 	if file == nil {
 		return err
 	}
 	inode, isDirectory := file.Stat.Inode, file.Stat.Kind == model.KindDirectory
+	if verb == "remove" || verb == "rename" {
+		if m.holder != nil {
+			m.holder.path = ""
+		}
+		if isDirectory {
+			defer clear(m.oracle.imports)
+		}
+	}
 	switch {
+	case verb == "lock" && !isDirectory:
+		err = m.lockFile(path, location, file)
 	case verb == "list" && isDirectory:
 		if err = m.engine.ListDirectory(background, inode); err == nil {
 			err = m.engine.FillPage(background, &namespace.SummaryQuery{Directory: inode, Limit: 100})
@@ -113,7 +161,10 @@ func (m mount) runFileOperation(verb, path, targetPath string) error {
 		request := protocol.RenameRequest{Source: location}
 		if request.Target, _, err = m.lookupPath(targetPath); err == nil {
 			request.ID, m.oracle.hasRename = m.newID(), true
-			_, err = runMutation(m, namespace.Rename, namespace.RenameCommand{Request: request})
+			var reply *protocol.FileReply
+			if reply, err = runMutation(m, namespace.Rename, namespace.RenameCommand{Request: request}); err == nil && reply.Outcome == protocol.OutcomeApplied && path != targetPath {
+				m.oracle.recordRename(m.bucket.readToken(file.Extents), targetPath)
+			}
 		}
 	}
 	return err
@@ -148,11 +199,15 @@ func (m mount) lookupPath(path string) (location model.Location, file *model.Sna
 			return location, nil, err
 		}
 	}
+	if current := m.bucket.findVersion(path, ""); file != nil && m.oracle.foreignVersions[current] && current.token == m.bucket.readToken(file.Extents) {
+		m.oracle.imports[path] = current
+	}
 	return location, file, nil
 }
 
-func (m mount) saveFile(location model.Location, base *model.Snapshot) error {
-	if base == nil {
+func (m mount) saveFile(location model.Location, base *model.Snapshot, unlock *model.Lock) error {
+	isNew := base == nil
+	if isNew {
 		request := protocol.CreateRequest{ID: m.newID(), Location: location, Kind: model.KindFile, Exclusive: true}
 		created, err := runMutation(m, namespace.Create, namespace.CreateCommand{Request: request})
 		if err != nil {
@@ -165,11 +220,14 @@ func (m mount) saveFile(location model.Location, base *model.Snapshot) error {
 	}
 	token := m.oracle.newToken("")
 	size := uint64(len(token))
-	_, err := runMutation(m, namespace.Save, namespace.SaveCommand{Request: protocol.SaveRequest{
+	if m.oracle.saveTimes[token] = m.now; isNew {
+		m.oracle.creations[token] = m.bucket.versionCount
+	}
+	reply, err := runMutation(m, namespace.Save, namespace.SaveCommand{Request: protocol.SaveRequest{
 		ID: m.newID(), File: model.FileRef{Location: location, Inode: base.Stat.Inode}, Base: base.Stat.Revision, BaseSize: base.Stat.Size,
-		Size: size, Writes: model.Extents{{Length: size, Data: []byte(token)}}, BaseSnapshot: base,
+		Size: size, Writes: model.Extents{{Length: size, Data: []byte(token)}}, BaseSnapshot: base, Unlock: unlock,
 	}})
-	m.oracle.saved[token] = err == nil
+	m.oracle.saved[token] = err == nil && reply.Outcome != protocol.OutcomeUnlinked
 	return err
 }
 
@@ -189,6 +247,9 @@ func runMutation[Command any](m mount, operation statemachine.Command[Command, n
 			} else if operation.ID == namespace.Remove.ID {
 				err = m.engine.ListDirectory(background, origin.PreparedDirectory)
 			}
+		case result.Unordered != nil:
+			clock := &namespace.ClockReading{Term: m.simulator.Term, TermStart: m.simulator.Uptime, Uptime: m.simulator.Uptime}
+			origin.Attempt, origin.Order = result.NextAttempt, &namespace.WriteOrder{Pair: *result.Unordered, IsObjectOlder: result.Unordered.OrderByAge(clock, clock)}
 		case result.Step == namespace.StepRetry && result.Code == status.OK:
 			origin.Attempt, *location = result.NextAttempt, result.Reply.Location
 		default:

@@ -66,9 +66,13 @@ type world struct {
 	events  []engine.KeyHints
 	// program holds the user operations that have not started. With usersFirst they start as early as
 	// possible by default, and otherwise only after convergence.
-	program      []operation
-	usersFirst   bool
-	trustsEvents bool
+	program    []operation
+	usersFirst bool
+	settings
+	// holder is the handle that has a lock, or nil.
+	holder *lockHolder
+	// hasBeenIdle says whether all work has been done at some time since tombstones were last reclaimed.
+	hasBeenIdle bool
 	// stateVersion counts the commands, so that a blocked actor retries only after a change.
 	stateVersion   int
 	hasWalks       bool
@@ -106,15 +110,22 @@ type task struct {
 	retryTime   time.Duration
 }
 
-func newWorld(trustsEvents bool) *world {
-	w := &world{chooser: defaultChooser{}, simulator: statemachine.NewSimulator(registry, shardCount), now: time.Second, trustsEvents: trustsEvents}
+// settings are those of the gateways.
+type settings struct {
+	trustsEvents bool
+	raceWindow   engine.RaceWindow
+}
+
+func newWorld(settings settings) *world {
+	w := &world{chooser: defaultChooser{}, simulator: statemachine.NewSimulator(registry, shardCount), now: time.Second, settings: settings}
 	w.bucket, w.oracle = newModelBucket(w), newOracle(w)
 	mustCall(w, namespace.CreateRoot.Operation, model.RootDirectory.Home(), &namespace.RootSettings{KeyLimit: keymap.MaxKeyBytes})
 	w.requestID.Epoch = mustCall(w, namespace.AcquireLease.Operation, 1, &namespace.LeaseRecord{Host: hostName}).Epoch
-	w.simulator.DeliverAll()
 	for shard := range listShards() {
+		mustCall(w, namespace.StartRounds.Operation, shard, &wire.Empty{})
 		w.electLeader(shard)
 	}
+	w.simulator.DeliverAll()
 	return w
 }
 
@@ -203,7 +214,7 @@ func (*world) Sleep(context.Context, time.Duration) error { return nil }
 
 func (w *world) newEngine(c caller) *engine.Engine {
 	e := &engine.Engine{
-		Caller: c, Store: w.bucket, Resolver: w, Clock: w, IsSequential: true, TrustsEvents: w.trustsEvents, ImportKeys: w.importKeys,
+		Caller: c, Store: w.bucket, Resolver: w, Clock: w, IsSequential: true, TrustsEvents: w.trustsEvents, RaceWindow: w.raceWindow, ImportKeys: w.importKeys,
 		GenerateNonce: func() uint64 { w.nonce++; return w.nonce },
 		ApplyTransition: func(ctx context.Context, transition keytable.Transition) (bool, error) {
 			if transition.Outcome != nil && len(transition.Outcome.CandidateMarkers) > 0 {
@@ -234,6 +245,7 @@ func (w *world) electLeader(shard statemachine.ShardID) {
 		return
 	}
 	w.logStep("new leader of shard %d", shard)
+	w.simulator.Term++
 	for _, key := range slices.Sorted(maps.Keys(previous.tasks)) {
 		w.requeueHints(key, previous.tasks[key].hints)
 	}
@@ -360,9 +372,8 @@ func (w *world) listActions() (actions []func()) {
 	for index := range w.events {
 		actions = append(actions, func() { w.deliverEvent(index) })
 	}
-	for index := range w.bucket.delayedWrites {
-		actions = append(actions, func() { w.bucket.applyDelayedWrite(index) })
-	}
+	actions = appendWriteActions(actions, &w.bucket.delayedWrites)
+	w.hasBeenIdle = w.hasBeenIdle || len(actions) == 0 && !isRetryPending && !w.needsScan
 	for _, conditional := range []struct {
 		isEnabled bool
 		action    func()
@@ -377,7 +388,7 @@ func (w *world) listActions() (actions []func()) {
 			actions = append(actions, conditional.action)
 		}
 	}
-	return actions
+	return appendWriteActions(actions, &w.bucket.lateWrites)
 }
 
 func (w *world) deliverMessage(link statemachine.Link) {
@@ -408,6 +419,7 @@ func (w *world) deliverEvent(index int) {
 
 func (w *world) advanceClock() {
 	w.now += bucket.WriteLifetime / 2
+	w.simulator.Time += int64(bucket.WriteLifetime / 2)
 	w.logStep("clock %v", w.now)
 }
 
@@ -472,10 +484,25 @@ func (w *world) receiveEvents() {
 			w.hasEmptyChecks = true
 		case namespace.ConflictInfo:
 			w.logStep("conflict copy %s: %s", event.Path, event.Conflict.Cause)
-			w.oracle.conflictCount++
+			if w.oracle.conflictCount++; event.Conflict.Cause == namespace.CauseUnseenObject {
+				w.oracle.checkUnseenObject(event.File)
+			}
 		}
 	}
 	w.simulator.Events = nil
+}
+
+// runSetup runs program without faults, and lets the rounds pass that order it before any later write.
+func (w *world) runSetup(program ...operation) {
+	w.runUntilIdle(program...)
+	for home := model.RootDirectory.Home(); namespace.IsRoundDue(w.simulator.States[home]); w.simulator.DeliverAll() {
+		mustCall(w, namespace.AdvanceRound.Operation, home, &wire.Empty{})
+	}
+	for shard := range listShards() {
+		for _, token := range w.oracle.listFileTokens(shard, false) {
+			w.oracle.settledTokens[token] = true
+		}
+	}
 }
 
 // runUntilIdle runs program, and then every action until none remains.
@@ -490,6 +517,7 @@ func (w *world) runUntilIdle(program ...operation) {
 			w.reportViolation("no convergence after %d steps", stepCount)
 		}
 		w.simulator.Time++
+		w.simulator.Uptime = w.simulator.Time
 		actorCount := len(w.actors)
 		if fault := w.chooser.chooseFault(2*shardCount+1, true); fault > 0 {
 			shard := statemachine.ShardID((fault + 1) / 2)

@@ -182,7 +182,7 @@ func listBases(view *statemachine.View, query *RangeQuery) (*RangeReply, error) 
 		if query.Last != "" && string(key[headerLength:]) > query.Last {
 			return false
 		}
-		if base := kv.DecodeRecord[Record](value).Base; base.Exists() {
+		if base := kv.DecodeRecord[Record](value).GetCurrent(); base.Exists() {
 			reply.Bases = append(reply.Bases, KeyVersion{Key: string(key[headerLength:]), Version: base.ID})
 		}
 		return len(reply.Bases) < query.Limit

@@ -85,6 +85,7 @@ func addMark(txn *statemachine.Txn, record *Record, notice *Notice) {
 		record.Mark.NextTime = txn.Time
 	}
 	record.Mark.Count++
+	record.Mark.Term, record.Mark.Uptime = txn.Term, txn.Uptime
 	if notice.Directory != 0 {
 		record.Mark.Directory = notice.Directory
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple KeyQuery RecordReply Transition Outcome TransitionBatch TransitionResults Import ImportBatch ImportResult ImportResults
+//msgp:vartuple KeyQuery RecordReply Transition LateWrite Outcome TransitionBatch TransitionResults Import ImportBatch ImportResult ImportResults
 //msgp:vartuple Export ExportBatch Notice NoticeBatch MarkQuery KeyList RangeQuery KeyVersion RangeReply Reclamation PrefixPage Statistics
 //msgp:replace statemachine.ShardID with:uint32
 //msgp:replace protocol.AttributeMask with:uint8
@@ -26,7 +26,7 @@ type RecordReply struct {
 
 // Transition is one step of a key. It applies only if the record still has Sequence and no
 // tombstone newer than Generation has been reclaimed, so a repeated or late step has no effect.
-// Exactly one of the other fields is set.
+// At most one of the other fields is set. With none, the step renews a tombstone.
 type Transition struct {
 	Key        string
 	Sequence   uint64
@@ -38,6 +38,13 @@ type Transition struct {
 	Outcome *Outcome
 	// ClearMark is the Count of a mark that needs no write.
 	ClearMark uint64
+	LateWrite *LateWrite
+}
+
+// LateWrite says that Version, which is current, is the AbandonedWrite with Nonce.
+type LateWrite struct {
+	Nonce   uint64
+	Version Version
 }
 
 // Outcome is the result of the write that an Intent announced.
@@ -51,6 +58,8 @@ type Outcome struct {
 	Nonce uint64
 	// RemainingWait, if not 0, means that the outcome is still unknown. It updates the Intent.
 	RemainingWait time.Duration
+	// IsAbandoned means that the write can still take effect.
+	IsAbandoned bool
 }
 
 // TransitionBatch is the request of Apply. Its keys are distinct.
@@ -98,6 +107,12 @@ type Import struct {
 	Missing protocol.AttributeMask
 	// NeedsMetadata says that those values depend on a directory whose permissions are not known yet.
 	NeedsMetadata bool
+	// IsRacing means that the change was not provably meant to replace Previous, whose content is therefore kept.
+	IsRacing bool
+	// RaceWindow is the time after Record.Save within which the key table sets IsRacing.
+	RaceWindow time.Duration
+	// StoreTime is when the version was observed, on the bucket's clock, or 0.
+	StoreTime int64
 }
 
 // ImportBatch is the payload of the message that carries imports.

@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Version Record Mark Intent Delivery History Deletion
+//msgp:vartuple Version Record Mark Intent Delivery History Deletion AbandonedWrite ExportedSave
 
 // Version is an object version without its key. The zero Version means that the key is absent.
 type Version struct {
@@ -32,6 +32,13 @@ type Record struct {
 	History *History
 	// Generation is the generation in which the record last became a tombstone.
 	Generation uint64
+	// Abandoned lists the writes that were not seen to take effect, and so still can.
+	Abandoned []AbandonedWrite
+	// Late is an abandoned write that has become current. The namespace never sees it.
+	// Invariant: a record with Late has a Mark, or awaits the Release of Base.
+	Late *Version
+	// Save is set if Base has the bytes of a file-side save.
+	Save *ExportedSave
 }
 
 // Mark says that the key may differ from the entry at its path.
@@ -44,6 +51,9 @@ type Mark struct {
 	// Time is when the oldest unexported change was marked, in Unix nanoseconds, or 0 if that is
 	// unknown. NextTime replaces it after a write that missed later changes. They serve reports only.
 	Time, NextTime int64
+	// Term and Uptime are those of the last notice.
+	Term   uint64
+	Uptime int64
 }
 
 // Class selects the share of capacity that a mark uses.
@@ -70,6 +80,8 @@ type Intent struct {
 	// RemainingWait, if not 0, bounds how much longer the write can take effect. So the wait does not
 	// start again with each leader.
 	RemainingWait time.Duration
+	// Save is set if the write carries a save. The key table fills it in.
+	Save *ExportedSave
 }
 
 // Delivery is an Import that the namespace has not answered.
@@ -99,4 +111,24 @@ type Deletion struct {
 	Replaced uint64
 	// IsInferred means that an object client can have created the marker instead.
 	IsInferred bool
+}
+
+// AbandonedWrite is a write that the key no longer waits for.
+type AbandonedWrite struct {
+	Nonce uint64
+	// DeletedETag is the condition of a delete. It is empty for other writes.
+	DeletedETag string
+}
+
+// ExportedSave says when a save happened, so that an object write that can have begun before it is recognized.
+type ExportedSave struct {
+	// FirstVersion is the first export of the save, if Base is a later one with other attributes.
+	FirstVersion model.VersionID
+	// Delay is a lower bound of the time from the save to its first export.
+	Delay time.Duration
+	// Term and Uptime are those of a command that did not precede the save.
+	Term   uint64
+	Uptime int64
+	// Nonce is that of the export of Base.
+	Nonce uint64
 }

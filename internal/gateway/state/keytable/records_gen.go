@@ -7,6 +7,59 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z AbandonedWrite) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Nonce)
+	o = msgp.AppendString(o, z.DeletedETag)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AbandonedWrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Nonce")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DeletedETag, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeletedETag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z AbandonedWrite) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.DeletedETag)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Class) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -201,6 +254,90 @@ func (z *Delivery) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ExportedSave) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.FirstVersion.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "FirstVersion")
+		return
+	}
+	o = msgp.AppendDuration(o, z.Delay)
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendInt64(o, z.Uptime)
+	o = msgp.AppendUint64(o, z.Nonce)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ExportedSave) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.FirstVersion.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Delay, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Delay")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Uptime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Uptime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Nonce")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ExportedSave) Msgsize() (s int) {
+	s = 1 + z.FirstVersion.Msgsize() + msgp.DurationSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -373,8 +510,8 @@ func (z *History) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Intent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendUint64(o, z.MarkCount)
 	o, err = z.File.MarshalMsg(o)
@@ -391,6 +528,15 @@ func (z *Intent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Size)
 	o = msgp.AppendUint64(o, z.Nonce)
 	o = msgp.AppendDuration(o, z.RemainingWait)
+	if z.Save == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Save.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Save")
+			return
+		}
+	}
 	return
 }
 
@@ -467,6 +613,25 @@ func (z *Intent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Save = nil
+		} else {
+			if z.Save == nil {
+				z.Save = new(ExportedSave)
+			}
+			bts, err = z.Save.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Save")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -482,14 +647,19 @@ func (z *Intent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Intent) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.ID) + msgp.Uint64Size + z.File.Msgsize() + msgp.Uint64Size + z.Revision.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize
+	if z.Save == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Save.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Mark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Count)
 	o = msgp.AppendUint8(o, uint8(z.Class))
 	o, err = z.Directory.MarshalMsg(o)
@@ -499,6 +669,8 @@ func (z *Mark) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendInt64(o, z.NextTime)
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendInt64(o, z.Uptime)
 	return
 }
 
@@ -555,6 +727,22 @@ func (z *Mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Uptime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Uptime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -569,15 +757,15 @@ func (z *Mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Mark) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint8Size + z.Directory.Msgsize() + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint8Size + z.Directory.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 11
+	o = append(o, 0x9b)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Base.ID.MarshalMsg(o)
@@ -626,6 +814,35 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Abandoned)))
+	for za0001 := range z.Abandoned {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Abandoned[za0001].Nonce)
+		o = msgp.AppendString(o, z.Abandoned[za0001].DeletedETag)
+	}
+	if z.Late == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Late.ID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Late", "ID")
+			return
+		}
+		o = msgp.AppendString(o, z.Late.ETag)
+		o = msgp.AppendUint64(o, z.Late.Size)
+	}
+	if z.Save == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Save.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Save")
+			return
+		}
+	}
 	return
 }
 
@@ -780,6 +997,125 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Abandoned")
+			return
+		}
+		if cap(z.Abandoned) >= int(zb0003) {
+			z.Abandoned = (z.Abandoned)[:zb0003]
+		} else {
+			z.Abandoned = make([]AbandonedWrite, zb0003)
+		}
+		for za0001 := range z.Abandoned {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Abandoned", za0001)
+				return
+			}
+			for zb0004 > 0 {
+				z.Abandoned[za0001].Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Abandoned", za0001, "Nonce")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Abandoned[za0001].DeletedETag, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Abandoned", za0001, "DeletedETag")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Late = nil
+		} else {
+			if z.Late == nil {
+				z.Late = new(Version)
+			}
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Late")
+				return
+			}
+			for zb0005 > 0 {
+				bts, err = z.Late.ID.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Late", "ID")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Late.ETag, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Late", "ETag")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Late.Size, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Late", "Size")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Save = nil
+		} else {
+			if z.Save == nil {
+				z.Save = new(ExportedSave)
+			}
+			bts, err = z.Save.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Save")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -815,7 +1151,20 @@ func (z *Record) Msgsize() (s int) {
 	} else {
 		s += z.History.Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Abandoned {
+		s += 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Abandoned[za0001].DeletedETag)
+	}
+	if z.Late == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Late.ID.Msgsize() + msgp.StringPrefixSize + len(z.Late.ETag) + msgp.Uint64Size
+	}
+	if z.Save == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Save.Msgsize()
+	}
 	return
 }
 

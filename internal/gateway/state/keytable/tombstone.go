@@ -44,7 +44,11 @@ func reclaimTombstones(txn *statemachine.Txn, request *Reclamation) (*Reclamatio
 	keys := listIndex(txn, makeTombstoneKey(expired, ""), request.After, reclaimBatchSize)
 	for _, key := range keys {
 		if record := getRecord(txn, key); record.isTombstone() && record.Generation == expired {
-			txn.Delete(makeRecordKey(key))
+			if len(record.Abandoned) == 0 {
+				txn.Delete(makeRecordKey(key))
+			} else {
+				putRecord(txn, key, record)
+			}
 		}
 		txn.Delete(makeTombstoneKey(expired, key))
 	}

@@ -38,12 +38,15 @@ func (t table) applyTransitions(txn *statemachine.Txn, batch *TransitionBatch) (
 				continue // a new leader finds intents through their marks
 			}
 			record.Intent = transition.Intent
+			dateSave(txn, record)
 			record.Sequence++
 		case transition.Outcome != nil:
 			if transition.Outcome.Nonce != record.Intent.Nonce {
 				continue
 			}
 			exports = finishWrite(txn, key, record, transition.Outcome, exports)
+		case transition.LateWrite != nil:
+			adoptLateWrite(txn, key, record, transition.LateWrite)
 		default:
 			clearMark(txn, key, record, transition.ClearMark)
 		}
@@ -62,9 +65,13 @@ func (t table) applyTransitions(txn *statemachine.Txn, batch *TransitionBatch) (
 }
 
 // beginImport leaves a Delivery in record if the entry is on another shard. It returns false if the
-// entry is on this shard and refused the import.
+// entry is on this shard and refused the import, or if the record of a recovery has been reclaimed.
 func (t table) beginImport(txn *statemachine.Txn, key string, record *Record, request *Import) bool {
+	if request.Mode.IsRecovery() && record.History == nil {
+		return false
+	}
 	request.Key, request.Previous = key, record.Base.ID
+	request.IsRacing = request.IsRacing || record.Save.isWithin(txn, request.RaceWindow)
 	delivery := Delivery{Version: request.Version, IsRecovery: request.Mode.IsRecovery()}
 	record.Sequence++
 	switch {
@@ -117,7 +124,8 @@ func (r *Record) setBase(version Version) {
 			history.Superseded = appendBounded(history.Superseded, hashVersion(r.Base.ID), maxSupersededCount)
 		}
 	}
-	r.Base, r.Released = version, false
+	r.setLate(nil)
+	r.Base, r.Released, r.Save = version, false, nil
 }
 
 // finishWrite ends the intent of record, and appends to exports what the namespace must be told.
@@ -129,26 +137,31 @@ func finishWrite(txn *statemachine.Txn, key string, record *Record, outcome *Out
 	intent, class := record.Intent, record.Mark.Class
 	record.Intent = nil
 	record.Sequence++
+	if record.History == nil && (outcome.Applied || outcome.IsAbandoned) {
+		record.History = &History{}
+	}
+	if outcome.IsAbandoned {
+		record.abandonWrite(intent)
+	}
 	if !outcome.Applied {
 		return exports
 	}
 	clearMark(txn, key, record, intent.MarkCount)
-	if record.History == nil {
-		record.History = &History{}
-	}
 	if intent.IsDelete() {
 		markers, isInferred := outcome.CandidateMarkers, len(outcome.CandidateMarkers) > 0
 		if !isInferred {
 			markers = []model.VersionID{outcome.Version.ID}
 		}
 		for _, marker := range markers {
-			deletion := Deletion{Marker: hashVersion(marker), Replaced: hashVersion(record.Base.ID), IsInferred: isInferred}
+			deletion := Deletion{Marker: hashVersion(marker), Replaced: hashVersion(record.GetCurrent().ID), IsInferred: isInferred}
 			record.History.Deletions = appendBounded(record.History.Deletions, deletion, maxDeletionCount)
 		}
 		record.setBase(Version{})
 		return exports
 	}
+	save := record.selectSave(intent, outcome.Version)
 	record.setBase(outcome.Version)
+	record.Save = save
 	record.History.Inode, record.History.Change = intent.File.Inode, intent.Change
 	return append(exports, Export{File: intent.File, Change: intent.Change, Revision: intent.Revision, Object: *record.Base.MakeRef(key), Class: class})
 }

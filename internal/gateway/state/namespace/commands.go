@@ -24,6 +24,8 @@ type Origin struct {
 	NamesChecked bool
 	// PreparedDirectory is the directory of the last StepPrepare.
 	PreparedDirectory model.InodeID
+	// Order answers the last Result.Unordered.
+	Order *WriteOrder
 }
 
 // CreateCommand is the request of Create.
@@ -90,6 +92,8 @@ type Result struct {
 	Lock        *model.Lock
 	// TruncationTime is the Provisional.Time of a truncation that is not published yet, or 0.
 	TruncationTime int64
+	// Unordered, with StepRetry, asks the gateway for Origin.Order.
+	Unordered *WritePair
 }
 
 // RootSettings is the request of CreateRoot.
@@ -173,7 +177,7 @@ type Move struct {
 	Locks   *LockSet
 	// Ancestor is the next directory that the cycle check visits.
 	Ancestor model.InodeID
-	// Departure is the stamp of the command that began the rename.
+	// Departure is the stamp of the command that began the rename, if that preceded StartRounds.
 	Departure *Stamp
 }
 

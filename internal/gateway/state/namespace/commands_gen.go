@@ -948,8 +948,8 @@ func (z *MoveQueue) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Host)
 	o = msgp.AppendString(o, z.Prefix)
 	o = msgp.AppendUint32(o, z.Attempt)
@@ -958,6 +958,15 @@ func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "PreparedDirectory")
 		return
+	}
+	if z.Order == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Order.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Order")
+			return
+		}
 	}
 	return
 }
@@ -1011,6 +1020,25 @@ func (z *Origin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Order = nil
+		} else {
+			if z.Order == nil {
+				z.Order = new(WriteOrder)
+			}
+			bts, err = z.Order.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Order")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1026,6 +1054,11 @@ func (z *Origin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Origin) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Host) + msgp.StringPrefixSize + len(z.Prefix) + msgp.Uint32Size + msgp.BoolSize + z.PreparedDirectory.Msgsize()
+	if z.Order == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Order.Msgsize()
+	}
 	return
 }
 
@@ -1320,8 +1353,8 @@ func (z *RenameCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendUint32(o, z.NextAttempt)
@@ -1342,6 +1375,15 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, z.TruncationTime)
+	if z.Unordered == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Unordered.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unordered")
+			return
+		}
+	}
 	return
 }
 
@@ -1437,6 +1479,25 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Unordered = nil
+		} else {
+			if z.Unordered == nil {
+				z.Unordered = new(WritePair)
+			}
+			bts, err = z.Unordered.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unordered")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1458,6 +1519,11 @@ func (z *Result) Msgsize() (s int) {
 		s += z.Lock.Msgsize()
 	}
 	s += msgp.Int64Size
+	if z.Unordered == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Unordered.Msgsize()
+	}
 	return
 }
 

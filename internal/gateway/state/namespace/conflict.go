@@ -21,6 +21,7 @@ const (
 	CauseObjectWrite     = "object-write"
 	CauseObjectDelete    = "object-delete"
 	CauseShadowedVersion = "buried-version"
+	CauseUnseenObject    = "unseen-object"
 )
 
 const (

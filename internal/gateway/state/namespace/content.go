@@ -69,7 +69,8 @@ func (e *Entry) AddImportedRevision(txn *statemachine.Txn, object *model.ObjectR
 	}
 	addRevision(txn, e, 0, extents, object.Size)
 	e.Stat.AppendBase, e.Stat.ImportRevision, e.Stat.ChangeTime = e.Stat.Revision, e.Stat.Revision, txn.Time
-	e.State, e.Creator, e.Created, e.Imported = EntryLive, 0, nil, makeStamp(txn)
+	e.State = EntryLive
+	e.stampImport(txn)
 }
 
 // ReferToExport makes every extent that has not changed since revision refer to object, which holds

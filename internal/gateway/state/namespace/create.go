@@ -30,6 +30,7 @@ func createEntry(txn *statemachine.Txn, command *CreateCommand) (*Result, error)
 		entry = newDirectoryEntry(txn, directory, request.Location.Name, request.Attributes, true)
 	} else {
 		entry = newEntry(txn, request.Location, request.Kind, 0, request.Attributes)
+		stampCreation(txn, directory, entry, request.ID.Epoch)
 	}
 	switch request.Kind {
 	case model.KindSymlink:
@@ -37,8 +38,6 @@ func createEntry(txn *statemachine.Txn, command *CreateCommand) (*Result, error)
 		addRevision(txn, entry, 0, model.Extents{{Length: size, Data: []byte(request.SymlinkTarget)}}, size)
 	case model.KindFile:
 		entry.Unsaved, entry.Provisional = true, &Provisional{Epoch: request.ID.Epoch, Resumable: request.Resumable}
-		entry.Creator, entry.Created = request.ID.Epoch, makeStamp(txn)
-		entry.Created.Generation = GetGeneration(txn)
 	}
 	if existing != nil {
 		replaceHiddenEntry(txn, existing, entry)

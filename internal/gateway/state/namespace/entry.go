@@ -106,6 +106,9 @@ func dropDeletedEntry(txn *statemachine.Txn, entry *Entry) {
 		return
 	}
 	deleteEntry(txn, entry)
+	if directory := entry.location.Directory; entry.State == EntryHidden && txn.Get(kv.MakeKey(tableEmptyCheck, uint64(directory))) == nil && txn.ClusterVersion > 1 {
+		queueEmptyCheck(txn, directory, objectSide)
+	}
 	// The older record of a renamed inode would send its handles in a cycle.
 	if entry.RenameCount > 0 || entry.Displaced != nil {
 		putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalDeleted, Displaced: entry.Displaced})

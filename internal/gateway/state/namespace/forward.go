@@ -84,7 +84,7 @@ func forwardRename(txn *statemachine.Txn, entry *Entry, target model.Location) {
 // reclaimForwards advances the generation only once the expired one is empty, so none is left behind.
 func reclaimForwards(txn *statemachine.Txn, request *Reclamation) (*Reclamation, error) {
 	generation := GetGeneration(txn)
-	more := kv.DeletePrefix(txn, kv.MakeKey(tableForward, generation-2), reclaimBatchSize) == reclaimBatchSize
+	more := kv.DeletePrefix(txn, kv.MakeKey(tableForward, generation-2), reclaimBatchSize) == reclaimBatchSize || reclaimVacantWrites(txn)
 	if !more && request.Generation == generation+1 {
 		generation, more = kv.Increment(txn, []byte{tableGeneration}), true
 	}

@@ -151,5 +151,6 @@ func Register(registry *statemachine.Registry) {
 	moveDecided.Handle(registry, finishRename)
 	moveDequeued.Handle(registry, dequeueMove)
 
+	registerRounds(registry)
 	registerSync(registry)
 }

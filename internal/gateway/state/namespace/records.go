@@ -48,9 +48,11 @@ type Entry struct {
 	// Invariant: Written lists every byte range that changed after revision MergeFloor, oldest first.
 	MergeFloor model.Revision
 	Written    []WrittenRange
-	// Creator is the lease that created the file. A rename or an import clears it.
-	Creator     model.LeaseEpoch
-	Created     *Stamp
+	// Creator is the lease that created the file, if that preceded StartRounds. See race_replay.go.
+	Creator model.LeaseEpoch
+	// Began is when the writer of the content began. It is nil for the content of an object write.
+	Began *Stamp
+	// Imported is set while the content is the last object write of the name.
 	Imported    *Stamp
 	RenameCount uint64
 	Sync        EntrySync
@@ -60,21 +62,26 @@ type Entry struct {
 	TruncationRevision model.Revision
 	// TouchTime is that of the last Touch or utimes call that set the times of a directory.
 	TouchTime int64
+	// Superseded is the last object write of the name, once Imported is nil.
+	Superseded *ObjectWrite
 
 	location             model.Location
 	isIndexedConflict    bool
 	isIndexedProvisional bool
 }
 
-// Stamp orders two commands: exactly on one shard, and by age across shards.
+// Stamp is the logical time of a command.
 type Stamp struct {
 	Shard statemachine.ShardID
 	Index uint64
-	Time  int64
-	// Generation is that of the forwarding records. Only Entry.Created has it.
+	// Time and Generation are set only while Round is 0.
+	Time       int64
 	Generation uint64
 	Term       uint64
 	Uptime     int64
+	Round      uint64
+	// Age is a lower bound of the time by which an object write preceded its import.
+	Age time.Duration
 }
 
 // WrittenRange is a range that a lock holder's save changed.

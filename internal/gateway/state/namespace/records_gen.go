@@ -280,8 +280,8 @@ func (z *Displacement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o, err = z.Stat.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stat")
@@ -344,12 +344,12 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Creator")
 		return
 	}
-	if z.Created == nil {
+	if z.Began == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		o, err = z.Created.MarshalMsg(o)
+		o, err = z.Began.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Created")
+			err = msgp.WrapError(err, "Began")
 			return
 		}
 	}
@@ -395,6 +395,15 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, z.TouchTime)
+	if z.Superseded == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Superseded.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Superseded")
+			return
+		}
+	}
 	return
 }
 
@@ -594,14 +603,14 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				return
 			}
-			z.Created = nil
+			z.Began = nil
 		} else {
-			if z.Created == nil {
-				z.Created = new(Stamp)
+			if z.Began == nil {
+				z.Began = new(Stamp)
 			}
-			bts, err = z.Created.UnmarshalMsg(bts)
+			bts, err = z.Began.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Created")
+				err = msgp.WrapError(err, "Began")
 				return
 			}
 		}
@@ -712,6 +721,25 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Superseded = nil
+		} else {
+			if z.Superseded == nil {
+				z.Superseded = new(ObjectWrite)
+			}
+			bts, err = z.Superseded.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Superseded")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -746,10 +774,10 @@ func (z *Entry) Msgsize() (s int) {
 		s += 1 + msgp.Uint64Size + msgp.Uint64Size + z.Written[za0002].Revision.Msgsize()
 	}
 	s += z.Creator.Msgsize()
-	if z.Created == nil {
+	if z.Began == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.Created.Msgsize()
+		s += z.Began.Msgsize()
 	}
 	if z.Imported == nil {
 		s += msgp.NilSize
@@ -763,6 +791,11 @@ func (z *Entry) Msgsize() (s int) {
 		s += 1 + z.Displaced.Revision.Msgsize() + z.Displaced.Copy.Msgsize()
 	}
 	s += z.TruncationBase.Msgsize() + z.TruncationRevision.Msgsize() + msgp.Int64Size
+	if z.Superseded == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Superseded.Msgsize()
+	}
 	return
 }
 
@@ -1258,14 +1291,16 @@ func (z RemovalReason) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Stamp) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendInt64(o, z.Uptime)
+	o = msgp.AppendUint64(o, z.Round)
+	o = msgp.AppendDuration(o, z.Age)
 	return
 }
 
@@ -1330,6 +1365,22 @@ func (z *Stamp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Round, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Round")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Age, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Age")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1344,7 +1395,7 @@ func (z *Stamp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Stamp) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.DurationSize
 	return
 }
 

@@ -60,7 +60,9 @@ func decideRemoval(txn *statemachine.Txn, removal *Removal) {
 	scanEntries(txn, id, "", func(location model.Location, value []byte) bool {
 		entry := decodeEntry(location, value)
 		hidden = append(hidden, entry)
-		removal.Removed = removal.Removed && !entry.isVisible()
+		// A lock stays with its name, so the directory must too.
+		blocksPrune := removal.IsPrune && txn.ClusterVersion > 1 && getLocks(txn, entry.Stat.Inode) != nil
+		removal.Removed = removal.Removed && !entry.isVisible() && !blocksPrune
 		return removal.Removed
 	})
 	if removal.Removed {

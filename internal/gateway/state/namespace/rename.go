@@ -1,8 +1,6 @@
 package namespace
 
 import (
-	"time"
-
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
@@ -19,9 +17,6 @@ import (
 //  4. relinkDirectory, on a directory's home, records its new location.
 //  5. finishRename, on the source shard, deletes or restores the busy entry.
 
-// temporaryFileAge is the least time after its last change for which a created file counts as temporary.
-const temporaryFileAge = 5 * time.Minute
-
 func beginRename(txn *statemachine.Txn, command *RenameCommand) (*Result, error) {
 	request := &command.Request
 	_, entry, err := findExistingName(txn, &command.Origin, request.Source)
@@ -36,10 +31,8 @@ func beginRename(txn *statemachine.Txn, command *RenameCommand) (*Result, error)
 	if result := requirePreparation(&command.Origin, entry); result != nil {
 		return result, nil
 	}
-	move := &Move{Command: *command, Entry: *entry, Locks: sendLocks(txn, entry.Stat.Inode, request.Target.Directory), Ancestor: request.Target.Directory, Departure: makeStamp(txn)}
-	if entry.Created != nil && hasAged(txn, entry) {
-		move.Entry.Creator = 0
-	}
+	move := &Move{Command: *command, Entry: *entry, Locks: sendLocks(txn, entry.Stat.Inode, request.Target.Directory), Ancestor: request.Target.Directory}
+	stampReplayedDeparture(txn, move)
 	dropRemovalRecord(txn, entry)
 	entry.State = EntryBusy
 	putEntry(txn, entry)
@@ -51,12 +44,6 @@ func beginRename(txn *statemachine.Txn, command *RenameCommand) (*Result, error)
 	return &Result{Step: StepInProgress}, nil
 }
 
-// hasAged reports whether a created file is too old to be a temporary file. Generations advance on
-// the monotonic clock, so a jump of the wall clock alone cannot age a file.
-func hasAged(txn *statemachine.Txn, entry *Entry) bool {
-	return time.Duration(txn.Time-entry.Stat.ChangeTime) >= temporaryFileAge && GetGeneration(txn) >= entry.Created.Generation+2
-}
-
 func receiveMove(txn *statemachine.Txn, move *Move) {
 	directory, target, err := checkMoveTarget(txn, move)
 	late := checkDeadline(txn, &move.Command.Request.ID)
@@ -65,6 +52,7 @@ func receiveMove(txn *statemachine.Txn, move *Move) {
 		decideMove(txn, move, newFailure(err))
 	case late != nil:
 		decideMove(txn, move, late)
+	case !move.Entry.isDirectory() && settleRenameRace(txn, directory, move, target):
 	case target == nil:
 		installMove(txn, directory, move)
 	case !target.isVisible():
@@ -72,9 +60,6 @@ func receiveMove(txn *statemachine.Txn, move *Move) {
 		installMove(txn, directory, move)
 	case target.isDirectory():
 		beginRemoval(txn, target, &Removal{Move: move})
-	case losesToImport(move, target, makeStamp(txn)):
-		move.Command.Request.Target = chooseConflictLocation(txn, directory, target.location.Name, move.Entry.Stat.Inode, move.Command.Origin.Host)
-		installConflictingMove(txn, directory, move, target.location.Name)
 	default:
 		unlinkEntry(txn, directory, target, move.Command.Request.ID.Epoch)
 		installMove(txn, directory, move)
@@ -102,15 +87,6 @@ func checkMoveTarget(txn *statemachine.Txn, move *Move) (*Directory, *Entry, err
 	return directory, target, err
 }
 
-// losesToImport reports whether move would replace an object that was imported after the creation
-// of the temporary file that it renames.
-func losesToImport(move *Move, target *Entry, arrival *Stamp) bool {
-	source := &move.Entry
-	holdsImport := target.Imported != nil && target.Stat.Revision == target.Stat.ImportRevision
-	return source.Creator != 0 && holdsImport &&
-		!isImportOlder(target.Imported, source.Created, move.Departure, arrival)
-}
-
 func installMove(txn *statemachine.Txn, directory *Directory, move *Move) {
 	move.Entry.Conflict = nil // renaming a conflict copy resolves it
 	entry := storeMovedEntry(txn, directory, move)
@@ -131,7 +107,6 @@ func installConflictingMove(txn *statemachine.Txn, directory *Directory, move *M
 func storeMovedEntry(txn *statemachine.Txn, directory *Directory, move *Move) *Entry {
 	entry := &move.Entry
 	entry.location, entry.isIndexedConflict, entry.isIndexedProvisional = move.Command.Request.Target, false, false
-	entry.Creator, entry.Created, entry.Imported = 0, nil, nil
 	entry.RenameCount++
 	entry.Stat.ChangeTime = txn.Time
 	onEntryArrived(txn, directory, entry, move.Command.Origin.Host)

@@ -39,6 +39,9 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 	}
 	outcome := classifySave(txn, &file, request)
 	entry := file.entry
+	if outcome == protocol.OutcomeApplied || outcome == protocol.OutcomeMerged {
+		preserveUnreadObject(txn, file.directory, entry, request)
+	}
 	switch {
 	case request.Abandon:
 		if entry != nil && entry.Provisional != nil && entry.Provisional.Epoch == request.ID.Epoch {

@@ -1,28 +1,53 @@
 package namespace
 
-import "duplexfs.dev/duplexfs/internal/cluster/statemachine"
+import (
+	"cmp"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+)
+
+// WriteTimeResolution is the resolution of the times that S3 reports.
+const WriteTimeResolution = time.Second
 
 func makeStamp(txn *statemachine.Txn) *Stamp {
-	return &Stamp{Shard: txn.Shard, Index: txn.Index, Time: txn.Time, Term: txn.Term, Uptime: txn.Uptime}
+	stamp := &Stamp{Shard: txn.Shard, Index: txn.Index, Term: txn.Term, Uptime: txn.Uptime, Round: getRounds(txn).Current}
+	if stamp.Round == 0 {
+		stamp.Time = txn.Time
+	}
+	return stamp
 }
 
-// measureAge returns the time from s to a later stamp of the same shard. It uses the wall clock only
-// if the leader has changed.
-func (s *Stamp) measureAge(now *Stamp) int64 {
-	if s.Term == now.Term {
-		return now.Uptime - s.Uptime
-	}
-	return now.Time - s.Time
+// measureObjectAge returns a lower bound of the age of an imported version. It holds unless the
+// bucket's clock has jumped and the gateway's is wrong in the same direction.
+func measureObjectAge(txn *statemachine.Txn, request *keytable.Import) time.Duration {
+	return max(0, time.Duration(min(txn.Time, cmp.Or(request.StoreTime, request.WriteTime))-request.WriteTime)-WriteTimeResolution)
 }
 
-// isImportOlder reports whether an import is known to precede the creation of a file. departure and
-// arrival are the stamps of that file's rename, on the shards of created and of imported.
-func isImportOlder(imported, created, departure, arrival *Stamp) bool {
-	if imported.Shard == created.Shard {
-		return imported.Index < created.Index
+// orderLogically reports whether the object write preceded the beginning of the file write, as far
+// as the stamps alone tell.
+func (p *WritePair) orderLogically() (isObjectOlder, isKnown bool) {
+	object, file := &p.Object, &p.File
+	switch {
+	case object.Round+roundDistance <= file.Round:
+		return true, true
+	case object.Shard == file.Shard:
+		return object.Index < file.Index, object.Index < file.Index || object.Age == 0
 	}
-	// Each age is measured on one shard, so skew between the two cancels out. The times themselves
-	// cover an import that followed the creation by less than the rename's transit.
-	fileAge := created.measureAge(departure)
-	return fileAge >= 0 && imported.measureAge(arrival) > fileAge && imported.Time < created.Time
+	return false, false
+}
+
+// OrderByAge reports whether boot clocks prove that the object write preceded the beginning of the
+// file write. objectClock and fileClock are of the shards of the two, and were read in that order.
+func (p *WritePair) OrderByAge(objectClock, fileClock *ClockReading) bool {
+	if fileClock.Term != p.File.Term || objectClock.Term < p.Object.Term {
+		return false
+	}
+	importUptime := p.Object.Uptime
+	if objectClock.Term > p.Object.Term {
+		importUptime = objectClock.TermStart
+	}
+	// As for leases, the rates of two clocks may differ by 10%.
+	return (objectClock.Uptime-importUptime+int64(p.Object.Age))/10*9 > fileClock.Uptime-p.File.Uptime
 }

@@ -11,6 +11,7 @@ import (
 // directory or conflict copy. entry.Change has been incremented. entry can be the root's.
 func onEntryChanged(txn *statemachine.Txn, directory *Directory, entry *Entry, host string) {
 	entry.Sync.Host = host
+	stampEdit(txn, entry)
 	switch {
 	case entry.Stat.Kind == model.KindFile && entry.Stat.Size == 0 && entry.Sync.Source == nil && entry.location.Name != "":
 		key := directory.GetKey(entry.location.Name, model.KindFile)
@@ -37,6 +38,7 @@ func onEntryArrived(txn *statemachine.Txn, directory *Directory, entry *Entry, h
 // The old key stays until the inode releases it, after its export under the new one.
 func onEntryLeft(txn *statemachine.Txn, directory *Directory, entry *Entry) {
 	recordFormerFile(txn, entry)
+	recordVacantWrite(txn, directory, entry)
 	queueEmptyCheck(txn, directory.ID, fileSide)
 	if entry.isDirectory() {
 		if !directory.Listed {

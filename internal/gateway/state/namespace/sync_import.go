@@ -1,8 +1,6 @@
 package namespace
 
 import (
-	"time"
-
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
@@ -11,9 +9,6 @@ import (
 
 // bucketHost is the host of a conflict copy whose content an object client wrote.
 const bucketHost = "bucket"
-
-// maxClockSkew is the difference between two clocks beyond which S3 rejects a signature.
-const maxClockSkew = 15 * time.Minute
 
 // ApplyImport makes the entry at the path of a key reflect a version. It refuses the import if the
 // directory has moved or the entry is busy.
@@ -62,9 +57,9 @@ func importVersion(txn *statemachine.Txn, directory *Directory, location model.L
 }
 
 // preserveUnexportedContent makes a conflict copy of entry unless its content is the version that
-// the import replaces.
+// the object client meant to replace.
 func preserveUnexportedContent(txn *statemachine.Txn, directory *Directory, entry *Entry, request *keytable.Import) {
-	if entry.Sync.RefersTo(request.Key, request.Previous) && entry.Sync.Revision == entry.Stat.Revision {
+	if !request.IsRacing && entry.Sync.RefersTo(request.Key, request.Previous) && entry.Sync.Revision == entry.Stat.Revision {
 		return
 	}
 	cause := CauseObjectWrite
@@ -110,8 +105,8 @@ func replaceContent(txn *statemachine.Txn, directory *Directory, location model.
 	} else if !wasVisible {
 		touchDirectory(txn, directory, entry)
 	}
-	if !directory.Listed && request.Previous == "" && time.Duration(txn.Time-request.WriteTime) > maxClockSkew {
-		entry.Imported = nil // the discovery of an old object is not a write that a rename can race with
+	if !directory.Listed && request.Previous == "" {
+		entry.stampDiscovery(txn, request)
 	}
 	return entry
 }

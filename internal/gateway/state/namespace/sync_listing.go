@@ -122,7 +122,7 @@ func adoptObjects(txn *statemachine.Txn, directory *Directory, batch *ListingBat
 		return false, err
 	}
 	areNamesFree := !directory.Sync.HasHadEntry || !hasEntryBetween(txn, directory.ID, first, last)
-	request := keytable.Import{Directory: directory.ID, Mode: keytable.ImportListed, Kind: model.KindFile, Attributes: batch.Attributes}
+	request := keytable.Import{Directory: directory.ID, Mode: keytable.ImportListed, StoreTime: batch.StoreTime, Kind: model.KindFile, Attributes: batch.Attributes}
 	for _, object := range objects {
 		request.Key, request.Version, request.WriteTime = directory.Prefix+object.Component, object.Version, object.WriteTime
 		request.Attributes.ModifyTime, request.Attributes.AccessTime = object.WriteTime, object.WriteTime

@@ -63,6 +63,8 @@ type DirectorySync struct {
 	LastRemover uint8
 	// HasHadEntry is false until an entry is added, which spares the first listing a scan.
 	HasHadEntry bool
+	// VacantWriteEra is the last era in which tableVacantWrite gained a row of the directory, or 0.
+	VacantWriteEra uint64
 }
 
 // PrefixOrder orders the updates of one directory's prefix, which can come from several parents.
@@ -143,6 +145,8 @@ type ListingBatch struct {
 	// Generation is the key table's generation before the bucket was asked.
 	Generation uint64
 	Attributes model.Attributes
+	// StoreTime is that of keytable.Import.
+	StoreTime int64
 }
 
 // KeyRange is the keys above After, up to and including Last.

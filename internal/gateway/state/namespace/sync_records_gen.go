@@ -230,8 +230,8 @@ func (z *DirectoryRecords) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DirectorySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, uint8(z.Coverage))
 	// array header, size 2
 	o = append(o, 0x92)
@@ -241,6 +241,7 @@ func (z *DirectorySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HasVacatedNames)
 	o = msgp.AppendUint8(o, z.LastRemover)
 	o = msgp.AppendBool(o, z.HasHadEntry)
+	o = msgp.AppendUint64(o, z.VacantWriteEra)
 	return
 }
 
@@ -331,6 +332,14 @@ func (z *DirectorySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.VacantWriteEra, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "VacantWriteEra")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -345,7 +354,7 @@ func (z *DirectorySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DirectorySync) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize
+	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -1430,8 +1439,8 @@ func (z *Listing) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListingBatch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Listings)))
 	for za0001 := range z.Listings {
 		o, err = z.Listings[za0001].MarshalMsg(o)
@@ -1446,6 +1455,7 @@ func (z *ListingBatch) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Attributes")
 		return
 	}
+	o = msgp.AppendInt64(o, z.StoreTime)
 	return
 }
 
@@ -1495,6 +1505,14 @@ func (z *ListingBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StoreTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StoreTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1513,7 +1531,7 @@ func (z *ListingBatch) Msgsize() (s int) {
 	for za0001 := range z.Listings {
 		s += z.Listings[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + z.Attributes.Msgsize()
+	s += msgp.Uint64Size + z.Attributes.Msgsize() + msgp.Int64Size
 	return
 }
 

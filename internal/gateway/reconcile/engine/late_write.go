@@ -1,0 +1,93 @@
+package engine
+
+import (
+	"context"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+)
+
+// The store can commit a write at any time after it was sent, if its condition then holds. So a
+// record keeps the writes that it has stopped waiting for. A late version is recognized by its export
+// id, is never imported, and is replaced by the next export. A delete marker has no id, so content
+// that a late delete can have removed is kept as a conflict copy.
+
+// identifyLateWrite returns nil unless object, which may be nil, is an abandoned write of the gateway.
+func (e *Engine) identifyLateWrite(ctx context.Context, state keyState, object *bucket.Object) (*keytable.LateWrite, error) {
+	if len(state.Record.Abandoned) == 0 {
+		return nil, nil
+	}
+	id, replaced := parseExportMetadata(object)
+	index := slices.IndexFunc(state.Record.Abandoned, func(write keytable.AbandonedWrite) bool {
+		return write.DeletedETag == "" && formatExportID(state.Name, write.Nonce) == id
+	})
+	if index < 0 {
+		return nil, nil
+	}
+	version := keytable.NewVersion(&object.ObjectRef)
+	if isOriginal, err := e.isOriginalExport(ctx, state.Name, version, exportMetadata{id, replaced}); err != nil || !isOriginal {
+		return nil, err
+	}
+	return &keytable.LateWrite{Nonce: state.Record.Abandoned[index].Nonce, Version: version}, nil
+}
+
+// adoptLateWrite records that late is current. If it hides a change that is not imported yet, that
+// is imported instead, and the result is errChanged.
+func (e *Engine) adoptLateWrite(ctx context.Context, state keyState, late *keytable.LateWrite) error {
+	hidden, err := e.findHiddenVersion(ctx, state, late)
+	if err != nil {
+		return err
+	}
+	if id := getVersionID(hidden); id == state.Record.GetCurrent().ID {
+		return e.advanceRecord(ctx, state, keytable.Transition{LateWrite: late})
+	}
+	if err := e.importChange(ctx, state, hidden, keytable.ImportCurrent); err != nil {
+		return err
+	}
+	return errChanged
+}
+
+// findHiddenVersion returns the version that would be current without late and the abandoned writes
+// directly below it, or nil.
+func (e *Engine) findHiddenVersion(ctx context.Context, state keyState, late *keytable.LateWrite) (*bucket.Object, error) {
+	history, err := e.readHistory(ctx, state.Name, late.Version.ID, state.Record.GetCurrent().ID)
+	if err != nil {
+		return nil, err
+	}
+	index := findHistoryIndex(history, late.Version.ID)
+	if index < 0 {
+		return nil, errChanged
+	}
+	for _, item := range history[index+1:] {
+		if item.isMarker {
+			break
+		}
+		object, err := e.headObject(ctx, state.Name, item.ID)
+		if err != nil {
+			return nil, err
+		}
+		if below, err := e.identifyLateWrite(ctx, state, object); below == nil {
+			return object, err
+		}
+	}
+	return nil, nil
+}
+
+// canLateDeleteShadow reports whether the delete marker directly above version can be an abandoned
+// write. A multipart upload can rank between that marker and the version that its condition named.
+func canLateDeleteShadow(record *keytable.Record, version keytable.Version) bool {
+	return slices.ContainsFunc(record.Abandoned, func(write keytable.AbandonedWrite) bool {
+		return write.DeletedETag != "" && (write.DeletedETag == version.ETag || isMultipartETag(version.ETag))
+	})
+}
+
+// canVanishByLateDelete reports whether abandoned writes alone can make the key absent: a delete,
+// possibly after another write that satisfies its condition.
+func canVanishByLateDelete(record *keytable.Record) bool {
+	var hasDelete, hasOtherWrite bool
+	for _, write := range record.Abandoned {
+		hasDelete, hasOtherWrite = hasDelete || write.DeletedETag != "", hasOtherWrite || write.DeletedETag == ""
+	}
+	return hasDelete && (hasOtherWrite || slices.Contains(record.Abandoned, keytable.AbandonedWrite{DeletedETag: record.GetCurrent().ETag}))
+}

@@ -1,0 +1,46 @@
+package keytable
+
+import (
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+)
+
+// maxAbandonedCount covers a key whose every write times out for more than 7 hours.
+const maxAbandonedCount = 1024
+
+// GetCurrent returns the version that the bucket was last known to have.
+func (r *Record) GetCurrent() Version {
+	if r.Late != nil {
+		return *r.Late
+	}
+	return r.Base
+}
+
+// IsUnreferenced reports whether no inode depends on the key.
+func (r *Record) IsUnreferenced() bool { return r.Released || !r.Base.Exists() }
+
+func (r *Record) abandonWrite(intent *Intent) {
+	write := AbandonedWrite{Nonce: intent.Nonce}
+	if intent.IsDelete() {
+		write = AbandonedWrite{DeletedETag: r.GetCurrent().ETag}
+	}
+	if !slices.Contains(r.Abandoned, write) {
+		r.Abandoned = appendBounded(r.Abandoned, write, maxAbandonedCount)
+	}
+}
+
+// adoptLateWrite marks the key, so that the next export replaces write with the namespace's state.
+func adoptLateWrite(txn *statemachine.Txn, key string, record *Record, write *LateWrite) {
+	record.Abandoned = slices.DeleteFunc(record.Abandoned, func(other AbandonedWrite) bool { return other == AbandonedWrite{Nonce: write.Nonce} })
+	record.setLate(&write.Version)
+	record.Sequence++
+	SendNotices(txn, Notice{Key: key})
+}
+
+func (r *Record) setLate(version *Version) {
+	if r.Late != nil && r.History != nil {
+		r.History.Superseded = appendBounded(r.History.Superseded, hashVersion(r.Late.ID), maxSupersededCount)
+	}
+	r.Late = version
+}

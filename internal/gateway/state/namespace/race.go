@@ -1,0 +1,223 @@
+package namespace
+
+import (
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+)
+
+// Content carries the logical time at which its writer began (Entry.Began), through every rename.
+// A name remembers its last object write, through every save, rename and unlink. Where the two meet:
+//
+//   - Content that began before the object write does not replace the file at the name. It becomes
+//     a conflict copy.
+//   - If the name is vacant, such content takes it, and the object becomes a conflict copy.
+//   - So it does if the process that replaces it last read the name before the object write.
+
+const (
+	tableVacantWrite = 0x57 // era, directory, name: ObjectWrite
+	// generationsPerEra makes a vacant name remember its object write for more than a day.
+	generationsPerEra = 1024
+)
+
+// raceVerdict says what a rename does about the last object write of its target.
+type raceVerdict uint8
+
+const (
+	verdictReplace raceVerdict = iota
+	verdictCopyFile
+	verdictCopyObject
+	// verdictUnordered needs WritePair.OrderByAge.
+	verdictUnordered
+)
+
+// settleRenameRace applies the rule to the move of a file onto target, which may be nil. It reports
+// whether it has decided the move; otherwise the file takes the name.
+func settleRenameRace(txn *statemachine.Txn, directory *Directory, move *Move, target *Entry) (isDecided bool) {
+	source, request := &move.Entry, &move.Command.Request
+	var write *ObjectWrite
+	if target.isVisible() {
+		write = target.getObjectWrite()
+	} else {
+		write = getVacantWrite(txn, directory, request.Target)
+	}
+	verdict, name := judgeRename(txn, move, target, write), request.Target.Name
+	if verdict == verdictUnordered {
+		result := newFailure(statemachine.NewPending(0, "the rename is not ordered against an import yet"))
+		result.Unordered = &WritePair{write.Stamp, *source.Began}
+		decideMove(txn, move, result)
+		return true
+	}
+	if source.Creator = 0; !HasRounds(txn) {
+		source.Began, write = nil, nil
+	} else if source.Conflict != nil {
+		source.Began = makeStamp(txn)
+	}
+	switch verdict {
+	case verdictCopyFile:
+		source.supersede(nil)
+		request.Target = chooseConflictLocation(txn, directory, name, source.Stat.Inode, move.Command.Origin.Host)
+		installConflictingMove(txn, directory, move, name)
+		return true
+	case verdictCopyObject:
+		write.preserve(txn, directory, name)
+	}
+	if source.supersede(write); target != nil {
+		target.supersede(nil)
+	}
+	return false
+}
+
+// judgeRename returns the verdict on move. write and target, which may be nil, are those of its target name.
+func judgeRename(txn *statemachine.Txn, move *Move, target *Entry, write *ObjectWrite) raceVerdict {
+	source := &move.Entry
+	switch {
+	case write == nil, source.Began == nil && write.Object != nil && source.Sync.RefersTo(write.Object.Key, write.Object.Version):
+		return verdictReplace
+	case !HasRounds(txn):
+		return judgeReplayedRename(txn, move, target)
+	}
+	// To rename a conflict copy is to resolve it.
+	isObjectOlder := source.Began == nil || source.Conflict != nil || source.Began.Round == 0 && write.Stamp.Round == 0
+	if !isObjectOlder {
+		pair, order := WritePair{write.Stamp, *source.Began}, move.Command.Origin.Order
+		var isKnown bool
+		if isObjectOlder, isKnown = pair.orderLogically(); !isKnown && order == nil {
+			return verdictUnordered
+		} else if !isKnown {
+			isObjectOlder = order.Pair == pair && order.IsObjectOlder
+		}
+	}
+	switch {
+	case !isObjectOlder && target.isVisible():
+		return verdictCopyFile
+	case !isObjectOlder, write.followsRead(move.Command.Request.LastRead):
+		return verdictCopyObject
+	}
+	return verdictReplace
+}
+
+// getIndex returns the model.Stat.ImportIndex of a name whose last object write is w, which may be nil.
+func (w *ObjectWrite) getIndex() uint64 {
+	if w == nil || w.Stamp.Round == 0 {
+		return 0
+	}
+	return w.Stamp.Index
+}
+
+func (w *ObjectWrite) followsRead(read protocol.LastRead) bool {
+	return read.Exists && read.ImportIndex < w.getIndex()
+}
+
+// getObjectWrite returns the last object write of the name of e, or nil.
+func (e *Entry) getObjectWrite() *ObjectWrite {
+	if e.Imported == nil {
+		return e.Superseded
+	}
+	write := &ObjectWrite{Stamp: *e.Imported, Kind: e.Stat.Kind, Attributes: e.Stat.Attributes, NeedsMetadata: e.NeedsMetadata}
+	if source := e.Sync.Source; source != nil && source.Size > 0 && e.Sync.Revision <= e.Stat.ImportRevision {
+		write.Object = source
+	}
+	return write
+}
+
+// supersede records that e has a name whose last object write is write, which may be nil, but not its content.
+func (e *Entry) supersede(write *ObjectWrite) {
+	e.Imported, e.Superseded, e.Stat.ImportIndex = nil, write, write.getIndex()
+}
+
+// stampImport records that the content of e is an object write.
+func (e *Entry) stampImport(txn *statemachine.Txn) {
+	e.Creator, e.Began, e.Imported, e.Superseded = 0, nil, makeStamp(txn), nil
+	e.Stat.ImportIndex = e.getObjectWrite().getIndex()
+	requestRounds(txn)
+}
+
+// stampDiscovery backdates the import of an object that can be much older than the gateway's knowledge of it.
+func (e *Entry) stampDiscovery(txn *statemachine.Txn, request *keytable.Import) {
+	if e.Imported.Round > 0 {
+		e.Imported.Age = measureObjectAge(txn, request)
+	} else if isReplayedDiscoveryOld(txn, request) {
+		e.Imported = nil
+	}
+}
+
+// stampCreation runs before a new file or symlink is stored.
+func stampCreation(txn *statemachine.Txn, directory *Directory, entry *Entry, epoch model.LeaseEpoch) {
+	if stamp := makeStamp(txn); stamp.Round > 0 {
+		entry.Began = stamp
+		entry.supersede(getVacantWrite(txn, directory, entry.location))
+	} else if entry.Stat.Kind == model.KindFile {
+		entry.Creator, entry.Began, stamp.Generation = epoch, stamp, GetGeneration(txn)
+	}
+}
+
+// stampEdit runs before a file-side change is stored. The first save of imported content begins a file write.
+func stampEdit(txn *statemachine.Txn, entry *Entry) {
+	if entry.Began == nil && entry.Stat.Revision != entry.Stat.ImportRevision && HasRounds(txn) {
+		entry.Began = makeStamp(txn)
+		entry.supersede(entry.getObjectWrite())
+	}
+}
+
+// preserveUnreadObject runs before a save applies to entry.
+func preserveUnreadObject(txn *statemachine.Txn, directory *Directory, entry *Entry, request *protocol.SaveRequest) {
+	if !request.LastRead.Exists || request.LastRead.ImportIndex >= entry.Stat.ImportIndex {
+		return
+	}
+	isAppend := request.BaseSize > 0 && request.Retained == request.BaseSize && (len(request.Writes) == 0 || request.Writes[0].Offset >= request.BaseSize)
+	if write := entry.getObjectWrite(); !isAppend && write.preserve(txn, directory, entry.location.Name) {
+		entry.supersede(write)
+		putEntry(txn, entry)
+	}
+}
+
+// preserve makes the object a conflict copy of name, and reports whether it needed one.
+func (w *ObjectWrite) preserve(txn *statemachine.Txn, directory *Directory, name string) bool {
+	if w == nil || w.Object == nil {
+		return false
+	}
+	content := &model.Snapshot{
+		Stat: model.Stat{Kind: w.Kind, Attributes: w.Attributes, Size: w.Object.Size}, Extents: model.Extents{{Length: w.Object.Size, Object: w.Object}},
+	}
+	duplicate := createConflictCopy(txn, directory, name, content, bucketHost, CauseUnseenObject)
+	duplicate.Sync.Replaced, duplicate.NeedsMetadata, w.Object = w.Object, w.NeedsMetadata, nil
+	putEntry(txn, duplicate)
+	return true
+}
+
+// getEra counts from 1.
+func getEra(reader kv.Reader) uint64 { return GetGeneration(reader)/generationsPerEra + 1 }
+
+func makeVacantWriteKey(era uint64, location model.Location) []byte {
+	return append(kv.MakeKey(tableVacantWrite, era, uint64(location.Directory)), location.Name...)
+}
+
+// recordVacantWrite runs before a file program takes entry from its name.
+func recordVacantWrite(txn *statemachine.Txn, directory *Directory, entry *Entry) {
+	if write := entry.getObjectWrite(); write != nil && HasRounds(txn) {
+		era := getEra(txn)
+		kv.SetRecord(txn, makeVacantWriteKey(era, entry.location), write)
+		if directory.Sync.VacantWriteEra != era {
+			directory.Sync.VacantWriteEra = era
+			putDirectory(txn, directory)
+		}
+	}
+}
+
+// getVacantWrite returns the last object write of a name without an entry, or nil.
+func getVacantWrite(reader kv.Reader, directory *Directory, location model.Location) *ObjectWrite {
+	for era := directory.Sync.VacantWriteEra; era > 0 && era+1 >= getEra(reader); era-- {
+		if write := kv.GetRecord[ObjectWrite](reader, makeVacantWriteKey(era, location)); write != nil {
+			return write
+		}
+	}
+	return nil
+}
+
+// reclaimVacantWrites deletes a batch of expired records, and reports whether any can remain.
+func reclaimVacantWrites(txn *statemachine.Txn) bool {
+	return kv.DeletePrefix(txn, kv.MakeKey(tableVacantWrite, getEra(txn)-2), reclaimBatchSize) == reclaimBatchSize
+}

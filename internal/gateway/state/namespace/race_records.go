@@ -1,0 +1,46 @@
+package namespace
+
+import "duplexfs.dev/duplexfs/internal/api/model"
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple ObjectWrite WritePair WriteOrder ClockReading Rounds RoundNumber
+
+// ObjectWrite is the last import of a name.
+type ObjectWrite struct {
+	Stamp Stamp
+	// Object is nil if it is empty or has a conflict copy already.
+	Object        *model.ObjectRef
+	Kind          model.Kind
+	Attributes    model.Attributes
+	NeedsMetadata bool
+}
+
+// WritePair holds the stamps of an object write and of the beginning of a file write.
+type WritePair struct{ Object, File Stamp }
+
+// WriteOrder is the result of WritePair.OrderByAge.
+type WriteOrder struct {
+	Pair          WritePair
+	IsObjectOlder bool
+}
+
+// ClockReading is the boot clock of the leader of Term, in nanoseconds.
+type ClockReading struct {
+	Term uint64
+	// TermStart follows every command of an earlier term.
+	TermStart int64
+	Uptime    int64
+}
+
+// Rounds is one shard's state of the logical clock.
+type Rounds struct {
+	Current   uint64
+	Requested uint64
+	// Only the root's shard uses the remaining fields. Target is the highest round that any shard has requested.
+	Target           uint64
+	Announced        uint64
+	UnconfirmedCount int
+}
+
+// RoundNumber is the payload of the messages about one round.
+type RoundNumber struct{ Number uint64 }

@@ -1,0 +1,55 @@
+package namespace
+
+import (
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+)
+
+// A log of the first release has commands before StartRounds. They were acknowledged under the rule
+// in this file, so their replay must follow it.
+
+const (
+	temporaryFileAge = 5 * time.Minute
+	maxClockSkew     = 15 * time.Minute
+)
+
+func isReplayedDiscoveryOld(txn *statemachine.Txn, request *keytable.Import) bool {
+	return time.Duration(txn.Time-request.WriteTime) > maxClockSkew
+}
+
+func stampReplayedDeparture(txn *statemachine.Txn, move *Move) {
+	if HasRounds(txn) {
+		return
+	}
+	move.Departure = makeStamp(txn)
+	entry := &move.Entry
+	if entry.Began != nil && time.Duration(txn.Time-entry.Stat.ChangeTime) >= temporaryFileAge && GetGeneration(txn) >= entry.Began.Generation+2 {
+		entry.Creator = 0
+	}
+}
+
+func judgeReplayedRename(txn *statemachine.Txn, move *Move, target *Entry) raceVerdict {
+	if move.Entry.Began == nil || !target.isVisible() || target.Imported == nil || target.Stat.Revision != target.Stat.ImportRevision {
+		return verdictReplace
+	}
+	if move.Departure == nil { // the source shard has started its rounds already
+		return verdictUnordered
+	}
+	measureAge := func(start, end *Stamp) int64 {
+		if start.Term == end.Term {
+			return end.Uptime - start.Uptime
+		}
+		return end.Time - start.Time
+	}
+	imported, created := target.Imported, move.Entry.Began
+	isImportOlder := imported.Index < created.Index
+	if fileAge := measureAge(created, move.Departure); imported.Shard != created.Shard {
+		isImportOlder = fileAge >= 0 && measureAge(imported, makeStamp(txn)) > fileAge && imported.Time < created.Time
+	}
+	if isImportOlder || move.Entry.Creator == 0 {
+		return verdictReplace
+	}
+	return verdictCopyFile
+}
