@@ -90,17 +90,17 @@ func TestFailedRenameDoesNotOutliveItsLock(t *testing.T) {
 }
 
 func TestCutLinkHoldsNeitherLockNorRenameOfKilledHost(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{})
-	holder, successor, directories := f.hosts[0], f.hosts[1], f.createLedDirectories(3)
+	f := startPrivateCluster(t, devcluster.Config{Hosts: 4}) // Three holders, because the home of a lease is random.
+	holder, successor, directories := f.hosts[0], f.hosts[3], f.createLedDirectories(3)
 	source, target := directories[0]+"/new", directories[1]+"/doc"
 	holder.writeFile(source, "old")
 	holder.writeFile(target, "old")
 	expected := tree{source: "old", target: "successor"}
 	var locks []*fileagent.File
-	for _, directory := range directories {
+	for index, directory := range directories {
 		expected[directory+"/lock"] = "lock"
 		holder.writeFile(directory+"/lock", "lock")
-		require.NoError(t, holder.openFile(directory+"/lock", os.O_RDWR).Lock(exclusiveFlock))
+		require.NoError(t, f.hosts[index].openFile(directory+"/lock", os.O_RDWR).Lock(exclusiveFlock))
 		locks = append(locks, successor.openFile(directory+"/lock", os.O_RDONLY))
 	}
 	observer, document := f.addHostWithShortTimeout(), successor.openFile(target, os.O_RDWR)
@@ -114,14 +114,16 @@ func TestCutLinkHoldsNeitherLockNorRenameOfKilledHost(t *testing.T) {
 		}
 		return nil
 	})
-	f.cluster.Hosts[0].Kill()
+	for _, host := range f.cluster.Hosts[:3] {
+		host.Kill()
+	}
 	require.Error(t, <-renameResult)
 	for _, lock := range locks {
 		f.waitUntil(func() error { return lock.Lock(nonBlockingFlock) })
 	}
 	require.NoError(t, errors.Join(document.WriteAll([]byte("successor")), document.Close()))
 	restoreLink()
-	f.hosts = f.hosts[1:]
+	f.hosts = f.hosts[3:]
 	f.waitForTree(expected)
 }
 

@@ -74,6 +74,9 @@ func (l *Leader) Call(ctx context.Context, shard statemachine.ShardID, id statem
 		return l.node.Call(ctx, shard, id, request)
 	}
 	handler, err := l.node.config.Registry.GetHandler(id)
+	if err == nil && handler.Apply != nil {
+		err = handler.CheckCommand(request, l.ShardCount())
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -109,11 +112,6 @@ func (l *Leader) runQuery(ctx context.Context, handler *statemachine.Handler, re
 }
 
 func (l *Leader) runCommand(ctx context.Context, id statemachine.OperationID, request wire.Message) (wire.Message, error) {
-	if validator, ok := request.(statemachine.Validator); ok {
-		if err := validator.Validate(l.ShardCount()); err != nil {
-			return nil, err
-		}
-	}
 	result, err := l.submitCommand(id, request).Wait(ctx)
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
@@ -50,6 +51,7 @@ func (m Message[Request]) Handle(registry *Registry, apply func(*Txn, *Request))
 		apply(txn, request)
 		return nil, nil
 	})
+	registry.handlers[m.command.ID].IsMessage = true
 }
 
 // Send queues request for target and takes ownership of it. A message to the sender's own shard
@@ -136,6 +138,9 @@ func applyDelivery(txn *Txn, delivery *Delivery) (*OutboxPosition, error) {
 func trimOutbox(txn *Txn, position *OutboxPosition) (*wire.Empty, error) {
 	key := kv.MakeKey(tableTrimmed, uint64(position.Target))
 	trimmed := kv.GetUint64(txn, key)
+	if sent := kv.GetUint64(txn, kv.MakeKey(tableSent, uint64(position.Target))); position.Sequence > sent {
+		return nil, status.Errorf(status.InvalidArgument, "sequence %d exceeds the %d messages sent to shard %d", position.Sequence, sent, position.Target)
+	}
 	for ; trimmed < position.Sequence; trimmed++ {
 		txn.Delete(kv.MakeKey(tableOutbox, uint64(position.Target), trimmed+1))
 	}

@@ -81,6 +81,19 @@ type Handler struct {
 	NewResponse func() wire.Message
 	Apply       func(*Txn, wire.Message) (wire.Message, error)
 	Read        func(*View, wire.Message) (wire.Message, error)
+	// IsMessage marks an operation that only a state machine may send.
+	IsMessage bool
+}
+
+// CheckCommand returns an error if a caller may not propose request.
+func (h *Handler) CheckCommand(request wire.Message, shardCount int) error {
+	if h.IsMessage {
+		return status.Errorf(status.InvalidArgument, "operation %s is a message between shards", h.Name)
+	}
+	if validator, canValidate := request.(Validator); canValidate {
+		return validator.Validate(shardCount)
+	}
+	return nil
 }
 
 // Registry maps operation ids to handlers. It is filled at start and immutable afterwards.

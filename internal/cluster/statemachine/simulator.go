@@ -60,6 +60,9 @@ func (s *Simulator) Call(_ context.Context, shard ShardID, id OperationID, reque
 	if handler.Read != nil {
 		return handler.Read(&View{s.States[shard], shard, s.ShardCount()}, request)
 	}
+	if err := handler.CheckCommand(request, s.ShardCount()); err != nil {
+		return nil, err
+	}
 	var response wire.Message
 	s.Update(shard, func(txn *Txn) { response, err = txn.Apply(id, wire.Encode(request)) })
 	return response, err

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
@@ -29,11 +28,11 @@ func (c *Client) isLocated(open *file) bool {
 // updateLocations makes one call per shard, and one for each file that has moved.
 func (c *Client) updateLocations(ctx context.Context) error {
 	sendTime := clock.Now()
-	files, refs, traces := []*file{}, []model.FileRef{}, []*trace{}
+	files, traces := []*file{}, []*trace{}
 	c.mutex.Lock()
 	for _, open := range c.files {
 		open.mutex.Lock()
-		files, refs, traces = append(files, open), append(refs, open.Ref), append(traces, &trace{file: open.Ref})
+		files, traces = append(files, open), append(traces, newTrace(open.Ref))
 		open.mutex.Unlock()
 	}
 	c.mutex.Unlock()
@@ -45,7 +44,7 @@ func (c *Client) updateLocations(ctx context.Context) error {
 		calls.Go(func() error {
 			traced, isFound, locateTime := traces[index], false, sendTime
 			if traced.err != nil || len(traced.leftShards) > 0 || !c.isLocated(open) {
-				reply, err := call(ctx, c, mountrpc.GetFile, &protocol.GetFileRequest{File: refs[index]})
+				reply, err := call(ctx, c, mountrpc.GetFile, &protocol.GetFileRequest{File: traced.start})
 				if isFound = err == nil; isFound {
 					traced.file.Location = reply.Location
 				} else if traced.err != nil || traced.isUndecided || !isGone(err) {
@@ -57,7 +56,7 @@ func (c *Client) updateLocations(ctx context.Context) error {
 			if isFound || c.isLocated(open) {
 				open.mutex.Lock()
 				defer open.mutex.Unlock()
-				if open.locateTime = locateTime; open.Ref == refs[index] {
+				if open.locateTime = locateTime; open.Ref == traced.start {
 					open.Ref = traced.file
 				}
 			}

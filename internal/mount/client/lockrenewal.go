@@ -47,8 +47,9 @@ func (t *lockTable) recordRequest(ref model.FileRef) {
 		t.files = map[model.InodeID]*lockedFile{}
 	}
 	if t.files[ref.Inode] == nil {
-		t.files[ref.Inode] = &lockedFile{ref: ref, renewalTime: clock.Now()}
+		t.files[ref.Inode] = &lockedFile{renewalTime: clock.Now()}
 	}
+	t.files[ref.Inode].ref = ref // An unfinished rename of a file without locks cannot be traced.
 }
 
 // recordGrant precedes the reply that tells a program of a grant.
@@ -110,7 +111,7 @@ func (c *Client) updateLockTable(held *lease, renewals []*trace, sendTime time.D
 	defer table.mutex.Unlock()
 	for _, renewal := range renewals {
 		if locked := table.files[renewal.file.Inode]; renewal.err == nil {
-			if locked.renewalTime = sendTime; !renewal.isUndecided {
+			if locked.renewalTime = sendTime; !renewal.isUndecided && locked.ref == renewal.start {
 				locked.ref = renewal.file
 			}
 		}
@@ -123,7 +124,7 @@ func (c *Client) updateLockTable(held *lease, renewals []*trace, sendTime time.D
 		if !hasHolder {
 			delete(table.files, inode)
 		} else if sendTime-locked.renewalTime >= c.terms.Duration/renewalsPerLease {
-			due = append(due, &trace{file: locked.ref})
+			due = append(due, newTrace(locked.ref))
 		}
 	}
 	return due

@@ -13,7 +13,8 @@ import (
 
 // trace is the search for the shard of one inode.
 type trace struct {
-	// file has the last directory found, and the name that it started with.
+	start model.FileRef
+	// file has the last directory found, and the name of start.
 	file model.FileRef
 	// leftShards lists the shards that reported a move.
 	leftShards []statemachine.ShardID
@@ -23,6 +24,8 @@ type trace struct {
 	isAbsent bool
 	err      error
 }
+
+func newTrace(start model.FileRef) *trace { return &trace{start: start, file: start} }
 
 // traceFiles follows each file until a shard reports no move or repeats, with one call per shard and
 // step. Unless epoch is 0, that renews the locks of epoch on each of those shards. A shard that does

@@ -70,10 +70,10 @@ func runMutation[Request any](h *host, operation statemachine.Command[Request, n
 		if result.Step == namespace.StepInProgress {
 			result = mustCall(h.simulation, namespace.AwaitResult.Operation, location.Directory.Home(), &id)
 		}
-		switch result.Step {
-		case namespace.StepPrepare:
+		switch {
+		case result.Step == namespace.StepPrepare:
 			origin.PreparedDirectory = result.Reply.Snapshot.Stat.Inode
-		case namespace.StepRetry:
+		case result.Step == namespace.StepRetry && result.Reply.Outcome != protocol.OutcomeLate:
 			require.NoError(h.t, result.GetError())
 			origin.Attempt, *location = result.NextAttempt, result.Reply.Location
 		default:

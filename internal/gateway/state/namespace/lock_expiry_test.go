@@ -135,7 +135,7 @@ func TestLockIsExactAndRenewableUnderAnyOrderOfRenamesAndMessages(t *testing.T) 
 				if live := findLive(); live != nil {
 					request := holder.newLock(live, rapid.SampledFrom([]model.LockMode{model.LockNone, model.LockExclusive}).Draw(t, "mode"), 0, 1)
 					mustCall(s, namespace.SetLock.Operation, request.GetShard(), &namespace.LockCommand{Origin: holder.origin, Request: request})
-					isHeld = request.Lock.Mode != model.LockNone
+					file, isHeld = live, request.Lock.Mode != model.LockNone
 				}
 			},
 			"renew": func(*rapid.T) {
