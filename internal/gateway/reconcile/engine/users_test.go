@@ -162,7 +162,10 @@ func (m mount) runFileOperation(verb, path, targetPath string) error {
 		if request.Target, _, err = m.lookupPath(targetPath); err == nil {
 			request.ID, m.oracle.hasRename = m.newID(), true
 			var reply *protocol.FileReply
-			if reply, err = runMutation(m, namespace.Rename, namespace.RenameCommand{Request: request}); err == nil && reply.Outcome == protocol.OutcomeApplied && path != targetPath {
+			reply, err = runMutation(m, namespace.Rename, namespace.RenameCommand{Request: request})
+			// An import can have replaced the source since its lookup.
+			if err == nil && reply.Outcome == protocol.OutcomeApplied && path != targetPath &&
+				reply.Snapshot.Stat.Inode == inode && reply.Snapshot.Stat.Revision == file.Stat.Revision {
 				m.oracle.recordRename(m.bucket.readToken(file.Extents), targetPath)
 			}
 		}
