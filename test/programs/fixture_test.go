@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,7 +33,11 @@ type scenario struct {
 }
 
 func runScenarios(t *testing.T, scenarios map[string]func(scenario)) {
-	cluster := devclustertest.Start(t, devcluster.Config{Hosts: 3, Stores: 1})
+	var mountArguments []string
+	if strings.HasPrefix(t.Name(), "TestOldKernel/") {
+		mountArguments = []string{"--emulate-old-kernel"}
+	}
+	cluster := devclustertest.Start(t, devcluster.Config{Hosts: 3, Stores: 1, MountArgs: mountArguments})
 	hosts := cluster.Hosts
 	for name, run := range scenarios {
 		t.Run(name, func(t *testing.T) {

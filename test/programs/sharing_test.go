@@ -22,7 +22,7 @@ func listSharingScenarios(t *testing.T) map[string]func(scenario) {
 			if strings.HasPrefix(s.name, "bind-") {
 				s.requireRoot()
 			}
-			s.runScript(`python3 -B "$PROGRAM"`, "PROGRAM="+path)
+			s.runScript(`python3 -B -X faulthandler "$PROGRAM"`, "PROGRAM="+path)
 		}
 	}
 	return scenarios

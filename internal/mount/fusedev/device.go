@@ -22,6 +22,9 @@ const (
 	// MaxTransferBytes is the size limit of one READ or WRITE.
 	MaxTransferBytes = 1 << 20
 
+	// optionalCapabilities are those of Linux 6.2 and 6.6, which the mount uses but does not need.
+	optionalCapabilities = fuse.CAP_HAS_EXPIRE_ONLY | fuse.CAP_DIRECT_IO_ALLOW_MMAP
+
 	headerRoomBytes    = 512
 	smallBufferBytes   = 8 << 10
 	mediumBufferBytes  = 128<<10 + headerRoomBytes
@@ -86,7 +89,8 @@ type Device struct {
 	conn      syscall.RawConn
 	server    *fuse.ProtocolServer
 	// capabilities is what the kernel offered. It is set before any other request is served.
-	capabilities uint64
+	capabilities      uint64
+	emulatesOldKernel bool
 
 	workers *workqueue.Pool[*buffer]
 	active  activeRequests
@@ -94,10 +98,10 @@ type Device struct {
 	notifications sync.RWMutex
 }
 
-func newDevice(directory string, file *os.File) (*Device, error) {
+func newDevice(directory string, file *os.File, emulatesOldKernel bool) (*Device, error) {
 	conn, err := file.SyscallConn()
 	return &Device{
-		directory: directory, file: file, conn: conn,
+		directory: directory, file: file, emulatesOldKernel: emulatesOldKernel, conn: conn,
 		active: activeRequests{startTimes: map[*fuse.InHeader]time.Time{}},
 	}, err
 }
@@ -161,6 +165,9 @@ func (d *Device) dispatchRequest(input *buffer, byteCount int) *buffer {
 	switch viewRequest[fuse.InHeader](request).Opcode {
 	case opcodeInit:
 		clear(request.bytes[byteCount:smallBufferBytes]) // an older kernel sends fewer fields
+		if d.emulatesOldKernel {
+			viewRequest[fuse.InitIn](request).Flags2 &^= optionalCapabilities >> 32
+		}
 		d.capabilities = viewRequest[fuse.InitIn](request).Flags64()
 		d.answerRequest(request)
 		raiseReadAhead(d.directory) // the reply to INIT would lower it again

@@ -31,6 +31,8 @@ type Options struct {
 	ReadOnly   bool
 	NoExec     bool
 	AllowOther bool
+	// EmulatesOldKernel withholds optionalCapabilities, for tests.
+	EmulatesOldKernel bool
 }
 
 // Mount mounts a file system on directory. Its requests wait until Serve is called.
@@ -53,7 +55,7 @@ func Mount(directory string, options Options) (*Device, error) {
 	if err := unix.SetNonblock(descriptor, true); err != nil {
 		return nil, errors.Join(err, detachMount(directory), unix.Close(descriptor))
 	}
-	return newDevice(directory, os.NewFile(uintptr(descriptor), devicePath))
+	return newDevice(directory, os.NewFile(uintptr(descriptor), devicePath), options.EmulatesOldKernel)
 }
 
 // prepareDirectory detaches the mount that a killed process left on directory.

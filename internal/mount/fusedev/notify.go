@@ -12,8 +12,7 @@ import (
 )
 
 const (
-	// MaxEntryTimeout is the longest entry timeout that a file system may use.
-	MaxEntryTimeout = time.Second
+	maxEntryTimeout = time.Second
 	outHeaderBytes  = uint32(unsafe.Sizeof(fuse.OutHeader{}))
 )
 
@@ -52,9 +51,20 @@ func (d *Device) StorePages(node uint64, byteCount int, fill func([]byte) bool) 
 	return fill(message.bytes[len(prefix):]) && d.writeNonblocking(message.bytes)
 }
 
+// GetMaxEntryTimeout returns the longest entry timeout that a file system may use. It is 0 if the
+// kernel can only drop an entry, which breaks getcwd and detaches the mounts below it.
+func (d *Device) GetMaxEntryTimeout() time.Duration {
+	if d.HasCapability(fuse.CAP_HAS_EXPIRE_ONLY) {
+		return maxEntryTimeout
+	}
+	return 0
+}
+
 // ExpireEntry makes the kernel look name up again. It waits for the operations in parent.
 func (d *Device) ExpireEntry(parent uint64, name string) {
-	d.notifyEntry(parent, name, fuse.EXPIRE_ONLY)
+	if d.HasCapability(fuse.CAP_HAS_EXPIRE_ONLY) {
+		d.notifyEntry(parent, name, fuse.EXPIRE_ONLY)
+	}
 }
 
 // DropEntry is ExpireEntry that also frees the entry, and its inode if that is unused.
@@ -66,7 +76,7 @@ func (d *Device) notifyEntry(parent uint64, name string, flags uint32) {
 		return header.NodeId == parent || isRename && (*fuse.RenameIn)(unsafe.Pointer(header)).Newdir == parent
 	}
 	for startTime := time.Now(); d.active.hasStalled(locksParent); time.Sleep(stallPollInterval) {
-		if time.Since(startTime) > MaxEntryTimeout {
+		if time.Since(startTime) > maxEntryTimeout {
 			return
 		}
 	}

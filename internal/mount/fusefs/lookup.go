@@ -10,7 +10,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/mount/client"
-	"duplexfs.dev/duplexfs/internal/mount/fusedev"
 	"duplexfs.dev/duplexfs/internal/mount/process"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -134,7 +133,7 @@ func (fs *fileSystem) fillEntry(out *fuse.EntryOut, target *node, thread process
 	timeout := target.getFileTimeout()
 	if target.stat.Kind == model.KindDirectory {
 		if timeout = fs.applyLease(target); fs.isEntryCacheable(target) {
-			out.SetEntryTimeout(min(timeout, fusedev.MaxEntryTimeout))
+			out.SetEntryTimeout(min(timeout, fs.device.GetMaxEntryTimeout()))
 		}
 	}
 	out.NodeId = target.id

@@ -42,8 +42,8 @@ type node struct {
 	isExecutable bool
 	// descriptions lists the open descriptions, oldest first. Those of other handles are secondary.
 	descriptions []*description
-	// mayBeMapped means that handle has outlived a close by its opener.
-	mayBeMapped bool
+	// isMapped means that handle's opener had a mapping at the latest secondary open, so the pages must stay its own.
+	isMapped bool
 	// hasSecondaryPages means that the mapping of a secondary description has filled pages.
 	hasSecondaryPages bool
 	// lookupThread made the latest lookup, at lookupTime on clock.Now, and has not opened the node since.

@@ -49,7 +49,7 @@ func (fs *fileSystem) recordPages(opened *description) *client.Handle {
 	if target.hasPages = true; target.isWritable {
 		fs.open.pageCachers[target] = struct{}{}
 	}
-	if target.isExecutable || target.mayBeMapped && !opened.isWritable {
+	if target.isExecutable || target.isMapped && !opened.isWritable {
 		return target.handle
 	}
 	target.hasSecondaryPages = target.hasSecondaryPages || opened.handle != target.handle

@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"duplexfs.dev/duplexfs/internal/mount/client"
-	"duplexfs.dev/duplexfs/internal/mount/process"
 )
 
 // An open through a bind-mounted file or /proc/self/fd has no lookup, so it cannot be sent to a
@@ -28,7 +27,9 @@ func (fs *fileSystem) inspectReopen(target *node, options client.OpenOptions) (d
 	} else {
 		isShared = fs.convertError(err) == fuse.ENOENT && (isWritable || !options.Write)
 	}
+	isMapped := handle.Opener().HasMapping(uint64(ref.Inode))
 	fs.mutex.Lock()
+	target.isMapped = isMapped
 	return descriptors, isShared && target.handle == handle
 }
 
@@ -80,14 +81,5 @@ func (fs *fileSystem) dropSecondaryPages(target *node) {
 		fs.nodes[target.id].hasSecondaryPages = false
 		fs.mutex.Unlock()
 		fs.device.InvalidatePages(target.id)
-	}
-}
-
-func (fs *fileSystem) recordClose(closed *description, thread process.Thread) {
-	isOpener := thread.IsSameProcess(closed.handle.Opener())
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	if target := closed.node; isOpener && closed.handle == target.handle {
-		target.mayBeMapped = true
 	}
 }

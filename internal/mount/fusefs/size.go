@@ -50,7 +50,7 @@ func (fs *fileSystem) bindHandle(opened *description, truncates bool) {
 	}
 	target.hasPages = target.hasPages && hasSameContent(stat, target.stat)
 	target.handle, target.watch, target.stat, target.replacementCount = handle, watch, stat, 0
-	target.isWritable, target.isExecutable, target.mayBeMapped, target.hasSecondaryPages = opened.isWritable, false, false, false
+	target.isWritable, target.isExecutable, target.isMapped, target.hasSecondaryPages = opened.isWritable, false, false, false
 	fs.open.addNode(target)
 }
 

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -40,6 +42,16 @@ func (t Thread) getCallArgument(index int) (argument int, isKnown bool) {
 		time.Sleep(blockPollInterval)
 	}
 	return 0, false
+}
+
+// HasMapping reports whether t has mapped a file whose inode number is inode.
+func (t Thread) HasMapping(inode uint64) bool {
+	inspected, err := procfs.NewProc(int(t))
+	if err != nil {
+		return false
+	}
+	mappings, _ := inspected.ProcMaps()
+	return slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool { return mapping.Inode == inode })
 }
 
 // IsKilled reports whether t is exiting because of a signal.
