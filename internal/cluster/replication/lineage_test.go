@@ -2,7 +2,9 @@ package replication
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -37,7 +39,7 @@ func (c *testCluster) requireEqualStates() {
 	c.t.Helper()
 	c.verifyReplicas()
 	sums := map[uint64][]NodeID{}
-	for id := range c.nodes {
+	for _, id := range c.targets[0] {
 		require.NoError(c.t, c.getHost(id).ReadLocal(0, func(reader kv.Reader) {
 			sum := kv.GetUint64(reader, upgradeSumKey)
 			sums[sum] = append(sums[sum], id)
@@ -100,4 +102,25 @@ func TestNodesOfDifferentClusterVersionsFormNoQuorum(t *testing.T) {
 	c.upgradeNodes(1)
 	c.startNodes(1)
 	c.requireEqualStates()
+}
+
+func TestUpgradesAmidRandomFaults(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 1))
+			c := startCluster(t, 4, 3, 1)
+			stopWorkload := c.startWorkload()
+			for range 6 {
+				c.upgradeNodes(c.listNodes()...)
+				c.startNodes(c.listNodes()...)
+				for range random.IntN(5) {
+					time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
+					c.applyRandomFault(random)
+				}
+			}
+			c.clearFaults()
+			stopWorkload()
+			c.requireEqualStates()
+		})
+	}
 }
