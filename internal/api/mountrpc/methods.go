@@ -28,7 +28,8 @@ var (
 var (
 	// Lookup reports an absent name as Found == false, so that the reply still renews the directory lease.
 	Lookup = rpc.NewMethod[protocol.LookupRequest, protocol.LookupReply](410, "mount.lookup")
-	// GetFile follows renames, and fails with status.NotFound if the inode has no name.
+	// GetFile follows renames, and fails with status.NotFound if the inode has no name. If a file
+	// program removed it, the Detail is the epoch of its lease, for several Lease.PinInterval.
 	GetFile = rpc.NewMethod[protocol.GetFileRequest, protocol.FileReply](411, "mount.get_file")
 	// ReadDirectory returns entries in byte order of their names.
 	ReadDirectory = rpc.NewMethod[protocol.ReadDirectoryRequest, protocol.ReadDirectoryReply](412, "mount.read_directory")
@@ -61,6 +62,9 @@ var (
 	// Rename replies with the inode's new location, which is a conflict copy after OutcomeConflict.
 	Rename = rpc.NewMethod[protocol.RenameRequest, protocol.FileReply](434, "mount.rename")
 )
+
+// ReportProgress advances the mtime that hosts see of files with unsaved changes. It stores nothing.
+var ReportProgress = rpc.NewMethod[protocol.ProgressReport, protocol.ProgressReport](540, "mount.report_progress")
 
 // Locks.
 var (

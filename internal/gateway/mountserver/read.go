@@ -40,6 +40,7 @@ func (c *call) lookupName(ctx context.Context, request *protocol.LookupRequest) 
 	reply := &protocol.LookupReply{Found: err == nil}
 	var directory model.InodeID
 	if reply.Found {
+		c.term.progress.applyProgress(&result.Reply.Snapshot.Stat)
 		trimReply(&result.Reply, request.Content, false)
 		reply.Snapshot, reply.HasExtents = result.Reply.Snapshot, result.Reply.HasExtents
 		if reply.Snapshot.Stat.Kind == model.KindDirectory {
@@ -85,6 +86,7 @@ func (c *call) getFile(ctx context.Context, request *protocol.GetFileRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	c.term.progress.applyProgress(&result.Reply.Snapshot.Stat)
 	trimReply(&result.Reply, request.Content, request.ExtendedAttributes)
 	return &result.Reply, nil
 }
@@ -118,7 +120,13 @@ func (c *call) readDirectory(ctx context.Context, request *protocol.ReadDirector
 		}
 		reply, err = namespace.ReadDirectory.Call(ctx, c.term.leader, request.GetShard(), query)
 	}
-	return reply, err
+	if err != nil {
+		return nil, err
+	}
+	for index := range reply.Entries {
+		c.term.progress.applyProgress(&reply.Entries[index].Stat)
+	}
+	return reply, nil
 }
 
 func (c *call) awaitExport(ctx context.Context, request *protocol.GetFileRequest) (*wire.Empty, error) {

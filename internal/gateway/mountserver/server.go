@@ -83,6 +83,7 @@ func Register(config Config) {
 	handleAtLeader(s, mountrpc.SetAttributes, (*call).setAttributes)
 	handleAtLeader(s, mountrpc.Remove, (*call).removeName)
 	handleAtLeader(s, mountrpc.Rename, (*call).renameEntry)
+	handleAtLeader(s, mountrpc.ReportProgress, (*call).reportProgress)
 	handleAtLeader(s, mountrpc.SetLock, (*call).setLock)
 	handleAtLeader(s, mountrpc.AwaitLock, (*call).awaitLock)
 	handleAtLeader(s, mountrpc.TraceFiles, (*call).traceFiles)

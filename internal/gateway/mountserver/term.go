@@ -25,6 +25,7 @@ type term struct {
 	directories *dirlease.Table[*rpc.Conn]
 	clock       *serviceClock
 	leases      *leaseKeeper
+	progress    progressTable
 	locks       *lockKeeper
 	// start is a clock.Now() after the election.
 	start time.Duration

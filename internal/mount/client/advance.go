@@ -93,7 +93,7 @@ func (h *Handle) recordReply(request *protocol.GetFileRequest, reply *protocol.F
 	defer file.mutex.Unlock()
 	isOriginal := request.File.Inode == file.Ref.Inode
 	if err != nil {
-		if status.GetDetail(err) == protocol.DetailUnlinked && request.File.Inode == h.state.Target().Inode {
+		if h.writeLease.isOrPrecedes(model.LeaseEpoch(status.GetDetail(err))) && request.File.Inode == h.state.Target().Inode {
 			h.state.MarkUnlinked()
 		}
 		file.IsUnlinked, file.checkTime = file.IsUnlinked || isOriginal, clock.Now()

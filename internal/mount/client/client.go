@@ -58,6 +58,7 @@ type Client struct {
 	cache        *cache
 	reads        readHistory
 	recent       recentSnapshots
+	rotations    rotations
 	frontEnd     atomic.Pointer[FrontEnd]
 
 	ctx      context.Context
@@ -114,6 +115,7 @@ func Connect(ctx context.Context, router *membership.Router, mux *rpc.Mux, confi
 	defer context.AfterFunc(ctx, c.cancel)()
 	c.tasks.Go(c.keepLease)
 	c.tasks.Go(c.keepFiles)
+	c.tasks.Go(c.reportProgress)
 	if c.root, err = c.findRoot(); err != nil {
 		c.Close()
 		return nil, err

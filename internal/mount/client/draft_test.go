@@ -80,10 +80,11 @@ func TestDirtyHandleAdvancesUnlessItWouldHideNewerBytes(t *testing.T) {
 	}
 }
 
-func TestOnlyAnUnlinkByAFileProgramDiscardsWrites(t *testing.T) {
-	for detail, isSaved := range map[uint64]bool{0: true, protocol.DetailUnlinked: false} {
+func TestOnlyAnUnlinkByThisHostDiscardsWrites(t *testing.T) {
+	for detail, isSaved := range map[uint64]bool{0: true, 7: false, 8: true} {
 		handle := newTestHandle(newSnapshot(1, "base"))
 		handle.appendToSegment([]byte("scratch"), 0)
+		handle.writeLease = &lease{epoch: 7}
 		handle.recordReply(&protocol.GetFileRequest{}, nil, &status.Error{Code: status.NotFound, Detail: detail})
 		require.Equal(t, isSaved, handle.newSaveRequest(false) != nil)
 	}

@@ -37,6 +37,8 @@ type file struct {
 	locateTime time.Duration
 	handles    []*Handle
 	holders    []*lockHolder
+	// exclusiveCreator has created the file with O_EXCL. It is nil once the name no longer depends on the lease.
+	exclusiveCreator *Handle
 	// segments holds the written bytes that are not in a chunk yet, by their placeholder reference.
 	segments map[*chunkref.Ref]*segment
 }
@@ -51,7 +53,7 @@ func (f *file) recordStat(location model.Location, stat *model.Stat) {
 func (f *file) deferAttributes(thread process.Thread, request *protocol.SetAttributesRequest) (stat model.Stat, isDeferred bool) {
 	caller := thread.GetProcess()
 	isEligible := func(handle *Handle) bool {
-		return handle.opener == caller && handle.state.Base().Stat.Revision == 0 && handle.state.IsVisible() && handle.writeLease.isTrusted()
+		return handle.opener == caller && handle.state.Base().Stat.Revision == 0 && handle.state.IsVisible() && handle.writeLease.getActive().isTrusted()
 	}
 	creators := f.listHandles(isEligible)
 	if len(creators) == 0 || request.Extended != nil {

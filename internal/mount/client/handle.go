@@ -42,6 +42,8 @@ type OpenOptions struct {
 	Thread   process.Thread
 	Write    bool
 	Truncate bool
+	// Exclusive is O_EXCL.
+	Exclusive bool
 	// Fallback, if not nil, is opened if the file has lost its name since it was looked up.
 	Fallback *model.Snapshot
 	// OnChange is called when the result of GetStat or Refresh changes other than by the handle's
@@ -59,14 +61,19 @@ type Handle struct {
 	onChange func()
 	// writeLease is the lease under which a writable handle was opened, and otherwise nil.
 	writeLease *lease
+	// openTime is on clock.Now.
+	openTime time.Duration
+	// rotation is nil unless h is a reader of a name to which this host has renamed a file.
+	rotation *rotation
 	// openSequence is that of the newest lock grant before the open began.
 	openSequence uint64
 
 	// operation serializes writes, saves and advances. Reads do not take it.
 	operation sync.Mutex
 	// unresolved is a save whose outcome is unknown. It keeps its request slot. Guarded by operation.
-	unresolved *protocol.SaveRequest
-	uploads    sync.WaitGroup
+	unresolved      *protocol.SaveRequest
+	unresolvedLease *lease
+	uploads         sync.WaitGroup
 	// streamedCount counts the full segments that were uploaded. Guarded by operation.
 	streamedCount uint64
 
@@ -131,7 +138,7 @@ func (c *Client) CreateFile(location model.Location, attributes model.Attributes
 	if err != nil {
 		return nil, err
 	}
-	request := &protocol.CreateRequest{Location: location, Kind: model.KindFile, Attributes: attributes, Exclusive: true}
+	request := &protocol.CreateRequest{Location: location, Kind: model.KindFile, Attributes: attributes, Exclusive: true, Resumable: !options.Exclusive}
 	if request.ID, err = held.takeSlot(ctx); err != nil {
 		return nil, err
 	}
@@ -141,13 +148,16 @@ func (c *Client) CreateFile(location model.Location, attributes model.Attributes
 		return nil, err
 	}
 	held.freeSlot(request.ID)
+	if held.canRetry(err) {
+		return c.CreateFile(location, attributes, options)
+	}
 	if err != nil {
 		return nil, err
 	}
 	handle := c.addHandle(model.FileRef{Location: reply.Location, Inode: reply.Snapshot.Stat.Inode}, &reply.Snapshot, held, openSequence, options)
-	handle.file.mutex.Lock()
-	defer handle.file.mutex.Unlock()
-	handle.state.MarkCreated()
+	if err := handle.recordCreation(options.Exclusive); err != nil {
+		return nil, err
+	}
 	return handle, nil
 }
 
@@ -162,7 +172,11 @@ func (c *Client) addHandle(ref model.FileRef, snapshot *model.Snapshot, held *le
 	}
 	handle := &Handle{
 		client: c, file: shared, opener: opener, onChange: options.OnChange,
-		openSequence: openSequence, writeLease: held, referenceCount: 1,
+		openSequence: openSequence, writeLease: held, referenceCount: 1, openTime: clock.Now(),
+	}
+	if held == nil {
+		handle.rotation = c.rotations.findRotation(ref.Location)
+		handle.rotation.recordRead(&snapshot.Stat)
 	}
 	shared.mutex.Lock()
 	defer shared.mutex.Unlock()

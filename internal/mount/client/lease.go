@@ -2,9 +2,7 @@ package client
 
 import (
 	"context"
-	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,8 +23,6 @@ const (
 )
 
 var (
-	errFenced       = status.Errorf(status.Fenced, "the host's lease expired while the handle was open")
-	errLockLost     = status.Errorf(status.Fenced, "the process lost a lock and has not closed its handle")
 	errLeaseUnknown = status.Errorf(status.Unavailable, "the host's lease could not be renewed within the timeout")
 	errNoSlot       = status.Errorf(status.Unavailable, "all %d request slots stayed in use until the timeout", model.SlotCount)
 )
@@ -37,8 +33,11 @@ type lease struct {
 	// trustedUntil is on clock.Now. Invariant: the gateway does not expire the lease before it.
 	trustedUntil atomic.Int64
 	isExpired    atomic.Bool
-	slotTokens   chan struct{}
-	locks        lockTable
+	// heldLock means that the host held a lock when the lease expired. It is final before successor is set.
+	heldLock   atomic.Bool
+	successor  atomic.Pointer[lease]
+	slotTokens chan struct{}
+	locks      lockTable
 
 	mutex sync.Mutex
 	// changed is closed and replaced after a renewal, and once a successor is installed.
@@ -46,12 +45,6 @@ type lease struct {
 	// freeSlots is a stack, so that shards store results for few slots.
 	freeSlots []model.RequestID
 	slotCount uint16
-}
-
-// lostLock is a lock that was held when its lease expired.
-type lostLock struct {
-	lockHolder
-	inode model.InodeID
 }
 
 func (l *lease) isFenced() bool {
@@ -105,15 +98,6 @@ func (l *lease) freeSlot(id model.RequestID) {
 	<-l.slotTokens
 }
 
-// noteFencing fences the host if err says that held has expired.
-func (c *Client) noteFencing(held *lease, err error) {
-	if status.Is(err, status.Fenced) && !held.isExpired.Swap(true) {
-		fenceCounter.Inc()
-		slog.Warn("the lease expired: locked and writable handles fail until they are closed", "audit", true, "epoch", held.epoch)
-		c.requestRenewal()
-	}
-}
-
 func (c *Client) requestRenewal() {
 	select {
 	case c.renewalRequest <- struct{}{}:
@@ -121,14 +105,16 @@ func (c *Client) requestRenewal() {
 	}
 }
 
-// awaitTrust waits until held is known to be valid or expired. A lease that merely could not be
-// renewed in time stays usable if the gateway has not expired it, as after an outage of every gateway.
+// awaitTrust waits until the handles of held have a valid lease or are fenced. A lease that merely could
+// not be renewed in time stays usable if the gateway has not expired it, as after an outage of every gateway.
 func (c *Client) awaitTrust(ctx context.Context, held *lease) error {
-	if err := c.awaitLease(ctx, held, func() bool { return held.isTrusted() || held.isFenced() }); err != nil {
-		return err
-	}
-	if held.isFenced() {
-		return errFenced
+	for held = held.getActive(); !held.isTrusted(); held = held.getActive() {
+		if held.heldLock.Load() {
+			return errFenced
+		}
+		if err := c.awaitLease(ctx, held, func() bool { return held.isTrusted() || held.heldLock.Load() || held.successor.Load() != nil }); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -157,19 +143,7 @@ func (c *Client) authorizeChange(ctx context.Context, thread process.Thread) (*l
 			return nil, err
 		}
 	}
-	c.mutex.Lock()
-	lost := slices.Clone(c.lostLocks)
-	c.mutex.Unlock()
-	if slices.ContainsFunc(lost, func(lock lostLock) bool { return lock.isHeldBy(thread) }) {
-		return nil, errLockLost
-	}
-	return current, nil
-}
-
-// isHeldBy covers the processes that inherited the descriptor, as the command of flock(1) does.
-func (l *lostLock) isHeldBy(thread process.Thread) bool {
-	return thread.IsSameProcess(l.process) ||
-		(thread.IsDescendantOf(l.handle.opener) || thread.IsDescendantOf(l.process)) && thread.HasDescriptor(uint64(l.inode))
+	return current, c.checkLostLocks(thread)
 }
 
 func (c *Client) acquireLease(ctx context.Context) (*protocol.Lease, error) {
@@ -222,31 +196,7 @@ func (c *Client) renewLease() (err error) {
 		c.noteFencing(current, err)
 	}
 	if current.isExpired.Load() {
-		c.recordLostLocks() // before any process can obtain the new lease
-		_, err = c.acquireLease(ctx)
+		err = c.replaceLease(ctx, current)
 	}
 	return err
-}
-
-func (c *Client) recordLostLocks() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for inode, file := range c.files {
-		file.mutex.Lock()
-		file.holders = slices.DeleteFunc(file.holders, func(holder *lockHolder) bool {
-			if holder.lease.isFenced() && len(holder.ranges) > 0 && !holder.isReleasing {
-				c.lostLocks = append(c.lostLocks, lostLock{*holder, inode})
-				holder.handle.lostLease = holder.lease
-				holder.handle.notifyChange()
-			}
-			return holder.lease.isFenced()
-		})
-		file.mutex.Unlock()
-	}
-}
-
-func (c *Client) forgetLostLocks(isClosed func(lostLock) bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.lostLocks = slices.DeleteFunc(c.lostLocks, isClosed)
 }

@@ -102,6 +102,9 @@ func (h *Handle) SetLock(lock model.Lock, options LockOptions) error {
 		}
 	}
 	granted, err := h.finishLockRequest(holder, lock, options.Thread, reply, err)
+	if held.canRetry(err) {
+		return h.SetLock(lock, options)
+	}
 	if err != nil {
 		return err
 	}
@@ -122,7 +125,7 @@ func (h *Handle) finishLockRequest(holder *lockHolder, lock model.Lock, thread p
 		holder.isUncertain = holder.isUncertain || isOutcomeUnknown(err)
 		return nil, err
 	case holder.lease.isFenced():
-		return nil, errFenced // recordLostLocks may have run already
+		return nil, errFenced // noteFencing may have run already
 	}
 	granted := h.client.guards.addGrant(thread, holder.lease)
 	holder.setRange(lock, granted, &h.client.guards)

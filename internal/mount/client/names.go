@@ -141,10 +141,12 @@ func (c *Client) lookupDirectory(location model.Location) (model.Stat, error) {
 
 // RemoveEntry is unlink and rmdir. It returns the time of the change on the gateway's clock.
 func (c *Client) RemoveEntry(thread process.Thread, request *protocol.RemoveRequest) (changeTime int64, err error) {
+	request.Rotated = c.rotations.findRotation(request.Location).getPosition()
 	reply, err := mutateAs(c, thread, mountrpc.Remove, request, &request.ID)
 	if err != nil {
 		return 0, err
 	}
+	c.recordRemoval(reply.Snapshot.Stat.Inode)
 	c.expireFilesAt(request.Location)
 	return reply.Snapshot.Stat.ChangeTime, c.awaitNames(reply.Snapshot.Stat.Kind, request.Location)
 }
@@ -157,6 +159,7 @@ func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequ
 		return 0, err
 	}
 	stat := reply.Snapshot.Stat
+	c.rotations.recordRename(model.FileRef{Location: reply.Location, Inode: stat.Inode})
 	c.expireFilesAt(request.Target)
 	c.observeStat(reply.Location, stat)
 	return stat.ChangeTime, c.awaitNames(stat.Kind, reply.Location, request.Source)
@@ -192,7 +195,11 @@ func mutateAs[Request any](c *Client, thread process.Thread,
 	if err != nil {
 		return nil, err
 	}
-	return mutate(ctx, c, held, method, request, id)
+	reply, err := mutate(ctx, c, held, method, request, id)
+	if held.canRetry(err) {
+		return mutateAs(c, thread, method, request, id)
+	}
+	return reply, err
 }
 
 // awaitExport waits, under strict consistency, until the bucket has the saves of a file.

@@ -40,7 +40,9 @@ func (h *Handle) Flush(caller Caller) error {
 	isHolder, isDirty, ref := file.findHolder(caller.Owner, false) != nil, h.state.IsDirty(), file.Ref
 	isOverwriting := h.state.IsOverwriting()
 	file.mutex.Unlock()
-	c.forgetLostLocks(func(lost lostLock) bool { return lost.handle == h && lost.owner == caller.Owner })
+	c.forgetLostLocks(func(lost lostLock) bool {
+		return lost.handle == h && lost.holder != nil && lost.holder.owner == caller.Owner
+	})
 	if isHolder || isOverwriting {
 		h.interruptIfKilled(caller.Thread, closer, isHolder)
 	}
@@ -68,7 +70,7 @@ func (h *Handle) saveAtClose(ctx context.Context, closer writer) error {
 	case hasFailed, isWriter && phase > filestate.Durable:
 		return h.saveChanges(ctx)
 	case phase == filestate.Bare && (isWriter || closer.process == h.opener):
-		return h.saveProvisionally(ctx)
+		return h.saveProvisionally(ctx, h.mayStayOpen(closer.process))
 	case phase == filestate.Touched && isEmpty:
 		return h.saveModifyTime(ctx)
 	}
@@ -86,14 +88,17 @@ func (h *Handle) saveModifyTime(ctx context.Context) error {
 	h.file.mutex.Lock()
 	request := &protocol.SetAttributesRequest{File: h.file.Ref, Mask: protocol.SetModifyTime, Attributes: model.Attributes{ModifyTime: h.state.TakeModifyTime()}}
 	h.file.mutex.Unlock()
-	if _, err := mutate(ctx, h.client, h.writeLease, mountrpc.SetAttributes, request, &request.ID); !isGone(err) {
+	if err := h.checkUsable(ctx); err != nil {
+		return err
+	}
+	if _, err := mutateAs(h.client, h.opener, mountrpc.SetAttributes, request, &request.ID); !isGone(err) {
 		return err
 	}
 	return nil
 }
 
 // saveProvisionally makes a bare create or truncation durable without publishing it.
-func (h *Handle) saveProvisionally(ctx context.Context) error {
+func (h *Handle) saveProvisionally(ctx context.Context, mayStayOpen bool) error {
 	h.operation.Lock()
 	defer h.operation.Unlock()
 	if err := h.prepareOperation(ctx); err != nil {
@@ -104,7 +109,7 @@ func (h *Handle) saveProvisionally(ctx context.Context) error {
 		h.cancelSave()
 		return nil
 	}
-	request.Provisional = true
+	request.Provisional, request.MayStayOpen = true, mayStayOpen
 	return h.sendSave(ctx, request)
 }
 
@@ -130,7 +135,9 @@ func (h *Handle) Release(description Description) (isLast bool) {
 		}
 	}
 	file.mutex.Unlock()
-	c.forgetLostLocks(func(lost lostLock) bool { return lost.handle == h && lost.description == description })
+	c.forgetLostLocks(func(lost lostLock) bool {
+		return lost.handle == h && (isLast || lost.holder != nil && lost.holder.description == description)
+	})
 
 	removeIfLast := func() {
 		if isLast {
@@ -165,13 +172,13 @@ func (h *Handle) saveLastChanges(ctx context.Context) error {
 		return err
 	}
 	if h.unresolved != nil {
-		h.writeLease.freeSlot(h.unresolved.ID)
+		h.unresolvedLease.freeSlot(h.unresolved.ID)
 		h.unresolved = nil
 	}
 	if len(h.file.listHandles(func(other *Handle) bool { return other != h && other.state.NeedsSave() })) > 0 {
 		return err
 	}
-	return cmp.Or(h.client.abandonFile(ctx, h.writeLease, h.GetFileRef()), err)
+	return cmp.Or(h.client.abandonFile(ctx, h.writeLease.getActive(), h.GetFileRef()), err)
 }
 
 // abandonFile keeps a created name that will never be saved from staying on the mount without an object.

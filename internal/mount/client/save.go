@@ -41,10 +41,10 @@ func (h *Handle) prepareOperation(ctx context.Context) error {
 	if err := h.checkUsable(ctx); err != nil || h.unresolved == nil {
 		return err
 	}
-	if err := h.resolveSave(ctx); isOutcomeUnknown(err) || status.Is(err, status.Fenced) {
+	if err := h.resolveSave(ctx); isOutcomeUnknown(err) {
 		return err
 	}
-	return nil
+	return h.checkUsable(ctx)
 }
 
 // publishDraft saves the draft if it is dirty, and reports whether unlock was applied with it. It
@@ -77,8 +77,13 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *model.Lock) (isUnlock
 			inlineLimit = 0
 		case status.Is(err, status.BaseRequired) && !needsBase:
 			needsBase = true
+			if h.writeLease.isFenced() { // The gateway takes a removal under the earlier lease for another host's.
+				if _, err := h.fetchSnapshot(ctx, false); err != nil {
+					return false, err
+				}
+			}
 		case status.Is(err, status.Stale) && copyDirectory != h.client.root.Inode && ctx.Err() == nil:
-			if copyDirectory, err = h.client.restoreDirectory(ctx, h.writeLease, request.File.Location.Directory); isOutcomeUnknown(err) {
+			if copyDirectory, err = h.client.restoreDirectory(ctx, h.writeLease.getActive(), request.File.Location.Directory); isOutcomeUnknown(err) {
 				return false, err
 			} else if err != nil {
 				copyDirectory = h.client.root.Inode
@@ -133,18 +138,25 @@ func (h *Handle) newSaveRequest(needsBase bool) *protocol.SaveRequest {
 }
 
 func (h *Handle) sendSave(ctx context.Context, request *protocol.SaveRequest) (err error) {
-	if request.ID, err = h.writeLease.takeSlot(ctx); err != nil {
+	held, err := h.authorizeSave(ctx, request)
+	if err == nil {
+		request.ID, err = held.takeSlot(ctx)
+	}
+	if err != nil {
 		h.cancelSave()
 		return err
 	}
-	h.unresolved = request
-	return h.resolveSave(ctx)
+	h.unresolved, h.unresolvedLease = request, held
+	if err = h.resolveSave(ctx); held.canRetry(err) {
+		return h.sendSave(ctx, request)
+	}
+	return err
 }
 
 // resolveSave sends h.unresolved under its original id, so that it applies once however often it timed out.
 func (h *Handle) resolveSave(ctx context.Context) error {
 	request := h.unresolved
-	reply, err := sendMutation(ctx, h.client, h.writeLease, mountrpc.Save, request, &request.ID)
+	reply, err := sendMutation(ctx, h.client, h.unresolvedLease, mountrpc.Save, request, &request.ID)
 	if isOutcomeUnknown(err) {
 		// A later attempt must not release a lock that the owner has taken again.
 		retry := *request
@@ -152,7 +164,7 @@ func (h *Handle) resolveSave(ctx context.Context) error {
 		return err
 	}
 	h.unresolved = nil
-	h.writeLease.freeSlot(request.ID)
+	h.unresolvedLease.freeSlot(request.ID)
 	if err != nil {
 		h.cancelSave()
 		return err

@@ -67,7 +67,7 @@ func (h *Handle) showChanges() {
 }
 
 func (h *Handle) canBePreviewed() bool {
-	return h.state.IsVisible() && !h.isUnsavedAppender() && !h.writeLease.isFenced()
+	return h.state.IsVisible() && !h.isUnsavedAppender() && !h.writeLease.getActive().heldLock.Load()
 }
 
 // savePreviewedWriter makes the previewed bytes h's base if a change at offset builds on them. It

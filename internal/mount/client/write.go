@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/list"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync"
@@ -111,6 +112,11 @@ func (h *Handle) ZeroRange(caller Caller, start, end uint64) error {
 // changeContent runs change, which begins at offset. If it fails, h can never be saved again.
 func (h *Handle) changeContent(caller Caller, offset uint64, change func(context.Context) error) error {
 	ctx := h.client.getContext()
+	if caller.Thread != 0 { // A refused write changes nothing, so h stays usable.
+		if _, err := h.client.authorizeChange(ctx, caller.Thread); errors.Is(err, errLockLost) {
+			return err
+		}
+	}
 	if offset == AppendOffset {
 		h.recordSaver(caller.Thread)
 		h.saveSiblings(ctx)
@@ -149,7 +155,7 @@ func (h *Handle) saveAppends() {
 	err := h.saveChanges(h.client.getContext())
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	if isOutcomeUnknown(err) && h.appendTimer != nil && h.client.ctx.Err() == nil {
+	if (isOutcomeUnknown(err) || errors.Is(err, errLockLost) && h.state.NeedsSave()) && h.appendTimer != nil && h.client.ctx.Err() == nil {
 		h.appendTimer.Reset(appendSaveDelay)
 	}
 }

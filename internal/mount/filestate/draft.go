@@ -46,6 +46,8 @@ type draft struct {
 	extents    model.Extents
 	size       uint64
 	modifyTime int64
+	// isTimeExplicit means that a program has set modifyTime since the last change.
+	isTimeExplicit bool
 	// retained is how many bytes of the base survive truncation.
 	retained uint64
 	// deferredMask selects the deferredAttributes that the next save sets.

@@ -64,7 +64,7 @@ func (f *File) ApplyAttributes(request *protocol.SetAttributesRequest) {
 	for _, handle := range f.handles {
 		request.Mask.Copy(&handle.deferredAttributes, &request.Attributes)
 		if request.Mask&protocol.SetModifyTime != 0 {
-			handle.modifyTime = request.Attributes.ModifyTime
+			handle.modifyTime, handle.isTimeExplicit = request.Attributes.ModifyTime, true
 		}
 		handle.onChange()
 	}

@@ -127,7 +127,16 @@ func (h *Handle) beginChange(next Phase, modifyTime int64) {
 		}
 	}
 	h.file.changeCount++
-	h.changeIndex, h.modifyTime = h.file.changeCount, modifyTime
+	h.changeIndex, h.modifyTime, h.isTimeExplicit = h.file.changeCount, modifyTime, false
+}
+
+// AdvanceModifyTime records that h is still being written. It reports false if a program has set the time.
+func (h *Handle) AdvanceModifyTime(modifyTime int64) bool {
+	if !h.isTimeExplicit {
+		h.modifyTime = modifyTime
+		h.onChange()
+	}
+	return !h.isTimeExplicit
 }
 
 // Interrupt records that a signal killed a process that was changing h. If h IsOverwriting, its next

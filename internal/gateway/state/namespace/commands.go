@@ -9,7 +9,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Origin CreateCommand SaveCommand SetAttributesCommand RemoveCommand RenameCommand LockCommand Result
 //msgp:vartuple RootSettings Reclamation FileQuery DirectoryQuery LeaseList LockInfo LockList ConflictInfo ConflictList
-//msgp:vartuple Touch Removal Move MoveDecision MoveQueue
+//msgp:vartuple FenceOutcome Touch Removal Move MoveDecision MoveQueue
 //msgp:replace status.Code with:uint8
 
 // Origin is what the gateway adds to a host's request. Its zero value has no restrictions.
@@ -148,6 +148,12 @@ type ConflictInfo struct {
 type ConflictList struct {
 	Conflicts []ConflictInfo
 	More      bool
+}
+
+// FenceOutcome confirms the fence of a lease to its home, and then releases it on every shard.
+type FenceOutcome struct {
+	Epoch    model.LeaseEpoch
+	HeldLock bool
 }
 
 // Touch carries a directory's TouchTime and SuffixBound to its entry.

@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"slices"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
@@ -88,42 +90,44 @@ func fenceLease(txn *statemachine.Txn, request *protocol.LeaseRequest) {
 	}
 	lease.IsFenceLocal = false
 	fenceLocally(txn, lease)
-	fenceConfirmed.Send(txn, request.Epoch.Home(), request)
+	fenceConfirmed.Send(txn, request.Epoch.Home(), &FenceOutcome{lease.Epoch, lease.HeldLock})
 }
 
 // isEnding reports whether the lease's home has begun to fence it on every shard.
 func (l *LeaseRecord) isEnding() bool { return l.Fenced && !l.IsFenceLocal }
 
 func fenceLocally(txn *statemachine.Txn, lease *LeaseRecord) {
+	entries := listProvisionalEntries(txn, lease.Epoch)
 	lease.Fenced = true
+	lease.HeldLock = lease.HeldLock || lease.HasDeadlines && slices.ContainsFunc(entries, (*Entry).isExclusiveName)
 	putLease(txn, lease)
-	var locations []model.Location
-	kv.ScanPrefix(txn, []byte{tableProvisionalIndex}, func(key, _ []byte) bool {
-		locations = append(locations, parseLocationKey(key))
-		return true
-	})
-	for _, location := range locations {
-		settleProvisional(txn, getEntry(txn, location))
+	for _, entry := range entries {
+		settleProvisional(txn, entry)
 	}
 }
 
-func confirmFence(txn *statemachine.Txn, request *protocol.LeaseRequest) {
+func confirmFence(txn *statemachine.Txn, request *FenceOutcome) {
 	lease := GetLease(txn, request.Epoch)
 	lease.ConfirmedShards++
+	lease.HeldLock = lease.HeldLock || request.HeldLock
 	putLease(txn, lease)
 	if lease.ConfirmedShards == txn.ShardCount {
-		leaseReleased.Broadcast(txn, request)
+		leaseReleased.Broadcast(txn, &FenceOutcome{lease.Epoch, lease.HeldLock})
 	}
 }
 
-func releaseLease(txn *statemachine.Txn, request *protocol.LeaseRequest) {
+func releaseLease(txn *statemachine.Txn, request *FenceOutcome) {
 	if lease := GetLease(txn, request.Epoch); lease.HasDeadlines {
+		lease.HeldLock = request.HeldLock
 		retireResults(txn, lease)
 	} else {
 		kv.DeletePrefix(txn, kv.MakeKey(tableSlot, uint64(request.Epoch)), model.SlotCount)
 	}
 	txn.Delete(kv.MakeKey(tableLease, uint64(request.Epoch)))
 	txn.Delete(makeActivityKey(request.Epoch))
+	for _, entry := range listProvisionalEntries(txn, request.Epoch) {
+		settleProvisional(txn, entry)
+	}
 	for _, locks := range getAllLocks(txn) {
 		if dropReleasedLocks(txn, locks) {
 			commitLocks(txn, locks)

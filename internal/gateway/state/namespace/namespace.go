@@ -86,8 +86,8 @@ var (
 var (
 	leaseRegistered = statemachine.NewMessage[LeaseRecord](440, "namespace.lease_registered")
 	leaseFenced     = statemachine.NewMessage[protocol.LeaseRequest](441, "namespace.lease_fenced")
-	fenceConfirmed  = statemachine.NewMessage[protocol.LeaseRequest](442, "namespace.fence_confirmed")
-	leaseReleased   = statemachine.NewMessage[protocol.LeaseRequest](443, "namespace.lease_released")
+	fenceConfirmed  = statemachine.NewMessage[FenceOutcome](442, "namespace.fence_confirmed")
+	leaseReleased   = statemachine.NewMessage[FenceOutcome](443, "namespace.lease_released")
 
 	directoryCreated  = statemachine.NewMessage[Directory](450, "namespace.directory_created")
 	directoryTouched  = statemachine.NewMessage[Touch](451, "namespace.directory_touched")

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -29,20 +30,38 @@ func recordProvisional(txn *statemachine.Txn, entry *Entry, request *protocol.Sa
 	}
 }
 
-// settleProvisional publishes or suspends a stored entry if the lease of its Provisional has ended.
+func listProvisionalEntries(reader kv.Reader, epoch model.LeaseEpoch) (entries []*Entry) {
+	var locations []model.Location
+	kv.ScanPrefix(reader, []byte{tableProvisionalIndex}, func(key, _ []byte) bool {
+		locations = append(locations, parseLocationKey(key))
+		return true
+	})
+	for _, location := range locations {
+		if entry := getEntry(reader, location); entry.Provisional.Epoch == epoch {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
+// isExclusiveName reports whether e, which has a Provisional, is a never-saved file that was created with O_EXCL.
+func (e *Entry) isExclusiveName() bool { return !e.Provisional.Resumable }
+
+// settleProvisional publishes or discards the Provisional of a stored entry if its lease has ended.
 func settleProvisional(txn *statemachine.Txn, entry *Entry) {
 	provisional := entry.Provisional
 	if provisional == nil || entry.State != EntryLive || !wasRegistered(txn, provisional.Epoch) {
 		return
 	}
-	var host string
-	if lease := GetLease(txn, provisional.Epoch); lease != nil {
-		if !lease.Fenced {
-			return
-		}
-		host = lease.Host
+	isReleased := GetLease(txn, provisional.Epoch) == nil
+	switch lease := cmp.Or(findLease(txn, provisional.Epoch), &LeaseRecord{}); {
+	case !isReleased && (!lease.Fenced || lease.HasDeadlines):
+		// Other shards can have its locks, or still accept its writes. Cluster version 1 did not wait for them.
+	case provisional.MayStayOpen && lease.HeldLock:
+		discardProvisional(txn, getParent(txn, entry), entry)
+	default:
+		applyProvisional(txn, entry, lease.Host)
 	}
-	applyProvisional(txn, entry, host)
 }
 
 func applyProvisional(txn *statemachine.Txn, entry *Entry, host string) {

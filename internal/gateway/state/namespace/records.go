@@ -177,6 +177,7 @@ type LeaseRecord struct {
 	// IsFenceLocal means that this shard has fenced the lease because its locks here expired, and
 	// that the fence of the home has not arrived.
 	IsFenceLocal bool
-	// HeldLock means that the lease held a lock on this shard when it was fenced here.
+	// HeldLock means that the lease held a lock or an exclusive name on this shard when it was fenced
+	// here. On its home, and once it is released, it covers the other shards too.
 	HeldLock bool
 }

@@ -118,9 +118,14 @@ func retireResults(txn *statemachine.Txn, lease *LeaseRecord) {
 	kv.SetRecord(txn, kv.MakeKey(tableSlot, uint64(lease.Epoch)), lease)
 }
 
+// findLease is GetLease that also returns a released lease whose results are kept.
+func findLease(reader kv.Reader, epoch model.LeaseEpoch) *LeaseRecord {
+	return cmp.Or(GetLease(reader, epoch), kv.GetRecord[LeaseRecord](reader, kv.MakeKey(tableSlot, uint64(epoch))))
+}
+
 // isFormerHolder reports whether host may read the results of epoch, which has expired.
 func isFormerHolder(reader kv.Reader, epoch model.LeaseEpoch, host string) bool {
-	lease := cmp.Or(GetLease(reader, epoch), kv.GetRecord[LeaseRecord](reader, kv.MakeKey(tableSlot, uint64(epoch))))
+	lease := findLease(reader, epoch)
 	return lease != nil && lease.Host == host
 }
 

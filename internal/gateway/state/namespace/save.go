@@ -65,7 +65,7 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 			putEntry(txn, entry)
 		}
 		entry, err = saveConflictCopy(txn, command, &file)
-	case outcome == protocol.OutcomeConflict && entry != nil && len(request.Writes) > 0 && entry.isOnlyTruncatedSince(request.Base):
+	case outcome == protocol.OutcomeConflict && entry != nil && entry.isOnlyTruncatedSince(request.Base):
 		if outcome, err = protocol.OutcomeApplied, includeBase(txn, request); err == nil {
 			err = publishSave(txn, command, &file, false)
 		}

@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+)
+
+// progressInterval is below half of the 2 s within which the mtime of a file in progress must advance.
+const progressInterval = 750 * time.Millisecond
+
+// reportProgress advances, on all hosts, the mtime of each file that stays unsaved for a whole interval.
+func (c *Client) reportProgress() {
+	ticker := time.NewTicker(progressInterval)
+	defer ticker.Stop()
+	var previous map[*Handle]model.Revision
+	for {
+		select {
+		case <-ticker.C:
+		case <-c.ctx.Done():
+			return
+		}
+		unsaved, filesByShard := map[*Handle]model.Revision{}, map[statemachine.ShardID][]protocol.FileProgress{}
+		for _, handle := range c.listHandles(func(handle *Handle) bool {
+			return handle.state.NeedsSave() && handle.writeLease.getActive().isTrusted()
+		}) {
+			handle.file.mutex.Lock()
+			progress := protocol.FileProgress{File: handle.state.Target(), Base: handle.state.Base().Stat.Revision, ModifyTime: time.Now().UnixNano()}
+			unsaved[handle] = progress.Base
+			// The save must not repeat a time that other hosts have seen with the previous content.
+			if base, found := previous[handle]; found && base == progress.Base && handle.state.AdvanceModifyTime(progress.ModifyTime+1) {
+				shard := progress.File.Location.Directory.Home()
+				filesByShard[shard] = append(filesByShard[shard], progress)
+			}
+			handle.file.mutex.Unlock()
+		}
+		previous = unsaved
+		c.sendProgress(filesByShard)
+	}
+}
+
+// sendProgress ignores failures, because the next reports supersede these.
+func (c *Client) sendProgress(filesByShard map[statemachine.ShardID][]protocol.FileProgress) {
+	ctx, cancel := context.WithTimeout(c.ctx, progressInterval)
+	defer cancel()
+	var calls sync.WaitGroup
+	for shard, files := range filesByShard {
+		for batch := range slices.Chunk(files, protocol.MaxProgressFiles) {
+			calls.Go(func() {
+				if renamed, err := call(ctx, c, mountrpc.ReportProgress, &protocol.ProgressReport{Shard: shard, Files: batch}); err == nil {
+					for _, progress := range renamed.Files {
+						if reply, err := call(ctx, c, mountrpc.GetFile, &protocol.GetFileRequest{File: progress.File}); err == nil {
+							c.observeStat(reply.Location, reply.Snapshot.Stat)
+						}
+					}
+				}
+			})
+		}
+	}
+	calls.Wait()
+}

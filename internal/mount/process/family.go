@@ -1,0 +1,146 @@
+package process
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+)
+
+const (
+	// inspectionTimeout ends a read of /proc that waits for a process in execve, which can itself be
+	// waiting for the mount.
+	inspectionTimeout = time.Second
+	maxInspectedCount = 32
+	// clockTick is USER_HZ, the unit of times in /proc.
+	clockTick = 10 * time.Millisecond
+	// startTimeIndex is the index of starttime among the fields after comm in /proc/PID/stat.
+	startTimeIndex = 19
+)
+
+// Family is the processes that have one open file description, and their descendants.
+type Family struct {
+	// Opener opened the description. Locker, which may be 0, took a lock through it.
+	Opener, Locker Thread
+	Inode          uint64
+	// OpenTime is the time since boot.
+	OpenTime time.Duration
+}
+
+// HasMember reports whether t belongs to f. It is true if /proc cannot rule that out.
+func (f Family) HasMember(t Thread) bool {
+	return inspectWithTimeout(func() bool {
+		for _, root := range []Thread{f.Opener, f.Locker} {
+			if root != 0 && root.IsRunning() && f.mayDescend(t, root) && root.mayHaveDescriptor(f.Inode) {
+				return true
+			}
+		}
+		// An ancestor can have inherited the descriptor from an opener that has closed it or exited.
+		for count := 0; t != 0 && count < maxAncestorCount && f.mayDescend(t, f.Opener); count++ {
+			if t.mayHaveDescriptor(f.Inode) {
+				return true
+			}
+			t = t.readRelative("PPid")
+		}
+		return false
+	})
+}
+
+// MayKeepOpen reports whether the process t or a descendant can have a descriptor of inode. It is true
+// for a process with maxInspectedCount threads or descriptors, which bounds its cost.
+func (t Thread) MayKeepOpen(inode uint64) bool {
+	return t == 0 || inspectWithTimeout(func() bool {
+		threads := t.listDirectory("task", maxInspectedCount)
+		return max(len(threads), len(t.listDirectory("fdinfo", maxInspectedCount))) == maxInspectedCount || t.mayHaveDescriptor(inode) ||
+			slices.ContainsFunc(threads, func(thread string) bool {
+				children, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/children", t, thread))
+				return err != nil || len(children) > 0
+			})
+	})
+}
+
+// inspectWithTimeout returns the result of inspect, or true after inspectionTimeout.
+func inspectWithTimeout(inspect func() bool) bool {
+	result := make(chan bool, 1)
+	go func() { result <- inspect() }()
+	select {
+	case value := <-result:
+		return value
+	case <-time.After(inspectionTimeout):
+		return true
+	}
+}
+
+// mayDescend reports whether t is ancestor or can descend from it. The kernel forgets an orphan's parent, so an orphan
+// counts if it started after the open, in the control group of ancestor.
+func (f Family) mayDescend(t, ancestor Thread) bool {
+	for count := 0; t > 1 && count < maxAncestorCount; count++ {
+		if t.IsSameProcess(ancestor) {
+			return true
+		}
+		parent, session := t.readRelative("PPid"), t.readRelative("NSsid")
+		// A child leaves the session of its parent only to lead a new one.
+		isOrphan := session != parent.readRelative("NSsid") && (parent == 1 || !t.IsSameProcess(session))
+		if isOrphan && t.GetProcess().readStartTime()+clockTick >= f.OpenTime && t.mayShareControlGroup(ancestor) {
+			return true
+		}
+		t = parent
+	}
+	return t == ancestor
+}
+
+// readRelative returns the process that a field of /proc/PID/status names.
+func (t Thread) readRelative(field string) Thread {
+	return Thread(parseFirstNumber(t.readFile("status"), field))
+}
+
+func (t Thread) readStartTime() time.Duration {
+	content := t.readFile("stat")
+	fields := bytes.Fields(content[bytes.LastIndexByte(content, ')')+1:])
+	if len(fields) <= startTimeIndex {
+		return 0
+	}
+	tickCount, _ := strconv.ParseInt(string(fields[startTimeIndex]), 10, 64)
+	return time.Duration(tickCount) * clockTick
+}
+
+func (t Thread) mayShareControlGroup(other Thread) bool {
+	group := other.readFile("cgroup")
+	return len(group) == 0 || bytes.Equal(group, t.readFile("cgroup"))
+}
+
+// mayHaveDescriptor is true for any descriptor before Linux 5.14, whose /proc has no inode numbers.
+func (t Thread) mayHaveDescriptor(inode uint64) bool {
+	entries := t.listDirectory("fdinfo", 0)
+	return slices.ContainsFunc(entries, func(descriptor string) bool {
+		content := t.readFile("fdinfo/" + descriptor)
+		return len(content) > 0 && (!bytes.Contains(content, []byte("\nino:")) || parseFirstNumber(content, "ino") == inode)
+	}) || len(entries) == 0 && t.IsRunning() // The mount may not inspect another user's process.
+}
+
+// listDirectory returns up to limit names, or all if limit is 0.
+func (t Thread) listDirectory(name string, limit int) []string {
+	directory, err := os.Open(fmt.Sprintf("/proc/%d/%s", t, name))
+	if err != nil {
+		return nil
+	}
+	defer directory.Close()
+	names, _ := directory.Readdirnames(limit)
+	return names
+}
+
+// readFile returns nothing if t has ended.
+func (t Thread) readFile(name string) []byte {
+	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", t, name))
+	return content
+}
+
+// parseFirstNumber returns the first number on the line "name: ..." of content, or 0.
+func parseFirstNumber(content []byte, name string) (value uint64) {
+	if _, text, found := bytes.Cut(content, []byte("\n"+name+":")); found {
+		_, _ = fmt.Fscan(bytes.NewReader(text), &value)
+	}
+	return value
+}

@@ -1,0 +1,86 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+)
+
+const appendFlags = os.O_WRONLY | os.O_CREATE | os.O_APPEND
+
+func TestSaveToFileThatAnotherHostRemovedBecomesConflictCopy(t *testing.T) {
+	for name, test := range map[string]struct {
+		script   string
+		expected tree
+	}{
+		"unlink":           {"rm d/doc", tree{}},
+		"replace":          {"printf other > new; mv new d/doc", tree{"d/doc": "other"}},
+		"remove directory": {"rm -r d", tree{}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.hosts[0].runScript("mkdir d; printf 0123456789 > d/doc")
+			file := f.hosts[0].startWrite("d/doc", os.O_RDWR, "AAA")
+			f.hosts[1].runScript(test.script)
+			requireHandleContent(t, file, "AAA3456789")
+			require.NoError(t, errors.Join(file.Sync(), file.WriteAll([]byte("BBB")), file.Close()))
+			test.expected["d/doc.conflict"] = "AAABBB6789"
+			f.waitForTree(test.expected)
+		})
+	}
+}
+
+func TestSaveToFileThatItsOwnHostRemovedIsDiscarded(t *testing.T) {
+	f := useSharedCluster(t)
+	unlinked := f.hosts[0].startWrite("unlinked", os.O_RDWR|os.O_CREATE, "scratch")
+	replaced := f.hosts[0].startWrite("replaced", os.O_RDWR|os.O_CREATE, "scratch")
+	f.hosts[0].runScript("rm unlinked; printf other > new; mv new replaced")
+	require.NoError(t, errors.Join(unlinked.Sync(), replaced.Sync()))
+	requireHandleContent(t, unlinked, "scratch")
+	require.NoError(t, errors.Join(unlinked.Close(), replaced.Close()))
+	f.waitForTree(tree{"replaced": "other"})
+}
+
+func TestLogRotationKeepsLinesAppendedAtEachStep(t *testing.T) {
+	f := useSharedCluster(t)
+	log := f.hosts[0].openFile("log", appendFlags)
+	for index, step := range []string{"mv log rotated", "cat rotated > archive", "rm rotated", "true", "true", "true"} {
+		require.NoError(t, errors.Join(log.WriteAll(fmt.Appendln(nil, index)), log.Sync()))
+		f.hosts[1].runScript(step)
+	}
+	require.NoError(t, log.Close())
+	require.Equal(t, "0 1 2 3 4 5", f.hosts[2].runScript("cat * | sort | xargs"))
+}
+
+func TestLogrotateLosesNoLine(t *testing.T) {
+	const lineCount, linesPerOpen = 600, 50
+	f := startPrivateCluster(t, devcluster.Config{Hosts: 4, GatewayArgs: longLease})
+	rotator, writers := f.hosts[0], f.hosts[1:]
+	var appenders errgroup.Group
+	var expected []string
+	for index, writer := range writers {
+		for line := range lineCount {
+			expected = append(expected, fmt.Sprintf("%d-%d", index, line))
+		}
+		appenders.Go(func() error {
+			_, err := writer.tryScript(fmt.Sprintf(`for ((line = 0; line < %d; line++)); do
+				((line %% %d)) || exec >> app.log
+				echo %d-$line; sleep 0.01
+			done; touch finished-%[3]d`, lineCount, linesPerOpen, index))
+			return err
+		})
+	}
+	configuration := t.TempDir() + "/logrotate.conf"
+	rules := rotator.directory + "/app.log {\nrotate 1000\ncompress\nmissingok\ndateext\ndateformat -%s\n}\n"
+	require.NoError(t, os.WriteFile(configuration, []byte(rules), 0o600))
+	rotator.runScript(fmt.Sprintf(`chmod 755 .; until [ -e finished-0 ]; do sleep 1; logrotate --force --state %s.state %[1]s; done`, configuration))
+	require.NoError(t, appenders.Wait())
+	require.ElementsMatch(t, expected, strings.Fields(rotator.runScript("zcat -f app*")))
+}
