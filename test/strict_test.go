@@ -57,6 +57,24 @@ func TestStrictChangeIsInBucketWhenItReturns(t *testing.T) {
 	}
 }
 
+func TestStrictEmptyFileIsInBucketAfterItsLastClose(t *testing.T) {
+	f := startStrictCluster(t)
+	expected := tree{}
+	for name, script := range map[string]string{
+		"touched":    "touch touched",
+		"redirected": ": > redirected",
+		"inherited":  "{ /bin/true; /bin/true; } > inherited",
+		"truncated":  "echo old > truncated; : > truncated",
+	} {
+		f.hosts[0].runScript(script)
+		expected[name] = ""
+		require.NoError(t, f.compareBucket(expected), script)
+	}
+	f.hosts[0].runScript("/bin/echo -n body > output; { /bin/true; /bin/echo -n body; } > group")
+	versions := f.readAllVersions()
+	require.Equal(t, []string{"body", "body"}, append(versions["output"], versions["group"]...))
+}
+
 func TestHostSynchronizesWithinItsPrefix(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append([]string{"--export-delay=20s"}, longLease...)})
 	host, err := f.cluster.AddRestrictedHost(t.Context(), pki.Identity{Prefix: f.directory + "/"})

@@ -49,8 +49,7 @@ var scriptByName = map[string]string{
 		echo abcdef > $H0/g; fallocate -p -o 1 -l 2 $H0/g; fallocate -l 9 $H0/g; [ "$(tr '\0\n' 0n < $H1/g)" = a00defn00 ]`,
 	"refusals": `
 		echo x > $H0/f
-		expect_failure 'not permitted' ln $H0/f $H0/g
-		expect_failure 'not permitted' mkfifo $H0/fifo
+		expect_failure 'not permitted' mknod $H0/device c 1 3
 		expect_failure 'too long' touch $H0/$(printf 'x%.0s' $(seq 256))
 		expect_failure 'too large' truncate -s 6T $H0/f
 		expect_failure 'Invalid' mkdir $H0/$'\xff'`,
@@ -69,9 +68,9 @@ func TestPosixSuiteOfGoFuse(t *testing.T) {
 	for name, run := range posixtest.All {
 		scenarios[name] = func(s scenario) { run(s.T, s.directories[0]) }
 	}
-	// docs/compatibility.md explains the first three. FdLeak counts the descriptors of this process,
+	// docs/compatibility.md explains the first. FdLeak counts the descriptors of this process,
 	// which also controls the cluster, and OpenSymlinkRace is slow.
-	for _, name := range []string{"Link", "LinkUnlinkRename", "FcntlFlockLocksFile", "FdLeak", "OpenSymlinkRace"} {
+	for _, name := range []string{"FcntlFlockLocksFile", "FdLeak", "OpenSymlinkRace"} {
 		delete(scenarios, name)
 	}
 	runScenarios(t, scenarios)

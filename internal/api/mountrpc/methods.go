@@ -51,8 +51,10 @@ var (
 
 // Mutations.
 var (
-	// Create makes a file, directory or symlink.
+	// Create makes an inode of any kind.
 	Create = rpc.NewMethod[protocol.CreateRequest, protocol.FileReply](430, "mount.create")
+	// Link gives a file another name.
+	Link = rpc.NewMethod[protocol.LinkRequest, protocol.FileReply](482, "mount.link")
 	// Save publishes writes atomically. The reply has no extents; see FileReply.Outcome.
 	Save = rpc.NewMethod[protocol.SaveRequest, protocol.FileReply](431, "mount.save")
 	// SetAttributes changes attributes and at most one extended attribute. The reply has no extents.

@@ -63,6 +63,8 @@ type SaveRequest struct {
 	// Unfinished marks the writes of a killed process, which become a conflict copy.
 	Unfinished bool
 	LastRead   LastRead
+	// AdvancesTime says that no program set ModifyTime. It is then raised above the file's if necessary.
+	AdvancesTime bool
 }
 
 // LastRead describes what the calling process last read under the name that it changes.

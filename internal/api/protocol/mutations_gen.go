@@ -721,8 +721,8 @@ func (z *RenameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -786,6 +786,7 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendBool(o, z.LastRead.Exists)
 	o = msgp.AppendUint64(o, z.LastRead.ImportIndex)
+	o = msgp.AppendBool(o, z.AdvancesTime)
 	return
 }
 
@@ -1010,6 +1011,14 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AdvancesTime, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AdvancesTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1035,7 +1044,7 @@ func (z *SaveRequest) Msgsize() (s int) {
 	} else {
 		s += z.BaseSnapshot.Msgsize()
 	}
-	s += msgp.Uint8Size + z.Attributes.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Resume.Msgsize() + msgp.BoolSize + 1 + msgp.BoolSize + msgp.Uint64Size
+	s += msgp.Uint8Size + z.Attributes.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Resume.Msgsize() + msgp.BoolSize + 1 + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -22,6 +22,7 @@ type LinkRequest struct {
 	ID       model.RequestID
 	File     model.FileRef
 	Location model.Location
+	LastRead LastRead
 }
 
 func (r *AwaitNameRequest) GetShard() statemachine.ShardID     { return r.Location.Directory.Home() }

@@ -66,8 +66,8 @@ func (z *AwaitNameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LinkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -81,6 +81,11 @@ func (z *LinkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Location.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Location")
+		return
+	}
+	o, err = z.LastRead.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastRead")
 		return
 	}
 	return
@@ -119,6 +124,14 @@ func (z *LinkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.LastRead.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastRead")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -133,7 +146,7 @@ func (z *LinkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LinkRequest) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.File.Msgsize() + z.Location.Msgsize()
+	s = 1 + z.ID.Msgsize() + z.File.Msgsize() + z.Location.Msgsize() + z.LastRead.Msgsize()
 	return
 }
 

@@ -54,6 +54,8 @@ type Metadata struct {
 	Headers map[string]string
 	// Tags is a URL-encoded query string. Head does not fill it; see Client.GetTags.
 	Tags string
+	// ReplacesTags makes a copy use Tags instead of those of its source.
+	ReplacesTags bool
 }
 
 // Object describes one version.

@@ -1,6 +1,10 @@
 package bucket
 
-import "duplexfs.dev/duplexfs/internal/api/protocol"
+import (
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+)
 
 // FindMissingAttributes selects the attributes for which GetAttributes uses a default.
 func (m *Metadata) FindMissingAttributes() (missing protocol.AttributeMask) {
@@ -17,4 +21,9 @@ func (m *Metadata) FindMissingAttributes() (missing protocol.AttributeMask) {
 		missing |= protocol.SetModifyTime
 	}
 	return missing
+}
+
+// IsAttributeName reports whether an item of user metadata stores a file attribute.
+func IsAttributeName(name string) bool {
+	return slices.Contains([]string{permissionsName, ownerName, groupName, modifyTimeName, accessTimeName}, name)
 }

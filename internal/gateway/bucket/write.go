@@ -113,6 +113,9 @@ func (c *Client) Copy(ctx context.Context, key string, source *model.ObjectRef, 
 	c.addCopySource(request, source, source.Size)
 	if metadata != nil {
 		request.addHeader("x-amz-metadata-directive", "REPLACE")
+		if metadata.ReplacesTags {
+			request.addHeader("x-amz-tagging-directive", "REPLACE")
+		}
 		request.addMetadata(metadata)
 	}
 	request.addEncryption(c.config.Encryption)

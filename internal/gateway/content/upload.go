@@ -27,6 +27,9 @@ type Upload struct {
 	// Origin, if set, is the version whose content headers, user metadata, tags, storage class and
 	// encryption settings the new version inherits.
 	Origin *model.ObjectRef
+	// Replaced, if set, is the version of the file that had the name before. It takes precedence over
+	// Origin, unless only that has metadata from an object client.
+	Replaced *model.ObjectRef
 	// KeepAttributes inherits the file attributes too, instead of writing those of Snapshot.
 	KeepAttributes bool
 	// UserMetadata overrides the inherited items. An empty value clears one.
@@ -103,29 +106,23 @@ func (u *Upload) renewCondition(ctx context.Context) (bucket.Condition, error) {
 // change without a new version. source is the result of findUnchangedObject.
 func (s *Service) buildMetadata(ctx context.Context, upload *Upload, source *model.ObjectRef, needsTags bool) (*bucket.Metadata, error) {
 	metadata := &bucket.Metadata{}
-	if origin := cmp.Or(upload.Origin, source); origin != nil {
-		object, err := s.bucket.Head(ctx, origin.Key, origin.Version)
-		if err == nil {
-			err = object.Refusal // without its tags, the new version could escape the policy that protects the old one
-		}
-		if err == nil && needsTags && s.bucket.MayHaveTags(object) {
-			object.Metadata.Tags, err = s.bucket.GetTags(ctx, origin.Key, origin.Version)
-		}
-		if err == nil {
-			metadata = &object.Metadata
-			// A guessed type follows the name, so that "x.tmp" renamed to "x.pdf" becomes a PDF.
-			if metadata.HasAttributes() && metadata.ContentType == bucket.GuessContentType(origin.Key) &&
-				bucket.GuessContentType(upload.Key) != bucket.DefaultContentType {
-				metadata.ContentType = ""
-			}
-		} else if !status.Is(err, status.NotFound) {
-			return nil, err
+	origin, isReplaced, err := s.selectOrigin(ctx, upload, cmp.Or(upload.Origin, source), needsTags)
+	if err != nil {
+		return nil, err
+	}
+	if origin != nil {
+		metadata = &origin.Metadata
+		metadata.ReplacesTags = isReplaced
+		// A guessed type follows the name, so that "x.tmp" renamed to "x.pdf" becomes a PDF.
+		if metadata.HasAttributes() && metadata.ContentType == bucket.GuessContentType(origin.Key) &&
+			bucket.GuessContentType(upload.Key) != bucket.DefaultContentType {
+			metadata.ContentType = ""
 		}
 	}
 	if metadata.ContentType == "" {
 		metadata.ContentType = bucket.GuessContentType(upload.Key)
 	}
-	if source == nil {
+	if source == nil || isReplaced {
 		metadata.RemoveColdStorageClass()
 	}
 	for name, value := range upload.UserMetadata {

@@ -7,7 +7,9 @@ import (
 	"unicode/utf8"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
@@ -32,4 +34,13 @@ func (c *call) restorePrefix(ctx context.Context, request *protocol.RestorePrefi
 		return nil, err
 	}
 	return nil, c.Syncer.RestorePrefix(ctx, prefix)
+}
+
+func (c *call) linkFile(ctx context.Context, request *protocol.LinkRequest) (*protocol.FileReply, error) {
+	if err := cmp.Or(c.checkLocation(request.File.Location), c.checkLocation(request.Location)); err != nil {
+		return nil, err
+	}
+	return c.runMutation(ctx, &mutation{
+		operation: namespace.Link.ID, command: &namespace.LinkCommand{Request: *request}, names: []model.Location{request.Location},
+	})
 }

@@ -79,6 +79,7 @@ func Register(config Config) {
 	handleAtLeader(s, mountrpc.AwaitName, (*call).awaitName)
 	handleAtLeader(s, mountrpc.RestorePrefix, (*call).restorePrefix)
 	handleAtLeader(s, mountrpc.Create, (*call).createEntry)
+	handleAtLeader(s, mountrpc.Link, (*call).linkFile)
 	handleAtLeader(s, mountrpc.Save, (*call).saveFile)
 	handleAtLeader(s, mountrpc.SetAttributes, (*call).setAttributes)
 	handleAtLeader(s, mountrpc.Remove, (*call).removeName)

@@ -49,17 +49,18 @@ type Config struct {
 
 // Client is one host. It is safe for concurrent use.
 type Client struct {
-	config       Config
-	router       *membership.Router
-	terms        protocol.Lease
-	root         model.FileRef
-	subdirectory string
-	directories  *dirlease.Cache
-	cache        *cache
-	reads        readHistory
-	recent       recentSnapshots
-	rotations    rotations
-	frontEnd     atomic.Pointer[FrontEnd]
+	config          Config
+	router          *membership.Router
+	terms           protocol.Lease
+	root            atomic.Pointer[model.FileRef]
+	initialRootStat model.Stat
+	subdirectory    string
+	directories     *dirlease.Cache
+	cache           *cache
+	reads           readHistory
+	recent          recentSnapshots
+	rotations       rotations
+	frontEnd        atomic.Pointer[FrontEnd]
 
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -116,7 +117,7 @@ func Connect(ctx context.Context, router *membership.Router, mux *rpc.Mux, confi
 	c.tasks.Go(c.keepLease)
 	c.tasks.Go(c.keepFiles)
 	c.tasks.Go(c.reportProgress)
-	if c.root, err = c.findRoot(); err != nil {
+	if err = c.findRoot(); err != nil {
 		c.Close()
 		return nil, err
 	}
@@ -134,7 +135,10 @@ func (c *Client) Close() {
 }
 
 // Root returns the directory that c serves.
-func (c *Client) Root() model.FileRef { return c.root }
+func (c *Client) Root() model.FileRef { return *c.root.Load() }
+
+// GetInitialRootStat returns the attributes that Root had when c connected.
+func (c *Client) GetInitialRootStat() model.Stat { return c.initialRootStat }
 
 // Subdirectory returns the path of Root, without a leading or trailing slash.
 func (c *Client) Subdirectory() string { return c.subdirectory }
@@ -164,27 +168,20 @@ func (c *Client) recallDirectory(_ context.Context, _ *rpc.Conn, recall *dirleas
 	return nil, nil
 }
 
-func (c *Client) findRoot() (model.FileRef, error) {
+func (c *Client) findRoot() error {
 	permitted := keymap.EncodePrefix(c.terms.Prefix)
 	names := strings.FieldsFunc(c.config.Subdirectory, func(character rune) bool { return character == '/' })
 	if len(names) == 0 {
 		names = permitted
 	}
 	if len(names) < len(permitted) || !slices.Equal(names[:len(permitted)], permitted) {
-		return model.FileRef{}, status.Errorf(status.PermissionDenied,
+		return status.Errorf(status.PermissionDenied,
 			"subdirectory %q is outside prefix %q of the host's certificate", c.config.Subdirectory, c.terms.Prefix)
 	}
 	c.subdirectory = strings.Join(names, "/")
-	root := model.RootRef
-	for index, name := range names {
-		location := model.Location{Directory: root.Inode, Name: name}
-		stat, err := c.lookupDirectory(location)
-		if err != nil {
-			return root, fmt.Errorf("subdirectory %q: %w", strings.Join(names[:index+1], "/"), err)
-		}
-		root = model.FileRef{Location: location, Inode: stat.Inode}
-	}
-	return root, nil
+	_, stat, err := c.ResolveRoot(false)
+	c.initialRootStat = stat
+	return err
 }
 
 // getContext returns a context that ends about Config.Timeout from now.

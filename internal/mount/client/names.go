@@ -108,35 +108,23 @@ func (c *Client) CreateEntry(thread process.Thread, request *protocol.CreateRequ
 	return reply.Snapshot.Stat, c.awaitNames(reply.Snapshot.Stat.Kind, request.Location)
 }
 
-// restoreDirectory returns the directory at the last known path of lost, and creates it if necessary.
-func (c *Client) restoreDirectory(ctx context.Context, held *lease, lost model.InodeID) (model.InodeID, error) {
-	request, isKnown := &protocol.CreateRequest{Kind: model.KindDirectory}, false
-	if frontEnd := c.frontEnd.Load(); frontEnd != nil {
-		request.Location, request.Attributes, isKnown = (*frontEnd).DescribeDirectory(lost)
-	}
-	if !isKnown {
-		return 0, errNotFound
-	}
-	c.DropDirectory(model.FileRef{Location: request.Location, Inode: lost})
-	_, err := mutate(ctx, c, held, mountrpc.Create, request, &request.ID)
-	if status.Is(err, status.Stale) {
-		if request.Location.Directory, err = c.restoreDirectory(ctx, held, request.Location.Directory); err == nil {
-			_, err = mutate(ctx, c, held, mountrpc.Create, request, &request.ID)
+// LinkFile gives a file another name. It first saves a file that this host has created and never saved.
+func (c *Client) LinkFile(thread process.Thread, request *protocol.LinkRequest) (model.Stat, error) {
+	request.LastRead = c.reads.getLastRead(thread.GetProcess(), request.Location)
+	reply, err := mutateAs(c, thread, mountrpc.Link, request, &request.ID)
+	if file := c.findFile(request.File.Inode); file != nil && status.Is(err, status.Unsupported) {
+		for _, writer := range file.listHandles(func(handle *Handle) bool { return handle.state.NeedsSave() }) {
+			if err := writer.Sync(thread); err != nil {
+				return model.Stat{}, err
+			}
 		}
+		reply, err = mutateAs(c, thread, mountrpc.Link, request, &request.ID)
 	}
-	if err != nil && !status.Is(err, status.AlreadyExists) {
-		return 0, err
+	if err != nil {
+		return model.Stat{}, err
 	}
-	stat, err := c.lookupDirectory(request.Location)
-	return stat.Inode, err
-}
-
-func (c *Client) lookupDirectory(location model.Location) (model.Stat, error) {
-	stat, err := c.LookupName(location)
-	if err == nil && stat.Kind != model.KindDirectory {
-		err = status.Errorf(status.NotDirectory, "not a directory")
-	}
-	return stat, err
+	stat := c.observeStat(request.File.Location, reply.Snapshot.Stat)
+	return stat, c.awaitNames(stat.Kind, request.Location)
 }
 
 // RemoveEntry is unlink and rmdir. It returns the time of the change on the gateway's clock.

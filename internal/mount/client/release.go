@@ -10,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/mount/filestate"
+	"duplexfs.dev/duplexfs/internal/mount/process"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -68,6 +69,10 @@ func (h *Handle) saveAtClose(ctx context.Context, closer writer) error {
 	h.file.mutex.Unlock()
 	switch {
 	case hasFailed, isWriter && phase > filestate.Durable:
+		return h.saveChanges(ctx)
+	// The kernel reports the last close only after close has returned, too late to wait for an export.
+	case h.client.config.Strict && (phase == filestate.Bare || phase == filestate.Durable) &&
+		!process.MayHaveDescriptor(uint64(h.GetFileRef().Inode), h.opener, closer.process):
 		return h.saveChanges(ctx)
 	case phase == filestate.Bare && (isWriter || closer.process == h.opener):
 		return h.saveProvisionally(ctx, h.mayStayOpen(closer.process))

@@ -69,7 +69,7 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *model.Lock) (isUnlock
 		if copyDirectory != 0 {
 			request.File.Location.Directory, request.Unlock = copyDirectory, nil
 		}
-		if copyDirectory == h.client.root.Inode { // the lost directories no longer protect the content
+		if copyDirectory == h.client.Root().Inode { // the lost directories no longer protect the content
 			request.Mask, request.Attributes.Mode = request.Mask|protocol.SetMode, 0o600
 		}
 		switch err := h.sendSave(ctx, request); {
@@ -82,11 +82,11 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *model.Lock) (isUnlock
 					return false, err
 				}
 			}
-		case status.Is(err, status.Stale) && copyDirectory != h.client.root.Inode && ctx.Err() == nil:
+		case status.Is(err, status.Stale) && copyDirectory != h.client.Root().Inode && ctx.Err() == nil:
 			if copyDirectory, err = h.client.restoreDirectory(ctx, h.writeLease.getActive(), request.File.Location.Directory); isOutcomeUnknown(err) {
 				return false, err
 			} else if err != nil {
-				copyDirectory = h.client.root.Inode
+				copyDirectory = h.client.Root().Inode
 			}
 		case err != nil:
 			return false, err

@@ -193,6 +193,7 @@ func (d *draft) rebaseOnto(newer model.Snapshot) draft {
 		result.setSize(max(result.size, d.size))
 	}
 	if result.IsDirty() {
+		result.isTimeExplicit = d.isTimeExplicit
 		result.modifyTime, result.deferredMask, result.deferredAttributes = d.modifyTime, d.deferredMask, d.deferredAttributes
 	}
 	return result

@@ -21,7 +21,7 @@ func (h *Handle) NewSaveRequest(needsBase bool) *protocol.SaveRequest {
 	request := &protocol.SaveRequest{
 		File: h.Target(), Base: h.base.Stat.Revision, BaseSize: h.base.Stat.Size, Retained: h.retained, Size: h.size,
 		Writes: h.ListWrites(), ModifyTime: h.modifyTime, Append: h.phase == Appended,
-		Mask: h.deferredMask, Attributes: h.deferredAttributes, Unfinished: h.condition == interrupted,
+		Mask: h.deferredMask, Attributes: h.deferredAttributes, AdvancesTime: !h.isTimeExplicit, Unfinished: h.condition == interrupted,
 	}
 	if needsBase {
 		request.BaseSnapshot = &model.Snapshot{Stat: h.base.Stat, Extents: h.base.Extents.Clip(0, h.retained)}

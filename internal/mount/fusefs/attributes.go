@@ -16,13 +16,16 @@ import (
 
 const preferredTransferBytes = 128 << 10
 
-var typeByKind = [...]uint32{model.KindFile: syscall.S_IFREG, model.KindDirectory: syscall.S_IFDIR, model.KindSymlink: syscall.S_IFLNK}
+var typeByKind = [...]uint32{
+	model.KindFile: syscall.S_IFREG, model.KindDirectory: syscall.S_IFDIR, model.KindSymlink: syscall.S_IFLNK,
+	model.KindFIFO: syscall.S_IFIFO, model.KindSocket: syscall.S_IFSOCK,
+}
 
 func (n *node) fillAttributes(out *fuse.Attr) {
 	stat, attributes := &n.stat, &n.stat.Attributes
 	*out = fuse.Attr{
 		Ino: uint64(stat.Inode), Size: stat.Size, Blocks: (stat.Size + 511) / 512, Blksize: preferredTransferBytes,
-		Mode: typeByKind[stat.Kind] | attributes.Mode, Nlink: 1, Owner: fuse.Owner{Uid: attributes.UID, Gid: attributes.GID},
+		Mode: typeByKind[stat.Kind] | attributes.Mode, Nlink: 1 + uint32(stat.ExtraLinkCount), Owner: fuse.Owner{Uid: attributes.UID, Gid: attributes.GID},
 	}
 	out.Atime, out.Atimensec = splitTime(attributes.AccessTime)
 	out.Mtime, out.Mtimensec = splitTime(attributes.ModifyTime)
@@ -48,10 +51,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 	stat, err := target.stat, error(nil)
 	switch {
 	case stat.Kind == model.KindDirectory:
-		// Only a lookup renews the lease.
-		if stat, err = fs.client.LookupName(target.location); stat.Inode != target.stat.Inode && fs.convertError(err) != fuse.EIO {
-			stat, err = fs.client.GetStat(target.getRef())
-		}
+		stat, err = fs.getDirectoryStat(&target)
 	case target.handle != nil:
 		handle := fs.selectHandle(input, &target)
 		if err = refreshHandle(input, handle); err == nil && fs.replySecondaryAttributes(input, &target, handle, out) {

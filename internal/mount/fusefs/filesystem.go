@@ -56,7 +56,7 @@ func Serve(ctx context.Context, device *fusedev.Device, host *client.Client, log
 		descriptions:  map[uint64]*description{},
 		listings:      map[uint64]*listing{},
 	}
-	fs.addRoot(host.Root())
+	fs.addRoot(host.Root().Location, new(host.GetInitialRootStat()))
 	host.SetFrontEnd(fs)
 	return device.Serve(ctx, fs, fuse.MountOptions{
 		Name:                 "duplexfs",
@@ -98,6 +98,8 @@ var errnoByCode = map[status.Code]syscall.Errno{
 	status.TooLarge:         syscall.EFBIG,
 	status.WouldBlock:       syscall.EAGAIN,
 	status.Archived:         syscall.ENOMEDIUM,
+	status.CrossDevice:      syscall.EXDEV,
+	status.TooManyLinks:     syscall.EMLINK,
 	status.Unsupported:      syscall.ENOTSUP,
 }
 

@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"errors"
 	"slices"
 	"sort"
 	"sync"
@@ -133,8 +134,15 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.D
 	}
 }
 
-func (fs *fileSystem) readPage(id uint64, after string) (*protocol.ReadDirectoryReply, error) {
-	return fs.client.ReadDirectory(&protocol.ReadDirectoryRequest{Directory: fs.makeLocation(id, "").Directory, After: after, Limit: pageLength})
+func (fs *fileSystem) readPage(id uint64, after string) (page *protocol.ReadDirectoryReply, err error) {
+	err = fs.runAtName(id, after, nil, func(last model.Location) (err error) {
+		page, err = fs.client.ReadDirectory(&protocol.ReadDirectoryRequest{Directory: last.Directory, After: last.Name, Limit: pageLength})
+		return err
+	})
+	if errors.Is(err, errPruned) {
+		return &protocol.ReadDirectoryReply{}, nil
+	}
+	return page, err
 }
 
 func (fs *fileSystem) ReleaseDir(input *fuse.ReleaseIn) {

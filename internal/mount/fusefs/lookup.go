@@ -12,7 +12,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/mount/client"
 	"duplexfs.dev/duplexfs/internal/mount/process"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
-	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 const (
@@ -29,27 +28,32 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	if code := fs.checkSquashedAccess(header, header.NodeId, fuse.X_OK); !code.Ok() {
 		return code
 	}
-	location, thread := fs.makeLocation(header.NodeId, name), getThread(header)
+	thread := getThread(header)
 	fs.mutex.Lock()
 	_, isRetry := fs.retries[thread]
 	fs.mutex.Unlock()
 	isRetry = isRetry || thread == 0 // callers outside the PID namespace cannot be told apart
-	stat, content, err := fs.client.LookupContent(location, isRetry)
+	var location model.Location
+	var stat model.Stat
+	var content *model.Snapshot
+	err := fs.runAtName(header.NodeId, name, nil, func(current model.Location) (err error) {
+		location = current
+		stat, content, err = fs.client.LookupContent(location, isRetry)
+		return err
+	})
+	if stat.Kind == model.KindDirectory {
+		fs.followReplacedDirectory(location, &stat)
+	}
 
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	if status.Is(err, status.Stale) {
-		parent := fs.nodes[header.NodeId]
-		fs.client.DropDirectory(parent.getRef())
-		go fs.expireEntry(parent.location)
-	}
 	switch code := fs.convertError(err); {
 	case code == fuse.ENOENT && len(name) > keymap.MaxNameBytes:
 		return fuse.Status(syscall.ENAMETOOLONG)
 	case !code.Ok():
 		delete(fs.retries, thread)
 		return code
-	case stat.Inode == fs.root:
+	case stat.Kind == model.KindDirectory && fs.getNodeID(stat.Inode) == fuse.FUSE_ROOT_ID:
 		return fuse.Status(syscall.ELOOP) // another host moved the mounted subdirectory below a former child
 	}
 	selected := fs.selectNode(location, &stat, thread, isRetry)
@@ -67,7 +71,8 @@ func (fs *fileSystem) selectNode(location model.Location, stat *model.Stat, thre
 		if selected = fs.nodes[fs.getNodeID(stat.Inode)]; selected != nil {
 			selected.stat = *stat
 		}
-	case isPrivate, selected != nil && selected.isContended && selected.useCount > 0:
+	// The kernel keeps the pipe or the binding of a special file in its node, so all users share that.
+	case isPrivate && !stat.Kind.IsSpecial(), selected != nil && selected.isContended && selected.useCount > 0:
 		selected = fs.addNode(location, stat)
 		selected.isContended = true
 		return selected
@@ -150,16 +155,6 @@ func (fs *fileSystem) applyLease(directory *node) time.Duration {
 	}
 	directory.stat = stat
 	return remaining
-}
-
-// DescribeDirectory implements client.FrontEnd. The kernel keeps every ancestor of an open file.
-func (fs *fileSystem) DescribeDirectory(directory model.InodeID) (model.Location, model.Attributes, bool) {
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	if found := fs.nodes[uint64(directory)]; found != nil {
-		return found.location, found.stat.Attributes, true
-	}
-	return model.Location{}, model.Attributes{}, false
 }
 
 // RecallDirectory implements client.FrontEnd.

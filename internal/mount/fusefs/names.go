@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"cmp"
+	"slices"
 	"syscall"
 	"time"
 
@@ -26,27 +27,34 @@ func (fs *fileSystem) newAttributes(header *fuse.InHeader, kind model.Kind, mode
 }
 
 // recordEntryChange requires fs.mutex.
-func (fs *fileSystem) recordEntryChange(parent uint64) {
-	fs.nodes[parent].entryChangeTime = time.Now().UnixNano()
+func (fs *fileSystem) recordEntryChange(parent uint64, changeTime int64) {
+	directory := fs.nodes[parent]
+	directory.entryChangeTime = max(directory.entryChangeTime, changeTime)
 }
 
-func (fs *fileSystem) replyCreated(header *fuse.InHeader, location model.Location, stat model.Stat, out *fuse.EntryOut) {
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	fs.recordEntryChange(header.NodeId)
-	fs.fillEntry(out, fs.selectNode(location, &stat, getThread(header), false), getThread(header))
-}
-
-func (fs *fileSystem) createEntry(header *fuse.InHeader, name string, request *protocol.CreateRequest, mode uint32, out *fuse.EntryOut) fuse.Status {
+// addName answers a request for which create adds name to header's node.
+func (fs *fileSystem) addName(header *fuse.InHeader, name string, out *fuse.EntryOut, create func(model.Location) (model.Stat, error)) fuse.Status {
 	if code := fs.checkSquashedEntryChange(header, header.NodeId, name); !code.Ok() {
 		return code
 	}
-	request.Location, request.Attributes = fs.makeLocation(header.NodeId, name), fs.newAttributes(header, request.Kind, mode)
-	stat, err := fs.client.CreateEntry(getThread(header), request)
-	if err == nil {
-		fs.replyCreated(header, request.Location, stat, out)
-	}
-	return fs.convertError(err)
+	return fs.convertError(fs.runAtName(header.NodeId, name, header, func(location model.Location) error {
+		stat, err := create(location)
+		if err != nil {
+			return err
+		}
+		fs.mutex.Lock()
+		defer fs.mutex.Unlock()
+		fs.recordEntryChange(header.NodeId, stat.ChangeTime)
+		fs.fillEntry(out, fs.selectNode(location, &stat, getThread(header), false), getThread(header))
+		return nil
+	}))
+}
+
+func (fs *fileSystem) createEntry(header *fuse.InHeader, name string, request *protocol.CreateRequest, mode uint32, out *fuse.EntryOut) fuse.Status {
+	return fs.addName(header, name, out, func(location model.Location) (model.Stat, error) {
+		request.Location, request.Attributes = location, fs.newAttributes(header, request.Kind, mode)
+		return fs.client.CreateEntry(getThread(header), request)
+	})
 }
 
 func (fs *fileSystem) Mkdir(_ <-chan struct{}, input *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
@@ -57,29 +65,33 @@ func (fs *fileSystem) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, 
 	return fs.createEntry(header, name, &protocol.CreateRequest{Kind: model.KindSymlink, SymlinkTarget: target}, 0o777, out)
 }
 
-// Mknod refuses devices, FIFOs and sockets, which no object can represent.
+// Mknod refuses devices, which a nodev mount could not use.
 func (fs *fileSystem) Mknod(_ <-chan struct{}, input *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	header, location := &input.InHeader, fs.makeLocation(input.NodeId, name)
-	if input.Mode&syscall.S_IFMT != syscall.S_IFREG {
+	header := &input.InHeader
+	kind := model.Kind(slices.Index(typeByKind[:], input.Mode&syscall.S_IFMT))
+	if kind.IsSpecial() {
+		return fs.createEntry(header, name, &protocol.CreateRequest{Kind: kind}, input.Mode, out)
+	}
+	if kind != model.KindFile {
 		return fuse.EPERM
 	}
-	if code := fs.checkSquashedEntryChange(header, input.NodeId, name); !code.Ok() {
-		return code
-	}
-	handle, err := fs.client.CreateFile(location, fs.newAttributes(header, model.KindFile, input.Mode), client.OpenOptions{Thread: getThread(header)})
-	if err != nil {
-		return fs.convertError(err)
-	}
-	defer handle.Release(0)
-	if err = handle.Save(); err == nil {
-		fs.replyCreated(header, location, handle.GetStat(), out)
-	}
-	return fs.convertError(err)
+	return fs.addName(header, name, out, func(location model.Location) (model.Stat, error) {
+		handle, err := fs.client.CreateFile(location, fs.newAttributes(header, model.KindFile, input.Mode), client.OpenOptions{Thread: getThread(header)})
+		if err != nil {
+			return model.Stat{}, err
+		}
+		defer handle.Release(0)
+		err = handle.Sync(getThread(header))
+		return handle.GetStat(), err
+	})
 }
 
-// Link refuses hard links: an inode is one object.
-func (fs *fileSystem) Link(<-chan struct{}, *fuse.LinkIn, string, *fuse.EntryOut) fuse.Status {
-	return fuse.EPERM
+func (fs *fileSystem) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	source := fs.copyNode(input.Oldnodeid)
+	defer fs.device.InvalidateAttributes(source.id) // the new name has another node
+	return fs.addName(&input.InHeader, name, out, func(location model.Location) (model.Stat, error) {
+		return fs.client.LinkFile(getThread(&input.InHeader), &protocol.LinkRequest{File: source.getRef(), Location: location})
+	})
 }
 
 func (fs *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
@@ -107,14 +119,14 @@ func (fs *fileSystem) removeName(header *fuse.InHeader, name string, isDirectory
 	fs.mutex.Lock()
 	defer fs.beginDirectoryChange(fs.entries[location])()
 	fs.mutex.Unlock()
-	_, err := fs.client.RemoveEntry(getThread(header), &protocol.RemoveRequest{Location: location, IsDirectory: isDirectory})
+	changeTime, err := fs.client.RemoveEntry(getThread(header), &protocol.RemoveRequest{Location: location, IsDirectory: isDirectory})
 	if err != nil {
 		return fs.convertError(err)
 	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	delete(fs.entries, location)
-	fs.recordEntryChange(header.NodeId)
+	fs.recordEntryChange(header.NodeId, changeTime)
 	return fuse.OK
 }
 
@@ -126,21 +138,27 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 	if code := cmp.Or(fs.checkSquashedEntryChange(header, input.NodeId, sourceName), fs.checkSquashedEntryChange(header, input.Newdir, targetName)); !code.Ok() {
 		return code
 	}
-	source, target := fs.makeLocation(input.NodeId, sourceName), fs.makeLocation(input.Newdir, targetName)
+	return fs.convertError(fs.runAtName(input.Newdir, targetName, header, func(target model.Location) error {
+		return fs.renameEntry(input, fs.makeLocation(input.NodeId, sourceName), target)
+	}))
+}
+
+func (fs *fileSystem) renameEntry(input *fuse.RenameIn, source, target model.Location) error {
 	fs.mutex.Lock()
 	moved := fs.entries[source]
 	defer fs.beginDirectoryChange(moved)()
 	defer fs.beginDirectoryChange(fs.entries[target])()
 	fs.mutex.Unlock()
-	if _, err := fs.client.RenameEntry(getThread(header), &protocol.RenameRequest{Source: source, Target: target, NoReplace: input.Flags != 0}); err != nil {
-		return fs.convertError(err)
+	changeTime, err := fs.client.RenameEntry(getThread(&input.InHeader), &protocol.RenameRequest{Source: source, Target: target, NoReplace: input.Flags != 0})
+	if err != nil {
+		return err
 	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	if delete(fs.entries, target); moved != nil && moved.lookupCount > 0 {
 		fs.setEntry(target, moved)
 	}
-	fs.recordEntryChange(input.NodeId)
-	fs.recordEntryChange(input.Newdir)
-	return fuse.OK
+	fs.recordEntryChange(input.NodeId, changeTime)
+	fs.recordEntryChange(input.Newdir, changeTime)
+	return nil
 }

@@ -58,8 +58,10 @@ type node struct {
 	// replacementCount is that of handle's generation when the pages were last dropped.
 	replacementCount uint64
 
-	// entryChangeTime is when this host last changed a directory's entries, in Unix nanoseconds.
+	// entryChangeTime is when this host last changed a directory's entries, on the gateway's clock.
 	entryChangeTime int64
+	// boundDirectories lists the directories that directoryBindings maps to the node, oldest first.
+	boundDirectories []model.InodeID
 }
 
 func (n *node) getRef() model.FileRef {
@@ -67,7 +69,7 @@ func (n *node) getRef() model.FileRef {
 }
 
 type nodeTable struct {
-	root  model.InodeID
+	directoryBindings
 	nodes map[uint64]*node
 	// entries holds the node that the kernel most likely has for each name.
 	entries         map[model.Location]*node
@@ -77,25 +79,10 @@ type nodeTable struct {
 	isPruning       bool
 }
 
-func (t *nodeTable) addRoot(root model.FileRef) {
-	t.root, t.entries = root.Inode, map[model.Location]*node{}
-	t.nodes = map[uint64]*node{
-		fuse.FUSE_ROOT_ID: {id: fuse.FUSE_ROOT_ID, location: root.Location, stat: model.Stat{Inode: root.Inode, Kind: model.KindDirectory}},
-	}
-}
-
-func (t *nodeTable) getNodeID(directory model.InodeID) uint64 {
-	if directory == t.root {
-		return fuse.FUSE_ROOT_ID
-	}
-	return uint64(directory)
-}
-
-func (t *nodeTable) makeLocation(parent uint64, name string) model.Location {
-	if parent == fuse.FUSE_ROOT_ID {
-		return model.Location{Directory: t.root, Name: name}
-	}
-	return model.Location{Directory: model.InodeID(parent), Name: name}
+func (t *nodeTable) addRoot(location model.Location, stat *model.Stat) {
+	root := &node{id: fuse.FUSE_ROOT_ID, location: location, stat: *stat}
+	t.nodes, t.entries = map[uint64]*node{root.id: root}, map[model.Location]*node{}
+	t.bindNode(root)
 }
 
 func (t *nodeTable) setEntry(location model.Location, target *node) {
@@ -157,6 +144,7 @@ func (fs *fileSystem) Forget(id, lookupCount uint64) {
 		if forgotten.lookupCount -= lookupCount; forgotten.lookupCount == 0 {
 			delete(fs.nodes, id)
 			fs.removeEntry(forgotten)
+			fs.unbindNode(forgotten)
 			fs.recency.Remove(forgotten.element)
 		}
 	}

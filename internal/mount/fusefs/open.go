@@ -175,13 +175,19 @@ func (fs *fileSystem) addDescription(target *node, handle *client.Handle, watch 
 }
 
 func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	header, location := &input.InHeader, fs.makeLocation(input.NodeId, name)
+	header := &input.InHeader
 	if code := fs.checkSquashedEntryChange(header, input.NodeId, name); !code.Ok() {
 		return code
 	}
 	options := newOpenOptions(header, input.Flags)
 	watch := fs.watchChanges(&options)
-	handle, err := fs.createOrOpen(input, location, options)
+	var location model.Location
+	var handle *client.Handle
+	err := fs.runAtName(input.NodeId, name, header, func(current model.Location) (err error) {
+		location = current
+		handle, err = fs.createOrOpen(input, location, options)
+		return err
+	})
 
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
@@ -195,7 +201,7 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 	created := fs.addNode(location, new(handle.GetStat()))
 	created.useCount = 1
 	fs.setEntry(location, created)
-	fs.recordEntryChange(input.NodeId)
+	fs.recordEntryChange(input.NodeId, created.stat.ChangeTime)
 	fs.addDescription(created, handle, watch, input.Flags, &out.OpenOut)
 	fs.fillEntry(&out.EntryOut, created, options.Thread)
 	return fuse.OK

@@ -36,6 +36,8 @@ const (
 	DataLoss              // referenced bytes no longer exist or fail their checksum
 	Archived              // the object must be restored before it can be read
 	Unsupported           // ENOTSUP
+	CrossDevice           // EXDEV
+	TooManyLinks          // EMLINK
 )
 
 // Error is an error with a Code.

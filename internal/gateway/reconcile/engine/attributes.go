@@ -3,7 +3,6 @@ package engine
 import (
 	"context"
 	"strings"
-	"syscall"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -18,15 +17,10 @@ type Defaults struct{ File, Directory model.Attributes }
 
 // inheritFrom returns the defaults below a directory that has attributes of its own.
 func (d Defaults) inheritFrom(attributes model.Attributes) Defaults {
-	directory := model.Attributes{Mode: attributes.Mode, UID: attributes.UID, GID: attributes.GID}
-	if directory == d.Directory {
+	if attributes.GetPermissions() == d.Directory {
 		return d
 	}
-	file := directory
-	if file.Mode &= 0o666; directory.Mode&syscall.S_ISVTX != 0 {
-		file.Mode &^= 0o022 // the users of a sticky directory cannot replace each other's files
-	}
-	return Defaults{File: file, Directory: directory}
+	return Defaults{File: attributes.GetInheritedPermissions(model.KindFile), Directory: attributes.GetInheritedPermissions(model.KindDirectory)}
 }
 
 func isMarker(object *bucket.Object) bool {

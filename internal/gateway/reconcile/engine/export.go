@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -234,17 +233,17 @@ func (e *Engine) sendWrite(ctx context.Context, state keyState, source *namespac
 		return keytable.Version{ID: marker}, err
 	}
 	object, err := e.Store.Upload(ctx, &content.Upload{
-		Key: state.Name, Snapshot: &source.Snapshot, Origin: findOrigin(source), KeepAttributes: source.NeedsMetadata,
+		Key: state.Name, Snapshot: &source.Snapshot, Origin: findOrigin(source), Replaced: source.Sync.Replaced, KeepAttributes: source.NeedsMetadata,
 		UserMetadata: map[string]string{ExportMetadataName: state.Record.Intent.ID + ":" + string(state.Record.GetCurrent().ID)},
 		Condition:    condition, Confirm: confirmTerm,
 	})
 	return keytable.NewVersion(&object), err
 }
 
-// findOrigin returns the version whose metadata an export inherits, or nil.
+// findOrigin returns the version that has the metadata of the file itself, or nil.
 func findOrigin(source *namespace.ExportSource) *model.ObjectRef {
-	if origin := cmp.Or(source.Sync.Replaced, source.Sync.Source); origin != nil {
-		return origin
+	if source.Sync.Source != nil {
+		return source.Sync.Source
 	}
 	for _, extent := range source.Snapshot.Extents {
 		if extent.Object != nil {

@@ -42,7 +42,7 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 		commitChange(txn, file.directory, entry, command.Origin.Host)
 	} else { // nothing that the bucket stores has changed
 		entry.Stat.ChangeTime = txn.Time
-		putEntry(txn, entry)
+		putInode(txn, entry)
 	}
 	return newResult(protocol.OutcomeApplied, entry), nil
 }

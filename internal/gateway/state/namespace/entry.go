@@ -32,7 +32,7 @@ func decodeEntry(location model.Location, value []byte) *Entry {
 	if entry.Sync.SourceIsFirstExtent {
 		entry.Sync.Source, entry.Sync.SourceIsFirstExtent = entry.Extents[0].Object, false
 	}
-	entry.isIndexedConflict, entry.isIndexedProvisional = entry.Conflict != nil, entry.Provisional != nil
+	entry.entryIndexes = entry.listIndexes()
 	return entry
 }
 
@@ -52,15 +52,26 @@ func putEntry(txn *statemachine.Txn, entry *Entry) {
 	}
 	kv.SetRecord(txn, makeLocationKey(tableEntry, entry.location), entry)
 	entry.Sync.Source, entry.Sync.SourceIsFirstExtent = source, false
-	updateIndex(txn, tableConflictIndex, entry.location, &entry.isIndexedConflict, entry.Conflict != nil)
-	updateIndex(txn, tableProvisionalIndex, entry.location, &entry.isIndexedProvisional, entry.Provisional != nil)
+	updateIndexes(txn, entry, entry.listIndexes())
 }
 
 // deleteEntry deletes the record only: the inode keeps its chunks and locks.
 func deleteEntry(txn *statemachine.Txn, entry *Entry) {
 	txn.Delete(makeLocationKey(tableEntry, entry.location))
-	updateIndex(txn, tableConflictIndex, entry.location, &entry.isIndexedConflict, false)
-	updateIndex(txn, tableProvisionalIndex, entry.location, &entry.isIndexedProvisional, false)
+	updateIndexes(txn, entry, entryIndexes{})
+}
+
+// entryIndexes says which indexes have a row for an entry.
+type entryIndexes struct{ isIndexedConflict, isIndexedProvisional, isIndexedLink bool }
+
+func (e *Entry) listIndexes() entryIndexes {
+	return entryIndexes{e.Conflict != nil, e.Provisional != nil, e.Stat.ExtraLinkCount > 0}
+}
+
+func updateIndexes(txn *statemachine.Txn, entry *Entry, next entryIndexes) {
+	updateIndex(txn, tableConflictIndex, entry.location, &entry.isIndexedConflict, next.isIndexedConflict)
+	updateIndex(txn, tableProvisionalIndex, entry.location, &entry.isIndexedProvisional, next.isIndexedProvisional)
+	updateIndex(txn, tableLink, model.Location{Directory: entry.Stat.Inode, Name: entry.location.Name}, &entry.isIndexedLink, next.isIndexedLink)
 }
 
 func updateIndex(txn *statemachine.Txn, table byte, location model.Location, isIndexed *bool, belongs bool) {
@@ -75,13 +86,25 @@ func updateIndex(txn *statemachine.Txn, table byte, location model.Location, isI
 
 // newEntry allocates an inode, without storing it. home is 0 unless kind is a directory.
 func newEntry(txn *statemachine.Txn, location model.Location, kind model.Kind, home statemachine.ShardID, attributes model.Attributes) *Entry {
-	inode := model.MakeInodeID(home, txn.Shard, kv.Increment(txn, []byte{tableInodeCounter}))
-	return &Entry{location: location, Stat: model.Stat{Inode: inode, Kind: kind, Attributes: attributes, ChangeTime: txn.Time}}
+	stat := model.Stat{Inode: allocateInode(txn, home), Kind: kind, Attributes: attributes, ChangeTime: txn.Time}
+	return &Entry{location: location, Stat: stat, Unsaved: kind.IsSpecial()}
 }
 
-// commitChange stores a file-side change of entry and schedules its export.
+func allocateInode(txn *statemachine.Txn, home statemachine.ShardID) model.InodeID {
+	return model.MakeInodeID(home, txn.Shard, kv.Increment(txn, []byte{tableInodeCounter}))
+}
+
+// commitChange stores a file-side change of entry and schedules its export, under each name of the inode.
 func commitChange(txn *statemachine.Txn, directory *Directory, entry *Entry, host string) {
 	entry.Stat.ChangeTime = txn.Time
+	for _, other := range listOtherNames(txn, entry) {
+		copyInode(txn, other, entry)
+		commitEntry(txn, directory, other, host)
+	}
+	commitEntry(txn, directory, entry, host)
+}
+
+func commitEntry(txn *statemachine.Txn, directory *Directory, entry *Entry, host string) {
 	if !entry.Unsaved {
 		entry.Change++
 		onEntryChanged(txn, directory, entry, host)
@@ -89,12 +112,14 @@ func commitChange(txn *statemachine.Txn, directory *Directory, entry *Entry, hos
 	putEntry(txn, entry)
 }
 
-// unlinkEntry destroys an inode for a file program. Its locks remain until they are released.
+// unlinkEntry removes a name for a file program, and the inode with its last name. Its locks remain until they are released.
 func unlinkEntry(txn *statemachine.Txn, directory *Directory, entry *Entry, remover model.LeaseEpoch) {
 	onEntryUnlinked(txn, directory, entry)
 	setExtents(txn, entry, nil)
 	deleteEntry(txn, entry)
-	putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalUnlinked, Remover: remover})
+	if entry.Stat.ChangeTime = txn.Time; !leaveInode(txn, entry) {
+		putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalUnlinked, Remover: remover})
+	}
 }
 
 // dropDeletedEntry destroys an inode whose object was deleted. A later save to it makes a conflict copy.

@@ -61,6 +61,9 @@ func resolveImportedAttributes(txn *statemachine.Txn, directory *Directory, loca
 		}
 	}
 	attributes := request.Attributes
+	if inheritsPermissions(request) {
+		directory.correctNewEntry(txn, request.Kind, &attributes)
+	}
 	// The time of a version has a resolution of one second, and object clients copy stored times
 	// along with other metadata. So neither shows that the content has changed.
 	switch {
@@ -71,6 +74,10 @@ func resolveImportedAttributes(txn *statemachine.Txn, directory *Directory, loca
 		attributes.ModifyTime = txn.Time
 	}
 	return attributes
+}
+
+func inheritsPermissions(request *keytable.Import) bool {
+	return request.Missing&protocol.SetPermissions == protocol.SetPermissions
 }
 
 // applyMetadata gives entry the attributes that its object stores. For the others it keeps its own,

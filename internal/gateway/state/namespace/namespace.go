@@ -107,6 +107,7 @@ var (
 // Register adds the namespace's operations to registry.
 func Register(registry *statemachine.Registry) {
 	Create.Handle(registry, applyOnce(createEntry))
+	Link.Handle(registry, applyOnce(linkFile))
 	Save.Handle(registry, applyOnce(saveFile))
 	SetAttributes.Handle(registry, applyOnce(setAttributes))
 	Remove.Handle(registry, applyOnce(removeName))
@@ -141,6 +142,7 @@ func Register(registry *statemachine.Registry) {
 	directoryTouched.Handle(registry, applyTouch)
 	touchConfirmed.Handle(registry, confirmTouch)
 	touchesSuperseded.Handle(registry, raiseTouchTime)
+	permissionsCorrected.Handle(registry, applyCorrection)
 	removalRequested.Handle(registry, decideRemoval)
 	removalDecided.Handle(registry, finishRemoval)
 

@@ -40,7 +40,7 @@ type Entry struct {
 	Extents model.Extents
 	// Change counts the file-side changes of content and attributes, which need an export.
 	Change uint64
-	// Unsaved marks a created file before its first save. It is not exported.
+	// Unsaved marks a created file before its first save, a FIFO or a socket. It is not exported.
 	Unsaved            bool
 	Provisional        *Provisional
 	Conflict           *Conflict
@@ -65,9 +65,8 @@ type Entry struct {
 	// Superseded is the last object write of the name, once Imported is nil.
 	Superseded *ObjectWrite
 
-	location             model.Location
-	isIndexedConflict    bool
-	isIndexedProvisional bool
+	location     model.Location
+	entryIndexes `msg:"-"`
 }
 
 // Stamp is the logical time of a command.
@@ -140,6 +139,7 @@ type Directory struct {
 	Sync        DirectorySync
 	// AwaitsConfirmation is set while a Touch with NeedsConfirmation is unanswered.
 	AwaitsConfirmation bool
+	Correction         *Correction
 }
 
 // RemovalReason says why an inode is no longer at a location.

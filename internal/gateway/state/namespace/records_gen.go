@@ -82,8 +82,8 @@ func (z *Conflict) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Directory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -106,6 +106,15 @@ func (z *Directory) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.AwaitsConfirmation)
+	if z.Correction == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Correction.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Correction")
+			return
+		}
+	}
 	return
 }
 
@@ -198,6 +207,25 @@ func (z *Directory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Correction = nil
+		} else {
+			if z.Correction == nil {
+				z.Correction = new(Correction)
+			}
+			bts, err = z.Correction.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Correction")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -213,6 +241,11 @@ func (z *Directory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Directory) Msgsize() (s int) {
 	s = 1 + z.ID.Msgsize() + z.Location.Msgsize() + msgp.StringPrefixSize + len(z.Prefix) + msgp.BoolSize + msgp.IntSize + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + z.Sync.Msgsize() + msgp.BoolSize
+	if z.Correction == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Correction.Msgsize()
+	}
 	return
 }
 

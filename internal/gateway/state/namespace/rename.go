@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"slices"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
@@ -20,13 +22,17 @@ import (
 func beginRename(txn *statemachine.Txn, command *RenameCommand) (*Result, error) {
 	request := &command.Request
 	_, entry, err := findExistingName(txn, &command.Origin, request.Source)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case request.Source == request.Target && request.NoReplace:
+	}
+	isTarget := func(other *Entry) bool { return other.location == request.Target }
+	switch isSameInode := isTarget(entry) || slices.ContainsFunc(listOtherNames(txn, entry), isTarget); {
+	case isSameInode && request.NoReplace:
 		return nil, errExists
-	case request.Source == request.Target:
+	case isSameInode:
 		return newResult(protocol.OutcomeApplied, entry), nil
+	case entry.Stat.ExtraLinkCount > 0 && request.Source.Directory != request.Target.Directory:
+		return nil, errCrossDirectory
 	}
 	if result := requirePreparation(&command.Origin, entry); result != nil {
 		return result, nil
@@ -59,7 +65,7 @@ func receiveMove(txn *statemachine.Txn, move *Move) {
 		putForward(txn, target.Stat.Inode, &Forward{RemovalReason: RemovalDeleted})
 		installMove(txn, directory, move)
 	case target.isDirectory():
-		beginRemoval(txn, target, &Removal{Move: move})
+		beginRemoval(txn, target, &Removal{Move: move, ID: move.Command.Request.ID})
 	default:
 		unlinkEntry(txn, directory, target, move.Command.Request.ID.Epoch)
 		installMove(txn, directory, move)
@@ -106,7 +112,7 @@ func installConflictingMove(txn *statemachine.Txn, directory *Directory, move *M
 
 func storeMovedEntry(txn *statemachine.Txn, directory *Directory, move *Move) *Entry {
 	entry := &move.Entry
-	entry.location, entry.isIndexedConflict, entry.isIndexedProvisional = move.Command.Request.Target, false, false
+	entry.location, entry.entryIndexes = move.Command.Request.Target, entryIndexes{}
 	entry.RenameCount++
 	entry.Stat.ChangeTime = txn.Time
 	onEntryArrived(txn, directory, entry, move.Command.Origin.Host)
@@ -146,6 +152,10 @@ func finishRename(txn *statemachine.Txn, decision *MoveDecision) {
 		onEntryLeft(txn, directory, entry)
 		deleteEntry(txn, entry)
 		forwardRename(txn, entry, decision.Result.Reply.Location)
+		// The host shows the target's time for both directories until their entries have a later one.
+		if changeTime := decision.Result.Reply.Snapshot.Stat.ChangeTime; changeTime > txn.Time && txn.ClusterVersion != 1 {
+			directory.TouchTime = max(directory.TouchTime, changeTime)
+		}
 		touchDirectory(txn, directory, entry)
 	} else {
 		restoreEntry(txn, directory, entry)

@@ -174,6 +174,10 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 		return status.Errorf(status.TooLarge, "the file would hold more than %d inline bytes", maxEntryInlineBytes)
 	}
 
+	modifyTime := request.ModifyTime
+	if request.AdvancesTime && (size > 0 || !entry.Unsaved) {
+		modifyTime = max(modifyTime, entry.Stat.Attributes.ModifyTime+1)
+	}
 	floor, written := entry.MergeFloor, entry.Written
 	isMergeable := request.Locked && retained == entry.Stat.Size
 	addRevision(txn, entry, retained, writes, size)
@@ -181,7 +185,7 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 		recordTruncation(txn, entry)
 	}
 	request.Mask.Copy(&entry.Stat.Attributes, &request.Attributes)
-	entry.Stat.Attributes.ModifyTime = request.ModifyTime
+	entry.Stat.Attributes.ModifyTime = modifyTime
 	if isMergeable {
 		entry.MergeFloor, entry.Written = floor, written
 		recordWrittenRanges(txn, entry, writes)

@@ -36,6 +36,7 @@ func importVersion(txn *statemachine.Txn, directory *Directory, location model.L
 		}
 		return true
 	}
+	separateName(txn, entry)
 	if isMarkerKey {
 		importMarker(txn, directory, request, request.Version.Exists() && !isFile)
 	}
@@ -93,6 +94,9 @@ func replaceContent(txn *statemachine.Txn, directory *Directory, location model.
 	wasVisible := entry.isVisible()
 	if entry == nil {
 		entry = newEntry(txn, location, request.Kind, 0, request.Attributes)
+		if inheritsPermissions(request) {
+			entry.Stat.PermissionSource = model.PermissionsInherited
+		}
 	}
 	object := request.Version.MakeRef(request.Key)
 	entry.AddImportedRevision(txn, object)
@@ -130,6 +134,11 @@ func relocateEntry(txn *statemachine.Txn, entry *Entry, name string) {
 	entry.location.Name = name
 	entry.RenameCount++
 	putEntry(txn, entry)
+	forwardTo(txn, entry)
+}
+
+// forwardTo sends the handles and locks of an inode to entry, from another name in its directory.
+func forwardTo(txn *statemachine.Txn, entry *Entry) {
 	putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalRenamed, Location: entry.location, RenameCount: entry.RenameCount})
 	if locks := getLocks(txn, entry.Stat.Inode); locks != nil {
 		locks.File = entry.getRef()

@@ -70,6 +70,7 @@ func addSubdirectory(txn *statemachine.Txn, batch *SubdirectoryBatch, subdirecto
 		putDirectory(txn, parent)
 	}
 	attributes := *cmp.Or(subdirectory.Attributes, &batch.Attributes)
+	parent.correctNewEntry(txn, model.KindDirectory, &attributes)
 	attributes.ModifyTime, attributes.AccessTime = txn.Time, txn.Time
 	entry := newDirectoryEntry(txn, parent, location.Name, attributes, isKnownAbsent)
 	entry.NeedsMetadata, entry.Stat.PermissionSource = !isKnownAbsent || subdirectory.NeedsMetadata, model.PermissionsInherited

@@ -61,6 +61,9 @@ func importMarker(txn *statemachine.Txn, directory *Directory, request *keytable
 	}
 	marker.Change++
 	metadata := &Metadata{File: directory.GetRef(), Attributes: request.Attributes, Missing: request.Missing}
+	if txn.ClusterVersion != 1 { // version 1 sent no Correction
+		metadata.WriteTime = request.WriteTime
+	}
 	// A marker without permissions is copied as it is when its directory moves.
 	marker.Stat.Attributes = request.Attributes
 	marker.NeedsMetadata = request.Mode == keytable.ImportListed || request.Missing&protocol.SetPermissions != 0
@@ -87,7 +90,14 @@ func applyMarkerAttributes(txn *statemachine.Txn, marker *Metadata) {
 		if !entry.NeedsMetadata { // a stored time must not hide later changes of the entries
 			marker.Attributes.ModifyTime = max(marker.Attributes.ModifyTime, entry.Stat.Attributes.ModifyTime)
 		}
+		previous := entry.Stat
 		entry.applyMetadata(marker)
+		if current := entry.Stat.Attributes; previous.PermissionSource == model.PermissionsInherited && marker.WriteTime != 0 &&
+			current.GetPermissions() != previous.Attributes.GetPermissions() {
+			permissionsCorrected.Send(txn, previous.Inode.Home(), &Correction{
+				Directory: previous.Inode, Previous: previous.Attributes, Current: current, WriteTime: marker.WriteTime,
+			})
+		}
 		entry.Stat.ChangeTime = txn.Time
 		putEntry(txn, entry)
 		txn.Emit(DirectoryChanged{Inode: entry.Stat.Inode})

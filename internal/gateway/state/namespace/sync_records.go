@@ -177,6 +177,8 @@ type Metadata struct {
 	Attributes model.Attributes
 	// Missing selects the Attributes that the object does not store.
 	Missing protocol.AttributeMask
+	// WriteTime is that of an imported marker.
+	WriteTime int64
 }
 
 // MetadataBatch is the request of SetMetadata.

@@ -1538,8 +1538,8 @@ func (z *ListingBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -1561,6 +1561,7 @@ func (z *Metadata) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint8(o, uint8(z.Missing))
+	o = msgp.AppendInt64(o, z.WriteTime)
 	return
 }
 
@@ -1617,6 +1618,14 @@ func (z *Metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WriteTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WriteTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1631,7 +1640,7 @@ func (z *Metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Metadata) Msgsize() (s int) {
-	s = 1 + z.File.Msgsize() + z.Revision.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.Uint8Size
+	s = 1 + z.File.Msgsize() + z.Revision.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.Uint8Size + msgp.Int64Size
 	return
 }
 

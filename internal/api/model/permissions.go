@@ -1,0 +1,20 @@
+package model
+
+import "syscall"
+
+// GetPermissions returns a without its times.
+func (a Attributes) GetPermissions() Attributes {
+	return Attributes{Mode: a.Mode, UID: a.UID, GID: a.GID}
+}
+
+// GetInheritedPermissions returns what a new key of kind inherits from a directory with attributes a.
+func (a Attributes) GetInheritedPermissions(kind Kind) Attributes {
+	inherited := a.GetPermissions()
+	if kind == KindDirectory {
+		return inherited
+	}
+	if inherited.Mode &= 0o666; a.Mode&syscall.S_ISVTX != 0 {
+		inherited.Mode &^= 0o022 // the users of a sticky directory cannot replace each other's files
+	}
+	return inherited
+}

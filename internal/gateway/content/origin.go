@@ -1,0 +1,65 @@
+package content
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+// selectOrigin returns the version whose metadata upload inherits: upload.Replaced, own, or nil.
+func (s *Service) selectOrigin(ctx context.Context, upload *Upload, own *model.ObjectRef, needsTags bool) (origin *bucket.Object, isReplaced bool, err error) {
+	var replaced *bucket.Object
+	if !upload.KeepAttributes {
+		if replaced, err = s.readMetadata(ctx, upload.Replaced, true); err != nil || hasClientMetadata(replaced) {
+			return replaced, true, err
+		}
+	}
+	origin, err = s.readMetadata(ctx, own, needsTags || replaced != nil)
+	if replaced != nil && !hasClientMetadata(origin) {
+		return replaced, true, err
+	}
+	return origin, false, err
+}
+
+// readMetadata returns nil if version is nil or no longer exists.
+func (s *Service) readMetadata(ctx context.Context, version *model.ObjectRef, needsTags bool) (*bucket.Object, error) {
+	if version == nil {
+		return nil, nil
+	}
+	object, err := s.bucket.Head(ctx, version.Key, version.Version)
+	if err == nil {
+		err = object.Refusal // without its tags, the new version could escape the policy that protects the old one
+	}
+	if err == nil && needsTags && s.bucket.MayHaveTags(object) {
+		object.Metadata.Tags, err = s.bucket.GetTags(ctx, version.Key, version.Version)
+	}
+	if status.Is(err, status.NotFound) {
+		return nil, nil
+	}
+	return object, err
+}
+
+// hasClientMetadata reports whether object, which may be nil, has metadata that is no default of the
+// gateway or of the bucket.
+func hasClientMetadata(object *bucket.Object) bool {
+	if object == nil {
+		return false
+	}
+	metadata := &object.Metadata
+	for name := range metadata.User {
+		if !strings.HasPrefix(name, "duplexfs-") && !bucket.IsAttributeName(name) {
+			return true
+		}
+	}
+	for name := range metadata.Headers {
+		if !strings.HasPrefix(name, "x-amz-") {
+			return true
+		}
+	}
+	defaultTypes := []string{"", bucket.DefaultContentType, "binary/octet-stream", bucket.GuessContentType(object.Key)}
+	return metadata.Tags != "" || !slices.Contains(defaultTypes, metadata.ContentType)
+}

@@ -1,0 +1,85 @@
+package namespace
+
+import (
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+)
+
+// Events are unordered, so a key can be imported before the marker that was written above it, and
+// inherit from the wrong directory. The import of that marker sends a Correction down the tree.
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple Correction
+
+const (
+	// correctionLifetime covers the importers that have cached or read the previous permissions.
+	correctionLifetime = 10 * time.Second
+	// maxCorrectionVisits bounds the work for one directory.
+	maxCorrectionVisits = 4096
+)
+
+var permissionsCorrected = statemachine.NewMessage[Correction](483, "namespace.permissions_corrected")
+
+// Correction says that keys in Directory that were imported after WriteTime must inherit from
+// Current instead of Previous.
+type Correction struct {
+	Directory model.InodeID
+	Previous  model.Attributes
+	Current   model.Attributes
+	WriteTime int64
+	// ApplyTime is when the correction reached Directory.
+	ApplyTime int64
+}
+
+// correctPermissions reports whether it changed attributes, which belong to an inode of kind.
+func (c *Correction) correctPermissions(kind model.Kind, attributes *model.Attributes) bool {
+	if attributes.GetPermissions() != c.Previous.GetInheritedPermissions(kind) {
+		return false
+	}
+	protocol.SetPermissions.Copy(attributes, new(c.Current.GetInheritedPermissions(kind)))
+	return true
+}
+
+// correctNewEntry applies a recent correction of d to the inherited attributes of a new entry.
+func (d *Directory) correctNewEntry(txn *statemachine.Txn, kind model.Kind, attributes *model.Attributes) {
+	if correction := d.getCorrection(txn); correction != nil {
+		correction.correctPermissions(kind, attributes)
+	}
+}
+
+func (d *Directory) getCorrection(txn *statemachine.Txn) *Correction {
+	if d.Correction == nil || time.Duration(txn.Time-d.Correction.ApplyTime) > correctionLifetime {
+		return nil
+	}
+	return d.Correction
+}
+
+func applyCorrection(txn *statemachine.Txn, correction *Correction) {
+	directory, err := getDirectory(txn, correction.Directory)
+	if err != nil {
+		return
+	}
+	directory.Correction, correction.ApplyTime = correction, txn.Time
+	putDirectory(txn, directory)
+	var entries []*Entry
+	scanEntries(txn, directory.ID, "", func(location model.Location, value []byte) bool {
+		entries = append(entries, decodeEntry(location, value))
+		return len(entries) < maxCorrectionVisits
+	})
+	for _, entry := range entries {
+		stat := &entry.Stat
+		if stat.PermissionSource != model.PermissionsInherited || entry.Sync.Host != "" || stat.ChangeTime < correction.WriteTime ||
+			!correction.correctPermissions(stat.Kind, &stat.Attributes) {
+			continue
+		}
+		if putEntry(txn, entry); entry.isDirectory() {
+			txn.Emit(DirectoryChanged{Inode: stat.Inode})
+			next := *correction
+			next.Directory = stat.Inode
+			permissionsCorrected.Send(txn, stat.Inode.Home(), &next)
+		}
+	}
+}

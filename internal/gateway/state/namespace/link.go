@@ -1,0 +1,161 @@
+package namespace
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+// An entry embeds its inode, so each name of a hard-linked file has a copy of it, and a key of its
+// own. All names are in one directory, and so on one shard: a command changes every copy at once, and
+// the names share their locks. See journal/hard-links.md.
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple LinkCommand
+
+const tableLink = 0x5a // inode, name of each entry with an ExtraLinkCount
+
+// Link is the mutation that gives a file another name.
+var Link = statemachine.NewCommand[LinkCommand, Result](482, "namespace.link")
+
+// LinkCommand is the request of Link.
+type LinkCommand struct {
+	Origin  Origin
+	Request protocol.LinkRequest
+}
+
+func (c *LinkCommand) GetHeader() (*Origin, model.RequestID, *model.Location) {
+	return &c.Origin, c.Request.ID, &c.Request.File.Location
+}
+
+var errCrossDirectory = status.Errorf(status.CrossDevice, "all names of a file must be in one directory")
+
+func linkFile(txn *statemachine.Txn, command *LinkCommand) (*Result, error) {
+	request := &command.Request
+	if request.File.Location.Directory != request.Location.Directory {
+		return nil, errCrossDirectory
+	}
+	file, err := resolveFile(txn, &command.Origin, request.File)
+	if redirect := file.getRedirect(); err != nil || redirect != nil {
+		return redirect, err
+	}
+	source := file.entry
+	directory, existing, err := findName(txn, &command.Origin, request.Location)
+	switch {
+	case err != nil:
+	case source == nil:
+		err = errNotFound
+	case existing.isVisible():
+		err = errExists
+	case source.isDirectory() || source.Unsaved:
+		err = status.Errorf(status.Unsupported, "inode %d is neither a saved file nor a symlink", source.Stat.Inode)
+	case source.Stat.ExtraLinkCount == math.MaxUint8:
+		err = status.Errorf(status.TooManyLinks, "inode %d has the limit of %d names", source.Stat.Inode, math.MaxUint8+1)
+	default:
+		err = directory.checkNewName(request.Location.Name, source.Stat.Kind)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if existing != nil {
+		putForward(txn, existing.Stat.Inode, &Forward{RemovalReason: RemovalDeleted})
+	}
+	source.Stat.ExtraLinkCount++
+	source.Stat.ChangeTime = txn.Time
+	putInode(txn, source)
+
+	added := &Entry{location: request.Location, Began: source.Began}
+	copyInode(txn, added, source)
+	added.Sync.Replaced = cmp.Or(source.Sync.Replaced, source.Sync.Source)
+	added.Change++
+	settleLinkRace(txn, directory, added, request.LastRead)
+	onEntryArrived(txn, directory, added, command.Origin.Host)
+	putEntry(txn, added)
+	touchDirectory(txn, directory, added)
+	return newResult(protocol.OutcomeApplied, added), nil
+}
+
+// settleLinkRace keeps the last object write of a vacant name, unless the content of added is known to be newer.
+func settleLinkRace(txn *statemachine.Txn, directory *Directory, added *Entry, read protocol.LastRead) {
+	write := getVacantWrite(txn, directory, added.location)
+	move := &Move{Entry: *added, Command: RenameCommand{Request: protocol.RenameRequest{LastRead: read}}}
+	if judgeRename(txn, move, nil, write) != verdictReplace {
+		write.preserve(txn, directory, added.location.Name)
+	}
+	added.supersede(write)
+}
+
+func makeLinkKey(inode model.InodeID, name string) []byte {
+	return append(kv.MakeKey(tableLink, uint64(inode)), name...)
+}
+
+// listOtherNames returns the other entries of the inode of entry.
+func listOtherNames(reader kv.Reader, entry *Entry) (others []*Entry) {
+	if entry.Stat.ExtraLinkCount == 0 {
+		return nil
+	}
+	var names []string
+	kv.ScanPrefix(reader, makeLinkKey(entry.Stat.Inode, ""), func(key, _ []byte) bool {
+		names = append(names, parseLocationKey(key).Name)
+		return true
+	})
+	for _, name := range names {
+		ref := model.FileRef{Location: model.Location{Directory: entry.location.Directory, Name: name}, Inode: entry.Stat.Inode}
+		if other := getReferencedEntry(reader, ref); other != nil && name != entry.location.Name {
+			others = append(others, other)
+		}
+	}
+	return others
+}
+
+// copyInode gives target everything of source that does not belong to a name. The caller stores it.
+func copyInode(txn *statemachine.Txn, target, source *Entry) {
+	setExtents(txn, target, slices.Clone(source.Extents))
+	own := *target
+	*target = *source
+	target.location, target.entryIndexes, target.State, target.Extents = own.location, own.entryIndexes, own.State, own.Extents
+	target.Change, target.Sync, target.Conflict, target.NeedsMetadata, target.Provisional = own.Change, own.Sync, own.Conflict, false, nil
+	target.Began, target.Imported, target.Superseded, target.Stat.ImportIndex = own.Began, own.Imported, own.Superseded, own.Stat.ImportIndex
+	if own.Stat.Revision == source.Stat.Revision {
+		target.Provisional = own.Provisional
+	}
+}
+
+// putInode is putEntry for all names, after a change that needs no export.
+func putInode(txn *statemachine.Txn, entry *Entry) {
+	for _, other := range listOtherNames(txn, entry) {
+		copyInode(txn, other, entry)
+		putEntry(txn, other)
+	}
+	putEntry(txn, entry)
+}
+
+// leaveInode sends the handles and locks of entry to the other names of its inode. It reports false if
+// there are none. Otherwise the caller deletes entry.
+func leaveInode(txn *statemachine.Txn, entry *Entry) bool {
+	others := listOtherNames(txn, entry)
+	for _, other := range others {
+		other.Stat.ExtraLinkCount, other.Stat.ChangeTime = uint8(len(others)-1), txn.Time
+		other.RenameCount = max(other.RenameCount, entry.RenameCount) + 1
+		putEntry(txn, other)
+	}
+	if len(others) > 0 {
+		forwardTo(txn, others[0])
+	}
+	return len(others) > 0
+}
+
+// separateName gives entry, which may be nil, an inode of its own. An object client changes one key.
+func separateName(txn *statemachine.Txn, entry *Entry) {
+	if entry != nil && leaveInode(txn, entry) {
+		deleteEntry(txn, entry)
+		entry.Stat.Inode, entry.Stat.ExtraLinkCount = allocateInode(txn, 0), 0
+		putEntry(txn, entry)
+	}
+}

@@ -1,0 +1,95 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+// IsPruned reports whether a directory is gone because its last key was deleted, as opposed to
+// renamed or removed by a file program. The gateways forget a removal with its forwarding record.
+func (c *Client) IsPruned(directory model.FileRef) (bool, error) {
+	_, err := c.GetStat(directory)
+	if !status.Is(err, status.NotFound) {
+		return false, err
+	}
+	if remover := status.GetDetail(err); remover != 0 {
+		return false, nil
+	}
+	if _, err = c.ReadDirectory(&protocol.ReadDirectoryRequest{Directory: directory.Inode, Limit: 1}); status.Is(err, status.Stale) {
+		return true, nil
+	}
+	return false, err
+}
+
+// ResolveRoot makes the directory that now has the path of Subdirectory the Root. With creates it
+// restores that path if necessary.
+func (c *Client) ResolveRoot(creates bool) (model.Location, model.Stat, error) {
+	names := strings.FieldsFunc(c.subdirectory, func(character rune) bool { return character == '/' })
+	if creates && len(names) > 0 {
+		if _, err := call(c.getContext(), c, mountrpc.RestorePrefix, &protocol.RestorePrefixRequest{Prefix: keymap.DecodePrefix(names)}); err != nil {
+			return model.Location{}, model.Stat{}, err
+		}
+	}
+	if previous := c.root.Load(); previous != nil {
+		c.DropDirectory(*previous)
+	}
+	root := model.RootRef
+	stat, err := c.lookupDirectory(root.Location)
+	for index := 0; err == nil && index < len(names); index++ {
+		location := model.Location{Directory: root.Inode, Name: names[index]}
+		switch stat, err = c.lookupDirectory(location); {
+		case status.Is(err, status.Stale):
+			c.DropDirectory(root)
+			return c.ResolveRoot(creates)
+		case status.Is(err, status.PermissionDenied): // outside its prefix, a host is not told what is absent
+			err = errNotFound
+		}
+		if root = (model.FileRef{Location: location, Inode: stat.Inode}); err != nil {
+			err = fmt.Errorf("subdirectory %q: %w", strings.Join(names[:index+1], "/"), err)
+		}
+	}
+	if err == nil {
+		c.root.Store(&root)
+	}
+	return root.Location, stat, err
+}
+
+// restoreDirectory returns the directory at the last known path of lost, and creates it if necessary.
+// Without such a path it returns the root.
+func (c *Client) restoreDirectory(ctx context.Context, held *lease, lost model.InodeID) (model.InodeID, error) {
+	request, isKnown := &protocol.CreateRequest{Kind: model.KindDirectory}, false
+	if frontEnd := c.frontEnd.Load(); frontEnd != nil {
+		request.Location, request.Attributes, isKnown = (*frontEnd).DescribeDirectory(lost)
+	}
+	if !isKnown {
+		_, root, err := c.ResolveRoot(true)
+		return root.Inode, err
+	}
+	c.DropDirectory(model.FileRef{Location: request.Location, Inode: lost})
+	_, err := mutate(ctx, c, held, mountrpc.Create, request, &request.ID)
+	if status.Is(err, status.Stale) {
+		if request.Location.Directory, err = c.restoreDirectory(ctx, held, request.Location.Directory); err == nil {
+			_, err = mutate(ctx, c, held, mountrpc.Create, request, &request.ID)
+		}
+	}
+	if err != nil && !status.Is(err, status.AlreadyExists) {
+		return 0, err
+	}
+	stat, err := c.lookupDirectory(request.Location)
+	return stat.Inode, err
+}
+
+func (c *Client) lookupDirectory(location model.Location) (model.Stat, error) {
+	stat, err := c.LookupName(location)
+	if err == nil && stat.Kind != model.KindDirectory {
+		err = status.Errorf(status.NotDirectory, "not a directory")
+	}
+	return stat, err
+}

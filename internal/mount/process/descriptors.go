@@ -1,0 +1,37 @@
+package process
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// MayHaveDescriptor is false only if neither processes nor their descendants have a descriptor of a
+// file whose inode number is inode.
+func MayHaveDescriptor(inode uint64, processes ...Thread) bool {
+	return inspectWithTimeout(func() bool { return hasDescriptorInTrees(inode, processes, maxAncestorCount) })
+}
+
+func hasDescriptorInTrees(inode uint64, roots []Thread, maxDepth int) bool {
+	return slices.ContainsFunc(roots, func(root Thread) bool {
+		descriptors := root.listDirectory("fdinfo", 0)
+		isExiting := descriptors != nil && len(descriptors) == 0
+		return root == 0 || maxDepth == 0 || !isExiting && root.mayHaveDescriptor(inode) ||
+			hasDescriptorInTrees(inode, root.readChildren(), maxDepth-1)
+	})
+}
+
+func (t Thread) readChildren() (children []Thread) {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", t))
+	for _, path := range paths {
+		content, _ := os.ReadFile(path)
+		for text := range strings.FieldsSeq(string(content)) {
+			id, _ := strconv.ParseUint(text, 10, 32)
+			children = append(children, Thread(id))
+		}
+	}
+	return children
+}
