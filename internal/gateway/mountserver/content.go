@@ -18,7 +18,7 @@ import (
 
 func (s *Server) readExtent(ctx context.Context, conn *rpc.Conn, request *protocol.ReadExtentRequest) (*protocol.Bytes, error) {
 	extent := &request.Extent
-	if err := cmp.Or(checkTransferSize(extent.Length), s.checkExtent(extent)); err != nil {
+	if err := cmp.Or(checkTransferSize(extent.Length), extent.Validate(s.Node.ShardCount())); err != nil {
 		return nil, err
 	}
 	if err := s.authorizeObject(ctx, conn.Identity(), request.File, extent.Object); err != nil {

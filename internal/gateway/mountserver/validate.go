@@ -102,37 +102,9 @@ func (c *call) checkSave(ctx context.Context, request *protocol.SaveRequest) err
 }
 
 func (c *call) checkExtents(ctx context.Context, file model.FileRef, extents model.Extents, size uint64) error {
-	var position uint64
-	for index := range extents {
-		extent := &extents[index]
-		if extent.Offset < position || !isWithin(extent.Offset, extent.Length, size) {
-			return status.Errorf(status.InvalidArgument, "extent %d at offset %d is out of order or beyond size %d", index, extent.Offset, size)
-		}
-		if err := cmp.Or(c.checkExtent(extent), c.authorizeObject(ctx, c.identity, file, extent.Object)); err != nil {
-			return err
-		}
-		position = extent.End()
+	err := extents.Validate(size, c.Node.ShardCount())
+	for index := 0; err == nil && index < len(extents); index++ {
+		err = c.authorizeObject(ctx, c.identity, file, extents[index].Object)
 	}
-	return nil
-}
-
-func (s *Server) checkExtent(extent *model.Extent) error {
-	isValid := false
-	switch {
-	case len(extent.Data) > 0:
-		isValid = extent.Chunk == nil && extent.Object == nil && extent.Length == uint64(len(extent.Data))
-	case extent.Chunk != nil:
-		isValid = extent.Object == nil && s.checkShard(extent.Chunk.Shard) == nil && isWithin(extent.SourceOffset, extent.Length, uint64(extent.Chunk.Size))
-	case extent.Object != nil:
-		isValid = isWithin(extent.SourceOffset, extent.Length, extent.Object.Size)
-	}
-	if !isValid {
-		return status.Errorf(status.InvalidArgument, "the extent of %d bytes at offset %d does not match its source", extent.Length, extent.Offset)
-	}
-	return nil
-}
-
-// isWithin reports whether a range is not empty and ends at or before size.
-func isWithin(offset, length, size uint64) bool {
-	return length > 0 && length <= size && offset <= size-length
+	return err
 }
