@@ -28,8 +28,8 @@ order, so the highest counter seen decides it, and nothing needs reclaiming.
 ## Fencing
 
 A lock on `x.lock` guards files on other shards. Checking the lease at its home on each write would add a round trip and still
-race. Instead the home broadcasts the fence, counts the confirmations and only then broadcasts the release of the locks. The price:
-while any shard has no quorum, the locks of a dead host stay held.
+race. Instead the home broadcasts the fence, counts the confirmations and only then broadcasts the release of the locks. That alone
+kept the locks of a dead host while any shard had no quorum; [unknown-outcomes.md](unknown-outcomes.md) adds expiry on each shard.
 
 ## Files that are written continuously
 
