@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -27,7 +26,7 @@ func newTestConfig(t *testing.T, seed uint64, faultPatterns string) Config {
 	require.NoError(t, err)
 	return Config{
 		Seed: seed, Duration: 15 * time.Second, ThinkTime: 80 * time.Millisecond, ConvergenceTimeout: check.ConvergenceLimit,
-		OutputDirectory: t.TempDir(), Workloads: slices.DeleteFunc(workload.ListNames(), func(name string) bool { return name == "killed" || name == "backup" }), Faults: kinds, FaultInterval: 4 * time.Second,
+		OutputDirectory: t.TempDir(), Workloads: workload.ListNames(), Faults: kinds, FaultInterval: 4 * time.Second,
 		Cluster: devcluster.Config{Binary: devclustertest.BuildBinary(t, "-tags", "failpoint"), Hosts: 2},
 	}
 }

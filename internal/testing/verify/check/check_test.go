@@ -159,6 +159,12 @@ func TestEachDefectViolatesItsPromise(t *testing.T) {
 			b.addPut(2)
 			b.addVersion(copyPath, 1)
 		}},
+		{"PUT that a stale reader replaced is dropped", racePath, ConflictRule, (*builder).addSaveAfterStaleRead},
+		{"save during a slow PUT is dropped", racePath, ConflictRule, func(b *builder) {
+			b.addSave(history.Create, 1, 0)
+			b.addVersion(racePath, 1)
+			b.addPut(2).Call = 0
+		}},
 		{"PUT that began after a save replaces it", racePath, "", func(b *builder) {
 			b.addSave(history.Create, 1, 0)
 			b.addVersion(racePath, 1)

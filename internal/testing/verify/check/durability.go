@@ -3,8 +3,15 @@ package check
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/testing/verify/history"
+)
+
+// The documented defaults of the time after a save in which a PUT counts as racing.
+const (
+	raceWindow       = 2 * time.Second
+	raceWindowPerMiB = time.Second
 )
 
 // checkAcknowledgedWrites checks P1 and P6: each acknowledged write is in the final state, under
@@ -69,10 +76,16 @@ func canReplaceOnMount(document *document, mutation, write *history.Operation) b
 		// Only the writer's own host can discard unsaved writes, as a local file system does.
 		return mutation.GetCompletion() > published || (mutation.GetHost() == write.GetHost() && mutation.GetCompletion() > write.Call)
 	case mutation.IsBlindSave():
-		return mutation.Acquired > published
+		return mutation.Acquired > published && !isAfterLastRead(document, write, mutation)
 	default:
 		return false
 	}
+}
+
+// isAfterLastRead reports whether write is an upload that began after the last read by the process of save.
+func isAfterLastRead(document *document, write, save *history.Operation) bool {
+	read := document.findLastRead(save)
+	return write.Side == history.Object && read != nil && read.IsAcknowledged() && read.Value > 0 && read.Return < write.Call
 }
 
 // isReplacedInBucket reports whether write reached the bucket and an object client made the next version.
@@ -80,9 +93,17 @@ func (c *checker) isReplacedInBucket(document *document, write *history.Operatio
 	return slices.ContainsFunc(c.positions[write.Value], func(position versionPosition) bool {
 		versions := c.Final.Versions[position.key]
 		return position.index+1 < len(versions) && slices.ContainsFunc(document.mutations, func(mutation *history.Operation) bool {
-			return mutation.Path == position.key && canBeAuthor(mutation, versions[position.index+1])
+			return mutation.Path == position.key && canBeAuthor(mutation, versions[position.index+1]) && !isRacingPut(mutation, write)
 		})
 	})
+}
+
+// isRacingPut reports whether put began before save, and landed within the time after it for which
+// the conflict rule keeps both.
+func isRacingPut(put, save *history.Operation) bool {
+	window := raceWindow + raceWindowPerMiB*time.Duration(put.Size)/(1<<20)
+	return (put.Method == history.Put || put.Method == history.SlowPut) && save.Side == history.File &&
+		put.Call < save.SaveCall && put.GetCompletion() < save.SaveCall+window
 }
 
 // canBeAuthor reports whether the request of an object client may have created version.
