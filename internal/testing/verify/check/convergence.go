@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/testing/verify/history"
@@ -13,6 +14,9 @@ const (
 	// outageLimit is the documented 5 s after which a shard without the bucket refuses saves, plus
 	// a tolerance for requests that were in flight when the outage began.
 	outageLimit = 8 * time.Second
+	// leaseDuration is the documented default. A fault can fence a host this long after it, and can
+	// interrupt the asynchronous work that follows a call.
+	leaseDuration = 10 * time.Second
 	// evidenceLimit bounds the operations that are reported as the context of a final state.
 	evidenceLimit = 6
 )
@@ -84,6 +88,15 @@ func (c *checker) checkStaleness(document *document) {
 
 func (c *checker) hasFaultBetween(start, end time.Duration) bool {
 	return slices.ContainsFunc(c.Faults, func(fault history.Fault) bool { return fault.Overlaps(start, end) })
+}
+
+// canFaultFail reports whether a fault can explain an EIO during operation.
+func (c *checker) canFaultFail(operation *history.Operation) bool {
+	return slices.ContainsFunc(c.Faults, func(fault history.Fault) bool {
+		isHarmless := strings.HasPrefix(fault.Name, "feed-") || strings.HasSuffix(fault.Name, "-clock-jump") ||
+			(fault.Name == history.LocklessPause && operation.IsHostLockless)
+		return !isHarmless && fault.Overlaps(operation.Call-leaseDuration, operation.Return+leaseDuration)
+	})
 }
 
 // checkBucketOutages checks P7: gateways that cannot reach the bucket stop accepting saves.

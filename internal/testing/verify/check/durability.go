@@ -38,13 +38,10 @@ func (c *checker) checkAcknowledgedWrites(document *document) {
 	}
 }
 
-// checkLocklessWrites checks that a host without locks loses no write to a pause. Any other fault of
-// the host, the gateways or the bucket may fail the write.
+// checkLocklessWrites checks that a host without locks loses no write to a pause.
 func (c *checker) checkLocklessWrites() {
 	for _, write := range c.Operations {
-		if !write.IsHostLockless || slices.ContainsFunc(c.Faults, func(fault history.Fault) bool {
-			return fault.Name != history.LocklessPause && !strings.HasPrefix(fault.Name, "feed-") && fault.Overlaps(write.Call-leaseDuration, write.Return)
-		}) {
+		if !write.IsHostLockless || c.canFaultFail(write) {
 			continue
 		}
 		if c.countCheck(Durability); !write.IsAcknowledged() {

@@ -2,14 +2,10 @@ package check
 
 import (
 	"fmt"
-	"time"
 
 	"duplexfs.dev/duplexfs/internal/testing/verify/history"
 	"duplexfs.dev/duplexfs/internal/testing/verify/payload"
 )
-
-// leaseDuration is the documented default. A fault can fence a host for this long before and after a call.
-const leaseDuration = 10 * time.Second
 
 // findUnfinishedContentDefect checks a file that has bytes of a killed writer. It must be a conflict
 // copy, with exactly what that writer's handle held.
@@ -27,7 +23,7 @@ func findUnfinishedContentDefect(path string, content payload.Content, write *hi
 // checkKilledWriters checks that unfinished content is kept. It was never saved, so a fault may lose it.
 func (c *checker) checkKilledWriters(document *document) {
 	for _, write := range document.mutations {
-		if !write.IsKilled || c.hasFaultBetween(write.Call-leaseDuration, write.Return+leaseDuration) {
+		if !write.IsKilled || c.canFaultFail(write) {
 			continue
 		}
 		if c.countCheck(ConflictRule); !c.isInFinalState(document, write) {

@@ -19,7 +19,8 @@ func (c *checker) checkTransactions(document *document) {
 		return
 	}
 	for _, write := range document.mutations {
-		if write.Content.Defect != "" {
+		// SQLite also reports SQLITE_CORRUPT when a read fails with EIO.
+		if write.Content.Defect != "" && !c.canFaultFail(write) {
 			c.reportViolation(Atomicity, listOperations(write), "SQLite found %s corrupt", document.name)
 		}
 	}
