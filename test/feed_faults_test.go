@@ -50,18 +50,20 @@ func TestListingHealsALostEventWithoutTheScan(t *testing.T) {
 	f := startMinimalCluster(t, "--scan-rate=1")
 	for index := range directoryCount {
 		require.NoError(t, f.hosts[0].Mkdir(fmt.Sprint(index)))
+		f.putObject(fmt.Sprint(index, "/emptied/nested/file"), "old")
 	}
 	f.waitForQueuedEvents(0)
 	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
 	for index := range directoryCount {
 		f.putObject(fmt.Sprint(index, []string{"/file", "/directory/file"}[index%2]), "new")
+		f.deleteObject(fmt.Sprint(index, "/emptied/nested/file"))
 	}
 	f.setStoreFaults(control.Faults{})
 	f.waitUntil(func() (failure error) {
 		for index := range directoryCount {
 			entries, err := f.hosts[0].ReadDirectory(fmt.Sprint(index))
-			if require.NoError(t, err); len(entries) != 1 {
-				failure = fmt.Errorf("directory %d has the entries %v, expected one", index, entries)
+			if require.NoError(t, err); len(entries) != 1 || entries[0].Name == "emptied" {
+				failure = fmt.Errorf("directory %d has the entries %v, expected only the new one", index, entries)
 			}
 		}
 		return failure
@@ -87,6 +89,7 @@ func TestReadsShareOneCheckWhileTheFeedIsStale(t *testing.T) {
 	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
 	require.NoError(t, f.cluster.Gateways[0].Restart(t.Context())) // its feed is stale until a canary arrives
 	f.hosts[0].requireContent("document", "old")
+	require.Regexp(t, `"import_lag_seconds":\s*null`, f.runTool("status"))
 
 	startTime, countHeads := time.Now(), f.startRequestCounter("HeadObject")
 	for range 200 {

@@ -46,6 +46,8 @@ type Status struct {
 	ChunkBytes uint64 `json:"chunk_bytes"`
 
 	hasTransitions bool
+	// hasUnmeasuredFeed is set while a gateway waits for its first canary.
+	hasUnmeasuredFeed bool
 	// exportOverdue is the export lag without stuck keys and planned delays.
 	exportOverdue time.Duration
 }
@@ -54,15 +56,18 @@ type Status struct {
 func (s *Status) MarshalJSON() ([]byte, error) {
 	type plainStatus Status
 	encoded, err := json.Marshal((*plainStatus)(s))
-	if err != nil || s.IsBacklogKnown {
+	if err != nil || s.IsBacklogKnown && !s.hasUnmeasuredFeed {
 		return encoded, err
 	}
 	var fields map[string]json.RawMessage
 	if err := json.Unmarshal(encoded, &fields); err != nil {
 		return nil, err
 	}
-	for _, name := range []string{"hosts", "import_lag_seconds", "import_backlog", "export_lag_seconds", "export_backlog", "move_backlog", "stuck_count"} {
-		fields[name] = nil
+	fields["import_lag_seconds"] = nil
+	if !s.IsBacklogKnown {
+		for _, name := range []string{"hosts", "import_backlog", "export_lag_seconds", "export_backlog", "move_backlog", "stuck_count"} {
+			fields[name] = nil
+		}
 	}
 	return json.Marshal(fields)
 }
@@ -136,6 +141,7 @@ func (s *Status) addReport(report *nodeStatus) {
 	total := report.Sync.SumShards()
 	s.HostCount += report.HostCount
 	s.HasFeed = s.HasFeed || report.Sync.HasFeed
+	s.hasUnmeasuredFeed = s.hasUnmeasuredFeed || report.Sync.HasFeed && !report.Sync.IsFeedLagKnown
 	s.hasTransitions = s.hasTransitions || report.HasTransitions
 	s.ImportLagSeconds = max(s.ImportLagSeconds, report.Sync.FeedLag.Seconds())
 	s.ExportLagSeconds = max(s.ExportLagSeconds, total.ExportLag.Seconds())

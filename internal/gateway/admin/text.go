@@ -35,6 +35,8 @@ func (s *Status) Print(output io.Writer) {
 	importLag := "lag " + s.FormatFigure("%.1f s", s.ImportLagSeconds)
 	if !s.HasFeed && s.IsBacklogKnown {
 		importLag = "no change feed"
+	} else if s.hasUnmeasuredFeed {
+		importLag = "lag unknown"
 	}
 	fmt.Fprintf(output, "Health:\t%s\n", s.FormatHealth())
 	fmt.Fprintf(output, "Shards:\t%d of %d healthy, %d replicas each\n", s.ShardCount-s.UnhealthyCount, s.ShardCount, s.ReplicaCount)

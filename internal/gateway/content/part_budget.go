@@ -37,7 +37,7 @@ func (b *partBudget) openShare() *partShare {
 func (s *partShare) close() { s.budget.shareCount.Add(-1) }
 
 // acquire waits until the upload may hold a further part of byteCount bytes. Each upload has at most
-// one place in the queue of the budget, so uploads take turns.
+// one entry in the queue of the budget, so uploads take turns.
 func (s *partShare) acquire(ctx context.Context, byteCount uint64) (release func(), err error) {
 	weight := int64(min(byteCount, maxPartWeight))
 	for s.partCount == partConcurrency || weight > 0 && s.weight > 0 && s.weight+weight > partBudgetBytes/s.budget.shareCount.Load() {

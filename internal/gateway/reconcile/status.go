@@ -83,7 +83,7 @@ func (s *scheduler) getStatus() (report ShardStatus) {
 				report.StuckKeys = append(report.StuckKeys, StuckKey{Key: key, Cause: formatCause(t.failure.err), Duration: now - t.failure.startTime})
 			}
 		} else if t.markTime != 0 {
-			report.ExportOverdue = max(report.ExportOverdue, now-t.markTime)
+			report.ExportOverdue = max(report.ExportOverdue, now-max(t.markTime, t.export.plannedTime))
 		}
 		if t.markTime != 0 {
 			report.ExportLag = max(report.ExportLag, now-t.markTime)

@@ -20,6 +20,9 @@ const (
 	earlyUsedNameCount  = 30_000
 	maxUsedNameCount    = 40_000
 	usedNameConcurrency = 256
+	// maxComparedDirectoryCount bounds the check of one listing, since every directory of a tree that
+	// is being moved can lack keys.
+	maxComparedDirectoryCount = 256
 	// checkLifetime is how long reads share one check while the feed is stale. Without it, each
 	// holder of a popular lock would wait for bucket requests of its own.
 	checkLifetime = 5 * time.Second
@@ -121,11 +124,32 @@ func (s *Service) checkUsedName(ctx context.Context, location model.Location) er
 		return s.engine.CheckName(ctx, location)
 	}
 	// The scan rate does not apply, because the listings of hosts bound these requests.
-	return s.compareDirectory(ctx, location.Directory, &engine.Repair{
+	repair := &engine.Repair{
 		Engine: s.engine, ImportKeys: s.importScannedKeys,
 		Throttle: func(_ context.Context, itemCount int) error {
 			scannedVersionCount.Add(float64(itemCount))
 			return nil
 		},
-	})
+	}
+	directories := []model.InodeID{location.Directory}
+	for index := 0; index < min(len(directories), maxComparedDirectoryCount); index++ {
+		emptied, err := s.checkListing(ctx, directories[index], repair)
+		if engine.IgnoreStale(err) != nil {
+			return err
+		}
+		directories = append(directories, emptied...)
+	}
+	return nil
+}
+
+// checkListing imports the differences of directory id. It returns the subdirectories that have no
+// key in the bucket, which only a check of their own can remove.
+func (s *Service) checkListing(ctx context.Context, id model.InodeID, repair *engine.Repair) ([]model.InodeID, error) {
+	if err := s.ListDirectory(ctx, id, false); err != nil {
+		return nil, err
+	}
+	if err := s.compareDirectory(ctx, id, repair); err != nil {
+		return nil, err
+	}
+	return s.engine.ListKeylessSubdirectories(ctx, id)
 }

@@ -23,7 +23,7 @@ const (
 	maxMoveConcurrency     = 2048
 )
 
-// job is the place of a task in the queue of pool.
+// job is the entry of a task in the queue of pool.
 type job struct {
 	scheduler *scheduler
 	task      *task
