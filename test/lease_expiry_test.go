@@ -167,6 +167,28 @@ func TestAppendWhoseReplyWasLostAppliesOnceAfterLeaseExpiry(t *testing.T) {
 	f.waitForTree(tree{"log": "012"})
 }
 
+func TestLogContinuesAfterPartitionLongerThanTheTimeout(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Hosts: 1})
+	daemon := f.addHostWithShortTimeout()
+	var log *fileagent.File
+	f.waitUntil(func() (err error) {
+		log, err = daemon.Open("log", appendFlags)
+		return err
+	})
+	host, gateways, expected := f.cluster.Hosts[len(f.cluster.Hosts)-1], f.cluster.Gateways, ""
+	require.NoError(t, host.SetBlockedPeers(t.Context(), gateways, gateways))
+	f.waitUntil(func() error {
+		if log.WriteAll([]byte("before")) != nil {
+			return nil
+		}
+		expected += "before"
+		return errors.New("writes still succeed")
+	})
+	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
+	f.waitUntil(func() error { return log.WriteAll([]byte("after")) })
+	f.waitForTree(tree{"log": expected + "after"})
+}
+
 func TestPauseOfAllGatewaysFencesNobody(t *testing.T) {
 	const pauseCount, pauseDuration = 2, 15 * time.Second
 	f := startPrivateCluster(t, devcluster.Config{Hosts: 4})

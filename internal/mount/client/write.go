@@ -128,6 +128,9 @@ func (h *Handle) changeContent(caller Caller, offset uint64, change func(context
 	if err == nil {
 		err = h.prepareOperation(ctx)
 	}
+	if offset == AppendOffset && isOutcomeUnknown(err) {
+		return err // Appends are independent of each other, so a log continues after an outage.
+	}
 	if err == nil {
 		h.recordWriter(changer)
 		err = change(ctx)

@@ -5,7 +5,6 @@
 package process
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -86,17 +85,8 @@ func (t Thread) ListDescriptors(inode uint64) (descriptors []int) {
 	return descriptors
 }
 
-// HasDescriptor reports whether ListDescriptors finds any.
-func (t Thread) HasDescriptor(inode uint64) bool { return len(t.ListDescriptors(inode)) > 0 }
-
 // readField returns the number on the line "name: number" of the file at path, or 0.
 func readField(path, name string) uint64 {
 	content, _ := os.ReadFile(path)
-	for line := range bytes.Lines(content) {
-		if text, found := bytes.CutPrefix(line, []byte(name+":")); found {
-			value, _ := strconv.ParseUint(string(bytes.TrimSpace(text)), 10, 64)
-			return value
-		}
-	}
-	return 0
+	return parseFirstNumber(content, name)
 }
