@@ -26,13 +26,13 @@ const (
 
 func (c *call) lookupName(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupReply, error) {
 	counter := c.term.directories.GetCounter()
-	result, err := c.findName(ctx, request.Location, request.CheckBucket)
+	result, err := c.findEntry(ctx, request.Location, request.CheckBucket, request.Content)
 	// The kernel reports a last close only after close has returned, so its save is probably in flight.
 	for delay := time.Millisecond; err == nil && result.TruncationTime != 0 && delay < truncationWait; delay *= 2 {
 		if time.Since(time.Unix(0, result.TruncationTime)) > truncationWait || clock.Sleep(ctx, delay) != nil {
 			break
 		}
-		result, err = c.findName(ctx, request.Location, false)
+		result, err = c.findEntry(ctx, request.Location, false, request.Content)
 	}
 	if err != nil && !status.Is(err, status.NotFound) {
 		return nil, err
@@ -51,11 +51,15 @@ func (c *call) lookupName(ctx context.Context, request *protocol.LookupRequest) 
 	return reply, nil
 }
 
-// findName asks the namespace first, which also authorizes the request, and then the bucket if needed.
 func (c *call) findName(ctx context.Context, location model.Location, checkBucket bool) (*namespace.Result, error) {
+	return c.findEntry(ctx, location, checkBucket, false)
+}
+
+// findEntry asks the namespace first, which also authorizes the request, and then the bucket if needed.
+func (c *call) findEntry(ctx context.Context, location model.Location, checkBucket, needsContent bool) (*namespace.Result, error) {
 	// Importers resolve prefixes with this call, and must not wait for an import themselves.
 	skipsBucket := c.identity.Role == pki.RoleNode || location.Directory == model.RootParent || !keymap.IsCanonical(location.Name)
-	query := &namespace.FileQuery{Origin: makeOrigin(c.identity), File: model.FileRef{Location: location}}
+	query := &namespace.FileQuery{Origin: makeOrigin(c.identity), File: model.FileRef{Location: location}, IsStat: !needsContent}
 	query.Origin.NamesChecked = skipsBucket
 	home := location.Directory.Home()
 	result, err := namespace.Lookup.Call(ctx, c.term.leader, home, query)
@@ -76,7 +80,7 @@ func (c *call) findName(ctx context.Context, location model.Location, checkBucke
 }
 
 func (c *call) getFile(ctx context.Context, request *protocol.GetFileRequest) (*protocol.FileReply, error) {
-	query := &namespace.FileQuery{Origin: makeOrigin(c.identity), File: request.File}
+	query := &namespace.FileQuery{Origin: makeOrigin(c.identity), File: request.File, IsStat: !request.Content}
 	result, err := namespace.FindFile(ctx, c.term.leader, query)
 	if err == nil && request.File.Inode != model.RootDirectory && (request.CheckBucket || c.Syncer.NeedsCheck(query.File.Location)) {
 		if err = c.Syncer.CheckName(ctx, query.File.Location); err == nil {

@@ -113,6 +113,8 @@ type Reclamation struct {
 type FileQuery struct {
 	Origin Origin
 	File   model.FileRef
+	// IsStat permits a reply without extents.
+	IsStat bool
 }
 
 // DirectoryQuery is the request of ReadDirectory and GetDirectory.

@@ -346,8 +346,8 @@ func (z *FenceOutcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FileQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Origin.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Origin")
@@ -358,6 +358,7 @@ func (z *FileQuery) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "File")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsStat)
 	return
 }
 
@@ -386,6 +387,14 @@ func (z *FileQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsStat, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsStat")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -400,7 +409,7 @@ func (z *FileQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FileQuery) Msgsize() (s int) {
-	s = 1 + z.Origin.Msgsize() + z.File.Msgsize()
+	s = 1 + z.Origin.Msgsize() + z.File.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -82,8 +82,9 @@ func (e *Entry) ReferToExport(txn *statemachine.Txn, revision model.Revision, ob
 		switch {
 		case extent.Revision > revision:
 			extents = append(extents, extent)
-		case last >= 0 && extents[last].Object == object && extents[last].End() == extent.Offset:
-			extents[last].Length += extent.Length
+		case last >= 0 && extents[last].Object == object:
+			// A hole between two unchanged extents is unchanged too, so the object has its zeros.
+			extents[last].Length = extent.End() - extents[last].Offset
 		default:
 			extents = append(extents, model.Extent{
 				Offset: extent.Offset, Length: extent.Length, Revision: revision, Object: object, SourceOffset: extent.Offset,

@@ -9,6 +9,12 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
+const (
+	tableExtents = 0x5f // directory, name: the extents of an entry with HasSeparateExtents
+	// maxEmbeddedExtents bounds what a stat or a listing decodes.
+	maxEmbeddedExtents = 64
+)
+
 func makeLocationKey(table byte, location model.Location) []byte {
 	return append(kv.MakeKey(table, uint64(location.Directory)), location.Name...)
 }
@@ -19,6 +25,15 @@ func parseLocationKey(key []byte) model.Location {
 
 // getEntry returns the entry at location in any state, or nil.
 func getEntry(reader kv.Reader, location model.Location) *Entry {
+	entry := getEntryRecord(reader, location)
+	if entry != nil && entry.HasSeparateExtents {
+		entry.Extents = *kv.DecodeRecord[model.Extents](reader.Get(makeLocationKey(tableExtents, location)))
+	}
+	return entry
+}
+
+// getEntryRecord is getEntry without separate extents. Like the result of decodeEntry, it must not be stored again.
+func getEntryRecord(reader kv.Reader, location model.Location) *Entry {
 	value := reader.Get(makeLocationKey(tableEntry, location))
 	if value == nil {
 		return nil
@@ -46,18 +61,25 @@ func scanEntries(reader kv.Reader, directory model.InodeID, after string, visit 
 
 // putEntry stores entry at entry.location.
 func putEntry(txn *statemachine.Txn, entry *Entry) {
-	source := entry.Sync.Source
+	source, extents := entry.Sync.Source, entry.Extents
+	if len(extents) > maxEmbeddedExtents {
+		kv.SetRecord(txn, makeLocationKey(tableExtents, entry.location), &entry.Extents)
+		entry.Extents, entry.HasSeparateExtents = nil, true
+	} else {
+		updateIndex(txn, tableExtents, entry.location, &entry.HasSeparateExtents, false)
+	}
 	if source != nil && len(entry.Extents) > 0 && entry.Extents[0].Object != nil && *entry.Extents[0].Object == *source {
 		entry.Sync.Source, entry.Sync.SourceIsFirstExtent = nil, true
 	}
 	kv.SetRecord(txn, makeLocationKey(tableEntry, entry.location), entry)
-	entry.Sync.Source, entry.Sync.SourceIsFirstExtent = source, false
+	entry.Sync.Source, entry.Sync.SourceIsFirstExtent, entry.Extents = source, false, extents
 	updateIndexes(txn, entry, entry.listIndexes())
 }
 
 // deleteEntry deletes the record only: the inode keeps its chunks and locks.
 func deleteEntry(txn *statemachine.Txn, entry *Entry) {
 	txn.Delete(makeLocationKey(tableEntry, entry.location))
+	updateIndex(txn, tableExtents, entry.location, &entry.HasSeparateExtents, false)
 	updateIndexes(txn, entry, entryIndexes{})
 }
 

@@ -12,7 +12,7 @@ import (
 
 func newContentResult(entry *Entry) *Result {
 	result := newResult(protocol.OutcomeApplied, entry)
-	result.Reply.Snapshot.Extents, result.Reply.HasExtents = entry.Extents, true
+	result.Reply.Snapshot.Extents, result.Reply.HasExtents = entry.Extents, entry.Extents != nil || !entry.HasSeparateExtents
 	result.Reply.ExtendedAttributes = entry.ExtendedAttributes
 	if provisional := entry.Provisional; provisional != nil && provisional.Size != entry.Stat.Size {
 		result.TruncationTime = provisional.Time
@@ -22,8 +22,12 @@ func newContentResult(entry *Entry) *Result {
 
 // findReadableEntry answers the common read with one lookup. It also admits the directories on the
 // path to origin.Prefix, which the prefix check would refuse.
-func findReadableEntry(reader kv.Reader, origin *Origin, location model.Location) *Entry {
-	entry := getEntry(reader, location)
+func findReadableEntry(reader kv.Reader, query *FileQuery) *Entry {
+	origin, location, read := &query.Origin, query.File.Location, getEntry
+	if query.IsStat {
+		read = getEntryRecord
+	}
+	entry := read(reader, location)
 	if entry == nil || entry.State != EntryLive {
 		return nil
 	}
@@ -35,7 +39,7 @@ func findReadableEntry(reader kv.Reader, origin *Origin, location model.Location
 }
 
 func lookupName(view *statemachine.View, query *FileQuery) (*Result, error) {
-	entry := findReadableEntry(view, &query.Origin, query.File.Location)
+	entry := findReadableEntry(view, query)
 	if entry == nil {
 		var err error
 		if _, entry, err = findExistingName(view, &query.Origin, query.File.Location); err != nil {
@@ -52,7 +56,7 @@ func lookupName(view *statemachine.View, query *FileQuery) (*Result, error) {
 }
 
 func getFile(view *statemachine.View, query *FileQuery) (*Result, error) {
-	if entry := findReadableEntry(view, &query.Origin, query.File.Location); entry != nil && entry.Stat.Inode == query.File.Inode {
+	if entry := findReadableEntry(view, query); entry != nil && entry.Stat.Inode == query.File.Inode {
 		return newContentResult(entry), nil
 	}
 	file, err := resolveFile(view, &query.Origin, query.File)

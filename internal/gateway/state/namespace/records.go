@@ -64,6 +64,8 @@ type Entry struct {
 	TouchTime int64
 	// Superseded is the last object write of the name, once Imported is nil.
 	Superseded *ObjectWrite
+	// HasSeparateExtents means that the stored record lacks its long list of extents, which getEntry adds.
+	HasSeparateExtents bool
 
 	location     model.Location
 	entryIndexes `msg:"-"`
