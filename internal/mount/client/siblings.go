@@ -15,8 +15,10 @@ func (h *Handle) isUnsavedAppender() bool {
 	return h.state.Phase() == filestate.Appended && h.state.NeedsSave() && !h.isLocked()
 }
 
-// isClosing reports whether the last close of h has returned, but its save has not finished.
-func (h *Handle) isClosing() bool { return h.referenceCount == 0 && h.state.NeedsSave() }
+// isClosing reports whether the last close of h has returned, but its changes are not yet saved or abandoned.
+func (h *Handle) isClosing() bool {
+	return h.referenceCount == 0 && h.state.IsDirty() && h.state.Lineage() != filestate.Unlinked
+}
 
 func (h *Handle) isBehind(other *Handle) bool { return other != h && other.isUnsavedAppender() }
 
