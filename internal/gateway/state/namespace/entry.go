@@ -28,11 +28,12 @@ func getEntry(reader kv.Reader, location model.Location) *Entry {
 	entry := getEntryRecord(reader, location)
 	if entry != nil && entry.HasSeparateExtents {
 		entry.Extents = *kv.DecodeRecord[model.Extents](reader.Get(makeLocationKey(tableExtents, location)))
+		entry.lacksExtents = false
 	}
 	return entry
 }
 
-// getEntryRecord is getEntry without separate extents. Like the result of decodeEntry, it must not be stored again.
+// getEntryRecord is getEntry without separate extents.
 func getEntryRecord(reader kv.Reader, location model.Location) *Entry {
 	value := reader.Get(makeLocationKey(tableEntry, location))
 	if value == nil {
@@ -43,7 +44,7 @@ func getEntryRecord(reader kv.Reader, location model.Location) *Entry {
 
 func decodeEntry(location model.Location, value []byte) *Entry {
 	entry := kv.DecodeRecord[Entry](value)
-	entry.location = location
+	entry.location, entry.lacksExtents = location, entry.HasSeparateExtents
 	if entry.Sync.SourceIsFirstExtent {
 		entry.Sync.Source, entry.Sync.SourceIsFirstExtent = entry.Extents[0].Object, false
 	}
@@ -65,7 +66,7 @@ func putEntry(txn *statemachine.Txn, entry *Entry) {
 	if len(extents) > maxEmbeddedExtents {
 		kv.SetRecord(txn, makeLocationKey(tableExtents, entry.location), &entry.Extents)
 		entry.Extents, entry.HasSeparateExtents = nil, true
-	} else {
+	} else if !entry.lacksExtents {
 		updateIndex(txn, tableExtents, entry.location, &entry.HasSeparateExtents, false)
 	}
 	if source != nil && len(entry.Extents) > 0 && entry.Extents[0].Object != nil && *entry.Extents[0].Object == *source {

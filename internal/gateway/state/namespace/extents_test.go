@@ -21,6 +21,7 @@ func TestScatteredWritesDoNotEnlargeWhatStatDecodes(t *testing.T) {
 	size := writes[writeCount-1].End()
 	addRevision(txn, entry, 0, writes, size)
 	putEntry(txn, entry)
+	putEntry(txn, getEntryRecord(txn, location)) // as after a scan
 
 	require.Less(t, len(txn.Get(makeLocationKey(tableEntry, location))), 1024)
 	for isStat, expectedCount := range map[bool]int{true: 0, false: writeCount} {

@@ -67,7 +67,9 @@ type Entry struct {
 	// HasSeparateExtents means that the stored record lacks its long list of extents, which getEntry adds.
 	HasSeparateExtents bool
 
-	location     model.Location
+	location model.Location
+	// lacksExtents means that separate extents were not loaded, so putEntry leaves them as they are.
+	lacksExtents bool
 	entryIndexes `msg:"-"`
 }
 
