@@ -132,9 +132,10 @@ func (o *oracle) observeCommand(shard statemachine.ShardID, id statemachine.Oper
 
 // checkExport checks that no reader of key sees token again after a newer version. A rename is a new
 // write of old content, and the audit restores a version that a delete with an equal ETag shadowed.
+// An object client can delete a late write before the gateway sees it, and its retry then follows.
 func (o *oracle) checkExport(key, token string) {
 	history := o.world.bucket.histories[key]
-	index := slices.IndexFunc(history, func(version *modelVersion) bool { return version.token == token })
+	index := slices.IndexFunc(history, func(version *modelVersion) bool { return version.token == token && (!version.isLate || version == history[0]) })
 	if token != "" && index > 0 && !o.hasRename && !o.hasEqualETags && !strings.Contains(o.etags[token], "-") {
 		o.world.reportViolation("token %s reappears at key %q", token, key)
 	}

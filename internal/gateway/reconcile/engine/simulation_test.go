@@ -30,6 +30,8 @@ var defaultRaceWindow = engine.RaceWindow{Fixed: 2 * time.Second, PerMiB: time.S
 type scenario struct {
 	setup, program []operation
 	usersFirst     bool
+	// lateWritePercent is the share of bucket writes that a random schedule makes late, beside its other faults.
+	lateWritePercent int
 	settings
 }
 
@@ -53,17 +55,21 @@ func checkScenario(s scenario, newChooser func() chooser) error {
 
 type randomChooser struct {
 	*rand.Rand
-	preemptionPercent, faultPercent, remainingFaultCount int
+	preemptionPercent, faultPercent, remainingFaultCount, lateWritePercent int
 }
 
 func (c *randomChooser) chooseAction(count int) int {
-	if c.IntN(100) >= c.preemptionPercent {
+	// Most preemptions would apply a late write before the gateway has stopped waiting for it.
+	if c.IntN(100) >= c.preemptionPercent || c.lateWritePercent > 0 && c.IntN(8) > 0 {
 		return 0
 	}
 	return c.IntN(count)
 }
 
 func (c *randomChooser) chooseFault(count int, isFrequent bool) int {
+	if count == writeFaultCount && c.lateWritePercent > 0 && c.IntN(100) < c.lateWritePercent {
+		return lateWriteFault
+	}
 	if c.remainingFaultCount == 0 || c.IntN(100) >= c.faultPercent || isFrequent && c.IntN(10) > 0 {
 		return 0
 	}
@@ -113,14 +119,23 @@ func TestRandomSchedulesWithLocksAndReclamationKeepPromises(t *testing.T) {
 	})
 }
 
+func TestRandomSchedulesWithLateWritesKeepPromises(t *testing.T) {
+	checkRandomSchedules(t, func(random *rand.Rand) scenario {
+		s := generateScenario(random, "")
+		s.usersFirst, s.lateWritePercent = false, 40
+		return s
+	})
+}
+
 func checkRandomSchedules(t *testing.T, generate func(*rand.Rand) scenario) {
 	group, ctx := errgroup.WithContext(t.Context())
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
 		group.Go(func() error {
-			err := checkScenario(generate(rand.New(rand.NewPCG(seed, 0))), func() chooser {
+			s := generate(rand.New(rand.NewPCG(seed, 0)))
+			err := checkScenario(s, func() chooser {
 				random := rand.New(rand.NewPCG(seed, 1))
-				return &randomChooser{random, 5 + random.IntN(90), random.IntN(30), random.IntN(5)}
+				return &randomChooser{random, 5 + random.IntN(90), random.IntN(30), random.IntN(5), s.lateWritePercent}
 			})
 			if err != nil {
 				return fmt.Errorf("%w (-first-seed %d)", err, seed)
