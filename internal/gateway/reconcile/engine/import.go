@@ -102,8 +102,13 @@ func (e *Engine) importCurrent(ctx context.Context, state keyState, current *buc
 }
 
 // importChange makes object, which is nil for a delete, the base of its key.
-func (e *Engine) importChange(ctx context.Context, state keyState, object *bucket.Object, mode keytable.ImportMode) error {
-	request := &keytable.Import{Mode: mode, IsRacing: object == nil && canVanishByLateDelete(&state.Record)}
+func (e *Engine) importChange(ctx context.Context, state keyState, object *bucket.Object, mode keytable.ImportMode) (err error) {
+	request := &keytable.Import{Mode: mode}
+	if object == nil {
+		if request.IsRacing, err = e.canBeLateDelete(ctx, state); err != nil {
+			return err
+		}
+	}
 	if request.IsRacing && state.Record.IsUnreferenced() { // the gateway meant to remove the base
 		return e.advanceRecord(ctx, state, keytable.Transition{Import: request})
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 )
@@ -63,11 +64,7 @@ func (e *Engine) findHiddenVersion(ctx context.Context, state keyState, late *ke
 		if item.isMarker {
 			break
 		}
-		object, err := e.headObject(ctx, state.Name, item.ID)
-		if err != nil {
-			return nil, err
-		}
-		if below, err := e.identifyLateWrite(ctx, state, object); below == nil {
+		if object, isLate, err := e.examineVersion(ctx, state, item.ID); !isLate {
 			return object, err
 		}
 	}
@@ -82,12 +79,28 @@ func canLateDeleteShadow(record *keytable.Record, version keytable.Version) bool
 	})
 }
 
-// canVanishByLateDelete reports whether abandoned writes alone can make the key absent: a delete,
-// possibly after another write that satisfies its condition.
-func canVanishByLateDelete(record *keytable.Record) bool {
-	var hasDelete, hasOtherWrite bool
-	for _, write := range record.Abandoned {
-		hasDelete, hasOtherWrite = hasDelete || write.DeletedETag != "", hasOtherWrite || write.DeletedETag == ""
+// canBeLateDelete reports whether abandoned writes alone can have removed the last known version: a
+// delete, possibly after other writes that satisfy its condition.
+func (e *Engine) canBeLateDelete(ctx context.Context, state keyState) (bool, error) {
+	deleted := state.Record.GetCurrent()
+	if len(state.Record.Abandoned) == 0 {
+		return false, nil
 	}
-	return hasDelete && (hasOtherWrite || slices.Contains(record.Abandoned, keytable.AbandonedWrite{DeletedETag: record.GetCurrent().ETag}))
+	history, err := e.readHistory(ctx, state.Name, deleted.ID)
+	for index := findHistoryIndex(history, deleted.ID) - 1; index >= 0 && !history[index].isMarker; index-- {
+		deleted = history[index].Version
+		if _, isLate, err := e.examineVersion(ctx, state, deleted.ID); !isLate {
+			return false, err
+		}
+	}
+	return slices.Contains(state.Record.Abandoned, keytable.AbandonedWrite{DeletedETag: deleted.ETag}), err
+}
+
+// examineVersion returns a version of the key, or nil, and whether it is an abandoned write.
+func (e *Engine) examineVersion(ctx context.Context, state keyState, version model.VersionID) (object *bucket.Object, isLate bool, err error) {
+	if object, err = e.headObject(ctx, state.Name, version); err != nil {
+		return nil, false, err
+	}
+	late, err := e.identifyLateWrite(ctx, state, object)
+	return object, late != nil, err
 }

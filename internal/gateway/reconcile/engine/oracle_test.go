@@ -45,7 +45,7 @@ type oracle struct {
 	imports                          map[string]*modelVersion
 	conflictCount                    int
 	hasRename, hasEqualETags         bool
-	hasLostEvent, hasInferredOutcome bool
+	hasLostEvent, hasAbandonedDelete bool
 }
 
 func newOracle(w *world) *oracle {
@@ -135,7 +135,9 @@ func (o *oracle) observeCommand(shard statemachine.ShardID, id statemachine.Oper
 // An object client can delete a late write before the gateway sees it, and its retry then follows.
 func (o *oracle) checkExport(key, token string) {
 	history := o.world.bucket.histories[key]
-	index := slices.IndexFunc(history, func(version *modelVersion) bool { return version.token == token && (!version.isLate || version == history[0]) })
+	index := slices.IndexFunc(history, func(version *modelVersion) bool {
+		return version.token == token && (!version.isLate || version == history[0])
+	})
 	if token != "" && index > 0 && !o.hasRename && !o.hasEqualETags && !strings.Contains(o.etags[token], "-") {
 		o.world.reportViolation("token %s reappears at key %q", token, key)
 	}
@@ -222,7 +224,7 @@ func (w *world) checkConvergence() {
 	for _, token := range slices.Sorted(maps.Keys(o.saved)) {
 		isPresent, isReplaced := slices.Contains(tokens, token), o.replacedFiles[token] || o.replacedObjects[token]
 		// After a lost reply, an object client's delete marker can pass for the gateway's own.
-		isAmbiguous := o.hasInferredOutcome && strings.Contains(o.etags[token], "-")
+		isAmbiguous := o.hasAbandonedDelete && strings.Contains(o.etags[token], "-")
 		switch {
 		case o.saved[token] && !isPresent && (!isReplaced || o.racingTokens[token]):
 			w.reportViolation("token %s is lost; the mount has %v", token, tree)

@@ -52,13 +52,14 @@ func (defaultChooser) chooseFault(int, bool) int { return 0 }
 // world runs the real state machines and procedures against a model of the bucket. Each procedure is
 // a coroutine that yields at every request, and the chooser decides what runs next.
 type world struct {
-	chooser   chooser
-	simulator *statemachine.Simulator
-	bucket    *modelBucket
-	oracle    *oracle
-	now       time.Duration
-	nonce     uint64
-	requestID model.RequestID
+	chooser      chooser
+	simulator    *statemachine.Simulator
+	bucket       *modelBucket
+	oracle       *oracle
+	now          time.Duration
+	nonce        uint64
+	requestID    model.RequestID
+	deleteNonces map[uint64]bool
 
 	actors  []*actor
 	running *actor
@@ -118,7 +119,7 @@ type settings struct {
 
 func newWorld(settings settings) *world {
 	w := &world{chooser: defaultChooser{}, simulator: statemachine.NewSimulator(registry, shardCount), now: time.Second, settings: settings}
-	w.bucket, w.oracle = newModelBucket(w), newOracle(w)
+	w.bucket, w.oracle, w.deleteNonces = newModelBucket(w), newOracle(w), map[uint64]bool{}
 	mustCall(w, namespace.CreateRoot.Operation, model.RootDirectory.Home(), &namespace.RootSettings{KeyLimit: keymap.MaxKeyBytes})
 	w.requestID.Epoch = mustCall(w, namespace.AcquireLease.Operation, 1, &namespace.LeaseRecord{Host: hostName}).Epoch
 	for shard := range listShards() {
@@ -217,8 +218,11 @@ func (w *world) newEngine(c caller) *engine.Engine {
 		Caller: c, Store: w.bucket, Resolver: w, Clock: w, IsSequential: true, TrustsEvents: w.trustsEvents, RaceWindow: w.raceWindow, ImportKeys: w.importKeys,
 		GenerateNonce: func() uint64 { w.nonce++; return w.nonce },
 		ApplyTransition: func(ctx context.Context, transition keytable.Transition) (bool, error) {
-			if transition.Outcome != nil && len(transition.Outcome.CandidateMarkers) > 0 {
-				w.oracle.hasInferredOutcome = true
+			if transition.Intent != nil {
+				w.deleteNonces[transition.Intent.Nonce] = transition.Intent.IsDelete()
+			}
+			if outcome := transition.Outcome; outcome != nil && outcome.IsAbandoned && w.deleteNonces[outcome.Nonce] {
+				w.oracle.hasAbandonedDelete = true
 			}
 			batch := &keytable.TransitionBatch{Transitions: []keytable.Transition{transition}}
 			results, err := keytable.Apply.Call(ctx, c, c.shard, batch)
