@@ -89,8 +89,22 @@ func TestTemporaryFileInAnotherDirectoryReplacesEarlierPut(t *testing.T) {
 		f.importObject(name, "object")
 		expected[name] = "file"
 	}
-	f.waitForRaceWindow("doc3") // The imports must precede the creations by more than a round trip.
-	f.hosts[0].runScript("for name in doc*; do mkdir $name.d; printf file > $name.d/tmp; mv $name.d/tmp $name; rmdir $name.d; done")
+	f.waitForRaceWindow("doc3") // Host 1 has not seen the imports, so they must be older by a margin.
+	f.hosts[1].runScript("for name in doc*; do mkdir $name.d; printf file > $name.d/tmp; mv $name.d/tmp $name; rmdir $name.d; done")
+	f.waitForTree(expected)
+}
+
+func TestSlowWriterReplacesPutThatItsHostHadJustSeen(t *testing.T) {
+	f := useSharedCluster(t)
+	expected := tree{}
+	for index := range 4 {
+		name := fmt.Sprint("doc", index)
+		require.NoError(t, f.hosts[0].Mkdir(name+".d"))
+		f.importObject(name, "object")
+		f.hosts[0].writeFile(name+".d/tmp", "file")
+		expected[name] = "file"
+	}
+	f.hosts[0].runScript("sleep 2; for name in doc?; do mv $name.d/tmp $name; rmdir $name.d; done")
 	f.waitForTree(expected)
 }
 

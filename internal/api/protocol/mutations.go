@@ -3,7 +3,7 @@ package protocol
 import "duplexfs.dev/duplexfs/internal/api/model"
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple LastRead CreateRequest SaveRequest AttributeChange SetAttributesRequest RemoveRequest ReadPosition RenameRequest LockRequest
+//msgp:vartuple LastRead EarlierImport CreateRequest SaveRequest AttributeChange SetAttributesRequest RemoveRequest ReadPosition RenameRequest LockRequest
 
 // CreateRequest makes an inode. A new file is not exported before its first save. It has revision
 // 0, unless it takes over the inode of a locked file whose object was deleted.
@@ -126,8 +126,15 @@ type RenameRequest struct {
 	Source    model.Location
 	Target    model.Location
 	NoReplace bool
-	// LastRead is that of Target.
-	LastRead LastRead
+	// LastRead and EarlierImport are those of Target.
+	LastRead      LastRead
+	EarlierImport EarlierImport
+}
+
+// EarlierImport states that the host had seen the object write ImportIndex before it created Inode.
+type EarlierImport struct {
+	Inode       model.InodeID
+	ImportIndex uint64
 }
 
 // LockRequest changes the locks of one owner. The gateway sets Lock.Epoch from ID.

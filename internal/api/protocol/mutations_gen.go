@@ -225,6 +225,63 @@ func (z *CreateRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *EarlierImport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Inode.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Inode")
+		return
+	}
+	o = msgp.AppendUint64(o, z.ImportIndex)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EarlierImport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Inode.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inode")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ImportIndex, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportIndex")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *EarlierImport) Msgsize() (s int) {
+	s = 1 + z.Inode.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z LastRead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -600,8 +657,8 @@ func (z *RemoveRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RenameRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -622,6 +679,14 @@ func (z *RenameRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendBool(o, z.LastRead.Exists)
 	o = msgp.AppendUint64(o, z.LastRead.ImportIndex)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.EarlierImport.Inode.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "EarlierImport", "Inode")
+		return
+	}
+	o = msgp.AppendUint64(o, z.EarlierImport.ImportIndex)
 	return
 }
 
@@ -700,6 +765,40 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierImport")
+			return
+		}
+		for zb0003 > 0 {
+			bts, err = z.EarlierImport.Inode.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EarlierImport", "Inode")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.EarlierImport.ImportIndex, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EarlierImport", "ImportIndex")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -714,7 +813,7 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenameRequest) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.Source.Msgsize() + z.Target.Msgsize() + msgp.BoolSize + 1 + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + z.ID.Msgsize() + z.Source.Msgsize() + z.Target.Msgsize() + msgp.BoolSize + 1 + msgp.BoolSize + msgp.Uint64Size + 1 + z.EarlierImport.Inode.Msgsize() + msgp.Uint64Size
 	return
 }
 

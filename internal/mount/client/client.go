@@ -58,6 +58,7 @@ type Client struct {
 	directories     *dirlease.Cache
 	cache           *cache
 	reads           readHistory
+	sightings       sightings
 	recent          recentSnapshots
 	rotations       rotations
 	frontEnd        atomic.Pointer[FrontEnd]

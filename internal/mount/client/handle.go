@@ -142,6 +142,7 @@ func (c *Client) CreateFile(location model.Location, attributes model.Attributes
 	if request.ID, err = held.takeSlot(ctx); err != nil {
 		return nil, err
 	}
+	startTime := clock.Now()
 	reply, err := sendMutation(ctx, c, held, mountrpc.Create, request, &request.ID)
 	if isOutcomeUnknown(err) {
 		c.abandonCreate(held, request)
@@ -154,7 +155,9 @@ func (c *Client) CreateFile(location model.Location, attributes model.Attributes
 	if err != nil {
 		return nil, err
 	}
-	handle := c.addHandle(model.FileRef{Location: reply.Location, Inode: reply.Snapshot.Stat.Inode}, &reply.Snapshot, held, openSequence, options)
+	created := model.FileRef{Location: reply.Location, Inode: reply.Snapshot.Stat.Inode}
+	c.sightings.recordCreation(created, startTime)
+	handle := c.addHandle(created, &reply.Snapshot, held, openSequence, options)
 	if err := handle.recordCreation(options.Exclusive); err != nil {
 		return nil, err
 	}

@@ -42,6 +42,7 @@ func (c *Client) LookupContent(location model.Location, needsContent bool) (stat
 	if !reply.Found {
 		return stat, nil, errNotFound
 	}
+	c.sightings.recordImport(location, reply.Snapshot.Stat.ImportIndex)
 	if reply.HasExtents && reply.Snapshot.Stat.Kind != model.KindDirectory {
 		c.recent.addSnapshot(&reply.Snapshot)
 		if needsContent {
@@ -142,6 +143,7 @@ func (c *Client) RemoveEntry(thread process.Thread, request *protocol.RemoveRequ
 // RenameEntry moves an entry. It returns the time of the change on the gateway's clock.
 func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequest) (changeTime int64, err error) {
 	request.LastRead = c.reads.getLastRead(thread.GetProcess(), request.Target)
+	request.EarlierImport = c.sightings.findEarlierImport(request.Source, request.Target)
 	reply, err := mutateAs(c, thread, mountrpc.Rename, request, &request.ID)
 	if err != nil {
 		return 0, err

@@ -33,6 +33,10 @@ func (r *Record) abandonWrite(intent *Intent) {
 // adoptLateWrite marks the key, so that the next export replaces write with the namespace's state.
 func adoptLateWrite(txn *statemachine.Txn, key string, record *Record, write *LateWrite) {
 	record.Abandoned = slices.DeleteFunc(record.Abandoned, func(other AbandonedWrite) bool { return other == AbandonedWrite{Nonce: write.Nonce} })
+	// The metadata of write names an older version, so the audit would take this one for shadowed.
+	if below := record.GetCurrent(); below.Exists() && record.History != nil {
+		record.History.Recovered = appendBounded(record.History.Recovered, hashVersion(below.ID), maxRecoveredCount)
+	}
 	record.setLate(&write.Version)
 	record.Sequence++
 	SendNotices(txn, Notice{Key: key})

@@ -79,8 +79,10 @@ func judgeRename(txn *statemachine.Txn, move *Move, target *Entry, write *Object
 	case !HasRounds(txn):
 		return judgeReplayedRename(txn, move, target)
 	}
+	earlier := move.Command.Request.EarlierImport
 	// To rename a conflict copy is to resolve it.
-	isObjectOlder := source.Began == nil || source.Conflict != nil || source.Began.Round == 0 && write.Stamp.Round == 0
+	isObjectOlder := source.Began == nil || source.Conflict != nil || source.Began.Round == 0 && write.Stamp.Round == 0 ||
+		earlier.Inode == source.Stat.Inode && earlier.ImportIndex == write.Stamp.Index
 	if !isObjectOlder {
 		pair, order := WritePair{write.Stamp, *source.Began}, move.Command.Origin.Order
 		var isKnown bool
