@@ -153,6 +153,9 @@ func (e *Engine) isShadowedBy(ctx context.Context, state keyState, above history
 	if export.id == "" || export.replaced == suspect.ID {
 		return false, err
 	}
+	if isRetry, err := e.isRetryBelowLateWrite(ctx, state, suspect, above.ID); err != nil || isRetry {
+		return false, err
+	}
 	return e.isOriginalExport(ctx, state.Name, above.Version, export)
 }
 

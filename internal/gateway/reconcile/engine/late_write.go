@@ -104,3 +104,18 @@ func (e *Engine) examineVersion(ctx context.Context, state keyState, version mod
 	late, err := e.identifyLateWrite(ctx, state, object)
 	return object, late != nil, err
 }
+
+// isRetryBelowLateWrite reports whether version is an export, and above an abandoned write that it overtook.
+func (e *Engine) isRetryBelowLateWrite(ctx context.Context, state keyState, version keytable.Version, above model.VersionID) (bool, error) {
+	if len(state.Record.Abandoned) == 0 {
+		return false, nil
+	}
+	if _, isLate, err := e.examineVersion(ctx, state, above); !isLate {
+		return false, err
+	}
+	export, err := e.getExportMetadata(ctx, state.Name, version.ID)
+	if export.id == "" {
+		return false, err
+	}
+	return e.isOriginalExport(ctx, state.Name, version, export)
+}

@@ -79,8 +79,8 @@ func (o *oracle) recordReplacement(current *modelVersion, isPlainPut bool) {
 	w, token := o.world, current.token
 	isInWindow := !o.foreignVersions[current] && w.raceWindow.Fixed > 0 && w.bucket.GetTime().Sub(current.LastModified) < w.raceWindow.Fixed
 	o.ambiguousTokens[token] = o.ambiguousTokens[token] || isInWindow || current.isLate
-	// Until its repair, a late write stands for the version with the same bytes that it hides.
-	for history := w.bucket.histories[current.Key]; len(history) > 1 && history[0].isLate && history[1].ETag == current.ETag; history = history[1:] {
+	// Until its repair, a late write stands for the version that it hides.
+	for history := w.bucket.histories[current.Key]; len(history) > 1 && history[0].isLate; history = history[1:] {
 		o.replacedObjects[history[1].token], o.ambiguousTokens[history[1].token] = true, true
 	}
 	if !isInWindow || !isPlainPut || o.saveTimes[token] != w.now || o.hasRename || o.hasEqualETags {
