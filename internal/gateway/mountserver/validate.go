@@ -55,7 +55,7 @@ func (s *Server) checkLocation(location model.Location) error {
 }
 
 func checkCreate(request *protocol.CreateRequest) error {
-	if request.Kind < model.KindFile || request.Kind > model.KindSymlink {
+	if request.Kind < model.KindFile || request.Kind > model.KindSocket {
 		return status.Errorf(status.InvalidArgument, "unknown inode kind %d", request.Kind)
 	}
 	if length := len(request.SymlinkTarget); length > maxSymlinkLength || (length > 0) != (request.Kind == model.KindSymlink) {

@@ -96,7 +96,7 @@ func (s *Service) findInode(ctx context.Context, file model.FileRef) (*namespace
 		if err != nil || entry != nil && entry.Stat.Inode == file.Inode {
 			return entry, err
 		}
-		result, err := namespace.GetFile.Call(ctx, s.node, file.Location.Directory.Home(), &namespace.FileQuery{File: file})
+		result, err := namespace.FindFile(ctx, s.node, &namespace.FileQuery{File: file})
 		if status.Is(err, status.NotFound) {
 			return nil, nil
 		}

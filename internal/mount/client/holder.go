@@ -2,7 +2,6 @@ package client
 
 import (
 	"slices"
-	"sort"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/mount/process"
@@ -17,60 +16,43 @@ type lockHolder struct {
 	handle      *Handle
 	description Description
 	process     process.Thread
-	// ranges lists what the owner was told that it holds. Invariant: they are sorted and disjoint.
-	ranges []heldRange
+	// ranges lists what the owner was told that it holds.
+	ranges model.Ranges[grantedMode]
 	// isUncertain means that a request timed out, so the gateway may hold more than ranges.
 	isUncertain  bool
 	isReleasing  bool
 	requestCount int
 }
 
-type heldRange struct {
-	start, end uint64
-	mode       model.LockMode
-	grant      *grant
-}
-
-// findOverlaps returns the bounds of the ranges that share a byte with lock.
-func (l *lockHolder) findOverlaps(lock model.Lock) (first, end int) {
-	first = sort.Search(len(l.ranges), func(index int) bool { return l.ranges[index].end > lock.Start })
-	return first, max(first, sort.Search(len(l.ranges), func(index int) bool { return l.ranges[index].start >= lock.End }))
+type grantedMode struct {
+	mode  model.LockMode
+	grant *grant
 }
 
 // setRange records lock, which is an unlock if granted is nil, and removes the grants that it ends from guards.
 func (l *lockHolder) setRange(lock model.Lock, granted *grant, guards *guardTable) {
-	first, end := l.findOverlaps(lock)
-	replaced, replacement := l.ranges[first:end], make([]heldRange, 0, 3)
-	if first < end && replaced[0].start < lock.Start {
-		replacement = append(replacement, heldRange{replaced[0].start, lock.Start, replaced[0].mode, replaced[0].grant})
-	}
-	if granted != nil {
-		replacement = append(replacement, heldRange{lock.Start, lock.End, lock.Mode, granted})
-	}
-	if last := end - 1; first < end && l.ranges[last].end > lock.End {
-		replacement = append(replacement, heldRange{lock.End, l.ranges[last].end, l.ranges[last].mode, l.ranges[last].grant})
-	}
-	for _, held := range replacement {
-		held.grant.rangeCount++
-	}
-	for _, held := range replaced {
-		if granted != nil {
-			granted.firstSequence = min(granted.firstSequence, held.grant.firstSequence)
+	added := model.Range[grantedMode]{Start: lock.Start, End: lock.End, Value: grantedMode{lock.Mode, granted}}
+	l.ranges.SetRange(added, func(replaced, replacement model.Ranges[grantedMode]) {
+		for _, held := range replacement {
+			held.Value.grant.rangeCount++
 		}
-		if held.grant.rangeCount--; held.grant.rangeCount == 0 {
-			guards.removeGrant(held.grant)
+		for _, held := range replaced {
+			if granted != nil {
+				granted.firstSequence = min(granted.firstSequence, held.Value.grant.firstSequence)
+			}
+			if held.Value.grant.rangeCount--; held.Value.grant.rangeCount == 0 {
+				guards.removeGrant(held.Value.grant)
+			}
 		}
-	}
-	l.ranges = slices.Replace(l.ranges, first, end, replacement...)
+	})
 }
 
 // listWeakened returns, for each thread whose bytes lock unlocks or downgrades, the oldest such grant's sequence.
 func (l *lockHolder) listWeakened(lock model.Lock) map[process.Thread]uint64 {
 	sequences := map[process.Thread]uint64{}
-	first, end := l.findOverlaps(lock)
-	for _, held := range l.ranges[first:end] {
-		if oldest := sequences[held.grant.thread]; held.mode > lock.Mode && (oldest == 0 || held.grant.firstSequence < oldest) {
-			sequences[held.grant.thread] = held.grant.firstSequence
+	for _, held := range l.ranges.ListOverlaps(lock.Start, lock.End) {
+		if oldest := sequences[held.Value.grant.thread]; held.Value.mode > lock.Mode && (oldest == 0 || held.Value.grant.firstSequence < oldest) {
+			sequences[held.Value.grant.thread] = held.Value.grant.firstSequence
 		}
 	}
 	return sequences

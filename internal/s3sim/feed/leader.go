@@ -10,7 +10,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
-	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
 )
@@ -33,16 +32,7 @@ type term struct {
 	leader *shard.Leader
 }
 
-func (s *Service) getTerm(id statemachine.ShardID) (*term, error) {
-	leader, err := s.node.GetLeader(id)
-	if err != nil {
-		return nil, err
-	}
-	if current := s.terms[id].Load(); current != nil && current.leader == leader {
-		return current, nil
-	}
-	return nil, status.Errorf(status.Overloaded, "the feed of shard %d is starting", id)
-}
+func (s *Service) getTerm(id statemachine.ShardID) (*term, error) { return s.terms.GetTerm(s.node, id) }
 
 func (s *Service) registerHandlers() {
 	mux := s.node.Mux()
@@ -88,11 +78,7 @@ func (s *Service) serveWait(ctx context.Context, _ *rpc.Conn, request *shardRequ
 
 func (s *Service) runTerm(ctx context.Context, leader *shard.Leader) {
 	current := &term{newQueue(), leader}
-	slot := &s.terms[leader.Shard]
-	for previous := slot.Load(); previous == nil || previous.leader.Term < leader.Term; previous = slot.Load() {
-		slot.CompareAndSwap(previous, current)
-	}
-	defer slot.CompareAndSwap(current, nil)
+	defer s.terms.AddTerm(leader, current)()
 	var deleting sync.WaitGroup
 	defer deleting.Wait()
 	deleting.Go(func() { current.deleteFinishedBatches(ctx) })

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
@@ -27,8 +26,7 @@ const (
 type Service struct {
 	node      *shard.Node
 	getFaults func() *control.Faults
-	// terms is indexed by shard id, and holds the last term in which this node led the shard.
-	terms []atomic.Pointer[term]
+	terms     shard.TermRegistry[term]
 
 	// Each shard has one token. It is in readyShards while the shard is believed to have a visible
 	// message, with a Receive call that asks the shard, or with the shard's watcher.
@@ -42,7 +40,6 @@ func NewService(node *shard.Node, getFaults func() *control.Faults) *Service {
 	service := &Service{
 		node:        node,
 		getFaults:   getFaults,
-		terms:       make([]atomic.Pointer[term], node.ShardCount()+1),
 		readyShards: make(chan statemachine.ShardID, node.ShardCount()),
 	}
 	for range node.ShardCount() {

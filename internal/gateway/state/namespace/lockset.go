@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"cmp"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 )
@@ -55,18 +57,24 @@ func (s *fileLocks) mustWait(request model.Lock, earlier waiterQueue) bool {
 	return false
 }
 
-// setRange gives the owner of request its mode on its range, splitting and joining as POSIX does.
+// setRange gives the owner of request its mode on its range.
 func (s *fileLocks) setRange(request model.Lock) {
-	var ranges model.LockRanges
+	var ranges model.Ranges[model.LockMode]
+	addRange := func(lock model.Lock) {
+		ranges.SetRange(model.Range[model.LockMode]{Start: lock.Start, End: lock.End, Value: lock.Mode}, nil)
+	}
+	lock := request
 	s.held.removeLocks(request.Start, request.End, func(held model.Lock) bool {
 		isAffected := hasSameOwner(held, request) && held.Start <= request.End && request.Start <= held.End
 		if isAffected {
-			ranges.SetRange(held)
+			addRange(held)
+			lock.PID = cmp.Or(lock.PID, held.PID) // An unlock has none.
 		}
 		return isAffected
 	})
-	ranges.SetRange(request)
-	for _, lock := range ranges {
+	addRange(request)
+	for _, part := range ranges {
+		lock.Start, lock.End, lock.Mode = part.Start, part.End, part.Value
 		s.held.addLock(lock)
 	}
 }
