@@ -27,6 +27,8 @@ type Counts struct {
 	FailedFileOperations   int `json:"failed_file_operations"`
 	FailedObjectOperations int `json:"failed_object_operations"`
 	ConflictCopies         int `json:"conflict_copies"`
+	// UndecidableRaces is the part of ConflictCopies that check.Result describes.
+	UndecidableRaces int `json:"undecidable_races"`
 	// LongestSaveSeconds is the duration of the slowest successful save.
 	LongestSaveSeconds float64 `json:"longest_save_seconds"`
 	// ConvergenceSeconds is the time from the end of the load until the start of the first
@@ -101,7 +103,7 @@ func (r *Report) summarizeLoad(record *history.History, requireNoErrors bool) {
 
 func (r *Report) summarizeChecks(record *history.History) {
 	result := check.CheckHistory(record)
-	r.CheckCounts = result.CheckCounts
+	r.CheckCounts, r.UndecidableRaces = result.CheckCounts, result.UndecidableRaces
 	r.CheckCounts[check.Availability] = r.Operations
 	for _, violation := range result.Violations {
 		r.addViolation(violation.Promise, violation.Message, violation.Operations...)
@@ -155,9 +157,9 @@ func (c Counts) String() string {
 	for _, count := range c.FaultCounts {
 		faultCount += count
 	}
-	return fmt.Sprintf("%d operations (%d file and %d object failed), %d writes, %d conflict copies, %d faults, longest save %.2f s, converged in %.0f s",
-		c.Operations, c.FailedFileOperations, c.FailedObjectOperations, c.AcknowledgedWrites, c.ConflictCopies, faultCount,
-		c.LongestSaveSeconds, c.ConvergenceSeconds)
+	return fmt.Sprintf("%d operations (%d file and %d object failed), %d writes, %d conflict copies (%d undecidable), %d faults, longest save %.2f s, converged in %.0f s",
+		c.Operations, c.FailedFileOperations, c.FailedObjectOperations, c.AcknowledgedWrites, c.ConflictCopies, c.UndecidableRaces,
+		faultCount, c.LongestSaveSeconds, c.ConvergenceSeconds)
 }
 
 // writeHistory writes one line per violation, operation and key, so that grep shows all about one path.

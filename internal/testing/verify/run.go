@@ -209,7 +209,7 @@ func (r *run) repairCluster(ctx context.Context) error {
 
 func (r *run) injectFaults(ctx, schedule context.Context) error {
 	if r.cluster == nil {
-		r.recorder.RecordFault(history.Fault{Name: "external", End: r.recorder.Now() + r.Duration})
+		r.recorder.RecordFault(history.Fault{Name: history.External, End: r.recorder.Now() + r.Duration})
 		return nil
 	}
 	r.injector = faults.NewInjector(faults.Config{

@@ -47,6 +47,8 @@ type Result struct {
 	Violations []Violation
 	// CheckCounts is the number of operations or files that were checked against each promise.
 	CheckCounts map[Promise]int
+	// UndecidableRaces counts the conflict copies without a race that a gateway fault explains.
+	UndecidableRaces int
 }
 
 // CheckFinalState runs the checks that background synchronization can still satisfy later.

@@ -297,3 +297,16 @@ func TestLostUpdateIsMinimizedToThreeWrites(t *testing.T) {
 	require.Equal(t, MutualExclusion, violation.Promise)
 	require.Equal(t, b.Operations[298:301], violation.Operations)
 }
+
+func TestOnlyFailingGatewayExplainsCopyOfTemporaryFileWithoutRace(t *testing.T) {
+	for faultName, expectedCount := range map[string]int{"gateway-kill": 1, "gateway-clock-jump": 0, "host-partition": 0} {
+		b := newBuilder("race/d/f.dat")
+		b.addPut(1)
+		b.addRead(history.File, 1)
+		b.addSave(history.Replace, 2, 0).TemporaryDirectory = "race"
+		b.addVersion("race/d/f.conflict-x.dat", 2)
+		b.Faults = []history.Fault{{Name: faultName, End: b.now}}
+		require.Len(t, b.findViolations(), 1-expectedCount, faultName)
+		require.Equal(t, expectedCount, CheckHistory(&b.History).UndecidableRaces, faultName)
+	}
+}

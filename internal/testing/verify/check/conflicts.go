@@ -22,16 +22,20 @@ func (c *checker) checkConflictCopies() {
 		loser := c.writes[content.Writes[0]]
 		document := c.documentsByName[loser.Document]
 		evidence := append(listOperations(loser), c.getLastMutations(document.name)...)
+		isNeedlessSave := loser.Side == history.File && !loser.IsKilled && !hasRace(document, loser)
+		isNeedlessUpload := loser.Side == history.Object && !c.canOverlapExport(loser) && !canLoseToSave(document, loser)
 		switch {
 		case document.workload == history.Locked || document.workload == history.Ranges || document.workload == history.Database:
 			c.reportViolation(MutualExclusion, listOperations(loser), "conflict copy %s exists, although every writer held an exclusive lock", key)
-		case !document.workload.HasObjectWriters() || (loser.Side == history.File && !loser.IsKilled && !hasRace(document, loser)):
+		case (isNeedlessSave || isNeedlessUpload) && len(c.finalPaths[loser.Value]) == 1 && c.isOrderUndecidable(document, loser):
+			c.result.UndecidableRaces++
+		case !document.workload.HasObjectWriters() || isNeedlessSave:
 			c.reportViolation(ConflictRule, evidence, "conflict copy %s exists, although write %d raced with no other", key, loser.Value)
 		case document.workload == history.Tree:
 			// A rename makes the content of a PUT a file-side write to the new key, so either can lose.
 		case len(c.finalPaths[loser.Value]) > 1:
 			c.reportViolation(ConflictRule, evidence, "write %d is kept more than once: %v", loser.Value, c.finalPaths[loser.Value])
-		case loser.Side == history.Object && !c.canOverlapExport(loser) && !canLoseToSave(document, loser):
+		case isNeedlessUpload:
 			c.reportViolation(ConflictRule, evidence, "the bucket must win, but object write %d became conflict copy %s", loser.Value, key)
 		}
 	}
@@ -45,6 +49,20 @@ func hasRace(document *document, write *history.Operation) bool {
 		}
 	}
 	return false
+}
+
+// isOrderUndecidable reports whether loser is an object write or a temporary file from another
+// directory, which the gateways had to order against each other while one of them was failing.
+// They may then keep both.
+func (c *checker) isOrderUndecidable(document *document, loser *history.Operation) bool {
+	isUpload := func(write *history.Operation) bool {
+		return write.Side == history.Object && write.Kind == history.Write
+	}
+	return slices.ContainsFunc(document.mutations, isUpload) && slices.ContainsFunc(document.mutations, func(save *history.Operation) bool {
+		return save.TemporaryDirectory != "" && (save == loser || isUpload(loser)) && slices.ContainsFunc(c.Faults, func(fault history.Fault) bool {
+			return fault.CanFailGateway() && fault.Overlaps(save.Call, save.Return)
+		})
+	})
 }
 
 // isVisibleOnMount reports whether the file side certainly had mutation before the given time.

@@ -93,7 +93,7 @@ func (c *checker) hasFaultBetween(start, end time.Duration) bool {
 // canFaultFail reports whether a fault can explain an EIO during operation.
 func (c *checker) canFaultFail(operation *history.Operation) bool {
 	return slices.ContainsFunc(c.Faults, func(fault history.Fault) bool {
-		isHarmless := strings.HasPrefix(fault.Name, "feed-") || strings.HasSuffix(fault.Name, "-clock-jump") ||
+		isHarmless := strings.HasPrefix(fault.Name, "feed-") || fault.IsClockJump() ||
 			(fault.Name == history.LocklessPause && operation.IsHostLockless)
 		return !isHarmless && fault.Overlaps(operation.Call-leaseDuration, operation.Return+leaseDuration)
 	})

@@ -219,6 +219,17 @@ const BucketOutage = "bucket-outage"
 // LocklessPause is the name of the fault that pauses a host with unsaved data and without a lock.
 const LocklessPause = "host-pause-lockless-writer"
 
+// External is the name of the unknown faults of a cluster that the checker did not start.
+const External = "external"
+
+// IsClockJump reports whether the fault only shifts a wall clock, on which no promise depends.
+func (f Fault) IsClockJump() bool { return strings.HasSuffix(f.Name, "-clock-jump") }
+
+// CanFailGateway reports whether the fault can stop, stall or disconnect a gateway.
+func (f Fault) CanFailGateway() bool {
+	return f.Name == External || (strings.HasPrefix(f.Name, "gateway-") && !f.IsClockJump())
+}
+
 // Overlaps reports whether the fault may have been in force between start and end.
 func (f Fault) Overlaps(start, end time.Duration) bool { return f.Start < end && start < f.End }
 
