@@ -104,6 +104,8 @@ type Host struct {
 	checkpoint    checkpointState
 	snapshotSlots chan struct{}
 	tickCount     uint64
+
+	clocks peerClocks
 }
 
 // Open starts a host with the replicas in config.Directory. If they are corrupted, it moves them

@@ -33,9 +33,10 @@ type peer struct {
 	witnessesChanged  bool
 
 	// supportEpoch identifies a period in which no gap between the peer's frames exceeded supportDuration.
-	supportEpoch  uint64
-	lastHeardTime time.Duration
-	echo          time.Duration
+	supportEpoch   uint64
+	lastHeardTime  time.Duration
+	echo           time.Duration
+	lastSampleTime time.Duration
 
 	inbound, outbound *connection
 	isDialing         bool
@@ -155,6 +156,7 @@ func (p *peer) receiveFrame(source *connection, header frameHeader, messages []g
 		p.grant.Store(&grant{header.supportEpoch, header.echo + leaseDuration})
 	}
 	p.recordWitness(header.logSequence)
+	p.sampleClock(header.sendTime)
 	if header.flags&flagNeedsReply != 0 && host.now-p.lastSendTime >= replyInterval {
 		p.openFrame()
 	}

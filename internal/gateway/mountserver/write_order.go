@@ -18,23 +18,26 @@ import (
 const roundInterval = 4 * time.Second
 
 // readClock returns the boot clock of the leader of a stamp's shard.
-var readClock = rpc.NewMethod[namespace.Stamp, namespace.ClockReading](485, "mountserver.read_clock")
+var readClock = rpc.NewMethod[namespace.ClockQuery, namespace.ClockReading](485, "mountserver.read_clock")
 
-func (s *Server) readLeaderClock(_ context.Context, _ *rpc.Conn, stamp *namespace.Stamp) (*namespace.ClockReading, error) {
-	term, err := s.getTerm(stamp.Shard)
+func (s *Server) readLeaderClock(_ context.Context, _ *rpc.Conn, query *namespace.ClockQuery) (*namespace.ClockReading, error) {
+	term, err := s.getTerm(query.Stamp.Shard)
 	if err != nil {
 		return nil, err
 	}
-	return &namespace.ClockReading{Term: term.leader.Term, TermStart: int64(term.start), Uptime: int64(clock.Now())}, nil
+	return &namespace.ClockReading{
+		Term: term.leader.Term, TermStart: int64(term.start), Uptime: int64(clock.Now()), Node: s.Node.ID(),
+		PeerUptime: int64(term.leader.BoundNodeClock(query.Peer, time.Duration(query.Stamp.Uptime))),
+	}, nil
 }
 
 // orderWrites orders two writes that no round separates.
 func (s *Server) orderWrites(ctx context.Context, pair *namespace.WritePair) (*namespace.WriteOrder, error) {
-	objectClock, err := membership.CallShard(ctx, s.Node.Router(), pair.Object.Shard, readClock, &pair.Object)
+	objectClock, err := membership.CallShard(ctx, s.Node.Router(), pair.Object.Shard, readClock, &namespace.ClockQuery{Stamp: pair.Object})
 	if err != nil {
 		return nil, err
 	}
-	fileClock, err := membership.CallShard(ctx, s.Node.Router(), pair.File.Shard, readClock, &pair.File)
+	fileClock, err := membership.CallShard(ctx, s.Node.Router(), pair.File.Shard, readClock, &namespace.ClockQuery{Stamp: pair.File, Peer: objectClock.Node})
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,7 @@ package namespace
 import "duplexfs.dev/duplexfs/internal/api/model"
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple ObjectWrite WritePair WriteOrder ClockReading Rounds RoundNumber
+//msgp:vartuple ObjectWrite WritePair WriteOrder ClockQuery ClockReading Rounds RoundNumber
 
 // ObjectWrite is the last import of a name.
 type ObjectWrite struct {
@@ -24,12 +24,21 @@ type WriteOrder struct {
 	IsObjectOlder bool
 }
 
+// ClockQuery asks the leader of the shard of Stamp for a ClockReading. Peer is a node id, or 0.
+type ClockQuery struct {
+	Stamp Stamp
+	Peer  uint64
+}
+
 // ClockReading is the boot clock of the leader of Term, in nanoseconds.
 type ClockReading struct {
 	Term uint64
 	// TermStart follows every command of an earlier term.
 	TermStart int64
 	Uptime    int64
+	Node      uint64
+	// PeerUptime is a time that the boot clock of ClockQuery.Peer had reached at ClockQuery.Stamp, or 0.
+	PeerUptime int64
 }
 
 // Rounds is one shard's state of the logical clock.

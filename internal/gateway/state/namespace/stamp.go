@@ -39,7 +39,8 @@ func (p *WritePair) orderLogically() (isObjectOlder, isKnown bool) {
 }
 
 // OrderByAge reports whether boot clocks prove that the object write preceded the beginning of the
-// file write. objectClock and fileClock are of the shards of the two, and were read in that order.
+// file write. objectClock and fileClock are of the shards of the two, and were read in that order, the
+// second with the node of the first as its peer.
 func (p *WritePair) OrderByAge(objectClock, fileClock *ClockReading) bool {
 	if fileClock.Term != p.File.Term || objectClock.Term < p.Object.Term {
 		return false
@@ -48,6 +49,10 @@ func (p *WritePair) OrderByAge(objectClock, fileClock *ClockReading) bool {
 	if objectClock.Term > p.Object.Term {
 		importUptime = objectClock.TermStart
 	}
-	// As for leases, the rates of two clocks may differ by 10%.
+	// A PeerUptime beyond the peer's own reading is from before a reboot.
+	if began := fileClock.PeerUptime; began > 0 && began <= objectClock.Uptime && importUptime-int64(p.Object.Age) < began {
+		return true
+	}
+	// Otherwise the ages decide. As for leases, the rates of two clocks may differ by 10%.
 	return (objectClock.Uptime-importUptime+int64(p.Object.Age))/10*9 > fileClock.Uptime-p.File.Uptime
 }
