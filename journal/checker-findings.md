@@ -11,6 +11,10 @@ defect that they found, and each mistake of the checker itself.
 | When a lock counts as held | Until unlock: a legal lease expiry looks like a violation. | Until the last successful `fsync` under it. Locked writes are also compare-and-swap steps, which catches a late write. |
 | Where clients run | Goroutines: POSIX locks and fencing are per process, and a fork blocks on a descriptor of a paused mount. | One child process per client, with paths relative to a descriptor of the mount, so that a dead mount cannot look like an empty directory. |
 | Clock jumps | `date -s` affects the machine. Time namespaces exclude the wall clock. A hook in product code misses libraries. | `go build -overlay` of the `time` package. |
+| When a failed write can apply | At any time: hides a rename that outlives its lock. Until it returns: stricter than the promise. | Until the grant of the first lock that certainly followed the writer's. |
+| SQLite with threads | The `sqlite3` shell has one thread. Python or a cgo driver needs packages on each machine. | `modernc.org/sqlite`, SQLite's C source translated to Go. A program with nothing else has 6 MB, and the package initializes in under 1 ms. |
+| Settings that default runs never reached | Flags: nobody passed them, and 200 seeds missed a rename that outlives its lock. | The seed selects the gateway count, a short mount timeout and an idle time. |
+| Handles that outlive reclamation | Rename at the start of the run: found nothing on `0700cb2`, probably because the final comparison showed every host the new name. | Rename again after the comparison, then wait. |
 
 ## Defects in the product
 
@@ -34,6 +38,8 @@ defect that they found, and each mistake of the checker itself.
 | availability | A restarting gateway exited with "the store does not enforce If-Match" | 3 of 112 seeds | The probe took an injected 409 for a verdict on the condition. |
 | availability | Panic in Pebble's blob writer | the machine's real disk filled during three runs | Pebble dereferences nil after a write error on a blob file. |
 | availability | `open` and `rename` failed with `EACCES` | seed 5, store clock 22 hours off | A 403 for clock skew was treated as permanent. |
+| P3 | An empty file stayed on the mounts after its upload timed out | seed 18, after the redesign of handles | A failed handle needed no save, so its last close did not give up the created name. |
+| P6 | A temporary file from another directory caused a conflict copy without a race | seeds 19, 23 and 31, after the change to logical time | Two boot clocks were compared at the rename, so their 10% tolerance grew with the file's age. They are now sampled at the creation. |
 
 ## Mistakes of the checker
 
@@ -44,11 +50,9 @@ Each was a report on a history that the promises permit.
 | A rename back failed with `ENOTEMPTY` | A PUT that is not yet imported may keep the old name alive. | A tree is renamed back only after all its PUTs are visible. |
 | An overwritten PUT survived a directory rename | It may stay under the old prefix while the next PUT goes to the new one. | Only replaced file-side writes must vanish. |
 | A failed sidecar rename was not linearizable | The export of its temporary file was taken as proof that the rename happened. | Only versions of the target key count. |
-| A save was accepted during a bucket outage | A store node that was down when the outage began did not get the rule, and served the gateways. In seed 10013 the save's own `open`, which checks the bucket, took 67 ms. | Such an outage is not checked. |
+| A save was accepted during a bucket outage | A store node that was down when the outage began did not get the rule, and served the gateways. In seed 10013 the save's own `open`, which checks the bucket, took 67 ms. | At first such an outage was not checked. It now counts from when the store fault has ended and every node has the rule. |
 | The cluster never recovered (seed 11500) | The bucket outage stayed in force, probably because a timed-out request to set it applied after the one that cleared it. | Faults are cleared repeatedly at the end. |
-
-One report was correct and is now a documented limit instead of a fix: with a gateway clock 45 s ahead, a temporary file from another
-directory became a conflict copy without a race (seed 3383). No data is lost, and the checker accepts it only around a gateway clock jump.
+| SQLite found the database corrupt on a fenced host (seed 13) | SQLite turns `EIO` from `pread` into `SQLITE_CORRUPT`. Every stored version was intact. | The report counts only where no fault can cause `EIO`. |
 
 Ten runs hung in the fault injector, which waited for every thread of a paused mount to stop. A thread inside a kernel notification
 cannot stop while the request that it waits for is unanswered.
@@ -68,6 +72,23 @@ lag. The probe now runs first, only differing paths are polled, and the passing 
 | Test | Change | Verdict |
 |---|---|---|
 | `verifyReplicas` in `internal/cluster/replication` | It counted replicas before a removed one was deleted. It now waits for the deletion. | At least as strict about data: each target node, not any three nodes, must have every acknowledged record and no refused one. An empty replica left on another node would pass. |
+| `TestObjectsAndEventsSurviveRestartWithoutOneNode` | It vouches for the two restarted nodes. | As strict: the same faults and assertions. A restarted replica now waits for a missing peer by design. |
+| `checkVisibilityOfUnsavedBytes` | An unsaved extension without `O_APPEND` must be invisible. | As strict. The earlier expectation permitted a mix of two writes. |
+
+## What 200 clean seeds missed
+
+The earlier checker passed `0700cb2`. Each row is the first and only run of the stricter one with `--binary` of that commit and
+`--gateways 3`, except that the idle workload needed the change above.
+
+| Defect | Flags | Result |
+|---|---|---|
+| A failed rename overwrites the next lock holder's save | `--seed 3 --workloads locked --faults gateway-cut-link --fault-interval 3s` | 1 of P5, 1 of P1. The rename applied 12 s after its lock had passed on. |
+| An old disk votes | `--seed 1 --faults gateway-old-majority --fault-interval 3s --duration 30s` | 50 of P1, 10 of P4, 7 of P5. One gateway then panicked at each start. |
+| A gateway is healthy before its chunks are rebuilt | `--seed 1 --faults gateway-rolling-wipe --fault-interval 3s --duration 30s` | P1: saved files read as `EIO`. |
+| Two exclusive holders after a rename is forgotten | `--seed 1 --workloads idle --faults none --duration 1s --idle-time 5m --stores 1` | 6 of P5, 3 of P4, 3 of P1 |
+| Wrong answers to programs | `--seed 1 --faults none --duration 15s --convergence-timeout 10s` | A corrupt database with lost rows, lost updates in all 3 indexed records, 7 mixed reads beside `mmap` writers, 58 killed writers published, and 62 other writes dropped in races |
+
+The second and third rows ran before the workloads of the last row existed.
 
 ## After the two temporary-file fixes
 
