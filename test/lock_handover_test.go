@@ -130,11 +130,12 @@ func TestCutLinkHoldsNeitherLockNorRenameOfKilledHost(t *testing.T) {
 // The home of any of the three leases can be among the shards that are down.
 func TestLocksExpireAndRenewWhileOtherShardsAreDown(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{Hosts: 3, GatewayArgs: []string{"--replicas=1"}})
-	directory := f.createLedDirectories(1)[2]
+	directories := f.createLedDirectories(1)
+	source, directory := directories[0]+"/live", directories[2]
 	f.hosts[0].writeFile(directory+"/killed", "lock")
-	f.hosts[1].writeFile("live", "lock")
-	require.NoError(t, f.hosts[1].openFile("live", os.O_RDWR).Lock(exclusiveFlock))
-	require.NoError(t, f.hosts[2].Rename("live", directory+"/live")) // Its holder must find the new shard.
+	f.hosts[1].writeFile(source, "lock")
+	require.NoError(t, f.hosts[1].openFile(source, os.O_RDWR).Lock(exclusiveFlock))
+	require.NoError(t, f.hosts[2].Rename(source, directory+"/live")) // The old shard stops before it can tell the holder.
 	killed, live := f.hosts[2].openFile(directory+"/killed", os.O_RDONLY), f.hosts[2].openFile(directory+"/live", os.O_RDONLY)
 	require.NoError(t, f.hosts[0].openFile(directory+"/killed", os.O_RDWR).Lock(exclusiveFlock))
 

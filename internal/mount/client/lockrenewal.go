@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -100,6 +101,20 @@ func (c *Client) renewLocks(held *lease) {
 	c.updateLockTable(held, traces, sendTime)
 	for _, finished := range traces {
 		c.noteFencing(held, finished.err)
+	}
+	if slices.ContainsFunc(traces, func(finished *trace) bool { return isOutcomeUnknown(finished.err) }) {
+		c.renewOnEveryShard(held)
+	}
+}
+
+// renewOnEveryShard keeps a lock alive that a rename has taken away from a shard that does not answer.
+func (c *Client) renewOnEveryShard(held *lease) {
+	for index := range c.router.ShardCount() {
+		c.tasks.Go(func() {
+			ctx, cancel := context.WithTimeout(c.ctx, c.terms.Duration/renewalsPerLease)
+			defer cancel()
+			_, _ = call(ctx, c, mountrpc.TraceFiles, &protocol.TraceRequest{Shard: statemachine.ShardID(index + 1), Epoch: held.epoch})
+		})
 	}
 }
 
