@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -62,7 +61,7 @@ type Service struct {
 	// engine reaches every shard through the node, and so cannot run the procedures of a key.
 	engine *engine.Engine
 	// terms holds the current term of each shard that the node leads.
-	terms []atomic.Pointer[term]
+	terms shard.TermRegistry[term]
 
 	workers *workers
 	health  *health.Monitor
@@ -100,7 +99,6 @@ func New(config Config, dependencies Dependencies) *Service {
 			LookupName:      dependencies.Resolver.LookupName,
 			CoveredPrefixes: otter.Must(&otter.Options[string, bool]{MaximumSize: 100_000}),
 		},
-		terms:           make([]atomic.Pointer[term], node.ShardCount()+1),
 		workers:         newWorkers(),
 		health:          health.NewMonitor(node, dependencies.Bucket),
 		checkTimes:      otter.Must(&otter.Options[model.Location, time.Duration]{MaximumSize: 100_000}),
@@ -150,14 +148,4 @@ func (s *Service) Run(ctx context.Context) error {
 
 var errTermEnded = status.Errorf(status.Unavailable, "the term of the shard's leader has ended")
 
-// getTerm returns the term of a shard that this node leads, or an error after which a router retries.
-func (s *Service) getTerm(id statemachine.ShardID) (*term, error) {
-	leader, err := s.node.GetLeader(id)
-	if err != nil {
-		return nil, err
-	}
-	if current := s.terms[id].Load(); current != nil && current.leader == leader {
-		return current, nil
-	}
-	return nil, status.Errorf(status.Unavailable, "the workers of shard %d are starting", id)
-}
+func (s *Service) getTerm(id statemachine.ShardID) (*term, error) { return s.terms.GetTerm(s.node, id) }

@@ -44,11 +44,9 @@ func (s *Service) GetStatus(ctx context.Context) *NodeStatus {
 	if report.HasFeed {
 		report.FeedLag, report.IsFeedLagKnown = s.health.Feed.GetLag(), s.health.Feed.IsMeasured()
 	}
-	for index := range s.terms {
-		if t := s.terms[index].Load(); t != nil {
-			if shard, err := t.getStatus(ctx); err == nil {
-				report.Shards = append(report.Shards, shard)
-			}
+	for _, t := range s.terms.ListTerms(s.node) {
+		if shard, err := t.getStatus(ctx); err == nil {
+			report.Shards = append(report.Shards, shard)
 		}
 	}
 	return report

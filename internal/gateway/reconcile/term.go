@@ -97,10 +97,7 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 	t.scheduler = newScheduler(ctx, exportContext, s.workers, s.config.ExportDelay, &t.engine, func(class keytable.Class) { t.marksPending[class].fire() })
 	t.engine.AdmitWrite = t.scheduler.admitWrite
 	leader.Subscribe(t.receiveEvent)
-	for previous := s.terms[leader.Shard].Load(); previous == nil || previous.leader.Term < leader.Term; previous = s.terms[leader.Shard].Load() {
-		s.terms[leader.Shard].CompareAndSwap(previous, t)
-	}
-	defer s.terms[leader.Shard].CompareAndSwap(t, nil)
+	defer s.terms.AddTerm(leader, t)()
 
 	var group sync.WaitGroup
 	for class := range keytable.ClassCount {
