@@ -159,7 +159,7 @@ func (h *Handle) Use(thread process.Thread) error {
 	}
 	if held.sequence > h.openSequence {
 		h.file.mutex.Lock()
-		wasLocked := h.isLocked()
+		wasLocked := h.isOwnerLocking()
 		h.file.mutex.Unlock()
 		if err := h.advanceToNewest(ctx, wasLocked); err != nil {
 			return err

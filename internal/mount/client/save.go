@@ -56,7 +56,7 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *model.Lock) (isUnlock
 	if err := h.followMerge(ctx); err != nil {
 		return false, err
 	}
-	inlineLimit, needsBase := model.MaxInlineBytes, false
+	inlineLimit, needsBase := h.client.buffers.getInlineLimit(), false
 	var copyDirectory model.InodeID // replaces a directory that is gone
 	for {
 		request, err := h.prepareSave(ctx, inlineLimit, needsBase)
@@ -218,5 +218,6 @@ func (h *Handle) finishSave(request *protocol.SaveRequest, reply *protocol.FileR
 	h.file.checkTime = clock.Now()
 	h.dropUnsavedState()
 	extents := h.state.Base().Extents
+	h.client.buffers.recordSavedBytes(h, extents.CountInlineBytes())
 	return extents.CountInlineBytes() > maxBaseInlineBytes || len(extents)/maxBaseExtentCount > previousExtentCount/maxBaseExtentCount
 }

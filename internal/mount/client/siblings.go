@@ -15,6 +15,13 @@ func (h *Handle) isUnsavedAppender() bool {
 	return h.state.Phase() == filestate.Appended && h.state.NeedsSave() && !h.isLocked()
 }
 
+// isOwnerLocking is isLocked that also counts the byte-range locks of h's process through other handles.
+func (h *Handle) isOwnerLocking() bool {
+	return h.isLocked() || slices.ContainsFunc(h.file.holders, func(holder *lockHolder) bool {
+		return len(holder.ranges) > 0 && !holder.isFlock && holder.process == h.opener
+	})
+}
+
 // isClosing reports whether the last close of h has returned, but its changes are not yet saved or abandoned.
 func (h *Handle) isClosing() bool {
 	return h.referenceCount == 0 && h.state.IsDirty() && h.state.Lineage() != filestate.Unlinked
@@ -111,7 +118,7 @@ func (h *Handle) recordSaver(thread process.Thread) {
 func (h *Handle) listRelatives(saved *model.Stat) (relatives []*filestate.Handle) {
 	for _, other := range h.file.handles {
 		isRelative := other.opener == h.opener && h.opener != 0 || slices.Contains(h.saverAncestry, other.opener)
-		if other != h && isRelative && !other.isSaving && (saved.ImportRevision <= other.state.Base().Stat.Revision || !other.isLocked()) {
+		if other != h && isRelative && !other.isSaving && (saved.ImportRevision <= other.state.Base().Stat.Revision || !other.isOwnerLocking()) {
 			relatives = append(relatives, other.state)
 		}
 	}

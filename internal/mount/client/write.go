@@ -258,6 +258,7 @@ func (h *Handle) closeSegment() {
 
 // dropUnsavedState follows a save or the last release.
 func (h *Handle) dropUnsavedState() {
+	h.client.buffers.recordSavedBytes(h, 0)
 	if h.openSegment != nil {
 		h.file.ResolveFrozenPreviews(h.file.resolveSegments)
 		delete(h.file.segments, &h.openSegment.ref)

@@ -86,7 +86,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 		olderDescriptors, isShared = fs.inspectReopen(target, options)
 	}
 	before := *target
-	target.lookupTime = 0
+	target.lookupThread = 0
 	if isShared {
 		before.handle.Retain()
 	}
@@ -161,7 +161,8 @@ func (fs *fileSystem) addDescription(target *node, handle *client.Handle, watch 
 	// Each direct read and write is a request, which can advance the handle. Cached O_SYNC writes are followed by one FSYNC, however large.
 	prefersDirect := writes && flags&syscall.O_DSYNC == 0 || !writes && target.hasChanged()
 	canMapDirect := flags&syscall.O_ACCMODE == syscall.O_WRONLY || fs.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
-	isDirect := prefersDirect && canMapDirect || handle != target.handle || failpoint.IsDisabled(failpoint.SnapshotReads)
+	appends := writes && flags&syscall.O_APPEND != 0 // The kernel splits a cached write at a page boundary.
+	isDirect := prefersDirect && canMapDirect || appends || handle != target.handle || failpoint.IsDisabled(failpoint.SnapshotReads)
 	if isDirect {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}

@@ -66,17 +66,19 @@ func (d *description) isSibling(other *node) bool {
 // dropWriterPages writes back and drops the pages of the selected writable nodes that thread may have
 // opened or inherited. Their mapped stores then belong to the next save, and their next access is a request.
 func (fs *fileSystem) dropWriterPages(thread process.Thread, isSelected func(*node) bool) {
-	openerByID := map[uint64]process.Thread{}
+	handleByNode := map[*node]*client.Handle{}
 	fs.mutex.Lock()
 	for cacher := range fs.open.pageCachers {
 		if isSelected(cacher) {
-			openerByID[cacher.id] = cacher.handle.Opener()
+			handleByNode[cacher] = cacher.handle
 		}
 	}
 	fs.mutex.Unlock()
-	for id, opener := range openerByID {
-		if thread.IsDescendantOf(opener) || !opener.IsRunning() {
-			fs.device.InvalidatePages(id)
+	for cacher, handle := range handleByNode {
+		if opener := handle.Opener(); thread.IsDescendantOf(opener) || !opener.IsRunning() {
+			fs.mutex.Lock()
+			fs.notifyOpenNode(cacher, handle, fs.device.InvalidatePages)
+			fs.mutex.Unlock()
 		}
 	}
 }
@@ -104,9 +106,7 @@ func (fs *fileSystem) dropReplacedPages(opened *description) {
 		}
 		if count := handle.GetGeneration().Replacements; count != target.replacementCount {
 			target.stat = handle.GetStat()
-			fs.mutex.Unlock()
-			fs.device.InvalidatePages(target.id)
-			if fs.mutex.Lock(); target.handle == handle {
+			if fs.notifyOpenNode(target, handle, fs.device.InvalidatePages) {
 				target.replacementCount = count
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"duplexfs.dev/duplexfs/internal/mount/client"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
 // An open through a bind-mounted file or /proc/self/fd has no lookup, so it cannot be sent to a
@@ -29,7 +30,7 @@ func (fs *fileSystem) inspectReopen(target *node, options client.OpenOptions) (d
 	}
 	isMapped := handle.Opener().HasMapping(uint64(ref.Inode))
 	fs.mutex.Lock()
-	target.isMapped = isMapped
+	target.isMapped, target.lookupTime = isMapped, -maxReplyDelay
 	return descriptors, isShared && target.handle == handle
 }
 
@@ -57,7 +58,8 @@ func (fs *fileSystem) selectHandle(input *fuse.GetAttrIn, target *node) *client.
 func (fs *fileSystem) replySecondaryAttributes(input *fuse.GetAttrIn, target *node, handle *client.Handle, out *fuse.AttrOut) (isAnswered bool) {
 	described, hasHandle := node{stat: handle.GetStat()}, input.Flags()&fuse.FUSE_GETATTR_FH != 0
 	isAnswered = handle != target.handle
-	if !hasHandle && described.stat.Revision < handle.GetNewestRevision() {
+	followsLookup := clock.Now()-target.lookupTime < maxReplyDelay
+	if !hasHandle && !followsLookup && described.stat.Revision < handle.GetNewestRevision() {
 		if descriptor, _ := getThread(&input.InHeader).GetCallDescriptor(); descriptor == unix.AT_FDCWD {
 			if newest, err := fs.client.GetStat(handle.GetFileRef()); err == nil {
 				described.stat, isAnswered = newest, true
@@ -68,7 +70,9 @@ func (fs *fileSystem) replySecondaryAttributes(input *fuse.GetAttrIn, target *no
 		// The kernel must keep the size for lseek, and a larger one for mmap. The next cached read restores it.
 		isKept := hasHandle || handle != target.handle && described.stat.Size > target.stat.Size
 		if described.fillAttributes(&out.Attr); !isKept {
-			fs.device.InvalidateAttributes(target.id)
+			fs.mutex.Lock()
+			defer fs.mutex.Unlock()
+			return fs.notifyOpenNode(fs.nodes[target.id], target.handle, fs.device.InvalidateAttributes)
 		}
 	}
 	return isAnswered
@@ -78,8 +82,8 @@ func (fs *fileSystem) replySecondaryAttributes(input *fuse.GetAttrIn, target *no
 func (fs *fileSystem) dropSecondaryPages(target *node) {
 	if target.hasSecondaryPages {
 		fs.mutex.Lock()
+		defer fs.mutex.Unlock()
 		fs.nodes[target.id].hasSecondaryPages = false
-		fs.mutex.Unlock()
-		fs.device.InvalidatePages(target.id)
+		fs.notifyOpenNode(fs.nodes[target.id], target.handle, fs.device.InvalidatePages)
 	}
 }

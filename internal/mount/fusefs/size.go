@@ -8,6 +8,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/mount/client"
 	"duplexfs.dev/duplexfs/internal/mount/filestate"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
 // A cached read ends at the size that the kernel has for the node, and returns zeros between the
@@ -80,17 +81,28 @@ func (fs *fileSystem) announceGrowth(before *node) {
 		return
 	}
 	fs.mutex.Lock()
-	target := fs.nodes[before.id]
-	isOpen := target.handle == before.handle
-	target.useCount++ // no other handle may take the node meanwhile
-	fs.mutex.Unlock()
-	if isOpen {
-		fs.device.InvalidatePages(before.id)
-		fs.device.RaiseSize(before.id, size, last[0])
-	}
-	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	if target.dropUse(); target.handle == before.handle {
+	raiseSize := func(id uint64) {
+		fs.device.InvalidatePages(id)
+		fs.device.RaiseSize(id, size, last[0])
+	}
+	if target := fs.nodes[before.id]; fs.notifyOpenNode(target, before.handle, raiseSize) {
 		target.stat.Size = max(target.stat.Size, size)
 	}
+}
+
+// notifyOpenNode calls notify if target still has handle, and reports whether it has it afterwards. No
+// other handle takes the node meanwhile, because an invalidation could discard the reply that carries
+// that handle's size. It requires fs.mutex, and releases it during notify.
+func (fs *fileSystem) notifyOpenNode(target *node, handle *client.Handle, notify func(id uint64)) (isOpen bool) {
+	if target.handle != handle {
+		return false
+	}
+	target.useCount++
+	fs.mutex.Unlock()
+	notify(target.id)
+	fs.mutex.Lock()
+	target.invalidationTime = clock.Now()
+	target.dropUse()
+	return target.handle == handle
 }

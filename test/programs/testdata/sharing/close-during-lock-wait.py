@@ -15,7 +15,7 @@ wait_until(lambda: call.read_text().split()[1:3] == [hex(waiter), hex(fcntl.F_SE
 assert_equal(b"old", os.pread(writer, 3, 0))
 os.listdir(H0)  # The mount has begun the earlier lock request once this round trip ends.
 os.write(writer, b"new")
-os.close(writer)
+os.close(os.dup(writer))  # The last close would also save, after it has returned.
 assert_equal({"f": b"new"}, read_tree())
 os.close(holder)
 thread.join()
