@@ -105,6 +105,9 @@ func (fs *fileSystem) updateFileStat(target *node, stat *model.Stat, thread proc
 		return
 	}
 	target.hasPages = target.hasPages && (target.useCount > 0 || hasSameContent(target.stat, *stat))
+	if stat.Size != target.stat.Size {
+		target.resizeTime = clock.Now()
+	}
 	target.stat = *stat
 	// Of two overlapping replies the kernel keeps the one that it applies first, which may be the older.
 	if now := clock.Now(); target.useCount == 0 && thread != target.replyThread && now-target.replyTime < maxReplyDelay {

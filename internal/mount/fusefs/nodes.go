@@ -31,6 +31,8 @@ type node struct {
 	replyThread process.Thread
 	// invalidationTime is when the kernel last had reason to discard a reply, or 0.
 	invalidationTime time.Duration
+	// resizeTime is when a reply first carried the current size, or 0.
+	resizeTime time.Duration
 
 	// useCount counts a file's descriptions, including opens in progress, and the changes of a
 	// directory that this host has in flight.

@@ -45,7 +45,10 @@ func (fs *fileSystem) bindHandle(opened *description, truncates bool) {
 	watch.nodeID.Store(target.id)
 	stat := handle.GetStat()
 	wasReplyDiscarded := target.invalidationTime != 0 && target.replyTime-target.invalidationTime < maxReplyDelay
-	if watch.hasChanged.Load() || wasReplyDiscarded || stat.Size != target.stat.Size && !truncates {
+	// The thread that was sent the new size may not have applied it yet, and the kernel discards the
+	// opener's own reply if its lookup began before the old size was last applied.
+	isResizePending := target.resizeTime != 0 && target.replyThread == 0 && target.replyTime-target.resizeTime < maxReplyDelay
+	if watch.hasChanged.Load() || wasReplyDiscarded || isResizePending || stat.Size != target.stat.Size && !truncates {
 		watch.hasChanged.Store(true)
 		fs.device.InvalidateAttributes(target.id)
 	}
