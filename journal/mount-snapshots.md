@@ -24,8 +24,8 @@ average of 160 to 290 from other work, so compare columns. Ranges are over three
 | 512 MiB, first and second read, s (one run) | 0.71, 0.19 | | 0.82, 0.79 |
 
 They are equal on the main job, where a host seldom rereads an unchanged file. The page cache wins every reread, so readers use it.
-Storing a file of up to 128 KiB at open saves the READ; that is near the noise. Writers use direct I/O, because only a direct
-write names its process, which `close` needs. `O_SYNC` writers are cached, because the kernel then sends one FSYNC after a write of any size.
+Storing a file of up to 128 KiB at open saves the READ; that is near the noise. Writers use direct I/O, because the mount
+must see each of their accesses (see [handle-states.md](handle-states.md)). `O_SYNC` writers are cached, because the kernel then sends one FSYNC after a write of any size.
 
 ## What went wrong
 
@@ -53,11 +53,6 @@ The mount's periodic check of writable handles now learns of it in time.
 FLUSH cannot tell the last close from any other, so `flock` locks and bare truncations end at RELEASE. On the same host, the request
 loop registers a RELEASE before it reads the next request, and lookups and locks wait for it. For other hosts, a lookup waits up to
 100 ms for a truncation that was just closed, and a refused `flock` is tried again after 10 ms. These two cover the delay; they are not bounds.
-
-## One lock for several files
-
-Advancing every handle of a process at a lock makes `x.idx` and `x.dat` programs correct, and lets one thread's lock tear another
-thread's read. The default loses nothing and tears nothing, so it is the option `--process-wide-locks`.
 
 ## Known windows
 
