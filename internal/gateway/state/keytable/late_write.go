@@ -24,19 +24,24 @@ func (r *Record) abandonWrite(intent *Intent) {
 	write := AbandonedWrite{Nonce: intent.Nonce}
 	if intent.IsDelete() {
 		write = AbandonedWrite{DeletedETag: r.GetCurrent().ETag}
+		r.exemptCurrentFromAudit()
 	}
 	if !slices.Contains(r.Abandoned, write) {
 		r.Abandoned = appendBounded(r.Abandoned, write, maxAbandonedCount)
 	}
 }
 
+// exemptCurrentFromAudit keeps the last known version from passing for one that a late write shadowed.
+func (r *Record) exemptCurrentFromAudit() {
+	if current, history := r.GetCurrent(), r.History; current.Exists() && history != nil && !slices.Contains(history.Recovered, hashVersion(current.ID)) {
+		history.Recovered = appendBounded(history.Recovered, hashVersion(current.ID), maxRecoveredCount)
+	}
+}
+
 // adoptLateWrite marks the key, so that the next export replaces write with the namespace's state.
 func adoptLateWrite(txn *statemachine.Txn, key string, record *Record, write *LateWrite) {
 	record.Abandoned = slices.DeleteFunc(record.Abandoned, func(other AbandonedWrite) bool { return other == AbandonedWrite{Nonce: write.Nonce} })
-	// The metadata of write names an older version, so the audit would take this one for shadowed.
-	if below := record.GetCurrent(); below.Exists() && record.History != nil {
-		record.History.Recovered = appendBounded(record.History.Recovered, hashVersion(below.ID), maxRecoveredCount)
-	}
+	record.exemptCurrentFromAudit()
 	record.setLate(&write.Version)
 	record.Sequence++
 	SendNotices(txn, Notice{Key: key})

@@ -100,7 +100,7 @@ type History struct {
 	Change uint64
 	// Superseded lists former values of Base.
 	Superseded []uint64
-	// Recovered lists the shadowed versions that were delivered to the namespace.
+	// Recovered lists the shadowed versions that were delivered to the namespace, and those that a late write can hide.
 	Recovered []uint64
 	Deletions []Deletion
 }

@@ -1,0 +1,88 @@
+# Ordering file writes against object writes
+
+## Problem
+
+An independent check dropped acknowledged writes with default settings. Each survived only as a noncurrent version.
+
+- A file counted as temporary only if it was never renamed and under 5 minutes old, and only the inode at the target knew of a PUT.
+  A backup rename, a second rename or an edit of the target erased the evidence. Across shards, wall clocks decided after a leader change.
+- A process that read a file, closed it and rewrote it replaced a PUT that it had never seen.
+- A PUT whose body was in transit during a whole save and export replaced that save.
+- The gateway assumed that a write cannot land more than 25 s late. Only the simulated store had that bound.
+
+## Rule
+
+Content carries the stamp at which its writer began. A name remembers its last object write: in its entry, or for at least a day in
+a table of vacant names. A flag in the directory spares other directories that table's reads. What cannot be ordered is kept.
+
+## Ordering two shards
+
+| Option | Result |
+|---|---|
+| Lamport clock | Rejected. A smaller value does not prove an earlier event, and shards rarely exchange messages. |
+| Vector clock in each new file | Rejected. It adds a number per shard to every entry, and still needs gossip. |
+| Ask every shard at each create | Rejected. It adds a round trip to a common path. |
+| Rounds, which each shard confirms before the next begins | Built. They survive any leader change and stop when imports stop, but separate only events about 12 s apart. |
+| Compare the two ages on boot clocks, at the rename | Built first, for closer events. Its 10% allowance for clock rates grows with the file's age: the checker found needless copies in 2 of 5 seeds. It remains as the fallback. |
+| Bound the other leader's clock from the Raft frames around the creation | Built. Its error is about one frame's latency. Three runs of the race workloads without faults (5,351 writes) then had no needless copy. |
+| The host states that it had seen the import before it created the file | Built. It is exact and survives leader changes, but only covers one host's knowledge. |
+
+Only a rename over a recent import on another shard, or over a newly discovered object, reads clocks. Other renames have no new step.
+
+An object that a first lookup discovers has no import time of interest. Its stamp is backdated by its age: the lesser of the ages on
+the store's clock and on the gateway's. Treating every discovery as old would drop a PUT into an unused directory.
+
+## The stale reader
+
+The mount remembers, per process, which import each name had when it was opened for reading. A shared cache was rejected, because one
+`grep -r` would evict an editor's record. Each process has 65,536 exact names, and older ones move to a Bloom filter that errs toward a copy.
+Reads themselves cannot be observed when the page cache serves them.
+
+## The window after a save
+
+S3 does not report when a PUT began. The import time would hide races whenever the feed is late, and the current version need not be
+the one that raced. So the first import after an exported save lists the key's versions once, and compares the export with its
+successor on the store's clock. The measured export delay is added, and the 1 s resolution subtracted.
+
+Conflict copies for 100 new documents of 11 KB, each overwritten by a service once it sees the export. None is a real race. The
+earlier release made none in any row. Single runs.
+
+| The service's PUT | Copies |
+|---|---|
+| At once, with other bytes | 100 |
+| At once, with equal bytes | 0 |
+| At once, with other bytes and the object's user metadata | 0 |
+| After 2 s | 90 |
+| After 2.5 s | 42 |
+| After 3 s or 4 s | 0 |
+
+Event times have milliseconds and would remove the copies after 2 s, but need the export's own event to be stored. That was not built.
+
+`bench claims --sparse --load 0.02 --duration 30s --documents 30000 --store-profile s3`, with about 2,000 saves, made 1 conflict copy
+before and 1 after the change. Its schedule has 1 deliberate race, so none was needless. That workload never PUTs a document soon
+after its save, so it shows only that the rules cost nothing elsewhere: 1.675 and 1.661 HEADs and lists per PUT.
+
+## Late writes
+
+A longer wait only moves the bound. Recognizing exports by their metadata alone would mistake a restore from a backup for a late write,
+and overwrite it. So the record lists its abandoned writes. A late version is never imported: it becomes the condition of the next
+export. A late delete cannot be told from a client's, so it leaves a conflict copy; restoring the name would make those bytes impossible to delete.
+
+The ordinary 10,000 random schedules passed with this mechanism removed, so a variant now makes 40% of all writes late. It fails at
+seed 19 without the mechanism. It also found needless copies in the first version:
+
+| Seed | Cause |
+|---|---|
+| 1,616 | Any delete counted as possibly late once a key had abandoned writes of both kinds. |
+| 10,789, 30,101 | The scan took the version below a late write for shadowed, once the record had forgotten it. |
+| 59,978 | The same, for the version that an abandoned delete had meant to remove. |
+
+No client of S3 can keep a late write from becoming current when its condition holds again. The oracle therefore checks that it is
+repaired, and no longer that object readers never see it.
+
+## Also found
+
+- With locks in the simulation, the first exhaustive run had two holders: an API delete of a prefix's last key pruned the directory
+  together with the locked, hidden entry. A lock now keeps its directory.
+- An upload that outlasted the tombstone of an unlink was lost. Each generation now lists the uploads in progress and renews their
+  tombstones. Comparing the event's time with the marker's was rejected, because the event can be lost.
