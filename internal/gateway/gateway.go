@@ -18,6 +18,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/admin/web"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/content"
+	"duplexfs.dev/duplexfs/internal/gateway/load"
 	"duplexfs.dev/duplexfs/internal/gateway/mountserver"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
 	"duplexfs.dev/duplexfs/internal/gateway/resolver"
@@ -35,7 +36,8 @@ func Run(ctx context.Context, config *Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
-	if err := auditlog.Install(config.AuditLog); err != nil {
+	auditLog, err := auditlog.Install(config.AuditLog)
+	if err != nil {
 		return err
 	}
 	config.Bucket.RequireProbe = true
@@ -53,10 +55,10 @@ func Run(ctx context.Context, config *Config) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(runServices(ctx, config, node, client), node.Close())
+	return errors.Join(runServices(ctx, config, node, client, auditLog), node.Close())
 }
 
-func runServices(ctx context.Context, config *Config, node *shard.Node, client *bucket.Client) error {
+func runServices(ctx context.Context, config *Config, node *shard.Node, client *bucket.Client, auditLog *auditlog.Log) error {
 	chunks, err := chunk.Open(node)
 	if err != nil {
 		return err
@@ -66,8 +68,9 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 	syncer := reconcile.New(config.Sync, reconcile.Dependencies{
 		Node: node, Bucket: client, Content: contents, Resolver: directories,
 	})
+	meter := &load.Meter{}
 	mountserver.Register(mountserver.Config{
-		Node: node, Syncer: syncer, Chunks: chunks, Content: contents,
+		Node: node, Syncer: syncer, Chunks: chunks, Content: contents, Load: meter, AuditLog: auditLog,
 		Root:          namespace.RootSettings{Attributes: config.Sync.Defaults.Directory, KeyLimit: keymap.MaxKeyBytes - len(client.GetPrefix())},
 		LeaseDuration: config.LeaseDuration, PinInterval: chunk.PinInterval,
 	})

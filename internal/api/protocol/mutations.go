@@ -3,6 +3,7 @@ package protocol
 import "duplexfs.dev/duplexfs/internal/api/model"
 
 //go:generate go tool msgp -io=false -tests=false
+//msgp:replace model.User with:uint32
 //msgp:vartuple LastRead EarlierImport CreateRequest SaveRequest AttributeChange SetAttributesRequest RemoveRequest ReadPosition RenameRequest LockRequest
 
 // CreateRequest makes an inode. A new file is not exported before its first save. It has revision
@@ -18,6 +19,7 @@ type CreateRequest struct {
 	// Resumable lets SaveRequest.Resume restore a file whose lease ended before its first save. It is
 	// false for O_EXCL, where the name can serve as a lock.
 	Resumable bool
+	User      model.User
 }
 
 // SaveRequest publishes the changes that a handle made to revision Base.
@@ -65,6 +67,7 @@ type SaveRequest struct {
 	LastRead   LastRead
 	// AdvancesTime says that no program set ModifyTime. It is then raised above the file's if necessary.
 	AdvancesTime bool
+	User         model.User
 }
 
 // LastRead describes what the calling process last read under the name that it changes.
@@ -101,6 +104,7 @@ type SetAttributesRequest struct {
 	Mask       AttributeMask
 	Attributes model.Attributes
 	Extended   *AttributeChange
+	User       model.User
 }
 
 // RemoveRequest removes a name.
@@ -111,6 +115,7 @@ type RemoveRequest struct {
 	// Rotated, if set, says that the host has renamed the file and then read it. What other hosts have
 	// appended since is kept as a conflict copy.
 	Rotated *ReadPosition
+	User    model.User
 }
 
 // ReadPosition says that a host has read the first Size bytes of Revision, or of an extension of it.
@@ -129,6 +134,7 @@ type RenameRequest struct {
 	// LastRead and EarlierImport are those of Target.
 	LastRead      LastRead
 	EarlierImport EarlierImport
+	User          model.User
 }
 
 // EarlierImport states that the host had seen the object write ImportIndex before it created Inode.

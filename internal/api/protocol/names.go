@@ -6,6 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
+//msgp:replace model.User with:uint32
 //msgp:vartuple AwaitNameRequest RestorePrefixRequest LinkRequest
 
 // AwaitNameRequest names the key of Location or, with IsDirectory, the keys below it.
@@ -23,6 +24,7 @@ type LinkRequest struct {
 	File     model.FileRef
 	Location model.Location
 	LastRead LastRead
+	User     model.User
 }
 
 func (r *AwaitNameRequest) GetShard() statemachine.ShardID     { return r.Location.Directory.Home() }

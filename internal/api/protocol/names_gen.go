@@ -3,6 +3,7 @@
 package protocol
 
 import (
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -66,8 +67,8 @@ func (z *AwaitNameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LinkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -88,6 +89,7 @@ func (z *LinkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "LastRead")
 		return
 	}
+	o = msgp.AppendUint32(o, uint32(z.User))
 	return
 }
 
@@ -132,6 +134,18 @@ func (z *LinkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "User")
+				return
+			}
+			z.User = model.User(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -146,7 +160,7 @@ func (z *LinkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LinkRequest) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.File.Msgsize() + z.Location.Msgsize() + z.LastRead.Msgsize()
+	s = 1 + z.ID.Msgsize() + z.File.Msgsize() + z.Location.Msgsize() + z.LastRead.Msgsize() + msgp.Uint32Size
 	return
 }
 

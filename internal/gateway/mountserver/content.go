@@ -17,6 +17,7 @@ import (
 )
 
 func (s *Server) readExtent(ctx context.Context, conn *rpc.Conn, request *protocol.ReadExtentRequest) (*protocol.Bytes, error) {
+	s.recordLoad(conn.Identity(), request)
 	extent := &request.Extent
 	if err := cmp.Or(checkTransferSize(extent.Length), extent.Validate(s.Node.ShardCount())); err != nil {
 		return nil, err
@@ -52,6 +53,7 @@ func (s *Server) writeChunk(ctx context.Context, conn *rpc.Conn, request *protoc
 	if err := cmp.Or(checkWritable(conn.Identity()), s.checkShard(request.GetShard()), checkTransferSize(uint64(len(request.Data)))); err != nil {
 		return nil, err
 	}
+	s.recordLoad(conn.Identity(), request)
 	ref, err := s.Chunks.Write(ctx, request.GetShard(), request.Data)
 	return &ref, err
 }

@@ -7,7 +7,7 @@ import (
 
 var (
 	callSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "duplexfs_mount_call_seconds", Help: "Duration of calls from mounts.", Buckets: prometheus.ExponentialBuckets(0.0001, 4, 10),
+		Name: "duplexfs_mount_call_seconds", Help: "Duration of calls from mounts.", Buckets: prometheus.ExponentialBuckets(0.00005, 2, 20),
 	}, []string{"method"})
 	conflictCount = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "duplexfs_conflict_copies_total", Help: "Conflict copies created.",

@@ -67,6 +67,7 @@ func (c *call) runMutation(ctx context.Context, m *mutation) (*protocol.FileRepl
 		case result.Reply.Outcome == protocol.OutcomeLate && id.IsValidAt(result.Reply.Clock): // the result of an earlier call
 			origin.Attempt = result.NextAttempt
 		case result.Code == status.OK:
+			c.auditChange(m.command, result)
 			return &result.Reply, nil
 		default:
 			origin.Attempt, err = result.NextAttempt, result.GetError()

@@ -12,10 +12,12 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/load"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/security/auditlog"
 )
 
 const (
@@ -47,6 +49,9 @@ type Config struct {
 	Root          namespace.RootSettings
 	LeaseDuration time.Duration
 	PinInterval   time.Duration
+	Load          *load.Meter
+	// AuditLog is nil without --audit-log.
+	AuditLog *auditlog.Log
 }
 
 // Server answers mounts.
@@ -106,6 +111,7 @@ func handleAtLeader[Request, Response any](s *Server, method rpc.Method[Request,
 		if err != nil {
 			return nil, err
 		}
+		s.recordLoad(conn.Identity(), request)
 		start := time.Now()
 		response, err := serve(&call{s, term, conn, conn.Identity()}, ctx, request)
 		if reply, isClocked := any(response).(protocol.Clocked); isClocked && err == nil && reply.GetClock().Shard == 0 {

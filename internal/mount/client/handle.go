@@ -39,7 +39,9 @@ type Description uint64
 
 // OpenOptions describes an open.
 type OpenOptions struct {
-	Thread   process.Thread
+	Thread process.Thread
+	// User is recorded as the author of the saves.
+	User     model.User
 	Write    bool
 	Truncate bool
 	// Exclusive is O_EXCL.
@@ -58,6 +60,7 @@ type Handle struct {
 	file   *file
 	// opener is the opening process.
 	opener   process.Thread
+	user     model.User
 	onChange func()
 	// writeLease is the lease under which a writable handle was opened, and otherwise nil.
 	writeLease *lease
@@ -174,7 +177,7 @@ func (c *Client) addHandle(ref model.FileRef, snapshot *model.Snapshot, held *le
 		c.files[ref.Inode] = shared
 	}
 	handle := &Handle{
-		client: c, file: shared, opener: opener, onChange: options.OnChange,
+		client: c, file: shared, opener: opener, user: options.User, onChange: options.OnChange,
 		openSequence: openSequence, writeLease: held, referenceCount: 1, openTime: clock.Now(),
 	}
 	if held == nil {

@@ -91,7 +91,7 @@ func (h *Handle) isChangedBy(closer writer) bool {
 
 func (h *Handle) saveModifyTime(ctx context.Context) error {
 	h.file.mutex.Lock()
-	request := &protocol.SetAttributesRequest{File: h.file.Ref, Mask: protocol.SetModifyTime, Attributes: model.Attributes{ModifyTime: h.state.TakeModifyTime()}}
+	request := &protocol.SetAttributesRequest{File: h.file.Ref, User: h.user, Mask: protocol.SetModifyTime, Attributes: model.Attributes{ModifyTime: h.state.TakeModifyTime()}}
 	h.file.mutex.Unlock()
 	if err := h.checkUsable(ctx); err != nil {
 		return err

@@ -138,6 +138,7 @@ func (h *Handle) newSaveRequest(needsBase bool) *protocol.SaveRequest {
 }
 
 func (h *Handle) sendSave(ctx context.Context, request *protocol.SaveRequest) (err error) {
+	request.User = h.user
 	held, err := h.authorizeSave(ctx, request)
 	if err == nil {
 		request.ID, err = held.takeSlot(ctx)

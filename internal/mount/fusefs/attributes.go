@@ -161,6 +161,7 @@ func (fs *fileSystem) removePrivileges(header *fuse.InHeader, stat model.Stat) (
 
 // setAttributes applies request to the node of header.
 func (fs *fileSystem) setAttributes(header *fuse.InHeader, request *protocol.SetAttributesRequest) (model.Stat, error) {
+	request.User = model.MakeUser(header.Uid)
 	fs.mutex.Lock()
 	target := fs.nodes[header.NodeId]
 	if request.File = target.getRef(); target.handle != nil {
@@ -182,7 +183,7 @@ func (fs *fileSystem) truncateFile(input *fuse.SetAttrIn, target *node, size uin
 	}
 	handle := target.handle
 	if handle == nil || !target.isWritable || !thread.IsSameProcess(handle.Opener()) {
-		if handle, err = fs.client.OpenFile(target.getRef(), nil, client.OpenOptions{Thread: thread, Write: true}); err != nil {
+		if handle, err = fs.client.OpenFile(target.getRef(), nil, client.OpenOptions{Thread: thread, User: model.MakeUser(input.Caller.Uid), Write: true}); err != nil {
 			return stat, err
 		}
 		defer handle.Release(0)

@@ -52,7 +52,7 @@ func (fs *fileSystem) addName(header *fuse.InHeader, name string, out *fuse.Entr
 
 func (fs *fileSystem) createEntry(header *fuse.InHeader, name string, request *protocol.CreateRequest, mode uint32, out *fuse.EntryOut) fuse.Status {
 	return fs.addName(header, name, out, func(location model.Location) (model.Stat, error) {
-		request.Location, request.Attributes = location, fs.newAttributes(header, request.Kind, mode)
+		request.Location, request.Attributes, request.User = location, fs.newAttributes(header, request.Kind, mode), model.MakeUser(header.Uid)
 		return fs.client.CreateEntry(getThread(header), request)
 	})
 }
@@ -76,7 +76,7 @@ func (fs *fileSystem) Mknod(_ <-chan struct{}, input *fuse.MknodIn, name string,
 		return fuse.EPERM
 	}
 	return fs.addName(header, name, out, func(location model.Location) (model.Stat, error) {
-		handle, err := fs.client.CreateFile(location, fs.newAttributes(header, model.KindFile, input.Mode), client.OpenOptions{Thread: getThread(header)})
+		handle, err := fs.client.CreateFile(location, fs.newAttributes(header, model.KindFile, input.Mode), client.OpenOptions{Thread: getThread(header), User: model.MakeUser(header.Uid)})
 		if err != nil {
 			return model.Stat{}, err
 		}
@@ -90,7 +90,7 @@ func (fs *fileSystem) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, o
 	source := fs.copyNode(input.Oldnodeid)
 	defer fs.device.InvalidateAttributes(source.id) // the new name has another node
 	return fs.addName(&input.InHeader, name, out, func(location model.Location) (model.Stat, error) {
-		return fs.client.LinkFile(getThread(&input.InHeader), &protocol.LinkRequest{File: source.getRef(), Location: location})
+		return fs.client.LinkFile(getThread(&input.InHeader), &protocol.LinkRequest{File: source.getRef(), Location: location, User: model.MakeUser(input.Uid)})
 	})
 }
 
@@ -119,7 +119,7 @@ func (fs *fileSystem) removeName(header *fuse.InHeader, name string, isDirectory
 	fs.mutex.Lock()
 	defer fs.beginDirectoryChange(fs.entries[location])()
 	fs.mutex.Unlock()
-	changeTime, err := fs.client.RemoveEntry(getThread(header), &protocol.RemoveRequest{Location: location, IsDirectory: isDirectory})
+	changeTime, err := fs.client.RemoveEntry(getThread(header), &protocol.RemoveRequest{Location: location, IsDirectory: isDirectory, User: model.MakeUser(header.Uid)})
 	if err != nil {
 		return fs.convertError(err)
 	}
@@ -149,7 +149,7 @@ func (fs *fileSystem) renameEntry(input *fuse.RenameIn, source, target model.Loc
 	defer fs.beginDirectoryChange(moved)()
 	defer fs.beginDirectoryChange(fs.entries[target])()
 	fs.mutex.Unlock()
-	changeTime, err := fs.client.RenameEntry(getThread(&input.InHeader), &protocol.RenameRequest{Source: source, Target: target, NoReplace: input.Flags != 0})
+	changeTime, err := fs.client.RenameEntry(getThread(&input.InHeader), &protocol.RenameRequest{Source: source, Target: target, NoReplace: input.Flags != 0, User: model.MakeUser(input.Uid)})
 	if err != nil {
 		return err
 	}

@@ -39,7 +39,7 @@ type description struct {
 
 func newOpenOptions(header *fuse.InHeader, flags uint32) client.OpenOptions {
 	truncates := flags&syscall.O_TRUNC != 0
-	return client.OpenOptions{Thread: getThread(header), Write: flags&syscall.O_ACCMODE != syscall.O_RDONLY || truncates, Truncate: truncates, Exclusive: flags&syscall.O_EXCL != 0}
+	return client.OpenOptions{Thread: getThread(header), User: model.MakeUser(header.Uid), Write: flags&syscall.O_ACCMODE != syscall.O_RDONLY || truncates, Truncate: truncates, Exclusive: flags&syscall.O_EXCL != 0}
 }
 
 func getAccessMask(flags uint32) (mask uint32) {

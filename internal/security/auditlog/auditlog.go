@@ -1,40 +1,75 @@
-// Package auditlog owns the audit log: the log records with the attribute audit=true, as JSON lines in a file.
+// Package auditlog owns the audit log, a file of JSON lines: the changes of files, and the log
+// records with the attribute audit=true.
 package auditlog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log"
 	"log/slog"
 	"os"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-// Install makes the default logger also append its audit records to the file at path, unless path is
-// empty. The file is opened for each record, so log rotation needs no signal.
-func Install(path string) error {
+// reopenInterval is the longest time for which records go to a file that has been renamed.
+const reopenInterval = time.Second
+
+var lostCount = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "duplexfs_audit_records_lost_total", Help: "Audit records that could not be written to --audit-log.",
+})
+
+// Log is an audit log.
+type Log struct{ handler slog.Handler }
+
+// Install makes the default logger also append its audit records to the file at path. It returns nil
+// if path is empty. Log rotation needs no signal.
+func Install(path string) (*Log, error) {
 	if path == "" {
-		return nil
+		return nil, nil
 	}
-	if _, err := appendingFile(path).Write(nil); err != nil {
-		return fmt.Errorf("open the audit log: %w", err)
+	file := &appendingFile{path: path}
+	if _, err := file.Write(nil); err != nil {
+		return nil, fmt.Errorf("open the audit log: %w", err)
 	}
+	handler := slog.NewJSONHandler(file, nil)
 	// slog's built-in handler writes through package log, which SetDefault would redirect into a cycle.
 	defer log.SetOutput(log.Writer())
 	defer log.SetFlags(log.Flags())
-	slog.SetDefault(slog.New(slog.NewMultiHandler(slog.Default().Handler(), auditFilter{slog.NewJSONHandler(appendingFile(path), nil)})))
-	return nil
+	slog.SetDefault(slog.New(slog.NewMultiHandler(slog.Default().Handler(), auditFilter{handler})))
+	return &Log{handler}, nil
 }
 
-type appendingFile string
+// RecordChange writes a record to the file only, because changes would flood the gateway's own log.
+func (l *Log) RecordChange(action string, attributes ...slog.Attr) {
+	record := slog.NewRecord(time.Now(), slog.LevelInfo, action, 0)
+	record.AddAttrs(slog.Bool("audit", true))
+	record.AddAttrs(attributes...)
+	_ = l.handler.Handle(context.Background(), record) // appendingFile counts the failure
+}
 
-func (path appendingFile) Write(data []byte) (int, error) {
-	file, err := os.OpenFile(string(path), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return 0, err
+// appendingFile relies on its slog handler to serialize writes.
+type appendingFile struct {
+	path     string
+	file     *os.File
+	openTime time.Time
+}
+
+func (f *appendingFile) Write(data []byte) (byteCount int, err error) {
+	if f.file == nil || time.Since(f.openTime) >= reopenInterval {
+		_ = f.file.Close()
+		f.file, err = os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+		f.openTime = time.Now()
 	}
-	byteCount, err := file.Write(data)
-	return byteCount, errors.Join(err, file.Close())
+	if err == nil {
+		byteCount, err = f.file.Write(data)
+	}
+	if err != nil {
+		lostCount.Inc()
+	}
+	return byteCount, err
 }
 
 type auditFilter struct{ slog.Handler }

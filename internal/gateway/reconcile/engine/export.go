@@ -234,8 +234,11 @@ func (e *Engine) sendWrite(ctx context.Context, state keyState, source *namespac
 	}
 	object, err := e.Store.Upload(ctx, &content.Upload{
 		Key: state.Name, Snapshot: &source.Snapshot, Origin: findOrigin(source), Replaced: source.Sync.Replaced, KeepAttributes: source.NeedsMetadata,
-		UserMetadata: map[string]string{ExportMetadataName: state.Record.Intent.ID + ":" + string(state.Record.GetCurrent().ID)},
-		Condition:    condition, Confirm: confirmTerm,
+		UserMetadata: map[string]string{
+			ExportMetadataName: state.Record.Intent.ID + ":" + string(state.Record.GetCurrent().ID),
+			authorMetadataName: formatAuthor(&source.Sync),
+		},
+		Condition: condition, Confirm: confirmTerm,
 	})
 	return keytable.NewVersion(&object), err
 }

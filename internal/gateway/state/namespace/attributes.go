@@ -39,12 +39,12 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 	}
 	previous.AccessTime = attributes.AccessTime
 	if previous != *attributes {
-		commitChange(txn, file.directory, entry, command.Origin.Host)
+		commitChange(txn, file.directory, entry, author{command.Origin.Host, request.User})
 	} else { // nothing that the bucket stores has changed
 		entry.Stat.ChangeTime = txn.Time
 		putInode(txn, entry)
 	}
-	return newResult(protocol.OutcomeApplied, entry), nil
+	return newChangeResult(protocol.OutcomeApplied, file.directory, entry), nil
 }
 
 func changeExtendedAttribute(entry *Entry, change *protocol.AttributeChange) error {

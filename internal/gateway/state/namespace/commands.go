@@ -94,6 +94,9 @@ type Result struct {
 	TruncationTime int64
 	// Unordered, with StepRetry, asks the gateway for Origin.Order.
 	Unordered *WritePair
+	// Prefix and SourcePrefix are those of Reply.Location and of the source of a rename, for the audit log.
+	Prefix       string
+	SourcePrefix string
 }
 
 // RootSettings is the request of CreateRoot.
@@ -187,6 +190,8 @@ type Move struct {
 	Ancestor model.InodeID
 	// Departure is the stamp of the command that began the rename, if that preceded StartRounds.
 	Departure *Stamp
+	// TargetPrefix is that of the target directory, once the entry is there.
+	TargetPrefix string
 }
 
 // MoveDecision returns the result of a rename to its source shard.

@@ -699,8 +699,8 @@ func (z *LockList) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Move) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Command.Origin.MarshalMsg(o)
@@ -741,6 +741,7 @@ func (z *Move) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendString(o, z.TargetPrefix)
 	return
 }
 
@@ -841,6 +842,14 @@ func (z *Move) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TargetPrefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TargetPrefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -867,6 +876,7 @@ func (z *Move) Msgsize() (s int) {
 	} else {
 		s += z.Departure.Msgsize()
 	}
+	s += msgp.StringPrefixSize + len(z.TargetPrefix)
 	return
 }
 
@@ -1419,8 +1429,8 @@ func (z *RenameCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendUint32(o, z.NextAttempt)
@@ -1450,6 +1460,8 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendString(o, z.Prefix)
+	o = msgp.AppendString(o, z.SourcePrefix)
 	return
 }
 
@@ -1564,6 +1576,22 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Prefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Prefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SourcePrefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SourcePrefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1590,6 +1618,7 @@ func (z *Result) Msgsize() (s int) {
 	} else {
 		s += z.Unordered.Msgsize()
 	}
+	s += msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.SourcePrefix)
 	return
 }
 

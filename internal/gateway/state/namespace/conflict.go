@@ -31,12 +31,12 @@ const (
 
 // createConflictCopy stores content (its kind, attributes, size and extents) as a new sibling of
 // name, and schedules its export.
-func createConflictCopy(txn *statemachine.Txn, directory *Directory, name string, content *model.Snapshot, host, cause string) *Entry {
+func createConflictCopy(txn *statemachine.Txn, directory *Directory, name string, content *model.Snapshot, writer author, cause string) *Entry {
 	entry := newEntry(txn, model.Location{Directory: directory.ID}, content.Stat.Kind, 0, content.Stat.Attributes)
-	entry.location = chooseConflictLocation(txn, directory, name, entry.Stat.Inode, host)
+	entry.location = chooseConflictLocation(txn, directory, name, entry.Stat.Inode, writer.host)
 	addRevision(txn, entry, 0, slices.Clone(content.Extents), content.Stat.Size)
-	entry.Conflict = newConflict(txn, directory, name, host, cause)
-	commitChange(txn, directory, entry, host)
+	entry.Conflict = newConflict(txn, directory, name, writer.host, cause)
+	commitChange(txn, directory, entry, writer)
 	touchDirectory(txn, directory, entry)
 	txn.Emit(describeConflict(directory, entry))
 	return entry

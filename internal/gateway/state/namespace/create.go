@@ -43,9 +43,9 @@ func createEntry(txn *statemachine.Txn, command *CreateCommand) (*Result, error)
 		replaceHiddenEntry(txn, existing, entry)
 	}
 	inheritObjectMetadata(txn, entry)
-	commitChange(txn, directory, entry, command.Origin.Host)
+	commitChange(txn, directory, entry, author{command.Origin.Host, request.User})
 	touchDirectory(txn, directory, entry)
-	return newResult(protocol.OutcomeApplied, entry), nil
+	return newChangeResult(protocol.OutcomeApplied, directory, entry), nil
 }
 
 // replaceHiddenEntry gives a new file the hidden inode, so that its locks stay with the name.

@@ -118,19 +118,19 @@ func allocateInode(txn *statemachine.Txn, home statemachine.ShardID) model.Inode
 }
 
 // commitChange stores a file-side change of entry and schedules its export, under each name of the inode.
-func commitChange(txn *statemachine.Txn, directory *Directory, entry *Entry, host string) {
+func commitChange(txn *statemachine.Txn, directory *Directory, entry *Entry, writer author) {
 	entry.Stat.ChangeTime = txn.Time
 	for _, other := range listOtherNames(txn, entry) {
 		copyInode(txn, other, entry)
-		commitEntry(txn, directory, other, host)
+		commitEntry(txn, directory, other, writer)
 	}
-	commitEntry(txn, directory, entry, host)
+	commitEntry(txn, directory, entry, writer)
 }
 
-func commitEntry(txn *statemachine.Txn, directory *Directory, entry *Entry, host string) {
+func commitEntry(txn *statemachine.Txn, directory *Directory, entry *Entry, writer author) {
 	if !entry.Unsaved {
 		entry.Change++
-		onEntryChanged(txn, directory, entry, host)
+		onEntryChanged(txn, directory, entry, writer)
 	}
 	putEntry(txn, entry)
 }

@@ -75,10 +75,10 @@ func linkFile(txn *statemachine.Txn, command *LinkCommand) (*Result, error) {
 	added.Sync.Replaced = cmp.Or(source.Sync.Replaced, source.Sync.Source)
 	added.Change++
 	settleLinkRace(txn, directory, added, request.LastRead)
-	onEntryArrived(txn, directory, added, command.Origin.Host)
+	onEntryArrived(txn, directory, added, author{command.Origin.Host, request.User})
 	putEntry(txn, added)
 	touchDirectory(txn, directory, added)
-	return newResult(protocol.OutcomeApplied, added), nil
+	return newChangeResult(protocol.OutcomeApplied, directory, added), nil
 }
 
 // settleLinkRace keeps the last object write of a vacant name, unless the content of added is known to be newer.

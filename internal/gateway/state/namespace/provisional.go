@@ -24,7 +24,7 @@ func recordProvisional(txn *statemachine.Txn, entry *Entry, request *protocol.Sa
 	if entry.Stat.Kind == model.KindFile && entry.Stat.Revision == request.Base {
 		entry.Provisional = &Provisional{
 			Epoch: request.ID.Epoch, Publish: true, Retained: request.Retained, Size: request.Size, Time: txn.Time,
-			Resumable: true, MayStayOpen: request.MayStayOpen,
+			Resumable: true, MayStayOpen: request.MayStayOpen, User: request.User,
 		}
 		putEntry(txn, entry)
 	}
@@ -73,7 +73,7 @@ func applyProvisional(txn *statemachine.Txn, entry *Entry, host string) {
 	addRevision(txn, entry, provisional.Retained, nil, provisional.Size)
 	recordTruncation(txn, entry)
 	entry.Stat.Attributes.ModifyTime = txn.Time
-	commitChange(txn, directory, entry, host)
+	commitChange(txn, directory, entry, author{host, provisional.User})
 }
 
 func discardProvisional(txn *statemachine.Txn, directory *Directory, entry *Entry) {

@@ -184,7 +184,7 @@ func (w *ObjectWrite) preserve(txn *statemachine.Txn, directory *Directory, name
 	content := &model.Snapshot{
 		Stat: model.Stat{Kind: w.Kind, Attributes: w.Attributes, Size: w.Object.Size}, Extents: model.Extents{{Length: w.Object.Size, Object: w.Object}},
 	}
-	duplicate := createConflictCopy(txn, directory, name, content, bucketHost, CauseUnseenObject)
+	duplicate := createConflictCopy(txn, directory, name, content, bucketAuthor, CauseUnseenObject)
 	duplicate.Sync.Replaced, duplicate.NeedsMetadata, w.Object = w.Object, w.NeedsMetadata, nil
 	putEntry(txn, duplicate)
 	return true

@@ -8,6 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
+//msgp:replace model.User with:uint32
 //msgp:vartuple EntryHeader Entry Stamp WrittenRange Provisional Conflict Displacement Directory Forward LeaseRecord
 //msgp:replace statemachine.ShardID with:uint32
 
@@ -106,6 +107,7 @@ type Provisional struct {
 	// Resumable and MayStayOpen are those of the create and the save.
 	Resumable   bool
 	MayStayOpen bool
+	User        model.User
 }
 
 // Conflict records why a conflict copy exists.

@@ -1204,8 +1204,8 @@ func (z *LeaseRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Provisional) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -1217,6 +1217,7 @@ func (z *Provisional) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendBool(o, z.Resumable)
 	o = msgp.AppendBool(o, z.MayStayOpen)
+	o = msgp.AppendUint32(o, uint32(z.User))
 	return
 }
 
@@ -1285,6 +1286,18 @@ func (z *Provisional) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "User")
+				return
+			}
+			z.User = model.User(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1299,7 +1312,7 @@ func (z *Provisional) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Provisional) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Epoch.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 

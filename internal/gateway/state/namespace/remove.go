@@ -21,7 +21,7 @@ func removeName(txn *statemachine.Txn, command *RemoveCommand) (*Result, error) 
 		preserveUnreadAppends(txn, directory, entry, command)
 		unlinkEntry(txn, directory, entry, request.ID.Epoch)
 		touchDirectory(txn, directory, entry)
-		return newResult(protocol.OutcomeApplied, entry), nil
+		return newChangeResult(protocol.OutcomeApplied, directory, entry), nil
 	}
 	if result := requirePreparation(&command.Origin, entry); result != nil {
 		return result, nil
@@ -41,7 +41,7 @@ func preserveUnreadAppends(txn *statemachine.Txn, directory *Directory, entry *E
 	for index := range unread.Extents {
 		unread.Extents[index].Offset -= read.Size
 	}
-	createConflictCopy(txn, directory, entry.location.Name, unread, entry.Sync.Host, CauseFileRemoval)
+	createConflictCopy(txn, directory, entry.location.Name, unread, entry.Sync.getAuthor(), CauseFileRemoval)
 }
 
 func beginRemoval(txn *statemachine.Txn, entry *Entry, removal *Removal) {
@@ -86,7 +86,7 @@ func finishRemoval(txn *statemachine.Txn, removal *Removal) {
 		txn.Emit(DirectoryChanged{Inode: entry.Stat.Inode})
 		unlinkEntry(txn, parent, entry, removal.ID.Epoch)
 		touchDirectory(txn, parent, entry)
-		result = newResult(protocol.OutcomeApplied, entry)
+		result = newChangeResult(protocol.OutcomeApplied, parent, entry)
 	} else {
 		restoreEntry(txn, parent, entry)
 	}

@@ -21,7 +21,7 @@ import (
 
 func beginRename(txn *statemachine.Txn, command *RenameCommand) (*Result, error) {
 	request := &command.Request
-	_, entry, err := findExistingName(txn, &command.Origin, request.Source)
+	directory, entry, err := findExistingName(txn, &command.Origin, request.Source)
 	if err != nil {
 		return nil, err
 	}
@@ -30,7 +30,7 @@ func beginRename(txn *statemachine.Txn, command *RenameCommand) (*Result, error)
 	case isSameInode && request.NoReplace:
 		return nil, errExists
 	case isSameInode:
-		return newResult(protocol.OutcomeApplied, entry), nil
+		return &Result{Reply: newResult(protocol.OutcomeApplied, entry).Reply, Prefix: directory.Prefix, SourcePrefix: directory.Prefix}, nil
 	case entry.Stat.ExtraLinkCount > 0 && request.Source.Directory != request.Target.Directory:
 		return nil, errCrossDirectory
 	}
@@ -114,8 +114,9 @@ func storeMovedEntry(txn *statemachine.Txn, directory *Directory, move *Move) *E
 	entry := &move.Entry
 	entry.location, entry.entryIndexes = move.Command.Request.Target, entryIndexes{}
 	entry.RenameCount++
+	move.TargetPrefix = directory.Prefix
 	entry.Stat.ChangeTime = txn.Time
-	onEntryArrived(txn, directory, entry, move.Command.Origin.Host)
+	onEntryArrived(txn, directory, entry, author{move.Command.Origin.Host, move.Command.Request.User})
 	putEntry(txn, entry)
 	touchDirectory(txn, directory, entry)
 	receiveLocks(txn, entry.getRef(), move.Locks)
@@ -138,6 +139,7 @@ func relinkDirectory(txn *statemachine.Txn, move *Move) {
 
 func decideMove(txn *statemachine.Txn, move *Move, result *Result) {
 	request := &move.Command.Request
+	result.Prefix = move.TargetPrefix
 	moveDecided.Send(txn, request.Source.Directory.Home(), &MoveDecision{ID: request.ID, Source: request.Source, Result: *result})
 	if move.changesAncestry() {
 		moveDequeued.Send(txn, model.RootDirectory.Home(), &wire.Empty{})
@@ -161,5 +163,6 @@ func finishRename(txn *statemachine.Txn, decision *MoveDecision) {
 		restoreEntry(txn, directory, entry)
 	}
 	txn.Raise(statemachine.Signal(entry.Stat.Inode))
+	decision.Result.SourcePrefix = directory.Prefix
 	finishRequest(txn, decision.ID, &decision.Result)
 }

@@ -166,6 +166,15 @@ func newResult(outcome protocol.Outcome, entry *Entry) *Result {
 	return result
 }
 
+// newChangeResult is newResult for a change of entry, which is nil or in directory.
+func newChangeResult(outcome protocol.Outcome, directory *Directory, entry *Entry) *Result {
+	result := newResult(outcome, entry)
+	if entry != nil {
+		result.Prefix = directory.Prefix
+	}
+	return result
+}
+
 // requirePreparation returns the StepPrepare result if entry is a directory that still needs it.
 func requirePreparation(origin *Origin, entry *Entry) *Result {
 	if !entry.isDirectory() || origin.PreparedDirectory == entry.Stat.Inode {

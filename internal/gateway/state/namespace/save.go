@@ -80,7 +80,10 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 	if request.Unlock != nil {
 		weakenLock(txn, request.File.Inode, *request.Unlock)
 	}
-	return newResult(outcome, entry), nil
+	if outcome == protocol.OutcomeConflict {
+		file.directory = getParent(txn, entry)
+	}
+	return newChangeResult(outcome, file.directory, entry), nil
 }
 
 func isEmptySave(request *protocol.SaveRequest) bool {
@@ -190,7 +193,7 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 		entry.MergeFloor, entry.Written = floor, written
 		recordWrittenRanges(txn, entry, writes)
 	}
-	commitChange(txn, file.directory, entry, command.Origin.Host)
+	commitChange(txn, file.directory, entry, author{command.Origin.Host, request.User})
 	return nil
 }
 
@@ -264,5 +267,5 @@ func saveConflictCopy(txn *statemachine.Txn, command *SaveCommand, file *resolut
 	content := model.Snapshot{Stat: model.Stat{Kind: model.KindFile, Attributes: base.Stat.Attributes, Size: request.Size}, Extents: request.Writes}
 	request.Mask.Copy(&content.Stat.Attributes, &request.Attributes)
 	content.Stat.Attributes.ModifyTime = request.ModifyTime
-	return createConflictCopy(txn, directory, request.File.Location.Name, &content, command.Origin.Host, cause), nil
+	return createConflictCopy(txn, directory, request.File.Location.Name, &content, author{command.Origin.Host, request.User}, cause), nil
 }

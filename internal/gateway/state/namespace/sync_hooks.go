@@ -9,8 +9,8 @@ import (
 
 // onEntryChanged runs before a file-side change is stored: a save, new attributes, a new symlink,
 // directory or conflict copy. entry.Change has been incremented. entry can be the root's.
-func onEntryChanged(txn *statemachine.Txn, directory *Directory, entry *Entry, host string) {
-	entry.Sync.Host = host
+func onEntryChanged(txn *statemachine.Txn, directory *Directory, entry *Entry, writer author) {
+	entry.Sync.setAuthor(writer)
 	stampEdit(txn, entry)
 	switch {
 	case entry.Stat.Kind == model.KindFile && entry.Stat.Size == 0 && entry.Sync.Source == nil && entry.location.Name != "":
@@ -24,8 +24,8 @@ func onEntryChanged(txn *statemachine.Txn, directory *Directory, entry *Entry, h
 }
 
 // onEntryArrived runs on the target shard of a rename, before the entry is stored.
-func onEntryArrived(txn *statemachine.Txn, directory *Directory, entry *Entry, host string) {
-	entry.Sync.Host = host
+func onEntryArrived(txn *statemachine.Txn, directory *Directory, entry *Entry, writer author) {
+	entry.Sync.setAuthor(writer)
 	inheritObjectMetadata(txn, entry)
 	if entry.isDirectory() {
 		prefixUpdated.Send(txn, entry.Stat.Inode.Home(), makePrefixUpdate(directory, entry))

@@ -7,9 +7,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 )
 
-// bucketHost is the host of a conflict copy whose content an object client wrote.
-const bucketHost = "bucket"
-
 // ApplyImport makes the entry at the path of a key reflect a version. It refuses the import if the
 // directory has moved or the entry is busy.
 func (keyTablePeer) ApplyImport(txn *statemachine.Txn, request *keytable.Import) bool {
@@ -74,11 +71,11 @@ func preserveUnexportedContent(txn *statemachine.Txn, directory *Directory, entr
 // inherits the object's metadata, and a key that entry was renamed from outlives the copy's export.
 func moveToConflictCopy(txn *statemachine.Txn, directory *Directory, entry *Entry, cause string) {
 	content := &model.Snapshot{Stat: entry.Stat, Extents: entry.Extents}
-	host := entry.Sync.Host
-	if host == "" {
-		host = bucketHost
+	writer := entry.Sync.getAuthor()
+	if writer.host == "" {
+		writer = bucketAuthor
 	}
-	duplicate := createConflictCopy(txn, directory, entry.location.Name, content, host, cause)
+	duplicate := createConflictCopy(txn, directory, entry.location.Name, content, writer, cause)
 	duplicate.Sync.Source, duplicate.NeedsMetadata = entry.Sync.Source, entry.NeedsMetadata
 	entry.Sync.Source, entry.Displaced = nil, &Displacement{entry.Stat.Revision, duplicate.getRef()}
 	putEntry(txn, duplicate)
@@ -118,7 +115,7 @@ func replaceContent(txn *statemachine.Txn, directory *Directory, location model.
 // recoverVersion stores a shadowed version as a file that needs an export.
 func recoverVersion(txn *statemachine.Txn, directory *Directory, location model.Location, entry *Entry, request *keytable.Import) {
 	if request.Mode == keytable.ImportRestored && !entry.isVisible() {
-		commitChange(txn, directory, replaceContent(txn, directory, location, entry, request), bucketHost)
+		commitChange(txn, directory, replaceContent(txn, directory, location, entry, request), bucketAuthor)
 		return
 	}
 	attributes := resolveImportedAttributes(txn, directory, location, entry, request)

@@ -44,7 +44,7 @@ func changeMarker(txn *statemachine.Txn, change *Metadata) {
 	if directory, err := getDirectory(txn, change.File.Inode); err == nil {
 		marker := getOrCreateMarker(txn, directory.ID)
 		marker.Stat.Attributes, marker.NeedsMetadata = change.Attributes, false
-		commitChange(txn, directory, marker, "")
+		commitChange(txn, directory, marker, author{})
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
+//msgp:replace model.User with:uint32
 //msgp:vartuple EntrySync DirectorySync PrefixOrder PrefixUpdate KeyLocation KeyLocations ExportSource ExportSources Subdirectory SubdirectoryBatch
 //msgp:vartuple DirectoryList ListedObject Listing ListingBatch KeyRange ImportCheckpoint SummaryQuery
 //msgp:replace protocol.AttributeMask with:uint8
@@ -26,6 +27,8 @@ type EntrySync struct {
 	Replaced *model.ObjectRef
 	// SourceIsFirstExtent replaces Source in a stored entry, which makes a clean one a third smaller.
 	SourceIsFirstExtent bool
+	// User made the last file-side change, on Host.
+	User model.User
 }
 
 // FormerFile is what a name keeps of the file that a program has unlinked or renamed away.

@@ -43,11 +43,11 @@ func salvageFile(txn *statemachine.Txn, request *DeletedVersions) (*wire.Empty, 
 	if entry.Conflict != nil && entry.Stat.Kind == model.KindFile {
 		addRevision(txn, entry, 0, remaining, content.Stat.Size)
 		entry.Conflict.Cause = CauseDeletedBase
-		commitChange(txn, directory, entry, entry.Sync.Host)
+		commitChange(txn, directory, entry, entry.Sync.getAuthor())
 		txn.Emit(describeConflict(directory, entry))
 		return nil, nil
 	}
-	createConflictCopy(txn, directory, entry.location.Name, content, entry.Sync.Host, CauseDeletedBase)
+	createConflictCopy(txn, directory, entry.location.Name, content, entry.Sync.getAuthor(), CauseDeletedBase)
 	onEntryUnlinked(txn, directory, entry)
 	dropDeletedEntry(txn, entry)
 	return nil, nil
