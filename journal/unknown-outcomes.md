@@ -36,6 +36,7 @@ Only the last was built.
    fences the host and frees its locks there. It tells no other shard: the host may not know that it had the lock, and may trust others.
 6. The home of a lease still frees locks as soon as all shards have confirmed a fence. That needs no clock, so it also serves
    `locks break` and an unmount.
+7. The mount itself repeats the save of a `close` that timed out. So an unlock first finishes each such save since its grant.
 
 The price: a host that holds a lock on a shard without a quorum can change nothing anywhere until it unlocks or the shard returns. It cannot
 tell that case from a partition in which the shard has passed the lock on.

@@ -144,3 +144,22 @@ func TestLocksExpireAndRenewWhileOtherShardsAreDown(t *testing.T) {
 	f.waitUntil(func() error { return killed.Lock(nonBlockingFlock) })
 	require.ErrorIs(t, live.Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
 }
+
+func TestLockStaysUntilFailedCloseOfAnotherProcessIsSaved(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Hosts: 1, GatewayArgs: longLease})
+	holder, directories := f.addHostWithShortTimeout(), f.createLedDirectories(3)
+	mount, path, lockPath := f.cluster.Hosts[1], directories[0]+"/doc", directories[2]+"/lock"
+	f.hosts[0].writeFile(path, "old")
+	f.hosts[0].writeFile(lockPath, "old")
+	lock, successorLock := holder.openFile(lockPath, os.O_RDONLY), f.hosts[0].openFile(lockPath, os.O_RDONLY)
+	f.waitUntil(func() error { return lock.Lock(exclusiveFlock) })
+	document := f.startProcessOnMount(mount.MountPath).startWrite(path, os.O_WRONLY, "new")
+
+	require.NoError(t, mount.SetBlockedPeers(t.Context(), f.cluster.Gateways[:1], f.cluster.Gateways[:1]))
+	require.ErrorIs(t, document.Close(), syscall.EIO)
+	require.ErrorIs(t, lock.Unlock(exclusiveFlock), syscall.EIO)
+	require.NoError(t, lock.Close())
+	require.ErrorIs(t, successorLock.Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
+	require.NoError(t, errors.Join(mount.SetBlockedPeers(t.Context(), nil, nil), successorLock.Lock(exclusiveFlock)))
+	f.hosts[0].requireContent(path, "new")
+}

@@ -70,6 +70,7 @@ type Client struct {
 
 	lease          atomic.Pointer[lease]
 	clocks         shardClocks
+	failedCloses   sync.Map // *Handle: the sequence of the last grant before its close timed out
 	renewalRequest chan struct{}
 	waiterCount    atomic.Uint64
 	uploadSlots    chan struct{}

@@ -280,6 +280,7 @@ func (h *Handle) saveGuardedHandles(ctx context.Context, holder *lockHolder, wea
 	guarded := h.file.listHandles(holder.isWriterOf)
 	for thread, sequence := range weakened {
 		guarded = append(guarded, h.client.guards.listGuarded(thread, sequence)...)
+		guarded = append(guarded, h.client.listFailedCloses(sequence)...)
 	}
 	for _, other := range guarded {
 		other.file.mutex.Lock()

@@ -60,7 +60,22 @@ func (h *Handle) Flush(caller Caller) error {
 			return err
 		}
 	}
-	return h.saveAtClose(ctx, closer)
+	err := h.saveAtClose(ctx, closer)
+	if isOutcomeUnknown(err) {
+		c.failedCloses.Store(h, c.guards.sequence.Load())
+	}
+	return err
+}
+
+// listFailedCloses returns the handles whose close timed out after the grant with sequence. Release goes
+// on saving them, and any process can have written them under that lock.
+func (c *Client) listFailedCloses(sequence uint64) (handles []*Handle) {
+	for handle, failureSequence := range c.failedCloses.Range {
+		if failureSequence.(uint64) >= sequence {
+			handles = append(handles, handle.(*Handle))
+		}
+	}
+	return handles
 }
 
 func (h *Handle) saveAtClose(ctx context.Context, closer writer) error {
@@ -195,11 +210,12 @@ func (c *Client) abandonFile(ctx context.Context, held *lease, ref model.FileRef
 	return err
 }
 
-// abandonCreate takes over the slot of a create that timed out, and undoes the create if it applies.
+// abandonCreate takes over the slot of a create that timed out, and undoes the create if it has applied.
 func (c *Client) abandonCreate(held *lease, request *protocol.CreateRequest) {
+	request.ID.Deadlines = []model.ShardTime{{}} // valid on no shard, so that it only fetches a stored result
 	c.startRelease(&release{file: model.FileRef{Location: request.Location}, isSaving: true}, func(ctx context.Context) error {
-		reply, err := sendMutation(ctx, c, held, mountrpc.Create, request, &request.ID)
-		if err != nil {
+		reply, err := call(ctx, c, mountrpc.Create, request)
+		if err != nil || reply.Outcome == protocol.OutcomeLate {
 			return err
 		}
 		return c.abandonFile(ctx, held, model.FileRef{Location: reply.Location, Inode: reply.Snapshot.Stat.Inode})
