@@ -45,6 +45,10 @@ With a 2 s timeout the checker found three more:
 - A create that timed out but applied, and a new file whose upload failed, stayed on the mount without an object for as long as the lease lived.
   The mount now withdraws both in the background.
 
+With the cluster confined to a few cores, `TestHandles/concurrent-opens` read new bytes followed by the previous revision's cached pages in 6 of 216 runs.
+`fstat` showed that the kernel still had the old size. A new size had needed no invalidation if it went to the thread that got the old one, but that thread can be descheduled
+before it applies the reply, while the kernel discards a second thread's. Such an open now uses direct I/O: 0 of 465 runs.
+
 A scratch file that stayed open for minutes after its unlink came back as a conflict copy, because the gateway had reclaimed the record of the unlink.
 The mount's periodic check of writable handles now learns of it in time.
 
