@@ -53,6 +53,8 @@ Each was a report on a history that the promises permit.
 | A save was accepted during a bucket outage | A store node that was down when the outage began did not get the rule, and served the gateways. In seed 10013 the save's own `open`, which checks the bucket, took 67 ms. | At first such an outage was not checked. It now counts from when the store fault has ended and every node has the rule. |
 | The cluster never recovered (seed 11500) | The bucket outage stayed in force, probably because a timed-out request to set it applied after the one that cleared it. | Faults are cleared repeatedly at the end. |
 | SQLite found the database corrupt on a fenced host (seed 13) | SQLite turns `EIO` from `pread` into `SQLITE_CORRUPT`. Every stored version was intact. | The report counts only where no fault can cause `EIO`. |
+| A killed mount did not start again (seed 45) | With a timeout of 3 s it exits while the gateways are down. | The injector retries, as a service manager does. |
+| On strict mounts the database's first version was empty | SQLite unlocks a new file before it writes, and an unlock saves. | That one version may be empty. |
 
 Ten runs hung in the fault injector, which waited for every thread of a paused mount to stop. A thread inside a kernel notification
 cannot stop while the request that it waits for is unanswered.
@@ -74,6 +76,8 @@ lag. The probe now runs first, only differing paths are polled, and the passing 
 | `verifyReplicas` in `internal/cluster/replication` | It counted replicas before a removed one was deleted. It now waits for the deletion. | At least as strict about data: each target node, not any three nodes, must have every acknowledged record and no refused one. An empty replica left on another node would pass. |
 | `TestObjectsAndEventsSurviveRestartWithoutOneNode` | It vouches for the two restarted nodes. | As strict: the same faults and assertions. A restarted replica now waits for a missing peer by design. |
 | `checkVisibilityOfUnsavedBytes` | An unsaved extension without `O_APPEND` must be invisible. | As strict. The earlier expectation permitted a mix of two writes. |
+| `TestPausedLockHolderIsFenced`, `TestObjectCopyOfExportedFileIsImported`, `TestAlternatingWritesLeaveNoConflictCopy` | The PUT waits until the window after the save has passed. The last test writes from a process that has not read the file. | As strict: the earlier sequences now must leave a conflict copy. |
+| The oracle of the engine simulation | It knows the new conflict rules and late writes. | Stricter about loss. It permits a late write to show an older version until its repair. |
 
 ## What 200 clean seeds missed
 

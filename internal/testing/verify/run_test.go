@@ -56,6 +56,26 @@ func TestPromisesHoldUnderSeededFaults(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldWhenFaultsOutlastMountTimeout(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"gateway-cut-link", "gateway-old-majority", "gateway-rolling-wipe"} {
+		t.Run(name, func(t *testing.T) {
+			config := newTestConfig(t, 1, name)
+			config.Cluster.MountArgs = []string{"--timeout=3s"}
+			report := Run(t.Context(), config)
+			requireSuccess(t, report)
+			require.Positive(t, report.FaultCounts[name])
+		})
+	}
+}
+
+func TestSeedSelectsOnlySettingsThatAreNotGiven(t *testing.T) {
+	config := Config{Seed: 33, HasVariants: true}
+	require.Equal(t, "--gateways=3 --idle-time=5m0s --mount-arg=--timeout=3s", config.applyVariant())
+	config = Config{Seed: 33, HasVariants: true, RequireNoErrors: true, IdleTime: time.Second, Cluster: devcluster.Config{Gateways: 4}}
+	require.Equal(t, "--gateways=4 --idle-time=1s", config.applyVariant())
+}
+
 func TestPromisesHoldOnExistingCluster(t *testing.T) {
 	t.Parallel()
 	config := newTestConfig(t, 1, "none")

@@ -19,9 +19,9 @@ func (c *checker) checkAtomicity() {
 		}
 	}
 	for key, versions := range c.Final.Versions {
-		for _, version := range versions {
+		for index, version := range versions {
 			defect := c.findContentDefect(key, version.Content)
-			if defect == "" && !version.IsDeleteMarker && len(version.Content.Writes) == 0 && !strings.HasSuffix(key, "/") && !isJournal(key) {
+			if defect == "" && !version.IsDeleteMarker && len(version.Content.Writes) == 0 && !strings.HasSuffix(key, "/") && !canLackRows(key, index) {
 				defect = "the object is empty, and no client saved an empty file"
 			}
 			if defect != "" {

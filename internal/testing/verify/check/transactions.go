@@ -7,9 +7,10 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/verify/payload"
 )
 
-// isJournal reports whether SQLite, and not a payload, determines the bytes at path.
-func isJournal(path string) bool {
-	return history.GetWorkload(path) == history.Database && strings.HasSuffix(path, "-journal")
+// canLackRows reports whether a version is of a journal, or is the first of a database. SQLite
+// saves that one empty, because it locks and unlocks a new file before it writes.
+func canLackRows(key string, versionIndex int) bool {
+	return history.GetWorkload(key) == history.Database && (strings.HasSuffix(key, "-journal") || versionIndex == 0)
 }
 
 // checkTransactions checks that the rows of a database are a serial order of its transactions: each

@@ -64,7 +64,7 @@ func hasCode(err error, primaryCodes ...int) bool {
 // Decode returns the writes of a database's rows. Of a journal it returns only the checksum.
 func Decode(filePath string, data []byte) payload.Content {
 	content := payload.Content{Checksum: crc32.ChecksumIEEE(data)}
-	if path.Ext(filePath) == Extension {
+	if path.Ext(filePath) == Extension && len(data) > 0 {
 		var err error
 		if content.Writes, err = readRows(data); err != nil {
 			content.Defect = err.Error()

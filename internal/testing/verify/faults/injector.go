@@ -157,6 +157,9 @@ func (s *domainState) restartProcesses(ctx context.Context, processes []*devclus
 	var group errgroup.Group
 	for _, process := range processes {
 		group.Go(func() error {
+			if process.MountPath != "" {
+				return restartMount(ctx, process)
+			}
 			if !s.isCorrupted[process] {
 				return process.Restart(ctx)
 			}
@@ -168,6 +171,16 @@ func (s *domainState) restartProcesses(ctx context.Context, processes []*devclus
 		})
 	}
 	return group.Wait()
+}
+
+// restartMount retries, as a service manager does: a mount exits at its start if the gateways stay
+// unavailable for its whole timeout.
+func restartMount(ctx context.Context, mount *devcluster.Process) error {
+	for deadline := time.Now().Add(adminRetryTimeout); ; {
+		if err := mount.Restart(ctx); err == nil || time.Now().After(deadline) || clock.Sleep(ctx, adminRetryInterval) != nil {
+			return err
+		}
+	}
 }
 
 // errNotApplicable reports that a fault cannot be injected into this cluster or build.
