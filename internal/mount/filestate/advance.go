@@ -4,7 +4,7 @@ import "duplexfs.dev/duplexfs/internal/api/model"
 
 // IsAt reports whether an Advance to revision would have no effect.
 func (h *Handle) IsAt(revision model.Revision) bool {
-	return h.isAttached() && h.base.Stat.Revision >= revision && !h.hasFrozenPreview()
+	return h.isAttached() && h.base.Stat.Revision >= revision && !h.hasFrozenPreview() && h.emptyDraft == nil
 }
 
 // CanExtendTo reports whether newer has every byte that h has shown.
@@ -15,9 +15,24 @@ func (h *Handle) CanExtendTo(newer *model.Stat) bool {
 
 // ExtendTo moves h to newer if that only appends to its base.
 func (h *Handle) ExtendTo(newer *model.Snapshot) {
-	if h.CanExtendTo(&newer.Stat) {
-		h.replaceDraft(newDraft(*newer), &h.generation.Extensions)
+	if !h.CanExtendTo(&newer.Stat) {
+		return
 	}
+	emptyDraft := h.emptyDraft
+	if h.phase != Clean {
+		emptyDraft = new(h.draft)
+	}
+	h.replaceDraft(newDraft(*newer), &h.generation.Extensions)
+	h.emptyDraft = emptyDraft
+}
+
+// restoreEmptyDraft precedes a change at offset. A program that has created or truncated the file, and
+// has not read what was appended since, races with those bytes and must not be mixed with them.
+func (h *Handle) restoreEmptyDraft(offset uint64) {
+	if h.emptyDraft != nil && offset < h.size {
+		h.replaceDraft(*h.emptyDraft, &h.generation.Replacements)
+	}
+	h.emptyDraft = nil
 }
 
 // AdvanceOptions describes the circumstances of an Advance.
@@ -31,7 +46,7 @@ type AdvanceOptions struct {
 // Advance moves h and its changes to newer, the newest revision when a lock was granted or a save
 // was merged. It stays behind if its next save could then replace bytes that its user has not seen.
 func (h *Handle) Advance(newer *model.Snapshot, options AdvanceOptions) {
-	if h.lineage == Merged {
+	if h.emptyDraft = nil; h.lineage == Merged {
 		h.lineage = Diverged
 	}
 	switch base := &h.base.Stat; {
@@ -64,7 +79,7 @@ func (h *Handle) MarkUnlinked() { h.lineage = Unlinked }
 // replaceDraft increments counter, a field of h.generation.
 func (h *Handle) replaceDraft(replacement draft, counter *uint64) {
 	h.freezePreviews()
-	h.draft, h.preview = replacement, nil
+	h.draft, h.preview, h.emptyDraft = replacement, nil, nil
 	if h.condition == interrupted && !h.IsDirty() {
 		h.condition = usable
 	}

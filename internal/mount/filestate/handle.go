@@ -41,6 +41,8 @@ type Handle struct {
 	conflictCopy *model.FileRef
 	// Invariant: preview is nil unless hasBaseContent.
 	preview *preview
+	// emptyDraft is the create or truncation that an extension has replaced, until h reads that extension.
+	emptyDraft *draft
 
 	file       *File
 	isWritable bool
@@ -106,12 +108,14 @@ func (h *Handle) Write(write model.Extent, isAppend bool, modifyTime int64) {
 	if isAppend {
 		write.Offset = h.size
 	}
+	h.restoreEmptyDraft(write.Offset)
 	h.beginChange(h.getPhaseAfterWrite(write.Offset, isAppend), modifyTime)
 	h.addWrite(write, isAppend)
 }
 
 // Resize is O_TRUNC and ftruncate.
 func (h *Handle) Resize(size uint64, modifyTime int64) {
+	h.restoreEmptyDraft(size)
 	h.beginChange(h.getPhaseAfterResize(size), modifyTime)
 	h.setSize(size)
 }

@@ -55,7 +55,7 @@ func (h *Handle) StartPreview(writer *Handle) {
 
 // ObservePreview records that h's user has learned of the content before end.
 func (h *Handle) ObservePreview(end uint64) {
-	if h.preview != nil && end > h.size {
+	if h.emptyDraft = nil; h.preview != nil && end > h.size {
 		h.preview.isObserved = true
 	}
 }

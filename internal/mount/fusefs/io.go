@@ -18,10 +18,16 @@ func newCaller(header *fuse.InHeader, lockOwner uint64) client.Caller {
 func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	opened := fs.getDescription(input.Fh)
 	handle := opened.handle
-	if input.ReadFlags&fuse.READ_LOCKOWNER == 0 { // only direct reads name their lock owner
+	isDirect := input.ReadFlags&fuse.READ_LOCKOWNER != 0 // only direct reads name their lock owner
+	if !isDirect {
 		handle = fs.recordPages(opened)
 	}
-	if err := handle.Use(getThread(&input.InHeader)); err != nil {
+	err := handle.Use(getThread(&input.InHeader))
+	// No GETATTR precedes a direct read.
+	if err == nil && isDirect && input.Offset+uint64(input.Size) > handle.GetStat().Size {
+		err = handle.Refresh()
+	}
+	if err != nil {
 		return nil, fs.convertError(err)
 	}
 	byteCount, err := handle.ReadAt(buffer[:input.Size], input.Offset)
@@ -48,6 +54,7 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 	}
 	if err == nil {
 		err = opened.handle.WriteAt(caller, data, offset)
+		fs.recordKernelSize(opened, input.Offset+uint64(len(data)))
 	}
 	if err == nil && opened.isDirect && input.Flags&syscall.O_DSYNC != 0 {
 		err = opened.handle.Sync(caller.Thread)
@@ -55,9 +62,17 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 	return uint32(len(data)), fs.convertError(err)
 }
 
+// recordKernelSize notes that the kernel extends the node of opened to size by itself.
+func (fs *fileSystem) recordKernelSize(opened *description, size uint64) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	opened.node.stat.Size = max(opened.node.stat.Size, size)
+}
+
 // Fallocate reserves nothing, because a bucket has no limit.
 func (fs *fileSystem) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse.Status {
-	handle, end := fs.getDescription(input.Fh).handle, input.Offset+input.Length
+	opened := fs.getDescription(input.Fh)
+	handle, end := opened.handle, input.Offset+input.Length
 	caller := newCaller(&input.InHeader, 0)
 	var err error
 	switch input.Mode &^ unix.FALLOC_FL_KEEP_SIZE {
@@ -69,6 +84,7 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse
 	}
 	if err == nil && input.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
 		err = handle.ExtendTo(caller, end)
+		fs.recordKernelSize(opened, end)
 	}
 	return fs.convertError(err)
 }

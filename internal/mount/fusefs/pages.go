@@ -105,7 +105,11 @@ func (fs *fileSystem) dropReplacedPages(opened *description) {
 			continue
 		}
 		if count := handle.GetGeneration().Replacements; count != target.replacementCount {
-			target.stat = handle.GetStat()
+			kernelSize := target.stat.Size
+			// dropWriterPages can discard any reply about a writable node with pages, so announceGrowth must raise its size.
+			if target.stat = handle.GetStat(); kernelSize > target.stat.Size || target.isWritable && target.hasPages {
+				target.stat.Size = kernelSize
+			}
 			if fs.notifyOpenNode(target, handle, fs.device.InvalidatePages) {
 				target.replacementCount = count
 			}
