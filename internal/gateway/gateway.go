@@ -74,7 +74,10 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 		Root:          namespace.RootSettings{Attributes: config.Sync.Defaults.Directory, KeyLimit: keymap.MaxKeyBytes - len(client.GetPrefix())},
 		LeaseDuration: config.LeaseDuration, PinInterval: chunk.PinInterval,
 	})
-	(&admin.Server{Node: node, Bucket: client, Content: contents, Chunks: chunks, Syncer: syncer, Resolver: directories}).Register()
+	(&admin.Server{
+		Node: node, Bucket: client, Content: contents, Chunks: chunks, Syncer: syncer, Resolver: directories,
+		Load: meter, LeaseDuration: config.LeaseDuration,
+	}).Register()
 	webServer, err := web.NewServer(config.Web, node)
 	if err != nil {
 		return err

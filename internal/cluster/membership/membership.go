@@ -18,6 +18,8 @@ var (
 	ReadTopology = statemachine.NewQuery[wire.Empty, Topology](20, "cluster.read_topology")
 	// ReplaceTopology stores the request if its Version is current, and otherwise changes nothing.
 	ReplaceTopology = statemachine.NewCommand[Topology, Topology](21, "cluster.replace_topology")
+	// ForceTopology stores the request under a version that no lost replica of the system shard can have reached.
+	ForceTopology = statemachine.NewCommand[Topology, Topology](702, "cluster.force_topology")
 	// RegisterNode adds a member, or updates its address and zone. A removed id gives status.Fenced.
 	RegisterNode = statemachine.NewCommand[Member, Topology](22, "cluster.register_node")
 	// SetNodeState drains, reactivates or removes a member. Only a drained or down node can be removed.
@@ -30,6 +32,7 @@ var (
 func Register(registry *statemachine.Registry) {
 	ReadTopology.Handle(registry, func(view *statemachine.View, _ *wire.Empty) (*Topology, error) { return LoadTopology(view), nil })
 	ReplaceTopology.Handle(registry, replaceTopology)
+	ForceTopology.Handle(registry, forceTopology)
 	RegisterNode.Handle(registry, newUpdateHandler(registerNode))
 	SetNodeState.Handle(registry, newUpdateHandler((*Topology).SetNodeState))
 	SetReplicaCount.Handle(registry, newUpdateHandler(setReplicaCount))
@@ -74,6 +77,20 @@ func replaceTopology(txn *statemachine.Txn, proposed *Topology) (*Topology, erro
 	}
 	storeTopology(txn, proposed)
 	return proposed, nil
+}
+
+func forceTopology(txn *statemachine.Txn, forced *Topology) (*Topology, error) {
+	const versionGap = 1 << 32
+	current := LoadTopology(txn)
+	if current.Version > forced.Version+versionGap { // a repetition
+		return current, nil
+	}
+	for _, revocation := range current.Revocations {
+		forced.AddRevocation(revocation)
+	}
+	forced.Version = max(forced.Version, current.Version) + versionGap
+	storeTopology(txn, forced)
+	return forced, nil
 }
 
 func registerNode(topology *Topology, request *Member) error {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"duplexfs.dev/duplexfs/internal/cluster/replication/state"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
@@ -73,14 +72,7 @@ func (h *Host) adoptFounding(record *founding) {
 	var created []*storedReplica
 	for _, initial := range record.Groups {
 		if self := initial.Membership.findNode(h.config.NodeID); self != nil && self.Disk == h.identity.Disk {
-			stored := newStoredReplica(GroupID(initial.Group), state.Metadata{
-				Index: 1, Term: 1,
-				Replica: wire.Encode(&replicaRecord{ID: self.ID, Disk: self.Disk, Membership: initial.Membership, Version: h.config.clusterVersion}),
-			})
-			partition := h.storage.state.OpenPartition(initial.Group, stored.metadata)
-			partition.Flush()
-			partition.Close()
-			created = append(created, stored)
+			created = append(created, h.createEmptyReplica(GroupID(initial.Group), initial.Membership))
 		}
 	}
 	if h.storage.state.Sync(h.ctx) != nil {

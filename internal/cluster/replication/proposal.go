@@ -129,7 +129,7 @@ func (r *replica) proposeEntry(proposals []*Proposal, byteCount int) error {
 	}
 	data := make([]byte, 0, byteCount)
 	for _, proposal := range proposals {
-		data = append(binary.LittleEndian.AppendUint32(data, uint32(len(proposal.command))), proposal.command...)
+		data = appendCommand(data, proposal.command)
 	}
 	if r.host.writer.isBacklogged || r.raft.Propose(data) != nil {
 		return r.newOverloadedError()
@@ -140,6 +140,10 @@ func (r *replica) proposeEntry(proposals []*Proposal, byteCount int) error {
 	current.proposed = append(current.proposed, proposals)
 	r.markReady()
 	return nil
+}
+
+func appendCommand(data, command []byte) []byte {
+	return append(binary.LittleEndian.AppendUint32(data, uint32(len(command))), command...)
 }
 
 func splitCommands(data []byte) iter.Seq[[]byte] {

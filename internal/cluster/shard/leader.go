@@ -34,6 +34,9 @@ type Leader struct {
 	signals signalTable
 	mailbox *mailbox
 	barrier commitBarrier
+	// isServing is final once started is closed.
+	isServing atomic.Bool
+	started   chan struct{}
 
 	isChangingReplicas atomic.Bool
 	lastTransferAge    atomic.Int64 // a time.Duration since start
@@ -43,7 +46,7 @@ type Leader struct {
 }
 
 func startLeader(node *Node, shard statemachine.ShardID, term uint64) *Leader {
-	leader := &Leader{Shard: shard, Term: term, node: node, start: time.Now()}
+	leader := &Leader{Shard: shard, Term: term, node: node, start: time.Now(), started: make(chan struct{})}
 	leader.ctx, leader.cancel = context.WithCancel(context.Background())
 	leader.mailbox = newMailbox(leader)
 	workers := node.leaderWorkers
@@ -51,7 +54,9 @@ func startLeader(node *Node, shard statemachine.ShardID, term uint64) *Leader {
 		workers = []func(context.Context, *Leader){node.runController}
 	}
 	node.leaderTasks.Go(func() {
-		<-node.opened
+		if <-node.opened; !leader.startService() {
+			return
+		}
 		ledShardGauge.Inc()
 		defer ledShardGauge.Dec()
 		for _, work := range workers {
@@ -72,6 +77,9 @@ func (l *Leader) ShardCount() int { return l.node.ShardCount() }
 func (l *Leader) Call(ctx context.Context, shard statemachine.ShardID, id statemachine.OperationID, request wire.Message) (wire.Message, error) {
 	if shard != l.Shard {
 		return l.node.Call(ctx, shard, id, request)
+	}
+	if l.IsSuspended() {
+		return nil, l.newSuspendedError()
 	}
 	handler, err := l.node.config.Registry.GetHandler(id)
 	if err == nil && handler.Apply != nil {
@@ -148,12 +156,15 @@ func (l *Leader) publishEffects(txn *statemachine.Txn) {
 	subscribers := l.subscribers
 	l.mutex.Unlock()
 	for _, event := range txn.Events {
-		if queued, ok := event.(statemachine.MessageQueued); ok {
-			l.mailbox.enqueue(queued)
-			continue
-		}
-		for _, receive := range subscribers {
-			receive(event)
+		switch typed := event.(type) {
+		case statemachine.MessageQueued:
+			l.mailbox.enqueue(typed)
+		case statemachine.SuspensionChanged:
+			l.node.replaceLeader(l.Shard, startLeader(l.node, l.Shard, l.Term))
+		default:
+			for _, receive := range subscribers {
+				receive(event)
+			}
 		}
 	}
 }

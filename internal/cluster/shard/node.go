@@ -94,6 +94,7 @@ func NewNode(ctx context.Context, config Config) (*Node, error) {
 	rpc.Handle(n.Mux(), fetchReportMethod, pki.RoleNode|pki.RoleAdmin, n.serveFetchReport)
 	rpc.Handle(n.Mux(), checkHealthMethod, pki.RoleNode|pki.RoleAdmin, n.serveCheckHealth)
 	rpc.Handle(n.Mux(), vouchMethod, pki.RoleNode|pki.RoleAdmin, n.serveVouch)
+	n.registerQuorumRecovery()
 	n.debugMux = debugserver.NewHandler(n.Mux(), config.FaultInjection)
 	n.debugMux.HandleFunc("GET /readyz", n.serveReadiness)
 	return n, nil

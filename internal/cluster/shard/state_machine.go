@@ -17,7 +17,10 @@ import (
 
 // A command in the log is, big-endian: the cluster version (1 byte), the operation id (2), the shard
 // count (2), the proposer's wall clock (8) and boot clock (8), and the encoded request.
-const commandHeaderBytes = 21
+const (
+	commandHeaderBytes = 21
+	commandTimeOffset  = 5
+)
 
 var defectCount = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "duplexfs_command_defects_total",
@@ -53,7 +56,7 @@ func (m *stateMachine) Apply(state kv.Txn, position replication.Position, comman
 		ShardCount:     int(binary.BigEndian.Uint16(command[3:])),
 		Term:           position.Term,
 		Index:          position.Index,
-		Time:           int64(binary.BigEndian.Uint64(command[5:])),
+		Time:           int64(binary.BigEndian.Uint64(command[commandTimeOffset:])),
 		Uptime:         int64(binary.BigEndian.Uint64(command[13:])),
 		ClusterVersion: int(command[0]),
 	})}

@@ -97,10 +97,8 @@ func (s *Server) inspectKey(ctx context.Context, key string, compareContent bool
 	if err != nil {
 		return nil, err
 	}
-	object, err := s.Bucket.Head(ctx, key, "")
-	if status.Is(err, status.NotFound) {
-		object = &bucket.Object{}
-	} else if err != nil {
+	object, err := s.headCurrent(ctx, key)
+	if err != nil {
 		return nil, err
 	}
 	result := &PathStatus{Key: key, State: StateAbsent, BucketVersion: object.Version}
@@ -119,6 +117,15 @@ func (s *Server) inspectKey(ctx context.Context, key string, compareContent bool
 		return result, err
 	}
 	return result, nil
+}
+
+// headCurrent returns the current version of key, or the zero Object.
+func (s *Server) headCurrent(ctx context.Context, key string) (*bucket.Object, error) {
+	object, err := s.Bucket.Head(ctx, key, "")
+	if status.Is(err, status.NotFound) {
+		return &bucket.Object{}, nil
+	}
+	return object, err
 }
 
 func describeFile(result *PathStatus, entry *namespace.Entry, object *bucket.Object) {

@@ -15,6 +15,9 @@ type nodeStatus struct {
 	// HasTransitions is set while messages or empty-directory checks can still mark keys for export.
 	HasTransitions bool
 	HostCount      int
+	// SuspendedCount and UnrecoveredCount count the led shards that a recovery has not resumed, and not finished.
+	SuspendedCount   int
+	UnrecoveredCount int
 }
 
 // State relates the two sides of one path.

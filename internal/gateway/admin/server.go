@@ -6,6 +6,9 @@ package admin
 import (
 	"context"
 	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -15,6 +18,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/content"
+	"duplexfs.dev/duplexfs/internal/gateway/load"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
 	"duplexfs.dev/duplexfs/internal/gateway/resolver"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
@@ -24,7 +28,10 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
-const allowedRoles = pki.RoleAdmin | pki.RoleNode
+const (
+	allowedRoles    = pki.RoleAdmin | pki.RoleNode
+	itemConcurrency = 32
+)
 
 var (
 	nodeStatusMethod  = rpc.NewMethod[wire.Empty, nodeStatus](500, "admin.node_status")
@@ -43,6 +50,9 @@ type Server struct {
 	Chunks   *chunk.Store
 	Syncer   *reconcile.Service
 	Resolver *resolver.Resolver
+	Load     *load.Meter
+	// LeaseDuration is that of hosts.
+	LeaseDuration time.Duration
 }
 
 // Register adds the handlers of s to its node.
@@ -54,18 +64,21 @@ func (s *Server) Register() {
 	rpc.Handle(mux, compareMethod, allowedRoles, s.serveCompare)
 	rpc.Handle(mux, resolveMethod, allowedRoles, s.serveResolve)
 	rpc.Handle(mux, breakMethod, allowedRoles, s.serveBreak)
+	rpc.Handle(mux, recoveryMethod, allowedRoles, s.serveRecovery)
+	namespace.RegisterRecovery(s.Node.Config().Registry)
 }
 
 // Client reaches a cluster with an admin or node certificate.
 type Client struct {
 	router *membership.Router
-	caller statemachine.Caller
+	caller shard.Client
 }
 
 // NewClient returns a Client that uses the connected router.
 func NewClient(router *membership.Router) *Client {
 	registry := statemachine.NewRegistry()
 	namespace.Register(registry)
+	membership.Register(registry)
 	return &Client{router, shard.Client{Router: router, Registry: registry}}
 }
 
@@ -73,6 +86,16 @@ func NewClient(router *membership.Router) *Client {
 func callGateway[Request, Response any](ctx context.Context, c *Client, path string, method rpc.Method[Request, Response], request *Request) (*Response, error) {
 	prefix, _ := keymap.SplitKey(path)
 	return membership.CallShard(ctx, c.router, model.GetPrefixShard(prefix, c.router.ShardCount()), method, request)
+}
+
+// runConcurrently calls run for each of items, and returns the first error.
+func runConcurrently[Item any](ctx context.Context, items []Item, run func(context.Context, *Item) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(itemConcurrency)
+	for index := range items {
+		group.Go(func() error { return run(ctx, &items[index]) })
+	}
+	return group.Wait()
 }
 
 // parsePath returns the names in a path below the root, such as "a/b", "/a/b" or "./a/b/".

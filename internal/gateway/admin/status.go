@@ -45,7 +45,8 @@ type Status struct {
 
 	ChunkBytes uint64 `json:"chunk_bytes"`
 
-	hasTransitions bool
+	hasTransitions                   bool
+	suspendedCount, unrecoveredCount int
 	// hasUnmeasuredFeed is set while a gateway waits for its first canary.
 	hasUnmeasuredFeed bool
 	// exportOverdue is the export lag without stuck keys and planned delays.
@@ -90,6 +91,14 @@ func (s *Server) serveNodeStatus(ctx context.Context, _ *rpc.Conn, _ *wire.Empty
 	report := &nodeStatus{Chunks: s.Chunks.GetStatus()}
 	// Transitions are read before the backlogs into which they turn.
 	for _, leader := range s.Node.ListLeaders() {
+		if leader.IsSuspended() {
+			report.SuspendedCount++
+		}
+		_ = leader.ReadLocal(func(view *statemachine.View) {
+			if leader.IsSuspended() || len(namespace.ListAnnotations(view)) > 0 {
+				report.UnrecoveredCount++
+			}
+		})
 		checks, err := namespace.ListEmptyChecks.Call(ctx, leader, leader.Shard, &namespace.DirectoryPage{Limit: 1})
 		isSettled := false
 		if err == nil && len(checks.Directories) == 0 {
@@ -128,6 +137,7 @@ func (c *Client) GetStatus(ctx context.Context) *Status {
 			}
 		}
 	}
+	result.AddProblem(result.unrecoveredCount > 0, "shards that duplexfs recover has not finished: %d", result.unrecoveredCount)
 	unreportedCount := c.router.ShardCount() - len(isReported)
 	result.IsBacklogKnown = unreportedCount == 0
 	result.AddProblem(!result.IsBacklogKnown, "shards whose backlog is unknown: %d", unreportedCount)
@@ -140,6 +150,8 @@ func (c *Client) GetStatus(ctx context.Context) *Status {
 func (s *Status) addReport(report *nodeStatus) {
 	total := report.Sync.SumShards()
 	s.HostCount += report.HostCount
+	s.suspendedCount += report.SuspendedCount
+	s.unrecoveredCount += report.UnrecoveredCount
 	s.HasFeed = s.HasFeed || report.Sync.HasFeed
 	s.hasUnmeasuredFeed = s.hasUnmeasuredFeed || report.Sync.HasFeed && !report.Sync.IsFeedLagKnown
 	s.hasTransitions = s.hasTransitions || report.HasTransitions

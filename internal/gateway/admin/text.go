@@ -22,6 +22,13 @@ func quoteText[Text ~string](text Text) string {
 	return cmp.Or(string(text), "-")
 }
 
+func formatTime(moment time.Time) string {
+	if moment.IsZero() {
+		return "unknown"
+	}
+	return moment.UTC().Format("2006-01-02T15:04:05.000Z")
+}
+
 // FormatFigure formats a value that is collected from all shards, or returns "unknown".
 func (s *Status) FormatFigure(format string, value any) string {
 	if !s.IsBacklogKnown {

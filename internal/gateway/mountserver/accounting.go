@@ -78,5 +78,6 @@ func (s *Server) auditChange(command command, result *namespace.Result) {
 	default:
 		return
 	}
-	s.AuditLog.RecordChange(action, slog.String("host", origin.Host), slog.String("uid", user.String()), slog.String("path", path), detail)
+	s.AuditLog.RecordChange(action, slog.String("host", origin.Host), slog.String("uid", user.String()), slog.String("path", path), detail,
+		slog.Uint64("shard", uint64(result.Reply.Location.Directory.Home())))
 }

@@ -232,15 +232,21 @@ func (e *Engine) sendWrite(ctx context.Context, state keyState, source *namespac
 		marker, err := e.Store.Delete(ctx, state.Name, condition)
 		return keytable.Version{ID: marker}, err
 	}
-	object, err := e.Store.Upload(ctx, &content.Upload{
-		Key: state.Name, Snapshot: &source.Snapshot, Origin: findOrigin(source), Replaced: source.Sync.Replaced, KeepAttributes: source.NeedsMetadata,
+	upload := NewUpload(state.Name, source, state.Record.Intent.Nonce, state.Record.GetCurrent().ID)
+	upload.Condition, upload.Confirm = condition, confirmTerm
+	object, err := e.Store.Upload(ctx, upload)
+	return keytable.NewVersion(&object), err
+}
+
+// NewUpload describes the export of source to key, whose current version is replaced. The caller sets its condition.
+func NewUpload(key string, source *namespace.ExportSource, nonce uint64, replaced model.VersionID) *content.Upload {
+	return &content.Upload{
+		Key: key, Snapshot: &source.Snapshot, Origin: findOrigin(source), Replaced: source.Sync.Replaced, KeepAttributes: source.NeedsMetadata,
 		UserMetadata: map[string]string{
-			ExportMetadataName: state.Record.Intent.ID + ":" + string(state.Record.GetCurrent().ID),
+			ExportMetadataName: formatExportID(key, nonce) + ":" + string(replaced),
 			authorMetadataName: formatAuthor(&source.Sync),
 		},
-		Condition: condition, Confirm: confirmTerm,
-	})
-	return keytable.NewVersion(&object), err
+	}
 }
 
 // findOrigin returns the version that has the metadata of the file itself, or nil.

@@ -48,15 +48,23 @@ func newConflict(txn *statemachine.Txn, directory *Directory, name, host, cause 
 
 // chooseConflictLocation returns a free location beside name for the conflict copy inode.
 func chooseConflictLocation(txn *statemachine.Txn, directory *Directory, name string, inode model.InodeID, host string) model.Location {
-	limit := max(1, min(keymap.MaxNameBytes, directory.KeyLimit-len(directory.Prefix)))
+	limit := directory.getNameLimit()
 	for attempt := 0; ; attempt++ {
-		hash := xxhash.Sum64(kv.MakeKey(0, uint64(inode), uint64(attempt)))
+		hash := hashConflictName(inode, attempt)
 		// If every name that fits is taken, a key that cannot be exported is better than lost data.
 		location := model.Location{Directory: directory.ID, Name: formatConflictName(name, host, txn.Time, hash, limit+attempt/1000)}
 		if getEntry(txn, location) == nil {
 			return location
 		}
 	}
+}
+
+func (d *Directory) getNameLimit() int {
+	return max(1, min(keymap.MaxNameBytes, d.KeyLimit-len(d.Prefix)))
+}
+
+func hashConflictName(inode model.InodeID, attempt int) uint64 {
+	return xxhash.Sum64(kv.MakeKey(0, uint64(inode), uint64(attempt)))
 }
 
 // formatConflictName returns a name such as scan.conflict-20270107T184927Z-host12-7f3a.pdf. To fit

@@ -77,10 +77,14 @@ func getExportSource(view *statemachine.View, query *KeyLocation) (*ExportSource
 	if !entry.isVisible() || entry.Unsaved {
 		return &ExportSource{}, nil
 	}
+	return newExportSource(entry), nil
+}
+
+func newExportSource(entry *Entry) *ExportSource {
 	return &ExportSource{
 		File: entry.getRef(), Change: entry.Change, Snapshot: model.Snapshot{Stat: entry.Stat, Extents: entry.Extents},
 		Sync: entry.Sync, NeedsMetadata: entry.NeedsMetadata,
-	}, nil
+	}
 }
 
 func getExportSources(view *statemachine.View, query *KeyLocations) (*ExportSources, error) {
