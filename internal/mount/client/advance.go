@@ -26,7 +26,7 @@ const refreshTimeout = 2 * time.Second
 func (h *Handle) Refresh() error {
 	h.file.mutex.Lock()
 	held := h.getLease()
-	isFresh := clock.Now()-h.file.checkTime < RefreshInterval && !h.state.CanExtendTo(&h.file.Newest) && !h.isBehindSibling()
+	isFresh := clock.Now()-h.file.checkTime < RefreshInterval && !h.lacksKnownAppends()
 	h.file.mutex.Unlock()
 	if held != nil {
 		if err := h.client.awaitTrust(h.client.getContext(), held); err != nil {
@@ -46,22 +46,35 @@ func (h *Handle) Refresh() error {
 	return nil
 }
 
+// followAppendsAt precedes the removal of the file at location, after which no gateway has its content.
+// Its handles advance over the appends that this host knows of.
+func (c *Client) followAppendsAt(location model.Location) {
+	for _, handle := range c.listHandles(func(h *Handle) bool { return h.file.Ref.Location == location && h.lacksKnownAppends() }) {
+		_ = handle.Refresh() // its own next call reports that it is fenced
+	}
+}
+
+// lacksKnownAppends requires file.mutex.
+func (h *Handle) lacksKnownAppends() bool {
+	return h.state.CanExtendTo(&h.file.Newest) || h.isBehindSibling()
+}
+
 func (h *Handle) followAppends(ctx context.Context) error {
 	h.saveSiblings(ctx)
 	snapshot, err := h.fetchSnapshot(ctx, false)
-	if snapshot == nil {
-		return err
+	if snapshot != nil && snapshot.Stat.Revision > h.GetStat().Revision {
+		err = h.client.awaitExport(ctx, h.GetFileRef())
 	}
-	if snapshot.Stat.Revision > h.GetStat().Revision {
-		if err := h.client.awaitExport(ctx, h.GetFileRef()); err != nil {
-			return err
-		}
+	if err != nil {
+		return err
 	}
 	h.operation.Lock()
 	defer h.operation.Unlock()
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	h.state.ExtendTo(snapshot)
+	if snapshot != nil {
+		h.state.ExtendTo(snapshot)
+	}
 	h.previewWriters()
 	return nil
 }
@@ -150,9 +163,7 @@ func (h *Handle) Use(thread process.Thread) error {
 		return nil
 	}
 	ctx := h.client.getContext()
-	for _, closed := range h.file.listHandles(func(other *Handle) bool { return other != h && other.isClosing() }) {
-		_ = closed.saveChanges(ctx) // its release reports the error
-	}
+	h.awaitClosedHandles(ctx)
 	held := h.client.guards.findNewGrant(thread, h)
 	if held == nil {
 		return nil

@@ -229,7 +229,7 @@ func (h *Handle) advanceAfterGrant(granted *grant, reply *protocol.FileReply, wa
 // lock covers them all. FUSE does not tell it from an OFD lock, which covers only h.
 func (h *Handle) advanceProcessHandles(holder *lockHolder, granted *grant, reply *protocol.FileReply, wasLocked bool) error {
 	locker := granted.thread.GetProcess()
-	var outdated []*Handle
+	var outdated, current []*Handle
 	wasLockedByHandle := map[*Handle]bool{}
 	h.file.mutex.Lock()
 	for _, other := range h.file.handles {
@@ -238,12 +238,15 @@ func (h *Handle) advanceProcessHandles(holder *lockHolder, granted *grant, reply
 		case !other.state.IsAt(reply.Snapshot.Stat.Revision):
 			outdated, wasLockedByHandle[other] = append(outdated, other), wasLocked || other.isLockedExcept(holder)
 		case other.state.IsWritable():
-			h.client.guards.recordUse(granted, other)
+			current = append(current, other)
 		}
 	}
 	h.file.mutex.Unlock()
-	if len(outdated) == 0 || granted.thread.IsRequestingOFDLock() {
+	if len(outdated)+len(current) == 0 || granted.thread.IsRequestingOFDLock() {
 		return nil
+	}
+	for _, other := range current {
+		h.client.guards.recordUse(granted, other)
 	}
 	for _, other := range outdated {
 		// A handle that has failed reports that at its own next use.

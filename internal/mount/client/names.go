@@ -131,6 +131,7 @@ func (c *Client) LinkFile(thread process.Thread, request *protocol.LinkRequest) 
 // RemoveEntry is unlink and rmdir. It returns the time of the change on the gateway's clock.
 func (c *Client) RemoveEntry(thread process.Thread, request *protocol.RemoveRequest) (changeTime int64, err error) {
 	request.Rotated = c.rotations.findRotation(request.Location).getPosition()
+	c.followAppendsAt(request.Location)
 	reply, err := mutateAs(c, thread, mountrpc.Remove, request, &request.ID)
 	if err != nil {
 		return 0, err
@@ -144,6 +145,7 @@ func (c *Client) RemoveEntry(thread process.Thread, request *protocol.RemoveRequ
 func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequest) (changeTime int64, err error) {
 	request.LastRead = c.reads.getLastRead(thread.GetProcess(), request.Target)
 	request.EarlierImport = c.sightings.findEarlierImport(request.Source, request.Target)
+	c.followAppendsAt(request.Target)
 	reply, err := mutateAs(c, thread, mountrpc.Rename, request, &request.ID)
 	if err != nil {
 		return 0, err

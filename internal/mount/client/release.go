@@ -22,7 +22,9 @@ var errReleaseTimeout = status.Errorf(status.Unavailable, "an earlier close of t
 type release struct {
 	file     model.FileRef
 	isSaving bool
-	done     chan struct{}
+	// guarded lists the files whose other handles the release of a lock saves.
+	guarded []model.FileRef
+	done    chan struct{}
 }
 
 // PredictClose reports whether a close of h could now save it, or release a lock.
@@ -139,10 +141,14 @@ func (h *Handle) saveProvisionally(ctx context.Context, mayStayOpen bool) error 
 func (h *Handle) Release(description Description) (isLast bool) {
 	c, file := h.client, h.file
 	var unlocks []model.Lock
+	var guarded []*Handle
 	file.mutex.Lock()
 	for _, holder := range file.holders {
 		if holder.handle == h && holder.description == description {
 			holder.isReleasing = true
+			for thread, sequence := range holder.listWeakened(model.Lock{End: model.LockEnd}) {
+				guarded = append(guarded, c.guards.listGuarded(thread, sequence)...)
+			}
 			unlocks = append(unlocks, model.Lock{Owner: uint64(holder.owner), Flock: holder.isFlock, End: model.LockEnd})
 		}
 	}
@@ -168,7 +174,7 @@ func (h *Handle) Release(description Description) (isLast bool) {
 		removeIfLast()
 		return isLast
 	}
-	c.startRelease(&release{file: ref, isSaving: isSaving}, func(ctx context.Context) (err error) {
+	c.startRelease(&release{file: ref, isSaving: isSaving, guarded: h.listChangedFiles(guarded)}, func(ctx context.Context) (err error) {
 		for _, unlock := range unlocks {
 			if err = h.unlockRange(ctx, unlock); isOutcomeUnknown(err) {
 				return err
@@ -180,6 +186,18 @@ func (h *Handle) Release(description Description) (isLast bool) {
 		return err
 	}, removeIfLast)
 	return isLast
+}
+
+// listChangedFiles returns the files of the handles, other than h, that have unsaved changes.
+func (h *Handle) listChangedFiles(handles []*Handle) (changed []model.FileRef) {
+	for _, other := range handles {
+		other.file.mutex.Lock()
+		if other != h && other.state.NeedsSave() {
+			changed = append(changed, other.file.Ref)
+		}
+		other.file.mutex.Unlock()
+	}
+	return changed
 }
 
 // saveLastChanges gives up a draft that can never be saved.
@@ -265,7 +283,19 @@ func (c *Client) awaitReleases(ctx context.Context, isRelevant func(*release) bo
 }
 
 func (c *Client) awaitSaves(ctx context.Context, location model.Location) error {
-	return c.awaitReleases(ctx, func(pending *release) bool { return pending.isSaving && pending.file.Location == location })
+	return c.awaitSavesOf(ctx, func(saved model.FileRef) bool { return saved.Location == location })
+}
+
+func (c *Client) awaitSavesOf(ctx context.Context, isSelected func(model.FileRef) bool) error {
+	return c.awaitReleases(ctx, func(pending *release) bool {
+		return pending.isSaving && isSelected(pending.file) || slices.ContainsFunc(pending.guarded, isSelected)
+	})
+}
+
+// awaitClosedHandles waits for the saves of h's file that earlier last closes have started. They report their own errors.
+func (h *Handle) awaitClosedHandles(ctx context.Context) {
+	inode := h.GetFileRef().Inode
+	_ = h.client.awaitSavesOf(ctx, func(saved model.FileRef) bool { return saved.Inode == inode })
 }
 
 func (h *Handle) awaitFileReleases(ctx context.Context) error {
