@@ -2,13 +2,14 @@
 //
 // A holder (a mount or an importer) has one short lease per shard, which covers every directory
 // entry that it has cached from that shard. Each lookup reply renews the lease and lists the
-// directories that changed, so a busy holder never looks up a directory twice. Before a directory
-// is renamed, removed or given new attributes, the leader recalls it from each holder or waits for
-// that holder's lease to end.
+// directories that changed, and so does a RenewalReply, so a busy holder never looks up a directory
+// twice. Before a directory is renamed, removed or given new attributes, the leader recalls it from
+// each holder or waits for that holder's lease to end.
 package dirlease
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -22,6 +23,8 @@ const (
 	Duration = time.Second
 	// trustedDuration leaves a margin for clock drift.
 	trustedDuration = Duration * 9 / 10
+	// maxUnusedRoundCount is how many calls of BeginRenewals include a shard after its last use.
+	maxUnusedRoundCount = 64
 )
 
 // Cache is the holder's side. It is safe for concurrent use.
@@ -32,6 +35,8 @@ type Cache struct {
 	mutex      sync.RWMutex
 	shards     map[statemachine.ShardID]*shardCache
 	entryCount int
+	// round counts the calls of BeginRenewals.
+	round uint64
 }
 
 type shardCache struct {
@@ -40,12 +45,14 @@ type shardCache struct {
 	recallCount uint64
 	stats       map[model.Location]model.Stat
 	locations   map[model.InodeID]model.Location
+	// useRound is the Cache.round in which Get last found a directory.
+	useRound atomic.Uint64
 }
 
-// Ticket records the state of a lease when a lookup is sent.
+// Ticket records the state of a lease when a lookup or a renewal is sent.
 type Ticket struct {
-	// Version goes in the request.
-	Version Version
+	// Renewal goes in the request.
+	Renewal
 
 	location    model.Location
 	sendTime    time.Duration
@@ -71,26 +78,41 @@ func (c *Cache) Get(location model.Location) (model.Stat, time.Duration, bool) {
 	if !found {
 		return stat, 0, false
 	}
+	shard.useRound.Store(c.round)
 	remaining := shard.expiry - clock.Now()
 	return stat, remaining, remaining > 0
 }
 
 // BeginLookup must be called before the lookup of location is sent.
 func (c *Cache) BeginLookup(location model.Location) Ticket {
-	ticket := Ticket{location: location, sendTime: clock.Now()}
+	ticket := Ticket{Renewal: Renewal{Shard: location.Directory.Home()}, location: location, sendTime: clock.Now()}
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	if shard := c.shards[location.Directory.Home()]; shard != nil {
+	if shard := c.shards[ticket.Shard]; shard != nil {
 		ticket.Version, ticket.recallCount = shard.version, shard.recallCount
 	}
 	return ticket
 }
 
-// FinishLookup applies the grant of a reply, and caches stat if the grant permits.
+// BeginRenewals is BeginLookup for the leases of all shards whose directories were recently used.
+func (c *Cache) BeginRenewals() (tickets []Ticket) {
+	now := clock.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.round++
+	for id, shard := range c.shards {
+		if len(shard.stats) > 0 && c.round-shard.useRound.Load() <= maxUnusedRoundCount {
+			tickets = append(tickets, Ticket{Renewal: Renewal{id, shard.version}, sendTime: now})
+		}
+	}
+	return tickets
+}
+
+// FinishLookup applies the grant of a reply, and caches stat if the grant permits. stat is nil after a renewal.
 func (c *Cache) FinishLookup(ticket Ticket, grant *Grant, stat *model.Stat) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	shard := c.getShard(ticket.location.Directory.Home())
+	shard := c.getShard(ticket.Shard)
 	switch {
 	case grant.Reset, grant.Version.Incarnation != shard.version.Incarnation, ticket.Version.Counter > shard.version.Counter:
 		for directory := range shard.locations {
@@ -106,7 +128,7 @@ func (c *Cache) FinishLookup(ticket Ticket, grant *Grant, stat *model.Stat) {
 	}
 	shard.version = grant.Version
 	shard.expiry = max(shard.expiry, ticket.sendTime+trustedDuration)
-	if grant.Cacheable && ticket.recallCount == shard.recallCount {
+	if stat != nil && grant.Cacheable && ticket.recallCount == shard.recallCount {
 		c.addDirectory(shard, ticket.location, stat)
 	}
 }

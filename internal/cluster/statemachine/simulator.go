@@ -58,7 +58,7 @@ func (s *Simulator) Call(_ context.Context, shard ShardID, id OperationID, reque
 		return nil, err
 	}
 	if handler.Read != nil {
-		return handler.Read(&View{s.States[shard], shard, s.ShardCount()}, request)
+		return handler.Read(&View{Reader: s.States[shard], Shard: shard, ShardCount: s.ShardCount()}, request)
 	}
 	if err := handler.CheckCommand(request, s.ShardCount()); err != nil {
 		return nil, err

@@ -9,11 +9,16 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
+// Scope names a part of a shard's state on which a client can hold a read lease. It is not 0.
+type Scope uint64
+
 // View is the state that a query reads.
 type View struct {
 	kv.Reader
 	Shard      ShardID
 	ShardCount int
+	// Scope is set by a query whose answer reveals nothing else, so that other read leases do not delay it.
+	Scope Scope
 }
 
 // LogPosition describes the log entry that is being applied. It is equal on every replica.
@@ -50,6 +55,8 @@ type Txn struct {
 	// Signals and Events collect the effects for the leader's memory. Followers discard them.
 	Signals []Signal
 	Events  []any
+	// ChangedScopes may have duplicates.
+	ChangedScopes []Scope
 	// Defects describes each command that panicked and each message that was skipped. Both are bugs.
 	Defects []error
 
@@ -76,6 +83,13 @@ func (t *Txn) Raise(signal Signal) { t.Signals = append(t.Signals, signal) }
 // Emit passes event to the workers of the shard's leader, once the writes of this entry are
 // visible. Events are lost at a leader change, so a new leader recovers its work from the state.
 func (t *Txn) Emit(event any) { t.Events = append(t.Events, event) }
+
+// RecordChange keeps the leader from revealing this entry while a read lease on scope lasts.
+func (t *Txn) RecordChange(scope Scope) {
+	if count := len(t.ChangedScopes); count == 0 || t.ChangedScopes[count-1] != scope {
+		t.ChangedScopes = append(t.ChangedScopes, scope)
+	}
+}
 
 // Apply runs one encoded command, and then every message that it sent to its own shard.
 //

@@ -76,6 +76,7 @@ func newDirectoryEntry(txn *statemachine.Txn, parent *Directory, name string, at
 
 func installDirectory(txn *statemachine.Txn, directory *Directory) {
 	putDirectory(txn, directory)
+	putDirectoryHint(txn, directory)
 	kv.SetUint64(txn, kv.MakeKey(tableCreatedDirectory, uint64(directory.ID.Allocator())), directory.ID.Counter())
 	txn.Raise(statemachine.Signal(directory.ID))
 }

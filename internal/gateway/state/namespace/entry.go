@@ -48,7 +48,7 @@ func decodeEntry(location model.Location, value []byte) *Entry {
 	if entry.Sync.SourceIsFirstExtent {
 		entry.Sync.Source, entry.Sync.SourceIsFirstExtent = entry.Extents[0].Object, false
 	}
-	entry.entryIndexes = entry.listIndexes()
+	entry.entryIndexes, entry.stored = entry.listIndexes(), entry.getVisibleState()
 	return entry
 }
 
@@ -62,6 +62,7 @@ func scanEntries(reader kv.Reader, directory model.InodeID, after string, visit 
 
 // putEntry stores entry at entry.location.
 func putEntry(txn *statemachine.Txn, entry *Entry) {
+	recordVisibleChange(txn, entry)
 	source, extents := entry.Sync.Source, entry.Extents
 	if len(extents) > maxEmbeddedExtents {
 		kv.SetRecord(txn, makeLocationKey(tableExtents, entry.location), &entry.Extents)
@@ -79,6 +80,8 @@ func putEntry(txn *statemachine.Txn, entry *Entry) {
 
 // deleteEntry deletes the record only: the inode keeps its chunks and locks.
 func deleteEntry(txn *statemachine.Txn, entry *Entry) {
+	entry.stored = visibleState{}
+	txn.RecordChange(statemachine.Scope(entry.location.Directory))
 	txn.Delete(makeLocationKey(tableEntry, entry.location))
 	updateIndex(txn, tableExtents, entry.location, &entry.HasSeparateExtents, false)
 	updateIndexes(txn, entry, entryIndexes{})

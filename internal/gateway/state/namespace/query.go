@@ -52,6 +52,7 @@ func lookupName(view *statemachine.View, query *FileQuery) (*Result, error) {
 	if entry.NeedsMetadata && entry.isDirectory() {
 		entry.Stat.PermissionSource = model.PermissionsUnknown
 	}
+	view.Scope = statemachine.Scope(entry.location.Directory)
 	return newContentResult(entry), nil
 }
 

@@ -69,6 +69,8 @@ type Entry struct {
 	HasSeparateExtents bool
 
 	location model.Location
+	// stored is that of the record in the state, or zero.
+	stored visibleState
 	// lacksExtents means that separate extents were not loaded, so putEntry leaves them as they are.
 	lacksExtents bool
 	entryIndexes `msg:"-"`

@@ -72,6 +72,8 @@ func decideRemoval(txn *statemachine.Txn, removal *Removal) {
 		}
 		onDirectoryRemoved(txn, directory)
 		txn.Delete(kv.MakeKey(tableDirectory, uint64(id)))
+		deleteDirectoryHint(txn, directory)
+		txn.RecordChange(statemachine.Scope(id))
 	}
 	removalDecided.Send(txn, removal.Directory.Location.Directory.Home(), removal)
 }

@@ -130,8 +130,10 @@ func relinkDirectory(txn *statemachine.Txn, move *Move) {
 	entry.location = move.Command.Request.Target
 	// The gateway read the record while it prepared the rename, so only a later rmdir can fail this.
 	if directory, err := getDirectory(txn, entry.Stat.Inode); err == nil && entry.RenameCount > directory.RenameCount {
+		deleteDirectoryHint(txn, directory)
 		directory.Location, directory.RenameCount = entry.location, entry.RenameCount
 		putDirectory(txn, directory)
+		putDirectoryHint(txn, directory)
 		sendTouch(txn, directory, false)
 	}
 	decideMove(txn, move, newResult(protocol.OutcomeApplied, entry))

@@ -1,0 +1,62 @@
+package protocol
+
+import (
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple PageRequest PageEntry Page PageLease UsedNames
+//msgp:replace statemachine.ShardID with:uint32
+
+const (
+	// MaxLeasedEntryCount is the greatest PageRequest.Limit.
+	MaxLeasedEntryCount = 256
+	// MaxUsedNameCount is the greatest length of UsedNames.Locations.
+	MaxUsedNameCount = 4096
+)
+
+// PageRequest asks for consecutive entries of a directory under a read lease.
+type PageRequest struct {
+	Shard statemachine.ShardID
+	// Directory is 0 if the host knows only Location, at which the shard may have a directory.
+	Directory model.InodeID
+	Location  model.Location
+	// Start is the least name to return.
+	Start string
+	Limit uint32
+	// Duration is that of the lease, at most statemachine.MaxReadLease.
+	Duration time.Duration
+}
+
+// PageEntry is one entry of a Page.
+type PageEntry struct {
+	Name       string
+	Snapshot   model.Snapshot
+	HasExtents bool
+}
+
+// PageLease identifies the read lease of a Page.
+type PageLease struct {
+	Directory model.InodeID
+	ID        uint64
+}
+
+// Page is the answer to a PageRequest. It is zero if the lease was refused. Otherwise nobody learns
+// of a change of the directory's entries for the requested duration.
+type Page struct {
+	Lease   PageLease
+	Entries []PageEntry
+	// More means that the page ends at its last entry, before the end of the directory.
+	More bool
+	// IsExhaustive means that every other name in the range of the page is absent.
+	IsExhaustive bool
+}
+
+// UsedNames lists the lookups that a host has answered from pages. A location without a name is a listing.
+type UsedNames struct{ Locations []model.Location }
+
+func (r *PageRequest) GetShard() statemachine.ShardID { return r.Shard }
+func (r *PageLease) GetShard() statemachine.ShardID   { return r.Directory.Home() }

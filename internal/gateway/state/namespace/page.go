@@ -1,0 +1,86 @@
+package namespace
+
+import (
+	"cmp"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+)
+
+const (
+	// tableDirectoryHint is on a directory's home. A missing or outdated row costs a host one round trip.
+	tableDirectoryHint = 0x6e // parent, name: id of the directory
+	// maxPageEntryExtents bounds the size of a page, of which a host usually opens one entry.
+	maxPageEntryExtents = 2
+)
+
+func putDirectoryHint(txn *statemachine.Txn, directory *Directory) {
+	kv.SetUint64(txn, makeLocationKey(tableDirectoryHint, directory.Location), uint64(directory.ID))
+}
+
+func deleteDirectoryHint(txn *statemachine.Txn, directory *Directory) {
+	if key := makeLocationKey(tableDirectoryHint, directory.Location); kv.GetUint64(txn, key) == uint64(directory.ID) {
+		txn.Delete(key)
+	}
+}
+
+// visibleState is the part of an entry that a lookup reveals, apart from the extents of one revision.
+type visibleState struct {
+	location model.Location
+	header   EntryHeader
+}
+
+func (e *Entry) getVisibleState() visibleState {
+	return visibleState{e.location, EntryHeader{e.Stat, e.State, e.NeedsMetadata}}
+}
+
+// recordVisibleChange outdates the read leases of the directory of entry, unless only its
+// synchronization state differs from the stored record.
+func recordVisibleChange(txn *statemachine.Txn, entry *Entry) {
+	if current := entry.getVisibleState(); current != entry.stored || entry.Provisional != nil {
+		entry.stored = current
+		txn.RecordChange(statemachine.Scope(entry.location.Directory))
+	}
+}
+
+// ReadPage answers request, without its lease id. It sets view.Scope only if the page is of use.
+func ReadPage(view *statemachine.View, origin *Origin, request *protocol.PageRequest) *protocol.Page {
+	id := request.Directory
+	if id == 0 {
+		id = model.InodeID(kv.GetUint64(view, makeLocationKey(tableDirectoryHint, request.Location)))
+	}
+	directory, err := openDirectory(view, origin, id)
+	if err != nil {
+		return nil
+	}
+	page := &protocol.Page{Lease: protocol.PageLease{Directory: id}, IsExhaustive: directory.Listed}
+	start, remaining := makeLocationKey(tableEntry, model.Location{Directory: id, Name: cmp.Or(request.Start, "\x00")}), request.Limit
+	view.Scan(start, kv.MakeKey(tableEntry, uint64(id)+1), func(key, value []byte) bool {
+		if page.More = remaining == 0; page.More {
+			return false
+		}
+		remaining--
+		switch entry := decodeEntry(parseLocationKey(key), value); {
+		case entry.State == EntryHidden:
+		case entry.State != EntryLive, entry.NeedsMetadata, entry.Provisional != nil: // a lookup may have to wait
+			page.IsExhaustive = false
+		default:
+			page.Entries = append(page.Entries, makePageEntry(entry))
+		}
+		return true
+	})
+	if len(page.Entries) > 0 || page.IsExhaustive && !page.More {
+		view.Scope = statemachine.Scope(id)
+	}
+	return page
+}
+
+func makePageEntry(entry *Entry) protocol.PageEntry {
+	listed := protocol.PageEntry{Name: entry.location.Name, Snapshot: model.Snapshot{Stat: entry.Stat}}
+	if !entry.lacksExtents && len(entry.Extents) <= maxPageEntryExtents && entry.Extents.CountInlineBytes() == 0 {
+		listed.Snapshot.Extents, listed.HasExtents = entry.Extents, true
+	}
+	return listed
+}
