@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"strconv"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
@@ -36,7 +37,9 @@ type OperationsReport struct {
 	ListLong     ProgramTiming `json:"ls_l"`
 	Extract      ProgramTiming `json:"tar_x"`
 	Find         ProgramTiming `json:"find"`
+	DiskUsage    ProgramTiming `json:"du"`
 	Remove       ProgramTiming `json:"rm_r"`
+	Append       ProgramTiming `json:"echo_append"`
 	Mkdir        Throughput    `json:"mkdir"`
 	RenameAcross Throughput    `json:"rename_across_directories"`
 	LockHandover Throughput    `json:"lock_handover"`
@@ -60,7 +63,7 @@ func RunOperations(ctx context.Context, mounts []string, entryCount int) (*Opera
 	}
 	run := &operationsRun{ctx: ctx, roots: roots}
 	err = run.measureFlatDirectory(entryCount)
-	for _, measure := range []func(int) error{run.measureTree, run.measureRenames, run.measureLockHandover} {
+	for _, measure := range []func(int) error{run.measureTree, run.measureAppends, run.measureRenames, run.measureLockHandover} {
 		if err == nil {
 			err = measure(min(entryCount, maxSequentialCount))
 		}
@@ -117,8 +120,17 @@ func (r *operationsRun) measureTree(count int) (err error) {
 		r.report.Find, err = r.timeProgram(count, nil, "find", r.formatPath(1, "tree"), "-type", "f")
 	}
 	if err == nil {
+		r.report.DiskUsage, err = r.timeProgram(count, nil, "du", "-a", r.formatPath(3, "tree"))
+	}
+	if err == nil {
 		r.report.Remove, err = r.timeProgram(count, nil, "rm", "-rv", r.formatPath(2, "tree"))
 	}
+	return err
+}
+
+func (r *operationsRun) measureAppends(count int) (err error) {
+	const script = `for index in $(seq "$1"); do echo "$index.pdf" >> "$2"; done; cat "$2"`
+	r.report.Append, err = r.timeProgram(count, nil, "sh", "-ec", script, "sh", strconv.Itoa(count), r.formatPath(0, "log"))
 	return err
 }
 
