@@ -97,6 +97,7 @@ func Register(config Config) {
 
 	rpc.Handle(s.Node.Mux(), recallReplaced, pki.RoleNode, s.recallReplacedDirectory)
 	rpc.Handle(s.Node.Mux(), readClock, pki.RoleNode, s.readLeaderClock)
+	rpc.Handle(s.Node.Mux(), mountrpc.RenewDirectories, allowedRoles, s.renewDirectories)
 	rpc.Handle(s.Node.Mux(), mountrpc.ReadExtent, allowedRoles, s.readExtent)
 	rpc.Handle(s.Node.Mux(), mountrpc.WriteChunk, allowedRoles, s.writeChunk)
 	rpc.Handle(s.Node.Mux(), mountrpc.PinChunks, allowedRoles, s.pinChunks)
