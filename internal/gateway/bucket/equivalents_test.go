@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
-	"duplexfs.dev/duplexfs/internal/gateway/bucket/buckettest"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3simtest"
+	"duplexfs.dev/duplexfs/internal/testing/buckettest"
 )
 
 func TestDeleteWithoutStoreConditionKeepsRacingPut(t *testing.T) {

@@ -18,10 +18,10 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
-	"duplexfs.dev/duplexfs/internal/gateway/bucket/buckettest"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3simtest"
+	"duplexfs.dev/duplexfs/internal/testing/buckettest"
 )
 
 func putObject(t *testing.T, client *bucket.Client, key, body string) model.ObjectRef {

@@ -14,9 +14,9 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
-	"duplexfs.dev/duplexfs/internal/gateway/bucket/buckettest"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/testing/buckettest"
 )
 
 func newTestService(t *testing.T) *Service { return NewService(buckettest.Open(t), nil, 1<<20) }
