@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
@@ -34,6 +35,8 @@ type Leader struct {
 	signals signalTable
 	mailbox *mailbox
 	barrier commitBarrier
+
+	readLeases *readLeaseTable
 	// isServing is final once started is closed.
 	isServing atomic.Bool
 	started   chan struct{}
@@ -49,6 +52,7 @@ func startLeader(node *Node, shard statemachine.ShardID, term uint64) *Leader {
 	leader := &Leader{Shard: shard, Term: term, node: node, start: time.Now(), started: make(chan struct{})}
 	leader.ctx, leader.cancel = context.WithCancel(context.Background())
 	leader.mailbox = newMailbox(leader)
+	leader.readLeases = newReadLeaseTable(clock.Now() + statemachine.MaxReadLease)
 	workers := node.leaderWorkers
 	if shard == statemachine.SystemShard {
 		workers = []func(context.Context, *Leader){node.runController}
@@ -121,6 +125,9 @@ func (l *Leader) runQuery(ctx context.Context, handler *statemachine.Handler, re
 
 func (l *Leader) runCommand(ctx context.Context, id statemachine.OperationID, request wire.Message) (wire.Message, error) {
 	result, err := l.submitCommand(id, request).Wait(ctx)
+	if err == nil {
+		err = l.AwaitReadLeases(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -129,6 +136,17 @@ func (l *Leader) runCommand(ctx context.Context, id statemachine.OperationID, re
 
 // Read runs read on state that includes every command that completed before the call.
 func (l *Leader) Read(ctx context.Context, read func(*statemachine.View)) error {
+	var scope statemachine.Scope
+	if err := l.readState(ctx, func(view *statemachine.View) {
+		read(view)
+		scope = view.Scope
+	}); err != nil {
+		return err
+	}
+	return l.readLeases.awaitScope(ctx, scope)
+}
+
+func (l *Leader) readState(ctx context.Context, read func(*statemachine.View)) error {
 	return l.node.host.Read(ctx, l.Shard, l.Term, func(reader kv.Reader) { read(l.node.newView(reader, l.Shard)) })
 }
 

@@ -154,6 +154,9 @@ func (m *mailbox) sendUntilEmpty(ctx context.Context, box *outbox) {
 			}
 		}
 		if err == nil {
+			err = m.leader.AwaitReadLeases(ctx)
+		}
+		if err == nil {
 			position, err = statemachine.Deliver.Call(ctx, m.leader.node, box.target, delivery)
 		}
 		if err != nil {

@@ -61,6 +61,9 @@ func (m *stateMachine) Apply(state kv.Txn, position replication.Position, comman
 		ClusterVersion: int(command[0]),
 	})}
 	result.response, result.err = result.txn.Apply(id, command[commandHeaderBytes:])
+	if leader := m.leaders[position.Group].Load(); leader != nil && len(result.txn.ChangedScopes) > 0 {
+		leader.readLeases.recordChanges(result.txn.ChangedScopes)
+	}
 	for _, defect := range result.txn.Defects {
 		defectCount.Inc()
 		slog.Error("a command was rejected because of a bug", "shard", position.Group, "index", position.Index, "error", defect)

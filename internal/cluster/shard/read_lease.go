@@ -1,0 +1,185 @@
+package shard
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+// A read lease lets a client answer from its copy of one statemachine.Scope for a few milliseconds.
+// It is never recalled. A command that changes the scope applies at once, but the leader withholds
+// everything that could reveal it until the lease has ended: the results of commands, the messages
+// to other shards, and the answers of queries. See journal/path-resolution.md.
+
+const (
+	// leaseCooldown is how long a scope gets no lease after one has delayed a command.
+	leaseCooldown = time.Second
+	minSweepCount = 64
+)
+
+var (
+	readLeaseCount = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "duplexfs_read_leases_total",
+		Help: "Read leases granted on the entries of directories.",
+	})
+	readLeaseDelaySeconds = promauto.NewSummary(prometheus.SummaryOpts{
+		Name: "duplexfs_read_lease_delay_seconds",
+		Help: "Time for which a shard withheld its results because a command outdated a read lease.",
+	})
+)
+
+// ReadLease identifies a lease. The zero value is no lease.
+type ReadLease struct {
+	Scope statemachine.Scope
+	ID    uint64
+}
+
+type leaseExpiry struct {
+	id   uint64
+	time time.Duration
+}
+
+type leasedScope struct {
+	leases []leaseExpiry
+	// revealTime is 0, or when the last change that outdated a lease may be revealed.
+	revealTime time.Duration
+}
+
+func (s *leasedScope) getExpiry() time.Duration {
+	expiry := s.revealTime
+	for _, lease := range s.leases {
+		expiry = max(expiry, lease.time)
+	}
+	return expiry
+}
+
+func (s *leasedScope) isInCooldown(now time.Duration) bool {
+	return s.revealTime != 0 && now < s.revealTime+leaseCooldown
+}
+
+// readLeaseTable holds the read leases of one term. Its times are on clock.Now.
+type readLeaseTable struct {
+	// previousExpiry is when every lease of earlier terms has ended.
+	previousExpiry time.Duration
+	// revealTime is the maximum of previousExpiry and that of every scope. It may be 0 once it has passed.
+	revealTime atomic.Int64
+
+	mutex      sync.Mutex
+	scopes     map[statemachine.Scope]leasedScope
+	sweepCount int
+}
+
+func newReadLeaseTable(previousExpiry time.Duration) *readLeaseTable {
+	table := &readLeaseTable{previousExpiry: previousExpiry, scopes: map[statemachine.Scope]leasedScope{}}
+	table.revealTime.Store(int64(previousExpiry))
+	return table
+}
+
+// grantLease must not run concurrently with the application of a command.
+func (t *readLeaseTable) grantLease(scope statemachine.Scope, now, duration time.Duration) ReadLease {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.scopes) >= t.sweepCount {
+		maps.DeleteFunc(t.scopes, func(_ statemachine.Scope, state leasedScope) bool {
+			return state.getExpiry() <= now && !state.isInCooldown(now)
+		})
+		t.sweepCount = minSweepCount + 2*len(t.scopes)
+	}
+	state := t.scopes[scope]
+	if now < t.previousExpiry || state.isInCooldown(now) {
+		return ReadLease{}
+	}
+	granted := leaseExpiry{rand.Uint64() | 1, now + min(duration, statemachine.MaxReadLease)}
+	state.leases = append(slices.DeleteFunc(state.leases, func(lease leaseExpiry) bool { return lease.time <= now }), granted)
+	t.scopes[scope] = state
+	readLeaseCount.Inc()
+	return ReadLease{scope, granted.id}
+}
+
+func (t *readLeaseTable) releaseLease(released ReadLease) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if state, isLeased := t.scopes[released.Scope]; isLeased {
+		state.leases = slices.DeleteFunc(state.leases, func(lease leaseExpiry) bool { return lease.id == released.ID })
+		t.scopes[released.Scope] = state
+	}
+}
+
+// recordChanges must run before any query can see the command that changed the scopes.
+func (t *readLeaseTable) recordChanges(changed []statemachine.Scope) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var revealTime time.Duration
+	for _, scope := range changed {
+		state := t.scopes[scope]
+		revealTime = max(revealTime, state.getExpiry())
+	}
+	if revealTime == 0 {
+		return
+	}
+	if delay := revealTime - clock.Now(); delay > 0 {
+		for _, scope := range changed { // a rename appears in both of its directories at once
+			t.scopes[scope] = leasedScope{revealTime: revealTime}
+		}
+		t.revealTime.Store(max(t.revealTime.Load(), int64(revealTime)))
+		readLeaseDelaySeconds.Observe(delay.Seconds())
+	}
+}
+
+// getDelay returns how long an answer that depends only on scope must be withheld. Scope 0 is the whole shard.
+func (t *readLeaseTable) getDelay(scope statemachine.Scope) time.Duration {
+	revealTime := time.Duration(t.revealTime.Load())
+	if revealTime == 0 {
+		return 0
+	}
+	now := clock.Now()
+	if revealTime <= now {
+		t.revealTime.CompareAndSwap(int64(revealTime), 0)
+	} else if scope != 0 {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		revealTime = max(t.previousExpiry, t.scopes[scope].revealTime)
+	}
+	return max(0, revealTime-now)
+}
+
+func (t *readLeaseTable) awaitScope(ctx context.Context, scope statemachine.Scope) error {
+	if delay := t.getDelay(scope); delay > 0 {
+		if err := clock.Sleep(ctx, delay); err != nil {
+			return status.Errorf(status.Unavailable, "wait for a read lease to end: %v", err)
+		}
+	}
+	return nil
+}
+
+// AwaitReadLeases returns once the commands that have applied may be revealed. Call and Read include it.
+func (l *Leader) AwaitReadLeases(ctx context.Context) error { return l.readLeases.awaitScope(ctx, 0) }
+
+// ReadWithLease is Read that leases the View.Scope that read sets: nobody learns of a change of it for
+// duration, at most statemachine.MaxReadLease. If no lease is granted, the caller must discard what it has read.
+func (l *Leader) ReadWithLease(ctx context.Context, duration time.Duration, read func(*statemachine.View)) (lease ReadLease, err error) {
+	// A lease must not hide a command for longer than statemachine.MaxCommitDelay.
+	if l.barrier.findUnfinished(clock.Now()+statemachine.MaxReadLease-statemachine.MaxCommitDelay) != nil {
+		return lease, nil
+	}
+	err = l.readState(ctx, func(view *statemachine.View) {
+		if read(view); view.Scope != 0 {
+			lease = l.readLeases.grantLease(view.Scope, clock.Now(), duration)
+		}
+	})
+	return lease, err
+}
+
+// ReleaseReadLease ends a lease that its holder no longer uses.
+func (l *Leader) ReleaseReadLease(lease ReadLease) { l.readLeases.releaseLease(lease) }
