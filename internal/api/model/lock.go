@@ -30,3 +30,8 @@ type Lock struct {
 	End   uint64
 	PID   uint32
 }
+
+// IsEntire reports whether l gives every byte mode.
+func (l *Lock) IsEntire(mode LockMode) bool {
+	return l.Mode == mode && l.Start == 0 && l.End == LockEnd
+}

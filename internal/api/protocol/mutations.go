@@ -68,6 +68,8 @@ type SaveRequest struct {
 	// AdvancesTime says that no program set ModifyTime. It is then raised above the file's if necessary.
 	AdvancesTime bool
 	User         model.User
+	// GrantedWaiterID is the LockRequest.GrantedWaiterID of Unlock.
+	GrantedWaiterID uint64
 }
 
 // LastRead describes what the calling process last read under the name that it changes.
@@ -155,4 +157,9 @@ type LockRequest struct {
 	Cancel bool
 	// KnownRevision is the revision whose extents the host has.
 	KnownRevision model.Revision
+	// GrantedWaiterID is the WaiterID of the owner's last early grant.
+	GrantedWaiterID uint64
+	// IsFinal lets the gateway grant the lock to a waiter before this unlock of every byte commits. The
+	// owner has no other request in flight, and makes none until this one has applied.
+	IsFinal bool
 }

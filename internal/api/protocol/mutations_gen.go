@@ -350,8 +350,8 @@ func (z LastRead) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LockRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -374,6 +374,8 @@ func (z *LockRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "KnownRevision")
 		return
 	}
+	o = msgp.AppendUint64(o, z.GrantedWaiterID)
+	o = msgp.AppendBool(o, z.IsFinal)
 	return
 }
 
@@ -434,6 +436,22 @@ func (z *LockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.GrantedWaiterID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GrantedWaiterID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsFinal, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFinal")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -448,7 +466,7 @@ func (z *LockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LockRequest) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.File.Msgsize() + z.Lock.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.KnownRevision.Msgsize()
+	s = 1 + z.ID.Msgsize() + z.File.Msgsize() + z.Lock.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.KnownRevision.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -860,8 +878,8 @@ func (z *RenameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -927,6 +945,7 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.LastRead.ImportIndex)
 	o = msgp.AppendBool(o, z.AdvancesTime)
 	o = msgp.AppendUint32(o, uint32(z.User))
+	o = msgp.AppendUint64(o, z.GrantedWaiterID)
 	return
 }
 
@@ -1171,6 +1190,14 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.GrantedWaiterID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GrantedWaiterID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1196,7 +1223,7 @@ func (z *SaveRequest) Msgsize() (s int) {
 	} else {
 		s += z.BaseSnapshot.Msgsize()
 	}
-	s += msgp.Uint8Size + z.Attributes.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Resume.Msgsize() + msgp.BoolSize + 1 + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size
+	s += msgp.Uint8Size + z.Attributes.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Resume.Msgsize() + msgp.BoolSize + 1 + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 

@@ -95,6 +95,8 @@ type FileReply struct {
 	HasExtents         bool
 	ExtendedAttributes []model.ExtendedAttribute
 	Clock              model.ShardTime
+	// IsEarlyGrant marks a lock whose previous holder's unlock may never commit. See LockRequest.GrantedWaiterID.
+	IsEarlyGrant bool
 }
 
 // Clocked is a reply with a reading of a shard leader's clock, from which a host computes deadlines.

@@ -161,8 +161,8 @@ func (z *DirectoryEntry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FileReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, uint8(z.Outcome))
 	o, err = z.Location.MarshalMsg(o)
 	if err != nil {
@@ -188,6 +188,7 @@ func (z *FileReply) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Clock")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsEarlyGrant)
 	return
 }
 
@@ -265,6 +266,14 @@ func (z *FileReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsEarlyGrant, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsEarlyGrant")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -283,7 +292,7 @@ func (z *FileReply) Msgsize() (s int) {
 	for za0001 := range z.ExtendedAttributes {
 		s += z.ExtendedAttributes[za0001].Msgsize()
 	}
-	s += z.Clock.Msgsize()
+	s += z.Clock.Msgsize() + msgp.BoolSize
 	return
 }
 

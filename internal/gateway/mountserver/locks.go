@@ -2,6 +2,7 @@ package mountserver
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -31,41 +32,53 @@ func (c *call) setLock(ctx context.Context, request *protocol.LockRequest) (*pro
 	if request.Lock.Mode == model.LockNone || request.Cancel {
 		m.admission = admitAlways
 	}
+	if request.IsFinal && !request.Cancel && request.Lock.IsEntire(model.LockNone) {
+		c.grantEarly(ctx, request)
+	}
 	reply, err := c.runMutation(ctx, m)
-	if err != nil || request.Lock.Mode == model.LockNone || reply.Outcome != protocol.OutcomeApplied || reply.Snapshot.Stat.Revision == request.KnownRevision {
+	if err != nil || request.Lock.Mode == model.LockNone {
 		return reply, err
 	}
-	return c.addContent(ctx, reply)
+	return c.addContent(ctx, request, reply)
 }
 
-// addContent replaces the reply of a grant with the current snapshot of its inode.
-func (c *call) addContent(ctx context.Context, reply *protocol.FileReply) (*protocol.FileReply, error) {
+// addContent replaces the reply of a grant with the current snapshot of its inode, unless the host has that.
+func (c *call) addContent(ctx context.Context, request *protocol.LockRequest, reply *protocol.FileReply) (*protocol.FileReply, error) {
+	if reply.Outcome != protocol.OutcomeApplied || reply.Snapshot.Stat.Revision == request.KnownRevision {
+		return reply, nil
+	}
 	query := &namespace.FileQuery{File: model.FileRef{Location: reply.Location, Inode: reply.Snapshot.Stat.Inode}, Origin: makeOrigin(c.identity)}
 	result, err := namespace.FindFile(ctx, c.term.leader, query)
 	switch {
 	case status.Is(err, status.NotFound):
-		return &protocol.FileReply{Outcome: protocol.OutcomeUnlinked}, nil
+		return &protocol.FileReply{Outcome: protocol.OutcomeUnlinked, IsEarlyGrant: reply.IsEarlyGrant}, nil
 	case err != nil:
 		return nil, err
 	}
 	trimReply(&result.Reply, true, false)
+	c.inlineContent(ctx, &result.Reply.Snapshot)
+	result.Reply.IsEarlyGrant = reply.IsEarlyGrant
 	return &result.Reply, nil
 }
 
 func (c *call) awaitLock(ctx context.Context, request *protocol.LockRequest) (*protocol.FileReply, error) {
-	waitCtx, cancel := context.WithTimeout(ctx, awaitTimeout)
+	timeoutCtx, cancel := context.WithTimeout(ctx, awaitTimeout)
 	defer cancel()
+	waitCtx, endWait := context.WithCancelCause(timeoutCtx)
+	defer c.term.waiters.addWaiter(waiterKey{c.identity.Name, request.ID.Epoch, request.WaiterID}, endWait)()
 	command := c.newLockCommand(request)
-	location := &command.Request.File.Location
 	result, err := c.queryLocks(waitCtx, namespace.AwaitLock, command)
+	var grant earlyGrant
 	switch {
-	case err != nil && waitCtx.Err() != nil:
-		return &protocol.FileReply{Outcome: protocol.OutcomeQueued, Location: *location}, nil
-	case err != nil:
+	case err == nil:
+		grant.reply = &result.Reply
+	case errors.As(context.Cause(waitCtx), &grant):
+	case waitCtx.Err() != nil:
+		return &protocol.FileReply{Outcome: protocol.OutcomeQueued, Location: command.Request.File.Location}, nil
+	default:
 		return nil, err
 	}
-	trimReply(&result.Reply, result.Reply.Snapshot.Stat.Revision != request.KnownRevision, false)
-	return &result.Reply, nil
+	return c.addContent(ctx, request, grant.reply)
 }
 
 func (c *call) testLock(ctx context.Context, request *protocol.LockRequest) (*model.Lock, error) {

@@ -27,6 +27,7 @@ type term struct {
 	leases      *leaseKeeper
 	progress    progressTable
 	locks       *lockKeeper
+	waiters     waiterTable
 	// start is a clock.Now() after the election.
 	start time.Duration
 }

@@ -22,6 +22,10 @@ type lockHolder struct {
 	isUncertain  bool
 	isReleasing  bool
 	requestCount int
+	// grantedWaiterID is protocol.LockRequest.GrantedWaiterID.
+	grantedWaiterID uint64
+	// finalUnlock is closed, and then nil, once a final unlock has applied. The owner's requests wait for that.
+	finalUnlock chan struct{}
 }
 
 type grantedMode struct {

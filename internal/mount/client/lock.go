@@ -42,6 +42,11 @@ func (h *Handle) TestLock(thread process.Thread, lock model.Lock) (model.Lock, e
 		return lock, err
 	}
 	request := &protocol.LockRequest{ID: model.RequestID{Epoch: held.epoch}, File: h.GetFileRef(), Lock: lock}
+	h.file.mutex.Lock()
+	if holder := h.file.findHolder(Owner(lock.Owner), lock.Flock); holder != nil {
+		request.GrantedWaiterID = holder.grantedWaiterID
+	}
+	h.file.mutex.Unlock()
 	conflict, err := call(ctx, h.client, mountrpc.TestLock, request)
 	if err != nil {
 		return lock, err
@@ -76,12 +81,19 @@ func (h *Handle) SetLock(lock model.Lock, options LockOptions) error {
 		holder = &lockHolder{owner: Owner(lock.Owner), isFlock: lock.Flock, lease: held}
 		file.holders = append(file.holders, holder)
 	}
+	if unlocked := holder.finalUnlock; unlocked != nil {
+		file.mutex.Unlock()
+		if err := awaitRelease(ctx, unlocked); err != nil {
+			return err
+		}
+		return h.SetLock(lock, options)
+	}
 	wasLocked, weakened := h.isLocked() || len(holder.ranges) > 0, holder.listWeakened(lock)
 	mustLeaveCopy := h.state.IsConflicted() && !wasLocked
 	holder.handle, holder.description, holder.process = h, options.Description, process.Thread(lock.PID)
 	holder.isReleasing = false
 	holder.requestCount++
-	request := &protocol.LockRequest{File: file.Ref, Lock: lock, KnownRevision: h.state.Base().Stat.Revision}
+	request := &protocol.LockRequest{File: file.Ref, Lock: lock, KnownRevision: h.state.Base().Stat.Revision, GrantedWaiterID: holder.grantedWaiterID}
 	file.mutex.Unlock()
 
 	switch {
@@ -101,7 +113,7 @@ func (h *Handle) SetLock(lock model.Lock, options LockOptions) error {
 			err = errLocationLost
 		}
 	}
-	granted, err := h.finishLockRequest(holder, lock, options.Thread, reply, err)
+	granted, err := h.finishLockRequest(holder, request, options.Thread, reply, err)
 	if held.canRetry(err) {
 		return h.SetLock(lock, options)
 	}
@@ -114,7 +126,7 @@ func (h *Handle) SetLock(lock model.Lock, options LockOptions) error {
 	return h.advanceProcessHandles(holder, granted, reply, wasLocked)
 }
 
-func (h *Handle) finishLockRequest(holder *lockHolder, lock model.Lock, thread process.Thread, reply *protocol.FileReply, err error) (*grant, error) {
+func (h *Handle) finishLockRequest(holder *lockHolder, request *protocol.LockRequest, thread process.Thread, reply *protocol.FileReply, err error) (*grant, error) {
 	file := h.file
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
@@ -128,7 +140,10 @@ func (h *Handle) finishLockRequest(holder *lockHolder, lock model.Lock, thread p
 		return nil, errFenced // noteFencing may have run already
 	}
 	granted := h.client.guards.addGrant(thread, holder.lease)
-	holder.setRange(lock, granted, &h.client.guards)
+	if reply.IsEarlyGrant {
+		holder.grantedWaiterID = request.WaiterID
+	}
+	holder.setRange(request.Lock, granted, &h.client.guards)
 	if reply.Outcome == protocol.OutcomeApplied {
 		file.recordStat(reply.Location, &reply.Snapshot.Stat)
 	}
@@ -276,65 +291,4 @@ func (h *Handle) advanceToGranted(ctx context.Context, reply *protocol.FileReply
 		return h.fetchAndAdvance(ctx, wasLocked)
 	}
 	return h.advanceTo(newest, wasLocked)
-}
-
-// saveGuardedHandles saves the handles other than h whose changes the weakened locks of holder protect.
-func (h *Handle) saveGuardedHandles(ctx context.Context, holder *lockHolder, weakened map[process.Thread]uint64) (err error) {
-	guarded := h.file.listHandles(holder.isWriterOf)
-	for thread, sequence := range weakened {
-		guarded = append(guarded, h.client.guards.listGuarded(thread, sequence)...)
-		guarded = append(guarded, h.client.listFailedCloses(sequence)...)
-	}
-	for _, other := range guarded {
-		other.file.mutex.Lock()
-		hasChanges := len(other.writers) > 0
-		other.file.mutex.Unlock()
-		if other == h || !hasChanges {
-			continue
-		}
-		saveErr := other.saveChanges(ctx)
-		if isOutcomeUnknown(saveErr) {
-			return saveErr
-		}
-		err = cmp.Or(err, saveErr)
-	}
-	return err
-}
-
-// unlockRange saves and then unlocks. While a save's outcome is unknown the lock stays.
-func (h *Handle) unlockRange(ctx context.Context, lock model.Lock) error {
-	file := h.file
-	file.mutex.Lock()
-	holder := file.findHolder(Owner(lock.Owner), lock.Flock)
-	if holder == nil {
-		file.mutex.Unlock()
-		return nil
-	}
-	weakened := holder.listWeakened(lock)
-	isHeld := holder.isUncertain || len(weakened) > 0
-	file.mutex.Unlock()
-	if !isHeld {
-		return nil
-	}
-	guardedErr := h.saveGuardedHandles(ctx, holder, weakened)
-	if isOutcomeUnknown(guardedErr) {
-		return guardedErr
-	}
-	h.operation.Lock()
-	isUnlocked, saveErr := h.publishDraft(ctx, &lock)
-	h.operation.Unlock()
-	var unlockErr error
-	if !isUnlocked && !isOutcomeUnknown(saveErr) {
-		request := &protocol.LockRequest{File: h.GetFileRef(), Lock: lock}
-		_, unlockErr = mutate(ctx, h.client, holder.lease, mountrpc.SetLock, request, &request.ID)
-		isUnlocked = unlockErr == nil
-	}
-	file.mutex.Lock()
-	defer file.mutex.Unlock()
-	if mayBeUnlocked := isOutcomeUnknown(unlockErr); isUnlocked || mayBeUnlocked {
-		holder.setRange(lock, nil, &h.client.guards)
-		holder.isUncertain = mayBeUnlocked || holder.isUncertain && (lock.Start > 0 || lock.End < model.LockEnd)
-		file.dropIdleHolders()
-	}
-	return cmp.Or(unlockErr, saveErr, guardedErr)
 }

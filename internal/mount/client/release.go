@@ -273,13 +273,20 @@ func (c *Client) awaitReleases(ctx context.Context, isRelevant func(*release) bo
 	}
 	c.mutex.Unlock()
 	for _, pending := range relevant {
-		select {
-		case <-pending.done:
-		case <-ctx.Done():
-			return errReleaseTimeout
+		if err := awaitRelease(ctx, pending.done); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func awaitRelease(ctx context.Context, done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return errReleaseTimeout
+	}
 }
 
 func (c *Client) awaitSaves(ctx context.Context, location model.Location) error {

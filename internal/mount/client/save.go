@@ -49,7 +49,7 @@ func (h *Handle) prepareOperation(ctx context.Context) error {
 
 // publishDraft saves the draft if it is dirty, and reports whether unlock was applied with it. It
 // requires h.operation.
-func (h *Handle) publishDraft(ctx context.Context, unlock *model.Lock) (isUnlocked bool, err error) {
+func (h *Handle) publishDraft(ctx context.Context, unlock *protocol.LockRequest) (isUnlocked bool, err error) {
 	if err := h.prepareOperation(ctx); err != nil {
 		return false, err
 	}
@@ -63,8 +63,8 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *model.Lock) (isUnlock
 		if request == nil {
 			return false, err
 		}
-		if request.File.Inode == h.GetFileRef().Inode {
-			request.Unlock = unlock
+		if unlock != nil && request.File.Inode == unlock.File.Inode {
+			request.Unlock, request.GrantedWaiterID = &unlock.Lock, unlock.GrantedWaiterID
 		}
 		if copyDirectory != 0 {
 			request.File.Location.Directory, request.Unlock = copyDirectory, nil

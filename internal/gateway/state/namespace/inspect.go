@@ -38,7 +38,7 @@ func listLocks(view *statemachine.View, _ *wire.Empty) (*LockList, error) {
 		for _, lock := range locks.held.listLocks() {
 			addLock(lock, false)
 		}
-		for waiter := range locks.getQueue().listWaiters() {
+		for waiter := range locks.listWaiters() {
 			addLock(waiter.lock, true)
 		}
 	}

@@ -84,9 +84,8 @@ func expireLease(txn *statemachine.Txn, request *protocol.LeaseRequest) (*wire.E
 
 func fenceLease(txn *statemachine.Txn, request *protocol.LeaseRequest) {
 	lease := GetLease(txn, request.Epoch)
-	isOwn := func(lock model.Lock) bool { return lock.Epoch == lease.Epoch }
 	for _, locks := range getAllLocks(txn) {
-		lease.HeldLock = lease.HeldLock || lease.HasDeadlines && locks.held.findLock(0, model.LockEnd, isOwn) != nil
+		lease.HeldLock = lease.HeldLock || lease.HasDeadlines && locks.mayHoldLock(lease.Epoch)
 	}
 	lease.IsFenceLocal = false
 	fenceLocally(txn, lease)
@@ -137,8 +136,7 @@ func releaseLease(txn *statemachine.Txn, request *FenceOutcome) {
 
 // dropReleasedLocks removes the locks and waiters of released leases, and reports whether any existed.
 func dropReleasedLocks(reader kv.Reader, locks *fileLocks) bool {
-	hadLock, hadWaiter := locks.dropLeases(func(epoch model.LeaseEpoch) bool {
+	return locks.dropLeases(func(epoch model.LeaseEpoch) bool {
 		return GetLease(reader, epoch) == nil && wasRegistered(reader, epoch)
 	})
-	return hadLock || hadWaiter
 }

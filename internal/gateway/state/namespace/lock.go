@@ -39,6 +39,7 @@ func commitLocks(txn *statemachine.Txn, locks *fileLocks) {
 	for _, waiter := range locks.grantWaiters() {
 		txn.Raise(waiter.getSignal())
 	}
+	locks.storeWaiterPages(txn)
 	if locks.held.storePages(txn, locks.LockSet); len(locks.Held)+len(locks.Pages) > 0 {
 		kv.SetRecord(txn, makeLocksKey(locks.File.Inode), locks.LockSet)
 		return
@@ -78,28 +79,29 @@ func setLock(txn *statemachine.Txn, command *LockCommand) (*Result, error) {
 		return granted, err
 	}
 	request := &command.Request
+	locks.completeHandover(request.Lock, request.GrantedWaiterID)
 	queued := newResult(protocol.OutcomeQueued, nil)
 	queued.Reply.Location = request.File.Location
 	result := granted
 	switch {
 	case request.Cancel:
-		if index := locks.getQueue().findWaiter(request.ID.Epoch, request.WaiterID); index >= 0 {
-			locks.Waiters = locks.getQueue().removeWaiter(index)
+		if index := locks.loadQueue().findWaiter(request.ID.Epoch, request.WaiterID); index >= 0 {
+			locks.Waiters = locks.getHead().removeWaiter(index)
 			result = queued
 		} else if !locks.isGranted(request.Lock) {
 			result = queued
 		}
-	case request.Lock.Mode != model.LockNone && locks.held.countLocks()+locks.getQueue().getLength() >= maxLocksPerFile:
+	case request.Lock.Mode != model.LockNone && locks.held.countLocks()+locks.countWaiters() >= maxLocksPerFile:
 		return nil, status.Errorf(status.NoSpace, "the file has %d locks, which is the limit", maxLocksPerFile)
 	case request.WaiterID == 0 && locks.findConflict(request.Lock) != nil:
 		return nil, status.Errorf(status.WouldBlock, "another owner holds the lock")
-	case request.WaiterID != 0 && locks.mustWait(request.Lock, locks.Waiters):
+	case request.WaiterID != 0 && locks.mustWait(request.Lock, locks.listWaiters()):
 		if unlock := request.Lock; unlock.Flock {
 			// As in Linux, a conversion that waits gives up the old lock, or two upgrades would deadlock.
 			unlock.Mode = model.LockNone
 			locks.setRange(unlock)
 		}
-		locks.Waiters = locks.getQueue().addWaiter(waiter{request.WaiterID, request.Lock})
+		locks.addWaiter(txn, waiter{request.WaiterID, request.Lock})
 		result = queued
 	default:
 		locks.setRange(request.Lock)
@@ -111,9 +113,12 @@ func setLock(txn *statemachine.Txn, command *LockCommand) (*Result, error) {
 }
 
 // weakenLock applies the unlock or downgrade that accompanies a save.
-func weakenLock(txn *statemachine.Txn, inode model.InodeID, request model.Lock) {
+func weakenLock(txn *statemachine.Txn, inode model.InodeID, request model.Lock, grantedWaiterID uint64) {
 	locks := getLocks(txn, inode)
-	if locks != nil && locks.findConflict(request) == nil && locks.isHolder(request) {
+	if locks == nil {
+		return
+	}
+	if locks.completeHandover(request, grantedWaiterID); locks.findConflict(request) == nil && locks.isHolder(request) {
 		locks.setRange(request)
 		commitLocks(txn, locks)
 	}
@@ -125,13 +130,11 @@ func awaitLock(view *statemachine.View, command *LockCommand) (*Result, error) {
 		return nil, err
 	}
 	locks, granted, err := resolveLocks(view, command)
-	if locks != nil {
-		if index := locks.getQueue().findWaiter(request.ID.Epoch, request.WaiterID); index >= 0 {
-			return nil, statemachine.NewPending(locks.getQueue().getWaiter(index).getSignal(), "the lock request is queued")
+	if locks != nil && !locks.isGranted(request.Lock) {
+		if index := locks.loadQueue().findWaiter(request.ID.Epoch, request.WaiterID); index >= 0 {
+			return nil, statemachine.NewPending(locks.getHead().getWaiter(index).getSignal(), "the lock request is queued")
 		}
-		if !locks.isGranted(request.Lock) {
-			return nil, status.Errorf(status.WouldBlock, "lock request %d is neither queued nor granted", request.WaiterID)
-		}
+		return nil, status.Errorf(status.WouldBlock, "lock request %d is neither queued nor granted", request.WaiterID)
 	}
 	return granted, err
 }
@@ -139,6 +142,7 @@ func awaitLock(view *statemachine.View, command *LockCommand) (*Result, error) {
 func testLock(view *statemachine.View, command *LockCommand) (*Result, error) {
 	locks, result, err := resolveLocks(view, command)
 	if locks != nil {
+		locks.completeHandover(command.Request.Lock, command.Request.GrantedWaiterID)
 		result.Lock = locks.findConflict(command.Request.Lock)
 	}
 	return result, err

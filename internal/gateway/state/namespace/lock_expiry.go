@@ -40,8 +40,8 @@ func listLockActivity(view *statemachine.View, _ *wire.Empty) (*LockActivityList
 // an unfinished rename is left to the shard that ends up with it.
 func dropExpiredLocks(reader kv.Reader, epoch model.LeaseEpoch) (changed []*fileLocks, heldLock bool) {
 	for _, locks := range getAllLocks(reader) {
-		hadLock, hadWaiter := locks.dropLeases(func(other model.LeaseEpoch) bool { return other == epoch })
-		if locks.Destination == 0 && (hadLock || hadWaiter) {
+		hadLock := locks.mayHoldLock(epoch)
+		if locks.Destination == 0 && locks.dropLeases(func(other model.LeaseEpoch) bool { return other == epoch }) {
 			changed, heldLock = append(changed, locks), heldLock || hadLock
 		}
 	}

@@ -16,7 +16,7 @@ func sendLocks(txn *statemachine.Txn, inode, destination model.InodeID) *LockSet
 	}
 	locks.Destination = destination
 	kv.SetRecord(txn, makeLocksKey(inode), locks.LockSet)
-	return &LockSet{File: locks.File, Held: locks.held.listLocks(), Waiters: locks.Waiters}
+	return &LockSet{File: locks.File, Held: locks.held.listLocks(), Waiters: locks.loadQueue()}
 }
 
 // receiveLocks makes set, which may be nil, the locks of file. The inode can have come back before
@@ -49,7 +49,7 @@ func adoptLocks(txn *statemachine.Txn, locks *fileLocks) {
 	for _, lock := range locks.held.listLocks() {
 		epochs = append(epochs, lock.Epoch)
 	}
-	for waiter := range locks.getQueue().listWaiters() {
+	for waiter := range locks.listWaiters() {
 		epochs = append(epochs, waiter.lock.Epoch)
 	}
 	slices.Sort(epochs)
@@ -61,6 +61,8 @@ func adoptLocks(txn *statemachine.Txn, locks *fileLocks) {
 
 func deleteLocks(txn *statemachine.Txn, locks *fileLocks) {
 	txn.Delete(makeLocksKey(locks.File.Inode))
+	locks.Waiters = locks.loadQueue()[:0]
+	locks.storeWaiterPages(txn)
 	for _, page := range locks.Pages {
 		txn.Delete(makePageKey(locks.File.Inode, page.ID))
 	}

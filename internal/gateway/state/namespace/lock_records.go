@@ -1,9 +1,12 @@
 package namespace
 
-import "duplexfs.dev/duplexfs/internal/api/model"
+import (
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+)
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple LockSet LockPage LockPageContent LockActivity LockActivityList
+//msgp:vartuple LockSet WaiterBacklog LockPage LockPageContent LockActivity LockActivityList Handover
 
 // LockSet holds the locks of one inode, on the shard of its entry.
 //
@@ -12,12 +15,22 @@ type LockSet struct {
 	File model.FileRef
 	// Held lists the held locks, unless there are Pages.
 	Held []model.Lock
-	// Waiters is a waiterQueue.
+	// Waiters is a waiterQueue, which Backlog continues.
 	Waiters []byte `msg:",zerocopy"`
 	// Pages divides many held locks into runs, in the order of their Start.
 	Pages []LockPage
 	// Destination, if not 0, is the directory to which an unfinished rename has sent a copy of the set.
 	Destination model.InodeID
+	Backlog     WaiterBacklog
+}
+
+// WaiterBacklog describes the consecutive pages of a long queue. All but the last are full.
+type WaiterBacklog struct {
+	FirstPage   uint64
+	WaiterCount int
+	// HasFlocks and HasRangeLocks stay set until the backlog is empty.
+	HasFlocks     bool
+	HasRangeLocks bool
 }
 
 // LockPage describes one stored LockPageContent. Its locks lie within [Start, End).
@@ -40,3 +53,11 @@ type LockActivity struct {
 
 // LockActivityList is the response of ListLockActivity.
 type LockActivityList struct{ Activities []LockActivity }
+
+// Handover is the response of PlanHandover. Epoch is 0 if no waiter may proceed yet.
+type Handover struct {
+	Host     string
+	Epoch    model.LeaseEpoch
+	WaiterID uint64
+	Grant    protocol.FileReply
+}

@@ -8,6 +8,85 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Handover) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendString(o, z.Host)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	o = msgp.AppendUint64(o, z.WaiterID)
+	o, err = z.Grant.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Grant")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Handover) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Host, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Host")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Epoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WaiterID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WaiterID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Grant.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Grant")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Handover) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Host) + z.Epoch.Msgsize() + msgp.Uint64Size + z.Grant.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *LockActivity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -301,8 +380,8 @@ func (z *LockPageContent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LockSet) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -328,6 +407,11 @@ func (z *LockSet) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Destination.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Destination")
+		return
+	}
+	o, err = z.Backlog.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Backlog")
 		return
 	}
 	return
@@ -408,6 +492,14 @@ func (z *LockSet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Backlog.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Backlog")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -430,6 +522,77 @@ func (z *LockSet) Msgsize() (s int) {
 	for za0002 := range z.Pages {
 		s += z.Pages[za0002].Msgsize()
 	}
-	s += z.Destination.Msgsize()
+	s += z.Destination.Msgsize() + z.Backlog.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *WaiterBacklog) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, z.FirstPage)
+	o = msgp.AppendInt(o, z.WaiterCount)
+	o = msgp.AppendBool(o, z.HasFlocks)
+	o = msgp.AppendBool(o, z.HasRangeLocks)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WaiterBacklog) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.FirstPage, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstPage")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WaiterCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WaiterCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasFlocks, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasFlocks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasRangeLocks, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasRangeLocks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *WaiterBacklog) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
 	return
 }

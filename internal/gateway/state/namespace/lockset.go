@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"cmp"
+	"iter"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
@@ -11,10 +12,12 @@ import (
 type fileLocks struct {
 	*LockSet
 	held heldLocks
+	// loadedPageCount counts the pages of the Backlog that have been moved to Waiters.
+	loadedPageCount uint64
 }
 
 func newFileLocks(reader kv.Reader, set *LockSet) *fileLocks {
-	return &fileLocks{set, newHeldLocks(reader, set)}
+	return &fileLocks{LockSet: set, held: newHeldLocks(reader, set)}
 }
 
 func hasSameOwner(a, b model.Lock) bool {
@@ -45,11 +48,11 @@ func (s *fileLocks) isGranted(request model.Lock) bool {
 
 // mustWait reports whether request is blocked by a holder or by one of the earlier waiters. An
 // owner that holds a lock does not queue behind waiters, which may be waiting for it.
-func (s *fileLocks) mustWait(request model.Lock, earlier waiterQueue) bool {
+func (s *fileLocks) mustWait(request model.Lock, earlier iter.Seq[waiter]) bool {
 	if s.findConflict(request) != nil {
 		return true
 	}
-	for other := range earlier.listWaiters() {
+	for other := range earlier {
 		if isConflicting(other.lock, request) {
 			return !s.isHolder(request)
 		}
@@ -82,34 +85,35 @@ func (s *fileLocks) setRange(request model.Lock) {
 // grantWaiters grants the requests that no longer have to wait, in order, and returns them.
 func (s *fileLocks) grantWaiters() []waiter {
 	var granted []waiter
-	for index := 0; index < s.getQueue().getLength(); index++ {
-		if next := s.getQueue().getWaiter(index); !s.mustWait(next.lock, s.Waiters[:index*waiterSize]) {
+	for index := 0; index < s.getHead().getLength() || !s.isBacklogBlocked() && s.loadWaiterPage(); index++ {
+		if next := s.getHead().getWaiter(index); !s.mustWait(next.lock, s.getHead()[:index*waiterSize].listWaiters()) {
 			s.setRange(next.lock)
 			granted = append(granted, next)
-			s.Waiters = s.getQueue().removeWaiter(index)
+			s.Waiters = s.getHead().removeWaiter(index)
 			index = -1 // a downgrade can unblock an earlier waiter
 		}
 	}
 	return granted
 }
 
-// dropLeases removes the locks and waiters of the leases that isSelected accepts, and reports which existed.
-func (s *fileLocks) dropLeases(isSelected func(model.LeaseEpoch) bool) (hadLock, hadWaiter bool) {
-	lockCount, waiterCount := s.held.countLocks(), s.getQueue().getLength()
+// dropLeases removes the locks and waiters of the leases that isSelected accepts, and reports whether any existed.
+func (s *fileLocks) dropLeases(isSelected func(model.LeaseEpoch) bool) bool {
+	lockCount, waiterCount := s.held.countLocks(), s.loadQueue().getLength()
 	s.held.removeLocks(0, model.LockEnd, func(held model.Lock) bool { return isSelected(held.Epoch) })
 	for index := waiterCount - 1; index >= 0; index-- {
-		if isSelected(s.getQueue().getWaiter(index).lock.Epoch) {
-			s.Waiters = s.getQueue().removeWaiter(index)
+		if isSelected(s.getHead().getWaiter(index).lock.Epoch) {
+			s.Waiters = s.getHead().removeWaiter(index)
 		}
 	}
-	return s.held.countLocks() < lockCount, s.getQueue().getLength() < waiterCount
+	return s.held.countLocks() < lockCount || s.getHead().getLength() < waiterCount
 }
-
-func (s *LockSet) getQueue() waiterQueue { return s.Waiters }
 
 // isLockedEntirely reports whether one owner holds every byte exclusively. s may be nil.
 func (s *fileLocks) isLockedEntirely() bool {
-	return s != nil && s.held.countLocks() == 1 && s.held.findLock(0, 0, func(held model.Lock) bool {
-		return held.Mode == model.LockExclusive && held.Start == 0 && held.End == model.LockEnd
-	}) != nil
+	return s != nil && s.held.countLocks() == 1 && cmp.Or(s.findEntireLock(true), s.findEntireLock(false)) != nil
+}
+
+// findEntireLock returns the exclusive lock on every byte of one lock space, or nil.
+func (s *fileLocks) findEntireLock(isFlock bool) *model.Lock {
+	return s.held.findLock(0, 0, func(held model.Lock) bool { return held.Flock == isFlock && held.IsEntire(model.LockExclusive) })
 }

@@ -69,6 +69,8 @@ var (
 	// AwaitLock waits until a queued lock request is granted. It fails with status.WouldBlock if the
 	// request is not queued and its owner does not hold the lock.
 	AwaitLock = statemachine.NewQuery[LockCommand, Result](425, "namespace.await_lock")
+	// PlanHandover returns the waiter that may proceed before a final unlock commits.
+	PlanHandover = statemachine.NewQuery[LockCommand, Handover](770, "namespace.plan_handover")
 	// TestLock returns a conflicting lock in Result.Lock.
 	TestLock = statemachine.NewQuery[LockCommand, Result](426, "namespace.test_lock")
 	// ListLeases returns the live leases whose home is the shard.
@@ -126,6 +128,7 @@ func Register(registry *statemachine.Registry) {
 	GetDirectory.Handle(registry, describeDirectory)
 	AwaitResult.Handle(registry, awaitResult)
 	AwaitLock.Handle(registry, awaitLock)
+	PlanHandover.Handle(registry, planHandover)
 	TestLock.Handle(registry, testLock)
 	ListLeases.Handle(registry, listLeases)
 	ListLockActivity.Handle(registry, listLockActivity)

@@ -78,7 +78,7 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 		return nil, err
 	}
 	if request.Unlock != nil {
-		weakenLock(txn, request.File.Inode, *request.Unlock)
+		weakenLock(txn, request.File.Inode, *request.Unlock, request.GrantedWaiterID)
 	}
 	if outcome == protocol.OutcomeConflict {
 		file.directory = getParent(txn, entry)

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"cmp"
+	"context"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/mount/process"
+)
+
+// saveGuardedHandles saves the handles other than h whose changes the weakened locks of holder protect.
+func (h *Handle) saveGuardedHandles(ctx context.Context, holder *lockHolder, weakened map[process.Thread]uint64) (err error) {
+	guarded := h.file.listHandles(holder.isWriterOf)
+	for thread, sequence := range weakened {
+		guarded = append(guarded, h.client.guards.listGuarded(thread, sequence)...)
+		guarded = append(guarded, h.client.listFailedCloses(sequence)...)
+	}
+	for _, other := range guarded {
+		other.file.mutex.Lock()
+		hasChanges := len(other.writers) > 0
+		other.file.mutex.Unlock()
+		if other == h || !hasChanges {
+			continue
+		}
+		saveErr := other.saveChanges(ctx)
+		if isOutcomeUnknown(saveErr) {
+			return saveErr
+		}
+		err = cmp.Or(err, saveErr)
+	}
+	return err
+}
+
+// unlockRange saves and then unlocks. While a save's outcome is unknown the lock stays.
+func (h *Handle) unlockRange(ctx context.Context, lock model.Lock) error {
+	file := h.file
+	file.mutex.Lock()
+	holder := file.findHolder(Owner(lock.Owner), lock.Flock)
+	if holder == nil {
+		file.mutex.Unlock()
+		return nil
+	}
+	weakened := holder.listWeakened(lock)
+	if unlocked := holder.finalUnlock; !holder.isUncertain && len(weakened) == 0 {
+		file.mutex.Unlock()
+		if unlocked != nil {
+			return awaitRelease(ctx, unlocked)
+		}
+		return nil
+	}
+	request := &protocol.LockRequest{File: file.Ref, Lock: lock, GrantedWaiterID: holder.grantedWaiterID}
+	holder.requestCount++
+	file.mutex.Unlock()
+	defer file.endLockRequest(holder)
+	guardedErr := h.saveGuardedHandles(ctx, holder, weakened)
+	if isOutcomeUnknown(guardedErr) {
+		return guardedErr
+	}
+	h.operation.Lock()
+	isUnlocked, saveErr := h.publishDraft(ctx, request)
+	h.operation.Unlock()
+	var unlockErr error
+	if !isUnlocked && !isOutcomeUnknown(saveErr) {
+		if request.File = h.GetFileRef(); h.beginFinalUnlock(holder, request) {
+			return cmp.Or(h.sendFinalUnlock(ctx, holder, request), saveErr, guardedErr)
+		}
+		_, unlockErr = mutate(ctx, h.client, holder.lease, mountrpc.SetLock, request, &request.ID)
+		isUnlocked = unlockErr == nil
+	}
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	if mayBeUnlocked := isOutcomeUnknown(unlockErr); isUnlocked || mayBeUnlocked {
+		holder.setRange(lock, nil, &h.client.guards)
+		holder.isUncertain = mayBeUnlocked || holder.isUncertain && (lock.Start > 0 || lock.End < model.LockEnd)
+	}
+	return cmp.Or(unlockErr, saveErr, guardedErr)
+}
+
+// beginFinalUnlock ends the locks of holder on this host if unlock can be final, and reports whether it did.
+func (h *Handle) beginFinalUnlock(holder *lockHolder, unlock *protocol.LockRequest) bool {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	if !unlock.Lock.IsEntire(model.LockNone) || holder.requestCount > 1 || holder.isUncertain {
+		return false
+	}
+	holder.setRange(unlock.Lock, nil, &h.client.guards)
+	holder.requestCount++
+	holder.finalUnlock, unlock.IsFinal, unlock.GrantedWaiterID = make(chan struct{}), true, holder.grantedWaiterID
+	return true
+}
+
+// sendFinalUnlock continues in the background after a timeout, because another host may already have the lock.
+func (h *Handle) sendFinalUnlock(ctx context.Context, holder *lockHolder, unlock *protocol.LockRequest) error {
+	send := func(ctx context.Context) error {
+		_, err := mutate(ctx, h.client, holder.lease, mountrpc.SetLock, unlock, &unlock.ID)
+		return err
+	}
+	finish := func() {
+		h.file.mutex.Lock()
+		close(holder.finalUnlock)
+		holder.finalUnlock = nil
+		h.file.mutex.Unlock()
+		h.file.endLockRequest(holder)
+	}
+	err := send(ctx)
+	if isOutcomeUnknown(err) {
+		h.client.startRelease(&release{file: unlock.File}, send, finish)
+	} else {
+		finish()
+	}
+	return err
+}
+
+func (f *file) endLockRequest(holder *lockHolder) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	holder.requestCount--
+	f.dropIdleHolders()
+}
