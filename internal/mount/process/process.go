@@ -30,6 +30,9 @@ func (t Thread) IsSameProcess(other Thread) bool {
 // knownProcesses is a direct-mapped cache from threads to their processes. Each hit is verified.
 var knownProcesses [4096]atomic.Uint32
 
+// lastProcess spares the other threads of one program a read of /proc each.
+var lastProcess atomic.Uint32
+
 // GetProcess returns the id of t's process, or 0 if t has ended. It usually costs one system call.
 func (t Thread) GetProcess() Thread {
 	known := &knownProcesses[int(t)%len(knownProcesses)]
@@ -39,7 +42,11 @@ func (t Thread) GetProcess() Thread {
 	if t == 0 || t.hasThread(t) {
 		return t
 	}
-	found := Thread(readField(fmt.Sprintf("/proc/%d/status", t), "Tgid"))
+	found := Thread(lastProcess.Load())
+	if !found.hasThread(t) {
+		found = Thread(readField(fmt.Sprintf("/proc/%d/status", t), "Tgid"))
+		lastProcess.Store(uint32(found))
+	}
 	known.Store(uint32(found))
 	return found
 }
