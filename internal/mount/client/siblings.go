@@ -27,7 +27,10 @@ func (h *Handle) isClosing() bool {
 	return h.referenceCount == 0 && h.state.IsDirty() && h.state.Lineage() != filestate.Unlinked
 }
 
-func (h *Handle) isBehind(other *Handle) bool { return other != h && other.isUnsavedAppender() }
+// isBehind reports whether a save of other shows h more appends. Its own save merges it with newer revisions.
+func (h *Handle) isBehind(other *Handle) bool {
+	return other.isUnsavedAppender() && (other != h || !h.state.IsConflicted() && h.file.Newest.Revision > h.state.Base().Stat.Revision)
+}
 
 func (h *Handle) isBehindSibling() bool { return slices.ContainsFunc(h.file.handles, h.isBehind) }
 
@@ -68,9 +71,12 @@ func (h *Handle) previewWriters() {
 
 // showChanges follows a change of h. It requires file.mutex.
 func (h *Handle) showChanges() {
-	if h.canBePreviewed() {
-		for _, other := range h.file.handles {
+	canBePreviewed, isAppender := h.canBePreviewed(), h.isUnsavedAppender()
+	for _, other := range h.file.handles {
+		if canBePreviewed {
 			other.state.StartPreview(h.state)
+		} else if isAppender && other != h {
+			other.notifyChange() // its next read or fstat saves h
 		}
 	}
 }
