@@ -25,6 +25,7 @@ const refreshTimeout = 2 * time.Second
 // only if h is fenced: without a gateway, h keeps its snapshot.
 func (h *Handle) Refresh() error {
 	h.file.mutex.Lock()
+	h.previewWriters()
 	held := h.getLease()
 	isFresh := clock.Now()-h.file.checkTime < RefreshInterval && !h.lacksKnownAppends()
 	h.file.mutex.Unlock()

@@ -187,7 +187,7 @@ func (c *Client) addHandle(ref model.FileRef, snapshot *model.Snapshot, held *le
 	shared.mutex.Lock()
 	defer shared.mutex.Unlock()
 	shared.recordStat(ref.Location, &snapshot.Stat)
-	handle.state = shared.Open(*snapshot, held != nil, handle.notifyChange)
+	handle.state = shared.Open(*snapshot, options.Write, handle.notifyChange)
 	shared.handles = append(shared.handles, handle)
 	if held == nil { // The kernel can serve its reads from the page cache.
 		handle.recordRead()
@@ -216,6 +216,9 @@ func (h *Handle) Retain() {
 	defer h.file.mutex.Unlock()
 	h.referenceCount++
 }
+
+// IsWritable reports whether h was opened for writing.
+func (h *Handle) IsWritable() bool { return h.state.IsWritable() }
 
 // Opener returns the process that opened h.
 func (h *Handle) Opener() process.Thread { return h.opener }

@@ -12,7 +12,11 @@ import (
 // isUnsavedAppender reports whether h has O_APPEND writes. Their offset is not final before they
 // are saved, so another handle saves them instead of previewing them.
 func (h *Handle) isUnsavedAppender() bool {
-	return h.state.Phase() == filestate.Appended && h.state.NeedsSave() && !h.isLocked()
+	return h.state.Phase() == filestate.Appended && h.state.NeedsSave() && (!h.isLocked() || h.isOutdated())
+}
+
+func (h *Handle) isOutdated() bool {
+	return !h.state.IsConflicted() && h.file.Newest.Revision > h.state.Base().Stat.Revision
 }
 
 // isOwnerLocking is isLocked that also counts the byte-range locks of h's process through other handles.
@@ -29,7 +33,7 @@ func (h *Handle) isClosing() bool {
 
 // isBehind reports whether a save of other shows h more appends. Its own save merges it with newer revisions.
 func (h *Handle) isBehind(other *Handle) bool {
-	return other.isUnsavedAppender() && (other != h || !h.state.IsConflicted() && h.file.Newest.Revision > h.state.Base().Stat.Revision)
+	return other.isUnsavedAppender() && (other != h || h.isOutdated())
 }
 
 func (h *Handle) isBehindSibling() bool { return slices.ContainsFunc(h.file.handles, h.isBehind) }

@@ -33,6 +33,7 @@ type description struct {
 	watch      *changeWatch
 	isDirect   bool
 	isWritable bool
+	accessMode uint32
 	// olderDescriptors lists the descriptors of the file that the opener had before.
 	olderDescriptors []int
 }
@@ -149,7 +150,7 @@ func (fs *fileSystem) openHandle(input *fuse.OpenIn, target *node, options clien
 // addDescription requires fs.mutex, and that the description is counted in target.useCount.
 func (fs *fileSystem) addDescription(target *node, handle *client.Handle, watch *changeWatch, flags uint32, out *fuse.OpenOut) *description {
 	writes := getAccessMask(flags)&fuse.W_OK != 0
-	added := &description{node: target, handle: handle, watch: watch, isWritable: writes}
+	added := &description{node: target, handle: handle, watch: watch, isWritable: writes, accessMode: flags & syscall.O_ACCMODE}
 	if target.handle == nil {
 		fs.bindHandle(added, flags&syscall.O_TRUNC != 0)
 		if target.isExecutable = flags&openFlagExecute != 0; target.isContended {

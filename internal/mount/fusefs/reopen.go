@@ -40,17 +40,22 @@ func (fs *fileSystem) selectHandle(input *fuse.GetAttrIn, target *node) *client.
 	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 {
 		return fs.getDescription(input.Fh()).handle
 	}
-	if slices.ContainsFunc(target.descriptions, func(opened *description) bool { return opened.handle != target.handle }) {
-		thread := getThread(&input.InHeader)
-		descriptor, _ := thread.GetCallDescriptor()
-		ancestry := thread.ListAncestry()
-		for _, opened := range slices.Backward(target.descriptions) {
-			if slices.Contains(ancestry, opened.handle.Opener()) && !slices.Contains(opened.olderDescriptors, descriptor) {
-				return opened.handle
+	selected := target.handle
+	if !slices.ContainsFunc(target.descriptions, func(opened *description) bool { return opened.handle != selected }) {
+		return selected
+	}
+	thread := getThread(&input.InHeader)
+	descriptor, _ := thread.GetCallDescriptor()
+	ancestry, accessMode := thread.ListAncestry(), thread.GetOpenFlags(descriptor)&unix.O_ACCMODE
+	for _, opened := range slices.Backward(target.descriptions) {
+		if slices.Contains(ancestry, opened.handle.Opener()) && opened.accessMode == accessMode {
+			selected = opened.handle
+			if !slices.ContainsFunc(opened.olderDescriptors, func(older int) bool { return thread.IsDuplicate(descriptor, older) }) {
+				break
 			}
 		}
 	}
-	return target.handle
+	return selected
 }
 
 // replySecondaryAttributes answers a GETATTR unless it is about the handle of target: that of a

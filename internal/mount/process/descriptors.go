@@ -7,7 +7,21 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
+
+// GetOpenFlags returns the flags of one of t's descriptors, or 0 if they are unknown.
+func (t Thread) GetOpenFlags(descriptor int) uint32 {
+	return uint32(readField(fmt.Sprintf("/proc/%d/fdinfo/%d", t, descriptor), "flags"))
+}
+
+// IsDuplicate reports whether two of t's descriptors are known to share an open file description.
+func (t Thread) IsDuplicate(descriptor, other int) bool {
+	const compareFiles = 0 // KCMP_FILE
+	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(t), uintptr(t), compareFiles, uintptr(descriptor), uintptr(other), 0)
+	return descriptor == other || errno == 0 && order == 0
+}
 
 // MayHaveDescriptor is false only if neither processes nor their descendants have a descriptor of a
 // file whose inode number is inode.
