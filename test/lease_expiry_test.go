@@ -213,3 +213,23 @@ func TestPauseOfAllGatewaysFencesNobody(t *testing.T) {
 	}
 	f.waitForTree(expected)
 }
+
+func TestCloseThatLearnsOfItsLostExclusiveNameFails(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Stores: 1})
+	var files []*fileagent.File
+	for index := range 8 {
+		files = append(files, f.startProcess(0).startWrite(fmt.Sprint("temporary-", index), exclusiveCreateFlags, "unsaved"))
+	}
+	results := make(chan error, len(files))
+	f.expireLease(func() {
+		for _, file := range files {
+			go func() { results <- file.Close() }()
+		}
+		f.hosts[1].writeFile("doc", "other")
+		f.waitForObject("doc", "other")
+	})
+	for range files {
+		require.ErrorIs(t, <-results, syscall.EIO)
+	}
+	f.waitForTree(tree{"doc": "other"})
+}

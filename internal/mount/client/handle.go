@@ -285,7 +285,14 @@ func (h *Handle) checkUsable(ctx context.Context) error {
 	if failure != nil || held == nil {
 		return failure
 	}
-	return h.client.awaitTrust(ctx, held)
+	// The wait can end with an expiry that fails h, although the host continues under a new lease.
+	return cmp.Or(h.client.awaitTrust(ctx, held), h.getFailure())
+}
+
+func (h *Handle) getFailure() error {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	return h.state.Failure()
 }
 
 // recordFailure makes err permanent, unless it is nil. It requires file.mutex.

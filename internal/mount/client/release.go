@@ -129,7 +129,7 @@ func (h *Handle) saveProvisionally(ctx context.Context, mayStayOpen bool) error 
 	request := h.newSaveRequest(false)
 	if request == nil || len(request.Writes) > 0 {
 		h.cancelSave()
-		return nil
+		return h.getFailure()
 	}
 	request.Provisional, request.MayStayOpen = true, mayStayOpen
 	return h.sendSave(ctx, request)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -60,8 +61,8 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *protocol.LockRequest)
 	var copyDirectory model.InodeID // replaces a directory that is gone
 	for {
 		request, err := h.prepareSave(ctx, inlineLimit, needsBase)
-		if request == nil {
-			return false, err
+		if request == nil { // a handle that has just failed has no request either
+			return false, cmp.Or(err, h.getFailure())
 		}
 		if unlock != nil && request.File.Inode == unlock.File.Inode {
 			request.Unlock, request.GrantedWaiterID = &unlock.Lock, unlock.GrantedWaiterID
