@@ -44,7 +44,7 @@ type PageLease struct {
 	ID        uint64
 }
 
-// Page is the answer to a PageRequest. It is zero if the lease was refused. Otherwise nobody learns
+// Page is the answer to a PageRequest. Lease is zero if it was refused. Otherwise nobody learns
 // of a change of the directory's entries for the requested duration.
 type Page struct {
 	Lease   PageLease
@@ -53,7 +53,10 @@ type Page struct {
 	More bool
 	// IsExhaustive means that every other name in the range of the page is absent.
 	IsExhaustive bool
+	Clock        model.ShardTime
 }
+
+func (r *Page) GetClock() *model.ShardTime { return &r.Clock }
 
 // UsedNames lists the lookups that a host has answered from pages. A location without a name is a listing.
 type UsedNames struct{ Locations []model.Location }

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Lease.Directory.MarshalMsg(o)
@@ -35,6 +35,11 @@ func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.More)
 	o = msgp.AppendBool(o, z.IsExhaustive)
+	o, err = z.Clock.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Clock")
+		return
+	}
 	return
 }
 
@@ -152,6 +157,14 @@ func (z *Page) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Clock.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clock")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -170,7 +183,7 @@ func (z *Page) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += 1 + msgp.StringPrefixSize + len(z.Entries[za0001].Name) + z.Entries[za0001].Snapshot.Msgsize() + msgp.BoolSize
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + z.Clock.Msgsize()
 	return
 }
 

@@ -80,6 +80,8 @@ func Register(config Config) {
 	handleAtLeader(s, mountrpc.Lookup, (*call).lookupName)
 	handleAtLeader(s, mountrpc.GetFile, (*call).getFile)
 	handleAtLeader(s, mountrpc.ReadDirectory, (*call).readDirectory)
+	handleAtLeader(s, mountrpc.LeasePage, (*call).leasePage)
+	handleAtLeader(s, mountrpc.ReleasePage, (*call).releasePage)
 	handleAtLeader(s, mountrpc.AwaitExport, (*call).awaitExport)
 	handleAtLeader(s, mountrpc.AwaitName, (*call).awaitName)
 	handleAtLeader(s, mountrpc.RestorePrefix, (*call).restorePrefix)
@@ -98,10 +100,12 @@ func Register(config Config) {
 	rpc.Handle(s.Node.Mux(), recallReplaced, pki.RoleNode, s.recallReplacedDirectory)
 	rpc.Handle(s.Node.Mux(), readClock, pki.RoleNode, s.readLeaderClock)
 	rpc.Handle(s.Node.Mux(), mountrpc.RenewDirectories, allowedRoles, s.renewDirectories)
+	rpc.Handle(s.Node.Mux(), mountrpc.ReportUsedNames, allowedRoles, s.checkUsedNames)
 	rpc.Handle(s.Node.Mux(), mountrpc.ReadExtent, allowedRoles, s.readExtent)
 	rpc.Handle(s.Node.Mux(), mountrpc.WriteChunk, allowedRoles, s.writeChunk)
 	rpc.Handle(s.Node.Mux(), mountrpc.PinChunks, allowedRoles, s.pinChunks)
 	s.Node.Mux().LimitHostConcurrency(mountrpc.ReadDirectory.ID, maxListingsPerHost)
+	s.Node.Mux().LimitHostConcurrency(mountrpc.LeasePage.ID, maxReadsPerHost)
 	s.Node.Mux().LimitHostConcurrency(mountrpc.ReadExtent.ID, maxReadsPerHost)
 }
 

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"duplexfs.dev/duplexfs/internal/api/dirlease"
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -63,6 +65,12 @@ type Client struct {
 	rotations       rotations
 	frontEnd        atomic.Pointer[FrontEnd]
 
+	directoryRenewals directoryRenewals
+	roundTrip         roundTripEstimator
+	pages             pageTable
+	pageCalls         errgroup.Group
+	usedNames         usedNames
+
 	ctx      context.Context
 	cancel   context.CancelFunc
 	tasks    sync.WaitGroup
@@ -103,6 +111,7 @@ func Connect(ctx context.Context, router *membership.Router, mux *rpc.Mux, confi
 		prefetchSlots:  make(chan struct{}, maxPrefetchCount),
 		files:          map[model.InodeID]*file{},
 	}
+	c.pageCalls.SetLimit(maxPageCallCount)
 	rpc.Handle(mux, mountrpc.RecallDirectory, pki.RoleNode, c.recallDirectory)
 	connectCtx, cancel := context.WithTimeout(ctx, config.Timeout)
 	defer cancel()
@@ -133,6 +142,7 @@ func (c *Client) Close() {
 	_ = c.awaitReleases(ctx, func(*release) bool { return true })
 	c.cancel()
 	c.tasks.Wait()
+	defer c.reportUsedNames(ctx)
 	_, _ = call(ctx, c, mountrpc.ReleaseLease, &protocol.LeaseRequest{Epoch: c.lease.Load().epoch})
 }
 
@@ -172,7 +182,7 @@ func (c *Client) recallDirectory(_ context.Context, _ *rpc.Conn, recall *dirleas
 
 func (c *Client) findRoot() error {
 	permitted := keymap.EncodePrefix(c.terms.Prefix)
-	names := strings.FieldsFunc(c.config.Subdirectory, func(character rune) bool { return character == '/' })
+	names := splitPath(c.config.Subdirectory)
 	if len(names) == 0 {
 		names = permitted
 	}
@@ -184,6 +194,10 @@ func (c *Client) findRoot() error {
 	_, stat, err := c.ResolveRoot(false)
 	c.initialRootStat = stat
 	return err
+}
+
+func splitPath(path string) []string {
+	return strings.FieldsFunc(path, func(character rune) bool { return character == '/' })
 }
 
 // getContext returns a context that ends about Config.Timeout from now.
@@ -200,6 +214,7 @@ func (c *Client) getContext() context.Context {
 
 // call sends a protocol.Routed request to the leader of its shard.
 func call[Request, Response any](ctx context.Context, c *Client, method rpc.Method[Request, Response], request *Request) (*Response, error) {
+	c.releasePages(request)
 	response, err := membership.CallShard(ctx, c.router, any(request).(protocol.Routed).GetShard(), method, request)
 	if reply, isClocked := any(response).(protocol.Clocked); isClocked && err == nil {
 		c.clocks.recordReading(*reply.GetClock())

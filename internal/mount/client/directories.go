@@ -31,7 +31,7 @@ func (c *Client) IsPruned(directory model.FileRef) (bool, error) {
 // ResolveRoot makes the directory that now has the path of Subdirectory the Root. With creates it
 // restores that path if necessary.
 func (c *Client) ResolveRoot(creates bool) (model.Location, model.Stat, error) {
-	names := strings.FieldsFunc(c.subdirectory, func(character rune) bool { return character == '/' })
+	names := splitPath(c.subdirectory)
 	if creates && len(names) > 0 {
 		if _, err := call(c.getContext(), c, mountrpc.RestorePrefix, &protocol.RestorePrefixRequest{Prefix: keymap.DecodePrefix(names)}); err != nil {
 			return model.Location{}, model.Stat{}, err

@@ -9,6 +9,9 @@ var (
 	fenceCounter = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "duplexfs_client_fences_total", Help: "Times that this host's lease expired.",
 	})
+	pageHitCounter = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "duplexfs_client_page_hits_total", Help: "Lookups and listings that this host answered under a read lease.",
+	})
 	fetchedBytesCounter = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "duplexfs_client_fetched_bytes_total", Help: "Bytes of chunks and objects that this host fetched because no cache had them.",
 	})

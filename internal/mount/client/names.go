@@ -25,20 +25,22 @@ func (c *Client) LookupName(location model.Location) (model.Stat, error) {
 
 // LookupContent is LookupName that, with needsContent, also returns a file's OpenOptions.Fallback.
 func (c *Client) LookupContent(location model.Location, needsContent bool) (stat model.Stat, content *model.Snapshot, err error) {
-	if cached, _, isTrusted := c.directories.Get(location); isTrusted {
+	if cached, isTrusted := c.findLeasedDirectory(location); isTrusted {
 		return cached, nil, nil
 	}
 	ctx := c.getContext()
 	if err := c.awaitSaves(ctx, location); err != nil {
 		return stat, nil, err
 	}
-	ticket := c.directories.BeginLookup(location)
-	request := &protocol.LookupRequest{Location: location, Lease: ticket.Version, CheckBucket: c.config.Strict, Content: needsContent}
-	reply, err := call(ctx, c, mountrpc.Lookup, request)
-	if err != nil {
-		return stat, nil, err
+	var reply *protocol.LookupReply
+	if !needsContent {
+		reply = c.lookupInPage(location)
 	}
-	c.directories.FinishLookup(ticket, &reply.Lease, &reply.Snapshot.Stat)
+	if reply == nil {
+		if reply, err = c.sendLookup(ctx, &protocol.LookupRequest{Location: location, CheckBucket: c.config.Strict, Content: needsContent}); err != nil {
+			return stat, nil, err
+		}
+	}
 	if !reply.Found {
 		return stat, nil, errNotFound
 	}
@@ -50,6 +52,23 @@ func (c *Client) LookupContent(location model.Location, needsContent bool) (stat
 		}
 	}
 	return c.observeStat(location, reply.Snapshot.Stat), content, nil
+}
+
+// sendLookup asks the shard, and keeps the lease and the page of a directory that it finds.
+func (c *Client) sendLookup(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupReply, error) {
+	page, ticket := c.prefetchPage(request.Location), c.directories.BeginLookup(request.Location)
+	request.Lease = ticket.Version
+	reply, err := call(ctx, c, mountrpc.Lookup, request)
+	if err != nil {
+		return nil, err
+	}
+	stat := &reply.Snapshot.Stat
+	c.directories.FinishLookup(ticket, &reply.Lease, stat)
+	c.pages.recordKind(request.Location.Directory, stat.Kind)
+	if page != nil && page.request.Shard == stat.Inode.Home() {
+		c.pages.setPage(stat.Inode, page)
+	}
+	return reply, nil
 }
 
 // GetLeasedDirectory returns the cached directory at location and how long it stays valid without
@@ -84,6 +103,12 @@ func (c *Client) GetExtendedAttributes(ref model.FileRef) ([]model.ExtendedAttri
 
 // ReadDirectory returns one page of a listing.
 func (c *Client) ReadDirectory(request *protocol.ReadDirectoryRequest) (*protocol.ReadDirectoryReply, error) {
+	defer c.pages.recordListing(request.Directory)
+	if request.After == "" {
+		if reply := c.listFromPage(request.Directory, request.Limit); reply != nil {
+			return reply, nil
+		}
+	}
 	request.CheckBucket = c.config.Strict
 	return call(c.getContext(), c, mountrpc.ReadDirectory, request)
 }

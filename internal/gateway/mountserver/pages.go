@@ -1,0 +1,77 @@
+package mountserver
+
+import (
+	"context"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/shard"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+func (c *call) leasePage(ctx context.Context, request *protocol.PageRequest) (*protocol.Page, error) {
+	if request.Limit > protocol.MaxLeasedEntryCount || request.Duration > statemachine.MaxReadLease {
+		return nil, status.Errorf(status.InvalidArgument, "a lease of %d entries for %v exceeds the limit of %d entries for %v",
+			request.Limit, request.Duration, protocol.MaxLeasedEntryCount, statemachine.MaxReadLease)
+	}
+	if c.isFeedStale() {
+		return &protocol.Page{}, nil
+	}
+	var page *protocol.Page
+	lease, err := c.term.leader.ReadWithLease(ctx, request.Duration, func(view *statemachine.View) {
+		page = namespace.ReadPage(view, new(makeOrigin(c.identity)), request)
+	})
+	if lease.ID == 0 {
+		return &protocol.Page{}, err
+	}
+	page.Lease.ID = lease.ID
+	for index := range page.Entries {
+		c.term.progress.applyProgress(&page.Entries[index].Snapshot.Stat)
+	}
+	return page, nil
+}
+
+func (c *call) releasePage(_ context.Context, lease *protocol.PageLease) (*wire.Empty, error) {
+	c.term.leader.ReleaseReadLease(shard.ReadLease{Scope: statemachine.Scope(lease.Directory), ID: lease.ID})
+	return nil, nil
+}
+
+// checkUsedNames returns late while the checks are behind, and the host then stops using pages.
+func (s *Server) checkUsedNames(ctx context.Context, conn *rpc.Conn, request *protocol.UsedNames) (*wire.Empty, error) {
+	if count := len(request.Locations); count > protocol.MaxUsedNameCount {
+		return nil, status.Errorf(status.InvalidArgument, "the report has %d names, the limit is %d", count, protocol.MaxUsedNameCount)
+	}
+	var authorized model.InodeID
+	for _, location := range request.Locations {
+		err := s.checkShard(location.Directory.Home())
+		if err == nil && location.Directory != authorized {
+			query := &namespace.DirectoryQuery{Origin: makeOrigin(conn.Identity()), Request: protocol.ReadDirectoryRequest{Directory: location.Directory}}
+			_, err = namespace.GetDirectory.Call(ctx, s.Node, location.Directory.Home(), query)
+		}
+		if err == nil {
+			s.recordLoad(conn.Identity(), &protocol.LookupRequest{Location: location})
+			authorized, err = location.Directory, s.checkUsedName(ctx, location)
+		}
+		// The directory may have been removed, or moved out of the host's prefix.
+		if err != nil && !status.Is(err, status.Stale) && !status.Is(err, status.PermissionDenied) {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+func (s *Server) checkUsedName(ctx context.Context, location model.Location) error {
+	switch {
+	case location.Directory == model.RootParent:
+	case location.Name == "" && !s.Syncer.NoteListing(location.Directory):
+		return s.Syncer.ListDirectory(ctx, location.Directory, true)
+	case keymap.IsCanonical(location.Name) && !s.Syncer.NoteOpen(location):
+		return s.Syncer.CheckName(ctx, location)
+	}
+	return nil
+}

@@ -1,0 +1,72 @@
+package client
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+)
+
+const (
+	usedNameDelay = time.Second
+	// usedNameBatchLength is the number of queued names that starts a report before usedNameDelay.
+	usedNameBatchLength = protocol.MaxUsedNameCount / 4
+)
+
+// usedNames tells the gateways which names and listings were answered from pages, because a lost
+// event heals only for those that a host uses.
+type usedNames struct {
+	mutex  sync.Mutex
+	queued []model.Location
+	// unconfirmedCount includes the names of reports in flight.
+	unconfirmedCount int
+}
+
+// recordUsedName reports false if the reports are behind, and the caller must then ask the shard.
+func (c *Client) recordUsedName(location model.Location) bool {
+	n := &c.usedNames
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.unconfirmedCount == protocol.MaxUsedNameCount {
+		return false
+	}
+	n.queued, n.unconfirmedCount = append(n.queued, location), n.unconfirmedCount+1
+	switch len(n.queued) {
+	case 1:
+		time.AfterFunc(usedNameDelay, func() { c.reportUsedNames(c.ctx) })
+	case usedNameBatchLength:
+		go c.reportUsedNames(c.ctx) // ends at the latest when c closes
+	}
+	return true
+}
+
+// reportUsedNames sends each name to the leader of its shard, where all hosts share one check.
+func (c *Client) reportUsedNames(ctx context.Context) {
+	n := &c.usedNames
+	locationsByNode := map[membership.NodeID][]model.Location{}
+	n.mutex.Lock()
+	for _, location := range n.queued {
+		node := c.router.GetLeader(location.Directory.Home())
+		locationsByNode[node] = append(locationsByNode[node], location)
+	}
+	n.queued = n.queued[:0]
+	n.mutex.Unlock()
+	var calls sync.WaitGroup
+	for _, locations := range locationsByNode {
+		calls.Go(func() {
+			_, err := membership.CallShard(ctx, c.router, locations[0].Directory.Home(), mountrpc.ReportUsedNames, &protocol.UsedNames{Locations: locations})
+			if err != nil && ctx.Err() == nil {
+				slog.Warn("used names could not be checked against the bucket", "error", err)
+			}
+			n.mutex.Lock()
+			defer n.mutex.Unlock()
+			n.unconfirmedCount -= len(locations)
+		})
+	}
+	calls.Wait()
+}
