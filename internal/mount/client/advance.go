@@ -181,6 +181,21 @@ func (h *Handle) Use(thread process.Thread) error {
 	return nil
 }
 
+// UseIfDescribed is Use for a request that is either an fstat of h, or part of a call on the file's path.
+func (h *Handle) UseIfDescribed(thread process.Thread) error {
+	if !h.state.IsWritable() {
+		return nil
+	}
+	if held := h.client.guards.findNewGrant(thread, h); held != nil && held.sequence > h.openSequence {
+		descriptor, isKnown := thread.GetCallDescriptor()
+		if isKnown && thread.GetInode(descriptor) == uint64(h.GetFileRef().Inode) || !isKnown && thread.IsSameProcess(h.opener) {
+			return h.Use(thread)
+		}
+	}
+	h.awaitClosedHandles(h.client.getContext())
+	return nil
+}
+
 func (h *Handle) advanceToNewest(ctx context.Context, wasLocked bool) error {
 	h.operation.Lock()
 	defer h.operation.Unlock()

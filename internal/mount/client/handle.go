@@ -217,9 +217,6 @@ func (h *Handle) Retain() {
 	h.referenceCount++
 }
 
-// IsWritable reports whether h was opened for writing.
-func (h *Handle) IsWritable() bool { return h.state.IsWritable() }
-
 // Opener returns the process that opened h.
 func (h *Handle) Opener() process.Thread { return h.opener }
 

@@ -45,6 +45,24 @@ func (h *Handle) saveSiblings(ctx context.Context) {
 	}
 }
 
+// PrepareRead precedes a read up to end for which the kernel has not asked for the size. It saves the
+// O_APPEND writes of h that the read would return, because a merge can still move them.
+func (h *Handle) PrepareRead(end uint64) error {
+	h.file.mutex.Lock()
+	_, size := h.state.Content()
+	readsAppends := h.isUnsavedAppender() && end > h.state.Base().Stat.Size
+	h.file.mutex.Unlock()
+	if readsAppends {
+		if err := h.saveChanges(h.client.getContext()); err != nil {
+			return err
+		}
+	}
+	if end > size {
+		return h.Refresh()
+	}
+	return nil
+}
+
 // joinWriters shows a new handle the unsaved bytes that are visible on this host, and the revisions
 // that the host has learned of since the open began.
 func (h *Handle) joinWriters(ctx context.Context) error {
@@ -116,16 +134,25 @@ func (h *Handle) recordSaver(thread process.Thread) {
 	saver := thread.GetProcess()
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
+	h.setSaver(saver)
+}
+
+func (h *Handle) setSaver(saver process.Thread) {
 	if len(h.saverAncestry) > 0 && h.saverAncestry[0] == saver {
 		return
 	}
 	if slices.ContainsFunc(h.file.handles, func(other *Handle) bool { return other.opener != h.opener && other.state.IsWritable() }) {
-		h.saverAncestry = saver.ListAncestry()
+		if ancestry := saver.ListAncestry(); len(ancestry) > 0 {
+			h.saverAncestry = ancestry
+		}
 	}
 }
 
 // listRelatives returns the handles that may follow h's save of saved. It requires file.mutex.
 func (h *Handle) listRelatives(saved *model.Stat) (relatives []*filestate.Handle) {
+	if len(h.writers) == 1 { // The unlock of another file names no saver.
+		h.setSaver(h.writers[0].process)
+	}
 	for _, other := range h.file.handles {
 		isRelative := other.opener == h.opener && h.opener != 0 || slices.Contains(h.saverAncestry, other.opener)
 		if other != h && isRelative && !other.isSaving && (saved.ImportRevision <= other.state.Base().Stat.Revision || !other.isOwnerLocking()) {

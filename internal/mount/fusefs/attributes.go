@@ -57,7 +57,10 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 		if err = refreshHandle(input, handle); err == nil && fs.replySecondaryAttributes(input, &target, handle, out) {
 			return fuse.OK
 		}
-		fs.dropSecondaryPages(&target)
+		// The lseek of a direct description reads no page, and needs the kernel to keep this reply.
+		if input.Flags()&fuse.FUSE_GETATTR_FH == 0 || !fs.getDescription(input.Fh()).isDirect {
+			fs.dropSecondaryPages(&target)
+		}
 		fs.announceGrowth(&target)
 	case clock.Now()-target.replyTime > fileAttributeTimeout:
 		stat, err = fs.client.GetStat(target.getRef())

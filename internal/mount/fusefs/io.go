@@ -23,9 +23,8 @@ func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte)
 		handle = fs.recordPages(opened)
 	}
 	err := handle.Use(getThread(&input.InHeader))
-	// No GETATTR precedes a direct read.
-	if err == nil && isDirect && input.Offset+uint64(input.Size) > handle.GetStat().Size {
-		err = handle.Refresh()
+	if err == nil && isDirect {
+		err = handle.PrepareRead(input.Offset + uint64(input.Size))
 	}
 	if err != nil {
 		return nil, fs.convertError(err)

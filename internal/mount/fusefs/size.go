@@ -5,11 +5,9 @@ import (
 	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"duplexfs.dev/duplexfs/internal/mount/client"
 	"duplexfs.dev/duplexfs/internal/mount/filestate"
-	"duplexfs.dev/duplexfs/internal/mount/process"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
@@ -66,22 +64,15 @@ func (n *node) hasChanged() bool { return n.watch != nil && n.watch.hasChanged.L
 // fstat, or another process's stat, which must neither advance the handle nor fail because it is fenced.
 func refreshHandle(input *fuse.GetAttrIn, handle *client.Handle) (err error) {
 	thread, hasHandle := getThread(&input.InHeader), input.Flags()&fuse.FUSE_GETATTR_FH != 0
-	if hasHandle || handle.IsWritable() && mayBeFstat(thread, handle.Opener()) {
+	if hasHandle {
 		err = handle.Use(thread)
+	} else {
+		err = handle.UseIfDescribed(thread)
 	}
 	if refreshErr := handle.Refresh(); hasHandle {
 		err = cmp.Or(err, refreshErr)
 	}
 	return err
-}
-
-// mayBeFstat reports whether the GETATTR of thread can be about a descriptor that opener has opened.
-func mayBeFstat(thread, opener process.Thread) bool {
-	if thread.IsSameProcess(opener) {
-		return true
-	}
-	descriptor, isKnown := thread.GetCallDescriptor()
-	return isKnown && descriptor != unix.AT_FDCWD && thread.IsDescendantOf(opener)
 }
 
 // announceGrowth raises the kernel's size if the node's handle has advanced to longer content.

@@ -16,6 +16,11 @@ func (t Thread) GetOpenFlags(descriptor int) uint32 {
 	return uint32(readField(fmt.Sprintf("/proc/%d/fdinfo/%d", t, descriptor), "flags"))
 }
 
+// GetInode returns the inode number of one of t's descriptors, or 0 if it is unknown.
+func (t Thread) GetInode(descriptor int) uint64 {
+	return readField(fmt.Sprintf("/proc/%d/fdinfo/%d", t, descriptor), "ino")
+}
+
 // IsDuplicate reports whether two of t's descriptors are known to share an open file description.
 func (t Thread) IsDuplicate(descriptor, other int) bool {
 	const compareFiles = 0 // KCMP_FILE
