@@ -113,7 +113,10 @@ func (c *call) readDirectory(ctx context.Context, request *protocol.ReadDirector
 	reply, err := namespace.ReadDirectory.Call(ctx, c.term.leader, request.GetShard(), query)
 	isAuthorized := err == nil || status.Is(err, status.Unlisted)
 	if request.After == "" && (isAuthorized && request.CheckBucket || err == nil && !c.Syncer.NoteListing(request.Directory)) {
-		if err := c.Syncer.ListDirectory(ctx, request.Directory, true); err != nil {
+		if err = c.Syncer.ListDirectory(ctx, request.Directory, true); err == nil && request.CheckBucket {
+			err = c.Syncer.PruneSubdirectories(ctx, request.Directory)
+		}
+		if err != nil {
 			return nil, err
 		}
 		reply, err = namespace.ReadDirectory.Call(ctx, c.term.leader, request.GetShard(), query)

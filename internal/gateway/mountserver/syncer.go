@@ -16,6 +16,8 @@ type Syncer interface {
 	CheckName(ctx context.Context, location model.Location) error
 	// ListDirectory returns once directory is listed. With refresh it lists the bucket again.
 	ListDirectory(ctx context.Context, directory model.InodeID, refresh bool) error
+	// PruneSubdirectories returns once the subdirectories of parent whose keys object clients have all deleted are gone.
+	PruneSubdirectories(ctx context.Context, parent model.InodeID) error
 	// PreparePage imports what a page of a listing lacks: the keys, or the attributes of their objects.
 	PreparePage(ctx context.Context, request *protocol.ReadDirectoryRequest) error
 	// NoteOpen schedules a rate-limited check of a name that is in use, which heals a lost event.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"strings"
 
@@ -135,9 +136,15 @@ func (e *Engine) setMetadata(ctx context.Context, entries []namespace.EntrySumma
 		return err
 	}
 	batch := &namespace.MetadataBatch{Entries: make([]namespace.Metadata, len(entries))}
-	for index := range entries {
+	err = e.runConcurrently(ctx, len(entries), metadataConcurrency, func(ctx context.Context, index int) error {
 		batch.Entries[index] = defaults.makeMetadata(&entries[index], objects[index])
+		if objects[index] == nil || !entries[index].Sync.HasUnreadPredecessor {
+			return nil
+		}
+		return e.inheritFromPredecessors(ctx, &batch.Entries[index], cmp.Or(entries[index].Sync.ImportedSource, &objects[index].ObjectRef))
+	})
+	if err == nil {
+		_, err = namespace.SetMetadata.Call(ctx, e.Caller, directory.Home(), batch)
 	}
-	_, err = namespace.SetMetadata.Call(ctx, e.Caller, directory.Home(), batch)
 	return err
 }

@@ -115,7 +115,7 @@ func (b *modelBucket) Head(_ context.Context, key string, id model.VersionID) (o
 }
 
 func (b *modelBucket) ScanHistory(_ context.Context, key string, visit func(*bucket.Version) bool) error {
-	return b.serveRequest("LIST", func() error {
+	return b.serveRequest("HISTORY", func() error {
 		for _, version := range b.histories[key] {
 			if !visit(&version.Version) {
 				break

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -25,7 +26,7 @@ func (h *Hints) Merge(other Hints) {
 	}
 	h.Created, h.Markers = appendMissing(h.Created, other.Created), appendMissing(h.Markers, other.Markers)
 	h.HasOtherEvent, h.IsForced = h.HasOtherEvent || other.HasOtherEvent, h.IsForced || other.IsForced
-	h.NeedsExport = h.NeedsExport || other.NeedsExport
+	h.NeedsExport, h.FirstVersion = h.NeedsExport || other.NeedsExport, cmp.Or(other.FirstVersion, h.FirstVersion)
 }
 
 func appendMissing(list, additions []model.VersionID) []model.VersionID {
@@ -73,11 +74,11 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 		switch {
 		case err != nil:
 		case getVersionID(current) != state.Record.GetCurrent().ID:
-			mode := keytable.ImportAnnounced
+			request := &keytable.Import{Mode: keytable.ImportAnnounced, MayHavePredecessor: getVersionID(current) != hints.FirstVersion}
 			if hints.IsForced {
-				mode = keytable.ImportCurrent
+				request.Mode = keytable.ImportCurrent
 			}
-			err = e.importCurrent(ctx, state, current, mode)
+			err = e.importCurrent(ctx, state, current, request)
 		case isNew && (mayBeDeleted || e.TrustsEvents):
 			// The tombstone keeps a listing or a trusted event from before the delete from importing the key.
 			err = e.advanceRecord(ctx, state, keytable.Transition{Import: &keytable.Import{}})
@@ -90,7 +91,7 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 }
 
 // importCurrent handles a current version, or the absence of the key, that differs from the record.
-func (e *Engine) importCurrent(ctx context.Context, state keyState, current *bucket.Object, mode keytable.ImportMode) error {
+func (e *Engine) importCurrent(ctx context.Context, state keyState, current *bucket.Object, request *keytable.Import) error {
 	late, err := e.identifyLateWrite(ctx, state, current)
 	if err != nil {
 		return err
@@ -98,12 +99,11 @@ func (e *Engine) importCurrent(ctx context.Context, state keyState, current *buc
 	if late != nil {
 		return e.adoptLateWrite(ctx, state, late)
 	}
-	return e.importChange(ctx, state, current, mode)
+	return e.importChange(ctx, state, current, request)
 }
 
 // importChange makes object, which is nil for a delete, the base of its key.
-func (e *Engine) importChange(ctx context.Context, state keyState, object *bucket.Object, mode keytable.ImportMode) (err error) {
-	request := &keytable.Import{Mode: mode}
+func (e *Engine) importChange(ctx context.Context, state keyState, object *bucket.Object, request *keytable.Import) (err error) {
 	if object == nil {
 		if request.IsRacing, err = e.canBeLateDelete(ctx, state); err != nil {
 			return err

@@ -43,7 +43,7 @@ func (e *Engine) adoptLateWrite(ctx context.Context, state keyState, late *keyta
 	if id := getVersionID(hidden); id == state.Record.GetCurrent().ID {
 		return e.advanceRecord(ctx, state, keytable.Transition{LateWrite: late})
 	}
-	if err := e.importChange(ctx, state, hidden, keytable.ImportCurrent); err != nil {
+	if err := e.importChange(ctx, state, hidden, &keytable.Import{}); err != nil {
 		return err
 	}
 	return errChanged

@@ -54,7 +54,7 @@ func (e *Engine) applyDirectoryPage(ctx context.Context, id model.InodeID, page 
 	listing := namespace.Listing{Directory: id, IsLast: !page.IsTruncated}
 	for index := range page.Versions {
 		if version := &page.Versions[index]; isCurrentObject(version) {
-			listing.Objects = append(listing.Objects, makeListedObject(version))
+			listing.Objects = append(listing.Objects, makeListedObject(page, index))
 		}
 	}
 	return e.applyListings(ctx, generation, listing)
@@ -64,9 +64,13 @@ func isCurrentObject(version *bucket.Version) bool {
 	return version.IsLatest && !version.IsDeleteMarker && !IsReserved(version.Key)
 }
 
-func makeListedObject(version *bucket.Version) namespace.ListedObject {
+func makeListedObject(page *bucket.Page, index int) namespace.ListedObject {
+	version := &page.Versions[index]
 	_, component := keymap.SplitKey(version.Key)
-	return namespace.ListedObject{Component: component, Version: keytable.NewVersion(&version.ObjectRef), WriteTime: version.LastModified.UnixNano()}
+	return namespace.ListedObject{
+		Component: component, Version: keytable.NewVersion(&version.ObjectRef), WriteTime: version.LastModified.UnixNano(),
+		MayHavePredecessor: !isFirstVersion(page, index),
+	}
 }
 
 // applyListings runs namespace.ApplyListings for directories that have one home.

@@ -40,8 +40,9 @@ func (e *Engine) CheckName(ctx context.Context, location model.Location) error {
 	if err := e.extendCoverage(ctx, directory, namespace.CoverageEvents); err != nil {
 		return err
 	}
+	forced := forceKey(key)
 	if !keymap.IsAlias(location.Name) && len(key) < directory.KeyLimit {
-		if err := e.probeSubdirectory(ctx, directory.ID, key+"/"); err != nil {
+		if forced.Hints.FirstVersion, err = e.probeName(ctx, directory.ID, key); err != nil {
 			return err
 		}
 	}
@@ -49,12 +50,17 @@ func (e *Engine) CheckName(ctx context.Context, location model.Location) error {
 	if err == nil && reply.Record.Intent != nil {
 		err = e.checkFile(ctx, key, &namespace.EntrySummary{})
 	} else if err == nil {
-		err = e.ImportKeys(ctx, []KeyHints{forceKey(key)})
+		err = e.ImportKeys(ctx, []KeyHints{forced})
 	}
 	if err != nil {
 		return err
 	}
-	if entry, err = e.GetSummary(ctx, location); entry == nil {
+	return e.fillEntry(ctx, location)
+}
+
+func (e *Engine) fillEntry(ctx context.Context, location model.Location) error {
+	entry, err := e.GetSummary(ctx, location)
+	if entry == nil {
 		return err
 	}
 	return e.fillMetadata(ctx, []namespace.EntrySummary{*entry})
@@ -81,7 +87,10 @@ func (e *Engine) checkFile(ctx context.Context, key string, entry *namespace.Ent
 	id, _ := parseExportMetadata(current)
 	isOwnWrite := intent != nil && intent.ID == id && intent.IsDelete() == (current == nil)
 	if !isOwnWrite && reply.Record.Base.ID != getVersionID(current) {
-		return e.ImportKeys(ctx, []KeyHints{forceKey(key)})
+		if err := e.ImportKeys(ctx, []KeyHints{forceKey(key)}); err != nil || !entry.NeedsMetadata {
+			return err
+		}
+		return e.fillEntry(ctx, entry.Location)
 	}
 	return e.fillMetadata(ctx, []namespace.EntrySummary{*entry})
 }

@@ -25,6 +25,8 @@ type Hints struct {
 	NeedsExport bool
 	// Trusted, if set, describes Created[0]. It replaces the HEAD of a new key that has no other hint.
 	Trusted *Announcement
+	// FirstVersion, if set, is known to have replaced no object.
+	FirstVersion model.VersionID
 }
 
 // KeyHints is a key and the reasons to check it.

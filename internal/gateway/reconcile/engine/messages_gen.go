@@ -72,8 +72,8 @@ func (z Announcement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Hints) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Created)))
 	for za0001 := range z.Created {
 		o, err = z.Created[za0001].MarshalMsg(o)
@@ -101,6 +101,11 @@ func (z *Hints) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Trusted.ETag)
 		o = msgp.AppendUint64(o, z.Trusted.Size)
 		o = msgp.AppendInt64(o, z.Trusted.WriteTime)
+	}
+	o, err = z.FirstVersion.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "FirstVersion")
+		return
 	}
 	return
 }
@@ -233,6 +238,14 @@ func (z *Hints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.FirstVersion.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -261,6 +274,7 @@ func (z *Hints) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.StringPrefixSize + len(z.Trusted.ETag) + msgp.Uint64Size + msgp.Int64Size
 	}
+	s += z.FirstVersion.Msgsize()
 	return
 }
 

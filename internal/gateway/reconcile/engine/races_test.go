@@ -90,6 +90,14 @@ func TestLateWriteIsRepaired(t *testing.T) {
 	}
 }
 
+func TestLateDeleteLeavesRecreatedDirectory(t *testing.T) {
+	require.Equal(t, "d/=", runSequentially(t, &lateWriteChooser{}, "list .; mkdir d", "remove d; mkdir d"))
+}
+
+func TestObjectClientDeletesMarkerThatWasRestoredOnce(t *testing.T) {
+	require.Empty(t, runSequentially(t, &lateWriteChooser{}, "list .; mkdir d", "remove d; mkdir d; DELETE d/; DELETE d/"))
+}
+
 func TestRecoveryIntoReclaimedRecordIsRejected(t *testing.T) {
 	w := newWorld(settings{})
 	recovery := keytable.Transition{Key: "a", Import: &keytable.Import{Mode: keytable.ImportRestored, Version: keytable.Version{ID: "v1"}}}

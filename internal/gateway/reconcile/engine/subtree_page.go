@@ -53,7 +53,7 @@ func (r *rangeImport) importPage(ctx context.Context, page *bucket.Page, covered
 		if version := &page.Versions[index]; isCurrentObject(version) && version.Key <= covered.Last {
 			prefix, _ := keymap.SplitKey(version.Key)
 			listing := &tree.getOrAddDirectory(prefix).listing
-			listing.Objects = append(listing.Objects, makeListedObject(version))
+			listing.Objects = append(listing.Objects, makeListedObject(page, index))
 			keyCount++
 		}
 	}

@@ -2,6 +2,7 @@ package keytable
 
 import (
 	"slices"
+	"strings"
 
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 )
@@ -28,6 +29,14 @@ func (r *Record) abandonWrite(intent *Intent) {
 	}
 	if !slices.Contains(r.Abandoned, write) {
 		r.Abandoned = appendBounded(r.Abandoned, write, maxAbandonedCount)
+	}
+}
+
+// attributeMarkerDelete takes the first removal of a directory marker for the abandoned delete, so the
+// namespace restores it once. All markers have one ETag, and an object client must be able to delete one.
+func (r *Record) attributeMarkerDelete(request *Import) {
+	if request.IsRacing && request.Directory != 0 && !request.Version.Exists() && r.Base.Size == 0 && strings.HasSuffix(request.Key, "/") {
+		r.Abandoned = slices.DeleteFunc(r.Abandoned, func(write AbandonedWrite) bool { return write == AbandonedWrite{DeletedETag: r.Base.ETag} })
 	}
 }
 

@@ -113,6 +113,8 @@ type Import struct {
 	RaceWindow time.Duration
 	// StoreTime is when the version was observed, on the bucket's clock, or 0.
 	StoreTime int64
+	// MayHavePredecessor means that Version can have replaced an object, even if Previous is empty.
+	MayHavePredecessor bool
 }
 
 // ImportBatch is the payload of the message that carries imports.

@@ -175,8 +175,8 @@ func (z *ExportBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendString(o, z.Key)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
@@ -210,6 +210,7 @@ func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsRacing)
 	o = msgp.AppendDuration(o, z.RaceWindow)
 	o = msgp.AppendInt64(o, z.StoreTime)
+	o = msgp.AppendBool(o, z.MayHavePredecessor)
 	return
 }
 
@@ -334,6 +335,14 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayHavePredecessor, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayHavePredecessor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -348,7 +357,7 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Import) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Key) + z.Directory.Msgsize() + msgp.Uint8Size + z.Version.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.Int64Size + z.Previous.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Key) + z.Directory.Msgsize() + msgp.Uint8Size + z.Version.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.Int64Size + z.Previous.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.Int64Size + msgp.BoolSize
 	return
 }
 

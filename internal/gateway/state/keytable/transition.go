@@ -72,6 +72,7 @@ func (t table) beginImport(txn *statemachine.Txn, key string, record *Record, re
 	}
 	request.Key, request.Previous = key, record.Base.ID
 	request.IsRacing = request.IsRacing || record.Save.isWithin(txn, request.RaceWindow)
+	record.attributeMarkerDelete(request)
 	delivery := Delivery{Version: request.Version, IsRecovery: request.Mode.IsRecovery()}
 	record.Sequence++
 	switch {

@@ -117,6 +117,9 @@ func (keyTablePeer) ApplyExport(txn *statemachine.Txn, export *keytable.Export) 
 	if key := getParent(txn, entry).GetKey(entry.location.Name, model.KindFile); key != object.Key {
 		notices = append(notices, keytable.Notice{Key: key, Class: export.Class})
 	}
+	if entry.NeedsMetadata && entry.Sync.HasUnreadPredecessor && entry.Sync.ImportedSource == nil {
+		entry.Sync.ImportedSource = entry.Sync.Source
+	}
 	entry.Sync.Source, entry.Sync.Change, entry.Sync.Revision = object, export.Change, export.Revision
 	entry.Sync.Replaced = nil
 	entry.ReferToExport(txn, export.Revision, object)

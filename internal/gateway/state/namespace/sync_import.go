@@ -3,6 +3,7 @@ package namespace
 import (
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 )
@@ -88,7 +89,7 @@ func replaceContent(txn *statemachine.Txn, directory *Directory, location model.
 		destroyEntry(txn, entry)
 		entry = nil
 	}
-	wasVisible := entry.isVisible()
+	wasVisible, hasUnreadPredecessor := entry.isVisible(), mayReplaceUnreadObject(directory, entry, request)
 	if entry == nil {
 		entry = newEntry(txn, location, request.Kind, 0, request.Attributes)
 		if inheritsPermissions(request) {
@@ -98,9 +99,9 @@ func replaceContent(txn *statemachine.Txn, directory *Directory, location model.
 	object := request.Version.MakeRef(request.Key)
 	entry.AddImportedRevision(txn, object)
 	entry.Change++
-	entry.Stat.Attributes, entry.Sync = attributes, EntrySync{Source: object}
+	entry.Stat.Attributes, entry.Sync = attributes, EntrySync{Source: object, HasUnreadPredecessor: hasUnreadPredecessor}
 	isUnchecked := (request.NeedsMetadata || request.Mode == keytable.ImportAnnounced && !directory.Listed) && (!wasVisible || entry.NeedsMetadata)
-	entry.NeedsMetadata = request.Mode == keytable.ImportListed || request.Mode == keytable.ImportTrusted || isUnchecked
+	entry.NeedsMetadata = request.Mode == keytable.ImportListed || request.Mode == keytable.ImportTrusted || isUnchecked || hasUnreadPredecessor
 	if request.Mode == keytable.ImportListed {
 		recordDescendant(txn, directory, measureSuffix(directory, entry))
 	} else if !wasVisible {
@@ -110,6 +111,19 @@ func replaceContent(txn *statemachine.Txn, directory *Directory, location model.
 		entry.stampDiscovery(txn, request)
 	}
 	return entry
+}
+
+// mayReplaceUnreadObject reports whether request can depend on permissions that no gateway has read. replaced may be nil.
+func mayReplaceUnreadObject(directory *Directory, replaced *Entry, request *keytable.Import) bool {
+	switch {
+	case request.Mode == keytable.ImportListed:
+		return request.MayHavePredecessor
+	case request.Missing&protocol.SetPermissions == 0:
+		return false
+	case replaced != nil:
+		return replaced.NeedsMetadata
+	}
+	return !directory.Listed && request.Previous == "" && request.MayHavePredecessor
 }
 
 // recoverVersion stores a shadowed version as a file that needs an export.

@@ -127,6 +127,7 @@ func adoptObjects(txn *statemachine.Txn, directory *Directory, batch *ListingBat
 	for _, object := range objects {
 		request.Key, request.Version, request.WriteTime = directory.Prefix+object.Component, object.Version, object.WriteTime
 		request.Attributes.ModifyTime, request.Attributes.AccessTime = object.WriteTime, object.WriteTime
+		request.MayHavePredecessor = object.MayHavePredecessor
 		hasAdopted = keys.AdoptKey(txn, &request, func() bool {
 			location := model.Location{Directory: directory.ID, Name: keymap.EncodeFileName(object.Component)}
 			var entry *Entry

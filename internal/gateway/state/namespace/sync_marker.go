@@ -54,6 +54,11 @@ func importMarker(txn *statemachine.Txn, directory *Directory, request *keytable
 	if source := marker.Sync.Source; source != nil && source.Key != request.Key {
 		releaseSource(txn, marker)
 	}
+	if !request.Version.Exists() && request.IsRacing && marker.Change > 0 { // a late delete of the gateway can have removed it
+		marker.Sync.Source = nil
+		commitChange(txn, directory, marker, author{})
+		return
+	}
 	if !exists {
 		deleteEntry(txn, marker)
 		queueEmptyCheck(txn, directory.ID, objectSide)

@@ -29,6 +29,10 @@ type EntrySync struct {
 	SourceIsFirstExtent bool
 	// User made the last file-side change, on Host.
 	User model.User
+	// HasUnreadPredecessor means, in an entry that needs metadata, that an older version than Source can have its permissions.
+	HasUnreadPredecessor bool
+	// ImportedSource is the Source that HasUnreadPredecessor refers to, once a directory move has copied it.
+	ImportedSource *model.ObjectRef
 }
 
 // FormerFile is what a name keeps of the file that a program has unlinked or renamed away.
@@ -131,6 +135,8 @@ type ListedObject struct {
 	Component string
 	Version   keytable.Version
 	WriteTime int64
+	// MayHavePredecessor is that of keytable.Import.
+	MayHavePredecessor bool
 }
 
 // Listing is a part of the first listing of one directory.

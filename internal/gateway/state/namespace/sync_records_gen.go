@@ -539,8 +539,8 @@ func (z *EntrySummary) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.Host)
 	if z.Source == nil {
 		o = msgp.AppendNil(o)
@@ -568,6 +568,16 @@ func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.SourceIsFirstExtent)
 	o = msgp.AppendUint32(o, uint32(z.User))
+	o = msgp.AppendBool(o, z.HasUnreadPredecessor)
+	if z.ImportedSource == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.ImportedSource.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportedSource")
+			return
+		}
+	}
 	return
 }
 
@@ -662,6 +672,33 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasUnreadPredecessor, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasUnreadPredecessor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.ImportedSource = nil
+		} else {
+			if z.ImportedSource == nil {
+				z.ImportedSource = new(model.ObjectRef)
+			}
+			bts, err = z.ImportedSource.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ImportedSource")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -688,7 +725,12 @@ func (z *EntrySync) Msgsize() (s int) {
 	} else {
 		s += z.Replaced.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Uint32Size
+	s += msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize
+	if z.ImportedSource == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ImportedSource.Msgsize()
+	}
 	return
 }
 
@@ -1245,8 +1287,8 @@ func (z KeyRange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListedObject) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Component)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
@@ -1254,6 +1296,7 @@ func (z *ListedObject) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, z.WriteTime)
+	o = msgp.AppendBool(o, z.MayHavePredecessor)
 	return
 }
 
@@ -1290,6 +1333,14 @@ func (z *ListedObject) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayHavePredecessor, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayHavePredecessor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1304,7 +1355,7 @@ func (z *ListedObject) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListedObject) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Component) + z.Version.Msgsize() + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Component) + z.Version.Msgsize() + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -1320,15 +1371,11 @@ func (z *Listing) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Objects)))
 	for za0001 := range z.Objects {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Objects[za0001].Component)
-		o, err = z.Objects[za0001].Version.MarshalMsg(o)
+		o, err = z.Objects[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Objects", za0001, "Version")
+			err = msgp.WrapError(err, "Objects", za0001)
 			return
 		}
-		o = msgp.AppendInt64(o, z.Objects[za0001].WriteTime)
 	}
 	o = msgp.AppendUint8(o, uint8(z.Coverage))
 	o = msgp.AppendBool(o, z.IsLast)
@@ -1364,57 +1411,23 @@ func (z *Listing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Objects = make([]ListedObject, zb0002)
 		}
 		for za0001 := range z.Objects {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Objects[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Objects", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				z.Objects[za0001].Component, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Objects", za0001, "Component")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Objects[za0001].Version.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Objects", za0001, "Version")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Objects[za0001].WriteTime, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Objects", za0001, "WriteTime")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
 		{
-			var zb0004 uint8
-			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Coverage")
 				return
 			}
-			z.Coverage = Coverage(zb0004)
+			z.Coverage = Coverage(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1443,7 +1456,7 @@ func (z *Listing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Listing) Msgsize() (s int) {
 	s = 1 + z.Directory.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Objects {
-		s += 1 + msgp.StringPrefixSize + len(z.Objects[za0001].Component) + z.Objects[za0001].Version.Msgsize() + msgp.Int64Size
+		s += z.Objects[za0001].Msgsize()
 	}
 	s += msgp.Uint8Size + msgp.BoolSize
 	return
