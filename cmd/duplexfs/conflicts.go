@@ -12,17 +12,17 @@ import (
 
 func init() {
 	group := newCommandGroup("conflicts", "List, show and resolve conflict copies")
-	addSystemCommand(group, operationTimeout, listConflicts, &cobra.Command{
+	addPathCommand(group, operationTimeout, listConflicts, &cobra.Command{
 		Use: "list [DIRECTORY]", Short: "List the unresolved conflict copies, newest first", Example: "  duplexfs conflicts list claims/2027", Args: cobra.MaximumNArgs(1),
 	})
-	addSystemCommand(group, operationTimeout, showConflict, &cobra.Command{
+	addPathCommand(group, operationTimeout, showConflict, &cobra.Command{
 		Use:     "show COPY",
 		Short:   "Show the cause of a conflict and the state of both files",
 		Example: "  duplexfs conflicts show claims/scan.conflict-20270107T184927Z-host12-7f3a.pdf",
 		Args:    cobra.ExactArgs(1),
 	})
 	options := &resolveOptions{}
-	resolve := addSystemCommand(group, operationTimeout, options.resolveConflict, &cobra.Command{
+	resolve := addPathCommand(group, operationTimeout, options.resolveConflict, &cobra.Command{
 		Use:     "resolve COPY --keep current|copy|both",
 		Short:   "Keep either side of a conflict, or both",
 		Long:    "Keep either side of a conflict, or both. Discarded content remains in the bucket's version history.",

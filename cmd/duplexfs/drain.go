@@ -12,7 +12,7 @@ import (
 )
 
 func init() {
-	addSystemCommand(rootCommand, noTimeout, drainExports, &cobra.Command{
+	addSystemCommand(rootCommand, noTimeout, requireAdminRole(drainExports), &cobra.Command{
 		Use:   "drain",
 		Short: "Wait until the bucket has every saved change, before a planned shutdown",
 		Long: "Wait until the bucket has every saved change. Stop the writers first: their new saves delay it.\n" +

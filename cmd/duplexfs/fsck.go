@@ -15,7 +15,7 @@ import (
 func init() {
 	var options admin.CheckOptions
 	run := func(ctx context.Context, call systemCall) error { return compareSides(ctx, call, options) }
-	flags := addSystemCommand(rootCommand, noTimeout, run, &cobra.Command{
+	flags := addPathCommand(rootCommand, noTimeout, run, &cobra.Command{
 		Use:   "fsck [PREFIX]",
 		Short: "Compare the file side with the bucket on a live cluster",
 		Long: "Compare the file side with the bucket on a live cluster, and exit with status 1 if they differ.\n" +

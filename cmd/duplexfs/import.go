@@ -13,7 +13,7 @@ import (
 )
 
 func init() {
-	addSystemCommand(rootCommand, noTimeout, importPrefix, &cobra.Command{
+	addPathCommand(rootCommand, noTimeout, importPrefix, &cobra.Command{
 		Use:   "import PREFIX",
 		Short: "List a prefix of the bucket ahead of its first use",
 		Long: "List every key below PREFIX, so that later listings and directory renames need not wait for the bucket.\n" +

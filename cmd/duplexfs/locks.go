@@ -12,7 +12,7 @@ import (
 func init() {
 	group := newCommandGroup("locks", "List and break file locks")
 	addSystemCommand(group, operationTimeout, listLocks, &cobra.Command{
-		Use: "list", Short: "List the held and the awaited locks", Example: "  duplexfs locks list",
+		Use: "list", Short: "List the held and the awaited locks, contended files first", Example: "  duplexfs locks list",
 	})
 	var host string
 	breakLocks := func(ctx context.Context, call systemCall) error {
@@ -22,7 +22,7 @@ func init() {
 		}
 		return call.printReport(broken, broken.Print)
 	}
-	addSystemCommand(group, operationTimeout, breakLocks, &cobra.Command{
+	addPathCommand(group, operationTimeout, breakLocks, &cobra.Command{
 		Use:   "break PATH",
 		Short: "Free the locks on a file by fencing the hosts that hold them",
 		Long: "Free the locks on a file by fencing the hosts that hold them.\n" +

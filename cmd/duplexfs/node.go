@@ -16,7 +16,7 @@ import (
 
 func init() {
 	group := newCommandGroup("node", "List, drain and remove gateways; add one with duplexfs join")
-	addSystemCommand(group, operationTimeout, listNodes, &cobra.Command{
+	addSystemCommand(group, operationTimeout, requireAdminRole(listNodes), &cobra.Command{
 		Use: "list", Short: "List the gateways with their health, replicas, leaders and version", Example: "  duplexfs node list",
 	})
 	addSystemCommand(group, noTimeout, waitForShards, &cobra.Command{

@@ -1,21 +1,71 @@
 package main
 
 import (
+	"cmp"
+	"context"
+	"fmt"
 	"path/filepath"
 	"strings"
+	"syscall"
+	"time"
 
 	"github.com/moby/sys/mountinfo"
+	"github.com/spf13/cobra"
 )
 
-// convertPathArgument returns the path below the root of the file system that argument names. That is
-// argument itself, unless it is an absolute path inside a mount of this machine.
+// addPathCommand is addSystemCommand for a command whose arguments are paths. run receives them
+// relative to the root of the file system.
+func addPathCommand(group *cobra.Command, timeout time.Duration, run func(context.Context, systemCall) error, command *cobra.Command) *cobra.Command {
+	command.Long = cmp.Or(command.Long, command.Short+".") + "\nA path that is not inside a mount of this machine is relative to the root of the file system."
+	return addSystemCommand(group, timeout, func(ctx context.Context, call systemCall) (err error) {
+		for index, argument := range call.arguments {
+			if call.arguments[index], err = convertPathArgument(argument); err != nil {
+				return fmt.Errorf("resolve the path %q: %w", argument, err)
+			}
+		}
+		return run(ctx, call)
+	}, command)
+}
+
+// convertPathArgument returns the path below the root of the file system that argument names. The
+// path need not exist. Only the symlinks that lead into a mount are followed.
 func convertPathArgument(argument string) (string, error) {
+	path := filepath.Clean(argument)
+	if !filepath.IsAbs(path) {
+		workingDirectory, err := syscall.Getwd()
+		if err != nil {
+			return "", err
+		}
+		path = filepath.Join(workingDirectory, path)
+	}
 	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter("fuse.duplexfs"))
-	for _, mount := range mounts {
-		if relative, isInside := strings.CutPrefix(filepath.Clean(argument)+"/", mount.Mountpoint+"/"); isInside {
+	converted, isInside, ancestor := argument, false, "/"
+	names := strings.Split(path[1:], "/")
+	for index, name := range names {
+		rest := filepath.Join(names[index+1:]...)
+		ancestor = filepath.Join(ancestor, name)
+		mount := findMount(mounts, ancestor)
+		if mount == nil && !isInside {
+			if resolved, err := filepath.EvalSymlinks(ancestor); err == nil && resolved != ancestor {
+				target := filepath.Join(resolved, rest)
+				if converted, err := convertPathArgument(target); converted != target {
+					return converted, err
+				}
+				break
+			}
+		} else if mount != nil {
 			_, subdirectory, _ := strings.Cut(mount.Source, ":/")
-			return filepath.Join("/", subdirectory, mount.Root, relative), nil
+			converted, isInside = filepath.Join("/", subdirectory, mount.Root, rest), true
 		}
 	}
-	return argument, err
+	return converted, err
+}
+
+func findMount(mounts []*mountinfo.Info, mountPoint string) (found *mountinfo.Info) {
+	for _, mount := range mounts {
+		if mount.Mountpoint == mountPoint {
+			found = mount
+		}
+	}
+	return found
 }

@@ -19,7 +19,7 @@ type recoverOptions struct {
 
 func init() {
 	options := &recoverOptions{}
-	flags := addSystemCommand(rootCommand, noTimeout, options.recoverCluster, &cobra.Command{
+	flags := addSystemCommand(rootCommand, noTimeout, requireAdminRole(options.recoverCluster), &cobra.Command{
 		Use:   "recover",
 		Short: "Rebuild the cluster after a shard has lost a majority of its replicas for good",
 		Long: "Rebuild the cluster from its surviving replicas and the bucket, and report which saves may be missing.\n" +

@@ -9,11 +9,11 @@ import (
 )
 
 func init() {
-	addSystemCommand(rootCommand, operationTimeout, printStatus, &cobra.Command{
+	addPathCommand(rootCommand, operationTimeout, requireAdminRole(printStatus), &cobra.Command{
 		Use:   "status [PATH]",
 		Short: "Show the health of the cluster, or whether one file is synchronized",
 		Long: "Show health, import and export lag and backlog, directory moves and stuck keys.\n" +
-			"With PATH, which is relative to the root of the file system, compare that file with its object.",
+			"With PATH, compare that file with its object.",
 		Example: "  duplexfs status --cluster /tmp/dev/cluster.json\n  duplexfs status claims/2027/scan.pdf --json",
 		Args:    cobra.MaximumNArgs(1),
 	})
@@ -25,11 +25,7 @@ func printStatus(ctx context.Context, call systemCall) error {
 		report := client.GetStatus(ctx)
 		return call.printReport(report, report.Print)
 	}
-	path, err := convertPathArgument(call.arguments[0])
-	if err != nil {
-		return err
-	}
-	report, err := client.InspectPath(ctx, path)
+	report, err := client.InspectPath(ctx, call.arguments[0])
 	if err != nil {
 		return err
 	}

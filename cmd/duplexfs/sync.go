@@ -13,24 +13,20 @@ import (
 )
 
 func init() {
-	addSystemCommand(rootCommand, noTimeout, syncPath, &cobra.Command{
+	addPathCommand(rootCommand, noTimeout, syncPath, &cobra.Command{
 		Use:   "sync PATH",
 		Short: "Wait until the mounts and the bucket agree on a file or a directory tree",
 		Long: "Return once both sides have every change at or below PATH that was saved before the command began.\n" +
-			"PATH is relative to the root of the file system, or absolute and inside a mount. It need not exist.\n" +
-			"The command does not depend on the change feed, and fails if a key cannot be exported.",
+			"PATH need not exist. The command does not depend on the change feed, and fails if a key cannot be exported.",
 		Example: "  duplexfs sync claims/2027/scan.pdf --cluster /tmp/dev/cluster.json\n  duplexfs sync / --timeout 10m",
 		Args:    cobra.ExactArgs(1),
 	})
 }
 
 func syncPath(ctx context.Context, call systemCall) error {
-	path, err := convertPathArgument(call.arguments[0])
-	if err != nil {
-		return err
-	}
+	path := call.arguments[0]
 	bar, start := progress.NewBar("synchronizing", 0), time.Now()
-	err = reconcile.AwaitAgreement(ctx, call.client.Router, path)
+	err := reconcile.AwaitAgreement(ctx, call.client.Router, path)
 	bar.Finish()
 	if err != nil {
 		return err

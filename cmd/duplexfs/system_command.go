@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -9,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/security/enrollment"
 )
 
@@ -63,4 +65,14 @@ func addSystemCommand(group *cobra.Command, timeout time.Duration, run func(cont
 	}
 	group.AddCommand(command)
 	return command
+}
+
+// requireAdminRole guards a command that would take the gateways' refusals for outages.
+func requireAdminRole(run func(context.Context, systemCall) error) func(context.Context, systemCall) error {
+	return func(ctx context.Context, call systemCall) error {
+		if call.client.Credentials().Identity().Role == pki.RoleHost {
+			return fmt.Errorf("permission denied: this command needs an admin or gateway certificate, but the one in %s has role host", call.tlsDirectory)
+		}
+		return run(ctx, call)
+	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -11,6 +12,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
 	"duplexfs.dev/duplexfs/internal/platform/config"
+	"duplexfs.dev/duplexfs/internal/platform/httpserver"
+	"duplexfs.dev/duplexfs/internal/security/bootstrap"
 )
 
 // minLeaseDuration leaves a host time to renew across a leader change.
@@ -43,4 +46,18 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--lease %v is below the minimum of %v", c.LeaseDuration, minLeaseDuration)
 	}
 	return c.Sync.Validate()
+}
+
+// listSharedSettings returns the configuration keys that a gateway takes over when it joins.
+func (c *Config) listSharedSettings() (settings map[string]string, err error) {
+	settings = map[string]string{
+		"bucket": c.Bucket.Bucket, "prefix": c.Bucket.Prefix, "region": c.Bucket.Region, "s3-endpoint": c.Bucket.Endpoint,
+		"sse": c.Bucket.Encryption.Method, "sse-kms-key-id": c.Bucket.Encryption.KMSKeyID,
+		"queue-url": c.Bucket.QueueURL, "webhook-listen": c.Bucket.WebhookListen,
+	}
+	if c.Bucket.WebhookListen != "" {
+		settings[bootstrap.WebhookTokenSetting], err = httpserver.ReadToken(c.Bucket.WebhookTokenFile)
+	}
+	maps.DeleteFunc(settings, func(_, value string) bool { return value == "" })
+	return settings, err
 }

@@ -78,15 +78,15 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 		Node: node, Bucket: client, Content: contents, Chunks: chunks, Syncer: syncer, Resolver: directories,
 		Load: meter, LeaseDuration: config.LeaseDuration,
 	}).Register()
-	webServer, err := web.NewServer(config.Web, node)
+	webServer, err := web.NewServer(config.Web, node, syncer)
 	if err != nil {
 		return err
 	}
-	// A gateway that joins takes over these settings.
-	enrollment.Serve(node, map[string]string{
-		"bucket": config.Bucket.Bucket, "prefix": config.Bucket.Prefix, "region": config.Bucket.Region,
-		"s3-endpoint": config.Bucket.Endpoint, "queue-url": config.Bucket.QueueURL,
-	})
+	settings, err := config.listSharedSettings()
+	if err != nil {
+		return err
+	}
+	enrollment.Serve(node, settings)
 
 	group, ctx := errgroup.WithContext(ctx)
 	// The other services outlive the node, which uses them while it hands over its shards.

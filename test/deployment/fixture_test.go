@@ -51,14 +51,14 @@ type daemon struct {
 }
 
 // newSite returns a site whose first gateway is running.
-func newSite(t *testing.T) (*site, *daemon) {
+func newSite(t *testing.T, initArguments ...string) (*site, *daemon) {
 	t.Parallel()
 	s := &site{t: t, store: devclustertest.Start(t, devcluster.Config{Gateways: 1, Stores: 1})}
 	s.store.Gateways[0].Stop()
 	s.operator = s.newMachine()
 	info := s.store.Info
-	s.operator.mustRun("", "init", "--dir", s.operator.directory, "--advertise", s.operator.address, "--zone", s.getNextZone(), "--shards", "14",
-		"--bucket", info.Bucket, "--region", info.Region, "--s3-endpoint", info.S3Endpoint, "--queue-url", info.QueueURL)
+	s.operator.mustRun("", append([]string{"init", "--dir", s.operator.directory, "--advertise", s.operator.address, "--zone", s.getNextZone(), "--shards", "14",
+		"--bucket", info.Bucket, "--region", info.Region, "--s3-endpoint", info.S3Endpoint, "--queue-url", info.QueueURL}, initArguments...)...)
 	return s, s.operator.startDaemon("gateway")
 }
 

@@ -33,6 +33,9 @@ func (n *Node) AddHealthCheck(check func(context.Context) error) {
 	n.healthChecks = append(n.healthChecks, check)
 }
 
+// IsDiskFull reports whether the data directory lacks free space.
+func (n *Node) IsDiskFull() bool { return n.fs.CheckSpace() != nil }
+
 // CountAfterCatchUp repeats countMissing until it returns 0 or data in flight has had time to arrive,
 // and returns the last count. Health checks use it so that load alone does not fail them.
 func CountAfterCatchUp(ctx context.Context, countMissing func() int) int {

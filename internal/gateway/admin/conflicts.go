@@ -64,6 +64,9 @@ func (c *Client) ListConflicts(ctx context.Context, root string) ([]Conflict, er
 		}
 		return conflicts, nil
 	})
+	if err == nil && len(conflicts) == 0 && len(names) > 0 {
+		_, err = c.inspectExistingPath(ctx, root)
+	}
 	slices.SortStableFunc(conflicts, func(left, right Conflict) int { return right.Time.Compare(left.Time) })
 	return conflicts, err
 }
@@ -79,7 +82,7 @@ func describeConflict(info namespace.ConflictInfo) Conflict {
 
 func (c *Client) findConflict(ctx context.Context, copyPath string) (*Conflict, error) {
 	conflicts, err := c.ListConflicts(ctx, copyPath)
-	if err != nil {
+	if err != nil && !status.Is(err, status.NotFound) {
 		return nil, err
 	}
 	if len(conflicts) != 1 || "/"+conflicts[0].Path != path.Clean("/"+copyPath) {

@@ -57,14 +57,19 @@ type checker struct {
 	suspects map[string]PathStatus
 }
 
+func (c *Client) inspectExistingPath(ctx context.Context, path string) (*PathStatus, error) {
+	result, err := c.InspectPath(ctx, path)
+	if err == nil && result.State == StateAbsent {
+		return nil, status.Errorf(status.NotFound, "%q exists on neither side", path)
+	}
+	return result, err
+}
+
 // Check compares the file side with the bucket on a live cluster. It repairs nothing.
 func (c *Client) Check(ctx context.Context, options CheckOptions) (*CheckReport, error) {
-	root, err := c.InspectPath(ctx, options.Path)
+	root, err := c.inspectExistingPath(ctx, options.Path)
 	if err != nil {
 		return nil, err
-	}
-	if root.State == StateAbsent {
-		return nil, status.Errorf(status.NotFound, "%q exists on neither side", options.Path)
 	}
 	run := &checker{Client: c, options: options, report: CheckReport{Differences: []PathStatus{}}, suspects: map[string]PathStatus{}}
 	if root.IsDirectory {

@@ -86,14 +86,20 @@ func (s *Server) findFile(ctx context.Context, directory model.InodeID, componen
 	return nil, nil
 }
 
-// inspectKey compares the entry at the path of key with the key's current version. It changes neither.
-func (s *Server) inspectKey(ctx context.Context, key string, compareContent bool) (*PathStatus, error) {
+// findKey returns the result of findDirectory for the prefix of key, and the entry of key or nil.
+func (s *Server) findKey(ctx context.Context, key string) (directory *namespace.Directory, entry *namespace.Entry, err error) {
 	prefix, component := keymap.SplitKey(key)
 	directory, isExact, err := s.findDirectory(ctx, prefix)
-	var entry *namespace.Entry
 	if err == nil && isExact {
 		entry, err = s.findFile(ctx, directory.ID, component)
 	}
+	return directory, entry, err
+}
+
+// inspectKey compares the entry at the path of key with the key's current version. It changes neither.
+func (s *Server) inspectKey(ctx context.Context, key string, compareContent bool) (*PathStatus, error) {
+	prefix, component := keymap.SplitKey(key)
+	directory, entry, err := s.findKey(ctx, key)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -57,7 +58,7 @@ func encodeEntryPath(path string) string {
 	return strings.Join(append(keymap.EncodePrefix(prefix), name), "/")
 }
 
-// ListLocks returns every lock by path, with the holders before the waiters.
+// ListLocks returns every lock by path, with the contended files first and the holders before the waiters.
 func (c *Client) ListLocks(ctx context.Context) ([]Lock, error) {
 	locks, err := collectFromShards(ctx, c.caller, func(ctx context.Context, shardID statemachine.ShardID) (locks []Lock, err error) {
 		list, err := namespace.ListLocks.Call(ctx, c.caller, shardID, &wire.Empty{})
@@ -69,8 +70,22 @@ func (c *Client) ListLocks(ctx context.Context) ([]Lock, error) {
 		}
 		return locks, nil
 	})
-	slices.SortStableFunc(locks, func(left, right Lock) int { return strings.Compare(left.Path, right.Path) })
+	waiterCounts := countWaiters(locks)
+	slices.SortStableFunc(locks, func(left, right Lock) int {
+		return cmp.Or(cmp.Compare(waiterCounts[right.Path], waiterCounts[left.Path]), cmp.Compare(left.Path, right.Path))
+	})
 	return locks, err
+}
+
+// countWaiters returns the number of awaited locks by path.
+func countWaiters(locks []Lock) map[string]int {
+	counts := map[string]int{}
+	for _, lock := range locks {
+		if lock.IsWaiting {
+			counts[lock.Path]++
+		}
+	}
+	return counts
 }
 
 func describeLock(info namespace.LockInfo) Lock {

@@ -18,6 +18,7 @@ type nodeStatus struct {
 	// SuspendedCount and UnrecoveredCount count the led shards that a recovery has not resumed, and not finished.
 	SuspendedCount   int
 	UnrecoveredCount int
+	IsDiskFull       bool
 }
 
 // State relates the two sides of one path.

@@ -537,8 +537,8 @@ func (z inspectRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *nodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Sync.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Sync")
@@ -553,6 +553,7 @@ func (z *nodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.HostCount)
 	o = msgp.AppendInt(o, z.SuspendedCount)
 	o = msgp.AppendInt(o, z.UnrecoveredCount)
+	o = msgp.AppendBool(o, z.IsDiskFull)
 	return
 }
 
@@ -613,6 +614,14 @@ func (z *nodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsDiskFull, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDiskFull")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -627,7 +636,7 @@ func (z *nodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *nodeStatus) Msgsize() (s int) {
-	s = 1 + z.Sync.Msgsize() + z.Chunks.Msgsize() + msgp.BoolSize + msgp.IntSize + msgp.IntSize + msgp.IntSize
+	s = 1 + z.Sync.Msgsize() + z.Chunks.Msgsize() + msgp.BoolSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize
 	return
 }
 

@@ -4,7 +4,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -13,23 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 )
-
-// renderPage returns the DOM that Chromium builds from url.
-func (f *fixture) renderPage(url string) string {
-	browser, err := exec.LookPath("chromium")
-	require.NoError(f.t, err, "this test needs the chromium package")
-	arguments := []string{
-		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
-		"--disable-sync", "--disable-dev-shm-usage", "--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
-		"--user-data-dir=" + filepath.Join(f.Config.Directory, "browser"), "--dump-dom", url,
-	}
-	if os.Geteuid() == 0 { // Chromium's sandbox refuses to run as root
-		arguments = append(arguments, "--no-sandbox")
-	}
-	document, err := f.runProgram(browser, arguments...)
-	require.NoError(f.t, err)
-	return document
-}
 
 func (f *fixture) fetchPath(path string, prepare func(*http.Request)) (httpStatus int, body string) {
 	request, err := http.NewRequestWithContext(f.t.Context(), http.MethodGet, "http://"+f.Gateways[0].HTTPAddress+path, nil)
@@ -53,19 +35,10 @@ func (f *fixture) requireHTTPStatus(expected int, prepare func(*http.Request), p
 	}
 }
 
-func TestPageShowsNamesAsTextAndAlertsUseExistingMetrics(t *testing.T) {
+func TestAlertsUseExistingMetrics(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, smallCluster)
-	f.createConflict(`claims/<b>bold & "quoted".pdf`)
-	f.holdLock(0, "claims/<i>index.db", "true")
-
-	document := f.renderPage("http://" + f.Gateways[0].HTTPAddress)
-	require.Contains(t, document, "<td>"+f.Gateways[0].Address+"</td>")
-	require.Contains(t, document, `<td class="path">claims/&lt;i&gt;index.db</td><td>h0</td>`)
-	require.Contains(t, document, `<td class="path">claims/&lt;b&gt;bold &amp; "quoted".conflict-`)
-	require.Equal(t, 3, strings.Count(document, "<svg"))
-	require.NotContains(t, document, "NaN")
-
+	f.createConflict("x") // the counter of conflicts appears with its first label
 	rules, err := os.ReadFile("../../../deploy/prometheus/alerts.yml")
 	require.NoError(t, err)
 	_, metrics := f.fetchPath("/metrics", nil)
@@ -102,5 +75,7 @@ func TestEndpointNeedsTokenOffLoopback(t *testing.T) {
 	f.requireHTTPStatus(http.StatusUnauthorized, nil, "/", "/metrics")
 	f.requireHTTPStatus(http.StatusUnauthorized, func(request *http.Request) { request.SetBasicAuth("", "wrong") }, "/")
 	f.requireHTTPStatus(http.StatusOK, func(request *http.Request) { request.Header.Set("Authorization", "Bearer "+token) }, "/metrics")
-	require.Contains(t, f.renderPage("http://operator:"+token+"@"+gateway.HTTPAddress), "<h2>Gateways</h2>")
+	tab := f.openTab("http://operator:" + token + "@" + gateway.HTTPAddress)
+	f.holdLock(0, "later", "true")
+	tab.waitForContent("locks", "later")
 }

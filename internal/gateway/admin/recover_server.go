@@ -166,7 +166,7 @@ func (s *Server) storeSave(ctx context.Context, key string, source *namespace.Ex
 // precedesSave reports whether the replica knew current, or was writing it, while it held the save.
 func precedesSave(current *bucket.Object, export *namespace.PendingExport) bool {
 	if record := export.Record; record != nil {
-		_, _, exportID := engine.GetAuthor(current)
+		exportID := engine.DescribeExport(current).ID
 		return current.Version == record.GetCurrent().ID || record.Intent != nil && record.Intent.ID == exportID && (exportID != "" || current.Version == "")
 	}
 	for _, known := range []*model.ObjectRef{export.Source.Sync.Source, export.Source.Sync.Replaced} {

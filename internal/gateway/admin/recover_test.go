@@ -21,6 +21,9 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
+// saveLockedFile is a final script for holdLock.
+const saveLockedFile = "echo stale | dd conv=fsync >&3"
+
 // denyExports makes the store refuse the gateways' writes under prefix.
 func (f *fixture) denyExports(prefix string) {
 	rule := control.Rule{
@@ -46,7 +49,7 @@ func TestRecoveryKeepsUnexportedChangesOfSurvivingReplica(t *testing.T) {
 	require.NoError(t, unix.Setxattr(filepath.Join(f.Hosts[0].MountPath, "d/tagged"), "user.case", []byte("17"), 0))
 	f.requireCommand("sync", "/")
 	f.requireCommandError("no shard has lost its majority", "recover")
-	finishHolder := f.holdLock(1, "d/locked", "echo stale >&3; sync /dev/fd/3")
+	finishHolder := f.holdLock(1, "d/locked", saveLockedFile)
 
 	f.denyExports("d/")
 	f.runScript(0, `cd d; echo new >edited; echo new >created; chown 7:8 created; chmod 640 created; rm deleted; mv a/moved b/moved

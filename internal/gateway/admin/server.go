@@ -64,6 +64,9 @@ func (s *Server) Register() {
 	rpc.Handle(mux, compareMethod, allowedRoles, s.serveCompare)
 	rpc.Handle(mux, resolveMethod, allowedRoles, s.serveResolve)
 	rpc.Handle(mux, breakMethod, allowedRoles, s.serveBreak)
+	rpc.Handle(mux, historyMethod, allowedRoles, s.serveHistory)
+	rpc.Handle(mux, restoreMethod, allowedRoles, s.serveRestore)
+	rpc.Handle(mux, loadMethod, allowedRoles, s.serveLoad)
 	rpc.Handle(mux, recoveryMethod, allowedRoles, s.serveRecovery)
 	namespace.RegisterRecovery(s.Node.Config().Registry)
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,6 +26,7 @@ const (
 type Status struct {
 	// Overview also holds the problems of synchronization.
 	*shard.Overview
+	Assessment
 	HostCount int  `json:"hosts"`
 	HasFeed   bool `json:"has_feed"`
 
@@ -88,7 +90,7 @@ type StuckKey struct {
 }
 
 func (s *Server) serveNodeStatus(ctx context.Context, _ *rpc.Conn, _ *wire.Empty) (*nodeStatus, error) {
-	report := &nodeStatus{Chunks: s.Chunks.GetStatus()}
+	report := &nodeStatus{Chunks: s.Chunks.GetStatus(), IsDiskFull: s.Node.IsDiskFull()}
 	// Transitions are read before the backlogs into which they turn.
 	for _, leader := range s.Node.ListLeaders() {
 		if leader.IsSuspended() {
@@ -125,10 +127,8 @@ func (c *Client) GetStatus(ctx context.Context) *Status {
 		result.AddProblem(node.Health == "lost" && node.ReplicaCount == 0, "gateway %d is lost: restart it or run duplexfs node remove", node.ID)
 	}
 	isReported := map[statemachine.ShardID]bool{}
+	replies = slices.DeleteFunc(replies, func(reply membership.Reply[nodeStatus]) bool { return reply.Err != nil })
 	for _, reply := range replies {
-		if reply.Err != nil {
-			continue
-		}
 		result.AddProblem(!reply.Response.Sync.IsBucketReachable, "gateway %d has no contact with the bucket, or found its versioning suspended", reply.Node)
 		result.addReport(reply.Response)
 		for _, shardStatus := range reply.Response.Sync.Shards {
@@ -141,9 +141,10 @@ func (c *Client) GetStatus(ctx context.Context) *Status {
 	unreportedCount := c.router.ShardCount() - len(isReported)
 	result.IsBacklogKnown = unreportedCount == 0
 	result.AddProblem(!result.IsBacklogKnown, "shards whose backlog is unknown: %d", unreportedCount)
-	result.AddProblem(result.ImportLagSeconds > maxHealthyLag.Seconds(), "the change feed is stalled or %.0f s behind", result.ImportLagSeconds)
+	result.AddProblem(result.isFeedLate(), "the change feed is stalled or %.0f s behind", result.ImportLagSeconds)
 	result.AddProblem(result.exportOverdue > maxHealthyLag, "exports are %.0f s behind", result.exportOverdue.Seconds())
 	result.AddProblem(result.StuckCount > 0, "stuck keys: %d", result.StuckCount)
+	result.assessCluster(c.router.Topology(), replies)
 	return result
 }
 

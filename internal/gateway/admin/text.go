@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"os/user"
 	"strconv"
 	"strings"
 	"time"
@@ -20,6 +21,14 @@ func quoteText[Text ~string](text Text) string {
 		return strconv.Quote(string(text))
 	}
 	return cmp.Or(string(text), "-")
+}
+
+// formatUser adds the name that uid has on this machine.
+func formatUser(uid string) string {
+	if account, err := user.LookupId(uid); err == nil {
+		uid += " (" + account.Username + ")"
+	}
+	return quoteText(uid)
 }
 
 func formatTime(moment time.Time) string {
@@ -45,7 +54,11 @@ func (s *Status) Print(output io.Writer) {
 	} else if s.hasUnmeasuredFeed {
 		importLag = "lag unknown"
 	}
-	fmt.Fprintf(output, "Health:\t%s\n", s.FormatHealth())
+	fmt.Fprintf(output, "Health:\t%s\n", strings.TrimSuffix(s.Condition+": "+strings.Join(s.Problems, "; "), ": "))
+	fmt.Fprintf(output, "Serving:\t%s. %s\nIn sync:\t%s. %s\n", s.Serving.Value, s.Serving.Reason, s.InSync.Value, s.InSync.Reason)
+	for _, action := range s.Actions {
+		fmt.Fprintf(output, "To do:\t%s\n", action)
+	}
 	fmt.Fprintf(output, "Shards:\t%d of %d healthy, %d replicas each\n", s.ShardCount-s.UnhealthyCount, s.ShardCount, s.ReplicaCount)
 	fmt.Fprintf(output, "Hosts:\t%s\n", s.FormatFigure("%d", s.HostCount))
 	fmt.Fprintf(output, "Import:\t%s, backlog %s\n", importLag, s.FormatFigure("%d", s.ImportBacklog))

@@ -31,6 +31,8 @@ const (
 	DefaultGatewayDirectory = "/var/lib/duplexfs"
 	// DefaultShardCount divides evenly among most cluster sizes up to 30.
 	DefaultShardCount = 60
+	// WebhookTokenSetting is the key of the token itself in enrollment.Enrollment.Settings.
+	WebhookTokenSetting = "webhook-token"
 )
 
 // Options describes the machine to prepare.
@@ -171,6 +173,9 @@ func (o *Options) writeFiles(enrolled *enrollment.Enrollment) (*Result, error) {
 		others := slices.DeleteFunc(enrolled.Addresses, func(other string) bool { return other == address })
 		file.Gateways = append([]string{address}, others...)
 		file.Gateway = map[string]any{"data-dir": o.getDataDirectory(), "listen": getListenAddress(address), "join": others}
+		if err := o.adaptWebhook(enrolled.Settings); err != nil {
+			return nil, err
+		}
 		for _, settings := range []map[string]string{enrolled.Settings, o.Gateway} {
 			for key, value := range settings {
 				file.Gateway[key] = value
@@ -187,10 +192,29 @@ func (o *Options) writeFiles(enrolled *enrollment.Enrollment) (*Result, error) {
 	return result, renameio.WriteFile(o.ConfigPath, content.Bytes(), 0o644, renameio.IgnoreUmask())
 }
 
+// adaptWebhook changes the webhook settings of another gateway into this one's. The token goes to a
+// private file, and an address of the other machine becomes the advertised one.
+func (o *Options) adaptWebhook(settings map[string]string) error {
+	token, hasWebhook := settings[WebhookTokenSetting]
+	if !hasWebhook {
+		return nil
+	}
+	host, port, _ := net.SplitHostPort(settings["webhook-listen"])
+	advertised, _, _ := net.SplitHostPort(o.Gateway["advertise"])
+	if host != "" && !net.ParseIP(host).IsUnspecified() && isLoopback(host) == isLoopback(advertised) {
+		settings["webhook-listen"] = net.JoinHostPort(advertised, port)
+	}
+	delete(settings, WebhookTokenSetting)
+	settings["webhook-token-file"] = filepath.Join(o.getTLSDirectory(), "webhook.token")
+	return renameio.WriteFile(settings["webhook-token-file"], []byte(token+"\n"), 0o600)
+}
+
+func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
 // getListenAddress listens on every interface, unless advertised is a loopback address.
 func getListenAddress(advertised string) string {
 	host, port, _ := net.SplitHostPort(advertised)
-	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+	if isLoopback(host) {
 		return advertised
 	}
 	return ":" + port

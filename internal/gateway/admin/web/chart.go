@@ -6,81 +6,67 @@ import (
 	"time"
 )
 
-// The size of a chart's coordinate system, as in page.html.
-const chartWidth, chartHeight = 300, 100
-
-type lineDefinition struct{ label, metric string }
+type lineDefinition struct {
+	label  string
+	series series
+}
 
 type chartDefinition struct {
-	title  string
-	isRate bool
-	// combine merges the values of two gateways.
-	combine func(left, right float64) float64
-	lines   []lineDefinition
+	id, title string
+	lines     []lineDefinition
 }
-
-func addValues(left, right float64) float64 { return left + right }
 
 var chartDefinitions = []chartDefinition{
-	{"Throughput (per second)", true, addValues, []lineDefinition{
-		{"imports", "duplexfs_imports_total"}, {"exports", "duplexfs_exports_total"}, {"mount calls", "duplexfs_mount_call_seconds"},
-	}},
-	{"Lag (seconds)", false, math.Max, []lineDefinition{
-		{"import", "duplexfs_feed_lag_seconds"}, {"export", "duplexfs_export_lag_seconds"},
-	}},
-	{"Backlog (keys)", false, addValues, []lineDefinition{
-		{"import", "duplexfs_import_backlog_keys"}, {"export", "duplexfs_export_backlog_keys"}, {"move", "duplexfs_move_backlog_keys"},
-	}},
+	{"throughput", "Throughput (per second)", []lineDefinition{{"imports", seriesImports}, {"exports", seriesExports}, {"calls", seriesCalls}}},
+	{"latency", "Mount call latency (ms)", []lineDefinition{{"median", seriesMedianLatency}, {"99th percentile", seriesTailLatency}}},
+	{"lag", "Lag (seconds)", []lineDefinition{{"import", seriesImportLag}, {"export", seriesExportLag}}},
+	{"backlog", "Backlog (keys)", []lineDefinition{{"import", seriesImportBacklog}, {"export", seriesExportBacklog}, {"move", seriesMoveBacklog}}},
 }
 
+// chart is drawn in seconds and negated values, which ViewBox scales.
 type chart struct {
-	Title string
-	// NeedsAllShards is set if the values mean nothing while a shard does not report.
-	NeedsAllShards bool
-	// Limit is the value at the top edge, and Span the time between the left and the right edge.
-	Limit float64
-	Span  time.Duration
-	Lines []line
+	ID, Title, ViewBox string
+	// Limit is the value at the top edge.
+	Limit       float64
+	MinuteCount int
+	Lines       []line
 }
 
 type line struct {
 	Label  string
 	Latest float64
-	// Points is the attribute of an SVG polyline.
-	Points string
+	// Path is the data of an SVG path. It has a gap for each period without a value.
+	Path string
 }
 
-// buildChart aligns the gateways' samples by age, so that their clocks do not matter. An element of nodes may be nil.
-func buildChart(definition chartDefinition, nodes []*samples) chart {
-	series := make([][]float64, len(definition.lines))
-	peak, sampleCount := 1.0, 2
-	for lineIndex, lineDefinition := range definition.lines {
-		values := []float64{0}
-		for _, node := range nodes {
-			if node == nil {
-				continue
-			}
-			for age, value := range node.Values[lineDefinition.metric] {
-				if age == len(values) {
-					values = append(values, 0)
+func buildChart(definition chartDefinition, points []point, now time.Duration) chart {
+	origin := now.Truncate(24 * time.Hour) // browsers have single precision
+	result, peak := chart{ID: definition.id, Title: definition.title, MinuteCount: 1}, 1.0
+	for _, lineDefinition := range definition.lines {
+		var path []byte
+		previous, previousTime := math.NaN(), now
+		for _, point := range points {
+			value := point.Values[lineDefinition.series]
+			if !math.IsNaN(value) {
+				format := "L%.1f %.3f"
+				if math.IsNaN(previous) || point.Time-previousTime > maxSampleAge {
+					format = "M%.1f %.3fh0" // the empty segment makes a single point visible
 				}
-				values[age] = definition.combine(values[age], value)
-				peak = max(peak, values[age])
+				path, peak = fmt.Appendf(path, format, (point.Time-origin).Seconds(), -value), max(peak, value)
 			}
+			previous, previousTime = value, point.Time
 		}
-		series[lineIndex], sampleCount = values, max(sampleCount, len(values))
+		if now-previousTime > maxSampleAge {
+			previous = math.NaN()
+		}
+		result.Lines = append(result.Lines, line{lineDefinition.label, previous, string(path)})
+	}
+	if len(points) > 0 {
+		result.MinuteCount = min(int((now-points[0].Time)/time.Minute)+1, int(historySpan/time.Minute))
 	}
 	magnitude := math.Pow(10, math.Floor(math.Log10(peak)))
-	result := chart{
-		Title: definition.title, NeedsAllShards: !definition.isRate,
-		Limit: math.Ceil(peak/magnitude) * magnitude, Span: time.Duration(sampleCount-1) * sampleInterval,
-	}
-	for lineIndex, values := range series {
-		var points []byte
-		for age, value := range values {
-			points = fmt.Appendf(points, "%.1f,%.1f ", chartWidth*(1-float64(age)/float64(sampleCount-1)), chartHeight*(1-value/result.Limit))
-		}
-		result.Lines = append(result.Lines, line{definition.lines[lineIndex].label, values[0], string(points)})
-	}
+	result.Limit = math.Ceil(peak/magnitude) * magnitude
+	seconds := 60 * float64(result.MinuteCount)
+	result.ViewBox = fmt.Sprintf("%.1f %g %g %g", (now-origin).Seconds()-seconds, -result.Limit, seconds, result.Limit)
 	return result
 }

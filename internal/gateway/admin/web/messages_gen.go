@@ -7,23 +7,32 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *samples) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *nodeSample) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendMapHeader(o, uint32(len(z.Values)))
-	for za0001, za0002 := range z.Values {
-		o = msgp.AppendString(o, za0001)
-		o = msgp.AppendArrayHeader(o, uint32(len(za0002)))
-		for za0003 := range za0002 {
-			o = msgp.AppendFloat64(o, za0002[za0003])
-		}
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendString(o, z.PageURL)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
+	for za0001 := range z.Shards {
+		o = msgp.AppendUint32(o, z.Shards[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Values)))
+	for za0002 := range z.Values {
+		o = msgp.AppendFloat64(o, z.Values[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CallBounds)))
+	for za0003 := range z.CallBounds {
+		o = msgp.AppendFloat64(o, z.CallBounds[za0003])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CallRates)))
+	for za0004 := range z.CallRates {
+		o = msgp.AppendFloat64(o, z.CallRates[za0004])
 	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *samples) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *nodeSample) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -31,47 +40,94 @@ func (z *samples) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
+		z.PageURL, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PageURL")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shards")
+			return
+		}
+		if cap(z.Shards) >= int(zb0002) {
+			z.Shards = (z.Shards)[:zb0002]
+		} else {
+			z.Shards = make([]uint32, zb0002)
+		}
+		for za0001 := range z.Shards {
+			z.Shards[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shards", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Values")
 			return
 		}
-		if z.Values == nil {
-			z.Values = make(map[string][]float64, zb0002)
-		} else if len(z.Values) > 0 {
-			clear(z.Values)
+		if cap(z.Values) >= int(zb0003) {
+			z.Values = (z.Values)[:zb0003]
+		} else {
+			z.Values = make([]float64, zb0003)
 		}
-		var field []byte
-		_ = field
-		for zb0002 > 0 {
-			var za0002 []float64
-			zb0002--
-			var za0001 string
-			za0001, bts, err = msgp.ReadStringBytes(bts)
+		for za0002 := range z.Values {
+			z.Values[za0002], bts, err = msgp.ReadFloat64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Values")
+				err = msgp.WrapError(err, "Values", za0002)
 				return
 			}
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CallBounds")
+			return
+		}
+		if cap(z.CallBounds) >= int(zb0004) {
+			z.CallBounds = (z.CallBounds)[:zb0004]
+		} else {
+			z.CallBounds = make([]float64, zb0004)
+		}
+		for za0003 := range z.CallBounds {
+			z.CallBounds[za0003], bts, err = msgp.ReadFloat64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Values", za0001)
+				err = msgp.WrapError(err, "CallBounds", za0003)
 				return
 			}
-			if cap(za0002) >= int(zb0003) {
-				za0002 = (za0002)[:zb0003]
-			} else {
-				za0002 = make([]float64, zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CallRates")
+			return
+		}
+		if cap(z.CallRates) >= int(zb0005) {
+			z.CallRates = (z.CallRates)[:zb0005]
+		} else {
+			z.CallRates = make([]float64, zb0005)
+		}
+		for za0004 := range z.CallRates {
+			z.CallRates[za0004], bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CallRates", za0004)
+				return
 			}
-			for za0003 := range za0002 {
-				za0002[za0003], bts, err = msgp.ReadFloat64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Values", za0001, za0003)
-					return
-				}
-			}
-			z.Values[za0001] = za0002
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -89,13 +145,184 @@ func (z *samples) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *samples) Msgsize() (s int) {
-	s = 1 + msgp.MapHeaderSize
-	if z.Values != nil {
-		for za0001, za0002 := range z.Values {
-			_ = za0002
-			s += msgp.StringPrefixSize + len(za0001) + msgp.ArrayHeaderSize + (len(za0002) * (msgp.Float64Size))
+func (z *nodeSample) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.PageURL) + msgp.ArrayHeaderSize + (len(z.Shards) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Values) * (msgp.Float64Size)) + msgp.ArrayHeaderSize + (len(z.CallBounds) * (msgp.Float64Size)) + msgp.ArrayHeaderSize + (len(z.CallRates) * (msgp.Float64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *point) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendDuration(o, z.Time)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Values)))
+	for za0001 := range z.Values {
+		o = msgp.AppendFloat64(o, z.Values[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *point) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Time, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
 		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Values")
+			return
+		}
+		if cap(z.Values) >= int(zb0002) {
+			z.Values = (z.Values)[:zb0002]
+		} else {
+			z.Values = make([]float64, zb0002)
+		}
+		for za0001 := range z.Values {
+			z.Values[za0001], bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Values", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *point) Msgsize() (s int) {
+	s = 1 + msgp.DurationSize + msgp.ArrayHeaderSize + (len(z.Values) * (msgp.Float64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *pointList) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Points)))
+	for za0001 := range z.Points {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendDuration(o, z.Points[za0001].Time)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Points[za0001].Values)))
+		for za0002 := range z.Points[za0001].Values {
+			o = msgp.AppendFloat64(o, z.Points[za0001].Values[za0002])
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *pointList) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Points")
+			return
+		}
+		if cap(z.Points) >= int(zb0002) {
+			z.Points = (z.Points)[:zb0002]
+		} else {
+			z.Points = make([]point, zb0002)
+		}
+		for za0001 := range z.Points {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Points", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Points[za0001].Time, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Points", za0001, "Time")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Points", za0001, "Values")
+					return
+				}
+				if cap(z.Points[za0001].Values) >= int(zb0004) {
+					z.Points[za0001].Values = (z.Points[za0001].Values)[:zb0004]
+				} else {
+					z.Points[za0001].Values = make([]float64, zb0004)
+				}
+				for za0002 := range z.Points[za0001].Values {
+					z.Points[za0001].Values[za0002], bts, err = msgp.ReadFloat64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Points", za0001, "Values", za0002)
+						return
+					}
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *pointList) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Points {
+		s += 1 + msgp.DurationSize + msgp.ArrayHeaderSize + (len(z.Points[za0001].Values) * (msgp.Float64Size))
 	}
 	return
 }

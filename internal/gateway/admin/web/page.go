@@ -3,81 +3,114 @@ package web
 import (
 	"context"
 	_ "embed"
+	"fmt"
 	"html/template"
+	"io"
 	"log/slog"
+	"math"
 	"net/http"
 	"sync"
 	"time"
+	"unicode"
 
 	"github.com/dustin/go-humanize"
 
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
-	"duplexfs.dev/duplexfs/internal/platform/wire"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
 const (
-	listTimeout = 5 * time.Second
-	maxRowCount = 20
+	// queryTimeout is well below the REQUEST_TIMEOUT_MS of page.js.
+	queryTimeout = 5 * time.Second
+	maxRowCount  = 10
 )
 
-//go:embed page.html
-var pageSource string
+var (
+	//go:embed page.html
+	pageSource string
+	//go:embed page.js
+	scriptSource string
+)
 
 // getPageTemplate parses on first use, because every process of the binary links this package.
 var getPageTemplate = sync.OnceValue(func() *template.Template {
-	return template.Must(template.New("page").Funcs(template.FuncMap{"formatNumber": formatNumber}).Parse(pageSource))
+	return template.Must(template.New("page").Funcs(template.FuncMap{"formatNumber": formatNumber, "quotePath": quotePath}).Parse(pageSource))
 })
 
 func formatNumber(value float64) string {
-	if value < 100 {
-		return humanize.CommafWithDigits(value, 1)
+	switch {
+	case math.IsNaN(value):
+		return "unknown"
+	case value < 1:
+		return humanize.FtoaWithDigits(value, 2)
+	case value < 100:
+		return humanize.FtoaWithDigits(value, 1)
 	}
 	return humanize.Comma(int64(value))
 }
 
-// table holds the first rows of a list, or why the list is unavailable.
-type table[Row any] struct {
-	Rows       []Row
-	TotalCount int
-	Err        error
+// quotePath returns a shell word that names path in any working directory. It has only printable
+// characters, because a terminal acts on others when they are pasted.
+func quotePath(path string) string {
+	word := []byte("'/")
+	for _, character := range path {
+		switch {
+		case character == '\'':
+			word = append(word, `'\''`...)
+		case unicode.IsPrint(character):
+			word = append(word, string(character)...)
+		default:
+			for _, octet := range []byte(string(character)) {
+				word = fmt.Appendf(word, `'$'\%03o''`, octet)
+			}
+		}
+	}
+	return string(word) + "'"
 }
 
-func makeTable[Row any](rows []Row, err error) table[Row] {
-	return table[Row]{rows[:min(len(rows), maxRowCount)], len(rows), err}
-}
+func limitRows[Row any](rows []Row) []Row { return rows[:min(len(rows), maxRowCount)] }
 
 type page struct {
 	*admin.Status
-	Charts    []chart
-	Locks     table[admin.Lock]
-	Conflicts table[admin.Conflict]
+	GatewayID     membership.NodeID
+	PageURLs      map[membership.NodeID]string
+	Time          time.Time
+	Charts        []chart
+	Load          *admin.Load
+	Conflicts     []admin.Conflict
+	ConflictCount int
+	ConflictErr   error
 }
 
 func (s *Server) servePage(writer http.ResponseWriter, request *http.Request) {
-	ctx, cancel := context.WithTimeout(request.Context(), listTimeout)
+	ctx, cancel := context.WithTimeout(request.Context(), queryTimeout)
 	defer cancel()
-	var content page
+	content := page{GatewayID: s.node.ID(), Time: time.Now().UTC()}
 	var queries sync.WaitGroup
-	queries.Go(func() { content.Status = s.client.GetStatus(request.Context()) })
-	queries.Go(func() { content.Locks = makeTable(s.client.ListLocks(ctx)) })
-	queries.Go(func() { content.Conflicts = makeTable(s.client.ListConflicts(ctx, "")) })
-	var histories []*samples
-	router := s.node.Router()
-	for _, reply := range membership.CallNodes(ctx, router, router.Topology().ListNodes(), listTimeout, historyMethod, &wire.Empty{}) {
-		histories = append(histories, reply.Response)
-	}
-	for _, definition := range chartDefinitions {
-		content.Charts = append(content.Charts, buildChart(definition, histories))
-	}
+	queries.Go(func() { content.Status = s.client.GetStatus(ctx) })
+	queries.Go(func() { content.Load = s.client.GetLoad(ctx, maxRowCount) })
+	queries.Go(func() { content.Conflicts, content.ConflictErr = s.client.ListConflicts(ctx, "") })
+	s.history.fetchSamples(ctx)
 	queries.Wait()
-	content.Moves, content.StuckKeys = makeTable(content.Moves, nil).Rows, makeTable(content.StuckKeys, nil).Rows
+	var points []point
+	points, content.PageURLs = s.history.getRecords()
+	for _, definition := range chartDefinitions {
+		content.Charts = append(content.Charts, buildChart(definition, points, clock.Now()))
+	}
+	content.ConflictCount = len(content.Conflicts)
+	content.Moves, content.StuckKeys, content.Conflicts = limitRows(content.Moves), limitRows(content.StuckKeys), limitRows(content.Conflicts)
 
 	header := writer.Header()
 	header.Set("Content-Type", "text/html; charset=utf-8")
-	header.Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'")
+	header.Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; script-src 'self'; connect-src 'self'; frame-ancestors 'none'")
 	header.Set("Cache-Control", "no-store")
 	if err := getPageTemplate().Execute(writer, content); err != nil {
 		slog.Debug("the status page was not delivered", "error", err)
 	}
+}
+
+func serveScript(writer http.ResponseWriter, _ *http.Request) {
+	writer.Header().Set("Content-Type", "text/javascript; charset=utf-8")
+	_, _ = io.WriteString(writer, scriptSource)
 }

@@ -2,6 +2,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -13,8 +14,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/pflag"
 
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
 	"duplexfs.dev/duplexfs/internal/platform/httpserver"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
@@ -24,11 +27,13 @@ import (
 type Config struct {
 	Listen    string
 	TokenFile string
+	URL       string
 }
 
 // AddFlags binds config to flags.
 func AddFlags(flags *pflag.FlagSet, config *Config) {
 	flags.StringVar(&config.Listen, "http-listen", "", "`address` of the status page, /metrics, /healthz and /readyz")
+	flags.StringVar(&config.URL, "http-url", "", "`URL` under which other status pages link to this one (default: from --http-listen and --advertise)")
 	flags.StringVar(&config.TokenFile, "http-token-file", "", "`file` with the token for the status page and /metrics; required unless --http-listen is a loopback address")
 }
 
@@ -42,9 +47,11 @@ type Server struct {
 }
 
 // NewServer opens the listener and registers with node, which must not be running yet.
-func NewServer(config Config, node *shard.Node) (*Server, error) {
+func NewServer(config Config, node *shard.Node, syncer *reconcile.Service) (*Server, error) {
 	s := &Server{node: node, client: admin.NewClient(node.Router())}
-	rpc.Handle(node.Mux(), historyMethod, pki.RoleNode, s.history.serveSamples)
+	s.history = history{router: node.Router(), syncer: syncer, pageURLs: map[membership.NodeID]string{}}
+	rpc.Handle(node.Mux(), historyMethod, pki.RoleNode, s.history.servePoints)
+	rpc.Handle(node.Mux(), sampleMethod, pki.RoleNode, s.history.serveSample)
 	if config.Listen == "" {
 		return s, nil
 	}
@@ -56,12 +63,20 @@ func NewServer(config Config, node *shard.Node) (*Server, error) {
 	if s.listener, err = net.Listen("tcp", address.String()); err != nil {
 		return nil, fmt.Errorf("--http-listen: %w", err)
 	}
+	host, port, _ := net.SplitHostPort(s.listener.Addr().String())
+	if net.ParseIP(host).IsUnspecified() {
+		host, _, _ = net.SplitHostPort(node.Address())
+	}
+	s.history.pageURL = cmp.Or(config.URL, "http://"+net.JoinHostPort(host, port)+"/")
 	return s, nil
 }
 
 func (c Config) resolveAddressAndToken() (address *net.TCPAddr, token string, err error) {
 	if address, err = net.ResolveTCPAddr("tcp", c.Listen); err != nil {
 		return nil, "", fmt.Errorf("--http-listen: %w", err)
+	}
+	if parsed, err := url.Parse(c.URL); c.URL != "" && (err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return nil, "", fmt.Errorf("--http-url %q is not an http or https URL", c.URL)
 	}
 	if c.TokenFile != "" {
 		if token, err = httpserver.ReadToken(c.TokenFile); err != nil {
@@ -93,6 +108,7 @@ func (s *Server) Run(ctx context.Context) error {
 	mux.Handle("GET /readyz", s.node.DebugMux())
 	mux.Handle("GET /metrics", protect(promhttp.Handler()))
 	mux.Handle("GET /{$}", protect(http.HandlerFunc(s.servePage)))
+	mux.HandleFunc("GET /page.js", serveScript)
 	return httpserver.Serve(ctx, s.listener, mux)
 }
 

@@ -4,6 +4,7 @@ import (
 	"net/url"
 	"strings"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
@@ -19,13 +20,22 @@ func formatAuthor(sync *namespace.EntrySync) string {
 	return sync.User.String() + "@" + url.PathEscape(sync.Host)
 }
 
-// GetAuthor returns the user and the host for which a gateway exported object, as far as they are
-// known. exportID is empty if object has no metadata of an export to its key.
-func GetAuthor(object *bucket.Object) (uid, host, exportID string) {
-	if exportID, _ = parseExportMetadata(object); exportID == "" {
-		return "", "", ""
-	}
-	uid, host, _ = strings.Cut(object.Metadata.User[authorMetadataName], "@")
-	host, _ = url.PathUnescape(host)
-	return uid, host, exportID
+// Export is what the metadata of a version says about the gateway write that created it.
+type Export struct {
+	ID       string
+	Replaced model.VersionID
+	// UID and Host are empty if they are unknown.
+	UID, Host string
 }
+
+// DescribeExport returns the zero Export unless object has the metadata of an export to its key.
+func DescribeExport(object *bucket.Object) (export Export) {
+	if export.ID, export.Replaced = parseExportMetadata(object); export.ID != "" {
+		export.UID, export.Host, _ = strings.Cut(object.Metadata.User[authorMetadataName], "@")
+		export.Host, _ = url.PathUnescape(export.Host)
+	}
+	return export
+}
+
+// HasNonce reports whether e is the result of NewUpload with key and nonce.
+func (e Export) HasNonce(key string, nonce uint64) bool { return e.ID == formatExportID(key, nonce) }

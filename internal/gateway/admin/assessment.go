@@ -1,0 +1,115 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+)
+
+// Assessment answers the first questions of an operator.
+type Assessment struct {
+	// Condition is "healthy", "degraded", "partial outage" or "outage".
+	Condition string `json:"condition"`
+	Serving   Answer `json:"serving"`
+	InSync    Answer `json:"in_sync"`
+	// Actions says what to do, the most urgent first.
+	Actions []string `json:"actions"`
+}
+
+// Answer has the value "yes", "partly", "no" or "unknown".
+type Answer struct {
+	Value  string `json:"value"`
+	Reason string `json:"reason"`
+}
+
+// assessService counts the shards that answer reads, and those that also accept saves.
+func assessService(topology *membership.Topology, replies []membership.Reply[nodeStatus]) (answer Answer, unavailableCount int) {
+	hasSpace := map[membership.NodeID]bool{}
+	for _, reply := range replies {
+		hasSpace[reply.Node] = !reply.Response.IsDiskFull
+	}
+	readable, writable := map[statemachine.ShardID]bool{}, map[statemachine.ShardID]bool{}
+	for _, reply := range replies {
+		for _, shard := range reply.Response.Sync.Shards {
+			voters := topology.Shards[shard.Shard].Voters
+			usable := slices.DeleteFunc(slices.Clone(voters), func(node membership.NodeID) bool { return !hasSpace[node] })
+			if readable[shard.Shard] = true; reply.Response.Sync.IsBucketReachable && len(usable) > len(voters)/2 {
+				writable[shard.Shard] = true
+			}
+		}
+	}
+	total := topology.ShardCount()
+	switch unavailableCount = total - len(readable); {
+	case len(writable) == total:
+		return Answer{"yes", "Hosts can read, save and lock files."}, 0
+	case unavailableCount > 0:
+		answer = Answer{"partly", fmt.Sprintf("File operations fail on %d of %d data shards.", unavailableCount, total)}
+	default:
+		answer = Answer{"partly", fmt.Sprintf("Saves fail on %d of %d data shards.", total-len(writable), total)}
+	}
+	if len(writable) == 0 {
+		answer.Value = "no"
+	}
+	return answer, unavailableCount
+}
+
+func (s *Status) assessSynchronization() Answer {
+	switch {
+	case s.StuckCount > 0:
+		return Answer{"no", fmt.Sprintf("Keys that cannot be imported or exported: %d.", s.StuckCount)}
+	case s.exportOverdue > maxHealthyLag:
+		return Answer{"no", fmt.Sprintf("The bucket is %.0f s behind the mounts.", s.ExportLagSeconds)}
+	case !s.IsBacklogKnown:
+		return Answer{"unknown", "Not every shard reports its backlog."}
+	case s.isFeedLate():
+		return Answer{"no", fmt.Sprintf("The change feed is %.0f s behind the bucket.", s.ImportLagSeconds)}
+	case s.hasUnmeasuredFeed:
+		return Answer{"unknown", "The lag of the change feed has not been measured yet."}
+	case s.MoveBacklog > 0 || len(s.Moves) > 0:
+		return Answer{"partly", "The bucket is still following a directory rename."}
+	}
+	return Answer{"yes", fmt.Sprintf("The lag between the mounts and the bucket is %.1f s.", max(s.ImportLagSeconds, s.ExportLagSeconds))}
+}
+
+func (s *Status) isFeedLate() bool { return s.ImportLagSeconds > maxHealthyLag.Seconds() }
+
+func (s *Status) addAction(isNeeded bool, format string, arguments ...any) {
+	if isNeeded {
+		s.Actions = append(s.Actions, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// assessCluster sets s.Assessment from the other fields and the replies of the gateways that answered.
+func (s *Status) assessCluster(topology *membership.Topology, replies []membership.Reply[nodeStatus]) {
+	serving, unavailableCount := assessService(topology, replies)
+	s.Assessment = Assessment{Serving: serving, InSync: s.assessSynchronization(), Actions: []string{}}
+	if s.Condition = "healthy"; s.IsHealthy {
+		return
+	}
+	s.Condition = map[string]string{"yes": "degraded", "partly": "partial outage", "no": "outage"}[serving.Value]
+	s.addAction(s.unrecoveredCount > 0, "Unless duplexfs recover is running, run it again.")
+	hasAbsentNode := false
+	for _, node := range s.Nodes {
+		s.addAction(node.Health == "incompatible", "Install the same release on gateway %d as on the others.", node.ID)
+		if node.Health == "down" || node.Health == "lost" {
+			hasAbsentNode = true
+			s.addAction(true, "Start gateway %d (%s), or restore its network.", node.ID, node.Address)
+		}
+	}
+	if unavailableCount > s.suspendedCount {
+		s.addAction(hasAbsentNode, "If those gateways run, check their status too: only this side of a partition may be down.")
+		s.addAction(true, "If gateways or their disks are gone for good, duplexfs recover --dry-run shows what can be recovered.")
+	} else {
+		s.addAction(hasAbsentNode, "Until then, restart no other gateway. Use duplexfs node remove for one that is gone for good.")
+	}
+	for _, reply := range replies {
+		s.addAction(reply.Response.IsDiskFull, "Free disk space on gateway %d.", reply.Node)
+		s.addAction(!reply.Response.Sync.IsBucketReachable, "Check the network and the bucket credentials of gateway %d, and that versioning is enabled.", reply.Node)
+	}
+	s.addAction(s.StuckCount > 0, "Remove the cause that is listed for each stuck key. The keys are then retried.")
+	s.addAction(s.exportOverdue > maxHealthyLag, "Check whether the bucket is slow or throttles writes. Saves are slowed until exports catch up.")
+	s.addAction(s.isFeedLate() && unavailableCount == 0, "Check the event notifications of the bucket, and the queue or the webhook.")
+	s.addAction(len(s.Actions) == 0, "The cluster is repairing itself. Restart no gateway until duplexfs node wait returns.")
+}
