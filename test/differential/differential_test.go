@@ -1,0 +1,104 @@
+package differential
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+)
+
+var (
+	firstSeed   = flag.Uint64("first-seed", 0, "seed of the first program")
+	seedCount   = flag.Uint64("seed-count", 300, "number of programs")
+	runnerCount = flag.Int("runner-count", 4, "number of programs that run at once; each runner stops at its first failure")
+)
+
+const (
+	appendTimeout = 10 * time.Second
+	// shrinkTimeout replaces appendTimeout for the many runs that shrink a program.
+	shrinkTimeout = 500 * time.Millisecond
+)
+
+func TestMain(m *testing.M) { devclustertest.Main(m) }
+
+func startCluster(t *testing.T) *devcluster.Cluster {
+	t.Parallel()
+	// The lease keeps a loaded machine from fencing a host.
+	return devclustertest.Start(t, devcluster.Config{Hosts: 2, Stores: 1, GatewayArgs: []string{"--lease=1m"}})
+}
+
+func TestMountDiffersFromLocalFileSystemOnlyAsDocumented(t *testing.T) {
+	cluster := startCluster(t)
+	var startedCount, callCount, differenceCount atomic.Uint64
+	t.Cleanup(func() {
+		t.Logf("%d calls passed, %d with a predicted difference", callCount.Load(), differenceCount.Load())
+	})
+	for index := range *runnerCount {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			t.Parallel()
+			executor := startRunner(t)
+			for count := startedCount.Add(1); count <= *seedCount; count = startedCount.Add(1) {
+				seed := *firstSeed + count - 1
+				generated := generateProgram(seed)
+				if report := executor.compareRuns(cluster, generated, appendTimeout); report != "" {
+					shrinkProgram(generated, func(candidate program) bool {
+						shorterReport := executor.compareRuns(cluster, candidate, shrinkTimeout)
+						if shorterReport != "" {
+							report = shorterReport
+						}
+						return shorterReport != ""
+					})
+					t.Fatalf("seed %d, %d hosts, cells of %d bytes:\n%s", seed, generated.hostCount, generated.cellBytes, report)
+				}
+				for _, passed := range generated.predictSteps() {
+					if callCount.Add(1); passed.mount != passed.local {
+						differenceCount.Add(1)
+					}
+				}
+			}
+		})
+	}
+}
+
+// compareRuns runs p on the local file system and on the mounts. It describes the first wrong result, if any.
+func (r *runner) compareRuns(cluster *devcluster.Cluster, p program, lagTimeout time.Duration) (report string) {
+	steps := p.predictSteps()
+	var expectedLocal, expectedMount, directories []string
+	for _, next := range steps {
+		expectedLocal, expectedMount = append(expectedLocal, next.local), append(expectedMount, next.mount)
+	}
+	localDirectory, err := os.MkdirTemp("", "duplexfs-differential-")
+	require.NoError(r.t, err)
+	defer os.RemoveAll(localDirectory)
+	localResults := r.runSteps(steps, expectedLocal, p.cellBytes, []string{localDirectory}, 0)
+	require.Empty(r.t, describeMismatch(steps, expectedLocal, localResults), "the model is wrong about the local file system")
+
+	mountDirectory, err := os.MkdirTemp(cluster.Hosts[0].MountPath, "")
+	require.NoError(r.t, err)
+	defer os.RemoveAll(mountDirectory)
+	for _, host := range cluster.Hosts[:p.hostCount] {
+		directories = append(directories, filepath.Join(host.MountPath, filepath.Base(mountDirectory)))
+	}
+	return describeMismatch(steps, expectedMount, r.runSteps(steps, expectedMount, p.cellBytes, directories, lagTimeout))
+}
+
+func describeMismatch(steps []step, expected, results []string) string {
+	last := len(results) - 1
+	if results[last] == expected[last] {
+		return ""
+	}
+	var report strings.Builder
+	for index, result := range results {
+		fmt.Fprintf(&report, "%v = %q\n", steps[index].operation, result)
+	}
+	return report.String() + fmt.Sprintf("expected %q; the local file system returns %q", expected[last], steps[last].local)
+}

@@ -1,0 +1,336 @@
+package differential
+
+import (
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// cells is a set of offsets.
+type cells uint64
+
+const allCells = ^cells(0)
+
+func makeCells(offset, length int) cells { return (1<<length - 1) << offset }
+
+func resizeContent(content string, size int) string {
+	return (content + strings.Repeat("_", size))[:size]
+}
+
+func overwriteContent(content string, offset int, data string) string {
+	content = resizeContent(content, max(len(content), offset+len(data)))
+	return content[:offset] + data + content[offset+len(data):]
+}
+
+// revision is content, and how it was made from the previous revision.
+type revision struct {
+	content   string
+	written   cells
+	isResized bool
+	// isMapped means that the kernel has written whole pages.
+	isMapped bool
+	// mayBeLocked and mayBeUnlocked are both true if the rules do not say whether a lock holder wrote.
+	mayBeLocked, mayBeUnlocked bool
+}
+
+type file struct {
+	// localContent is the content on the local file system.
+	localContent string
+	// revisions starts with the empty content of the never-saved file.
+	revisions []revision
+	handles   []*handle
+	remover   *process
+	saveTime  int
+	// saverAfterRemoval has saved to a file that has no name, and so no revisions that other handles must follow.
+	saverAfterRemoval *handle
+	// isReplacing means that a truncation is published with the pending O_APPEND writes.
+	isReplacing bool
+}
+
+func (f *file) getNewestContent() string { return f.revisions[len(f.revisions)-1].content }
+
+// handle is an open file description. Its revision is the one at index base plus the unsaved changes.
+type handle struct {
+	revision
+	file   *file
+	flags  openFlags
+	opener *process
+	base   int
+	// retainedSize is how much of the base no truncation has removed.
+	retainedSize          int
+	writers               []*process
+	conflictCopy          *string
+	openTime, advanceTime int
+	// isCreator means that the creation of the file is unsaved.
+	isCreator bool
+	// expectsEmpty means that the handle has created or truncated an empty file, and has read no byte since.
+	expectsEmpty bool
+	// isAppending means that O_APPEND writes are pending: the model has published them, and the mount will within 250 ms.
+	isAppending bool
+	// isLagging means that the handle has advanced over an append, and has not shown that yet. mayLag permits a delay.
+	isLagging, mayLag bool
+	// isUnknown means that the rules permit more than one content until the next advance.
+	isUnknown bool
+}
+
+func (h *handle) isReadable() bool       { return h.flags&unix.O_ACCMODE != unix.O_WRONLY }
+func (h *handle) isWritable() bool       { return h.flags&unix.O_ACCMODE != unix.O_RDONLY }
+func (h *handle) isDirty() bool          { return h.written != 0 || h.isResized || h.isCreator }
+func (h *handle) getBaseContent() string { return h.file.revisions[h.base].content }
+func (h *handle) isTruncated() bool      { return h.isResized && h.retainedSize < len(h.getBaseContent()) }
+
+func (h *handle) isStale() bool {
+	return h.base < len(h.file.revisions)-1 || h.isUnknown || h.isLagging || h.conflictCopy != nil
+}
+
+func (h *handle) hasSibling(isSelected func(*handle) bool) bool {
+	return slices.ContainsFunc(h.file.handles, func(other *handle) bool { return other != h && isSelected(other) })
+}
+
+func (h *handle) removeFromFile() {
+	h.file.handles = slices.DeleteFunc(h.file.handles, func(other *handle) bool { return other == h })
+}
+
+// applyWrites returns content with the unsaved writes of h.
+func (h *handle) applyWrites(content string) string {
+	for offset := range len(h.content) {
+		if h.written&makeCells(offset, 1) != 0 {
+			content = overwriteContent(content, offset, h.content[offset:offset+1])
+		}
+	}
+	return content
+}
+
+// findVisibleWriter returns a handle on h's host whose unsaved bytes cannot mix with what h has read.
+// h must see them if the file was never saved, and may see them otherwise.
+func (h *handle) findVisibleWriter() *handle {
+	for _, other := range h.file.handles {
+		if other != h && other.opener.host == h.opener.host && other.base == h.base && other.conflictCopy == nil &&
+			h.content == "" && h.getBaseContent() == "" && other.content != "" {
+			return other
+		}
+	}
+	return nil
+}
+
+func (f *file) markOptionalPreviews() {
+	for _, h := range f.handles {
+		h.isUnknown = h.isUnknown || len(f.revisions) > 1 && h.findVisibleWriter() != nil
+	}
+}
+
+// requireVisibleAppends rejects a call whose result depends on when pending O_APPEND writes are published.
+func (m *model) requireVisibleAppends(f *file) {
+	for _, h := range f.handles {
+		m.rejectIf(h.isAppending && (f.isReplacing || h.opener.host != m.caller.host))
+	}
+}
+
+func (m *model) openHandle(f *file, flags openFlags) *handle {
+	h := &handle{file: f, flags: flags, opener: m.caller, openTime: m.time}
+	f.handles = append(f.handles, h)
+	m.resetHandle(h)
+	m.advanceHandle(h)
+	return h
+}
+
+// resetHandle makes h a clean handle of the newest revision.
+func (m *model) resetHandle(h *handle) {
+	h.revision, h.base, h.advanceTime = revision{content: h.file.getNewestContent()}, len(h.file.revisions)-1, m.time
+	h.retainedSize, h.isLagging, h.mayLag, h.isUnknown, h.expectsEmpty = len(h.content), false, false, false, false
+	if !h.isAppending {
+		h.writers = nil
+	}
+}
+
+// advanceHandle makes h read the newest revision plus its own writes.
+func (m *model) advanceHandle(h *handle) {
+	m.requireVisibleAppends(h.file)
+	m.rejectIf(h.conflictCopy != nil)                // Only a lock of its own is said to end the saves to the copy.
+	m.rejectIf(h.file.remover != nil && h.isStale()) // A removed file has no newest revision.
+	if h.written == 0 && !h.isResized {
+		m.resetHandle(h)
+	}
+	for _, newer := range h.file.revisions[h.base+1:] {
+		// The handle must advance, but it must not drop a change that raced with its own.
+		m.rejectIf(h.isResized || newer.isResized || newer.written&h.written != 0)
+		h.content, h.retainedSize = h.applyWrites(newer.content), len(newer.content)
+		h.base++
+	}
+	h.advanceTime = m.time
+	h.file.markOptionalPreviews()
+}
+
+func (m *model) readHandle(h *handle) prediction {
+	m.useHandle(h)
+	if m.rejectIf(h.isUnknown); h.isLagging {
+		m.requireVisibleAppends(h.file)
+	}
+	result := prediction{h.file.localContent, h.content, h.mayLag}
+	if writer := h.findVisibleWriter(); writer != nil {
+		result.mount = writer.content
+	}
+	h.isLagging, h.mayLag = false, false
+	return result
+}
+
+// beginChange precedes each change other than an O_APPEND write.
+func (m *model) beginChange(h *handle) {
+	for _, other := range h.file.handles {
+		other.isUnknown = other.isUnknown || h.file.saverAfterRemoval != nil && h.file.saverAfterRemoval != other
+	}
+	// A change of bytes that are visible, but unsaved or unexpected, both races with them and begins after them.
+	m.rejectIf(h.isUnknown || h.isLagging || h.findVisibleWriter() != nil || h.expectsEmpty && h.getBaseContent() != "")
+	m.rejectIf(slices.ContainsFunc(h.file.handles, func(other *handle) bool { return other.isAppending }))
+}
+
+func (m *model) resizeHandle(h *handle, size int) {
+	m.beginChange(h)
+	h.file.localContent = resizeContent(h.file.localContent, size)
+	if size == len(h.content) {
+		h.expectsEmpty = h.getBaseContent() == ""
+		m.rejectIf(h.written != 0 && !slices.Contains(h.writers, m.caller)) // Has the caller written?
+		return
+	}
+	h.content, h.retainedSize, h.isResized = resizeContent(h.content, size), min(h.retainedSize, size), true
+	m.rejectIf(h.written != 0 && h.written&makeCells(0, size) == 0 || h.content == h.getBaseContent()) // Do undone changes count?
+	h.written &= makeCells(0, size)
+	h.writers = append(h.writers, m.caller)
+	h.file.markOptionalPreviews()
+}
+
+func (m *model) writeHandle(h *handle, offset int, data string) {
+	m.useHandle(h)
+	h.writers = append(h.writers, m.caller)
+	if h.flags&unix.O_APPEND != 0 {
+		m.appendToHandle(h, data)
+	} else {
+		m.beginChange(h)
+		h.file.localContent, h.content = overwriteContent(h.file.localContent, offset, data), overwriteContent(h.content, offset, data)
+		h.written |= makeCells(offset, len(data))
+		h.mayBeLocked = h.mayBeLocked || m.mayHoldLock(h)
+		h.mayBeUnlocked = h.mayBeUnlocked || !slices.ContainsFunc(m.grants, func(held *grant) bool { return held.thread == m.thread })
+		h.file.markOptionalPreviews()
+	}
+	if h.flags&unix.O_SYNC != 0 {
+		m.saveHandle(h)
+	}
+}
+
+// appendToHandle merges data into the newest revision. Handles on the same host see it at once.
+func (m *model) appendToHandle(h *handle, data string) {
+	f := h.file
+	if !h.isAppending {
+		m.requireVisibleAppends(f)
+		f.isReplacing = h.isResized
+	}
+	m.rejectIf(h.conflictCopy != nil || h.isRemovedByOtherHost() || h.findVisibleWriter() != nil || h.isUnknown && !h.isAppending)
+	m.rejectIf(f.remover != nil && h.isStale()) // A removed file has no revision to merge into.
+	m.rejectIf(f.saverAfterRemoval != nil && f.saverAfterRemoval != h)
+	appended := revision{content: f.getNewestContent(), isResized: h.isResized, mayBeLocked: true, mayBeUnlocked: true}
+	if h.isResized {
+		m.rejectIf(h.isStale()) // The append merges, but the truncation conflicts.
+		appended.content = h.content
+	}
+	appended.written = makeCells(len(appended.content), len(data))
+	appended.content += data
+	f.localContent += data
+	h.isAppending = true
+	m.publishRevision(h, appended)
+}
+
+func (h *handle) isRemovedByOtherHost() bool {
+	return h.file.remover != nil && h.file.remover.host != h.opener.host
+}
+
+// saveHandle publishes the changes of h, merges them, or keeps them as a conflict copy.
+func (m *model) saveHandle(h *handle) {
+	f := h.file
+	if h.isAppending = false; !h.isDirty() {
+		h.writers = nil
+		return
+	}
+	// The order of two saves in one call, or of a save and a pending append, is open.
+	m.rejectIf(f.saveTime == m.time || h.hasSibling(func(other *handle) bool { return other.isAppending }))
+	f.saveTime = m.time
+	h.mayBeLocked = h.mayBeLocked || m.mayHoldLock(h)
+	intervening := revision{mayBeLocked: true}
+	for _, newer := range f.revisions[h.base+1:] {
+		intervening.written |= newer.written
+		intervening.mayBeLocked = intervening.mayBeLocked && (newer.mayBeLocked || newer.written == 0)
+		intervening.mayBeUnlocked = intervening.mayBeUnlocked || newer.mayBeUnlocked || newer.isResized
+	}
+	switch saved := h.revision; {
+	case h.conflictCopy != nil:
+		m.saveToCopy(h)
+	case h.isRemovedByOtherHost():
+		m.rejectIf(h.written == 0) // Only writes are said to be kept.
+		m.saveToCopy(h)
+	case h.base == len(f.revisions)-1, h.written != 0 && intervening.written == 0: // A truncation alone never beats written bytes.
+		m.publishRevision(h, saved)
+	case h.written&intervening.written == 0 && h.mayBeLocked && intervening.mayBeLocked:
+		m.rejectIf(h.mayBeUnlocked || h.isResized || intervening.mayBeUnlocked)
+		saved.content = h.applyWrites(f.getNewestContent())
+		m.publishRevision(h, saved)
+	default:
+		m.rejectIf(h.written == 0 && intervening.written == 0) // Two truncations leave nothing to keep.
+		m.saveToCopy(h)
+	}
+}
+
+func (m *model) saveToCopy(h *handle) {
+	for _, other := range h.file.handles {
+		other.isUnknown = other.isUnknown || other.findVisibleWriter() == h
+	}
+	if h.conflictCopy == nil {
+		if h.conflictCopy = new(string); h.file.remover == nil || h.isRemovedByOtherHost() {
+			m.copies = append(m.copies, h.conflictCopy)
+		}
+	}
+	*h.conflictCopy = h.content
+	h.revision, h.writers, h.isCreator = revision{content: h.content}, nil, false
+}
+
+// publishRevision adds saved, and advances the handles that follow a save by the caller or an append.
+func (m *model) publishRevision(saver *handle, saved revision) {
+	f, writers := saver.file, saver.writers
+	previousIndex, previous := len(f.revisions)-1, f.getNewestContent()
+	keepsBytes := strings.HasPrefix(saved.content, previous)
+	isAppend := keepsBytes && (previousIndex == 0 || !saved.isResized && !saved.isMapped && saved.written == makeCells(len(previous), len(saved.content)-len(previous)))
+	if f.revisions = append(f.revisions, saved); f.remover != nil {
+		f.saverAfterRemoval = saver
+	}
+	visibleWriters := map[*handle]*handle{}
+	for _, h := range f.handles {
+		visibleWriters[h] = h.findVisibleWriter()
+	}
+	for _, h := range f.handles {
+		writer := visibleWriters[h]
+		followsCaller := h.isWritable() && h.written == 0 && h.conflictCopy == nil
+		// Who saves, if one process publishes what another wrote?
+		m.rejectIf(h != saver && followsCaller && slices.ContainsFunc(writers, func(other *process) bool {
+			return other.isOrDescendsFrom(h.opener) != m.caller.isOrDescendsFrom(h.opener)
+		}))
+		switch h.isCreator = false; {
+		case writer != nil && writer != saver, f.remover != nil && h != saver && !saver.isAppending && (writer == nil || previousIndex > 0):
+			h.isUnknown = true
+		case h == saver, followsCaller && m.caller.isOrDescendsFrom(h.opener):
+			// An unsaved truncation ends here if the save already has its effect.
+			m.rejectIf(h != saver && h.isResized && (saved.content != f.localContent || saver.isAppending))
+			isUnknown := saver.isAppending && (h.isUnknown || h.base != previousIndex || h != saver && f.isReplacing)
+			m.resetHandle(h)
+			h.isUnknown = isUnknown
+		case h.written != 0 || h.isResized || h.conflictCopy != nil || h.base != previousIndex:
+		case isAppend:
+			h.base, h.content, h.retainedSize = h.base+1, saved.content, len(saved.content)
+			if saved.content != previous {
+				h.isLagging = true
+				h.mayLag = h.mayLag || h.opener.host != saver.opener.host || !saver.isAppending && previousIndex > 0
+			}
+		default:
+			h.isUnknown = h.isUnknown || h.isLagging || keepsBytes
+		}
+	}
+	f.markOptionalPreviews()
+}

@@ -1,0 +1,141 @@
+package differential
+
+import "slices"
+
+// lockOwner is a process for POSIX locks, and otherwise a handle.
+type lockOwner struct {
+	process *process
+	handle  *handle
+	isFlock bool
+}
+
+// grant is what remains of one successful lock request.
+type grant struct {
+	owner        lockOwner
+	file         *file
+	cells        cells
+	mode         lockMode
+	thread, time int
+	// used lists the writable handles that thread has used since time, and guarded adds those of the grants that this one replaced.
+	used, guarded []*handle
+}
+
+// mayHoldLock reports whether a process that has h also has any lock.
+func (m *model) mayHoldLock(h *handle) bool {
+	return m.hasProcess(func(user *process) bool {
+		return (user == m.caller || user.hasHandle(h)) && slices.ContainsFunc(m.grants, func(held *grant) bool {
+			return held.owner.process == user || held.owner.handle == h || user.hasHandle(held.owner.handle)
+		})
+	})
+}
+
+// findNewGrant returns the newest lock that the calling thread has taken since it opened or used the writable handle h.
+func (m *model) findNewGrant(h *handle) *grant {
+	for _, held := range slices.Backward(m.grants) {
+		if h.isWritable() && held.thread == m.thread && held.time > h.openTime && !slices.Contains(held.used, h) {
+			return held
+		}
+	}
+	return nil
+}
+
+// useHandle advances a writable handle if the calling thread holds a lock that is newer than its last advance.
+func (m *model) useHandle(h *handle) {
+	if held := m.findNewGrant(h); held != nil {
+		m.rejectIf(held.time < h.advanceTime && h.isStale()) // Does an advance that changed nothing count as the last one?
+		m.advanceHandle(h)
+	}
+	m.recordUse(h)
+}
+
+func (m *model) recordUse(h *handle) {
+	for _, held := range m.grants {
+		if held.thread == m.thread && h.isWritable() {
+			held.used, held.guarded = append(held.used, h), append(held.guarded, h)
+		}
+	}
+}
+
+func (m *model) requestLock(h *handle, o operation) (errno string) {
+	requested := &grant{owner: lockOwner{process: m.caller}, file: h.file, cells: allCells << o.Offset, mode: o.Mode, thread: m.thread, time: m.time}
+	if o.Call == "flock" || o.Call == "ofd-setlk" {
+		requested.owner = lockOwner{handle: h, isFlock: o.Call == "flock"}
+	}
+	if o.Length > 0 {
+		requested.cells = makeCells(o.Offset, o.Length)
+	}
+	isHolder := slices.ContainsFunc(m.grants, func(held *grant) bool { return held.file == h.file && held.owner == requested.owner })
+	for _, held := range m.grants {
+		switch {
+		case held.file != h.file || held.owner.isFlock != requested.owner.isFlock || held.cells&requested.cells == 0 || o.Mode == unlocked:
+		case held.owner == requested.owner:
+			// Which thread holds a lock that two have taken?
+			m.rejectIf(held.thread != m.thread && slices.ContainsFunc(held.guarded, (*handle).isDirty))
+			if held.thread == m.thread {
+				requested.guarded = append(requested.guarded, held.guarded...)
+			}
+		case max(held.mode, o.Mode) == exclusive:
+			m.rejectIf(isHolder && o.Call == "flock") // flock(2) may drop the old lock when a conversion fails.
+			return "EAGAIN"
+		}
+	}
+	if o.Call == "getlk" {
+		return ""
+	}
+	holdsNoLock := !m.mayHoldLock(h)
+	if slices.ContainsFunc(m.grants, func(held *grant) bool { return held.isWeakenedBy(h, requested.owner, requested.cells, o.Mode) }) {
+		m.saveHandle(h)
+	}
+	m.weakenLocks(h, requested.owner, requested.cells, o.Mode)
+	if o.Mode == unlocked {
+		m.rejectIf(h.isDirty()) // Does an unlock of nothing publish?
+		return ""
+	}
+	if h.conflictCopy != nil && holdsNoLock && h.file.remover == nil {
+		m.saveHandle(h)
+		h.conflictCopy = nil
+	}
+	m.grants = append(m.grants, requested)
+	for _, other := range h.file.handles {
+		if other == h || o.Call == "setlk" && other.opener == m.caller {
+			if other.conflictCopy == nil || !isHolder {
+				m.advanceHandle(other)
+			}
+			m.recordUse(other)
+		} else if o.Call == "setlk" && m.caller.hasHandle(other) {
+			m.rejectIf(other.isStale()) // Is a process that inherited a handle "its process"?
+		}
+	}
+	return ""
+}
+
+func (g *grant) isWeakenedBy(h *handle, owner lockOwner, changed cells, mode lockMode) bool {
+	return g.file == h.file && g.owner == owner && g.cells&changed != 0 && g.mode > mode
+}
+
+// weakenLocks removes changed from the locks of owner on h's file. If that is an unlock or a downgrade
+// to mode, it first saves the handles that those locks guard, and returns true.
+func (m *model) weakenLocks(h *handle, owner lockOwner, changed cells, mode lockMode) (isWeakened bool) {
+	weakened := slices.DeleteFunc(slices.Clone(m.grants), func(held *grant) bool { return !held.isWeakenedBy(h, owner, changed, mode) })
+	for _, held := range weakened {
+		for _, other := range held.guarded {
+			m.rejectIf(other.isDirty() && other.content == "") // An unlock publishes, but never an empty placeholder.
+			m.saveHandle(other)
+		}
+		for _, other := range h.file.handles {
+			if slices.Contains(other.writers, owner.process) {
+				m.rejectIf(other.isDirty() && other.content == "")
+				m.saveHandle(other)
+			}
+		}
+	}
+	for _, held := range m.grants {
+		// Does an unlock save a handle that the thread used only under another lock?
+		m.rejectIf(len(weakened) > 0 && held.thread == m.thread && slices.ContainsFunc(held.guarded, (*handle).isDirty))
+		if held.file == h.file && held.owner == owner {
+			held.cells &^= changed
+		}
+	}
+	m.grants = slices.DeleteFunc(m.grants, func(held *grant) bool { return held.cells == 0 })
+	return len(weakened) > 0
+}

@@ -1,0 +1,250 @@
+package differential
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// prediction holds the result of a call on the local file system and on the mount.
+type prediction struct {
+	local, mount string
+	// mayLag means that the result includes an append that the handle need not see at once.
+	mayLag bool
+}
+
+func predictSame(result string) prediction { return prediction{local: result, mount: result} }
+
+type process struct {
+	host        int
+	parent      *process
+	descriptors map[int]*handle
+}
+
+func (p *process) isOrDescendsFrom(ancestor *process) bool {
+	return p != nil && (p == ancestor || p.parent.isOrDescendsFrom(ancestor))
+}
+
+func (p *process) hasHandle(h *handle) bool {
+	return slices.Contains(slices.Collect(maps.Values(p.descriptors)), h)
+}
+
+// model applies the documented rules to a program.
+type model struct {
+	threads map[int]*process
+	files   map[string]*file
+	copies  []*string
+	grants  []*grant
+	// time counts operations. thread and caller make the current one.
+	time, thread int
+	caller       *process
+	// isUnspecified means that the rules permit more than one outcome of the program.
+	isUnspecified bool
+}
+
+func newModel(hostCount int) *model {
+	return &model{files: map[string]*file{}, threads: map[int]*process{
+		0: {descriptors: map[int]*handle{}},
+		1: {descriptors: map[int]*handle{}, host: hostCount - 1},
+	}}
+}
+
+func (m *model) rejectIf(isUnspecified bool) { m.isUnspecified = m.isUnspecified || isUnspecified }
+
+func (m *model) hasProcess(isSelected func(*process) bool) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(m.threads)), isSelected)
+}
+
+func (m *model) isValid(o operation) bool {
+	caller := m.threads[o.Thread]
+	if caller == nil {
+		return false
+	}
+	switch o.Call {
+	case "fork", "thread", "open", "stat", "truncate", "rename", "unlink", "list", "list-copies":
+		return true
+	case "exit", "kill":
+		return caller.parent != nil && !m.hasProcess(func(other *process) bool { return other.parent == caller })
+	}
+	h := caller.descriptors[o.Descriptor]
+	if h == nil {
+		return false
+	}
+	switch o.Call {
+	case "read", "load":
+		return h.isReadable()
+	case "write", "ftruncate":
+		return h.isWritable()
+	case "store":
+		return h.flags&(unix.O_ACCMODE|unix.O_APPEND) == unix.O_RDWR
+	case "setlk", "ofd-setlk":
+		return o.Mode == unlocked || o.Mode == shared && h.isReadable() || o.Mode == exclusive && h.isWritable()
+	case "getlk":
+		return o.Mode != unlocked
+	}
+	return true
+}
+
+func (m *model) applyOperation(o operation) prediction {
+	m.time++
+	m.thread, m.caller = o.Thread, m.threads[o.Thread]
+	switch h := m.caller.descriptors[o.Descriptor]; o.Call {
+	case "fork":
+		m.threads[o.NewID] = &process{host: m.caller.host, parent: m.caller, descriptors: maps.Clone(m.caller.descriptors)}
+	case "thread":
+		m.threads[o.NewID] = m.caller
+	case "exit", "kill":
+		m.endProcess(o.Call == "kill")
+	case "open":
+		return predictSame(m.openPath(o))
+	case "reopen":
+		m.rejectIf(h.file.remover != nil) // A removed file has no newest revision.
+		m.caller.descriptors[o.NewID] = m.openHandle(h.file, unix.O_RDONLY)
+	case "dup":
+		m.caller.descriptors[o.NewID] = h
+	case "close":
+		m.closeDescriptor(o.Descriptor)
+	case "read", "load":
+		h.expectsEmpty = h.expectsEmpty && h.getBaseContent() == ""
+		return m.readHandle(h)
+	case "fstat", "lseek":
+		return convertToSizes(m.readHandle(h))
+	case "write":
+		m.writeHandle(h, o.Offset, o.Data)
+		return predictSame(strconv.Itoa(len(o.Data)))
+	case "store":
+		seen := m.readHandle(h)
+		m.rejectIf(seen.mayLag || o.Offset+len(o.Data) > min(len(seen.local), len(seen.mount))) // SIGBUS
+		h.isMapped = true
+		m.writeHandle(h, o.Offset, o.Data)
+		m.saveHandle(h)
+	case "ftruncate":
+		m.useHandle(h)
+		m.resizeHandle(h, o.Length)
+	case "fsync":
+		m.rejectIf(h.isStale() && m.findNewGrant(h) != nil) // Is an fsync a use?
+		m.saveHandle(h)
+	case "flock", "setlk", "ofd-setlk", "getlk":
+		return predictSame(m.requestLock(h, o))
+	case "list":
+		return predictSame(strings.Join(slices.Sorted(maps.Keys(m.files)), " "))
+	case "list-copies":
+		var contents []string
+		for _, content := range m.copies {
+			contents = append(contents, "["+*content+"]")
+		}
+		slices.Sort(contents)
+		return prediction{mount: strings.Join(contents, "")}
+	default:
+		return m.applyToPath(o)
+	}
+	return prediction{}
+}
+
+func convertToSizes(contents prediction) prediction {
+	return prediction{strconv.Itoa(len(contents.local)), strconv.Itoa(len(contents.mount)), contents.mayLag}
+}
+
+func (m *model) openPath(o operation) (errno string) {
+	isNew := m.files[o.Path] == nil
+	switch {
+	case isNew && o.Flags&unix.O_CREAT == 0:
+		return "ENOENT"
+	case isNew:
+		m.files[o.Path] = &file{revisions: []revision{{}}}
+	case o.Flags&unix.O_EXCL != 0:
+		return "EEXIST"
+	}
+	h := m.openHandle(m.files[o.Path], o.Flags)
+	m.caller.descriptors[o.NewID], h.isCreator, h.expectsEmpty = h, isNew, isNew
+	if o.Flags&unix.O_TRUNC != 0 {
+		m.resizeHandle(h, 0)
+	}
+	return ""
+}
+
+func (m *model) applyToPath(o operation) prediction {
+	target := m.files[o.Path]
+	if target == nil {
+		return predictSame("ENOENT")
+	}
+	switch o.Call {
+	case "stat":
+		h := m.openHandle(target, unix.O_RDONLY)
+		defer h.removeFromFile()
+		return convertToSizes(m.readHandle(h))
+	case "truncate":
+		h := m.openHandle(target, unix.O_WRONLY)
+		defer h.removeFromFile()
+		m.rejectIf(h.base == 0 && o.Length == 0) // Is a truncation of nothing the first save?
+		m.resizeHandle(h, o.Length)
+		m.saveHandle(h)
+	case "unlink":
+		m.removePath(o.Path)
+	case "rename":
+		delete(m.files, o.Path)
+		m.removePath(o.NewPath)
+		m.files[o.NewPath] = target
+	}
+	return prediction{}
+}
+
+func (m *model) removePath(path string) {
+	if removed := m.files[path]; removed != nil {
+		m.requireVisibleAppends(removed)
+		removed.remover = m.caller
+		for _, h := range removed.handles { // An append need not reach another host before the removal.
+			h.isUnknown = h.isUnknown || h.isLagging && m.threads[1].host > 0
+		}
+		delete(m.files, path)
+	}
+}
+
+// closeDescriptor publishes if the caller wrote, and at the last close. It also ends locks.
+func (m *model) closeDescriptor(descriptor int) {
+	h := m.caller.descriptors[descriptor]
+	m.rejectIf(h.isDirty() && h.isStale() && m.findNewGrant(h) != nil) // Is a close a use?
+	isWriter := slices.Contains(h.writers, m.caller)
+	if isWriter && (h.written != 0 || h.isAppending) {
+		m.saveHandle(h)
+	}
+	delete(m.caller.descriptors, descriptor)
+	if !m.hasProcess(func(other *process) bool { return other.hasHandle(h) }) {
+		m.saveHandle(h)
+		m.weakenLocks(h, lockOwner{handle: h}, allCells, unlocked)
+		m.weakenLocks(h, lockOwner{handle: h, isFlock: true}, allCells, unlocked)
+		h.removeFromFile()
+	}
+	m.rejectIf(isWriter && h.isDirty() && h.content != "") // Is an ftruncate to a size above 0 a write, or a bare truncation?
+	isUnlocking := m.weakenLocks(h, lockOwner{process: m.caller}, allCells, unlocked)
+	m.rejectIf(isUnlocking && h.isDirty()) // An unlock publishes, but this close does not.
+}
+
+// endProcess turns what a killed process has overwritten into conflict copies.
+func (m *model) endProcess(isKilled bool) {
+	descriptors := slices.Sorted(maps.Keys(m.caller.descriptors))
+	for _, descriptor := range descriptors {
+		h := m.caller.descriptors[descriptor]
+		// The kernel chooses the order of the closes.
+		m.rejectIf(h.isDirty() && (h.isStale() && m.mayHoldLock(h) || h.hasSibling(func(other *handle) bool { return other.isDirty() && m.caller.hasHandle(other) })))
+		m.rejectIf(h.isDirty() && h.hasSibling(func(other *handle) bool { return other.isAppending }))
+		if !isKilled {
+			continue
+		}
+		m.rejectIf(h.isAppending && h.file.isReplacing)
+		if h.isTruncated() || h.written&makeCells(0, len(h.getBaseContent())) != 0 {
+			m.rejectIf(h.written == 0) // Does a truncation alone overwrite bytes?
+			if slices.Contains(h.writers, m.caller) {
+				m.rejectIf(h.file.remover != nil || h.conflictCopy != nil) // The previous revision has no name to keep.
+				m.saveToCopy(h)
+			}
+		}
+	}
+	for _, descriptor := range descriptors {
+		m.closeDescriptor(descriptor)
+	}
+	maps.DeleteFunc(m.threads, func(_ int, owner *process) bool { return owner == m.caller })
+}

@@ -1,0 +1,35 @@
+package differential
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
+)
+
+func TestShrunkProgramsPass(t *testing.T) {
+	cluster := startCluster(t)
+	document, err := os.ReadFile("testdata/regressions.yaml")
+	require.NoError(t, err)
+	var textByName map[string]string
+	require.NoError(t, yaml.Unmarshal(document, &textByName))
+	for name, text := range textByName {
+		t.Run(name, func(t *testing.T) {
+			parsed := program{hostCount: 1, cellBytes: 1000}
+			if strings.HasSuffix(name, "on two hosts") {
+				parsed.hostCount = 2
+			}
+			for call := range strings.SplitSeq(text, ";") {
+				next, err := parseOperation(call)
+				require.NoError(t, err, call)
+				parsed.operations = append(parsed.operations, next)
+			}
+			require.NotNil(t, parsed.predictSteps(), "the rules permit more than one outcome")
+			if report := startRunner(t).compareRuns(cluster, parsed, appendTimeout); report != "" {
+				t.Fatal(report)
+			}
+		})
+	}
+}

@@ -1,0 +1,41 @@
+# Shrunk programs that have failed. operation.listArguments defines the arguments of each call.
+writable handle follows an append:
+  t0 open 2 a CREAT|RDWR; t1 open 3 a TRUNC|WRONLY; t1 write 3 xxx 0; t1 close 3; t0 read 2
+lseek follows a shorter revision:
+  t0 open 2 a APPEND|CREAT|RDWR; t0 write 2 uuuuuuuu 0; t0 fsync 2;
+  t0 open 3 a TRUNC|WRONLY; t0 write 3 ee 0; t0 close 3; t0 write 2 f 0; t0 lseek 2
+reader keeps the appends from before an unlink:
+  t0 open 2 a CREAT|RDONLY; t1 open 3 a WRONLY; t1 write 3 xx 0; t1 fsync 3; t1 write 3 y 2; t1 close 3; t1 unlink a; t0 read 2
+reader sees the appends after an unlink:
+  t1 open 2 a APPEND|CREAT|RDWR; t0 open 3 a RDWR; t0 unlink a; t1 write 2 nnn 0; t0 read 3
+OFD unlock does not save the handle of another thread:
+  t0 open 2 a CREAT|RDWR; t0 write 2 k 0; t0 fsync 2; t0 open 3 a RDWR; t0 thread 4;
+  t4 ofd-setlk 2 shared 0 0; t0 write 3 c 0; t4 ofd-setlk 2 unlock 0 0; t1 open 5 a RDONLY; t1 read 5
+close of a lock file saves the guarded file first:
+  t0 open 2 a CREAT|RDWR; t0 write 2 k 0; t0 fsync 2; t0 open 3 b CREAT|RDONLY; t0 flock 3 exclusive;
+  t0 write 2 rr 0; t0 close 3; t1 stat a
+cached reader sees an append at once:
+  t1 open 2 a APPEND|CREAT|WRONLY; t0 open 3 a RDONLY; t1 write 2 KK 0; t0 load 3
+appender sees the appends of another process at once:
+  t0 open 2 a APPEND|CREAT|RDWR; t1 open 3 a APPEND|RDWR; t0 write 2 a 0; t1 write 3 b 0; t1 read 3
+append of an outdated lock holder is visible:
+  t1 open 2 a APPEND|CREAT|RDWR; t1 flock 2 shared; t0 open 3 a WRONLY; t0 write 3 yy 0; t0 close 3;
+  t1 write 2 z 0; t0 open 4 a RDONLY; t0 read 4
+read-only creator keeps its snapshot:
+  t0 open 2 a CREAT|RDONLY; t1 open 3 a WRONLY; t1 write 3 MMMM 0; t1 close 3; t0 read 2; t0 truncate a 2; t0 read 2
+fstat of a duplicate does not describe a reopened file:
+  t0 open 2 a CREAT|RDWR; t0 write 2 MMM 0; t0 fsync 2; t0 reopen 2 3; t0 ftruncate 2 1; t0 dup 2 4; t0 fstat 4; t0 fsync 2
+fstat of a child advances an inherited handle:
+  t0 open 2 a CREAT|RDWR; t0 write 2 MMM 0; t0 fsync 2; t1 truncate a 1; t0 fork 3;
+  t3 open 4 b CREAT|RDWR; t3 flock 4 exclusive; t3 fstat 2
+appender reads its bytes at their final offset on two hosts:
+  t1 open 2 a APPEND|CREAT|RDWR; t0 open 3 a WRONLY; t0 write 3 xxxxxx 0; t0 close 3; t1 write 2 yy 0; t1 read 2
+open by path under a lock does not publish another handle:
+  t0 open 2 a CREAT|RDWR; t0 write 2 e 3; t0 open 3 b CREAT|RDWR; t0 setlk 3 exclusive 0 0;
+  t0 open 4 a RDONLY; t0 close 3; t0 write 2 EEE 2; t0 read 4
+parent follows the save that the unlock of a child makes:
+  t0 open 2 a CREAT|RDWR; t0 write 2 ee 0; t0 fsync 2; t0 fork 3; t3 open 4 a RDWR; t3 open 5 b CREAT|RDWR;
+  t3 flock 5 exclusive; t3 write 4 f 0; t3 flock 5 unlock; t0 read 2
+lseek ignores the mapping of a reopened file:
+  t0 open 2 a CREAT|RDWR; t0 write 2 xx 0; t0 fsync 2; t1 open 3 a WRONLY; t1 write 3 mmmmm 0; t1 close 3;
+  t0 reopen 2 4; t0 load 4; t0 lseek 2
