@@ -138,11 +138,14 @@ func (c *call) readDirectory(ctx context.Context, request *protocol.ReadDirector
 
 func (c *call) awaitExport(ctx context.Context, request *protocol.GetFileRequest) (*wire.Empty, error) {
 	file, err := c.getFile(ctx, request)
+	if status.Is(err, status.NotFound) {
+		return c.awaitName(ctx, &protocol.AwaitNameRequest{Location: request.File.Location})
+	}
 	if err == nil && file.Snapshot.Stat.Kind == model.KindDirectory { // a message changes its marker
 		err = statemachine.FlushOutbox(ctx, c.Node, file.Location.Directory.Home(), request.File.Inode.Home())
 	}
 	if err != nil {
 		return nil, err
 	}
-	return nil, c.Syncer.AwaitExport(ctx, model.FileRef{Location: file.Location, Inode: request.File.Inode})
+	return nil, c.Syncer.AwaitExport(ctx, request.File)
 }

@@ -54,9 +54,19 @@ func (s *Service) PreparePage(ctx context.Context, request *protocol.ReadDirecto
 // AwaitExport returns once every change of file that preceded the call is in the bucket, or the
 // inode has no name.
 func (s *Service) AwaitExport(ctx context.Context, file model.FileRef) error {
+	// A caller that has seen the inode at this name must not find an older object under its key.
+	awaitFormerName := func() error {
+		if isDirectory := file.Inode.Home() != 0; isDirectory {
+			return nil
+		}
+		return engine.IgnoreStale(s.AwaitName(ctx, &protocol.AwaitNameRequest{Location: file.Location}))
+	}
 	var change uint64
 	for delay := exportPollInterval; ; delay = min(2*delay, maxRetryDelay) {
 		entry, err := s.findInode(ctx, file)
+		if entry == nil && err == nil {
+			return awaitFormerName()
+		}
 		if entry == nil || entry.Unsaved {
 			return err
 		}
@@ -67,6 +77,9 @@ func (s *Service) AwaitExport(ctx context.Context, file model.FileRef) error {
 		if err == nil {
 			key := directory.GetKey(entry.Location.Name, model.KindFile)
 			if entry.Sync.HasExported(key, change) {
+				if entry.Location != file.Location {
+					return awaitFormerName()
+				}
 				return nil
 			}
 			if delay > exportPollInterval { // the mark or the result of the export is in transit
