@@ -57,9 +57,7 @@ func (h *Handle) TestLock(thread process.Thread, lock model.Lock) (model.Lock, e
 	return lock, nil
 }
 
-// SetLock acquires, converts or releases a lock. An unlock or a downgrade saves first, and a grant
-// advances h to the newest revision.
-func (h *Handle) SetLock(lock model.Lock, options LockOptions) error {
+func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 	ctx := h.client.getContext()
 	if err := h.awaitFileReleases(ctx); err != nil {
 		return err
@@ -86,7 +84,7 @@ func (h *Handle) SetLock(lock model.Lock, options LockOptions) error {
 		if err := awaitRelease(ctx, unlocked); err != nil {
 			return err
 		}
-		return h.SetLock(lock, options)
+		return h.changeLock(lock, options)
 	}
 	wasLocked, weakened := h.isLocked() || len(holder.ranges) > 0, holder.listWeakened(lock)
 	mustLeaveCopy := h.state.IsConflicted() && !wasLocked
@@ -115,7 +113,7 @@ func (h *Handle) SetLock(lock model.Lock, options LockOptions) error {
 	}
 	granted, err := h.finishLockRequest(holder, request, options.Thread, reply, err)
 	if held.canRetry(err) {
-		return h.SetLock(lock, options)
+		return h.changeLock(lock, options)
 	}
 	if err != nil {
 		return err

@@ -40,7 +40,7 @@ func (h *Handle) Flush(caller Caller) error {
 	c, file := h.client, h.file
 	ctx, closer := c.getContext(), writer{caller.Thread.GetProcess(), caller.Owner}
 	file.mutex.Lock()
-	isHolder, isDirty, ref := file.findHolder(caller.Owner, false) != nil, h.state.IsDirty(), file.Ref
+	isHolder, isDirty := file.findHolder(caller.Owner, false) != nil, h.state.IsDirty()
 	isOverwriting := h.state.IsOverwriting()
 	file.mutex.Unlock()
 	c.forgetLostLocks(func(lost lostLock) bool {
@@ -56,7 +56,7 @@ func (h *Handle) Flush(caller Caller) error {
 		unlock := model.Lock{Owner: uint64(caller.Owner), End: model.LockEnd}
 		err := h.unlockRange(ctx, unlock)
 		if isOutcomeUnknown(err) {
-			c.startRelease(&release{file: ref}, func(ctx context.Context) error { return h.unlockRange(ctx, unlock) }, func() {})
+			h.continueUnlock(unlock)
 		}
 		if err = cmp.Or(err, h.checkUsable(ctx)); err != nil {
 			return err

@@ -86,8 +86,8 @@ func (h *Handle) beginFinalUnlock(holder *lockHolder, unlock *protocol.LockReque
 		return false
 	}
 	holder.setRange(unlock.Lock, nil, &h.client.guards)
-	holder.requestCount++
-	holder.finalUnlock, unlock.IsFinal, unlock.GrantedWaiterID = make(chan struct{}), true, holder.grantedWaiterID
+	holder.blockRequests()
+	unlock.IsFinal, unlock.GrantedWaiterID = true, holder.grantedWaiterID
 	return true
 }
 
@@ -97,13 +97,7 @@ func (h *Handle) sendFinalUnlock(ctx context.Context, holder *lockHolder, unlock
 		_, err := mutate(ctx, h.client, holder.lease, mountrpc.SetLock, unlock, &unlock.ID)
 		return err
 	}
-	finish := func() {
-		h.file.mutex.Lock()
-		close(holder.finalUnlock)
-		holder.finalUnlock = nil
-		h.file.mutex.Unlock()
-		h.file.endLockRequest(holder)
-	}
+	finish := func() { h.file.unblockRequests(holder) }
 	err := send(ctx)
 	if isOutcomeUnknown(err) {
 		h.client.startRelease(&release{file: unlock.File}, send, finish)
@@ -111,6 +105,20 @@ func (h *Handle) sendFinalUnlock(ctx context.Context, holder *lockHolder, unlock
 		finish()
 	}
 	return err
+}
+
+// blockRequests makes the owner's lock requests wait until unblockRequests. It requires file.mutex.
+func (l *lockHolder) blockRequests() {
+	l.requestCount++
+	l.finalUnlock = make(chan struct{})
+}
+
+func (f *file) unblockRequests(holder *lockHolder) {
+	f.mutex.Lock()
+	close(holder.finalUnlock)
+	holder.finalUnlock = nil
+	f.mutex.Unlock()
+	f.endLockRequest(holder)
 }
 
 func (f *file) endLockRequest(holder *lockHolder) {
