@@ -18,8 +18,9 @@ type Simulator struct {
 	Term   uint64
 	Time   int64
 	Uptime int64
-	// Events holds every emitted event until the test clears it.
-	Events []any
+	// Events and ChangedScopes collect those of every command until the test clears them.
+	Events        []any
+	ChangedScopes []Scope
 
 	registry *Registry
 	index    uint64
@@ -40,7 +41,7 @@ func NewSimulator(registry *Registry, shardCount int) *Simulator {
 // Clone returns an independent copy, for exhaustive search.
 func (s *Simulator) Clone() *Simulator {
 	clone := *s
-	clone.Events = slices.Clone(s.Events)
+	clone.Events, clone.ChangedScopes = slices.Clone(s.Events), slices.Clip(s.ChangedScopes)
 	clone.States = make([]*kv.Memory, len(s.States))
 	for index, state := range s.States {
 		clone.States[index] = state.Clone()
@@ -75,7 +76,7 @@ func (s *Simulator) Update(shard ShardID, apply func(*Txn)) {
 	if apply(txn); len(txn.Defects) > 0 {
 		panic(txn.Defects[0])
 	}
-	s.Events = append(s.Events, txn.Events...)
+	s.Events, s.ChangedScopes = append(s.Events, txn.Events...), append(s.ChangedScopes, txn.ChangedScopes...)
 }
 
 // ListLinks returns the links that have undelivered messages.
