@@ -17,7 +17,7 @@ import (
 const defaultClaimsDocuments = 1_000_000
 
 // addClaimsBenchmark registers a benchmark that runs the claims workload, by default at load 0.1.
-func addClaimsBenchmark(command *cobra.Command, run func(context.Context, claims.Config) (report any, err error)) {
+func addClaimsBenchmark(command *cobra.Command, run func(context.Context, claims.Config) (report any, err error)) *benchTarget {
 	config := claims.Config{IntakeShare: 0.1}
 	var startAt int64
 	var target *benchTarget
@@ -43,6 +43,7 @@ func addClaimsBenchmark(command *cobra.Command, run func(context.Context, claims
 	flags.IntVar(&config.GeneratorCount, "generators", 1, "number of processes that share the load, each with its own mounts")
 	flags.IntVar(&config.GeneratorIndex, "generator-index", 0, "index of this process among --generators, from 0")
 	flags.Int64Var(&startAt, "start-at", 0, "Unix time in seconds at which the load starts (default: after the preparation)")
+	return target
 }
 
 func init() {

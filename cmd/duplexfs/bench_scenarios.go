@@ -60,16 +60,19 @@ func init() {
 }
 
 func init() {
-	var killStore bool
+	var failover scenario.Failover
+	var target *benchTarget
 	command := &cobra.Command{
 		Use:     "failover",
-		Short:   "Kill a gateway during the claims workload",
+		Short:   "Kill or pause gateways during the claims workload",
 		Example: "  duplexfs bench failover --load 0.1 --duration 1m --kill-store",
 	}
-	addClaimsBenchmark(command, func(ctx context.Context, config claims.Config) (any, error) {
-		return scenario.RunFailover(ctx, config, killStore)
+	target = addClaimsBenchmark(command, func(ctx context.Context, config claims.Config) (any, error) {
+		failover.Cluster = target.temporary
+		return scenario.RunFailover(ctx, config, failover)
 	})
-	command.Flags().BoolVar(&killStore, "kill-store", false, "kill a store node at the same time")
+	command.Flags().StringVar(&failover.Fault, "fault", "kill", "kill or pause (one gateway), stutter (it stops for 400 ms in every 800) or outage (all are down for 3 s)")
+	command.Flags().BoolVar(&failover.KillStore, "kill-store", false, "kill a store node at the same time")
 }
 
 func init() {

@@ -3,12 +3,22 @@ package chunk
 import (
 	"context"
 	"slices"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
+
+// A read also asks the next node once it has taken hedgeDelay plus its transfer at 25 MB/s.
+const (
+	hedgeDelay        = 30 * time.Millisecond
+	hedgeDelayPerByte = 40 * time.Nanosecond
+)
+
+type loadReply = membership.Reply[loadResponse]
 
 // Read returns length verified bytes of a chunk from offset. It returns status.DataLoss if no node has
 // them, and status.Unavailable if only a node that does not answer could have them.
@@ -35,14 +45,27 @@ func (s *Store) readAnyCopy(ctx context.Context, request *loadRequest) ([]byte, 
 	if failure == nil {
 		return data, nil
 	}
-	for _, node := range s.listSources(request.Ref.Shard) {
+	loadFrom := func(ctx context.Context, node membership.NodeID) loadReply {
 		response, err := membership.CallNode(ctx, s.node.Router().Bulk(), node, loadMethod, request)
-		if err == nil {
-			s.lastSource[request.Ref.Shard].Store(node)
-			return response.Data, nil
+		return loadReply{Node: node, Response: response, Err: err}
+	}
+	sources := s.listSources(request.Ref.Shard)
+	for index, node := range sources {
+		reply := workqueue.RunHedged(ctx, hedgeDelay+time.Duration(request.Length)*hedgeDelayPerByte,
+			func(ctx context.Context) loadReply { return loadFrom(ctx, node) },
+			func(ctx context.Context) (loadReply, bool) {
+				if index+1 == len(sources) {
+					return loadReply{}, false
+				}
+				reply := loadFrom(ctx, sources[index+1])
+				return reply, reply.Err == nil
+			})
+		if reply.Err == nil {
+			s.lastSource[request.Ref.Shard].Store(reply.Node)
+			return reply.Response.Data, nil
 		}
-		if !status.Is(err, status.NotFound) {
-			failure = err
+		if !status.Is(reply.Err, status.NotFound) {
+			failure = reply.Err
 		}
 	}
 	if status.Is(failure, status.NotFound) {
@@ -58,13 +81,15 @@ func (s *Store) listSources(shardID statemachine.ShardID) []membership.NodeID {
 	getRank := func(node membership.NodeID) int {
 		switch {
 		case !topology.IsUp(node):
-			return 3
+			return 4
+		case topology.GetMember(node).IsSlow:
+			return 2
 		case node == lastSource:
 			return 0
 		case slices.Contains(topology.Shards[shardID].Voters, node):
 			return 1
 		}
-		return 2
+		return 3
 	}
 	nodes := slices.DeleteFunc(topology.ListNodes(), func(node membership.NodeID) bool { return node == s.node.ID() })
 	slices.SortFunc(nodes, func(left, right membership.NodeID) int { return getRank(left) - getRank(right) })

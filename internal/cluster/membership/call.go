@@ -19,7 +19,7 @@ import (
 const (
 	// immediateRetryCount covers a failed leader, a follower with a hint, and the new leader.
 	immediateRetryCount = 2
-	maxRetryDelay       = 64 * time.Millisecond
+	maxRetryDelay       = 48 * time.Millisecond
 )
 
 var retryCounter = promauto.NewCounter(prometheus.CounterOpts{

@@ -14,8 +14,9 @@ import (
 
 const (
 	// dialWaitTimeout is how long callers wait for one dial. The dial itself continues.
-	dialWaitTimeout = time.Second
-	redialInterval  = 100 * time.Millisecond
+	dialWaitTimeout    = time.Second
+	dialSuspicionDelay = 300 * time.Millisecond
+	redialInterval     = 100 * time.Millisecond
 )
 
 // endpoint holds the connection to one address.
@@ -31,6 +32,8 @@ type endpoint struct {
 type dialAttempt struct {
 	start time.Time
 	done  chan struct{}
+	// replaced is closed if the node loses its leadership during the dial. Callers then stop waiting.
+	replaced chan struct{}
 	// The result, valid once done is closed.
 	conn *rpc.Conn
 	err  error
@@ -130,6 +133,8 @@ func (e *endpoint) getConn(ctx context.Context) (*rpc.Conn, error) {
 		return attempt.conn, attempt.err
 	case <-timeout.C:
 		return nil, status.Errorf(status.Unavailable, "connect to %s: no answer within %s", e.address, dialWaitTimeout)
+	case <-attempt.replaced:
+		return nil, status.Errorf(status.Unavailable, "connect to %s: no answer, and another node has taken over", e.address)
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -149,15 +154,27 @@ func (e *endpoint) startDial() *dialAttempt {
 			return attempt
 		}
 	}
-	e.dial = &dialAttempt{start: time.Now(), done: make(chan struct{})}
+	e.dial = &dialAttempt{start: time.Now(), done: make(chan struct{}), replaced: make(chan struct{})}
 	go e.runConn(e.dial)
 	return e.dial
+}
+
+func (e *endpoint) dialConn(attempt *dialAttempt) (*rpc.Conn, error) {
+	router := e.router
+	waiting, cancel := context.WithTimeout(router.ctx, dialWaitTimeout)
+	defer cancel()
+	defer time.AfterFunc(dialSuspicionDelay, func() {
+		if router.awaitReplacement(e.address, func() bool { return waiting.Err() == nil }) {
+			close(attempt.replaced)
+		}
+	}).Stop()
+	return rpc.Dial(router.ctx, e.address, router.credentials, router.mux)
 }
 
 // runConn dials, and closes the connection when the router closes or the server loses its authorization.
 func (e *endpoint) runConn(attempt *dialAttempt) {
 	router := e.router
-	conn, err := rpc.Dial(router.ctx, e.address, router.credentials, router.mux)
+	conn, err := e.dialConn(attempt)
 	if err == nil {
 		defer conn.Close()
 		err = router.authorizeServer(conn.Identity())
@@ -177,6 +194,10 @@ func (e *endpoint) runConn(attempt *dialAttempt) {
 		}
 		select {
 		case <-changed:
+		case <-conn.Suspected():
+			if router.awaitReplacement(e.address, func() bool { return conn.IsSuspect() && conn.IsResponsive() }) {
+				conn.ConfirmSuspicion()
+			}
 		case <-conn.Done():
 			return
 		case <-router.ctx.Done():

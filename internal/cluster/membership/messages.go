@@ -1,7 +1,7 @@
 package membership
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Topology Member Placement Revocation TopologyRequest NodeStateRequest ReplicaCountRequest
+//msgp:vartuple Topology Member Placement Revocation TopologyRequest NodeStateRequest ReplicaCountRequest LeaderHints
 //msgp:replace NodeID with:uint64
 
 // MemberState is the state that an operator has given a node.
@@ -47,6 +47,8 @@ type Member struct {
 	IsImpaired bool
 	// IsDrained is set once a draining node holds no data that the cluster needs.
 	IsDrained bool
+	// IsSlow is set while the node answers its peers much later than other nodes do. It then leads no shard.
+	IsSlow bool
 }
 
 // Placement is the location of one shard. Its lists are sorted.
@@ -78,3 +80,6 @@ type NodeStateRequest struct {
 
 // ReplicaCountRequest changes Topology.ReplicaCount.
 type ReplicaCountRequest struct{ ReplicaCount int }
+
+// LeaderHints has, for each shard, the leader that a node's replica follows, or 0.
+type LeaderHints struct{ Leaders []NodeID }

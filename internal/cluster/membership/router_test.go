@@ -23,6 +23,7 @@ type mockCluster struct {
 	router      *Router
 	leader      atomic.Uint64
 	stopServers map[NodeID]func()
+	muxes       []*rpc.Mux
 }
 
 func startMockCluster(t *testing.T) *mockCluster {
@@ -43,6 +44,7 @@ func startMockCluster(t *testing.T) *mockCluster {
 		require.NoError(t, err)
 		member.Address = listener.Addr().String()
 		server := &rpc.Server{TLS: issueCredentials(pki.RoleNode, member.ID).ServerConfig(), Mux: rpc.NewMux()}
+		c.muxes = append(c.muxes, server.Mux)
 		rpc.Handle(server.Mux, FetchTopology, pki.RoleAdmin, func(context.Context, *rpc.Conn, *TopologyRequest) (*Topology, error) { return topology, nil })
 		rpc.Handle(server.Mux, identifyLeader, pki.RoleAdmin, func(context.Context, *rpc.Conn, *wire.Empty) (*Member, error) {
 			if leader := c.leader.Load(); leader != member.ID {

@@ -30,6 +30,7 @@ var PollNode = rpc.NewMethod[PollRequest, NodeReport](51, "placement.poll_node")
 type controller struct {
 	router      *membership.Router
 	repairDelay time.Duration
+	slowNodes   slowNodeDetector
 
 	mutex        sync.Mutex
 	observations map[membership.NodeID]observation
@@ -45,7 +46,7 @@ type observation struct {
 // RunController maintains the Topology until ctx ends. leader is the leader of the system shard. A
 // node's replicas are rebuilt elsewhere once it has been down for repairDelay.
 func RunController(ctx context.Context, leader statemachine.Caller, router *membership.Router, repairDelay time.Duration) {
-	c := &controller{router: router, repairDelay: repairDelay, observations: map[membership.NodeID]observation{}}
+	c := &controller{router: router, repairDelay: repairDelay, slowNodes: slowNodeDetector{}, observations: map[membership.NodeID]observation{}}
 	for loadOrFoundTopology(ctx, leader, router) != nil {
 		if clock.Sleep(ctx, planInterval) != nil {
 			return
@@ -95,7 +96,7 @@ func logMemberChanges(previous, current *membership.Topology) {
 	for _, member := range current.Members {
 		if before := previous.GetMember(member.ID); before != nil && *before != member {
 			slog.Info("node health changed", "node", member.ID, "down", member.IsDown, "lost", member.IsLost,
-				"impaired", member.IsImpaired, "drained", member.IsDrained)
+				"impaired", member.IsImpaired, "slow", member.IsSlow, "drained", member.IsDrained)
 		}
 	}
 }
@@ -174,15 +175,18 @@ func (c *controller) applyObservations(topology *membership.Topology) {
 			member.IsDown, member.IsLost = true, member.IsLost || observed.outage >= c.repairDelay
 		}
 	}
+	var latencies []PeerLatency
 	terms := make([]uint64, len(topology.Shards))
 	for _, observed := range c.observations {
 		if observed.report == nil {
 			continue
 		}
+		latencies = append(latencies, observed.report.Latencies...)
 		for _, shard := range observed.report.Shards {
 			if int(shard.Shard) < len(terms) && shard.Term > terms[shard.Shard] {
 				terms[shard.Shard], topology.Shards[shard.Shard].Voters = shard.Term, shard.Voters
 			}
 		}
 	}
+	c.slowNodes.markMembers(topology, latencies, clock.Now())
 }

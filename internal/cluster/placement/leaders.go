@@ -60,14 +60,14 @@ func shiftLeadership(topology *membership.Topology) bool {
 	return false
 }
 
-// listEligibleLeaders returns the live voters that keep their replica. Impaired nodes are included
-// only if no other node qualifies.
+// listEligibleLeaders returns the live voters that keep their replica. Impaired and slow nodes are
+// included only if no other node qualifies.
 func listEligibleLeaders(topology *membership.Topology, shard *membership.Placement) []membership.NodeID {
 	var healthy, impaired []membership.NodeID
 	for _, id := range shard.Voters {
 		switch {
 		case !topology.IsUp(id) || !slices.Contains(shard.Replicas, id):
-		case topology.GetMember(id).IsImpaired:
+		case topology.GetMember(id).IsImpaired || topology.GetMember(id).IsSlow:
 			impaired = append(impaired, id)
 		default:
 			healthy = append(healthy, id)

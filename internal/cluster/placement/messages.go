@@ -1,12 +1,14 @@
 package placement
 
 import (
+	"time"
+
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple PollRequest NodeReport ShardReport
+//msgp:vartuple PollRequest NodeReport ShardReport PeerLatency
 //msgp:replace statemachine.ShardID with:uint32
 
 // PollRequest is the controller's heartbeat.
@@ -22,7 +24,16 @@ type NodeReport struct {
 	// UndrainedCount is the number of items, other than replicas, that the node must still hand over.
 	UndrainedCount int
 	// Shards lists the shards that the node leads.
-	Shards []ShardReport
+	Shards    []ShardReport
+	Latencies []PeerLatency
+	// IsSlow is the node's copy of its membership.Member.IsSlow.
+	IsSlow bool
+}
+
+// PeerLatency is the average round trip from the reporting node to Node.
+type PeerLatency struct {
+	Node      uint64
+	RoundTrip time.Duration
 }
 
 // ShardReport is a leader's view of its shard.

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.TopologyVersion)
 	o = msgp.AppendBool(o, z.IsImpaired)
 	o = msgp.AppendInt(o, z.UndrainedCount)
@@ -24,6 +24,14 @@ func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Latencies)))
+	for za0002 := range z.Latencies {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Latencies[za0002].Node)
+		o = msgp.AppendDuration(o, z.Latencies[za0002].RoundTrip)
+	}
+	o = msgp.AppendBool(o, z.IsSlow)
 	return
 }
 
@@ -81,6 +89,61 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Latencies")
+			return
+		}
+		if cap(z.Latencies) >= int(zb0003) {
+			z.Latencies = (z.Latencies)[:zb0003]
+		} else {
+			z.Latencies = make([]PeerLatency, zb0003)
+		}
+		for za0002 := range z.Latencies {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Latencies", za0002)
+				return
+			}
+			for zb0004 > 0 {
+				z.Latencies[za0002].Node, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Latencies", za0002, "Node")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Latencies[za0002].RoundTrip, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Latencies", za0002, "RoundTrip")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsSlow, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSlow")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -99,6 +162,60 @@ func (z *NodeReport) Msgsize() (s int) {
 	for za0001 := range z.Shards {
 		s += z.Shards[za0001].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Latencies) * (16 + msgp.Uint64Size + msgp.DurationSize)) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z PeerLatency) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Node)
+	o = msgp.AppendDuration(o, z.RoundTrip)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PeerLatency) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Node, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Node")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RoundTrip, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RoundTrip")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z PeerLatency) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.DurationSize
 	return
 }
 

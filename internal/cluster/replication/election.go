@@ -10,9 +10,11 @@ import (
 
 const (
 	// supportDuration is how long after a leader's last frame its followers refuse other candidates.
-	supportDuration = 900 * time.Millisecond
-	// electionJitter spreads the first attempts of the followers of one leader.
-	electionJitter     = 150 * time.Millisecond
+	supportDuration = 600 * time.Millisecond
+	// electionStagger separates the first attempts of the followers of one leader. It exceeds a round trip.
+	electionStagger = 15 * time.Millisecond
+	// A pre-vote needs no sync, so it is repeated sooner than a vote.
+	preVoteRetryDelay  = 60 * time.Millisecond
 	electionRetryDelay = 150 * time.Millisecond
 	maxElectionBackoff = 4
 	// leaderCheckTicks is the period at which a follower asks whether its leader still leads.
@@ -92,28 +94,54 @@ func (r *replica) tickFollower() {
 		if r.support.incarnation != r.support.peer.incarnation || r.findRemote(r.support.leader) == nil || host.tickCount%leaderCheckTicks == 0 {
 			r.checkLeader()
 		}
-		return
 	}
-	r.leaderHint.Store(0)
-	if host.now-host.startTime < supportDuration {
-		return
-	}
-	if r.electionTime == 0 {
-		r.electionTime = host.now + rand.N(electionJitter)
-		if host.isDiskSlow() || r.hasApplyBacklog() {
-			r.electionTime += supportDuration / 2
+	r.scheduleElection()
+}
+
+// scheduleElection campaigns if that is due. If the promise ends or the election is due before the
+// next tick, it runs again at that time: nodes tick in phase, so elections on ticks would split the vote.
+func (r *replica) scheduleElection() {
+	host := r.host
+	due := host.startTime + supportDuration
+	if r.support.isActive() {
+		due = r.support.peer.lastHeardTime + supportDuration
+	} else if r.leaderHint.Store(0); host.now >= due {
+		if r.electionTime == 0 {
+			r.electionTime = host.now + r.getElectionDelay()
 		}
+		if r.electionTime <= host.now {
+			r.startElection()
+		}
+		due = r.electionTime
 	}
-	if due := r.electionTime; due < host.now+tickInterval {
-		// Nodes tick in phase, so an election on a tick would often split the vote.
-		time.AfterFunc(max(due-host.now, rand.N(tickInterval/4)), func() {
+	if due < host.now+tickInterval && !r.hasElectionTimer {
+		r.hasElectionTimer = true
+		time.AfterFunc(due-host.now, func() {
 			host.postEvent(func() {
-				if r.processReady(); !r.stopped && r.electionTime == due {
-					r.startElection()
+				r.hasElectionTimer = false
+				if r.processReady(); !r.stopped && r.leadership == nil {
+					r.scheduleElection()
 				}
 			})
 		})
 	}
+}
+
+// getElectionDelay orders the members differently for each group, which spreads the groups of a failed node.
+func (r *replica) getElectionDelay() time.Duration {
+	rank := int(r.group)
+	for _, remote := range r.remotes {
+		if remote.ID < r.id {
+			rank++
+		}
+	}
+	delay := time.Duration(1+rank%(len(r.remotes)+1))*electionStagger + r.host.stalls.getGracePeriod()
+	// A leader whose frames have resumed after a gap is about to ask for a new promise.
+	isLeaderBack := r.support.peer != nil && r.support.peer.wasHeardRecently()
+	if isLeaderBack || r.host.isDiskSlow() || r.hasApplyBacklog() {
+		delay += supportDuration / 2
+	}
+	return delay
 }
 
 func (r *replica) startElection() {
@@ -124,12 +152,16 @@ func (r *replica) startElection() {
 		r.failedElections = min(r.failedElections+1, maxElectionBackoff)
 		lostTerm--
 	}
-	delay := electionRetryDelay << r.failedElections
-	r.electionTime = r.host.now + delay + rand.N(delay)
+	r.postponeElection(preVoteRetryDelay)
 	r.releaseFollowers(lostTerm)
 	if !r.host.isWriteStalled() && r.mayElect(r.getLastPosition()) {
 		r.stepLocal(raftpb.MsgHup)
 	}
+}
+
+func (r *replica) postponeElection(delay time.Duration) {
+	delay <<= r.failedElections
+	r.electionTime = max(r.electionTime, r.host.now+delay+rand.N(delay))
 }
 
 // releaseFollowers ends the promises made to this replica up to term. It also asks whether this replica is still a member.

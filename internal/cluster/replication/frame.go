@@ -8,12 +8,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A frame is: length u32 | send time u64 | echo u64 | support epoch u64 | log sequence u64 | flags u8 | messages.
+// A frame is: length u32 | send time u64 | echo u64 | support epoch u64 | log sequence u64 | latency echo u64 | flags u8 | messages.
 // Messages consist of varints. The codec is specific to this package because protobuf allocates
 // once for each field of a Raft message.
 const (
 	lengthBytes      = 4
-	frameHeaderBytes = lengthBytes + 33
+	frameHeaderBytes = lengthBytes + 41
 	maxFrameBytes    = 2 * MaxCommandBytes
 
 	flagNeedsReply = 1 << 0
@@ -27,7 +27,9 @@ type frameHeader struct {
 	sendTime, echo time.Duration
 	supportEpoch   uint64
 	logSequence    uint64
-	flags          byte
+	// latencyEcho is the result of latencyMeter.takeEcho.
+	latencyEcho time.Duration
+	flags       byte
 }
 
 type groupMessage struct {
@@ -38,7 +40,7 @@ type groupMessage struct {
 // encodeInto fills the first frameHeaderBytes of a complete frame.
 func (h frameHeader) encodeInto(frame []byte) {
 	header := binary.LittleEndian.AppendUint32(frame[:0], uint32(len(frame)-lengthBytes))
-	for _, field := range [...]uint64{uint64(h.sendTime), uint64(h.echo), h.supportEpoch, h.logSequence} {
+	for _, field := range [...]uint64{uint64(h.sendTime), uint64(h.echo), h.supportEpoch, h.logSequence, uint64(h.latencyEcho)} {
 		header = binary.LittleEndian.AppendUint64(header, field)
 	}
 	frame[len(header)] = h.flags
@@ -77,7 +79,8 @@ func decodeFrame(body []byte, sender, receiver NodeID) (frameHeader, []groupMess
 		echo:         time.Duration(binary.LittleEndian.Uint64(body[8:])),
 		supportEpoch: binary.LittleEndian.Uint64(body[16:]),
 		logSequence:  binary.LittleEndian.Uint64(body[24:]),
-		flags:        body[32],
+		latencyEcho:  time.Duration(binary.LittleEndian.Uint64(body[32:])),
+		flags:        body[40],
 	}
 	decoder := frameDecoder{data: body[frameHeaderBytes-lengthBytes:]}
 	var messages []groupMessage

@@ -56,6 +56,7 @@ func (p *peer) receiveHello(received *hello) error {
 	if p.disk != received.Disk || p.incarnation != received.Incarnation {
 		p.disconnect()
 		p.disk, p.incarnation, p.echo = received.Disk, received.Incarnation, 0
+		p.latency = latencyMeter{}
 	}
 	if slices.ContainsFunc(received.Witnesses, h.identity.isContradictedBy) {
 		h.retireDisk(p.node)

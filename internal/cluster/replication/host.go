@@ -104,6 +104,7 @@ type Host struct {
 	checkpoint    checkpointState
 	snapshotSlots chan struct{}
 	tickCount     uint64
+	stalls        stallMeter
 
 	clocks peerClocks
 }

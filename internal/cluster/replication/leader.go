@@ -86,7 +86,7 @@ func (r *replica) tickLeader() {
 	}
 	if lease := r.lease.Load(); lease != nil && lease.isValid(r.host.now) {
 		current.ticksWithoutLease = 0
-	} else if current.ticksWithoutLease++; current.ticksWithoutLease > maxTicksWithoutLease {
+	} else if current.ticksWithoutLease++; current.ticksWithoutLease > maxTicksWithoutLease+int(r.host.stalls.getGracePeriod()/tickInterval) {
 		// The first check clears the activity of every follower, so the second one steps down.
 		r.stepLocal(raftpb.MsgCheckQuorum)
 		r.stepLocal(raftpb.MsgCheckQuorum)

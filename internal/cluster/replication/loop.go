@@ -110,6 +110,7 @@ func (h *Host) processReadyReplicas() {
 
 func (h *Host) runTick() {
 	h.tickCount++
+	h.stalls.recordTick(h.now)
 	h.pacer.tick()
 	h.tickFounding()
 	for _, replica := range h.getReplicas() {

@@ -37,6 +37,7 @@ type peer struct {
 	lastHeardTime  time.Duration
 	echo           time.Duration
 	lastSampleTime time.Duration
+	latency        latencyMeter
 
 	inbound, outbound *connection
 	isDialing         bool
@@ -79,6 +80,7 @@ func (p *peer) requireContact(interval time.Duration) {
 func (p *peer) tick() {
 	host := p.host
 	p.saveWitnesses()
+	p.latency.finishTick(host.now)
 	if p.outbound != nil && host.now-max(p.dialTime, p.grant.Load().expiry-leaseDuration) > echoTimeout {
 		p.closeOutbound()
 	}
@@ -129,6 +131,7 @@ func (p *peer) flushFrame() {
 	host := p.host
 	p.lastSendTime, p.sentSequence = host.now, host.writer.durableSequence
 	header := frameHeader{sendTime: host.now, echo: p.echo, supportEpoch: p.supportEpoch, logSequence: p.sentSequence}
+	header.latencyEcho = p.latency.takeEcho(host.now)
 	if p.needsReplies {
 		header.flags |= flagNeedsReply
 	}
@@ -157,6 +160,7 @@ func (p *peer) receiveFrame(source *connection, header frameHeader, messages []g
 	}
 	p.recordWitness(header.logSequence)
 	p.sampleClock(header.sendTime)
+	p.latency.recordFrame(header, host.now)
 	if header.flags&flagNeedsReply != 0 && host.now-p.lastSendTime >= replyInterval {
 		p.openFrame()
 	}

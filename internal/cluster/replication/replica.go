@@ -46,8 +46,9 @@ type replica struct {
 	// snapshotReceivers has the replica id of each snapshot that is being sent.
 	snapshotReceivers []uint64
 	// electionTime is when to campaign, or 0 if no election is scheduled.
-	electionTime    time.Duration
-	failedElections int
+	electionTime     time.Duration
+	hasElectionTimer bool
+	failedElections  int
 	// sendsProbes lets appends without entries through in this round. Otherwise they would only
 	// carry the commit index, which the next append or heartbeat does at no cost.
 	sendsProbes bool
@@ -169,6 +170,8 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 	case raftpb.MsgSnap:
 		r.startSnapshot(to, message.GetTerm())
 		return
+	case raftpb.MsgVote:
+		r.postponeElection(electionRetryDelay)
 	case raftpb.MsgTimeoutNow:
 		r.revokeLease(peer.node)
 	case raftpb.MsgHeartbeat:

@@ -118,6 +118,30 @@ func (n *Node) serveFetchTopology(_ context.Context, _ *rpc.Conn, request *membe
 	return nil, nil
 }
 
+func (n *Node) listLeaderHints() []membership.NodeID {
+	var leaders []membership.NodeID
+	for shard := 0; shard <= n.ShardCount() && n.isOpen(); shard++ {
+		leaders = append(leaders, n.host.GetLeader(statemachine.ShardID(shard)))
+	}
+	return leaders
+}
+
+func (n *Node) serveFetchLeaders(context.Context, *rpc.Conn, *wire.Empty) (*membership.LeaderHints, error) {
+	return &membership.LeaderHints{Leaders: n.listLeaderHints()}, nil
+}
+
+// IsIsolated reports whether the node has replicas and none of them knows a leader.
+func (n *Node) IsIsolated() bool {
+	knowsLeader := slices.ContainsFunc(n.listLeaderHints(), func(leader membership.NodeID) bool { return leader != 0 })
+	return !knowsLeader && n.router.Topology().CountReplicas(n.ID()) > 0
+}
+
+// IsSlow returns this node's membership.Member.IsSlow.
+func (n *Node) IsSlow() bool {
+	member := n.router.Topology().GetMember(n.ID())
+	return member != nil && member.IsSlow
+}
+
 func (n *Node) servePoll(ctx context.Context, conn *rpc.Conn, request *placement.PollRequest) (*placement.NodeReport, error) {
 	if request.Topology != nil {
 		n.router.OfferTopology(request.Topology)
@@ -130,7 +154,10 @@ func (n *Node) servePoll(ctx context.Context, conn *rpc.Conn, request *placement
 
 func (n *Node) serveFetchReport(context.Context, *rpc.Conn, *wire.Empty) (*placement.NodeReport, error) {
 	topology := n.router.Topology()
-	report := &placement.NodeReport{TopologyVersion: topology.Version, IsImpaired: n.isImpaired.Load() || n.isStopping.Load()}
+	report := &placement.NodeReport{TopologyVersion: topology.Version, IsImpaired: n.isImpaired.Load() || n.isStopping.Load(), IsSlow: n.IsSlow()}
+	for node, roundTrip := range n.host.GetPeerLatencies() {
+		report.Latencies = append(report.Latencies, placement.PeerLatency{Node: node, RoundTrip: roundTrip})
+	}
 	for _, group := range n.host.GetStatus() {
 		if group.IsLeader {
 			report.Shards = append(report.Shards, placement.ShardReport{

@@ -90,6 +90,7 @@ func NewNode(ctx context.Context, config Config) (*Node, error) {
 	pingShard.Handle(config.Registry, servePing)
 	rpc.Handle(n.Mux(), executeMethod, pki.RoleNode|pki.RoleAdmin, n.serveExecute)
 	rpc.Handle(n.Mux(), membership.FetchTopology, pki.RoleNode|pki.RoleHost|pki.RoleAdmin, n.serveFetchTopology)
+	rpc.Handle(n.Mux(), membership.FetchLeaders, pki.RoleNode|pki.RoleHost|pki.RoleAdmin, n.serveFetchLeaders)
 	rpc.Handle(n.Mux(), placement.PollNode, pki.RoleNode, n.servePoll)
 	rpc.Handle(n.Mux(), fetchReportMethod, pki.RoleNode|pki.RoleAdmin, n.serveFetchReport)
 	rpc.Handle(n.Mux(), checkHealthMethod, pki.RoleNode|pki.RoleAdmin, n.serveCheckHealth)

@@ -39,7 +39,7 @@ type NodeOverview struct {
 	Zone    string            `json:"zone"`
 	// State is active, draining or drained.
 	State string `json:"state"`
-	// Health is up, impaired, degraded, incompatible, down or lost.
+	// Health is up, impaired, slow, degraded, incompatible, down or lost.
 	Health       string `json:"health"`
 	ReplicaCount int    `json:"replicas"`
 	LeaderCount  int    `json:"leaders"`
@@ -105,6 +105,10 @@ func (o *Overview) addReachableNode(node NodeOverview, report *placement.NodeRep
 	for _, problem := range health.Problems {
 		node.Health = "degraded"
 		o.AddProblem(true, "gateway %d: %s", node.ID, problem)
+	}
+	if report.IsSlow {
+		node.Health = "slow"
+		o.AddProblem(true, "gateway %d is slow: it answers its peers much later than the others do", node.ID)
 	}
 	o.Nodes = append(o.Nodes, node)
 }

@@ -56,8 +56,10 @@ func (l *Leader) startTransfer(target membership.NodeID) {
 	if age-time.Duration(l.lastTransferAge.Load()) < transferInterval {
 		return
 	}
-	l.lastTransferAge.Store(int64(age))
 	err := l.node.host.TransferLeader(l.Shard, target)
+	if err == nil {
+		l.lastTransferAge.Store(int64(age))
+	}
 	slog.Debug("transferring leadership", "shard", l.Shard, "target", target, "error", err)
 }
 

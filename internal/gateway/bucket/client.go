@@ -71,6 +71,7 @@ type Client struct {
 	// capabilities is nil while a required probe is outstanding.
 	capabilities  atomic.Pointer[Capabilities]
 	isUnversioned atomic.Bool
+	isQueuePaused atomic.Bool
 }
 
 // Open validates config and resolves the credential chain. It sends no request to the store.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"golang.org/x/time/rate"
 
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -41,6 +42,7 @@ type endpoint struct {
 	credentials aws.CredentialsProvider
 	serverTime  atomic.Pointer[timeSample]
 	lastContact atomic.Int64
+	hedgeLimit  *rate.Limiter
 }
 
 // timeSample relates the server's clock to clock.Now(). Signatures use the server's clock, so that a
@@ -60,6 +62,7 @@ func newEndpoint(address *url.URL, service string, config Config) (*endpoint, er
 		pool:        &connectionPool{dialer: dialer},
 		signer:      signer{host: address.Host, region: config.Region, service: service},
 		credentials: config.Credentials,
+		hedgeLimit:  rate.NewLimiter(maxHedgesPerSecond, maxHedgesPerSecond),
 	}
 	e.serverTime.Store(&timeSample{bootTime: time.Now().Add(-clock.Now())})
 	return e, nil
@@ -75,7 +78,7 @@ func (e *endpoint) send(ctx context.Context, request *request) (*response, error
 		if attempt > 0 && request.operation == listObjects {
 			timeout = slowListingTimeout
 		}
-		response, err := e.sendOnce(ctx, request, timeout)
+		response, err := e.sendHedged(ctx, request, timeout)
 		if !isTransient(err) || attempt+1 == maxAttemptCount {
 			return response, err
 		}

@@ -27,9 +27,10 @@ const (
 	// longPollTime also bounds how long a poll on a dead connection hides new events.
 	longPollTime = 5 * time.Second
 	// visibilityTimeout is the delay before the messages of a crashed gateway are delivered again.
-	visibilityTimeout = 10 * time.Second
+	visibilityTimeout = 2 * time.Second
 	// batchingDelay lets a batch fill after a partial one, which bounds the request rate at low load.
 	batchingDelay   = 5 * time.Millisecond
+	queuePauseDelay = 50 * time.Millisecond
 	queueRetryDelay = 500 * time.Millisecond
 )
 
@@ -64,6 +65,9 @@ type queueMessage struct {
 	eventCount    int
 }
 
+// SetQueuePaused makes ConsumeFeed leave the messages of the queue to other consumers.
+func (c *Client) SetQueuePaused(isPaused bool) { c.isQueuePaused.Store(isPaused) }
+
 func (q *queueConsumer) run(ctx context.Context) {
 	q.errorLog.Interval = 10 * time.Second
 	q.startPoller(ctx, 0)
@@ -84,6 +88,10 @@ func (q *queueConsumer) startPoller(ctx context.Context, delay time.Duration) {
 
 func (q *queueConsumer) poll(ctx context.Context, delay time.Duration) {
 	for ctx.Err() == nil && (delay == 0 || clock.Sleep(ctx, delay) == nil) {
+		if q.client.isQueuePaused.Load() {
+			delay = queuePauseDelay
+			continue
+		}
 		batch, err := q.receiveBatch(ctx)
 		isLastReceiver := q.receiverCount.Add(-1) == 0
 		delay = batchingDelay

@@ -22,9 +22,9 @@ const (
 	eventBatchDelay  = 20 * time.Millisecond
 	eventBatchLength = 512
 	// hintTimeout keeps one slow key from delaying the acknowledgement of the others in its batch.
-	hintTimeout = 2 * time.Second
+	hintTimeout = 1500 * time.Millisecond
 	// eventTimeout covers a failover, and is below the visibility timeout of the queue.
-	eventTimeout      = 8 * time.Second
+	eventTimeout      = 1800 * time.Millisecond
 	hintRetryInterval = 100 * time.Millisecond
 	// maxTrustedEventAge ensures that the tombstone of any later delete still exists.
 	maxTrustedEventAge = generationInterval / 2
@@ -109,6 +109,7 @@ func (s *Service) awaitEvent(ctx context.Context, event *bucket.Event, future wo
 	// The event of a failing key returns for days. Its age says nothing about the feed.
 	if result.Code == status.OK || result.Code == status.Pending || result.Code == status.Overloaded {
 		s.health.Feed.RecordEvent(event.Key, event.Time)
+		s.health.Feed.RecordStartupEvent(event.Key, s.bucket.GetTime().Sub(event.Time))
 	}
 	if result.Code == status.OK {
 		eventCount.Inc()

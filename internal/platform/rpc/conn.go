@@ -5,11 +5,14 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
@@ -18,22 +21,24 @@ import (
 // While calls are outstanding, a connection counts the probe intervals in which it received
 // nothing. Counting ticks instead of time keeps a pause of this process from being blamed on the peer.
 const (
-	probeInterval     = 200 * time.Millisecond
+	probeInterval     = 100 * time.Millisecond
 	pingTicks         = 2
-	unresponsiveTicks = 6
+	suspectTicks      = 3
+	unresponsiveTicks = 13
 	closeTicks        = 40
 )
 
 // Conn is one end of a connection. It is safe for concurrent use.
 type Conn struct {
-	mux      *Mux
-	identity pki.Identity
-	limits   peerLimits
-	account  *account
-	socket   *socket // nil for an in-process connection
-	tls      *tls.Conn
-	writer   frameWriter
-	done     chan struct{}
+	mux       *Mux
+	identity  pki.Identity
+	limits    peerLimits
+	account   *account
+	socket    *socket // nil for an in-process connection
+	tls       *tls.Conn
+	writer    frameWriter
+	done      chan struct{}
+	suspected chan struct{}
 	// sendLimit is the peer's limit on the size of this end's messages.
 	sendLimit int
 	// probeInterval is raised by tests that must not depend on the machine's load.
@@ -112,6 +117,19 @@ func (c *Conn) IsClosed() bool {
 // IsResponsive is false from when the peer has ignored pings for about a second until it sends
 // anything. Calls fail at once in that state.
 func (c *Conn) IsResponsive() bool { return c.silentTicks.Load() < unresponsiveTicks }
+
+// IsSuspect reports whether a ping has been unanswered for a probe interval.
+func (c *Conn) IsSuspect() bool { return c.silentTicks.Load() >= suspectTicks && !c.IsClosed() }
+
+// Suspected receives a value at each probe of a suspect connection that is still responsive. It is for the one owner of the connection.
+func (c *Conn) Suspected() <-chan struct{} { return c.suspected }
+
+// ConfirmSuspicion makes a suspect connection unresponsive without the rest of the timeout.
+func (c *Conn) ConfirmSuspicion() {
+	if ticks := c.silentTicks.Load(); ticks >= suspectTicks && c.silentTicks.CompareAndSwap(ticks, max(ticks, unresponsiveTicks)) {
+		c.abandonCalls()
+	}
+}
 
 // Close fails the outstanding calls and cancels the running handlers. It does not block.
 func (c *Conn) Close() { c.closeWithCause(net.ErrClosed) }
@@ -195,7 +213,7 @@ func (c *Conn) registerCall(call *pendingCall) (uint32, error) {
 	}
 	c.calls[c.lastCallID] = call
 	if c.probeTimer == nil {
-		c.probeTimer = time.AfterFunc(c.probeInterval, c.probePeer)
+		c.probeTimer = time.AfterFunc(c.getProbeDelay(), c.probePeer)
 	}
 	return c.lastCallID, nil
 }
@@ -222,24 +240,38 @@ func (c *Conn) probePeer() {
 		c.mutex.Unlock()
 		return
 	}
-	c.probeTimer.Reset(c.probeInterval)
+	c.probeTimer.Reset(c.getProbeDelay())
 	ticks := c.silentTicks.Add(1)
-	var abandoned []uint32
-	if ticks >= unresponsiveTicks {
-		for callID := range c.calls {
-			abandoned = append(abandoned, callID)
-		}
-		c.failCallsLocked(c.newUnresponsiveError())
-	}
 	c.mutex.Unlock()
 
-	for _, callID := range abandoned {
-		c.sendControl(kindCancel, callID)
+	if ticks >= unresponsiveTicks {
+		c.abandonCalls()
+	} else if ticks >= suspectTicks {
+		select {
+		case c.suspected <- struct{}{}:
+		default:
+		}
 	}
 	if ticks >= closeTicks {
 		c.closeWithCause(errors.New("ping timeout"))
 	} else if ticks >= pingTicks {
 		c.sendControl(kindPing, 0)
+	}
+}
+
+// getProbeDelay aligns the probes of all connections, so that they share one wake-up of the process.
+func (c *Conn) getProbeDelay() time.Duration {
+	now := clock.Now()
+	return now.Round(c.probeInterval) + c.probeInterval - now
+}
+
+func (c *Conn) abandonCalls() {
+	c.mutex.Lock()
+	abandoned := slices.Collect(maps.Keys(c.calls))
+	c.failCallsLocked(c.newUnresponsiveError())
+	c.mutex.Unlock()
+	for _, callID := range abandoned {
+		c.sendControl(kindCancel, callID)
 	}
 }
 

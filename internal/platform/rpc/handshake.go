@@ -15,7 +15,9 @@ import (
 
 const (
 	handshakeTimeout = 10 * time.Second
-	maxHelloBytes    = 4096
+	// connectTimeout ends a dial before the backoff of TCP would delay the contact with a restarted node.
+	connectTimeout = 2 * time.Second
+	maxHelloBytes  = 4096
 )
 
 // Dial connects to the node at address and serves its calls with mux. It fails with
@@ -43,7 +45,7 @@ func dialServer(ctx context.Context, address string, config *tls.Config, kind fr
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	tcpConn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	tcpConn, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, classifyDialError(address, err)
 	}
@@ -88,6 +90,7 @@ func performHandshake(tcpConn *net.TCPConn, wrap func(net.Conn, *tls.Config) *tl
 		mux:           mux,
 		socket:        &socket{TCPConn: tcpConn, raw: raw},
 		done:          make(chan struct{}),
+		suspected:     make(chan struct{}, 1),
 		account:       &account{},
 		probeInterval: probeInterval,
 		sendLimit:     MaxMessageBytes,

@@ -17,6 +17,8 @@ const (
 	// The ages of events count in an interval that has at least minSampledKeyCount distinct keys.
 	minSampledKeyCount = 2
 	maxSampledKeyCount = 256
+	// startupKeyCount is the number of keys whose events replace the first canary.
+	startupKeyCount = 128
 )
 
 // FeedLag estimates how late events arrive. Canaries measure an idle or stalled feed. They can
@@ -30,10 +32,12 @@ type FeedLag struct {
 	// eventAges has one sample per key in the current interval. medianAge is that of the previous one.
 	eventAges map[string]time.Duration
 	medianAge time.Duration
+	// startupTimes has the clock.Now() at which the store wrote each key, until the lag is measured.
+	startupTimes map[string]time.Duration
 }
 
 func newFeedLag() *FeedLag {
-	return &FeedLag{canaryTime: clock.Now(), eventAges: map[string]time.Duration{}}
+	return &FeedLag{canaryTime: clock.Now(), eventAges: map[string]time.Duration{}, startupTimes: map[string]time.Duration{}}
 }
 
 // IsMeasured reports whether a canary has arrived.
@@ -56,6 +60,24 @@ func (f *FeedLag) RecordEvent(key string, eventTime time.Time) {
 	defer f.mutex.Unlock()
 	if !eventTime.IsZero() && len(f.eventAges) < maxSampledKeyCount {
 		f.eventAges[key] = time.Since(eventTime)
+	}
+}
+
+// RecordStartupEvent lets the oldest of the first events stand in for the first canary, which after
+// an outage of all gateways is behind the whole backlog. age is by the store's clock.
+func (f *FeedLag) RecordStartupEvent(key string, age time.Duration) {
+	if f.IsMeasured() {
+		return
+	}
+	f.mutex.Lock()
+	var writeTimes []time.Duration
+	if f.startupTimes[key] = clock.Now() - max(age, 0); len(f.startupTimes) >= startupKeyCount {
+		writeTimes = slices.Collect(maps.Values(f.startupTimes))
+		clear(f.startupTimes)
+	}
+	f.mutex.Unlock()
+	if writeTimes != nil && clock.Now()-maxFeedLag < slices.Min(writeTimes) {
+		f.recordCanary(slices.Min(writeTimes))
 	}
 }
 

@@ -43,8 +43,16 @@ func (m *Monitor) Run(ctx context.Context) {
 	defer group.Wait()
 	if m.bucket.HasFeed() {
 		group.Go(func() { m.monitorFeed(ctx) })
+		group.Go(func() { m.pauseQueueWhileDegraded(ctx) })
 	}
 	m.monitorBucket(ctx)
+}
+
+// pauseQueueWhileDegraded keeps a node that would import late or never from taking events.
+func (m *Monitor) pauseQueueWhileDegraded(ctx context.Context) {
+	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, 250*time.Millisecond) {
+		m.bucket.SetQueuePaused(m.node.IsIsolated() || m.node.IsSlow())
+	}
 }
 
 // IsBucketUnreachable reports whether the bucket has been silent for maxBucketSilence.

@@ -40,6 +40,9 @@ type Report struct {
 	BucketToMount bench.Latency            `json:"bucket_to_mount"`
 	FeedDelayMs   int64                    `json:"injected_feed_delay_ms"`
 	Actions       map[string]bench.Latency `json:"actions"`
+	// SlowestActionMs is the longest whole action on a mount. WorstImportLagMs includes FeedDelayMs.
+	SlowestActionMs  float64 `json:"slowest_action_ms"`
+	WorstImportLagMs float64 `json:"worst_import_lag_ms"`
 
 	// Each trend holds the median of the second quarter of the run and that of the last quarter.
 	VisibilityTrendMs [2]int64 `json:"visibility_trend_ms"`
@@ -88,7 +91,11 @@ func (r *Results) BuildReport() *Report {
 		report.Actions[definition.name], counts[kind] = latency, latency.Count
 		operationCount += latency.Count * definition.callCount
 		actionCount += latency.Count * min(definition.callCount, 1)
+		if definition.callCount > 0 {
+			report.SlowestActionMs = max(report.SlowestActionMs, latency.Max)
+		}
 	}
+	report.WorstImportLagMs = report.BucketToMount.Max
 	saveCount := counts[editAction] + counts[raceAction] + counts[createAction] + counts[replaceAction]
 	putCount := counts[putNewAction] + counts[overwriteAction] + counts[raceAction]
 	seconds := r.Elapsed.Seconds()

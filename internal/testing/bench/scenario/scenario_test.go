@@ -21,7 +21,7 @@ func startCluster(t *testing.T) *devcluster.Info {
 
 func TestClaimsSurviveLossOfGatewayAndStoreNode(t *testing.T) {
 	config := claims.Config{Cluster: startCluster(t), FileLoad: 0.005, ObjectLoad: 0.005, Duration: 9 * time.Second, DocumentCount: 10_000, SizeDivisor: 64, IntakeShare: 0.1}
-	report, err := RunFailover(t.Context(), config, true)
+	report, err := RunFailover(t.Context(), config, Failover{Fault: "kill", KillStore: true})
 	require.NoError(t, err)
 	require.NoError(t, report.Err(), "seed %d", report.Seed)
 	require.Positive(t, report.Save.Count)

@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/platform/clock"
@@ -16,32 +14,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/bench/claims"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
-
-// RunFailover kills a random gateway, and a store node if killStore is set, a third of the way
-// through the claims workload. They stay down.
-func RunFailover(ctx context.Context, config claims.Config, killStore bool) (*claims.Report, error) {
-	groups := [][]devcluster.NodeInfo{config.Cluster.Gateways}
-	if killStore {
-		groups = append(groups, config.Cluster.Stores)
-	}
-	if slices.ContainsFunc(groups, func(nodes []devcluster.NodeInfo) bool { return len(nodes) < 3 }) {
-		return nil, fmt.Errorf("the cluster has %d gateways and %d store nodes, but a failover needs 3", len(config.Cluster.Gateways), len(config.Cluster.Stores))
-	}
-	config.DuringLoad = func(ctx context.Context) error {
-		err := clock.Sleep(ctx, config.Duration/3)
-		for _, nodes := range groups {
-			if err == nil {
-				err = signalProcess(nodes[rand.N(len(nodes))].PID, syscall.SIGKILL)
-			}
-		}
-		return err
-	}
-	results, err := claims.Run(ctx, config)
-	if err != nil {
-		return nil, err
-	}
-	return results.BuildReport(), nil
-}
 
 // BadFeedReport holds the figures of RunBadFeed.
 type BadFeedReport struct {
