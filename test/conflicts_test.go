@@ -119,17 +119,21 @@ func TestPutAgainstUnexportedUnlinkOrRenameKeepsTheName(t *testing.T) {
 func TestUploadThatSpansAnExportKeepsBothBodies(t *testing.T) {
 	f := useSharedCluster(t)
 	f.importObject("scan.pdf", "base")
-	_, err := f.bucket.PutMultipart(t.Context(), "scan.pdf", []byte("upload"), func() {
+	upload := "upload"
+	if getExternalStore() != nil {
+		upload = generateContent(1, 12<<20) // The size gives the save and its export 14 s on a loaded machine.
+	}
+	_, err := f.bucket.PutMultipart(t.Context(), "scan.pdf", []byte(upload), func() {
 		f.hosts[0].writeFile("scan.pdf", "file")
 		f.waitForObject("scan.pdf", "file")
 	})
 	require.NoError(t, err)
-	if current, _ := f.bucket.GetObject(t.Context(), "scan.pdf", ""); string(current) == "upload" && getExternalStore() != nil {
-		// A store that ranks uploads by completion makes this an ordinary PUT after the export.
-		f.waitForTree(tree{"scan.pdf": "upload"})
+	if current, _ := f.bucket.GetObject(t.Context(), "scan.pdf", ""); string(current) == upload && getExternalStore() != nil {
+		// A store that ranks uploads by completion makes this a PUT that may have begun before the save.
+		f.waitForTree(tree{"scan.pdf": upload, "scan.conflict.pdf": "file"})
 		return
 	}
-	f.waitForTree(tree{"scan.pdf": "file", "scan.conflict.pdf": "upload"})
+	f.waitForTree(tree{"scan.pdf": "file", "scan.conflict.pdf": upload})
 }
 
 // waitForRestoredVersion waits for scan.pdf, which a delete of the gateway has shadowed. If a failover

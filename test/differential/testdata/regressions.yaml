@@ -39,3 +39,11 @@ parent follows the save that the unlock of a child makes:
 lseek ignores the mapping of a reopened file:
   t0 open 2 a CREAT|RDWR; t0 write 2 xx 0; t0 fsync 2; t1 open 3 a WRONLY; t1 write 3 mmmmm 0; t1 close 3;
   t0 reopen 2 4; t0 load 4; t0 lseek 2
+stat by path does not describe a reopened file:
+  t0 open 2 a CREAT|RDWR|SYNC; t0 write 2 D 5; t0 reopen 2 3; t0 truncate a 0; t0 stat a
+mapping keeps its size after that of a reopened file:
+  t0 open 2 a CREAT|RDWR; t0 write 2 c 0; t0 fsync 2; t0 write 2 qqq 8; t0 reopen 2 3; t0 load 3; t0 store 2 O 9
+append does not overtake that of a lock holder:
+  t0 open 2 a APPEND|CREAT|RDWR|SYNC; t1 open 3 a APPEND|RDWR; t1 flock 3 shared; t1 write 3 Y 0; t0 write 2 v 0
+reader sees the appends of a closed handle after an unlink:
+  t1 open 2 a APPEND|CREAT|RDWR; t0 open 3 a RDWR; t0 unlink a; t1 write 2 nnn 0; t1 close 2; t0 read 3

@@ -125,6 +125,7 @@ func (c *Client) ListVersions(ctx context.Context) (map[string][]Version, error)
 				XMLName   xml.Name
 				Key       string
 				VersionID string `xml:"VersionId"`
+				IsLatest  bool
 			} `xml:",any"`
 		}
 		if err := xml.Unmarshal(transport.lastBody, &page); err != nil {
@@ -133,7 +134,11 @@ func (c *Client) ListVersions(ctx context.Context) (map[string][]Version, error)
 		for _, element := range page.Elements {
 			if isDeleteMarker := element.XMLName.Local == "DeleteMarker"; isDeleteMarker || element.XMLName.Local == "Version" {
 				key := strings.TrimPrefix(element.Key, c.Prefix)
-				versions[key] = append(versions[key], Version{element.VersionID, isDeleteMarker})
+				index := len(versions[key])
+				if element.IsLatest { // SeaweedFS lists versions by the start of their upload, but ranks them by its end.
+					index = 0
+				}
+				versions[key] = slices.Insert(versions[key], index, Version{element.VersionID, isDeleteMarker})
 			}
 		}
 	}
