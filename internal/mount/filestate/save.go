@@ -43,6 +43,9 @@ func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileR
 		return
 	case reply.Outcome == protocol.OutcomeUnlinked:
 		h.lineage = Unlinked
+		for _, other := range h.file.handles { // Its appends will never be a revision.
+			other.StartPreview(h)
+		}
 		return
 	}
 	saved := model.Snapshot{Stat: reply.Snapshot.Stat, Extents: h.base.Extents.Clip(0, request.Retained).Overlay(request.Writes)}

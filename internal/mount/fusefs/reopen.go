@@ -45,10 +45,13 @@ func (fs *fileSystem) selectHandle(input *fuse.GetAttrIn, target *node) *client.
 		return selected
 	}
 	thread := getThread(&input.InHeader)
-	descriptor, _ := thread.GetCallDescriptor()
+	descriptor, isKnown := thread.GetCallDescriptor()
+	if isKnown && thread.GetInode(descriptor) != uint64(target.stat.Inode) {
+		return selected
+	}
 	ancestry, accessMode := thread.ListAncestry(), thread.GetOpenFlags(descriptor)&unix.O_ACCMODE
 	for _, opened := range slices.Backward(target.descriptions) {
-		if slices.Contains(ancestry, opened.handle.Opener()) && opened.accessMode == accessMode {
+		if slices.Contains(ancestry, opened.handle.Opener()) && (!isKnown || opened.accessMode == accessMode) {
 			selected = opened.handle
 			if !slices.ContainsFunc(opened.olderDescriptors, func(older int) bool { return thread.IsDuplicate(descriptor, older) }) {
 				break
@@ -86,6 +89,7 @@ func (fs *fileSystem) replySecondaryAttributes(input *fuse.GetAttrIn, target *no
 // dropSecondaryPages precedes each cached read of a node that has had a secondary description.
 func (fs *fileSystem) dropSecondaryPages(target *node) {
 	if target.hasSecondaryPages {
+		defer fs.announceSize(target) // A short page lowers the kernel's size.
 		fs.mutex.Lock()
 		defer fs.mutex.Unlock()
 		fs.nodes[target.id].hasSecondaryPages = false

@@ -77,8 +77,15 @@ func refreshHandle(input *fuse.GetAttrIn, handle *client.Handle) (err error) {
 
 // announceGrowth raises the kernel's size if the node's handle has advanced to longer content.
 func (fs *fileSystem) announceGrowth(before *node) {
+	if before.handle.GetStat().Size > before.stat.Size && before.handle.GetGeneration() != (filestate.Generation{}) {
+		fs.announceSize(before)
+	}
+}
+
+// announceSize raises the kernel's size to that of the node's handle.
+func (fs *fileSystem) announceSize(before *node) {
 	size := before.handle.GetStat().Size
-	if size <= before.stat.Size || before.handle.GetGeneration() == (filestate.Generation{}) {
+	if size == 0 {
 		return
 	}
 	var last [1]byte
