@@ -40,6 +40,9 @@ defect that they found, and each mistake of the checker itself.
 | availability | `open` and `rename` failed with `EACCES` | seed 5, store clock 22 hours off | A 403 for clock skew was treated as permanent. |
 | P3 | An empty file stayed on the mounts after its upload timed out | seed 18, after the redesign of handles | A failed handle needed no save, so its last close did not give up the created name. |
 | P6 | A temporary file from another directory caused a conflict copy without a race | seeds 19, 23 and 31, after the change to logical time | Two boot clocks were compared at the rename, so their 10% tolerance grew with the file's age. They are now sampled at the creation. |
+| P6 | The same, 2 to 7 s after a gateway restarted | seeds 20005, 20031 and 21057 | The comparison gave up after any change of a shard's leader. |
+| P7 | A save was accepted 8 to 11 s into a bucket outage | seeds 20038 and 21074 | A gateway did not count its own pause as time without contact. |
+| P4 | On strict mounts, a GET returned an older version than an `open` had | seed 103 with `--strict` | The `open` stopped waiting for the export when a rename replaced its file. |
 
 ## Mistakes of the checker
 
@@ -55,6 +58,7 @@ Each was a report on a history that the promises permit.
 | SQLite found the database corrupt on a fenced host (seed 13) | SQLite turns `EIO` from `pread` into `SQLITE_CORRUPT`. Every stored version was intact. | The report counts only where no fault can cause `EIO`. |
 | A killed mount did not start again (seed 45) | With a timeout of 3 s it exits while the gateways are down. | The injector retries, as a service manager does. |
 | On strict mounts the database's first version was empty | SQLite unlocks a new file before it writes, and an unlock saves. | That one version may be empty. |
+| A PUT was kept twice (seed 21009) | The second path was the program's own backup, which its failed save had not removed. | That backup is not counted. |
 
 Ten runs hung in the fault injector, which waited for every thread of a paused mount to stop. A thread inside a kernel notification
 cannot stop while the request that it waits for is unanswered.

@@ -27,18 +27,33 @@ func (c *checker) checkConflictCopies() {
 		switch {
 		case document.workload == history.Locked || document.workload == history.Ranges || document.workload == history.Database:
 			c.reportViolation(MutualExclusion, listOperations(loser), "conflict copy %s exists, although every writer held an exclusive lock", key)
-		case (isNeedlessSave || isNeedlessUpload) && len(c.finalPaths[loser.Value]) == 1 && c.isOrderUndecidable(document, loser):
+		case (isNeedlessSave || isNeedlessUpload) && c.countCopies(document, loser) == 1 && c.isOrderUndecidable(document, loser):
 			c.result.UndecidableRaces++
 		case !document.workload.HasObjectWriters() || isNeedlessSave:
 			c.reportViolation(ConflictRule, evidence, "conflict copy %s exists, although write %d raced with no other", key, loser.Value)
 		case document.workload == history.Tree:
 			// A rename makes the content of a PUT a file-side write to the new key, so either can lose.
-		case len(c.finalPaths[loser.Value]) > 1:
+		case c.countCopies(document, loser) > 1:
 			c.reportViolation(ConflictRule, evidence, "write %d is kept more than once: %v", loser.Value, c.finalPaths[loser.Value])
 		case isNeedlessUpload:
 			c.reportViolation(ConflictRule, evidence, "the bucket must win, but object write %d became conflict copy %s", loser.Value, key)
 		}
 	}
+}
+
+// countCopies returns the number of final paths of write, without the backups that programs made.
+func (c *checker) countCopies(document *document, write *history.Operation) (count int) {
+	for _, path := range c.finalPaths[write.Value] {
+		if !slices.ContainsFunc(document.mutations, func(save *history.Operation) bool { return isAbandonedBackup(path, save) }) {
+			count++
+		}
+	}
+	return count
+}
+
+// isAbandonedBackup reports whether path is the backup of a save that failed before it removed that.
+func isAbandonedBackup(path string, save *history.Operation) bool {
+	return save.MakesBackup() && !save.IsAcknowledged() && path == save.GetBackupPath()
 }
 
 // hasRace reports whether some other mutation was not yet visible on the mount when write began.

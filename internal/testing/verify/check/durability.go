@@ -56,7 +56,7 @@ func (c *checker) isInFinalState(document *document, write *history.Operation) b
 	return slices.ContainsFunc(c.finalPaths[write.Value], func(path string) bool {
 		return path == write.Path || isConflictCopyOf(path, write.Path) || history.GetWorkload(path) == history.Tree ||
 			slices.ContainsFunc(document.mutations, func(save *history.Operation) bool {
-				return save.MakesBackup() && (path == save.GetBackupPath() && !save.IsAcknowledged() || isConflictCopyOf(path, save.GetBackupPath()))
+				return isAbandonedBackup(path, save) || (save.MakesBackup() && isConflictCopyOf(path, save.GetBackupPath()))
 			})
 	})
 }

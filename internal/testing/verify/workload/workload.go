@@ -88,6 +88,7 @@ var loopsByName = map[string]func(w *Workload, host int, name string){
 	},
 	"tree":    func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runTree) },
 	"idle":    (*Workload).addIdleHandles,
+	"listing": func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runListing) },
 	"indexed": func(w *Workload, host int, name string) { w.addFileLoop(host, name, newIndexedStep()) },
 	"killed":  func(w *Workload, host int, name string) { w.addGroupLoop(host, name, w.runKilledWriter) },
 	"sqlite": func(w *Workload, host int, name string) {
