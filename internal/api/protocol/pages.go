@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple PageRequest PageEntry Page PageLease UsedNames
+//msgp:vartuple PageRequest PageEntry Page PageLease RemovalWithPage UsedNames
 //msgp:replace statemachine.ShardID with:uint32
 
 const (
@@ -53,13 +53,23 @@ type Page struct {
 	More bool
 	// IsExhaustive means that every other name in the range of the page is absent.
 	IsExhaustive bool
-	Clock        model.ShardTime
+	// Delay is the time from the arrival of the request to the start of the lease, or less.
+	Delay time.Duration
+	Clock model.ShardTime
 }
 
 func (r *Page) GetClock() *model.ShardTime { return &r.Clock }
 
+// RemovalWithPage ends the lease Release, removes a name, and then leases the entries that follow it.
+type RemovalWithPage struct {
+	Release PageLease
+	Removal RemoveRequest
+	Page    PageRequest
+}
+
 // UsedNames lists the lookups that a host has answered from pages. A location without a name is a listing.
 type UsedNames struct{ Locations []model.Location }
 
-func (r *PageRequest) GetShard() statemachine.ShardID { return r.Shard }
-func (r *PageLease) GetShard() statemachine.ShardID   { return r.Directory.Home() }
+func (r *PageRequest) GetShard() statemachine.ShardID     { return r.Shard }
+func (r *PageLease) GetShard() statemachine.ShardID       { return r.Directory.Home() }
+func (r *RemovalWithPage) GetShard() statemachine.ShardID { return r.Removal.GetShard() }

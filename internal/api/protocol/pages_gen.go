@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Lease.Directory.MarshalMsg(o)
@@ -35,6 +35,7 @@ func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.More)
 	o = msgp.AppendBool(o, z.IsExhaustive)
+	o = msgp.AppendDuration(o, z.Delay)
 	o, err = z.Clock.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Clock")
@@ -157,6 +158,14 @@ func (z *Page) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Delay, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Delay")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		bts, err = z.Clock.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Clock")
@@ -183,7 +192,7 @@ func (z *Page) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += 1 + msgp.StringPrefixSize + len(z.Entries[za0001].Name) + z.Entries[za0001].Snapshot.Msgsize() + msgp.BoolSize
 	}
-	s += msgp.BoolSize + msgp.BoolSize + z.Clock.Msgsize()
+	s += msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + z.Clock.Msgsize()
 	return
 }
 
@@ -408,6 +417,109 @@ func (z *PageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PageRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + z.Directory.Msgsize() + z.Location.Msgsize() + msgp.StringPrefixSize + len(z.Start) + msgp.Uint32Size + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RemovalWithPage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Release.Directory.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Release", "Directory")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Release.ID)
+	o, err = z.Removal.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Removal")
+		return
+	}
+	o, err = z.Page.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Page")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RemovalWithPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Release")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Release.Directory.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Release", "Directory")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Release.ID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Release", "ID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Removal.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Removal")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Page.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Page")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RemovalWithPage) Msgsize() (s int) {
+	s = 1 + 1 + z.Release.Directory.Msgsize() + msgp.Uint64Size + z.Removal.Msgsize() + z.Page.Msgsize()
 	return
 }
 

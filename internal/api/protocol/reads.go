@@ -97,6 +97,8 @@ type FileReply struct {
 	Clock              model.ShardTime
 	// IsEarlyGrant marks a lock whose previous holder's unlock may never commit. See LockRequest.GrantedWaiterID.
 	IsEarlyGrant bool
+	// Page answers RemovalWithPage.Page. It is never stored.
+	Page *Page
 }
 
 // Clocked is a reply with a reading of a shard leader's clock, from which a host computes deadlines.

@@ -161,8 +161,8 @@ func (z *DirectoryEntry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FileReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint8(o, uint8(z.Outcome))
 	o, err = z.Location.MarshalMsg(o)
 	if err != nil {
@@ -189,6 +189,15 @@ func (z *FileReply) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsEarlyGrant)
+	if z.Page == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Page.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Page")
+			return
+		}
+	}
 	return
 }
 
@@ -274,6 +283,25 @@ func (z *FileReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Page = nil
+		} else {
+			if z.Page == nil {
+				z.Page = new(Page)
+			}
+			bts, err = z.Page.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Page")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -293,6 +321,11 @@ func (z *FileReply) Msgsize() (s int) {
 		s += z.ExtendedAttributes[za0001].Msgsize()
 	}
 	s += z.Clock.Msgsize() + msgp.BoolSize
+	if z.Page == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Page.Msgsize()
+	}
 	return
 }
 

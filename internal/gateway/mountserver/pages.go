@@ -9,6 +9,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
@@ -39,6 +40,22 @@ func (c *call) leasePage(ctx context.Context, request *protocol.PageRequest) (*p
 func (c *call) releasePage(_ context.Context, lease *protocol.PageLease) (*wire.Empty, error) {
 	c.term.leader.ReleaseReadLease(shard.ReadLease{Scope: statemachine.Scope(lease.Directory), ID: lease.ID})
 	return nil, nil
+}
+
+func (c *call) removeWithPage(ctx context.Context, request *protocol.RemovalWithPage) (*protocol.FileReply, error) {
+	startTime := clock.Now()
+	c.recordLoad(c.identity, &request.Removal)
+	_, _ = c.releasePage(ctx, &request.Release)
+	reply, err := c.removeName(ctx, &request.Removal)
+	if err != nil || reply.Outcome != protocol.OutcomeApplied {
+		return reply, err
+	}
+	delay := clock.Now() - startTime
+	if page, err := c.leasePage(ctx, &request.Page); err == nil {
+		reply = new(*reply)
+		reply.Page, page.Delay = page, delay
+	}
+	return reply, nil
 }
 
 // checkUsedNames returns late while the checks are behind, and the host then stops using pages.

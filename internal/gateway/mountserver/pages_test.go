@@ -163,3 +163,21 @@ func TestRequestsBeyondThePageLimitsAreRefused(t *testing.T) {
 		require.Equal(t, status.InvalidArgument, status.GetCode(err), "%v", err)
 	}
 }
+
+func TestRemovalReleasesOnePageAndLeasesTheNext(t *testing.T) {
+	f := newFixture(t)
+	directory := f.createFile().Directory
+	locations := []model.Location{{Directory: directory, Name: "a"}, {Directory: directory, Name: "b"}}
+	for _, location := range locations {
+		f.createEntry(location, model.KindFIFO)
+	}
+	page := f.leasePage(directory)
+	for _, location := range locations {
+		expected := page.Entries[1:]
+		page = mustCall(f, mountrpc.RemoveWithPage, &protocol.RemovalWithPage{
+			Release: page.Lease, Removal: protocol.RemoveRequest{ID: f.newID(), Location: location},
+			Page: protocol.PageRequest{Directory: directory, Limit: 10, Duration: statemachine.MaxReadLease},
+		}).Page
+		require.Equal(t, expected, page.Entries)
+	}
+}
