@@ -15,3 +15,5 @@ A 2 KiB filter per holder and shard keeps `rm -r` on one host from calling all 4
 
 Two races needed explicit handling, and each has a test in `internal/api/dirlease`: a recall that overtakes the reply which it revokes,
 and a rename that completes between the leader's read and its grant.
+
+Renewal by lookups alone left gaps at 60 shards. [path-resolution.md](path-resolution.md) adds renewal per gateway.

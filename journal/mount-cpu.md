@@ -42,7 +42,7 @@ request and one call per `stat`, so two wake-ups.
 | Filling the page cache at open, which removes a READ | No change here. A request that directly follows another is cheap, so fewer requests gain less than their count suggests. |
 | Directory entries that outlive their lease, with `ESTALE` for stale ancestors | Not built. It would remove about 1 request in 6. A paused mount would let `stat` of a renamed directory succeed, unless the mount took over all permission checks from the kernel. |
 | No FLUSH for read-only handles | Not built. It would remove 1 request in 4 from a cached read, but `close` would no longer release `fcntl` locks before it returns. |
-| Answering the `stat` calls of `ls -l` from the listing | Not built. It would save one call per entry, but could show a size older than one that the reader has seen. |
+| Answering the `stat` calls of `ls -l` from the listing | Exact only under a lease. See [path-resolution.md](path-resolution.md). |
 | Read leases on files | See [read-leases.md](read-leases.md). |
 
 ## Memory and idle cost

@@ -42,8 +42,8 @@ Validation is cheap because the leader answers from its own lease, without a Raf
 
 ## What validation costs `ls -l`
 
-`ls -l` makes one round trip per entry: 1,700 to 5,800 entries/s on a loaded machine. Answering from the listing would be faster, but a `stat`
-could then return a revision older than one that its caller has seen elsewhere.
+One round trip per entry gave 1,700 to 5,800 entries/s on a loaded machine. Leases of a few milliseconds, which need no recall, have since
+removed it: see [path-resolution.md](path-resolution.md).
 
 On a new cluster it ran at only 360 to 850 entries/s. Just-saved files were the wrong guess. Until a gateway has seen its first feed canary, each lookup also
 sends a HEAD, and with 2 s rounds that lasted up to 4 s. The first rounds now take 50 ms: `bench operations --entries 300` went from

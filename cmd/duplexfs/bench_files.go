@@ -44,7 +44,7 @@ func init() {
 	var entryCount int
 	command := &cobra.Command{
 		Use:     "operations [MOUNT...]",
-		Short:   "Time ls -l, tar x, find, rm -r, mkdir, rename across directories and lock handover",
+		Short:   "Time ls -l, tar x, find, du, rm -r, appends, mkdir, rename across directories and lock handover",
 		Example: "  duplexfs bench operations --entries 1000000",
 		Args:    cobra.ArbitraryArgs,
 	}
