@@ -70,6 +70,9 @@ type handle struct {
 	isAppending bool
 	// isLagging means that the handle has advanced over an append, and has not shown that yet. mayLag permits a delay.
 	isLagging, mayLag bool
+	// source is the handle that was opened by path, and readerCount counts it and its reopens if they are read-only.
+	source      *handle
+	readerCount int
 	// isUnknown means that the rules permit more than one content until the next advance.
 	isUnknown bool
 }
@@ -86,6 +89,10 @@ func (h *handle) isStale() bool {
 
 func (h *handle) hasSibling(isSelected func(*handle) bool) bool {
 	return slices.ContainsFunc(h.file.handles, func(other *handle) bool { return other != h && isSelected(other) })
+}
+
+func (h *handle) hasAppendingSibling() bool {
+	return h.hasSibling(func(other *handle) bool { return other.isAppending })
 }
 
 func (h *handle) removeFromFile() {
@@ -106,7 +113,7 @@ func (h *handle) applyWrites(content string) string {
 // h must see them if the file was never saved, and may see them otherwise.
 func (h *handle) findVisibleWriter() *handle {
 	for _, other := range h.file.handles {
-		if other != h && other.opener.host == h.opener.host && other.base == h.base && other.conflictCopy == nil &&
+		if other != h && other.opener.host == h.opener.host && other.getBaseContent() == "" && other.conflictCopy == nil &&
 			h.content == "" && h.getBaseContent() == "" && other.content != "" {
 			return other
 		}
@@ -129,7 +136,9 @@ func (m *model) requireVisibleAppends(f *file) {
 
 func (m *model) openHandle(f *file, flags openFlags) *handle {
 	h := &handle{file: f, flags: flags, opener: m.caller, openTime: m.time}
-	f.handles = append(f.handles, h)
+	if f.handles, h.source = append(f.handles, h), h; !h.isWritable() {
+		h.readerCount = 1
+	}
 	m.resetHandle(h)
 	m.advanceHandle(h)
 	return h
@@ -226,7 +235,7 @@ func (m *model) appendToHandle(h *handle, data string) {
 		f.isReplacing = h.isResized
 	}
 	m.rejectIf(h.conflictCopy != nil || h.isRemovedByOtherHost() || h.findVisibleWriter() != nil || h.isUnknown && !h.isAppending)
-	m.rejectIf(f.remover != nil && h.isStale()) // A removed file has no revision to merge into.
+	m.rejectIf(f.remover != nil && (h.isStale() || h.hasAppendingSibling())) // A removed file has no revision to merge into.
 	m.rejectIf(f.saverAfterRemoval != nil && f.saverAfterRemoval != h)
 	appended := revision{content: f.getNewestContent(), isResized: h.isResized, mayBeLocked: true, mayBeUnlocked: true}
 	if h.isResized {
@@ -252,7 +261,7 @@ func (m *model) saveHandle(h *handle) {
 		return
 	}
 	// The order of two saves in one call, or of a save and a pending append, is open.
-	m.rejectIf(f.saveTime == m.time || h.hasSibling(func(other *handle) bool { return other.isAppending }))
+	m.rejectIf(f.saveTime == m.time || h.hasAppendingSibling())
 	f.saveTime = m.time
 	h.mayBeLocked = h.mayBeLocked || m.mayHoldLock(h)
 	intervening := revision{mayBeLocked: true}

@@ -24,7 +24,7 @@ type grant struct {
 func (m *model) mayHoldLock(h *handle) bool {
 	return m.hasProcess(func(user *process) bool {
 		return (user == m.caller || user.hasHandle(h)) && slices.ContainsFunc(m.grants, func(held *grant) bool {
-			return held.owner.process == user || held.owner.handle == h || user.hasHandle(held.owner.handle)
+			return held.owner.process == user || m.threads[held.thread] == user || held.owner.handle == h || user.hasHandle(held.owner.handle)
 		})
 	})
 }

@@ -91,7 +91,10 @@ func (m *model) isValid(o operation) bool {
 func (m *model) applyOperation(o operation) prediction {
 	m.time++
 	m.thread, m.caller = o.Thread, m.threads[o.Thread]
-	switch h := m.caller.descriptors[o.Descriptor]; o.Call {
+	h := m.caller.descriptors[o.Descriptor]
+	// FUSE does not say which of several reopened descriptors an fstat is about.
+	m.rejectIf((o.Call == "fstat" || o.Call == "load") && !h.isWritable() && h.source.readerCount > 1)
+	switch o.Call {
 	case "fork":
 		m.threads[o.NewID] = &process{host: m.caller.host, parent: m.caller, descriptors: maps.Clone(m.caller.descriptors)}
 	case "thread":
@@ -103,6 +106,8 @@ func (m *model) applyOperation(o operation) prediction {
 	case "reopen":
 		m.rejectIf(h.file.remover != nil) // A removed file has no newest revision.
 		m.caller.descriptors[o.NewID] = m.openHandle(h.file, unix.O_RDONLY)
+		m.caller.descriptors[o.NewID].source = h.source
+		h.source.readerCount++
 	case "dup":
 		m.caller.descriptors[o.NewID] = h
 	case "close":
@@ -230,7 +235,7 @@ func (m *model) endProcess(isKilled bool) {
 		h := m.caller.descriptors[descriptor]
 		// The kernel chooses the order of the closes.
 		m.rejectIf(h.isDirty() && (h.isStale() && m.mayHoldLock(h) || h.hasSibling(func(other *handle) bool { return other.isDirty() && m.caller.hasHandle(other) })))
-		m.rejectIf(h.isDirty() && h.hasSibling(func(other *handle) bool { return other.isAppending }))
+		m.rejectIf(h.isDirty() && h.hasAppendingSibling())
 		if !isKilled {
 			continue
 		}

@@ -61,7 +61,7 @@ func (h *Handle) lacksKnownAppends() bool {
 }
 
 func (h *Handle) followAppends(ctx context.Context) error {
-	h.saveAppenders(ctx, h.isBehind)
+	h.saveSiblings(ctx)
 	snapshot, err := h.fetchSnapshot(ctx, false)
 	if snapshot != nil && snapshot.Stat.Revision > h.GetStat().Revision {
 		err = h.client.awaitExport(ctx, h.GetFileRef())

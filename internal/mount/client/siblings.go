@@ -12,10 +12,6 @@ import (
 // isUnsavedAppender reports whether h has O_APPEND writes. Their offset is not final before they
 // are saved, so another handle saves them instead of previewing them.
 func (h *Handle) isUnsavedAppender() bool {
-	return h.hasUnsavedAppends() && (!h.isLocked() || h.isOutdated())
-}
-
-func (h *Handle) hasUnsavedAppends() bool {
 	return h.state.Phase() == filestate.Appended && h.state.NeedsSave()
 }
 
@@ -42,14 +38,9 @@ func (h *Handle) isBehind(other *Handle) bool {
 
 func (h *Handle) isBehindSibling() bool { return slices.ContainsFunc(h.file.handles, h.isBehind) }
 
-// saveSiblings saves the O_APPEND writes of the file's other handles, so that a host's appends keep their order.
+// saveSiblings saves the O_APPEND writes of the file's other handles. It must not be called under h.operation.
 func (h *Handle) saveSiblings(ctx context.Context) {
-	h.saveAppenders(ctx, func(other *Handle) bool { return other != h && other.hasUnsavedAppends() })
-}
-
-// saveAppenders must not be called under h.operation.
-func (h *Handle) saveAppenders(ctx context.Context, isSelected func(*Handle) bool) {
-	for _, appender := range h.file.listHandles(isSelected) {
+	for _, appender := range h.file.listHandles(h.isBehind) {
 		_ = appender.saveChanges(ctx) // the appender's own fsync or close reports the error
 	}
 }
@@ -79,7 +70,7 @@ func (h *Handle) joinWriters(ctx context.Context) error {
 	isBehind := h.isBehindSibling() || h.file.Newest.Revision > h.state.Base().Stat.Revision
 	h.file.mutex.Unlock()
 	if isBehind {
-		h.saveAppenders(ctx, h.isBehind)
+		h.saveSiblings(ctx)
 		if err := h.advanceToNewest(ctx, false); err != nil {
 			return err
 		}

@@ -85,7 +85,7 @@ func (h *Handle) followSave(saver *Handle, request *protocol.SaveRequest, saved 
 	case !isRelative, !h.isWritable, h.HasWrites(), !h.isAttached(), saved.Stat.Revision <= h.base.Stat.Revision,
 		saved.Stat.ImportRevision > h.base.Stat.Revision && !h.hasBaseContent():
 		h.onChange()
-	case h.hasBaseContent(), h.changeIndex < saver.changeIndex && request.Retained <= h.retained && (saver.isTruncated() || h.size == 0):
+	case h.hasBaseContent(), h.changeIndex < saver.changeIndex && h.isTruncationObsolete(saver, saved):
 		h.replaceDraft(newDraft(*saved), &h.generation.Replacements)
 	default:
 		// h has a truncation that saver did not see. It does not remove bytes that were written later.
@@ -94,7 +94,19 @@ func (h *Handle) followSave(saver *Handle, request *protocol.SaveRequest, saved 
 			for _, write := range request.Writes {
 				rebased.addWrite(write, request.Append)
 			}
+			if saver.isTruncated() || !saver.HasWrites() {
+				rebased.setSize(request.Size)
+			}
 		}
 		h.replaceDraft(rebased, &h.generation.Replacements)
 	}
+}
+
+// isTruncationObsolete reports whether the unsaved truncation of h, which precedes the last change of saver,
+// could only remove bytes of saved that h has never seen.
+func (h *Handle) isTruncationObsolete(saver *Handle, saved *model.Snapshot) bool {
+	hasTruncatedBytes := slices.ContainsFunc(saved.Extents.Clip(h.retained, saved.Stat.Size), func(extent model.Extent) bool {
+		return extent.Revision < saved.Stat.Revision
+	})
+	return saver.base.Stat.Revision > h.base.Stat.Revision || !hasTruncatedBytes && (saver.isTruncated() || h.size == 0)
 }

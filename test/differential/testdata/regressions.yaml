@@ -47,3 +47,13 @@ append does not overtake that of a lock holder:
   t0 open 2 a APPEND|CREAT|RDWR|SYNC; t1 open 3 a APPEND|RDWR; t1 flock 3 shared; t1 write 3 Y 0; t0 write 2 v 0
 reader sees the appends of a closed handle after an unlink:
   t1 open 2 a APPEND|CREAT|RDWR; t0 open 3 a RDWR; t0 unlink a; t1 write 2 nnn 0; t1 close 2; t0 read 3
+old truncation does not remove the save of another process:
+  t0 open 2 a CREAT|RDWR; t0 write 2 tttt 0; t0 fsync 2; t0 ftruncate 2 0;
+  t1 open 3 a TRUNC|WRONLY; t1 write 3 TT 0; t1 close 3; t0 truncate a 5
+later truncation decides the size:
+  t0 open 2 a CREAT|RDWR; t0 write 2 mm 5; t0 close 2; t0 open 3 a TRUNC|WRONLY; t0 truncate a 2
+overwritten truncation leaves no conflict copy:
+  t0 open 2 a CREAT|RDWR|SYNC; t0 write 2 L 0; t0 open 3 a RDWR|TRUNC; t0 write 2 TT 0; t0 write 2 a 0
+reader sees the append of a lock holder at its final offset on two hosts:
+  t0 open 2 a CREAT|RDONLY; t0 setlk 2 shared 0 0; t0 open 3 a APPEND|WRONLY;
+  t1 open 4 a RDWR; t1 write 4 yyy 0; t1 close 4; t0 write 3 QQQ 0; t0 read 2
