@@ -24,7 +24,7 @@ func init() {
 		Short: "Join this machine to a cluster as a gateway, host or administrator",
 		Long: "Join this machine to a cluster in the role of a token from duplexfs token create.\n" +
 			"The token is read from $" + tokenVariable + " or standard input, so that it stays out of process arguments.\n" +
-			"It writes a certificate and the configuration file, and starts nothing. A gateway copies the cluster's bucket settings.",
+			"It writes a certificate and the configuration file, and starts nothing. A gateway copies the cluster's bucket and feed settings.",
 		Example: "  duplexfs join gw1.example.com:7400 --advertise gw2.example.com:7400 --zone b < gateway.token\n" +
 			"  duplexfs join gw1.example.com:7400 < host.token",
 		Args: cobra.ExactArgs(1),

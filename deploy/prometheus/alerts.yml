@@ -26,17 +26,6 @@ groups:
         labels: {severity: critical, promise: P1}
         annotations:
           summary: "{{ $labels.instance }} rejected a command because of a bug. Run duplexfs fsck, and report the stack in its log."
-      - alert: DuplexfsDiskFull
-        expr: duplexfs_disk_full > 0
-        for: 15s
-        labels: {severity: critical, promise: P1}
-        annotations:
-          summary: "The data disk of {{ $labels.instance }} is full, so it stores no copy of large saves."
-      - alert: DuplexfsCommandRolledBack
-        expr: increase(duplexfs_command_defects_total[15m]) > 0
-        labels: {severity: critical, promise: P1}
-        annotations:
-          summary: "{{ $labels.instance }} rejected a command because of a bug. Run duplexfs fsck, and report the stack in its log."
       - alert: DuplexfsDiskDamaged
         expr: increase(duplexfs_chunk_damaged_total[15m]) > 0 or increase(duplexfs_raft_disk_resets_total[15m]) > 0
         labels: {severity: warning, promise: P2}
@@ -92,3 +81,8 @@ groups:
         labels: {severity: warning, promise: P7}
         annotations:
           summary: "The certificate of {{ $labels.instance }} has not been renewed and expires within 14 days."
+      - alert: DuplexfsAuditRecordsLost
+        expr: increase(duplexfs_audit_records_lost_total[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its audit log, so changes go unrecorded."

@@ -36,6 +36,8 @@ func AddFlags(flags *pflag.FlagSet, c *Config) {
 	bucket.AddFlags(flags, &c.Bucket)
 	reconcile.AddFlags(flags, &c.Sync)
 	web.AddFlags(flags, &c.Web)
+	// The audit log makes every change traceable. It is off by default because it grows with each one;
+	// turn it on once its disk and rotation are sized. See journal/operator-tools.md.
 	flags.StringVar(&c.AuditLog, "audit-log", "", "`file` that receives a JSON line for each save, rename, delete, conflict, fenced write and broken lock")
 	config.BytesVar(flags, &c.ContentCacheBytes, "content-cache-size", 256<<20, "memory for cached object content")
 	flags.DurationVar(&c.LeaseDuration, "lease", 10*time.Second, "time without renewal after which a host is fenced and loses its locks")

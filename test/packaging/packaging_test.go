@@ -34,7 +34,10 @@ func TestPackagedBinaryRunsOutsideTheCheckoutAsAnOrdinaryUser(t *testing.T) {
 	require.Len(t, packages, 1)
 	root := filepath.Join(directory, "root")
 	runCommand(t, exec.Command("dpkg-deb", "--extract", packages[0], root))
-	for _, path := range []string{"usr/sbin/mount.duplexfs", "usr/lib/systemd/system/duplexfs-gateway.service", "usr/share/bash-completion/completions/duplexfs"} {
+	for _, path := range []string{
+		"usr/sbin/mount.duplexfs", "usr/lib/systemd/system/duplexfs-gateway.service", "usr/share/bash-completion/completions/duplexfs",
+		"usr/share/doc/duplexfs/deploy/prometheus/alerts.yml", "etc/logrotate.d/duplexfs",
+	} {
 		info, err := os.Stat(filepath.Join(root, path))
 		require.NoError(t, err)
 		require.NotZero(t, info.Size(), path)

@@ -1,0 +1,39 @@
+package deployment
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRecoveredClusterKeepsCertificatesAndRefusesLostGateways(t *testing.T) {
+	s, founderGateway := newSite(t)
+	founder := s.operator
+	second, secondGateway := s.addGateway()
+	s.operator, _ = s.addGateway()
+	host, revoked := s.addHost("kept"), s.addHost("revoked")
+	s.operator.mustRun("", "certificate", "revoke", "revoked")
+	path := filepath.Join(host.startMount(), "x")
+	require.NoError(t, os.WriteFile(path, []byte("before"), 0o644))
+	s.waitUntilHealthy()
+	founderGateway.terminate(syscall.SIGKILL)
+	secondGateway.terminate(syscall.SIGKILL)
+	require.Contains(t, s.operator.mustRun("", "recover", "--lost", "1,2"), "The cluster serves again.")
+
+	for _, returned := range []*daemon{founder.startDaemon("gateway"), second.startDaemon("gateway")} {
+		s.waitUntil(func() bool { return returned.process.Signal(syscall.Signal(0)) != nil })
+		<-returned.exited
+		require.Contains(t, returned.log.String(), "removed from the cluster")
+	}
+	s.addGateway()
+	require.Equal(t, 2, s.waitUntilHealthy().ReplicaCount)
+	host.mustRun("", "certificate", "renew")
+	_, err := revoked.runCommand("", "certificate", "renew")
+	require.ErrorContains(t, err, "revoked")
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, "before", string(content))
+}
