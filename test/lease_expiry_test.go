@@ -71,15 +71,16 @@ func TestDescendantsOfExpiredLockHolderChangeNothing(t *testing.T) {
 	const orphanBody = `bash -c 'suspend; cp stale $name; echo $? > $signals/status' 9>&- &`
 	const awaitOrphan = `until [ -s $signals/status ]; do sleep 0.1; done; exit $(< $signals/status)`
 	scripts := map[string]string{
-		"no-descriptor":      `flock --close $name.lock bash -c 'suspend; cp stale $name'`,
-		"locker-exited":      `exec 9< $name.lock; flock 9; suspend; cp stale $name 9<&-; exit`,
-		"truncation":         `flock $name.lock bash -c '(suspend; echo stale) | cat > $name'`,
-		"earlier-truncation": `flock $name.lock bash -c 'suspend; cat stale' > $name`,
-		"truncate-by-path":   `flock --close $name.lock bash -c 'suspend; python3 -c "import os; os.truncate(\"$name\", 0)"'`,
-		"unlink":             `flock --close $name.lock bash -c 'suspend; rm $name'`,
-		"orphan":             `exec 9< $name.lock; flock 9; (` + orphanBody + `); ` + awaitOrphan,
-		"daemon":             `exec 9< $name.lock; flock 9; (setsid ` + orphanBody + `); ` + awaitOrphan,
-		"opener-exited":      `(exec 9< $name.lock; flock 9; (` + orphanBody + ` wait) &); ` + awaitOrphan,
+		"no-descriptor":       `flock --close $name.lock bash -c 'suspend; cp stale $name'`,
+		"locker-exited":       `exec 9< $name.lock; flock 9; suspend; cp stale $name 9<&-; exit`,
+		"truncation":          `flock $name.lock bash -c '(suspend; echo stale) | cat > $name'`,
+		"earlier-truncation":  `flock $name.lock bash -c 'suspend; cat stale' > $name`,
+		"truncate-by-path":    `flock --close $name.lock bash -c 'suspend; python3 -c "import os; os.truncate(\"$name\", 0)"'`,
+		"unlink":              `flock --close $name.lock bash -c 'suspend; rm $name'`,
+		"orphan":              `exec 9< $name.lock; flock 9; (` + orphanBody + `); ` + awaitOrphan,
+		"daemon":              `exec 9< $name.lock; flock 9; (setsid ` + orphanBody + `); ` + awaitOrphan,
+		"opener-exited":       `(exec 9< $name.lock; flock 9; (` + orphanBody + ` wait) &); ` + awaitOrphan,
+		"orphan-of-inheritor": `(exec 9< $name.lock; flock 9; ( (` + orphanBody + `); ` + awaitOrphan + `) &); ` + awaitOrphan,
 	}
 	expected, suspended := tree{"stale": "stale", "unrelated": "new lease"}, map[string]*suspendedScript{}
 	f.hosts[1].writeFile("stale", "stale")

@@ -70,6 +70,8 @@ type SaveRequest struct {
 	User         model.User
 	// GrantedWaiterID is the LockRequest.GrantedWaiterID of Unlock.
 	GrantedWaiterID uint64
+	// OpenTime, if set, does not follow the return of the handle's open. The first save of imported content needs it.
+	OpenTime *model.ShardTime
 }
 
 // LastRead describes what the calling process last read under the name that it changes.
@@ -114,10 +116,12 @@ type RemoveRequest struct {
 	ID          model.RequestID
 	Location    model.Location
 	IsDirectory bool
-	// Rotated, if set, says that the host has renamed the file and then read it. What other hosts have
-	// appended since is kept as a conflict copy.
+	// Rotated, if set, says that the host has renamed the file and then read it. What was appended
+	// since is kept as a conflict copy.
 	Rotated *ReadPosition
 	User    model.User
+	// KeepsOwnSaves makes the host's own later saves conflict copies, like those of other hosts.
+	KeepsOwnSaves bool
 }
 
 // ReadPosition says that a host has read the first Size bytes of Revision, or of an extension of it.

@@ -543,8 +543,8 @@ func (z *ReadPosition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RemoveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -574,6 +574,7 @@ func (z *RemoveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Rotated.Size)
 	}
 	o = msgp.AppendUint32(o, uint32(z.User))
+	o = msgp.AppendBool(o, z.KeepsOwnSaves)
 	return
 }
 
@@ -675,6 +676,14 @@ func (z *RemoveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KeepsOwnSaves, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepsOwnSaves")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -695,7 +704,7 @@ func (z *RemoveRequest) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Rotated.Inode.Msgsize() + z.Rotated.Revision.Msgsize() + msgp.Uint64Size
 	}
-	s += msgp.Uint32Size
+	s += msgp.Uint32Size + msgp.BoolSize
 	return
 }
 
@@ -878,8 +887,8 @@ func (z *RenameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -946,6 +955,15 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.AdvancesTime)
 	o = msgp.AppendUint32(o, uint32(z.User))
 	o = msgp.AppendUint64(o, z.GrantedWaiterID)
+	if z.OpenTime == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.OpenTime.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "OpenTime")
+			return
+		}
+	}
 	return
 }
 
@@ -1198,6 +1216,25 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.OpenTime = nil
+		} else {
+			if z.OpenTime == nil {
+				z.OpenTime = new(model.ShardTime)
+			}
+			bts, err = z.OpenTime.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OpenTime")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1224,6 +1261,11 @@ func (z *SaveRequest) Msgsize() (s int) {
 		s += z.BaseSnapshot.Msgsize()
 	}
 	s += msgp.Uint8Size + z.Attributes.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Resume.Msgsize() + msgp.BoolSize + 1 + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size
+	if z.OpenTime == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.OpenTime.Msgsize()
+	}
 	return
 }
 

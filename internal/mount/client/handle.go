@@ -10,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/mount/filestate"
 	"duplexfs.dev/duplexfs/internal/mount/process"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
@@ -46,6 +47,8 @@ type OpenOptions struct {
 	Truncate bool
 	// Exclusive is O_EXCL.
 	Exclusive bool
+	// Append is O_APPEND.
+	Append bool
 	// Fallback, if not nil, is opened if the file has lost its name since it was looked up.
 	Fallback *model.Snapshot
 	// OnChange is called when the result of GetStat or Refresh changes other than by the handle's
@@ -66,6 +69,9 @@ type Handle struct {
 	writeLease *lease
 	// openTime is on clock.Now.
 	openTime time.Duration
+	// shardOpenTime is the SaveRequest.OpenTime of a writable handle.
+	shardOpenTime *model.ShardTime
+	isAppender    bool
 	// rotation is nil unless h is a reader of a name to which this host has renamed a file.
 	rotation *rotation
 	// openSequence is that of the newest lock grant before the open began.
@@ -76,7 +82,12 @@ type Handle struct {
 	// unresolved is a save whose outcome is unknown. It keeps its request slot. Guarded by operation.
 	unresolved      *protocol.SaveRequest
 	unresolvedLease *lease
-	uploads         sync.WaitGroup
+	// uploads holds a channel for each running upload, which closes it. Guarded by operation.
+	uploads []chan struct{}
+	// isStalled means that an upload has started beyond maxUploadCount. Guarded by operation.
+	isStalled bool
+	// gapOffsets lists where changes have timed out and not been repeated. Guarded by operation.
+	gapOffsets []uint64
 	// streamedCount counts the full segments that were uploaded. Guarded by operation.
 	streamedCount uint64
 
@@ -94,6 +105,12 @@ type Handle struct {
 	isStreaming   bool
 	appendTimer   *time.Timer
 	readAhead     readAhead
+	// awaitsRead means that the opener has read an earlier object under the name, and not yet the base.
+	awaitsRead bool
+	// isRotated means that an unrelated process has renamed the file under this appender.
+	isRotated bool
+	// hasMappedStores means that the unsaved changes include stores to a shared mapping.
+	hasMappedStores bool
 }
 
 // OpenFile opens the newest revision of a file. If the caller has just looked it up, it passes the
@@ -178,19 +195,21 @@ func (c *Client) addHandle(ref model.FileRef, snapshot *model.Snapshot, held *le
 	}
 	handle := &Handle{
 		client: c, file: shared, opener: opener, user: options.User, onChange: options.OnChange,
-		openSequence: openSequence, writeLease: held, referenceCount: 1, openTime: clock.Now(),
+		openSequence: openSequence, writeLease: held, referenceCount: 1, openTime: clock.Now(), isAppender: options.Write && options.Append,
 	}
 	if held == nil {
 		handle.rotation = c.rotations.findRotation(ref.Location)
 		handle.rotation.recordRead(&snapshot.Stat)
+	} else {
+		handle.shardOpenTime = &c.clocks.convertTime(handle.openTime, []statemachine.ShardID{ref.Location.Directory.Home()})[0]
 	}
 	shared.mutex.Lock()
 	defer shared.mutex.Unlock()
 	shared.recordStat(ref.Location, &snapshot.Stat)
 	handle.state = shared.Open(*snapshot, options.Write, handle.notifyChange)
 	shared.handles = append(shared.handles, handle)
-	if held == nil { // The kernel can serve its reads from the page cache.
-		handle.recordRead()
+	if held == nil {
+		handle.recordOpen()
 	}
 	return handle
 }

@@ -2,6 +2,9 @@ package client
 
 import "duplexfs.dev/duplexfs/internal/mount/process"
 
+// noOwner matches no writer, unlike UnknownOwner.
+const noOwner = ^Owner(0)
+
 // interruptIfKilled keeps the unsaved changes of a killed process from replacing the file. With
 // isUnlocking it covers all files, because an unlock saves handles that the process has yet to close.
 func (h *Handle) interruptIfKilled(thread process.Thread, killed writer, isUnlocking bool) {
@@ -13,8 +16,9 @@ func (h *Handle) interruptIfKilled(thread process.Thread, killed writer, isUnloc
 		handles = h.client.listHandles(func(other *Handle) bool { return other.state.IsDirty() })
 	}
 	for _, handle := range handles {
+		mayShareMapping := killed.process.IsForkOf(handle.opener)
 		handle.file.mutex.Lock()
-		if handle.isChangedBy(killed) || len(handle.writers) == 0 && handle.opener == killed.process {
+		if handle.isChangedBy(killed) || handle.hasMappedStores && mayShareMapping || len(handle.writers) == 0 && handle.opener == killed.process {
 			handle.state.Interrupt()
 		}
 		handle.file.mutex.Unlock()
@@ -24,4 +28,16 @@ func (h *Handle) interruptIfKilled(thread process.Thread, killed writer, isUnloc
 // interruptIfOpenerKilled covers a mapping whose descriptor is closed, which ends without a Flush.
 func (h *Handle) interruptIfOpenerKilled() {
 	h.interruptIfKilled(h.opener, writer{process: h.opener}, false)
+}
+
+// finishWriteBack follows a write-back, which the exit of any process with the mapping waits for. The
+// kernel does not say whose stores it carries, so they count as those of each fork of the opener.
+func (h *Handle) finishWriteBack() {
+	h.file.mutex.Lock()
+	h.hasMappedStores = h.state.IsDirty()
+	h.file.mutex.Unlock()
+	h.interruptIfOpenerKilled()
+	for _, child := range h.opener.ListExitingChildren() {
+		h.interruptIfKilled(child, writer{child, noOwner}, false)
+	}
 }

@@ -155,7 +155,7 @@ func (c *Client) LinkFile(thread process.Thread, request *protocol.LinkRequest) 
 
 // RemoveEntry is unlink and rmdir. It returns the time of the change on the gateway's clock.
 func (c *Client) RemoveEntry(thread process.Thread, request *protocol.RemoveRequest) (changeTime int64, err error) {
-	request.Rotated = c.rotations.findRotation(request.Location).getPosition()
+	c.describeRotation(request)
 	c.followAppendsAt(request.Location)
 	reply, err := mutateAs(c, thread, mountrpc.Remove, request, &request.ID)
 	if err != nil {
@@ -176,7 +176,7 @@ func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequ
 		return 0, err
 	}
 	stat := reply.Snapshot.Stat
-	c.rotations.recordRename(model.FileRef{Location: reply.Location, Inode: stat.Inode})
+	c.rotations.recordRename(model.FileRef{Location: reply.Location, Inode: stat.Inode}, c.markRotatedAppenders(thread, stat.Inode))
 	c.expireFilesAt(request.Target)
 	c.observeStat(reply.Location, stat)
 	return stat.ChangeTime, c.awaitNames(stat.Kind, reply.Location, request.Source)

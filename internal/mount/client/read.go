@@ -93,7 +93,8 @@ func (h *Handle) ReadAt(buffer []byte, offset uint64) (int, error) {
 func (h *Handle) readContent(buffer []byte, offset uint64) (int, error) {
 	c, file := h.client, h.file
 	file.mutex.Lock()
-	if h.state.IsWritable() || h.state.Generation().Replacements > 0 {
+	if h.state.IsWritable() || h.state.Generation().Replacements > 0 || h.awaitsRead {
+		h.awaitsRead = false
 		h.recordRead()
 	}
 	extents, size := h.state.Content()

@@ -97,3 +97,19 @@ func (h *Handle) recordRead() {
 		h.client.reads.recordRead(h.opener, h.file.Ref.Location, importIndex)
 	}
 }
+
+// recordOpen counts a read-only open as a read, because the page cache hides reads, unless that
+// would outdate what the opener has read before. It requires file.mutex.
+func (h *Handle) recordOpen() {
+	last := h.client.reads.getLastRead(h.opener, h.file.Ref.Location)
+	if h.awaitsRead = last.Exists && last.ImportIndex < h.state.Base().Stat.ImportIndex; !h.awaitsRead {
+		h.recordRead()
+	}
+}
+
+// AwaitsRead reports whether the first read of h must reach it instead of the page cache.
+func (h *Handle) AwaitsRead() bool {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	return h.awaitsRead
+}

@@ -7,6 +7,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/mount/process"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
@@ -28,6 +29,8 @@ type rotations struct {
 type rotation struct {
 	file     model.FileRef
 	lastRead atomic.Pointer[timedPosition]
+	// hasAppenders means that the rename has marked a handle as rotated.
+	hasAppenders bool
 }
 
 type timedPosition struct {
@@ -36,7 +39,23 @@ type timedPosition struct {
 	time time.Duration
 }
 
-func (r *rotations) recordRename(file model.FileRef) {
+// markRotatedAppenders follows a rename by thread, and reports whether it has marked a handle.
+func (c *Client) markRotatedAppenders(thread process.Thread, inode model.InodeID) (hasMarked bool) {
+	file := c.findFile(inode)
+	if file == nil {
+		return false
+	}
+	for _, appender := range file.listHandles(func(handle *Handle) bool { return handle.isAppender && handle.state.Size() > 0 }) {
+		if !thread.IsDescendantOf(appender.opener) && !appender.opener.IsDescendantOf(thread) {
+			file.mutex.Lock()
+			appender.isRotated, hasMarked = true, true
+			file.mutex.Unlock()
+		}
+	}
+	return hasMarked
+}
+
+func (r *rotations) recordRename(file model.FileRef, hasAppenders bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.byLocation == nil {
@@ -45,7 +64,7 @@ func (r *rotations) recordRename(file model.FileRef) {
 	if oldest := r.ring[r.nextIndex]; oldest != nil && r.byLocation[oldest.file.Location] == oldest {
 		delete(r.byLocation, oldest.file.Location)
 	}
-	renamed := &rotation{file: file}
+	renamed := &rotation{file: file, hasAppenders: hasAppenders}
 	r.byLocation[file.Location], r.ring[r.nextIndex] = renamed, renamed
 	r.nextIndex = (r.nextIndex + 1) % rotationCount
 }
@@ -64,12 +83,26 @@ func (r *rotation) recordRead(stat *model.Stat) {
 	}
 }
 
-// getPosition returns nil unless the file was read within rotationWindow. r may be nil.
-func (r *rotation) getPosition() *protocol.ReadPosition {
-	if r != nil {
-		if read := r.lastRead.Load(); read != nil && clock.Now()-read.time < rotationWindow {
-			return &read.ReadPosition
+// recordSave counts the result of request as read if it directly follows what was read. r may be nil.
+func (r *rotation) recordSave(request *protocol.SaveRequest, saved *model.Stat) {
+	if r == nil {
+		return
+	}
+	if read := r.lastRead.Load(); read != nil && read.Revision+1 == saved.Revision && saved.Size-read.Size == request.Size-request.BaseSize {
+		r.recordRead(saved)
+	}
+}
+
+// describeRotation completes request if this host has renamed the file, and read it within rotationWindow.
+func (c *Client) describeRotation(request *protocol.RemoveRequest) {
+	r := c.rotations.findRotation(request.Location)
+	if r == nil || r.lastRead.Load() == nil || clock.Now()-r.lastRead.Load().time >= rotationWindow {
+		return
+	}
+	if file := c.findFile(r.file.Inode); file != nil { // A timer must not save the program's own lines beyond the position.
+		for _, appender := range file.listHandles(func(handle *Handle) bool { return handle.appendTimer != nil && !handle.isRotated }) {
+			_ = appender.Save() // its own fsync or close reports the error
 		}
 	}
-	return nil
+	request.Rotated, request.KeepsOwnSaves = &r.lastRead.Load().ReadPosition, r.hasAppenders
 }

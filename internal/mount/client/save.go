@@ -108,8 +108,7 @@ func (h *Handle) prepareSave(ctx context.Context, inlineLimit int, needsBase boo
 	if err := h.uploadSegment(ctx, true); err != nil {
 		return nil, err
 	}
-	h.uploads.Wait()
-	if err := h.checkUsable(ctx); err != nil {
+	if err := cmp.Or(h.awaitUploads(ctx), h.checkUsable(ctx)); err != nil {
 		return nil, err
 	}
 	return h.newSaveRequest(needsBase), nil
@@ -133,6 +132,9 @@ func (h *Handle) newSaveRequest(needsBase bool) *protocol.SaveRequest {
 	request := h.state.NewSaveRequest(needsBase)
 	if h.isSaving = request != nil; h.isSaving {
 		request.LastRead = h.client.reads.getLastRead(h.opener, request.File.Location)
+		if base := &h.state.Base().Stat; base.Revision == base.ImportRevision && base.Revision > 0 {
+			request.OpenTime = h.shardOpenTime
+		}
 		request.Writes, request.Locked = h.file.resolveSegments(request.Writes), h.isLocked() || h.client.guards.isGuarded(h)
 	}
 	return request
@@ -141,6 +143,9 @@ func (h *Handle) newSaveRequest(needsBase bool) *protocol.SaveRequest {
 func (h *Handle) sendSave(ctx context.Context, request *protocol.SaveRequest) (err error) {
 	request.User = h.user
 	held, err := h.authorizeSave(ctx, request)
+	if err == nil && len(h.gapOffsets) > 0 {
+		err = status.Errorf(status.DataLoss, "the change at offset %d timed out and was not repeated", h.gapOffsets[0])
+	}
 	if err == nil {
 		request.ID, err = held.takeSlot(ctx)
 	}
@@ -211,6 +216,9 @@ func (h *Handle) finishSave(request *protocol.SaveRequest, reply *protocol.FileR
 		for index := range request.Writes {
 			request.Writes[index].Data = slices.Clone(request.Writes[index].Data) // frees the overwritten bytes of the segment
 		}
+	}
+	if !h.isRotated {
+		h.client.rotations.findRotation(reply.Location).recordSave(request, &reply.Snapshot.Stat)
 	}
 	previousExtentCount := len(h.state.Base().Extents)
 	h.state.FinishSave(request, reply, h.listRelatives(&reply.Snapshot.Stat))

@@ -11,10 +11,7 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
-	"duplexfs.dev/duplexfs/internal/api/mountrpc"
-	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
-	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -66,9 +63,7 @@ func (h *Handle) WriteAt(caller Caller, data []byte, offset uint64) error {
 		return errFileTooLarge
 	}
 	return h.changeContent(caller, offset, func(ctx context.Context) error {
-		if err := h.bufferBytes(ctx, data, offset); err != nil {
-			return err
-		}
+		h.bufferBytes(ctx, data, offset)
 		return h.compactExtents()
 	})
 }
@@ -109,7 +104,8 @@ func (h *Handle) ZeroRange(caller Caller, start, end uint64) error {
 	})
 }
 
-// changeContent runs change, which begins at offset. If it fails, h can never be saved again.
+// changeContent runs change, which begins at offset. If it times out before it has begun, h cannot be
+// saved until a change at that offset succeeds. After any other failure, h can never be saved again.
 func (h *Handle) changeContent(caller Caller, offset uint64, change func(context.Context) error) error {
 	ctx := h.client.getContext()
 	if caller.Thread != 0 { // A refused write changes nothing, so h stays usable.
@@ -128,8 +124,15 @@ func (h *Handle) changeContent(caller Caller, offset uint64, change func(context
 	if err == nil {
 		err = h.prepareOperation(ctx)
 	}
-	if offset == AppendOffset && isOutcomeUnknown(err) {
-		return err // Appends are independent of each other, so a log continues after an outage.
+	if err == nil && h.isStalled {
+		err = h.awaitUploads(ctx)
+	}
+	h.gapOffsets = slices.DeleteFunc(h.gapOffsets, func(gap uint64) bool { return gap == offset })
+	if isOutcomeUnknown(err) && caller != (Caller{}) { // The kernel does not repeat a write-back.
+		if offset != AppendOffset { // Appends are independent of each other.
+			h.gapOffsets = append(h.gapOffsets, offset)
+		}
+		return err
 	}
 	if err == nil {
 		h.recordWriter(changer)
@@ -163,19 +166,17 @@ func (h *Handle) saveAppends() {
 	}
 }
 
-func (h *Handle) bufferBytes(ctx context.Context, data []byte, offset uint64) error {
+func (h *Handle) bufferBytes(ctx context.Context, data []byte, offset uint64) {
 	for len(data) > 0 {
 		byteCount, isFull := h.appendToSegment(data, offset)
 		if data = data[byteCount:]; offset != AppendOffset {
 			offset += uint64(byteCount)
 		}
-		if isFull {
-			if err := h.uploadSegment(ctx, false); err != nil {
-				return err
-			}
+		if isFull && h.uploadSegment(ctx, false) != nil { // A write is whole or absent, so the next one fails instead.
+			h.isStalled = true
+			h.startUpload(false)
 		}
 	}
-	return nil
 }
 
 func (h *Handle) appendToSegment(data []byte, offset uint64) (byteCount int, isFull bool) {
@@ -204,53 +205,6 @@ func (h *Handle) appendToSegment(data []byte, offset uint64) (byteCount int, isF
 	return byteCount, h.isStreaming || isOverBudget && len(open.data) >= minSegmentBytes
 }
 
-// uploadSegment starts to store the open segment, if there is one, as a chunk. It requires h.operation.
-func (h *Handle) uploadSegment(ctx context.Context, isAwaited bool) error {
-	c, file := h.client, h.file
-	file.mutex.Lock()
-	uploaded, directory := h.openSegment, h.state.Target().Location.Directory
-	file.mutex.Unlock()
-	if uploaded == nil {
-		return nil
-	}
-	// The last segment of a small save does not queue behind bulk uploads.
-	needsSlot := !isAwaited || len(uploaded.data) >= minSegmentBytes
-	if needsSlot {
-		select {
-		case c.uploadSlots <- struct{}{}:
-		case <-ctx.Done():
-			return errUploadTimeout
-		}
-	}
-	file.mutex.Lock()
-	if h.openSegment != nil { // nil if h was closed meanwhile
-		h.closeSegment()
-	}
-	file.mutex.Unlock()
-	stripe := h.streamedCount
-	if len(uploaded.data) == chunkref.MaxSize {
-		h.streamedCount++
-	}
-	h.uploads.Go(func() {
-		request := &protocol.WriteChunkRequest{Directory: directory, Data: uploaded.data}
-		ref, err := membership.CallShard(c.getContext(), c.router.Bulk(), c.spreadShard(request.GetShard(), stripe), mountrpc.WriteChunk, request)
-		if needsSlot {
-			<-c.uploadSlots
-		}
-		file.mutex.Lock()
-		defer file.mutex.Unlock()
-		if h.recordFailure(err); err == nil {
-			uploaded.ref = *ref
-		}
-		delete(file.segments, &uploaded.ref)
-		if err == nil && !uploaded.isShared && cap(uploaded.data) == chunkref.MaxSize {
-			segmentBuffers.Put((*segmentBuffer)(uploaded.data[:chunkref.MaxSize]))
-		}
-		uploaded.data = nil // Extents keep the segment reachable through ref.
-	})
-	return nil
-}
-
 func (h *Handle) closeSegment() {
 	h.client.buffers.removeSegment(h.openSegment)
 	h.openSegment = nil
@@ -267,7 +221,7 @@ func (h *Handle) dropUnsavedState() {
 	if h.appendTimer != nil {
 		h.appendTimer.Stop()
 	}
-	h.appendTimer, h.writers, h.isStreaming = nil, nil, false
+	h.appendTimer, h.writers, h.isStreaming, h.hasMappedStores = nil, nil, false, false
 }
 
 // resolveSegments turns the extents that refer to a segment into inline extents, in place.
@@ -302,8 +256,11 @@ func (h *Handle) rewriteRange(start, end uint64, fill func(buffer []byte, offset
 		if _, err := fill(buffer, offset); err != nil {
 			return err
 		}
-		if err := h.bufferBytes(h.client.getContext(), buffer, offset); err != nil {
-			return err
+		ctx := h.client.getContext()
+		if h.bufferBytes(ctx, buffer, offset); h.isStalled {
+			if err := h.awaitUploads(ctx); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -9,7 +9,7 @@ const (
 // WriteBack takes whole pages of a shared mapping. Under a lock it writes only the bytes that differ,
 // so that the save merges with other holders' records in the same page.
 func (h *Handle) WriteBack(pages []byte, offset uint64) error {
-	defer h.interruptIfOpenerKilled()
+	defer h.finishWriteBack()
 	h.file.mutex.Lock()
 	isLocked := h.isLocked() || h.client.guards.isGuarded(h)
 	h.file.mutex.Unlock()

@@ -40,7 +40,10 @@ type description struct {
 
 func newOpenOptions(header *fuse.InHeader, flags uint32) client.OpenOptions {
 	truncates := flags&syscall.O_TRUNC != 0
-	return client.OpenOptions{Thread: getThread(header), User: model.MakeUser(header.Uid), Write: flags&syscall.O_ACCMODE != syscall.O_RDONLY || truncates, Truncate: truncates, Exclusive: flags&syscall.O_EXCL != 0}
+	return client.OpenOptions{
+		Thread: getThread(header), User: model.MakeUser(header.Uid), Write: flags&syscall.O_ACCMODE != syscall.O_RDONLY || truncates,
+		Truncate: truncates, Exclusive: flags&syscall.O_EXCL != 0, Append: flags&syscall.O_APPEND != 0,
+	}
 }
 
 func getAccessMask(flags uint32) (mask uint32) {
@@ -103,8 +106,14 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 		}
 		return code
 	}
+	// Without a lookup the node is bind-mounted, so other revisions will share the size at which a cached read ends.
+	if before.lookupThread != options.Thread && !options.Write && input.Flags&openFlagExecute == 0 {
+		watch.hasChanged.Store(true)
+	}
 	fs.addDescription(target, handle, watch, input.Flags, out).olderDescriptors = olderDescriptors
-	if size := target.stat.Size; out.OpenFlags == 0 && !options.Write && !isShared && size > 0 && size <= maxStoredBytes {
+	if size := target.stat.Size; handle.AwaitsRead() {
+		out.OpenFlags &^= fuse.FOPEN_KEEP_CACHE
+	} else if out.OpenFlags == 0 && !options.Write && !isShared && size > 0 && size <= maxStoredBytes {
 		fs.mutex.Unlock()
 		isStored := fs.storeContent(id, handle, int(size))
 		fs.mutex.Lock()

@@ -54,18 +54,50 @@ func (t Thread) HasMapping(inode uint64) bool {
 	return slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool { return mapping.Inode == inode })
 }
 
+// The indexes of fields of proc_pid_stat(5), counted from the one after the command name.
+const (
+	stateIndex     = 0
+	flagsIndex     = 9 - 3
+	startTimeIndex = 22 - 3
+	exitCodeIndex  = 52 - 3
+)
+
+// readStatField returns "" if t has ended. The read can wait for an execve of t.
+func (t Thread) readStatField(index int) string {
+	content := t.readFile("stat")
+	if fields := bytes.Fields(content[bytes.LastIndexByte(content, ')')+1:]); index < len(fields) {
+		return string(fields[index])
+	}
+	return ""
+}
+
+func (t Thread) readStatNumber(index int) uint64 {
+	value, _ := strconv.ParseUint(t.readStatField(index), 10, 64)
+	return value
+}
+
+// isExiting reports whether t has no memory any more.
+func (t Thread) isExiting() bool { return bytes.HasPrefix(t.readFile("statm"), []byte("0 ")) }
+
 // IsKilled reports whether t is exiting because of a signal.
 func (t Thread) IsKilled() bool {
-	// An exiting thread has no memory. Reading stat of any other could wait for its execve.
-	if memory, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", t)); !bytes.HasPrefix(memory, []byte("0 ")) {
-		return false
+	return t.isExiting() && unix.WaitStatus(t.readStatNumber(exitCodeIndex)).Signaled()
+}
+
+// IsForkOf reports whether the exiting process t descends from ancestor and has not called execve,
+// so that it can have inherited a mapping.
+func (t Thread) IsForkOf(ancestor Thread) bool {
+	const forkedWithoutExec = 0x40 // PF_FORKNOEXEC
+	return t.readStatNumber(flagsIndex)&forkedWithoutExec != 0 && t.IsDescendantOf(ancestor)
+}
+
+// ListExitingChildren returns the children of the thread t whose exit has begun and not finished.
+func (t Thread) ListExitingChildren() (children []Thread) {
+	for text := range bytes.FieldsSeq(t.readFile(fmt.Sprintf("task/%d/children", t))) {
+		id, _ := strconv.ParseUint(string(text), 10, 32)
+		if child := Thread(id); child.isExiting() && child.readStatField(stateIndex) != "Z" {
+			children = append(children, child)
+		}
 	}
-	const exitCodeIndex = 52 - 3 // proc_pid_stat(5), counted from the field after the command name
-	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", t))
-	fields := strings.Fields(string(content[bytes.LastIndexByte(content, ')')+1:]))
-	if len(fields) <= exitCodeIndex {
-		return false
-	}
-	exitCode, _ := strconv.ParseUint(fields[exitCodeIndex], 10, 32)
-	return unix.WaitStatus(exitCode).Signaled()
+	return children
 }

@@ -16,11 +16,9 @@ const (
 	maxInspectedCount = 32
 	// clockTick is USER_HZ, the unit of times in /proc.
 	clockTick = 10 * time.Millisecond
-	// startTimeIndex is the index of starttime among the fields after comm in /proc/PID/stat.
-	startTimeIndex = 19
 )
 
-// Family is the processes that have one open file description, and their descendants.
+// Family is the processes that have one open file description, and tancestor descendants.
 type Family struct {
 	// Opener opened the description. Locker, which may be 0, took a lock through it.
 	Opener, Locker Thread
@@ -38,14 +36,20 @@ func (f Family) HasMember(t Thread) bool {
 			}
 		}
 		// An ancestor can have inherited the descriptor from an opener that has closed it or exited.
-		for count := 0; t != 0 && count < maxAncestorCount && f.mayDescend(t, f.Opener); count++ {
-			if t.mayHaveDescriptor(f.Inode) {
-				return true
-			}
-			t = t.readRelative("PPid")
-		}
-		return false
+		return f.mayDescend(t, f.Opener) && slices.ContainsFunc(listProcesses(), func(ancestor Thread) bool {
+			return f.mayDescend(t, ancestor) && f.mayDescend(ancestor, f.Opener) && ancestor.mayHaveDescriptor(f.Inode)
+		})
 	})
+}
+
+func listProcesses() (processes []Thread) {
+	entries, _ := os.ReadDir("/proc")
+	for _, entry := range entries {
+		if id, err := strconv.ParseUint(entry.Name(), 10, 32); err == nil {
+			processes = append(processes, Thread(id))
+		}
+	}
+	return processes
 }
 
 // MayKeepOpen reports whether the process t or a descendant can have a descriptor of inode. It is true
@@ -97,13 +101,7 @@ func (t Thread) readRelative(field string) Thread {
 }
 
 func (t Thread) readStartTime() time.Duration {
-	content := t.readFile("stat")
-	fields := bytes.Fields(content[bytes.LastIndexByte(content, ')')+1:])
-	if len(fields) <= startTimeIndex {
-		return 0
-	}
-	tickCount, _ := strconv.ParseInt(string(fields[startTimeIndex]), 10, 64)
-	return time.Duration(tickCount) * clockTick
+	return time.Duration(t.readStatNumber(startTimeIndex)) * clockTick
 }
 
 func (t Thread) mayShareControlGroup(other Thread) bool {
@@ -117,7 +115,7 @@ func (t Thread) mayHaveDescriptor(inode uint64) bool {
 	return slices.ContainsFunc(entries, func(descriptor string) bool {
 		content := t.readFile("fdinfo/" + descriptor)
 		return len(content) > 0 && (!bytes.Contains(content, []byte("\nino:")) || parseFirstNumber(content, "ino") == inode)
-	}) || len(entries) == 0 && t.IsRunning() // The mount may not inspect another user's process.
+	}) || len(entries) == 0 && t.IsRunning() && !t.isExiting() // The mount may not inspect another user's process.
 }
 
 // listDirectory returns up to limit names, or all if limit is 0.

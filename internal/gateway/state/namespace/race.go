@@ -156,12 +156,18 @@ func stampCreation(txn *statemachine.Txn, directory *Directory, entry *Entry, ep
 	}
 }
 
-// stampEdit runs before a file-side change is stored. The first save of imported content begins a file write.
-func stampEdit(txn *statemachine.Txn, entry *Entry) {
-	if entry.Began == nil && entry.Stat.Revision != entry.Stat.ImportRevision && HasRounds(txn) {
-		entry.Began = makeStamp(txn)
-		entry.supersede(entry.getObjectWrite())
+// stampEdit runs before a file-side change is stored. The first save of imported content ends a file write
+// that began at openTime, or now if that is nil.
+func stampEdit(txn *statemachine.Txn, entry *Entry, openTime *model.ShardTime) {
+	if entry.Began != nil || entry.Stat.Revision == entry.Stat.ImportRevision || !HasRounds(txn) {
+		return
 	}
+	if openTime == nil {
+		entry.Began = makeStamp(txn)
+	} else if entry.Began = (&Stamp{Shard: openTime.Shard, Term: openTime.Term, Uptime: openTime.Uptime, Round: 1}); entry.Imported != nil {
+		entry.Began.Round = max(1, entry.Imported.Round)
+	}
+	entry.supersede(entry.getObjectWrite())
 }
 
 // preserveUnreadObject runs before a save applies to entry.

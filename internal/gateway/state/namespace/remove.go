@@ -19,7 +19,11 @@ func removeName(txn *statemachine.Txn, command *RemoveCommand) (*Result, error) 
 		return nil, errNotDirectory
 	case !entry.isDirectory():
 		preserveUnreadAppends(txn, directory, entry, command)
-		unlinkEntry(txn, directory, entry, request.ID.Epoch)
+		remover := request.ID.Epoch
+		if request.KeepsOwnSaves {
+			remover = 0
+		}
+		unlinkEntry(txn, directory, entry, remover)
 		touchDirectory(txn, directory, entry)
 		return newChangeResult(protocol.OutcomeApplied, directory, entry), nil
 	}
@@ -33,7 +37,7 @@ func removeName(txn *statemachine.Txn, command *RemoveCommand) (*Result, error) 
 // preserveUnreadAppends keeps the lines that reach a rotated log between its compression and its removal.
 func preserveUnreadAppends(txn *statemachine.Txn, directory *Directory, entry *Entry, command *RemoveCommand) {
 	read, stat := command.Request.Rotated, entry.Stat
-	if read == nil || read.Inode != stat.Inode || read.Revision < stat.AppendBase || read.Size >= stat.Size || entry.Sync.Host == command.Origin.Host {
+	if read == nil || read.Inode != stat.Inode || read.Revision < stat.AppendBase || read.Size >= stat.Size || stat.ExtraLinkCount > 0 {
 		return
 	}
 	unread := &model.Snapshot{Stat: stat, Extents: entry.Extents.Clip(read.Size, stat.Size)}

@@ -184,6 +184,7 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 	floor, written := entry.MergeFloor, entry.Written
 	isMergeable := request.Locked && retained == entry.Stat.Size
 	addRevision(txn, entry, retained, writes, size)
+	stampEdit(txn, entry, request.OpenTime)
 	if len(writes) == 0 {
 		recordTruncation(txn, entry)
 	}

@@ -32,6 +32,9 @@ func (p *WritePair) orderLogically() (isObjectOlder, isKnown bool) {
 	switch {
 	case object.Round+roundDistance <= file.Round:
 		return true, true
+	case object.Shard == file.Shard && file.Index == 0: // an open is no command
+		isObjectOlder = cmp.Or(cmp.Compare(object.Term, file.Term), cmp.Compare(object.Uptime, file.Uptime)) < 0
+		return isObjectOlder, isObjectOlder || object.Age == 0
 	case object.Shard == file.Shard:
 		return object.Index < file.Index, object.Index < file.Index || object.Age == 0
 	}

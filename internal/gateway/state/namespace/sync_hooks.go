@@ -11,7 +11,7 @@ import (
 // directory or conflict copy. entry.Change has been incremented. entry can be the root's.
 func onEntryChanged(txn *statemachine.Txn, directory *Directory, entry *Entry, writer author) {
 	entry.Sync.setAuthor(writer)
-	stampEdit(txn, entry)
+	stampEdit(txn, entry, nil)
 	switch {
 	case entry.Stat.Kind == model.KindFile && entry.Stat.Size == 0 && entry.Sync.Source == nil && entry.location.Name != "":
 		key := directory.GetKey(entry.location.Name, model.KindFile)

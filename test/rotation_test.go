@@ -1,0 +1,36 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLogRotationKeepsLinesOfItsOwnHost(t *testing.T) {
+	f := useSharedCluster(t)
+	log := f.hosts[0].openFile("log", appendFlags)
+	for index, step := range []string{"mv log rotated", "cat rotated > archive", "rm rotated", "true", "true", "true"} {
+		require.NoError(t, errors.Join(log.WriteAll(fmt.Appendln(nil, index)), log.Sync()))
+		f.hosts[0].runScript(step)
+	}
+	require.NoError(t, log.Close())
+	require.Equal(t, "0 1 2 3 4 5", f.hosts[1].runScript("cat * | sort | xargs"))
+}
+
+func TestLogRotationKeepsLinesOfAnotherHostWhenItsOwnHostSavedLast(t *testing.T) {
+	f := useSharedCluster(t)
+	f.hosts[0].runScript("echo 0 > log")
+	log := f.hosts[1].openFile("log", appendFlags)
+	f.hosts[0].runScript("mv log rotated; cat rotated > archive")
+	require.NoError(t, errors.Join(log.WriteAll([]byte("1\n")), log.Close()))
+	f.hosts[0].runScript("echo 2 >> rotated; rm rotated")
+	require.Equal(t, "0 1 2", f.hosts[1].runScript("cat * | sort | xargs"))
+}
+
+func TestProgramThatRenamesReadsAndRemovesItsOwnLogLeavesNoCopy(t *testing.T) {
+	f := useSharedCluster(t)
+	f.hosts[0].runScript(`exec 3>> log; echo 0 >&3; mv log renamed; cat renamed; echo 1 >&3; echo 2 >> renamed; rm renamed; echo 3 >&3`)
+	require.NoError(t, f.compareMounts(tree{}))
+}

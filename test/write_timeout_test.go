@@ -1,0 +1,33 @@
+package test
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
+)
+
+func TestWriterWithoutLocksRepeatsWriteThatTimedOut(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Hosts: 1})
+	daemon := f.addHostWithShortTimeout()
+	var file *fileagent.File
+	f.waitUntil(func() (err error) {
+		file, err = daemon.Open("doc", os.O_WRONLY|os.O_CREATE)
+		return err
+	})
+	host, gateways, block := f.cluster.Hosts[len(f.cluster.Hosts)-1], f.cluster.Gateways, generateContent(1, 100_000)
+	require.NoError(t, host.SetBlockedPeers(t.Context(), gateways, gateways))
+	blockCount := 1
+	for file.WriteAll([]byte(block)) == nil {
+		blockCount++
+	}
+	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
+	require.Error(t, file.Sync(), "the content is incomplete")
+	f.waitUntil(func() error { return file.WriteAll([]byte(block)) })
+	f.waitUntil(file.Sync)
+	f.waitForTree(tree{"doc": strings.Repeat(block, blockCount)})
+}
