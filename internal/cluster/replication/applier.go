@@ -48,6 +48,7 @@ type applier struct {
 	exited       chan struct{}
 	queuedBytes  atomic.Int64
 	appliedIndex atomic.Uint64
+	writeSets    writeSetQueue
 	// needsWakeup belongs to the loop.
 	needsWakeup bool
 
@@ -154,11 +155,19 @@ func (a *applier) applyEntry(task *applyTask) {
 	machine := r.host.config.StateMachine
 	position := Position{r.group, task.term, task.index}
 	isApplied := r.partition.Update(func(txn kv.Txn, metadata *state.Metadata) {
-		for command := range splitCommands(task.commands) {
-			machine.Apply(txn, position, command)
+		if writes, found := a.writeSets.takeWrites(position); found && task.proposals == nil {
+			state.ApplyWrites(txn, writes)
+			writeSetCount.Inc()
+		} else {
+			for command := range splitCommands(task.commands) {
+				machine.Apply(txn, position, command)
+			}
 		}
 		for _, proposal := range task.proposals {
 			proposal.result = machine.Apply(txn, position, proposal.command)
+		}
+		if task.proposals != nil {
+			a.writeSets.recordWrites(position, txn)
 		}
 		metadata.Index, metadata.Term = task.index, task.term
 		if task.record != nil {

@@ -8,6 +8,7 @@ import (
 var (
 	proposalCount   = newCounter("proposals_total", "Commands proposed by this node.")
 	entryCount      = newCounter("entries_total", "Log entries that carried those commands.")
+	writeSetCount   = newCounter("write_sets_applied_total", "Entries that this node applied by copying the writes of their leader.")
 	frameCount      = newCounter("frames_sent_total", "Frames sent to other nodes.")
 	electionCount   = newCounter("elections_won_total", "Terms in which this node became a leader.")
 	snapshotCount   = newCounter("snapshots_installed_total", "Snapshots that this node received and installed.")

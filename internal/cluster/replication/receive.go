@@ -23,6 +23,8 @@ const (
 	msgCommitPosition
 	// msgRequestSnapshot states that the sender has another lineage than the leader of Term.
 	msgRequestSnapshot
+	// msgWriteSets has a batch of write sets as its Context.
+	msgWriteSets
 )
 
 // heartbeatContextBytes is the size of a heartbeat response's context: support epoch u64 | commit index u64.
@@ -114,6 +116,11 @@ func (r *replica) receiveMessage(sender *peer, message *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgPreVoteResp:
+	case msgWriteSets:
+		if r.sharesLineage(message) {
+			r.applier.writeSets.addBatch(message.Context)
+		}
+		return
 	case msgRequestSnapshot:
 		if remote != nil && !slices.Contains(r.snapshotReceivers, remote.ID) {
 			r.startSnapshot(remote.ID, message.GetTerm())

@@ -176,6 +176,7 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 		r.revokeLease(peer.node)
 	case raftpb.MsgHeartbeat:
 		message.RejectHint = &r.lineage
+		r.sendWriteSets()
 	case raftpb.MsgApp:
 		message.RejectHint = &r.lineage
 		if peer.outbound == nil {
@@ -184,6 +185,7 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 		if len(message.Entries) == 0 && !r.sendsProbes {
 			return
 		}
+		r.sendWriteSets()
 	}
 	peer.sendMessage(r.group, message)
 }

@@ -17,9 +17,18 @@ const writeOverheadBytes = 112
 type pendingWrite struct {
 	key   string
 	value []byte
-	// startedAsSet suggests that the database never held the key.
-	startedAsSet bool
+	// below says whether the older layers have the key.
+	below presence
 }
+
+type presence uint8
+
+const (
+	presenceUnknown presence = iota
+	presenceAbsent
+	// presenceLikely is safe for any key: at worst, a needless tombstone is written.
+	presenceLikely
+)
 
 // sortedWrite holds the first 16 bytes of its key inline, which spares many comparisons two cache misses.
 type sortedWrite struct {
@@ -61,11 +70,11 @@ func newOverlay(expectedCount int) *overlay {
 	}
 }
 
-func (o *overlay) set(key, value []byte) undoRecord {
+func (o *overlay) set(key, value []byte, below presence) undoRecord {
 	write := o.byKey[string(key)]
 	isNew := write == nil
 	if isNew {
-		write = &pendingWrite{key: string(key), startedAsSet: value != nil}
+		write = &pendingWrite{key: string(key), below: below}
 		o.byKey[write.key] = write
 		o.writes = append(o.writes, newSortedWrite(write))
 		o.byteCount += int64(len(key) + writeOverheadBytes)

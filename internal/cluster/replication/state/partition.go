@@ -129,7 +129,7 @@ func (p *Partition) writeOverlay(flushing *overlay, metadata Metadata) {
 		switch {
 		case write.value != nil:
 			p.store.failOnError(batch.Set(storedKey, write.value, nil))
-		case write.startedAsSet && p.getStored(key) == nil:
+		case write.below == presenceAbsent, write.below == presenceUnknown && p.getStored(key) == nil:
 			// A short-lived key leaves no tombstone for scans to skip.
 			continue
 		default:

@@ -9,13 +9,31 @@ type undoRecord struct {
 }
 
 func (t *transaction) writeKey(key, value []byte) {
-	t.undoLog = append(t.undoLog, t.active.set(key, value))
+	undo := t.active.set(key, value, presenceLikely)
+	if undo.isNew && value != nil {
+		undo.write.below = t.getPresenceBelowActive(key)
+	}
+	t.undoLog = append(t.undoLog, undo)
+}
+
+// getPresenceBelowActive does not read the database. Most keys are read just before they are written.
+func (t *transaction) getPresenceBelowActive(key []byte) presence {
+	if t.flushing != nil && t.flushing.byKey[string(key)] != nil {
+		return presenceUnknown
+	}
+	switch value, isCached := t.store.cache.get(t.serial, key); {
+	case !isCached:
+		return presenceUnknown
+	case value == nil:
+		return presenceAbsent
+	}
+	return presenceLikely
 }
 
 // GetSavepoint implements kv.Reverter.
 func (t *transaction) GetSavepoint() int { return len(t.undoLog) }
 
-// RevertTo implements kv.Reverter. Only here is an older layer read, so a write costs no lookup.
+// RevertTo implements kv.Reverter. Only here does a write cost a lookup in the database.
 func (t *transaction) RevertTo(savepoint int) {
 	for index := len(t.undoLog) - 1; index >= savepoint; index-- {
 		undo := t.undoLog[index]
@@ -23,7 +41,7 @@ func (t *transaction) RevertTo(savepoint int) {
 		if undo.isNew {
 			undo.previous = t.getBelowActive(key)
 		}
-		t.active.set(key, undo.previous)
+		t.active.set(key, undo.previous, presenceLikely)
 	}
 	t.discardUndoFrom(savepoint)
 }

@@ -1,0 +1,90 @@
+package replication
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"duplexfs.dev/duplexfs/internal/cluster/replication/state"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+)
+
+// A leader sends its followers the writes of each entry that it has applied, which spares them the
+// reads and the decoding. Write sets are neither logged nor resent: a follower that lacks one runs
+// the commands, with the same result.
+//
+// A batch is a sequence of: index u64 | term u64 | length u32 | write set.
+const (
+	writeSetHeaderBytes = 20
+	// Copying more than maxBytesPerWrite to a follower costs more than running the command there.
+	maxBytesPerWrite = 2 << 10
+	// maxWriteSetBytes bounds the unsent bytes of a leader, and the unused bytes of a follower.
+	maxWriteSetBytes = 2 << 20
+	// maxWriteSetBatches bounds the frames that a lagging follower retains.
+	maxWriteSetBatches = 1024
+)
+
+// writeSetQueue passes write sets between the applier and the loop. It is safe for concurrent use.
+type writeSetQueue struct {
+	mutex         sync.Mutex
+	unsent        []byte
+	received      [][]byte
+	receivedBytes int
+}
+
+func (q *writeSetQueue) recordWrites(position Position, txn kv.Txn) {
+	writeCount, byteCount := state.MeasureWrites(txn)
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if byteCount <= writeCount*maxBytesPerWrite && len(q.unsent)+byteCount <= maxWriteSetBytes {
+		q.unsent = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(q.unsent, position.Index), position.Term)
+		q.unsent = state.AppendWrites(binary.LittleEndian.AppendUint32(q.unsent, uint32(byteCount)), txn)
+	}
+}
+
+// sendWriteSets precedes each append and heartbeat, so it needs no frame of its own.
+func (r *replica) sendWriteSets() {
+	q := &r.applier.writeSets
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.unsent) == 0 {
+		return
+	}
+	message := &raftpb.Message{Type: msgWriteSets.Enum(), From: &r.id, RejectHint: &r.lineage, Context: q.unsent}
+	for _, remote := range r.remotes {
+		if message.To = &remote.ID; remote.isLive() {
+			remote.peer.sendMessage(r.group, message)
+		}
+	}
+	if q.unsent = q.unsent[:0]; cap(q.unsent) > flushFrameBytes {
+		q.unsent = nil
+	}
+}
+
+func (q *writeSetQueue) addBatch(batch []byte) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(batch) > 0 && q.receivedBytes < maxWriteSetBytes && len(q.received) < maxWriteSetBatches {
+		q.received, q.receivedBytes = append(q.received, batch), q.receivedBytes+len(batch)
+	}
+}
+
+// takeWrites returns the write set of the entry at position, and discards those of earlier entries.
+func (q *writeSetQueue) takeWrites(position Position) (writes []byte, found bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for len(q.received) > 0 && !found {
+		batch := q.received[0]
+		index, term := binary.LittleEndian.Uint64(batch), binary.LittleEndian.Uint64(batch[8:])
+		if index > position.Index {
+			break
+		}
+		end := writeSetHeaderBytes + int(binary.LittleEndian.Uint32(batch[16:]))
+		writes, found = batch[writeSetHeaderBytes:end], index == position.Index && term == position.Term
+		if q.received[0], q.receivedBytes = batch[end:], q.receivedBytes-end; end == len(batch) {
+			q.received[0], q.received = nil, q.received[1:]
+		}
+	}
+	return writes, found
+}
