@@ -97,14 +97,15 @@ type Host struct {
 	// retired holds the replicas of an earlier disk id. Their data stays until their group has replaced them.
 	retired map[GroupID]*replicaRecord
 	// busy holds the groups whose partition is being received or deleted.
-	busy          map[GroupID]bool
-	readyReplicas []*replica
-	pendingPeers  []*peer
-	writer        logWriter
-	checkpoint    checkpointState
-	snapshotSlots chan struct{}
-	tickCount     uint64
-	stalls        stallMeter
+	busy             map[GroupID]bool
+	readyReplicas    []*replica
+	pendingPeers     []*peer
+	writer           logWriter
+	checkpoint       checkpointState
+	snapshotSlots    chan struct{}
+	tickCount        uint64
+	hasDeferralTimer bool
+	stalls           stallMeter
 
 	clocks peerClocks
 }

@@ -99,6 +99,7 @@ func (r *replica) tickLeader() {
 		r.raft.Tick()
 		r.markReady()
 	}
+	r.rankRemotes()
 	r.transferIfDiskIsSlow()
 	r.reconcileMembership()
 	r.log.evictThrough(current.previousTickIndex)

@@ -50,6 +50,9 @@ type peer struct {
 	needsReplies bool
 	// frame collects the messages of this round. If it is not nil, the peer is in Host.pendingPeers.
 	frame []byte
+	// deferred holds encoded messages for a later frame.
+	deferred           []byte
+	releasedBatchCount uint64
 }
 
 func (h *Host) getPeer(node NodeID) *peer {

@@ -137,6 +137,7 @@ func (r *replica) proposeEntry(proposals []*Proposal, byteCount int) error {
 	proposalCount.Add(float64(len(proposals)))
 	entryCount.Inc()
 	r.host.countCommands(len(proposals))
+	r.allowDeferral(proposals)
 	current.proposed = append(current.proposed, proposals)
 	r.markReady()
 	return nil

@@ -52,8 +52,10 @@ type replica struct {
 	// sendsProbes lets appends without entries through in this round. Otherwise they would only
 	// carry the commit index, which the next append or heartbeat does at no cost.
 	sendsProbes bool
-	isReady     bool
-	stopped     bool
+	// immediateCount is the number of followers whose appends of this round are not deferred, or 0 for all.
+	immediateCount int
+	isReady        bool
+	stopped        bool
 }
 
 // remoteReplica is another member of the group.
@@ -67,6 +69,9 @@ type remoteReplica struct {
 	maxCommitIndex uint64
 	// voteTerm is the last term in which it voted for this replica.
 	voteTerm uint64
+	// rank is set by rankRemotes. deferredBatch numbers the peer's last deferred batch with a message for it.
+	rank          int
+	deferredBatch uint64
 }
 
 // isReplaced reports whether the node now runs on a disk that does not hold this replica.
@@ -120,7 +125,7 @@ func (r *replica) processReady() {
 			}
 		}
 	}
-	r.isReady, r.sendsProbes = false, false
+	r.isReady, r.sendsProbes, r.immediateCount = false, false, 0
 }
 
 func (r *replica) appendToLog(request *raftpb.Message) {
@@ -186,6 +191,10 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 			return
 		}
 		r.sendWriteSets()
+		if remote := r.findRemote(to); remote != nil {
+			r.sendInOrder(remote, message)
+			return
+		}
 	}
 	peer.sendMessage(r.group, message)
 }

@@ -54,7 +54,7 @@ func (r *replica) sendWriteSets() {
 	message := &raftpb.Message{Type: msgWriteSets.Enum(), From: &r.id, RejectHint: &r.lineage, Context: q.unsent}
 	for _, remote := range r.remotes {
 		if message.To = &remote.ID; remote.isLive() {
-			remote.peer.sendMessage(r.group, message)
+			r.sendInOrder(remote, message)
 		}
 	}
 	if q.unsent = q.unsent[:0]; cap(q.unsent) > flushFrameBytes {

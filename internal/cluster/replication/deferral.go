@@ -1,0 +1,87 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A commit needs only a quorum. A leader sends a paced entry at once to as many followers as that
+// takes, and an urgent entry to one more. The others receive entries in batches, which share one
+// frame, one sync and one reply. A failed follower delays a commit by at most deferralInterval.
+const (
+	deferralInterval = 16 * time.Millisecond
+	// latencyClass is the difference in latency that changes the order of two followers.
+	latencyClass = 25 * time.Millisecond
+)
+
+// rankRemotes orders the followers by how early they get entries. All groups prefer the next nodes in
+// the order of ids, so they share frames, and every node is preferred equally often.
+func (r *replica) rankRemotes() {
+	getCost := func(remote *remoteReplica) uint64 {
+		class := uint64(remote.peer.latency.average / latencyClass)
+		if remote.IsLearner || remote.peer.isDiskSlow || remote.commitIndex == 0 || !remote.isLive() {
+			class = 1 << 16
+		}
+		return class<<32 | uint64(uint32(remote.peer.node-r.host.config.NodeID))
+	}
+	ranked := slices.Clone(r.remotes)
+	slices.SortFunc(ranked, func(a, b *remoteReplica) int { return cmp.Compare(getCost(a), getCost(b)) })
+	for rank, remote := range ranked {
+		remote.rank = rank
+	}
+}
+
+// allowDeferral applies to the appends of this round.
+func (r *replica) allowDeferral(proposals []*Proposal) {
+	count := (len(r.remotes) + 1) / 2
+	if slices.ContainsFunc(proposals, func(proposal *Proposal) bool { return proposal.isUrgent }) {
+		count++
+	}
+	r.immediateCount = max(r.immediateCount, count)
+}
+
+// sendInOrder sends or defers message. It never overtakes a deferred message for remote.
+func (r *replica) sendInOrder(remote *remoteReplica, message *raftpb.Message) {
+	p := remote.peer
+	if r.immediateCount > 0 && remote.rank >= r.immediateCount && !r.sendsProbes {
+		remote.deferredBatch = p.releasedBatchCount + 1
+		p.deferMessage(r.group, message)
+		return
+	}
+	if remote.deferredBatch > p.releasedBatchCount {
+		p.releaseDeferred()
+	}
+	p.sendMessage(r.group, message)
+}
+
+func (p *peer) deferMessage(group GroupID, message *raftpb.Message) {
+	if p.deferred = appendMessage(p.deferred, group, message); len(p.deferred) >= flushFrameBytes {
+		p.releaseDeferred()
+	}
+	if host := p.host; !host.hasDeferralTimer {
+		host.hasDeferralTimer = true
+		time.AfterFunc(deferralInterval, func() { host.postEvent(host.releaseDeferred) })
+	}
+}
+
+func (h *Host) releaseDeferred() {
+	h.hasDeferralTimer = false
+	for _, peer := range h.peers {
+		peer.releaseDeferred()
+	}
+}
+
+func (p *peer) releaseDeferred() {
+	if len(p.deferred) > 0 && p.openFrame() {
+		if p.frame = append(p.frame, p.deferred...); len(p.frame) >= flushFrameBytes {
+			p.flushFrame()
+		}
+	}
+	if p.deferred = p.deferred[:0]; cap(p.deferred) > 2*maxMessageBytes {
+		p.deferred = nil
+	}
+	p.releasedBatchCount++
+}
