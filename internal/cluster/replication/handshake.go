@@ -187,6 +187,6 @@ func (h *Host) readFrames(sender *peer, c *connection) error {
 		if err != nil {
 			return err
 		}
-		h.postEvent(func() { sender.receiveFrame(c, header, messages) })
+		h.runEvent(func() { sender.receiveFrame(c, header, messages) })
 	}
 }

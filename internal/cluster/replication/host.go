@@ -1,7 +1,7 @@
 // Package replication owns the Raft groups of a node: their shared log, applied state, elections,
 // leader leases, snapshots and membership. It does not interpret commands.
 //
-// One goroutine, the loop, owns all Raft state and never waits for a sync or for the network. A
+// One goroutine at a time, the loop, owns all Raft state and never waits for a sync or for the network. A
 // writer goroutine syncs the log, each replica has an applier goroutine, and each connection has
 // its own goroutines. docs/replication.md describes the protocols.
 package replication
@@ -98,6 +98,7 @@ type Host struct {
 	retired map[GroupID]*replicaRecord
 	// busy holds the groups whose partition is being received or deleted.
 	busy             map[GroupID]bool
+	roundEvents      []func()
 	readyReplicas    []*replica
 	pendingPeers     []*peer
 	writer           logWriter

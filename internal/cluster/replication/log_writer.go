@@ -75,7 +75,7 @@ func (h *Host) runLogWriter() {
 		case batch := <-h.writer.batches:
 			if err := disk.RetryWhileFull(h.ctx, batch.Write); h.ctx.Err() == nil {
 				h.storage.exitOnError(err)
-				h.postEvent(func() { h.finishWrite(batch) })
+				h.runEvent(func() { h.finishWrite(batch) })
 			}
 		case <-h.ctx.Done():
 			return

@@ -18,6 +18,23 @@ type eventQueue struct {
 	mutex  sync.Mutex
 	events []func()
 	wake   chan struct{}
+	// roundMutex is held by the goroutine that is "the loop" for one round.
+	roundMutex sync.Mutex
+}
+
+func (q *eventQueue) addEvent(event func()) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.events = append(q.events, event)
+}
+
+func (q *eventQueue) finishRound() {
+	q.roundMutex.Unlock()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.events) > 0 {
+		sendWakeup(q.wake)
+	}
 }
 
 // sendWakeup wakes the receiver of wake, which has capacity 1, without blocking.
@@ -30,10 +47,17 @@ func sendWakeup(wake chan<- struct{}) {
 
 // postEvent runs event on the loop, later.
 func (h *Host) postEvent(event func()) {
-	h.events.mutex.Lock()
-	h.events.events = append(h.events.events, event)
-	h.events.mutex.Unlock()
+	h.events.addEvent(event)
 	sendWakeup(h.events.wake)
+}
+
+// runEvent is postEvent for a goroutine that holds no lock and that Close waits for. If the loop is
+// idle it runs the round itself, which saves a wake-up.
+func (h *Host) runEvent(event func()) {
+	if h.events.addEvent(event); h.events.roundMutex.TryLock() {
+		h.runRound(false)
+		h.events.finishRound()
+	}
 }
 
 // callOnLoop runs event on the loop and returns its error, or errClosed if it never runs.
@@ -50,12 +74,10 @@ func (h *Host) callOnLoop(event func() error) error {
 	}
 }
 
-// runLoop works in rounds. All groups share the one frame for each peer and the one log batch that a round produces.
 func (h *Host) runLoop() {
 	ticker := time.NewTimer(getTickDelay())
 	defer ticker.Stop()
-	var events []func()
-	for {
+	for h.ctx.Err() == nil {
 		tickIsDue := false
 		select {
 		case <-h.events.wake:
@@ -65,32 +87,41 @@ func (h *Host) runLoop() {
 			ticker.Reset(getTickDelay())
 		case <-h.ctx.Done():
 		}
-		if h.ctx.Err() != nil {
-			for _, replica := range h.getReplicas() {
-				replica.stop()
-			}
-			return
-		}
-		h.events.mutex.Lock()
-		events, h.events.events = h.events.events, events[:0]
-		h.events.mutex.Unlock()
-
-		// Invariant: h.now is not earlier than the arrival of any frame of this round.
-		h.now = clock.Now()
-		for _, event := range events {
-			event()
-		}
-		clear(events)
-		h.releaseProposals()
-		h.processReadyReplicas()
-		if tickIsDue {
-			h.runTick()
-		}
-		for h.processReadyReplicas(); h.flushLog(); {
-			h.processReadyReplicas()
-		}
-		h.flushFrames()
+		h.events.roundMutex.Lock()
+		h.runRound(tickIsDue)
+		h.events.finishRound()
 	}
+	h.events.roundMutex.Lock()
+	defer h.events.roundMutex.Unlock()
+	for _, replica := range h.getReplicas() {
+		replica.stop()
+	}
+}
+
+// runRound runs the queued events. All groups share the one frame for each peer and the one log batch that it produces.
+func (h *Host) runRound(tickIsDue bool) {
+	if h.ctx.Err() != nil {
+		return
+	}
+	h.events.mutex.Lock()
+	h.roundEvents, h.events.events = h.events.events, h.roundEvents[:0]
+	h.events.mutex.Unlock()
+
+	// Invariant: h.now is not earlier than the arrival of any frame of this round.
+	h.now = clock.Now()
+	for _, event := range h.roundEvents {
+		event()
+	}
+	clear(h.roundEvents)
+	h.releaseProposals()
+	h.processReadyReplicas()
+	if tickIsDue {
+		h.runTick()
+	}
+	for h.processReadyReplicas(); h.flushLog(); {
+		h.processReadyReplicas()
+	}
+	h.flushFrames()
 }
 
 // getTickDelay aligns the ticks of all nodes, so that an idle node receives the frames of its peers in
