@@ -8,11 +8,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A commit needs only a quorum. A leader sends a paced entry at once to as many followers as that
-// takes, and an urgent entry to one more. The others receive entries in batches, which share one
-// frame, one sync and one reply. A failed follower delays a commit by at most deferralInterval.
+// A commit needs only a quorum. A leader sends an entry at once to as many followers as that takes.
+// The others receive entries in batches, which share one frame, one sync and one reply. A failed
+// follower delays a commit by at most deferralInterval.
 const (
-	deferralInterval = 16 * time.Millisecond
+	deferralInterval = 12 * time.Millisecond
 	// latencyClass is the difference in latency that changes the order of two followers.
 	latencyClass = 25 * time.Millisecond
 )
@@ -34,10 +34,14 @@ func (r *replica) rankRemotes() {
 	}
 }
 
-// allowDeferral applies to the appends of this round.
+// allowDeferral applies to the appends of this round. Where the network dominates the time of a
+// commit, an urgent entry goes to one more follower, so that it need not wait for the slowest.
 func (r *replica) allowDeferral(proposals []*Proposal) {
 	count := (len(r.remotes) + 1) / 2
-	if slices.ContainsFunc(proposals, func(proposal *Proposal) bool { return proposal.isUrgent }) {
+	isNearby := !slices.ContainsFunc(r.remotes, func(remote *remoteReplica) bool {
+		return remote.rank < count && r.host.now > remote.peer.latency.nearbyUntil
+	})
+	if !isNearby && slices.ContainsFunc(proposals, func(proposal *Proposal) bool { return proposal.isUrgent }) {
 		count++
 	}
 	r.immediateCount = max(r.immediateCount, count)

@@ -7,6 +7,8 @@ const (
 	// weight and counts as at most maxLatencySample, so a single pause soon decays.
 	latencyTimeConstant = 1500 * time.Millisecond
 	maxLatencySample    = 250 * time.Millisecond
+	nearbyRoundTrip     = 300 * time.Microsecond
+	nearbyLifetime      = time.Second
 	maxLatencyAge       = 2 * memberPingInterval
 
 	// minStall is the lateness of a tick that getTickDelay can explain.
@@ -25,6 +27,8 @@ type latencyMeter struct {
 	// tickMaximum is the longest round trip since finishTick, or 0.
 	tickMaximum         time.Duration
 	average, updateTime time.Duration
+	// nearbyUntil is nearbyLifetime after the last round trip below nearbyRoundTrip.
+	nearbyUntil time.Duration
 }
 
 func (m *latencyMeter) recordFrame(header frameHeader, now time.Duration) {
@@ -33,6 +37,9 @@ func (m *latencyMeter) recordFrame(header frameHeader, now time.Duration) {
 	}
 	if header.latencyEcho != 0 {
 		m.tickMaximum = max(m.tickMaximum, now-header.latencyEcho, 1)
+		if now-header.latencyEcho < nearbyRoundTrip {
+			m.nearbyUntil = now + nearbyLifetime
+		}
 	}
 }
 

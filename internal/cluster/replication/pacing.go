@@ -6,7 +6,9 @@ import (
 )
 
 const (
-	pacingInterval = 2 * time.Millisecond
+	pacingInterval = 8 * time.Millisecond
+	// fullRoundCount commands pay for a round, so they start one at once.
+	fullRoundCount = 16
 	// pacingThreshold is the number of commands in one tick from which a node paces. Only commands
 	// that overlap with other work count, so one sequential client is never delayed.
 	pacingThreshold = 40
@@ -18,8 +20,9 @@ const (
 type pacer struct {
 	mutex sync.Mutex
 	// replicas lists those with queued proposals.
-	replicas  []*replica
-	hasUrgent bool
+	replicas    []*replica
+	hasUrgent   bool
+	queuedCount int
 	// isHolding is set while timer is certain to wake the loop.
 	isHolding bool
 
@@ -37,6 +40,8 @@ func (h *Host) scheduleProposal(r *replica, isFirstOfReplica, isUrgent bool) {
 	if isFirstOfReplica {
 		p.replicas = append(p.replicas, r)
 	}
+	p.queuedCount++
+	isUrgent = isUrgent || p.queuedCount == fullRoundCount
 	if p.hasUrgent = p.hasUrgent || isUrgent; isUrgent || !p.isHolding {
 		sendWakeup(h.events.wake)
 	}
@@ -53,7 +58,7 @@ func (h *Host) releaseProposals() {
 		return
 	}
 	replicas := p.replicas
-	p.replicas, p.hasUrgent, p.isHolding = nil, false, p.isBusy && len(replicas) > 0
+	p.replicas, p.queuedCount, p.hasUrgent, p.isHolding = nil, 0, false, p.isBusy && len(replicas) > 0
 	p.mutex.Unlock()
 	if p.releaseTime = 0; p.isHolding {
 		p.releaseTime = h.now + pacingInterval
