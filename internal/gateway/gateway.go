@@ -64,13 +64,13 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 		return err
 	}
 	contents := content.NewService(client, chunks, config.ContentCacheBytes)
-	directories := resolver.New(node.Router(), node.Mux())
+	directories := resolver.New(node)
 	syncer := reconcile.New(config.Sync, reconcile.Dependencies{
 		Node: node, Bucket: client, Content: contents, Resolver: directories,
 	})
 	meter := &load.Meter{}
 	mountserver.Register(mountserver.Config{
-		Node: node, Syncer: syncer, Chunks: chunks, Content: contents, Load: meter, AuditLog: auditLog,
+		Node: node, Syncer: syncer, Resolver: directories, Chunks: chunks, Content: contents, Load: meter, AuditLog: auditLog,
 		Root:          namespace.RootSettings{Attributes: config.Sync.Defaults.Directory, KeyLimit: keymap.MaxKeyBytes - len(client.GetPrefix())},
 		LeaseDuration: config.LeaseDuration, PinInterval: chunk.PinInterval,
 	})

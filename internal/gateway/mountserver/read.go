@@ -10,7 +10,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
-	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
@@ -57,8 +56,7 @@ func (c *call) findName(ctx context.Context, location model.Location, checkBucke
 
 // findEntry asks the namespace first, which also authorizes the request, and then the bucket if needed.
 func (c *call) findEntry(ctx context.Context, location model.Location, checkBucket, needsContent bool) (*namespace.Result, error) {
-	// Importers resolve prefixes with this call, and must not wait for an import themselves.
-	skipsBucket := c.identity.Role == pki.RoleNode || location.Directory == model.RootParent || !keymap.IsCanonical(location.Name)
+	skipsBucket := location.Directory == model.RootParent || !keymap.IsCanonical(location.Name)
 	query := &namespace.FileQuery{Origin: makeOrigin(c.identity), File: model.FileRef{Location: location}, IsStat: !needsContent}
 	query.Origin.NamesChecked = skipsBucket
 	home := location.Directory.Home()

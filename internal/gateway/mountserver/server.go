@@ -13,6 +13,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/load"
+	"duplexfs.dev/duplexfs/internal/gateway/resolver"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
@@ -44,6 +45,7 @@ type ContentReader interface {
 type Config struct {
 	Node          *shard.Node
 	Syncer        Syncer
+	Resolver      *resolver.Resolver
 	Chunks        ChunkStore
 	Content       ContentReader
 	Root          namespace.RootSettings

@@ -54,6 +54,7 @@ func (s *Server) runTerm(ctx context.Context, leader *shard.Leader) {
 			return
 		}
 	}
+	defer s.Resolver.ServeTerm(leader, t.directories)()
 	defer s.terms.AddTerm(leader, t)()
 	for clock.Sleep(ctx, protocol.PinsPerGeneration*s.PinInterval) == nil {
 		t.directories.DropIdleHolders()

@@ -10,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
@@ -19,14 +20,16 @@ const cacheCapacity = 250_000
 
 // Resolver is safe for concurrent use.
 type Resolver struct {
-	router *membership.Router
-	cache  *dirlease.Cache
+	node  *shard.Node
+	cache *dirlease.Cache
+	terms shard.TermRegistry[term]
 }
 
-// New returns a resolver that answers recalls on mux, which must serve the connections of router.
-func New(router *membership.Router, mux *rpc.Mux) *Resolver {
-	resolver := &Resolver{router: router, cache: dirlease.NewCache(cacheCapacity, nil)}
-	rpc.Handle(mux, mountrpc.RecallDirectory, pki.RoleNode, func(_ context.Context, _ *rpc.Conn, recall *dirlease.Recall) (*wire.Empty, error) {
+// New registers a Resolver with node, which must not be running yet.
+func New(node *shard.Node) *Resolver {
+	resolver := &Resolver{node: node, cache: dirlease.NewCache(cacheCapacity, nil)}
+	rpc.Handle(node.Mux(), resolveName, pki.RoleNode, resolver.serveName)
+	rpc.Handle(node.Mux(), mountrpc.RecallDirectory, pki.RoleNode, func(_ context.Context, _ *rpc.Conn, recall *dirlease.Recall) (*wire.Empty, error) {
 		resolver.cache.ApplyRecall(recall)
 		return nil, nil
 	})
@@ -58,7 +61,7 @@ func (r *Resolver) LookupName(ctx context.Context, location model.Location) (mod
 	}
 	ticket := r.cache.BeginLookup(location)
 	request := &protocol.LookupRequest{Location: location, Lease: ticket.Version}
-	reply, err := membership.CallShard(ctx, r.router, request.GetShard(), mountrpc.Lookup, request)
+	reply, err := membership.CallShard(ctx, r.node.Router(), request.GetShard(), resolveName, request)
 	if err != nil {
 		return model.Stat{}, err
 	}
