@@ -13,8 +13,9 @@ const (
 	outlierFactor = 2
 	outlierMargin = 30 * time.Millisecond
 	// Member.IsSlow is set after slowDelay as an outlier, and cleared after recoveryDelay as none.
-	slowDelay     = 3 * time.Second
-	recoveryDelay = 10 * time.Second
+	slowDelay        = 3 * time.Second
+	recoveryDelay    = 10 * time.Second
+	nodesPerSlowNode = 5
 )
 
 // slowNodeDetector has, for each node whose latency contradicts its Member.IsSlow, when that began.
@@ -43,11 +44,18 @@ func (d slowNodeDetector) markMembers(topology *membership.Topology, observed []
 			delete(d, member.ID)
 		case !isPending:
 			d[member.ID] = now
-		case now-since >= delay:
+		case now-since >= delay && (member.IsSlow || canAddSlowNode(topology)):
 			member.IsSlow = isOutlier
 			delete(d, member.ID)
 		}
 	}
+}
+
+// canAddSlowNode stops a cascade: if load has made a node slow, it will make the next leader slow too.
+func canAddSlowNode(topology *membership.Topology) bool {
+	nodes := topology.ListNodes()
+	maxCount := max(1, len(nodes)/nodesPerSlowNode)
+	return len(slices.DeleteFunc(nodes, func(id membership.NodeID) bool { return !topology.GetMember(id).IsSlow })) < maxCount
 }
 
 // findLowerMedian sorts values. It returns 0 if there are none.

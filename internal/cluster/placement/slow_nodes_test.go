@@ -39,3 +39,12 @@ func TestOnlyPersistentOutlierLosesItsLeadership(t *testing.T) {
 	require.Empty(t, observeFor(time.Second, fast, fast))
 	require.Len(t, groupByLeader(topology)[2], 4)
 }
+
+func TestOnlyOneOfFiveNodesIsMarkedSlow(t *testing.T) {
+	topology, detector := NewLayout([]membership.Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}, 12, 3), slowNodeDetector{}
+	for _, now := range []time.Duration{0, slowDelay} {
+		detector.markMembers(topology, []PeerLatency{{1, time.Second}, {2, time.Second}, {3, 1}, {4, 1}, {5, 1}}, now)
+	}
+	require.True(t, topology.GetMember(1).IsSlow)
+	require.False(t, topology.GetMember(2).IsSlow)
+}
