@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -75,6 +76,9 @@ func CallShard[Request, Response any](ctx context.Context, router *Router, shard
 // GetLeader returns the node that most recently answered for shard.
 func (r *Router) GetLeader(shard statemachine.ShardID) NodeID { return r.leaders[shard].Load() }
 
+// ErrRepeat, from the call of Router.Route, says that the request is ready for another attempt at the same node.
+var ErrRepeat = status.Errorf(status.Unavailable, "the request did not reach its shard within the timeout")
+
 // Route runs call with a connection to the leader of shard. While call fails with
 // status.NotLeader, Unavailable or Overloaded, it tries again, on other replicas too. When ctx
 // ends first, the error has status.Unavailable and wraps the error of ctx.
@@ -92,6 +96,9 @@ func (r *Router) Route(ctx context.Context, shard statemachine.ShardID, call fun
 		if err == nil {
 			refusalCount = 0
 			err = call(conn)
+		}
+		if errors.Is(err, ErrRepeat) && ctx.Err() == nil {
+			continue
 		}
 		if status.Is(err, status.Internal) && ctx.Err() != nil {
 			return newTimeoutError(ctx.Err(), lastErr)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -8,19 +9,17 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/failpoint"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
-	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 // Every mutation carries a deadline, which the shard that applies it enforces on its own clock. The
 // deadline precedes the return of the call and the earliest expiry of any lock of the host. So a lock
 // passes on, by an unlock or by expiry, only once every change of its holder has taken effect or
 // never can. See journal/unknown-outcomes.md.
-
-var errDeadlineMissed = status.Errorf(status.Unavailable, "the request did not reach its shard within the timeout")
 
 // discountDrift returns the least that one clock can advance while another advances by duration.
 func discountDrift(duration time.Duration) time.Duration { return duration - duration.Abs()/10 }
@@ -73,6 +72,7 @@ func mutate[Request any](ctx context.Context, c *Client, held *lease,
 
 // sendMutation sends request under *id, which is part of it. When it returns, the request has taken
 // effect or never will, unless it is sent again. After an unknown outcome, doing so tells which.
+// The router owns every repetition.
 func sendMutation[Request any](ctx context.Context, c *Client, held *lease,
 	method rpc.Method[Request, protocol.FileReply], request *Request, id *model.RequestID,
 ) (*protocol.FileReply, error) {
@@ -86,33 +86,40 @@ func sendMutation[Request any](ctx context.Context, c *Client, held *lease,
 	if end, isSet := ctx.Deadline(); isSet {
 		callDeadline = clock.Now() + time.Until(end)
 	}
-	for {
-		deadline := callDeadline
+	deadline := callDeadline
+	setDeadlines := func() {
 		if needsTrust {
-			deadline = min(deadline, c.getChangeDeadline(held))
+			deadline = min(callDeadline, c.getChangeDeadline(held))
 		}
 		id.Deadlines = c.clocks.convertTime(deadline, shards)
-		reply, err := call(ctx, c, method, request)
-		if err == nil && reply.Outcome != protocol.OutcomeLate {
-			return reply, nil
+	}
+	setDeadlines()
+	c.releasePages(request)
+	var reply *protocol.FileReply
+	err := c.router.Route(ctx, shards[0], func(conn *rpc.Conn) (err error) {
+		if reply, err = method.Call(ctx, conn, request); err != nil {
+			return err
 		}
-		if err == nil && needsTrust {
+		if c.clocks.recordReading(reply.Clock); reply.Outcome != protocol.OutcomeLate {
+			return nil
+		}
+		if needsTrust {
 			err = c.awaitChangeTrust(ctx, held)
-		}
-		if err == nil && ctx.Err() != nil {
-			err = errDeadlineMissed
-		}
-		if isOutcomeUnknown(err) {
-			_ = clock.Sleep(c.ctx, deadline+model.SettleTime-clock.Now())
-		}
-		if err != nil {
-			c.noteFencing(held, err)
-			return nil, err
 		}
 		if !slices.Contains(shards, reply.Clock.Shard) { // The file has moved there.
 			shards = append(shards, reply.Clock.Shard)
 		}
+		setDeadlines()
+		return cmp.Or(err, membership.ErrRepeat)
+	})
+	if isOutcomeUnknown(err) {
+		_ = clock.Sleep(c.ctx, deadline+model.SettleTime-clock.Now())
 	}
+	if err != nil {
+		c.noteFencing(held, err)
+		return nil, err
+	}
+	return reply, nil
 }
 
 // getChangeDeadline returns the time on clock.Now before which neither held nor any of its locks expires.

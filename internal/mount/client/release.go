@@ -126,13 +126,14 @@ func (h *Handle) saveProvisionally(ctx context.Context, mayStayOpen bool) error 
 	if err := h.prepareOperation(ctx); err != nil {
 		return err
 	}
-	request := h.newSaveRequest(false)
-	if request == nil || len(request.Writes) > 0 {
-		h.cancelSave()
+	h.file.mutex.Lock()
+	hasWrites := len(h.state.ListWrites()) > 0
+	h.file.mutex.Unlock()
+	if hasWrites {
 		return h.getFailure()
 	}
-	request.Provisional, request.MayStayOpen = true, mayStayOpen
-	return h.sendSave(ctx, request)
+	_, err := h.submitDraft(ctx, func(request *protocol.SaveRequest) { request.Provisional, request.MayStayOpen = true, mayStayOpen })
+	return err
 }
 
 // Release is the last close of a description. It does not block: the save and the release of the

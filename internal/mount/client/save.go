@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 
@@ -20,6 +21,8 @@ const (
 	maxBaseInlineBytes = 4 * model.MaxInlineBytes
 	maxBaseExtentCount = 1024
 )
+
+var errLeaseReplaced = errors.New("the save was refused under a lease that has a successor")
 
 // Save publishes the unsaved changes atomically on behalf of the opener.
 func (h *Handle) Save() error { return h.Sync(h.opener) }
@@ -57,16 +60,31 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *protocol.LockRequest)
 	if err := h.followMerge(ctx); err != nil {
 		return false, err
 	}
+	saved, err := h.submitDraft(ctx, func(request *protocol.SaveRequest) {
+		if unlock != nil && request.File.Inode == unlock.File.Inode {
+			request.Unlock, request.GrantedWaiterID = &unlock.Lock, unlock.GrantedWaiterID
+		}
+	})
+	if saved == nil {
+		return false, err
+	}
+	h.file.mutex.Lock()
+	target := h.state.Target()
+	h.file.mutex.Unlock()
+	return saved.Unlock != nil, h.client.awaitExport(ctx, target)
+}
+
+// submitDraft returns the request that has applied, or nil. It builds another request only after a
+// refusal whose cause it has removed. It requires h.operation.
+func (h *Handle) submitDraft(ctx context.Context, completeRequest func(*protocol.SaveRequest)) (*protocol.SaveRequest, error) {
 	inlineLimit, needsBase := h.client.buffers.getInlineLimit(), false
 	var copyDirectory model.InodeID // replaces a directory that is gone
 	for {
 		request, err := h.prepareSave(ctx, inlineLimit, needsBase)
 		if request == nil { // a handle that has just failed has no request either
-			return false, cmp.Or(err, h.getFailure())
+			return nil, cmp.Or(err, h.getFailure())
 		}
-		if unlock != nil && request.File.Inode == unlock.File.Inode {
-			request.Unlock, request.GrantedWaiterID = &unlock.Lock, unlock.GrantedWaiterID
-		}
+		completeRequest(request)
 		if copyDirectory != 0 {
 			request.File.Location.Directory, request.Unlock = copyDirectory, nil
 		}
@@ -74,28 +92,26 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *protocol.LockRequest)
 			request.Mask, request.Attributes.Mode = request.Mask|protocol.SetMode, 0o600
 		}
 		switch err := h.sendSave(ctx, request); {
+		case errors.Is(err, errLeaseReplaced):
 		case status.Is(err, status.TooLarge) && inlineLimit > 0:
 			inlineLimit = 0
 		case status.Is(err, status.BaseRequired) && !needsBase:
 			needsBase = true
 			if h.writeLease.isFenced() { // The gateway takes a removal under the earlier lease for another host's.
 				if _, err := h.fetchSnapshot(ctx, false); err != nil {
-					return false, err
+					return nil, err
 				}
 			}
 		case status.Is(err, status.Stale) && copyDirectory != h.client.Root().Inode && ctx.Err() == nil:
 			if copyDirectory, err = h.client.restoreDirectory(ctx, h.writeLease.getActive(), request.File.Location.Directory); isOutcomeUnknown(err) {
-				return false, err
+				return nil, err
 			} else if err != nil {
 				copyDirectory = h.client.Root().Inode
 			}
 		case err != nil:
-			return false, err
+			return nil, err
 		default:
-			h.file.mutex.Lock()
-			target := h.state.Target()
-			h.file.mutex.Unlock()
-			return request.Unlock != nil, h.client.awaitExport(ctx, target)
+			return request, nil
 		}
 	}
 }
@@ -155,7 +171,7 @@ func (h *Handle) sendSave(ctx context.Context, request *protocol.SaveRequest) (e
 	}
 	h.unresolved, h.unresolvedLease = request, held
 	if err = h.resolveSave(ctx); held.canRetry(err) {
-		return h.sendSave(ctx, request)
+		return errLeaseReplaced
 	}
 	return err
 }
