@@ -25,6 +25,19 @@ const (
 
 func (c *call) lookupName(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupReply, error) {
 	counter := c.term.directories.GetCounter()
+	reply, err := c.describeName(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	var directory model.InodeID
+	if reply.Snapshot.Stat.Kind == model.KindDirectory {
+		directory = reply.Snapshot.Stat.Inode
+	}
+	reply.Lease = c.term.directories.Grant(c.conn, request.Lease, directory, counter)
+	return reply, nil
+}
+
+func (c *call) describeName(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupReply, error) {
 	result, err := c.findEntry(ctx, request.Location, request.CheckBucket, request.Content)
 	// The kernel reports a last close only after close has returned, so its save is probably in flight.
 	for delay := time.Millisecond; err == nil && result.TruncationTime != 0 && delay < truncationWait; delay *= 2 {
@@ -37,16 +50,11 @@ func (c *call) lookupName(ctx context.Context, request *protocol.LookupRequest) 
 		return nil, err
 	}
 	reply := &protocol.LookupReply{Found: err == nil}
-	var directory model.InodeID
 	if reply.Found {
 		c.term.progress.applyProgress(&result.Reply.Snapshot.Stat)
 		trimReply(&result.Reply, request.Content, false)
 		reply.Snapshot, reply.HasExtents = result.Reply.Snapshot, result.Reply.HasExtents
-		if reply.Snapshot.Stat.Kind == model.KindDirectory {
-			directory = reply.Snapshot.Stat.Inode
-		}
 	}
-	reply.Lease = c.term.directories.Grant(c.conn, request.Lease, directory, counter)
 	return reply, nil
 }
 

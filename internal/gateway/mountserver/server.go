@@ -80,6 +80,7 @@ func Register(config Config) {
 	handleAtLeader(s, mountrpc.RenewLease, (*call).renewLease)
 	handleAtLeader(s, mountrpc.ReleaseLease, (*call).releaseLease)
 	handleAtLeader(s, mountrpc.Lookup, (*call).lookupName)
+	handleAtLeader(s, mountrpc.LookupFile, (*call).lookupFile)
 	handleAtLeader(s, mountrpc.GetFile, (*call).getFile)
 	handleAtLeader(s, mountrpc.ReadDirectory, (*call).readDirectory)
 	handleAtLeader(s, mountrpc.LeasePage, (*call).leasePage)

@@ -14,6 +14,8 @@ type Syncer interface {
 	// CheckName returns once the entry at location reflects the bucket as of the call: the current
 	// version of its key or, if the name is absent or a directory, whether keys exist below it.
 	CheckName(ctx context.Context, location model.Location) error
+	// CheckResolvedName is CheckName for a host that has just resolved prefix, which may be nil, to the directory.
+	CheckResolvedName(ctx context.Context, location model.Location, prefix *string) error
 	// ListDirectory returns once directory is listed. With refresh it lists the bucket again.
 	ListDirectory(ctx context.Context, directory model.InodeID, refresh bool) error
 	// PruneSubdirectories returns once the subdirectories of parent whose keys object clients have all deleted are gone.

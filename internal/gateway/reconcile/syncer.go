@@ -16,8 +16,13 @@ const exportPollInterval = 5 * time.Millisecond
 
 // CheckName returns once the entry at location reflects the bucket as of the call.
 func (s *Service) CheckName(ctx context.Context, location model.Location) error {
+	return s.CheckResolvedName(ctx, location, nil)
+}
+
+// CheckResolvedName is CheckName for a caller that has just resolved prefix, which may be nil, to the directory.
+func (s *Service) CheckResolvedName(ctx context.Context, location model.Location, prefix *string) error {
 	return s.nameChecks.Do(ctx, location, func() error {
-		return s.recordCheck(location, func() error { return s.engine.CheckName(ctx, location) })
+		return s.recordCheck(location, func() error { return s.engine.CheckResolvedName(ctx, location, prefix) })
 	})
 }
 

@@ -61,6 +61,7 @@ type Client struct {
 	cache           *cache
 	reads           readHistory
 	sightings       sightings
+	intents         intentTable
 	recent          recentSnapshots
 	rotations       rotations
 	frontEnd        atomic.Pointer[FrontEnd]

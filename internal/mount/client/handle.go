@@ -125,10 +125,12 @@ func (c *Client) OpenFile(ref model.FileRef, lookedUp *model.Stat, options OpenO
 			return nil, err
 		}
 	}
-	if lookedUp != nil {
+	if lookedUp != nil && options.Write {
+		snapshot = c.takeCheckedSnapshot(options.Thread, lookedUp)
+	} else if lookedUp != nil {
 		snapshot = c.recent.findSnapshot(lookedUp)
 	}
-	if snapshot == nil || options.Write {
+	if snapshot == nil {
 		reply, err := call(ctx, c, mountrpc.GetFile, &protocol.GetFileRequest{File: ref, Content: true, CheckBucket: options.Write || c.config.Strict})
 		if err == nil {
 			ref.Location, snapshot = reply.Location, &reply.Snapshot

@@ -41,6 +41,10 @@ func (c *Client) LookupContent(location model.Location, needsContent bool) (stat
 			return stat, nil, err
 		}
 	}
+	return c.acceptLookup(location, reply, needsContent)
+}
+
+func (c *Client) acceptLookup(location model.Location, reply *protocol.LookupReply, needsContent bool) (stat model.Stat, content *model.Snapshot, err error) {
 	if !reply.Found {
 		return stat, nil, errNotFound
 	}

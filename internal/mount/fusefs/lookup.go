@@ -31,6 +31,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	thread := getThread(header)
 	fs.mutex.Lock()
 	_, isRetry := fs.retries[thread]
+	isRevalidation := fs.entries[model.Location{Directory: fs.nodes[header.NodeId].stat.Inode, Name: name}] != nil
 	fs.mutex.Unlock()
 	isRetry = isRetry || thread == 0 // callers outside the PID namespace cannot be told apart
 	var location model.Location
@@ -38,7 +39,9 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	var content *model.Snapshot
 	err := fs.runAtName(header.NodeId, name, nil, func(current model.Location) (err error) {
 		location = current
-		stat, content, err = fs.client.LookupContent(location, isRetry)
+		stat, content, err = fs.client.LookupForCaller(location, client.LookupOptions{
+			Thread: thread, User: model.MakeUser(header.Uid), NeedsContent: isRetry, IsRevalidation: isRevalidation,
+		})
 		return err
 	})
 	if stat.Kind == model.KindDirectory {

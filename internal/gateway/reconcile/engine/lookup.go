@@ -27,6 +27,10 @@ func (e *Engine) CheckName(ctx context.Context, location model.Location) error {
 	if err != nil {
 		return err
 	}
+	return e.checkNameIn(ctx, directory, location)
+}
+
+func (e *Engine) checkNameIn(ctx context.Context, directory *namespace.Directory, location model.Location) error {
 	key := directory.GetKey(location.Name, model.KindFile)
 	entry, err := e.GetSummary(ctx, location)
 	switch {

@@ -16,6 +16,11 @@ const (
 	maxPageEntryExtents = 2
 )
 
+// GetDirectoryHint returns the directory on this shard that is probably at location, or 0.
+func GetDirectoryHint(reader kv.Reader, location model.Location) model.InodeID {
+	return model.InodeID(kv.GetUint64(reader, makeLocationKey(tableDirectoryHint, location)))
+}
+
 func putDirectoryHint(txn *statemachine.Txn, directory *Directory) {
 	kv.SetUint64(txn, makeLocationKey(tableDirectoryHint, directory.Location), uint64(directory.ID))
 }
@@ -49,7 +54,7 @@ func recordVisibleChange(txn *statemachine.Txn, entry *Entry) {
 func ReadPage(view *statemachine.View, origin *Origin, request *protocol.PageRequest) *protocol.Page {
 	id := request.Directory
 	if id == 0 {
-		id = model.InodeID(kv.GetUint64(view, makeLocationKey(tableDirectoryHint, request.Location)))
+		id = GetDirectoryHint(view, request.Location)
 	}
 	directory, err := openDirectory(view, origin, id)
 	if err != nil {

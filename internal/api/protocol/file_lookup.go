@@ -1,0 +1,35 @@
+package protocol
+
+import (
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple FileLookupRequest FileLookupReply
+//msgp:replace statemachine.ShardID with:uint32
+
+// FileLookupRequest is a LookupRequest for a name that is probably not a directory.
+type FileLookupRequest struct {
+	Shard statemachine.ShardID
+	// Location.Directory is 0 if the host knows only that directory's own location, Parent.
+	Location model.Location
+	Parent   model.Location
+	// IsWriter asks for the extents, after a check of the bucket. NeedsBytes inlines those of a small file.
+	IsWriter   bool
+	NeedsBytes bool
+	// Prefix, if not nil, is the path to the directory, which the host has resolved under leases.
+	Prefix *string
+}
+
+// FileLookupReply is the answer to a FileLookupRequest.
+type FileLookupReply struct {
+	// Directory is the one that was searched. It is 0 if the host must use a LookupRequest.
+	Directory model.InodeID
+	Entry     LookupReply
+	// IsChecked means that Entry reflects the bucket as of the call.
+	IsChecked bool
+}
+
+func (r *FileLookupRequest) GetShard() statemachine.ShardID { return r.Shard }
+func (r *FileLookupReply) GetClock() *model.ShardTime       { return &r.Entry.Clock }

@@ -1,0 +1,49 @@
+package mountserver
+
+import (
+	"context"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+)
+
+// writerCheckTimeout is short because the host's kernel locks the directory during a lookup. The open
+// that follows repeats a check that did not finish.
+const writerCheckTimeout = 250 * time.Millisecond
+
+func (c *call) lookupFile(ctx context.Context, request *protocol.FileLookupRequest) (*protocol.FileLookupReply, error) {
+	lookup := &protocol.LookupRequest{Location: request.Location, Content: request.IsWriter}
+	if lookup.Location.Directory == 0 {
+		err := c.term.leader.Read(ctx, func(view *statemachine.View) {
+			lookup.Location.Directory = namespace.GetDirectoryHint(view, request.Parent)
+		})
+		if lookup.Location.Directory == 0 {
+			return &protocol.FileLookupReply{}, err
+		}
+	}
+	if err := c.checkShard(lookup.GetShard()); err != nil {
+		return nil, err
+	}
+	c.recordLoad(c.identity, lookup)
+	entry, err := c.describeName(ctx, lookup)
+	isChecked := false
+	if err == nil && request.IsWriter && entry.Snapshot.Stat.Kind == model.KindFile {
+		if request.NeedsBytes {
+			go c.inlineContent(ctx, new(entry.Snapshot)) // fills the cache during the check
+		}
+		checkCtx, cancel := context.WithTimeout(ctx, writerCheckTimeout)
+		defer cancel()
+		isChecked = c.Syncer.CheckResolvedName(checkCtx, lookup.Location, request.Prefix) == nil
+		entry, err = c.describeName(ctx, lookup)
+	}
+	if err != nil || entry.Snapshot.Stat.Kind == model.KindDirectory {
+		return &protocol.FileLookupReply{}, err
+	}
+	if isChecked && request.NeedsBytes {
+		c.inlineContent(ctx, &entry.Snapshot)
+	}
+	return &protocol.FileLookupReply{Directory: lookup.Location.Directory, Entry: *entry, IsChecked: isChecked}, nil
+}

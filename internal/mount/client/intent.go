@@ -1,0 +1,229 @@
+package client
+
+import (
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/mount/process"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+// The kernel splits one system call into a sequence of requests, and does not say what a lookup is for.
+// A host reads that from /proc, and sends the next request of the same system call at once: the bucket
+// check of an open for writing, or the lookup of a rename's target. Its reply serves only that system
+// call, during which it was requested. A wrong prediction costs one call. See journal/lookup-intents.md.
+
+const (
+	intentSlotCount = 251
+	// intentLifetime is the longest time between a reply to the kernel and its next request for one system call.
+	intentLifetime = 20 * time.Millisecond
+)
+
+// LookupOptions describes a lookup that the kernel makes for a system call.
+type LookupOptions struct {
+	Thread process.Thread
+	User   model.User
+	// NeedsContent is that of LookupContent.
+	NeedsContent bool
+	// IsRevalidation means that the kernel has an entry for the name. Without one, an open with O_CREAT
+	// locks the directory exclusively during the lookup.
+	IsRevalidation bool
+}
+
+// intent is a call that was made for the next request of a system call.
+type intent struct {
+	thread     process.Thread
+	user       model.User
+	systemCall process.Call
+	request    protocol.FileLookupRequest
+	// reply or err is set before loaded is closed.
+	reply  protocol.FileLookupReply
+	err    error
+	loaded chan struct{}
+	// isForOpen means that the lookup has been answered, and expiry is on clock.Now.
+	isForOpen bool
+	expiry    time.Duration
+}
+
+// intentTable holds one intent per thread. It is direct-mapped: a collision costs one call.
+type intentTable [intentSlotCount]atomic.Pointer[intent]
+
+func (t *intentTable) putIntent(added *intent) {
+	added.expiry = clock.Now() + intentLifetime
+	t[added.thread%intentSlotCount].Store(added)
+}
+
+func (t *intentTable) takeIntent(thread process.Thread) *intent {
+	if taken := t[thread%intentSlotCount].Swap(nil); taken != nil && taken.thread == thread && clock.Now() < taken.expiry {
+		return taken
+	}
+	return nil
+}
+
+// takeCheckedSnapshot returns the revision from which the open of thread starts, if its lookup of stat has checked the bucket.
+func (c *Client) takeCheckedSnapshot(thread process.Thread, stat *model.Stat) *model.Snapshot {
+	taken := c.intents.takeIntent(thread)
+	if taken == nil || !taken.isForOpen {
+		return nil
+	}
+	snapshot, newest := &taken.reply.Entry.Snapshot, stat.Revision
+	if file := c.findFile(stat.Inode); file != nil { // The open can have saved another handle.
+		file.mutex.Lock()
+		defer file.mutex.Unlock()
+		newest = max(newest, file.Newest.Revision)
+	}
+	if snapshot.Stat.Inode != stat.Inode || snapshot.Stat.Revision < newest {
+		return nil
+	}
+	return snapshot
+}
+
+// LookupForCaller is LookupContent that also prepares the next request of the caller's system call.
+func (c *Client) LookupForCaller(location model.Location, options LookupOptions) (model.Stat, *model.Snapshot, error) {
+	current := c.intents.takeIntent(options.Thread)
+	if current == nil && (c.config.Strict || c.canLookupLocally(location)) {
+		return c.LookupContent(location, options.NeedsContent)
+	}
+	systemCall := options.Thread.PeekCall()
+	isForThisLookup := current != nil && !current.isForOpen && current.systemCall == systemCall && current.user == options.User &&
+		current.request.Location.Name == location.Name && current.request.Shard == location.Directory.Home()
+	if !isForThisLookup {
+		current = c.startIntent(location, options, systemCall)
+		isForThisLookup = current != nil && current.request.Location == location
+	}
+	if isForThisLookup {
+		if <-current.loaded; isOutcomeUnknown(current.err) {
+			return model.Stat{}, nil, current.err
+		}
+		if current.reply.Directory == location.Directory {
+			if current.isForOpen = current.reply.IsChecked; current.isForOpen {
+				c.intents.putIntent(current)
+			}
+			return c.acceptLookup(location, &current.reply.Entry, options.NeedsContent)
+		}
+		current = nil
+	}
+	stat, content, err := c.LookupContent(location, options.NeedsContent)
+	// The system call is certain to continue after a parent directory, and after a regular file as its source.
+	if err == nil && current != nil && (current.request.Location.Directory == 0 || stat.Kind == model.KindFile) {
+		c.intents.putIntent(current)
+	}
+	return stat, content, err
+}
+
+func (c *Client) canLookupLocally(location model.Location) bool {
+	_, _, isLeased := c.directories.Get(location)
+	page := c.pages.getPage(location.Directory)
+	return isLeased || page != nil && clock.Now() < page.expiry
+}
+
+// startIntent returns nil unless the lookup of location predicts another request of systemCall.
+func (c *Client) startIntent(location model.Location, options LookupOptions, systemCall process.Call) *intent {
+	request := c.predictWriterLookup(location, options, systemCall)
+	if request == nil {
+		request = c.predictTargetLookup(location, options.Thread, systemCall)
+	}
+	if request == nil {
+		return nil
+	}
+	started := &intent{thread: options.Thread, user: options.User, systemCall: systemCall, request: *request, loaded: make(chan struct{})}
+	if !c.pageCalls.TryGo(func() error {
+		defer close(started.loaded)
+		started.err = c.sendIntent(started)
+		return nil
+	}) {
+		return nil
+	}
+	return started
+}
+
+func (c *Client) sendIntent(started *intent) error {
+	ctx, location := c.getContext(), started.request.Location
+	err := c.awaitSavesOf(ctx, func(saved model.FileRef) bool {
+		return saved.Location.Name == location.Name && saved.Location.Directory.Home() == started.request.Shard
+	})
+	if err != nil {
+		return err
+	}
+	reply, err := call(ctx, c, mountrpc.LookupFile, &started.request)
+	if err == nil {
+		started.reply = *reply
+	}
+	return err
+}
+
+// predictWriterLookup recognizes the last two components of a path that is being opened for writing.
+func (c *Client) predictWriterLookup(location model.Location, options LookupOptions, systemCall process.Call) *protocol.FileLookupRequest {
+	argument, flags, isOpen := systemCall.ParseOpen()
+	if !isOpen || flags&(os.O_WRONLY|os.O_RDWR) == 0 || flags&os.O_EXCL != 0 {
+		return nil
+	}
+	directory, name := path.Split(options.Thread.ReadPath(argument))
+	request := &protocol.FileLookupRequest{IsWriter: true, NeedsBytes: flags&(os.O_RDWR|os.O_TRUNC) == os.O_RDWR}
+	switch {
+	case name == location.Name && (flags&os.O_CREATE == 0 || options.IsRevalidation):
+		request.Shard, request.Location = location.Directory.Home(), location
+		request.Prefix = c.findLeasedPrefix(location.Directory)
+	case path.Base(directory) == location.Name && flags&os.O_CREATE == 0:
+		if request.Prefix = c.findLeasedPrefix(location.Directory, location.Name); request.Prefix != nil {
+			request.Shard, request.Parent, request.Location.Name = model.GetPrefixShard(*request.Prefix, c.router.ShardCount()), location, name
+		}
+	}
+	if request.Shard == 0 {
+		return nil
+	}
+	return request
+}
+
+// findLeasedPrefix returns the prefix of the path names below directory, or nil unless each ancestor has a lease.
+func (c *Client) findLeasedPrefix(directory model.InodeID, names ...string) *string {
+	for frontEnd := c.frontEnd.Load(); frontEnd != nil; {
+		if directory == model.RootDirectory {
+			return new(keymap.DecodePrefix(names))
+		}
+		location, _, _ := (*frontEnd).DescribeDirectory(directory)
+		if stat, _, isTrusted := c.directories.Get(location); !isTrusted || stat.Inode != directory || len(names) > keymap.MaxKeyBytes {
+			break
+		}
+		directory, names = location.Directory, slices.Insert(names, 0, location.Name)
+	}
+	return nil
+}
+
+// predictTargetLookup recognizes the source of a rename. The kernel has already resolved the target's directory.
+func (c *Client) predictTargetLookup(location model.Location, thread process.Thread, systemCall process.Call) *protocol.FileLookupRequest {
+	source, target, isRename := systemCall.ParseRename()
+	frontEnd := c.frontEnd.Load()
+	if !isRename || source.Descriptor != target.Descriptor || frontEnd == nil {
+		return nil
+	}
+	sourceDirectory, sourceName := path.Split(thread.ReadPath(source))
+	targetDirectory, targetName := path.Split(thread.ReadPath(target))
+	relativePath, err := filepath.Rel(sourceDirectory+".", targetDirectory+".")
+	if err != nil || sourceName != location.Name {
+		return nil
+	}
+	directory := location.Directory // becomes 0 if a step is not cached
+	for name := range strings.SplitSeq(relativePath, "/") {
+		if name == ".." {
+			own, _, _ := (*frontEnd).DescribeDirectory(directory)
+			directory = own.Directory
+		} else if name != "." {
+			stat, _, _ := c.directories.Get(model.Location{Directory: directory, Name: name})
+			directory = stat.Inode
+		}
+		if directory == 0 {
+			return nil
+		}
+	}
+	return &protocol.FileLookupRequest{Shard: directory.Home(), Location: model.Location{Directory: directory, Name: targetName}}
+}

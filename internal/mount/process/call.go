@@ -1,0 +1,86 @@
+package process
+
+import (
+	"bytes"
+	"runtime"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// Call is the number and the first four arguments of a system call. The zero value is an unknown call.
+type Call [5]uint64
+
+// PathArgument locates a path in the memory of a caller.
+type PathArgument struct {
+	// Descriptor is the directory from which a relative path starts.
+	Descriptor int32
+	address    uint64
+}
+
+// Only amd64 has these calls.
+const (
+	legacyOpen   = 2
+	legacyRename = 82
+)
+
+// An unprivileged mount would make the kernel log each refusal.
+var mayTrace = unix.Geteuid() == 0
+
+// PeekCall returns the system call in which t is blocked, without waiting for it to block.
+func (t Thread) PeekCall() (call Call) {
+	if t == 0 || !mayTrace {
+		return call
+	}
+	descriptor, err := unix.Open("/proc/"+strconv.Itoa(int(t))+"/syscall", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return call
+	}
+	defer unix.Close(descriptor)
+	var line [128]byte
+	length, _ := unix.Pread(descriptor, line[:], 0)
+	if bytes.HasPrefix(line[:], []byte("running")) { // This thread has preempted t.
+		_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+		length, _ = unix.Pread(descriptor, line[:], 0)
+	}
+	rest := line[:max(length, 0)]
+	for index := range call {
+		var field []byte
+		field, rest, _ = bytes.Cut(rest, []byte(" "))
+		if call[index], err = strconv.ParseUint(string(field), 0, 64); err != nil {
+			return Call{}
+		}
+	}
+	return call
+}
+
+// ParseOpen returns the arguments of open and openat.
+func (c Call) ParseOpen() (path PathArgument, flags int, isOpen bool) {
+	if c[0] == legacyOpen && runtime.GOARCH == "amd64" {
+		return PathArgument{unix.AT_FDCWD, c[1]}, int(c[2]), true
+	}
+	return PathArgument{int32(c[1]), c[2]}, int(c[3]), c[0] == unix.SYS_OPENAT
+}
+
+// ParseRename returns the arguments of rename, renameat and renameat2.
+func (c Call) ParseRename() (source, target PathArgument, isRename bool) {
+	if c[0] == legacyRename && runtime.GOARCH == "amd64" {
+		return PathArgument{unix.AT_FDCWD, c[1]}, PathArgument{unix.AT_FDCWD, c[2]}, true
+	}
+	return PathArgument{int32(c[1]), c[2]}, PathArgument{int32(c[3]), c[4]}, c[0] == unix.SYS_RENAMEAT || c[0] == unix.SYS_RENAMEAT2
+}
+
+// ReadPath returns a path argument of t's system call, or "".
+func (t Thread) ReadPath(argument PathArgument) string {
+	const maxPathBytes, pageBytes = 512, 4096
+	buffer := make([]byte, maxPathBytes)
+	// A partial read ends between two ranges, and the next page may not be mapped.
+	firstLength := int(min(maxPathBytes, pageBytes-argument.address%pageBytes))
+	length, _ := unix.ProcessVMReadv(int(t), []unix.Iovec{{Base: &buffer[0], Len: maxPathBytes}}, []unix.RemoteIovec{
+		{Base: uintptr(argument.address), Len: firstLength}, {Base: uintptr(argument.address) + uintptr(firstLength), Len: maxPathBytes - firstLength},
+	}, 0)
+	if path, _, isComplete := bytes.Cut(buffer[:max(length, 0)], []byte{0}); isComplete {
+		return string(path)
+	}
+	return ""
+}
