@@ -72,6 +72,8 @@ type SaveRequest struct {
 	GrantedWaiterID uint64
 	// OpenTime, if set, does not follow the return of the handle's open. The first save of imported content needs it.
 	OpenTime *model.ShardTime
+	// Handover is only for the gateways' memory. It is in the log so that each replica can recognize the save.
+	Handover *HandoverPlan
 }
 
 // LastRead describes what the calling process last read under the name that it changes.
@@ -166,4 +168,8 @@ type LockRequest struct {
 	// IsFinal lets the gateway grant the lock to a waiter before this unlock of every byte commits. The
 	// owner has no other request in flight, and makes none until this one has applied.
 	IsFinal bool
+	// Handover is the plan that a final unlock ends, or nil.
+	Handover *HandoverPlan
+	// HandoverAddress, if not empty, is the UDP address at which the host of an AwaitLock receives a HandoverSecret.
+	HandoverAddress string
 }

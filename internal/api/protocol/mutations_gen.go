@@ -350,8 +350,8 @@ func (z LastRead) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LockRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -376,6 +376,16 @@ func (z *LockRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.GrantedWaiterID)
 	o = msgp.AppendBool(o, z.IsFinal)
+	if z.Handover == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Handover.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Handover")
+			return
+		}
+	}
+	o = msgp.AppendString(o, z.HandoverAddress)
 	return
 }
 
@@ -452,6 +462,33 @@ func (z *LockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Handover = nil
+		} else {
+			if z.Handover == nil {
+				z.Handover = new(HandoverPlan)
+			}
+			bts, err = z.Handover.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Handover")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HandoverAddress, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HandoverAddress")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -467,6 +504,12 @@ func (z *LockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LockRequest) Msgsize() (s int) {
 	s = 1 + z.ID.Msgsize() + z.File.Msgsize() + z.Lock.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.KnownRevision.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	if z.Handover == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Handover.Msgsize()
+	}
+	s += msgp.StringPrefixSize + len(z.HandoverAddress)
 	return
 }
 
@@ -887,8 +930,8 @@ func (z *RenameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 24
-	o = append(o, 0xdc, 0x0, 0x18)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -961,6 +1004,15 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.OpenTime.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "OpenTime")
+			return
+		}
+	}
+	if z.Handover == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Handover.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Handover")
 			return
 		}
 	}
@@ -1235,6 +1287,25 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Handover = nil
+		} else {
+			if z.Handover == nil {
+				z.Handover = new(HandoverPlan)
+			}
+			bts, err = z.Handover.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Handover")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1265,6 +1336,11 @@ func (z *SaveRequest) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.OpenTime.Msgsize()
+	}
+	if z.Handover == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Handover.Msgsize()
 	}
 	return
 }

@@ -43,6 +43,7 @@ type replica struct {
 	leadership    *leadership
 	support       support
 	verification  verification
+	watches       []*entryWatch
 	// snapshotReceivers has the replica id of each snapshot that is being sent.
 	snapshotReceivers []uint64
 	// electionTime is when to campaign, or 0 if no election is scheduled.
@@ -139,6 +140,7 @@ func (r *replica) appendToLog(request *raftpb.Message) {
 	}
 	if mustSave {
 		r.saveHardState()
+		r.notifyWatches(request.Entries)
 	}
 	if writer := &r.host.writer; len(request.Responses) > 0 {
 		writer.openResponses = append(writer.openResponses, deferredResponses{replica: r, messages: request.Responses})

@@ -117,7 +117,7 @@ func (l *Leader) runQuery(ctx context.Context, handler *statemachine.Handler, re
 	if err := l.barrier.awaitOverdue(ctx); err != nil {
 		return nil, err
 	}
-	if readErr := l.Read(ctx, func(view *statemachine.View) { response, err = handler.Read(view, request) }); readErr != nil {
+	if readErr := l.readAfterPreviews(ctx, func(view *statemachine.View) { response, err = handler.Read(view, request) }); readErr != nil {
 		return nil, readErr
 	}
 	return response, err
@@ -134,7 +134,8 @@ func (l *Leader) runCommand(ctx context.Context, id statemachine.OperationID, re
 	return result.(*applyResult).response, result.(*applyResult).err
 }
 
-// Read runs read on state that includes every command that completed before the call.
+// Read runs read on state that includes every command that completed before the call. Unlike a query, it
+// can miss a previewed command.
 func (l *Leader) Read(ctx context.Context, read func(*statemachine.View)) error {
 	var scope statemachine.Scope
 	if err := l.readState(ctx, func(view *statemachine.View) {

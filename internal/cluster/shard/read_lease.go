@@ -64,8 +64,8 @@ func (s *leasedScope) getExpiry() time.Duration {
 	return expiry
 }
 
-func (s *leasedScope) isInCooldown(now time.Duration) bool {
-	return s.revealTime != 0 && now < s.revealTime+leaseCooldown
+func (s *leasedScope) isInCooldown(now, cooldown time.Duration) bool {
+	return s.revealTime != 0 && now < s.revealTime+cooldown
 }
 
 // readLeaseTable holds the read leases of one term. Its times are on clock.Now.
@@ -74,6 +74,8 @@ type readLeaseTable struct {
 	previousExpiry time.Duration
 	// revealTime is the maximum of previousExpiry and that of every scope. It may be 0 once it has passed.
 	revealTime atomic.Int64
+	// previewed is replaced under mutex.
+	previewed atomic.Pointer[[]previewedCommand]
 
 	mutex      sync.Mutex
 	scopes     map[statemachine.Scope]leasedScope
@@ -87,17 +89,17 @@ func newReadLeaseTable(previousExpiry time.Duration) *readLeaseTable {
 }
 
 // grantLease must not run concurrently with the application of a command.
-func (t *readLeaseTable) grantLease(scope statemachine.Scope, now, duration time.Duration) ReadLease {
+func (t *readLeaseTable) grantLease(scope statemachine.Scope, now, duration, cooldown time.Duration) ReadLease {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if len(t.scopes) >= t.sweepCount {
 		maps.DeleteFunc(t.scopes, func(_ statemachine.Scope, state leasedScope) bool {
-			return state.getExpiry() <= now && !state.isInCooldown(now)
+			return state.getExpiry() <= now && !state.isInCooldown(now, leaseCooldown)
 		})
 		t.sweepCount = minSweepCount + 2*len(t.scopes)
 	}
 	state := t.scopes[scope]
-	if now < t.previousExpiry || state.isInCooldown(now) {
+	if now < t.previousExpiry || state.isInCooldown(now, cooldown) || len(t.listPreviewed(scope)) > 0 {
 		return ReadLease{}
 	}
 	granted := leaseExpiry{rand.Uint64() | 1, now + min(duration, statemachine.MaxReadLease)}
@@ -168,14 +170,23 @@ func (l *Leader) AwaitReadLeases(ctx context.Context) error { return l.readLease
 
 // ReadWithLease is Read that leases the View.Scope that read sets: nobody learns of a change of it for
 // duration, at most statemachine.MaxReadLease. If no lease is granted, the caller must discard what it has read.
-func (l *Leader) ReadWithLease(ctx context.Context, duration time.Duration, read func(*statemachine.View)) (lease ReadLease, err error) {
+func (l *Leader) ReadWithLease(ctx context.Context, duration time.Duration, read func(*statemachine.View)) (ReadLease, error) {
+	return l.leaseScope(ctx, duration, leaseCooldown, read)
+}
+
+// ReadWithUrgentLease is ReadWithLease without a cooldown, for a scope whose next writer benefits from the lease.
+func (l *Leader) ReadWithUrgentLease(ctx context.Context, duration time.Duration, read func(*statemachine.View)) (ReadLease, error) {
+	return l.leaseScope(ctx, duration, 0, read)
+}
+
+func (l *Leader) leaseScope(ctx context.Context, duration, cooldown time.Duration, read func(*statemachine.View)) (lease ReadLease, err error) {
 	// A lease must not hide a command for longer than statemachine.MaxCommitDelay.
 	if l.barrier.findUnfinished(clock.Now()+statemachine.MaxReadLease-statemachine.MaxCommitDelay) != nil {
 		return lease, nil
 	}
 	err = l.readState(ctx, func(view *statemachine.View) {
 		if read(view); view.Scope != 0 {
-			lease = l.readLeases.grantLease(view.Scope, clock.Now(), duration)
+			lease = l.readLeases.grantLease(view.Scope, clock.Now(), duration, cooldown)
 		}
 	})
 	return lease, err

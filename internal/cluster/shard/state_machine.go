@@ -50,6 +50,18 @@ type applyResult struct {
 }
 
 func (m *stateMachine) Apply(state kv.Txn, position replication.Position, command []byte) any {
+	result := m.runEncodedCommand(state, position, command)
+	if leader := m.leaders[position.Group].Load(); leader != nil && len(result.txn.ChangedScopes) > 0 {
+		leader.readLeases.recordChanges(result.txn.ChangedScopes)
+	}
+	for _, defect := range result.txn.Defects {
+		defectCount.Inc()
+		slog.Error("a command was rejected because of a bug", "shard", position.Group, "index", position.Index, "error", defect)
+	}
+	return result
+}
+
+func (m *stateMachine) runEncodedCommand(state kv.Txn, position replication.Position, command []byte) *applyResult {
 	id := statemachine.OperationID(binary.BigEndian.Uint16(command[1:]))
 	result := &applyResult{txn: m.config.Registry.NewTxn(state, statemachine.LogPosition{
 		Shard:          position.Group,
@@ -61,13 +73,6 @@ func (m *stateMachine) Apply(state kv.Txn, position replication.Position, comman
 		ClusterVersion: int(command[0]),
 	})}
 	result.response, result.err = result.txn.Apply(id, command[commandHeaderBytes:])
-	if leader := m.leaders[position.Group].Load(); leader != nil && len(result.txn.ChangedScopes) > 0 {
-		leader.readLeases.recordChanges(result.txn.ChangedScopes)
-	}
-	for _, defect := range result.txn.Defects {
-		defectCount.Inc()
-		slog.Error("a command was rejected because of a bug", "shard", position.Group, "index", position.Index, "error", defect)
-	}
 	return result
 }
 

@@ -65,7 +65,7 @@ func (c *call) awaitLock(ctx context.Context, request *protocol.LockRequest) (*p
 	timeoutCtx, cancel := context.WithTimeout(ctx, awaitTimeout)
 	defer cancel()
 	waitCtx, endWait := context.WithCancelCause(timeoutCtx)
-	defer c.term.waiters.addWaiter(waiterKey{c.identity.Name, request.ID.Epoch, request.WaiterID}, endWait)()
+	defer c.term.waiters.addWaiter(c.conn, request, endWait)()
 	command := c.newLockCommand(request)
 	result, err := c.queryLocks(waitCtx, namespace.AwaitLock, command)
 	var grant earlyGrant

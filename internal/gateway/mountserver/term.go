@@ -3,6 +3,7 @@ package mountserver
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/dirlease"
@@ -27,6 +28,7 @@ type term struct {
 	leases      *leaseKeeper
 	progress    progressTable
 	locks       *lockKeeper
+	handovers   sync.Map // protocol.HandoverTag: *plannedHandover
 	waiters     waiterTable
 	// start is a clock.Now() after the election.
 	start time.Duration

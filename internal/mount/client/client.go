@@ -47,6 +47,10 @@ type Config struct {
 	CacheBytes int64
 	// Strict makes each lookup check the bucket, and each open and save wait for its export.
 	Strict bool
+	// DirectHandover lets the holder of a contended lock ask every replica about its save, and pass the lock on by UDP.
+	DirectHandover bool
+	// SimulatedRoundTrip delays those datagrams, which bypass the relays of a test cluster.
+	SimulatedRoundTrip time.Duration
 }
 
 // Client is one host. It is safe for concurrent use.
@@ -81,6 +85,8 @@ type Client struct {
 	clocks         shardClocks
 	failedCloses   sync.Map // *Handle: the sequence of the last grant before its close timed out
 	renewalRequest chan struct{}
+	offers         sync.Map // waiter id: *offeredLock
+	handovers      handoverSocket
 	waiterCount    atomic.Uint64
 	uploadSlots    chan struct{}
 	prefetchSlots  chan struct{}
@@ -114,6 +120,7 @@ func Connect(ctx context.Context, router *membership.Router, mux *rpc.Mux, confi
 	}
 	c.pageCalls.SetLimit(maxPageCallCount)
 	rpc.Handle(mux, mountrpc.RecallDirectory, pki.RoleNode, c.recallDirectory)
+	rpc.Handle(mux, mountrpc.OfferLock, pki.RoleNode, c.receiveOffer)
 	connectCtx, cancel := context.WithTimeout(ctx, config.Timeout)
 	defer cancel()
 	if err := router.Connect(connectCtx); err != nil {

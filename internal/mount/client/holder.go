@@ -26,6 +26,10 @@ type lockHolder struct {
 	grantedWaiterID uint64
 	// finalUnlock is closed, and then nil, once a final unlock has applied. The owner's requests wait for that.
 	finalUnlock chan struct{}
+	// isContended means that ranges is one exclusive lock on the whole file, for which the owner had to wait.
+	isContended bool
+	// handover is that of the last save under this lock, or nil.
+	handover *handover
 }
 
 type grantedMode struct {
@@ -35,6 +39,7 @@ type grantedMode struct {
 
 // setRange records lock, which is an unlock if granted is nil, and removes the grants that it ends from guards.
 func (l *lockHolder) setRange(lock model.Lock, granted *grant, guards *guardTable) {
+	l.isContended, l.handover = false, nil
 	added := model.Range[grantedMode]{Start: lock.Start, End: lock.End, Value: grantedMode{lock.Mode, granted}}
 	l.ranges.SetRange(added, func(replaced, replacement model.Ranges[grantedMode]) {
 		for _, held := range replacement {

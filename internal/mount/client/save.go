@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
-	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/mount/filestate"
 	"duplexfs.dev/duplexfs/internal/mount/process"
@@ -179,7 +178,7 @@ func (h *Handle) sendSave(ctx context.Context, request *protocol.SaveRequest) (e
 // resolveSave sends h.unresolved under its original id, so that it applies once however often it timed out.
 func (h *Handle) resolveSave(ctx context.Context) error {
 	request := h.unresolved
-	reply, err := sendMutation(ctx, h.client, h.unresolvedLease, mountrpc.Save, request, &request.ID)
+	reply, err := h.client.sendWatchedSave(ctx, h.unresolvedLease, *request, h.planHandover(request))
 	if isOutcomeUnknown(err) {
 		// A later attempt must not release a lock that the owner has taken again.
 		retry := *request

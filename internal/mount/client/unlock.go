@@ -85,6 +85,10 @@ func (h *Handle) beginFinalUnlock(holder *lockHolder, unlock *protocol.LockReque
 	if !unlock.Lock.IsEntire(model.LockNone) || holder.requestCount > 1 || holder.isUncertain {
 		return false
 	}
+	if planned := holder.handover; planned != nil {
+		h.client.passLock(planned)
+		unlock.Handover = &planned.plan
+	}
 	holder.setRange(unlock.Lock, nil, &h.client.guards)
 	holder.blockRequests()
 	unlock.IsFinal, unlock.GrantedWaiterID = true, holder.grantedWaiterID

@@ -42,6 +42,7 @@ func (c *Cluster) defineHost(identity pki.Identity, extraArgs []string) (*Proces
 		return nil, err
 	}
 	host.MountPath = c.joinPath(mountsDirectory, host.Name)
+	host.environment = append(host.environment, "DUPLEXFS_MOUNT_SIMULATED_ROUND_TRIP="+c.Config.RoundTrip.String())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	addresses := (&Info{Gateways: describeNodes(c.Gateways)}).GetGatewayAddresses()

@@ -81,7 +81,7 @@ func putEntry(txn *statemachine.Txn, entry *Entry) {
 // deleteEntry deletes the record only: the inode keeps its chunks and locks.
 func deleteEntry(txn *statemachine.Txn, entry *Entry) {
 	entry.stored = visibleState{}
-	txn.RecordChange(statemachine.Scope(entry.location.Directory))
+	recordEntryChange(txn, entry)
 	txn.Delete(makeLocationKey(tableEntry, entry.location))
 	updateIndex(txn, tableExtents, entry.location, &entry.HasSeparateExtents, false)
 	updateIndexes(txn, entry, entryIndexes{})

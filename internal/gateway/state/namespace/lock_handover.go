@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 )
 
@@ -38,20 +39,35 @@ func planHandover(view *statemachine.View, command *LockCommand) (*Handover, err
 	if stored := getResult(view, request.ID); stored != nil && stored.Sequence >= request.ID.Sequence || CheckLease(view, request.ID.Epoch, command.Origin.Host) != nil {
 		return &Handover{}, nil
 	}
-	locks, granted, _ := resolveLocks(view, command)
+	return describeHandover(view, command), nil
+}
+
+func describeHandover(view *statemachine.View, holder *LockCommand) *Handover {
+	locks, granted, _ := resolveLocks(view, holder)
 	if locks == nil {
-		return &Handover{}, nil
+		return &Handover{}
 	}
-	held, successor, exists := locks.findSuccessor(request.Lock.Flock)
-	if !exists || !hasSameOwner(*held, request.Lock) {
-		return &Handover{}, nil
+	held, successor, exists := locks.findSuccessor(holder.Request.Lock.Flock)
+	if !exists || !hasSameOwner(*held, holder.Request.Lock) {
+		return &Handover{}
 	}
 	lease := GetLease(view, successor.lock.Epoch)
 	if lease == nil || lease.Fenced {
-		return &Handover{}, nil
+		return &Handover{}
 	}
 	granted.Reply.IsEarlyGrant = true
-	return &Handover{Host: lease.Host, Epoch: successor.lock.Epoch, WaiterID: successor.id, Grant: granted.Reply}, nil
+	return &Handover{Host: lease.Host, Epoch: successor.lock.Epoch, WaiterID: successor.id, Grant: granted.Reply}
+}
+
+// FindHandover returns the successor of holder, and a grant with the file's extents. It sets view.Scope to that of the file.
+func FindHandover(view *statemachine.View, holder *LockCommand) *Handover {
+	handover := describeHandover(view, holder)
+	if handover.Epoch == 0 || handover.Grant.Outcome != protocol.OutcomeApplied {
+		return &Handover{}
+	}
+	grant := &handover.Grant
+	grant.Snapshot.Extents, grant.HasExtents, view.Scope = getEntry(view, grant.Location).Extents, true, GetEntryScope(grant.Location)
+	return handover
 }
 
 // mayHoldLock reports whether a program under epoch can have been told that it has a lock.

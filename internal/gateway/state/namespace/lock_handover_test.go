@@ -10,6 +10,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
@@ -17,7 +18,8 @@ import (
 
 // The model runs the real state machine under every interleaving of three hosts that lock, save and
 // unlock one file. A request applies at any time after it was sent, which covers its loss in a leader
-// change and its retry. A grant arrives at any time after it was planned, or never.
+// change and its retry. A grant arrives at any time after the leader has planned it or the holder has
+// sent its secret, or never.
 
 var (
 	errTwoHolders = errors.New("two hosts hold the lock")
@@ -47,7 +49,19 @@ type locker struct {
 	// earlyWaiterID and earlyRevision describe an early grant in transit.
 	earlyWaiterID           uint64
 	revision, earlyRevision model.Revision
-	isExpired               bool
+	// offer is the grant that the holder's secret completes.
+	offer     lockOffer
+	isExpired bool
+}
+
+type lockOffer struct {
+	epoch    model.LeaseEpoch
+	waiterID uint64
+	revision model.Revision
+}
+
+func makeOffer(handover *namespace.Handover) lockOffer {
+	return lockOffer{handover.Epoch, handover.WaiterID, handover.Grant.Snapshot.Stat.Revision}
 }
 
 // handoverRules switches off one rule of the protocol.
@@ -137,12 +151,26 @@ func (m *handoverModel) planEarlyGrant(index int) error {
 		return nil
 	}
 	handover, err := namespace.PlanHandover.Call(context.Background(), m, m.file.Location.Directory.Home(), new(m.newUnlock(index)))
-	for other := range m.lockers {
-		if l := &m.lockers[other]; err == nil && m.hosts[other].epoch == handover.Epoch {
-			l.earlyWaiterID, l.earlyRevision = handover.WaiterID, handover.Grant.Snapshot.Stat.Revision
-		}
+	if err == nil {
+		m.sendEarlyGrant(makeOffer(handover))
 	}
 	return err
+}
+
+func (m *handoverModel) sendEarlyGrant(offer lockOffer) {
+	for index := range m.lockers {
+		if l := &m.lockers[index]; m.hosts[index].epoch == offer.epoch {
+			l.earlyWaiterID, l.earlyRevision = offer.waiterID, offer.revision
+		}
+	}
+}
+
+func (m *handoverModel) offerLock(index int) error {
+	if l, home := &m.lockers[index], m.file.Location.Directory.Home(); l.phase == phaseSaved {
+		view := &statemachine.View{Reader: m.States[home], Shard: home, ShardCount: shardCount}
+		l.offer = makeOffer(namespace.FindHandover(view, new(m.newCommand(index, model.LockExclusive, 0))))
+	}
+	return nil
 }
 
 func (m *handoverModel) receiveEarlyGrant(index int) error {
@@ -177,6 +205,8 @@ func (m *handoverModel) saveEdit(index int, unlocks bool) error {
 func (m *handoverModel) sendUnlock(index int) error {
 	if l := &m.lockers[index]; l.phase == phaseSaved && !l.isUnlockPending {
 		l.sequence++
+		m.sendEarlyGrant(l.offer)
+		l.offer = lockOffer{}
 		l.phase, l.isUnlockPending, l.unlockSequence, l.unlockWaiterID = phaseIdle, true, l.sequence, l.grantedWaiterID
 	}
 	return nil
@@ -224,7 +254,7 @@ var (
 		func(m *handoverModel, index int) error { return m.requestLock(index, false) },
 		func(m *handoverModel, index int) error { return m.saveEdit(index, true) },
 		(*handoverModel).planEarlyGrant, (*handoverModel).receiveEarlyGrant, (*handoverModel).cancelRequest,
-		(*handoverModel).expireHost, (*handoverModel).moveFile,
+		(*handoverModel).offerLock, (*handoverModel).expireHost, (*handoverModel).moveFile,
 	}
 )
 

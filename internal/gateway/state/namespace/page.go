@@ -3,6 +3,8 @@ package namespace
 import (
 	"cmp"
 
+	"github.com/cespare/xxhash/v2"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
@@ -46,8 +48,20 @@ func (e *Entry) getVisibleState() visibleState {
 func recordVisibleChange(txn *statemachine.Txn, entry *Entry) {
 	if current := entry.getVisibleState(); current != entry.stored || entry.Provisional != nil {
 		entry.stored = current
-		txn.RecordChange(statemachine.Scope(entry.location.Directory))
+		recordEntryChange(txn, entry)
 	}
+}
+
+// recordEntryChange outdates the pages of the entry's directory, and the offer of a lock on its file.
+func recordEntryChange(txn *statemachine.Txn, entry *Entry) {
+	if txn.RecordChange(statemachine.Scope(entry.location.Directory)); !entry.isDirectory() {
+		txn.RecordChange(GetEntryScope(entry.location))
+	}
+}
+
+// GetEntryScope returns the scope of the file at location, whichever inode that is. It is no directory's scope.
+func GetEntryScope(location model.Location) statemachine.Scope {
+	return statemachine.Scope((xxhash.Sum64String(location.Name) + uint64(location.Directory)) | 1<<63)
 }
 
 // ReadPage answers request, without its lease id. It sets view.Scope only if the page is of use.

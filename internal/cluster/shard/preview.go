@@ -1,0 +1,112 @@
+package shard
+
+import (
+	"context"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/cluster/replication"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+// Commands are deterministic, so a leader can tell what an uncommitted one will return if it commits.
+// Its client may then learn of the commit before the leader does. So from that preview on, the queries
+// that the command affects wait for it. See journal/lock-handover.md.
+
+// previewedCommand is a command whose client may already have acted on its result.
+type previewedCommand struct {
+	scopes []statemachine.Scope
+	done   <-chan struct{}
+}
+
+// affects reports whether the command has not applied and can change an answer about scope, where 0 is the whole shard.
+func (c previewedCommand) affects(scope statemachine.Scope) bool {
+	select {
+	case <-c.done:
+		return false
+	default:
+		return c.hasScope(scope)
+	}
+}
+
+func (c previewedCommand) hasScope(scope statemachine.Scope) bool {
+	return scope == 0 || slices.Contains(c.scopes, scope)
+}
+
+// listPreviewed returns the previewed commands that affect scope.
+func (t *readLeaseTable) listPreviewed(scope statemachine.Scope) (affecting []previewedCommand) {
+	if commands := t.previewed.Load(); commands != nil {
+		for _, command := range *commands {
+			if command.affects(scope) {
+				affecting = append(affecting, command)
+			}
+		}
+	}
+	return affecting
+}
+
+// addPreviewed reports false if a read lease forbids revealing command.
+func (t *readLeaseTable) addPreviewed(command previewedCommand) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	expiry := t.previousExpiry
+	for _, scope := range command.scopes {
+		expiry = max(expiry, new(t.scopes[scope]).getExpiry())
+	}
+	if expiry > clock.Now() {
+		return false
+	}
+	t.previewed.Store(new(append(t.listPreviewed(0), command)))
+	return true
+}
+
+// AwaitStored returns once this node has stored an uncommitted command of shard that contains tag.
+func (n *Node) AwaitStored(ctx context.Context, shard statemachine.ShardID, tag []byte) (*replication.StoredEntry, error) {
+	return n.host.AwaitStored(ctx, shard, tag)
+}
+
+// PreviewCommand calls inspect with the response of a stored command, and with the state after it. It reports
+// whether the caller may reveal them, on condition that a majority of stored.Voters stores the same entry.
+func (l *Leader) PreviewCommand(ctx context.Context, stored *replication.StoredEntry, inspect func(*statemachine.View, wire.Message)) (mayReveal bool) {
+	if stored.Done == nil || stored.Term != l.Term {
+		return false
+	}
+	_ = l.readState(ctx, func(view *statemachine.View) {
+		defer func() { _ = recover() }() // The applier reports a defective command.
+		overlay, last := kv.NewOverlay(view.Reader), &applyResult{}
+		isReached := stored.ReplayUnapplied(view.Reader, func(position replication.Position, command []byte) {
+			last = (*stateMachine)(l.node).runEncodedCommand(overlay, position, command)
+		})
+		if isReached && last.err == nil {
+			inspect(l.node.newView(overlay, l.Shard), last.response)
+			mayReveal = l.readLeases.addPreviewed(previewedCommand{last.txn.ChangedScopes, stored.Done})
+		}
+	})
+	return mayReveal
+}
+
+// readAfterPreviews is Read that includes the commands previewed before the call. It can run read twice.
+func (l *Leader) readAfterPreviews(ctx context.Context, read func(*statemachine.View)) error {
+	previewed := l.readLeases.listPreviewed(0)
+	if len(previewed) == 0 {
+		return l.Read(ctx, read)
+	}
+	err := l.Read(ctx, func(view *statemachine.View) {
+		read(view)
+		previewed = slices.DeleteFunc(previewed, func(command previewedCommand) bool { return !command.hasScope(view.Scope) })
+	})
+	if err != nil || len(previewed) == 0 {
+		return err
+	}
+	for _, command := range previewed {
+		select {
+		case <-command.done:
+		case <-ctx.Done():
+			return status.Errorf(status.Unavailable, "wait for a previewed command to commit: %v", ctx.Err())
+		}
+	}
+	return l.Read(ctx, read)
+}

@@ -1,0 +1,70 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+// findCommittedResult returns the leader's result if a majority of its voters has stored the same entry, or nil.
+func findCommittedResult(reports []*protocol.StoredSave) *protocol.FileReply {
+	for _, leader := range reports {
+		storedCount := 0
+		for _, voter := range leader.Voters {
+			if slices.ContainsFunc(reports, func(report *protocol.StoredSave) bool {
+				return report.Replica == voter && report.Term == leader.Term && report.Index == leader.Index
+			}) {
+				storedCount++
+			}
+		}
+		if storedCount > len(leader.Voters)/2 {
+			return leader.Result
+		}
+	}
+	return nil
+}
+
+// sendWatchedSave is sendMutation that, unless planned is nil, also asks every replica. It then learns of the
+// commit half a round trip earlier.
+func (c *Client) sendWatchedSave(ctx context.Context, held *lease, request protocol.SaveRequest, planned *handover) (*protocol.FileReply, error) {
+	if planned == nil {
+		return sendMutation(ctx, c, held, mountrpc.Save, &request, &request.ID)
+	}
+	var reply *protocol.FileReply
+	var err error
+	answered, sendTime := make(chan struct{}), clock.Now()
+	request.Writes, request.Handover = slices.Clone(request.Writes), &planned.plan
+	watch := &protocol.WatchRequest{Shard: request.GetShard(), Secret: planned.secret}
+	go func() { // These calls can outlast the function, but not ctx.
+		defer close(answered)
+		reply, err = sendMutation(ctx, c, held, mountrpc.Save, &request, &request.ID)
+	}()
+	replicas := c.router.Topology().Shards[watch.Shard].ListHolders()
+	received := make(chan *protocol.StoredSave, len(replicas))
+	for _, node := range replicas {
+		go func() {
+			if report, err := membership.CallNode(ctx, c.router, node, mountrpc.WatchSave, watch); err == nil {
+				received <- report
+			}
+		}()
+	}
+	for reports := []*protocol.StoredSave{}; ; {
+		select {
+		case <-answered:
+			return reply, err
+		case report := <-received:
+			if reports = append(reports, report); len(report.Voters) > 0 {
+				c.roundTrip.addSample(clock.Now() - sendTime)
+				planned.leaderReport.Store(report)
+			}
+			if result := findCommittedResult(reports); result != nil {
+				shortcutCounter.WithLabelValues("quorum_save").Inc()
+				return result, nil
+			}
+		}
+	}
+}
