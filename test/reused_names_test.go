@@ -39,3 +39,12 @@ func TestOpenWithoutReadLeavesReaderStale(t *testing.T) {
 	editor.writeFile("doc", "edited text")
 	f.waitForTree(tree{"doc": "edited text", "doc.conflict": "object"})
 }
+
+func TestPutDuringTemporaryFileSurvivesRemovalOfItsDirectory(t *testing.T) {
+	f := useSharedCluster(t)
+	f.hosts[0].writeFile("tmp", "file")
+	f.importObject("d/e/doc", "object")
+	f.importObject("d/e/rewritten", "object")
+	f.hosts[0].runScript("for round in 1 2; do rm -r d; mkdir -p d/e; done; mv tmp d/e/doc; printf file > d/e/tmp; mv d/e/tmp d/e/rewritten")
+	f.waitForTree(tree{"d/e/doc": "file", "d/e/doc.conflict": "object", "d/e/rewritten": "file"})
+}

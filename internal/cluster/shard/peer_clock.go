@@ -6,10 +6,10 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 )
 
-// BoundNodeClock returns a time that the boot clock of node had reached when the leader's showed localTime, or 0.
-func (l *Leader) BoundNodeClock(node membership.NodeID, localTime time.Duration) time.Duration {
-	if node == l.node.ID() {
+// BoundNodeClock returns a time that the boot clock of node had reached when this node's showed localTime, or 0.
+func (n *Node) BoundNodeClock(node membership.NodeID, localTime time.Duration) time.Duration {
+	if node == n.ID() {
 		return localTime
 	}
-	return l.node.host.BoundPeerClock(node, localTime)
+	return n.host.BoundPeerClock(node, localTime)
 }

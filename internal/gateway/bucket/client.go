@@ -135,7 +135,7 @@ func parseHTTPURL(flagName, value string) (*url.URL, error) {
 // GetPrefix returns the served prefix: "" or "a/b/".
 func (c *Client) GetPrefix() string { return c.config.Prefix }
 
-// GetLastContact returns the clock.Now() of the last response that showed the store to be serving,
+// GetLastContact returns the clock.Now() at the start of the last request that showed the store to be serving,
 // or 0 if there was none or writes are refused; see GetCapabilities.
 func (c *Client) GetLastContact() time.Duration {
 	if _, err := c.GetCapabilities(); err != nil {

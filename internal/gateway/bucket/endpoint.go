@@ -107,17 +107,25 @@ func (e *endpoint) sendOnce(ctx context.Context, request *request, timeout time.
 	end := clock.Now()
 	request.operation.duration.Observe((end - start).Seconds())
 	if failure == nil {
-		e.lastContact.Store(int64(end))
+		e.recordContact(start)
 		return response, nil
 	}
 	code := failure.status.Code
 	if code != status.Unavailable && code != status.PermissionDenied && code != status.InvalidArgument {
-		e.lastContact.Store(int64(end))
+		e.recordContact(start)
 	}
 	if code != status.NotFound && code != status.Stale && ctx.Err() == nil {
 		requestErrors.WithLabelValues(request.operation.name).Inc()
 	}
 	return nil, failure
+}
+
+// recordContact takes the start of an answered request. Its end proves nothing, because a process that
+// was paused reads old responses.
+func (e *endpoint) recordContact(start time.Duration) {
+	for last := e.lastContact.Load(); last < int64(start) && !e.lastContact.CompareAndSwap(last, int64(start)); {
+		last = e.lastContact.Load()
+	}
 }
 
 func (e *endpoint) exchange(ctx context.Context, request *request, now, timeout time.Duration) (*response, *Error) {

@@ -102,7 +102,7 @@ func Register(config Config) {
 	handleAtLeader(s, mountrpc.TestLock, (*call).testLock)
 
 	rpc.Handle(s.Node.Mux(), recallReplaced, pki.RoleNode, s.recallReplacedDirectory)
-	rpc.Handle(s.Node.Mux(), readClock, pki.RoleNode, s.readLeaderClock)
+	s.registerWriteOrder()
 	rpc.Handle(s.Node.Mux(), mountrpc.RenewDirectories, allowedRoles, s.renewDirectories)
 	rpc.Handle(s.Node.Mux(), mountrpc.ReportUsedNames, allowedRoles, s.checkUsedNames)
 	rpc.Handle(s.Node.Mux(), mountrpc.ReadExtent, allowedRoles, s.readExtent)

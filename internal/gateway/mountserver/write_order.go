@@ -2,6 +2,8 @@ package mountserver
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -10,34 +12,96 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
-// roundInterval is the least time between two rounds, each of which costs two messages per shard.
-const roundInterval = 4 * time.Second
+const (
+	// roundInterval is the least time between two rounds, each of which costs two messages per shard.
+	roundInterval = 4 * time.Second
+	// formerLeaderTimeout bounds the delay of a rename by a gateway that does not answer.
+	formerLeaderTimeout = time.Second
+	maxLedTermCount     = 16
+)
 
-// readClock returns the boot clock of the leader of a stamp's shard.
-var readClock = rpc.NewMethod[namespace.ClockQuery, namespace.ClockReading](485, "mountserver.read_clock")
+var (
+	// readClock returns the boot clock of the leader of a stamp's shard.
+	readClock = rpc.NewMethod[namespace.ClockQuery, namespace.ClockReading](485, "mountserver.read_clock")
+	// readFormerClock fails unless the process has led the term of the stamp.
+	readFormerClock = rpc.NewMethod[namespace.ClockQuery, namespace.ClockReading](870, "mountserver.read_former_clock")
+)
+
+// ledTerms holds the latest terms of each shard whose commands have readings of this process's clock.
+type ledTerms struct {
+	mutex   sync.Mutex
+	byShard map[statemachine.ShardID][]uint64
+}
+
+func (l *ledTerms) recordTerm(_ context.Context, leader *shard.Leader) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	terms := l.byShard[leader.Shard]
+	l.byShard[leader.Shard] = append(terms[max(0, len(terms)+1-maxLedTermCount):], leader.Term)
+}
+
+func (l *ledTerms) hasTerm(stamp *namespace.Stamp) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Contains(l.byShard[stamp.Shard], stamp.Term)
+}
+
+func (s *Server) registerWriteOrder() {
+	led := &ledTerms{byShard: map[statemachine.ShardID][]uint64{}}
+	s.Node.OnLeader(led.recordTerm)
+	rpc.Handle(s.Node.Mux(), readClock, pki.RoleNode, s.readLeaderClock)
+	rpc.Handle(s.Node.Mux(), readFormerClock, pki.RoleNode, func(_ context.Context, _ *rpc.Conn, query *namespace.ClockQuery) (*namespace.ClockReading, error) {
+		if !led.hasTerm(&query.Stamp) {
+			return nil, status.Errorf(status.NotFound, "this process has not led term %d of shard %d", query.Stamp.Term, query.Stamp.Shard)
+		}
+		return s.readOwnClock(query, query.Stamp.Term, 0), nil
+	})
+}
 
 func (s *Server) readLeaderClock(_ context.Context, _ *rpc.Conn, query *namespace.ClockQuery) (*namespace.ClockReading, error) {
 	term, err := s.getTerm(query.Stamp.Shard)
 	if err != nil {
 		return nil, err
 	}
+	return s.readOwnClock(query, term.leader.Term, term.start), nil
+}
+
+func (s *Server) readOwnClock(query *namespace.ClockQuery, term uint64, termStart time.Duration) *namespace.ClockReading {
 	return &namespace.ClockReading{
-		Term: term.leader.Term, TermStart: int64(term.start), Uptime: int64(clock.Now()), Node: s.Node.ID(),
-		PeerUptime: int64(term.leader.BoundNodeClock(query.Peer, time.Duration(query.Stamp.Uptime))),
-	}, nil
+		Term: term, TermStart: int64(termStart), Uptime: int64(clock.Now()), Node: s.Node.ID(),
+		PeerUptime: int64(s.Node.BoundNodeClock(query.Peer, time.Duration(query.Stamp.Uptime))),
+	}
+}
+
+// readStampClock reads the clock that made the stamp of query if its process still runs, and otherwise the current leader's.
+func (s *Server) readStampClock(ctx context.Context, query *namespace.ClockQuery) (*namespace.ClockReading, error) {
+	router := s.Node.Router()
+	reading, err := membership.CallShard(ctx, router, query.Stamp.Shard, readClock, query)
+	if err != nil || reading.Term == query.Stamp.Term {
+		return reading, err
+	}
+	holders := router.Topology().Shards[query.Stamp.Shard].ListHolders()
+	for _, reply := range membership.CallNodes(ctx, router, holders, formerLeaderTimeout, readFormerClock, query) {
+		if reply.Err == nil {
+			return reply.Response, nil
+		}
+	}
+	return reading, nil
 }
 
 // orderWrites orders two writes that no round separates.
 func (s *Server) orderWrites(ctx context.Context, pair *namespace.WritePair) (*namespace.WriteOrder, error) {
-	objectClock, err := membership.CallShard(ctx, s.Node.Router(), pair.Object.Shard, readClock, &namespace.ClockQuery{Stamp: pair.Object})
+	objectClock, err := s.readStampClock(ctx, &namespace.ClockQuery{Stamp: pair.Object})
 	if err != nil {
 		return nil, err
 	}
-	fileClock, err := membership.CallShard(ctx, s.Node.Router(), pair.File.Shard, readClock, &namespace.ClockQuery{Stamp: pair.File, Peer: objectClock.Node})
+	fileClock, err := s.readStampClock(ctx, &namespace.ClockQuery{Stamp: pair.File, Peer: objectClock.Node})
 	if err != nil {
 		return nil, err
 	}

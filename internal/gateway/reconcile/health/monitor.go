@@ -20,6 +20,9 @@ import (
 // maxBucketSilence is the time without a response after which the bucket is unreachable.
 const maxBucketSilence = 5 * time.Second
 
+// probeSilence is the time without a response after which the monitor sends its own requests.
+const probeSilence = 2 * time.Second
+
 // Monitor is safe for concurrent use.
 type Monitor struct {
 	Feed *FeedLag
@@ -58,9 +61,10 @@ func (m *Monitor) pauseQueueWhileDegraded(ctx context.Context) {
 // IsBucketUnreachable reports whether the bucket has been silent for maxBucketSilence.
 func (m *Monitor) IsBucketUnreachable() bool { return m.isBucketUnreachable.Load() }
 
-// HasBucketContact reports whether the bucket has ever answered and is not unreachable.
+// HasBucketContact reports whether the bucket has answered a request of the last maxBucketSilence.
 func (m *Monitor) HasBucketContact() bool {
-	return !m.IsBucketUnreachable() && m.bucket.GetLastContact() != 0
+	lastContact := m.bucket.GetLastContact()
+	return lastContact != 0 && clock.Now()-lastContact < maxBucketSilence
 }
 
 // monitorBucket sends a request whenever no other has been answered recently.
@@ -74,7 +78,7 @@ func (m *Monitor) monitorBucket(ctx context.Context) {
 		if silence += tick; m.bucket.GetLastContact() != lastContact {
 			silence, lastContact = tick, m.bucket.GetLastContact()
 		}
-		if silence >= 2*time.Second {
+		if silence >= probeSilence || lastContact != 0 && clock.Now()-lastContact >= probeSilence {
 			probes.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, maxBucketSilence)
 				defer cancel()

@@ -75,6 +75,9 @@ func newDirectoryEntry(txn *statemachine.Txn, parent *Directory, name string, at
 }
 
 func installDirectory(txn *statemachine.Txn, directory *Directory) {
+	if directory.Listed {
+		inheritVacantWrites(txn, directory)
+	}
 	putDirectory(txn, directory)
 	putDirectoryHint(txn, directory)
 	kv.SetUint64(txn, kv.MakeKey(tableCreatedDirectory, uint64(directory.ID.Allocator())), directory.ID.Counter())

@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"cmp"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
@@ -17,7 +19,7 @@ import (
 //   - So it does if the process that replaces it last read the name before the object write.
 
 const (
-	tableVacantWrite = 0x57 // era, directory, name: ObjectWrite
+	tableVacantWrite = 0x57 // era, directory, name: ObjectWrite. era, 0, prefix: RemovedDirectory. Alone: the last era of those.
 	// generationsPerEra makes a vacant name remember its object write for more than a day.
 	generationsPerEra = 1024
 )
@@ -199,15 +201,35 @@ func (w *ObjectWrite) preserve(txn *statemachine.Txn, directory *Directory, name
 // getEra counts from 1.
 func getEra(reader kv.Reader) uint64 { return GetGeneration(reader)/generationsPerEra + 1 }
 
-func makeVacantWriteKey(era uint64, location model.Location) []byte {
-	return append(kv.MakeKey(tableVacantWrite, era, uint64(location.Directory)), location.Name...)
+func makeVacantWriteKey(era uint64, directory model.InodeID, name string) []byte {
+	return append(kv.MakeKey(tableVacantWrite, era, uint64(directory)), name...)
+}
+
+// getVacantWriteOwner returns the id under which the vacant names of d are recorded.
+func (d *Directory) getVacantWriteOwner() model.InodeID { return cmp.Or(d.Sync.VacantWriteOwner, d.ID) }
+
+// recordRemovedDirectory leaves the vacant names of directory to the next one with its prefix.
+func recordRemovedDirectory(txn *statemachine.Txn, directory *Directory) {
+	if directory.Sync.VacantWriteEra > 0 {
+		era := getEra(txn)
+		kv.SetRecord(txn, makeVacantWriteKey(era, 0, directory.Prefix), &RemovedDirectory{directory.getVacantWriteOwner(), directory.Sync.VacantWriteEra})
+		kv.SetUint64(txn, []byte{tableVacantWrite}, era)
+	}
+}
+
+// inheritVacantWrites runs before a new directory is stored.
+func inheritVacantWrites(reader kv.Reader, directory *Directory) {
+	if value := findVacantRecord(reader, kv.GetUint64(reader, []byte{tableVacantWrite}), 0, directory.Prefix); value != nil {
+		removed := kv.DecodeRecord[RemovedDirectory](value)
+		directory.Sync.VacantWriteOwner, directory.Sync.VacantWriteEra = removed.VacantWriteOwner, removed.VacantWriteEra
+	}
 }
 
 // recordVacantWrite runs before a file program takes entry from its name.
 func recordVacantWrite(txn *statemachine.Txn, directory *Directory, entry *Entry) {
 	if write := entry.getObjectWrite(); write != nil && HasRounds(txn) {
 		era := getEra(txn)
-		kv.SetRecord(txn, makeVacantWriteKey(era, entry.location), write)
+		kv.SetRecord(txn, makeVacantWriteKey(era, directory.getVacantWriteOwner(), entry.location.Name), write)
 		if directory.Sync.VacantWriteEra != era {
 			directory.Sync.VacantWriteEra = era
 			putDirectory(txn, directory)
@@ -217,9 +239,17 @@ func recordVacantWrite(txn *statemachine.Txn, directory *Directory, entry *Entry
 
 // getVacantWrite returns the last object write of a name without an entry, or nil.
 func getVacantWrite(reader kv.Reader, directory *Directory, location model.Location) *ObjectWrite {
-	for era := directory.Sync.VacantWriteEra; era > 0 && era+1 >= getEra(reader); era-- {
-		if write := kv.GetRecord[ObjectWrite](reader, makeVacantWriteKey(era, location)); write != nil {
-			return write
+	if value := findVacantRecord(reader, directory.Sync.VacantWriteEra, directory.getVacantWriteOwner(), location.Name); value != nil {
+		return kv.DecodeRecord[ObjectWrite](value)
+	}
+	return nil
+}
+
+// findVacantRecord searches the eras up to lastEra that are in force.
+func findVacantRecord(reader kv.Reader, lastEra uint64, directory model.InodeID, name string) []byte {
+	for era := lastEra; era > 0 && era+1 >= getEra(reader); era-- {
+		if value := reader.Get(makeVacantWriteKey(era, directory, name)); value != nil {
+			return value
 		}
 	}
 	return nil

@@ -3,7 +3,7 @@ package namespace
 import "duplexfs.dev/duplexfs/internal/api/model"
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple ObjectWrite WritePair WriteOrder ClockQuery ClockReading Rounds RoundNumber
+//msgp:vartuple ObjectWrite WritePair WriteOrder ClockQuery ClockReading Rounds RoundNumber RemovedDirectory
 
 // ObjectWrite is the last import of a name.
 type ObjectWrite struct {
@@ -13,6 +13,12 @@ type ObjectWrite struct {
 	Kind          model.Kind
 	Attributes    model.Attributes
 	NeedsMetadata bool
+}
+
+// RemovedDirectory has the fields of DirectorySync that outlive a directory.
+type RemovedDirectory struct {
+	VacantWriteOwner model.InodeID
+	VacantWriteEra   uint64
 }
 
 // WritePair holds the stamps of an object write and of the beginning of a file write.

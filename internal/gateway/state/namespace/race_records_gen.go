@@ -262,6 +262,63 @@ func (z *ObjectWrite) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *RemovedDirectory) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.VacantWriteOwner.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "VacantWriteOwner")
+		return
+	}
+	o = msgp.AppendUint64(o, z.VacantWriteEra)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RemovedDirectory) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.VacantWriteOwner.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "VacantWriteOwner")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.VacantWriteEra, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "VacantWriteEra")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RemovedDirectory) Msgsize() (s int) {
+	s = 1 + z.VacantWriteOwner.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z RoundNumber) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1

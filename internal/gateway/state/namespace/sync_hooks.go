@@ -67,6 +67,7 @@ func onEntryUnlinked(txn *statemachine.Txn, directory *Directory, entry *Entry) 
 
 // onDirectoryRemoved runs on the home of an empty directory, before its record is deleted.
 func onDirectoryRemoved(txn *statemachine.Txn, directory *Directory) {
+	recordRemovedDirectory(txn, directory)
 	if marker := getMarker(txn, directory.ID); marker != nil {
 		releaseSource(txn, marker)
 		deleteEntry(txn, marker)

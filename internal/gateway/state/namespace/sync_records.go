@@ -72,6 +72,8 @@ type DirectorySync struct {
 	HasHadEntry bool
 	// VacantWriteEra is the last era in which tableVacantWrite gained a row of the directory, or 0.
 	VacantWriteEra uint64
+	// VacantWriteOwner, if not 0, is a removed directory whose rows in that table this one has taken over.
+	VacantWriteOwner model.InodeID
 }
 
 // PrefixOrder orders the updates of one directory's prefix, which can come from several parents.

@@ -230,8 +230,8 @@ func (z *DirectoryRecords) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DirectorySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint8(o, uint8(z.Coverage))
 	// array header, size 2
 	o = append(o, 0x92)
@@ -242,6 +242,11 @@ func (z *DirectorySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, z.LastRemover)
 	o = msgp.AppendBool(o, z.HasHadEntry)
 	o = msgp.AppendUint64(o, z.VacantWriteEra)
+	o, err = z.VacantWriteOwner.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "VacantWriteOwner")
+		return
+	}
 	return
 }
 
@@ -340,6 +345,14 @@ func (z *DirectorySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.VacantWriteOwner.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "VacantWriteOwner")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -354,7 +367,7 @@ func (z *DirectorySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DirectorySync) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.Uint64Size + z.VacantWriteOwner.Msgsize()
 	return
 }
 
