@@ -19,6 +19,12 @@ The first version failed its test when a client wrote a marker with permissions 
 cache kept the directory's earlier permissions for up to a second. Deferring every key of a new prefix would cost the claims workload a
 HEAD per new claim. Instead the marker's import corrects the entries that were imported after it was written, among the first 4,096 of each directory.
 
+## Permissions that no gateway has read
+
+A PUT over a private object that was only listed, or not even that, got the directory's permissions. Reading each listed object would cost a HEAD per key
+at import. Instead the entry notes that it has older versions, and its first `stat` reads them, newest first. A key with one version costs nothing: the version listing
+shows that, and a first lookup gets it from the request that used to ask only for a directory of that name. The first lookup of a directory costs one more listing.
+
 ## Object metadata
 
 A rule for temporary files covered one way to replace a file. Now a name that loses its file remembers that file's version, among the

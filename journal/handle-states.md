@@ -36,12 +36,15 @@ FLUSH does not say why a descriptor closes. The kernel sets a thread's exit code
 `PF_SIGNALED` would not do: a normal exit sets it on the other threads. That file blocks during `execve`, which also sends FLUSH, so `statm` is read
 first to see whether the thread still has memory. Only a close that would overwrite bytes or release a lock pays for that read.
 
+A write-back names no process, but the exit of a process with the mapping waits for it. So the mount looks for an exiting fork of the opener then.
+It cannot tell whether that fork stored anything, and keeps both revisions.
+
 ## Opens without a lookup
 
 `ESTALE` cannot move an open through a bind-mounted file to a private node. Sharing the handle returned an old revision, and advancing it would tear its reader.
 The open now gets a handle of its own with direct I/O. `fstat` gets that handle's size in a reply that the kernel is made to discard. Discarding every
 reply failed: `mmap` then raised `SIGBUS` past the first handle's size, and `lseek` uses the kernel's size too. Those replies are kept, and the first handle's
-next read restores its size. A cached read that overlaps such a call can still see the other size.
+next read restores its size. A cached read that overlapped such a call still saw the other size, so a reader whose open had no lookup now uses direct I/O too.
 
 ## Write buffers
 

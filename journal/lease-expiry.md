@@ -19,6 +19,9 @@ A lease points to its successor, and a handle follows that chain unless the leas
 expiry would miss one whose open is in flight. A save whose reply was lost is sent again under its old id, whose result
 outlives the lease. Only a refusal of that id lets it go under the new lease; otherwise an append could apply twice.
 
+A chunk upload carries writes that have returned, so it is repeated beyond any timeout. A write that times out has changed nothing, but publishing
+without it would let an aborted `cp` replace a file with its first half. So the handle refuses saves until a write at that offset succeeds.
+
 A never-saved name cannot stay when its host dies, because it has no object.
 
 | Option | Result |

@@ -27,6 +27,15 @@ a table of vacant names. A flag in the directory spares other directories that t
 | Bound the other leader's clock from the Raft frames around the creation | Built. Its error is about one frame's latency. Three runs of the race workloads without faults (5,351 writes) then had no needless copy. |
 | The host states that it had seen the import before it created the file | Built. It is exact and survives leader changes, but only covers one host's knowledge. |
 
+The checker found needless copies in 3 of about 190 seeds, each a few seconds after a restart, when leadership returns to the
+restarted gateway. The former leader still has the clock of the stamp, so a rename that finds a newer term now asks the shard's replicas for it.
+
+An imported file that is rewritten has no create. Stamping its first save dropped a PUT between the open and that save, and its import would make
+a copy of every later edit. The save carries the host's lower bound of the leader's clock at the open, which needs no request.
+
+A removed directory leaves its vacant names to the next one with its prefix. A renamed one takes its names along. Covering that needs a record per moved key,
+or an import stamp in every key record and a comparison at each export. Neither was built: the object keeps a name until a program unlinks it.
+
 Only a rename over a recent import on another shard, or over a newly discovered object, reads clocks. Other renames have no new step.
 
 An object that a first lookup discovers has no import time of interest. Its stamp is backdated by its age: the lesser of the ages on
@@ -36,7 +45,8 @@ the store's clock and on the gateway's. Treating every discovery as old would dr
 
 The mount remembers, per process, which import each name had when it was opened for reading. A shared cache was rejected, because one
 `grep -r` would evict an editor's record. Each process has 65,536 exact names, and older ones move to a Bloom filter that errs toward a copy.
-Reads themselves cannot be observed when the page cache serves them.
+The page cache hides reads, so an open counts as one. That lost a PUT when a stale editor only opened the file. An open that would
+replace an older record now drops the cached pages, and its first read counts instead.
 
 ## The window after a save
 

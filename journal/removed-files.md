@@ -9,8 +9,11 @@ A removal records its lease. Only that host's saves are discarded, as temporary 
 
 The conflict copy of an append holds only the appended bytes. With its base, each archived line would exist twice.
 Lines that are saved between the end of the compression and the unlink are in neither place. A host therefore remembers how far it has
-read a file that it renamed, and its unlink keeps the rest if another host wrote last. Without the condition of the rename,
+read a file that it renamed, and its unlink keeps the rest. Without the condition of the rename,
 `cat log` and a later `rm log` would leave a copy.
+
+The first version skipped that copy if the removing host had saved last, which lost lines whenever it also appended. Now its own saves advance
+its read position, unless they come from an appender that is unrelated to the renaming process. Such an appender is treated like another host.
 
 ## The modification time
 
