@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	envelopeOverheadBytes = 48
 	deliveryRetryDelay    = 100 * time.Millisecond
 )
+
+var flushPhase = rand.N(flushInterval)
 
 // mailbox moves the messages of one led shard to their targets. The outbox in the state is the
 // truth; the queues in memory only save reading it back.
@@ -58,7 +61,7 @@ func (m *mailbox) run(ctx context.Context) {
 	for _, position := range positions {
 		box := m.getOutboxLocked(position.Target)
 		box.delivered, box.needsRead = max(box.delivered, position.Sequence), true
-		m.startSenderLocked(box)
+		m.startSenderLocked(box, false)
 	}
 	m.mutex.Unlock()
 	for {
@@ -67,8 +70,8 @@ func (m *mailbox) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		// All shards flush at the same instants, so their commands share log writes and packets.
-		if clock.Sleep(ctx, flushInterval-time.Duration(time.Now().UnixNano())%flushInterval) != nil {
+		// The shards of a node flush at the same instants, so that they share calls. Nodes do not, which spreads the work.
+		if clock.Sleep(ctx, flushInterval-(clock.Now()+flushPhase)%flushInterval) != nil {
 			return
 		}
 		m.flushOutboxes()
@@ -103,7 +106,7 @@ func (m *mailbox) enqueue(message statemachine.MessageQueued) {
 	if message.Lazy && box.queuedBytes < maxQueuedBytes/4 {
 		m.requestFlush()
 	} else {
-		m.startSenderLocked(box)
+		m.startSenderLocked(box, false)
 	}
 }
 
@@ -113,28 +116,28 @@ func (m *mailbox) flushOutboxes() {
 	var trims []statemachine.OutboxPosition
 	m.mutex.Lock()
 	for _, box := range m.outboxes {
-		m.startSenderLocked(box)
+		m.startSenderLocked(box, true)
 		if box.trimmed < box.delivered {
 			box.trimmed = box.delivered
 			trims = append(trims, statemachine.OutboxPosition{Target: box.target, Sequence: box.delivered})
 		}
 	}
 	m.mutex.Unlock()
-	for _, trim := range trims {
-		m.leader.submitCommand(statemachine.TrimOutbox.ID, &trim)
+	if len(trims) > 0 {
+		m.leader.submitCommand(statemachine.TrimOutboxes.ID, &statemachine.OutboxPositions{Positions: trims})
 	}
 }
 
-func (m *mailbox) startSenderLocked(box *outbox) {
+func (m *mailbox) startSenderLocked(box *outbox, isLazy bool) {
 	if !box.isSending && (box.needsRead || len(box.queue) > 0) {
 		box.isSending = true
-		go m.sendUntilEmpty(m.leader.ctx, box)
+		go m.sendUntilEmpty(m.leader.ctx, box, isLazy)
 	}
 }
 
 // sendUntilEmpty keeps one delivery in flight. Messages that arrive meanwhile form the next one.
-func (m *mailbox) sendUntilEmpty(ctx context.Context, box *outbox) {
-	for {
+func (m *mailbox) sendUntilEmpty(ctx context.Context, box *outbox, isLazy bool) {
+	for ; ; isLazy = false {
 		m.mutex.Lock()
 		envelopes, needsRead, delivered := box.queue, box.needsRead, box.delivered
 		box.queue, box.queuedBytes, box.needsRead = nil, 0, false
@@ -157,7 +160,7 @@ func (m *mailbox) sendUntilEmpty(ctx context.Context, box *outbox) {
 			err = m.leader.AwaitReadLeases(ctx)
 		}
 		if err == nil {
-			position, err = statemachine.Deliver.Call(ctx, m.leader.node, box.target, delivery)
+			position, err = m.leader.node.deliverMessages(ctx, box.target, delivery, isLazy)
 		}
 		if err != nil {
 			if clock.Sleep(ctx, deliveryRetryDelay) != nil {

@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple executeRequest executeResponse nodeRecord healthRequest nodeHealth
+//msgp:vartuple addressedDelivery deliverRequest executeRequest executeResponse nodeRecord healthRequest nodeHealth
 //msgp:replace statemachine.ShardID with:uint32
 //msgp:replace statemachine.OperationID with:uint16
 
@@ -20,6 +20,13 @@ type executeRequest struct {
 type executeResponse struct {
 	Payload []byte `msg:",zerocopy"`
 }
+
+type addressedDelivery struct {
+	Target   statemachine.ShardID
+	Delivery statemachine.Delivery
+}
+
+type deliverRequest struct{ Deliveries []addressedDelivery }
 
 // nodeRecord is the content of the topology file.
 type nodeRecord struct {

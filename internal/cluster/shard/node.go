@@ -49,9 +49,11 @@ type Node struct {
 
 	leaders     [membership.MaxShardCount + 1]atomic.Pointer[Leader]
 	leaderTasks sync.WaitGroup
-	isImpaired  atomic.Bool
-	isStopping  atomic.Bool
-	wasPolled   atomic.Bool
+	// deliveryBatchers maps a membership.NodeID to its *deliveryBatcher.
+	deliveryBatchers sync.Map
+	isImpaired       atomic.Bool
+	isStopping       atomic.Bool
+	wasPolled        atomic.Bool
 }
 
 // NewNode opens the data directory and the listener. A node that joins for the first time waits
@@ -89,6 +91,7 @@ func NewNode(ctx context.Context, config Config) (*Node, error) {
 	membership.Register(config.Registry)
 	pingShard.Handle(config.Registry, servePing)
 	rpc.Handle(n.Mux(), executeMethod, pki.RoleNode|pki.RoleAdmin, n.serveExecute)
+	rpc.Handle(n.Mux(), deliverMethod, pki.RoleNode, n.serveDeliveries)
 	rpc.Handle(n.Mux(), membership.FetchTopology, pki.RoleNode|pki.RoleHost|pki.RoleAdmin, n.serveFetchTopology)
 	rpc.Handle(n.Mux(), membership.FetchLeaders, pki.RoleNode|pki.RoleHost|pki.RoleAdmin, n.serveFetchLeaders)
 	rpc.Handle(n.Mux(), placement.PollNode, pki.RoleNode, n.servePoll)

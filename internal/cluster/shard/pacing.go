@@ -17,7 +17,7 @@ const (
 )
 
 func isUrgentOperation(id statemachine.OperationID) bool {
-	return id != statemachine.TrimOutbox.ID && (id < firstPacedOperation || id > lastPacedOperation)
+	return id != statemachine.TrimOutboxes.ID && id != statemachine.DeliverBatch.ID && (id < firstPacedOperation || id > lastPacedOperation)
 }
 
 // submitCommand paces every command that no file operation waits for.

@@ -26,6 +26,9 @@ var (
 	Deliver = NewCommand[Delivery, OutboxPosition](2, "mailbox.deliver")
 	// TrimOutbox deletes delivered messages on the source shard.
 	TrimOutbox = NewCommand[OutboxPosition, wire.Empty](3, "mailbox.trim")
+	// DeliverBatch and TrimOutboxes run Deliver and TrimOutbox for several shards in one command.
+	DeliverBatch = NewCommand[Deliveries, OutboxPositions](833, "mailbox.deliver_batch")
+	TrimOutboxes = NewCommand[OutboxPositions, wire.Empty](834, "mailbox.trim_outboxes")
 )
 
 // Message declares a one-way command from one state machine to another. Messages apply exactly
@@ -104,6 +107,8 @@ func registerMailbox(registry *Registry) {
 	ReadOutbox.Handle(registry, readOutbox)
 	Deliver.Handle(registry, applyDelivery)
 	TrimOutbox.Handle(registry, trimOutbox)
+	DeliverBatch.Handle(registry, applyDeliveries)
+	TrimOutboxes.Handle(registry, trimOutboxes)
 }
 
 func readOutbox(view *View, after *OutboxPosition) (*Delivery, error) {
@@ -133,6 +138,27 @@ func applyDelivery(txn *Txn, delivery *Delivery) (*OutboxPosition, error) {
 	}
 	kv.SetUint64(txn, key, received)
 	return &OutboxPosition{txn.Shard, received}, nil
+}
+
+func applyDeliveries(txn *Txn, batch *Deliveries) (*OutboxPositions, error) {
+	reply := &OutboxPositions{Positions: make([]OutboxPosition, len(batch.Deliveries))}
+	for index := range batch.Deliveries {
+		position, err := applyDelivery(txn, &batch.Deliveries[index])
+		if err != nil {
+			return nil, err
+		}
+		reply.Positions[index] = *position
+	}
+	return reply, nil
+}
+
+func trimOutboxes(txn *Txn, batch *OutboxPositions) (*wire.Empty, error) {
+	for index := range batch.Positions {
+		if _, err := trimOutbox(txn, &batch.Positions[index]); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
 }
 
 func trimOutbox(txn *Txn, position *OutboxPosition) (*wire.Empty, error) {

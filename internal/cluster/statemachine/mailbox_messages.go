@@ -1,7 +1,7 @@
 package statemachine
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Envelope Delivery OutboxPosition
+//msgp:vartuple Envelope Delivery Deliveries OutboxPosition OutboxPositions
 //msgp:replace ShardID with:uint32
 //msgp:replace OperationID with:uint16
 
@@ -24,3 +24,9 @@ type OutboxPosition struct {
 	Target   ShardID
 	Sequence uint64
 }
+
+// Deliveries is the request of DeliverBatch.
+type Deliveries struct{ Deliveries []Delivery }
+
+// OutboxPositions is the response of DeliverBatch and the request of TrimOutboxes.
+type OutboxPositions struct{ Positions []OutboxPosition }
