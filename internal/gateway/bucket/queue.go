@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidwall/gjson"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"duplexfs.dev/duplexfs/internal/platform/clock"
@@ -18,32 +19,34 @@ import (
 
 const (
 	maxBatchMessages = 10
-	// SQS can return fewer messages than it has. So a batch indicates a backlog if it has at least
-	// backlogBatchMessages, or if one of them spent backlogQueueTime in the queue.
-	backlogBatchMessages = 8
-	backlogQueueTime     = 200 * time.Millisecond
-	// maxPollerCount bounds the batches in progress. Each poller holds one until it is handled.
-	maxPollerCount = 256
+	// SQS can return fewer messages than it has, so a batch of fullBatchMessages counts as full.
+	fullBatchMessages = 8
+	// The receivers are too few after backlogBatchCount full batches in sequence, or if a message
+	// spent backlogQueueTime in the queue.
+	backlogBatchCount = 4
+	backlogQueueTime  = 200 * time.Millisecond
+	maxReceiverCount  = 256
+	// maxHandlerCount bounds the batches in progress.
+	maxHandlerCount = 512
 	// longPollTime also bounds how long a poll on a dead connection hides new events.
 	longPollTime = 5 * time.Second
 	// visibilityTimeout is the delay before the messages of a crashed gateway are delivered again.
 	visibilityTimeout = 2 * time.Second
 	// batchingDelay lets a batch fill after a partial one, which bounds the request rate at low load.
-	batchingDelay   = 5 * time.Millisecond
+	batchingDelay   = 20 * time.Millisecond
 	queuePauseDelay = 50 * time.Millisecond
 	queueRetryDelay = 500 * time.Millisecond
 )
 
-// queueConsumer polls SQS with as many pollers as the load needs: one more after each batch that
-// indicates a backlog, and one fewer after any other, but always one that is not busy handling.
+// queueConsumer polls SQS with as few receivers as the load needs, since spare ones divide the
+// messages into partial batches: one more after each sign of a backlog, and one fewer after a partial batch.
 type queueConsumer struct {
 	client *Client
 	handle EventHandler
 
-	pollers     sync.WaitGroup
-	pollerCount atomic.Int32
-	// receiverCount counts the pollers that are not handling a batch.
+	goroutines    sync.WaitGroup
 	receiverCount atomic.Int32
+	handlerSlots  *semaphore.Weighted
 	errorLog      rate.Sometimes
 }
 
@@ -56,8 +59,9 @@ type receiptEntry struct {
 type messageBatch struct {
 	messages []queueMessage
 	// events holds the events of all messages, in their order.
-	events     []Event
-	hasBacklog bool
+	events []Event
+	// isLate says that a message spent backlogQueueTime in the queue.
+	isLate bool
 }
 
 type queueMessage struct {
@@ -70,50 +74,66 @@ func (c *Client) SetQueuePaused(isPaused bool) { c.isQueuePaused.Store(isPaused)
 
 func (q *queueConsumer) run(ctx context.Context) {
 	q.errorLog.Interval = 10 * time.Second
-	q.startPoller(ctx, 0)
-	q.pollers.Wait()
+	q.handlerSlots = semaphore.NewWeighted(maxHandlerCount)
+	q.startReceiver(ctx)
+	q.goroutines.Wait()
 }
 
-func (q *queueConsumer) startPoller(ctx context.Context, delay time.Duration) {
-	if q.pollerCount.Add(1) > maxPollerCount {
-		q.pollerCount.Add(-1)
-		return
+// changeReceiverCount reports false instead of leaving the range from 1 to maxReceiverCount.
+func (q *queueConsumer) changeReceiverCount(delta int32) bool {
+	for {
+		count := q.receiverCount.Load()
+		if isInRange := count+delta >= 1 && count+delta <= maxReceiverCount; !isInRange || q.receiverCount.CompareAndSwap(count, count+delta) {
+			return isInRange
+		}
 	}
-	q.receiverCount.Add(1)
-	q.pollers.Go(func() {
-		defer q.pollerCount.Add(-1)
-		q.poll(ctx, delay)
-	})
 }
 
-func (q *queueConsumer) poll(ctx context.Context, delay time.Duration) {
-	for ctx.Err() == nil && (delay == 0 || clock.Sleep(ctx, delay) == nil) {
+func (q *queueConsumer) startReceiver(ctx context.Context) {
+	if q.changeReceiverCount(1) {
+		q.goroutines.Go(func() { q.receiveBatches(ctx) })
+	}
+}
+
+func (q *queueConsumer) receiveBatches(ctx context.Context) {
+	var delay time.Duration
+	for fullCount := 0; ctx.Err() == nil && (delay == 0 || clock.Sleep(ctx, delay) == nil); {
 		if q.client.isQueuePaused.Load() {
 			delay = queuePauseDelay
 			continue
 		}
-		batch, err := q.receiveBatch(ctx)
-		isLastReceiver := q.receiverCount.Add(-1) == 0
-		delay = batchingDelay
-		if batch.hasBacklog {
-			delay = 0
-		}
-		if len(batch.messages) > 0 {
-			if batch.hasBacklog || isLastReceiver {
-				q.startPoller(ctx, delay)
+		batch, err := q.dispatchBatch(ctx)
+		delay = 0
+		switch {
+		case batch.isLate:
+			q.startReceiver(ctx)
+		case len(batch.messages) >= fullBatchMessages:
+			if fullCount++; fullCount%backlogBatchCount == 0 {
+				q.startReceiver(ctx)
 			}
-			err = q.handleBatch(ctx, &batch)
-		}
-		if err != nil && ctx.Err() == nil {
-			q.errorLog.Do(func() { slog.Warn("the change feed failed; retrying", "error", err) })
-			delay, batch.hasBacklog = queueRetryDelay, false
-		}
-		if batch.hasBacklog {
-			q.receiverCount.Add(1)
-		} else if !q.receiverCount.CompareAndSwap(0, 1) {
+		case q.changeReceiverCount(-1):
 			return
+		case err != nil:
+			delay = queueRetryDelay
+		default:
+			delay, fullCount = batchingDelay, 0
 		}
 	}
+}
+
+// dispatchBatch receives a batch once a handler is free, and starts to handle it.
+func (q *queueConsumer) dispatchBatch(ctx context.Context) (messageBatch, error) {
+	if err := q.handlerSlots.Acquire(ctx, 1); err != nil {
+		return messageBatch{}, err
+	}
+	batch, err := q.receiveBatch(ctx)
+	q.goroutines.Go(func() {
+		defer q.handlerSlots.Release(1)
+		if err := cmp.Or(err, q.handleBatch(ctx, &batch)); err != nil && ctx.Err() == nil {
+			q.errorLog.Do(func() { slog.Warn("the change feed failed; retrying", "error", err) })
+		}
+	})
+	return batch, err
 }
 
 // handleBatch deletes each message whose events have all had their effect. That includes a malformed
@@ -157,7 +177,6 @@ func (q *queueConsumer) receiveBatch(ctx context.Context) (batch messageBatch, e
 		q.decodeMessage(&batch, message)
 		return true
 	})
-	batch.hasBacklog = batch.hasBacklog || len(batch.messages) >= backlogBatchMessages
 	return batch, nil
 }
 
@@ -170,7 +189,7 @@ func (q *queueConsumer) decodeMessage(batch *messageBatch, encoded gjson.Result)
 			receiptHandle = value.Str
 		case "Attributes":
 			queueMilliseconds := value.Get(receiveTimeAttribute).Int() - value.Get(sendTimeAttribute).Int()
-			batch.hasBacklog = batch.hasBacklog || queueMilliseconds >= backlogQueueTime.Milliseconds()
+			batch.isLate = batch.isLate || queueMilliseconds >= backlogQueueTime.Milliseconds()
 		case "Body":
 			var err error
 			if batch.events, err = q.client.appendEvents(batch.events, value.Str); err != nil {
