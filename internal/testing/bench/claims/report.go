@@ -57,6 +57,7 @@ type Report struct {
 	PrivateMiB           map[string]uint64  `json:"private_mib"`
 	PeakResidentMiB      map[string]uint64  `json:"peak_resident_mib"`
 	BucketRequests       map[string]int64   `json:"gateway_bucket_requests"`
+	DailyPrice           map[string]float64 `json:"bucket_dollars_per_day"`
 	WriteRequestsPerSave float64            `json:"bucket_writes_per_save"`
 	ReadRequestsPerPut   float64            `json:"bucket_heads_and_lists_per_put"`
 
@@ -106,6 +107,7 @@ func (r *Results) BuildReport() *Report {
 	for kind, cpuSeconds := range r.Usage.CPUSeconds {
 		report.Cores[kind], report.CPUPerOperation[kind] = bench.ComputeRatio(cpuSeconds, seconds), bench.ComputeRatio(cpuSeconds*1e6, operationCount)
 	}
+	report.DailyPrice = bench.PriceRequests(r.BucketRequests, r.Elapsed, bench.Day)
 	report.WriteRequestsPerSave = bench.ComputeRatio(r.sumRequests("PutObject", "CopyObject", "DeleteObject", "DeleteObjects",
 		"CreateMultipartUpload", "UploadPart", "UploadPartCopy", "CompleteMultipartUpload"), saveCount)
 	report.ReadRequestsPerPut = bench.ComputeRatio(r.sumRequests("HeadObject", "ListObjectsV2", "ListObjectVersions"), putCount)

@@ -22,6 +22,9 @@ type IdleReport struct {
 	// Cores is what all gateways and mounts use together.
 	Cores float64 `json:"cores"`
 	bench.Usage
+	BucketRequests map[string]int64 `json:"gateway_bucket_requests"`
+	// MonthlyPrice is that of the requests of one gateway.
+	MonthlyPrice map[string]float64 `json:"bucket_dollars_per_gateway_month"`
 }
 
 // RunIdle saves one file on each mount, and then measures the cluster for duration without load.
@@ -37,11 +40,12 @@ func RunIdle(ctx context.Context, info *devcluster.Info, duration time.Duration)
 		if err = errors.Join(err, clock.Sleep(ctx, duration/3)); err != nil {
 			return nil, err
 		}
-		meter := bench.StartUsageMeter(info)
+		meter, countRequests := bench.StartUsageMeter(info), bench.StartRequestMeter(ctx, info)
 		err = clock.Sleep(ctx, duration)
-		usage := meter.ReadUsage()
+		usage, requests := meter.ReadUsage(), countRequests()
+		price := bench.PriceRequests(requests, duration*time.Duration(len(info.Gateways)), bench.Month)
 		cores := bench.ComputeRatio(usage.CPUSeconds["gateway"]+usage.CPUSeconds["mount"], duration.Seconds())
-		return &IdleReport{len(info.Gateways), len(info.Mounts), cores, usage}, err
+		return &IdleReport{len(info.Gateways), len(info.Mounts), cores, usage, requests, price}, err
 	})
 }
 
