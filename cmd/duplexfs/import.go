@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/platform/progress"
 )
 
@@ -30,7 +30,7 @@ func importPrefix(ctx context.Context, call systemCall) error {
 		Rate     float64 `json:"keys_per_second"`
 	}
 	bar, start := progress.NewBar("keys listed", 0), time.Now()
-	err := reconcile.ImportPrefix(ctx, call.client.Router, call.arguments[0], func(keyCount uint64) {
+	err := admin.NewClient(call.client.Router).ImportPrefix(ctx, call.arguments[0], func(keyCount uint64) {
 		report.KeyCount = keyCount
 		bar.Set(int64(keyCount))
 	})

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/platform/progress"
 )
 
@@ -26,7 +26,7 @@ func init() {
 func syncPath(ctx context.Context, call systemCall) error {
 	path := call.arguments[0]
 	bar, start := progress.NewBar("synchronizing", 0), time.Now()
-	err := reconcile.AwaitAgreement(ctx, call.client.Router, path)
+	err := admin.NewClient(call.client.Router).AwaitAgreement(ctx, path)
 	bar.Finish()
 	if err != nil {
 		return err

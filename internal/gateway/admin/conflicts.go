@@ -14,7 +14,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
-	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -127,7 +126,7 @@ func (c *Client) ResolveConflict(ctx context.Context, copyPath string, keep Side
 	}
 	// Exporting both files first leaves the discarded one in the bucket's version history.
 	for _, filePath := range []string{conflict.Path, conflict.OriginalPath} {
-		if _, err := callGateway(ctx, c, filePath, reconcile.SyncPath, &reconcile.PathRequest{Path: filePath}); err != nil {
+		if err := c.AwaitAgreement(ctx, filePath); err != nil {
 			return nil, err
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
-	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -69,7 +68,7 @@ func (c *Client) Restore(ctx context.Context, options RestoreOptions) (*RestoreR
 	if report.UnchangedCount = foundCount - len(report.Keys); options.IsDryRun {
 		return report, nil
 	}
-	return report, reconcile.AwaitAgreement(ctx, c.router, options.Path)
+	return report, c.AwaitAgreement(ctx, options.Path)
 }
 
 // exportPendingChanges puts the content that a restore replaces into the history. It includes the
@@ -82,10 +81,10 @@ func (c *Client) exportPendingChanges(ctx context.Context, path string) error {
 		if ancestor, err := c.InspectPath(ctx, path[:index]); err != nil {
 			return err
 		} else if ancestor.Inode == 0 && ancestor.State != StateNotImported {
-			return reconcile.AwaitAgreement(ctx, c.router, path[:index])
+			return c.AwaitAgreement(ctx, path[:index])
 		}
 	}
-	return reconcile.AwaitAgreement(ctx, c.router, path)
+	return c.AwaitAgreement(ctx, path)
 }
 
 // Print writes r as text.

@@ -63,6 +63,8 @@ func (s *Server) Register() {
 	rpc.Handle(mux, inspectKeyMethod, allowedRoles, s.serveInspectKey)
 	rpc.Handle(mux, compareMethod, allowedRoles, s.serveCompare)
 	rpc.Handle(mux, resolveMethod, allowedRoles, s.serveResolve)
+	rpc.Handle(mux, importMethod, allowedRoles, s.serveImport)
+	rpc.Handle(mux, syncMethod, allowedRoles|pki.RoleHost, s.serveSync)
 	rpc.Handle(mux, breakMethod, allowedRoles, s.serveBreak)
 	rpc.Handle(mux, historyMethod, allowedRoles, s.serveHistory)
 	rpc.Handle(mux, restoreMethod, allowedRoles, s.serveRestore)

@@ -14,7 +14,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
-	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
 
 const (
@@ -52,14 +51,6 @@ func (r HintResult) makeError(key string) error {
 	return status.Errorf(status.Unavailable, "synchronize key %q: %s", key, r.Cause)
 }
 
-func (s *Service) newEventBatcher(shard statemachine.ShardID) *workqueue.Batcher[engine.KeyHints, HintResult] {
-	return workqueue.NewBatcher(eventBatchDelay, eventBatchLength, func(keys []engine.KeyHints) ([]HintResult, error) {
-		ctx, cancel := context.WithTimeout(context.Background(), eventTimeout)
-		defer cancel()
-		return s.sendHints(ctx, &HintRequest{Shard: shard, Keys: keys})
-	})
-}
-
 func (s *Service) sendHints(ctx context.Context, request *HintRequest) ([]HintResult, error) {
 	reply, err := membership.CallShard(ctx, s.node.Router(), request.Shard, submitHints, request)
 	if err != nil {
@@ -72,7 +63,7 @@ func (s *Service) makeHints(event *bucket.Event) engine.Hints {
 	switch {
 	case event.Version != "" && event.Kind == bucket.EventCreated:
 		hints := engine.Hints{Created: []model.VersionID{event.Version}}
-		if s.config.TrustsEvents && event.ETag != "" && time.Since(event.Time) < maxTrustedEventAge {
+		if s.config.TrustsEvents && event.ETag != "" && s.bucket.GetTime().Sub(event.Time) < maxTrustedEventAge {
 			hints.Trusted = &engine.Announcement{ETag: event.ETag, Size: event.Size, WriteTime: event.Time.UnixNano()}
 		}
 		return hints
@@ -84,28 +75,24 @@ func (s *Service) makeHints(event *bucket.Event) engine.Hints {
 
 // handleEvents is the bucket.EventHandler.
 func (s *Service) handleEvents(ctx context.Context, events []bucket.Event) []error {
-	futures, results := make([]workqueue.Future[HintResult], len(events)), make([]error, len(events))
+	keys := make([]engine.KeyHints, 0, len(events))
 	for index := range events {
 		if event := &events[index]; !engine.IsReserved(event.Key) {
-			batcher := s.eventBatchers[keytable.GetShard(event.Key, s.node.ShardCount())]
-			futures[index] = batcher.Add(engine.KeyHints{Key: event.Key, Hints: s.makeHints(event)})
+			keys = append(keys, engine.KeyHints{Key: event.Key, Hints: s.makeHints(event)})
 		}
 	}
+	results, errs := s.events.routeHints(ctx, keys), make([]error, len(events))
 	for index := range events {
 		if event := &events[index]; engine.IsReserved(event.Key) {
 			s.health.ReceiveReservedKey(ctx, event.Key)
 		} else {
-			results[index] = s.awaitEvent(ctx, event, futures[index])
+			errs[index], results = s.finishEvent(event, results[0]), results[1:]
 		}
 	}
-	return results
+	return errs
 }
 
-func (s *Service) awaitEvent(ctx context.Context, event *bucket.Event, future workqueue.Future[HintResult]) error {
-	result, err := future.Wait(ctx)
-	if err != nil {
-		return err
-	}
+func (s *Service) finishEvent(event *bucket.Event, result HintResult) error {
 	// The event of a failing key returns for days. Its age says nothing about the feed.
 	if result.Code == status.OK || result.Code == status.Pending || result.Code == status.Overloaded {
 		s.health.Feed.RecordEvent(event.Key, event.Time)
@@ -115,24 +102,6 @@ func (s *Service) awaitEvent(ctx context.Context, event *bucket.Event, future wo
 		eventCount.Inc()
 	}
 	return result.makeError(event.Key)
-}
-
-func (s *Service) serveHints(_ context.Context, request *HintRequest) (*HintReply, error) {
-	t, err := s.getTerm(request.Shard)
-	if err != nil {
-		return nil, err
-	}
-	keys := slices.Clone(request.Keys)
-	for index := range keys {
-		if s.ownVersions.isEcho(keys[index].Key, keys[index].Hints) {
-			keys[index].Hints = engine.Hints{}
-		}
-	}
-	results := t.scheduler.submitHints(keys, request.IsInteractive, hintTimeout)
-	if t.leader.Context().Err() != nil {
-		return nil, errTermEnded
-	}
-	return &HintReply{Results: results}, nil
 }
 
 // importKeys is the engine.Importer of file operations. It repeats failed imports until ctx ends or

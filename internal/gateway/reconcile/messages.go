@@ -11,7 +11,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple HintRequest HintResult HintReply SubtreeRequest PathRequest ImportProgress StuckKey ShardStatus NodeStatus
+//msgp:vartuple EventBatch HintRequest HintResult HintReply SubtreeRequest ImportProgress StuckKey ShardStatus NodeStatus
 //msgp:replace statemachine.ShardID with:uint32
 //msgp:replace status.Code with:uint8
 
@@ -22,6 +22,9 @@ type HintRequest struct {
 	// IsInteractive says that a file operation waits for the reply.
 	IsInteractive bool
 }
+
+// EventBatch asks a node to import keys of any shards.
+type EventBatch struct{ Keys []engine.KeyHints }
 
 // HintReply has one result for each key.
 type HintReply struct{ Results []HintResult }
@@ -35,9 +38,6 @@ type HintResult struct {
 
 // SubtreeRequest starts or polls the import of a subtree.
 type SubtreeRequest struct{ Directory model.InodeID }
-
-// PathRequest names a file or a directory by its path below the root, such as "a/b".
-type PathRequest struct{ Path string }
 
 // ImportProgress is the state of the import of a subtree.
 type ImportProgress struct {

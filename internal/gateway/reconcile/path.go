@@ -1,63 +1,21 @@
 package reconcile
 
 import (
-	"cmp"
 	"context"
-	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
-	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
-	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
-	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
 const syncConcurrency = 32
-
-// ImportPrefix returns once every key below the directory at path is imported. It calls
-// reportProgress with the number of keys listed so far. If ctx ends, the import pauses.
-func ImportPrefix(ctx context.Context, router *membership.Router, path string, reportProgress func(keyCount uint64)) error {
-	var earlierCount, currentCount uint64
-	for {
-		progress, err := membership.CallShard(ctx, router, model.RootDirectory.Home(), ImportPath, &PathRequest{Path: path})
-		if err != nil {
-			return err
-		}
-		if progress.KeyCount < currentCount {
-			earlierCount += currentCount
-		}
-		currentCount = progress.KeyCount
-		if reportProgress(earlierCount + currentCount); progress.IsDone {
-			return nil
-		}
-	}
-}
-
-// AwaitAgreement returns once both sides have every change at or below path that preceded the call.
-func AwaitAgreement(ctx context.Context, router *membership.Router, path string) error {
-	_, err := membership.CallShard(ctx, router, model.RootDirectory.Home(), SyncPath, &PathRequest{Path: path})
-	return err
-}
-
-func splitPath(path string) ([]string, error) {
-	names := strings.FieldsFunc(path, func(r rune) bool { return r == '/' })
-	names = slices.DeleteFunc(names, func(name string) bool { return name == "." })
-	for _, name := range names {
-		if !keymap.IsCanonical(name) {
-			return nil, status.Errorf(status.InvalidArgument, "component %q of path %q maps to no object key", name, path)
-		}
-	}
-	return names, nil
-}
 
 // checkPath checks each of names against the bucket, and returns the entry of the last one or nil.
 func (s *Service) checkPath(ctx context.Context, names []string) (*namespace.EntrySummary, error) {
@@ -75,11 +33,8 @@ func (s *Service) checkPath(ctx context.Context, names []string) (*namespace.Ent
 	return entry, err
 }
 
-func (s *Service) serveImportPath(ctx context.Context, request *PathRequest) (*ImportProgress, error) {
-	names, err := splitPath(request.Path)
-	if err != nil {
-		return nil, err
-	}
+// PollPathImport starts or continues the import of the subtree at the path of names.
+func (s *Service) PollPathImport(ctx context.Context, names []string) (*ImportProgress, error) {
 	entry, err := s.checkPath(ctx, names)
 	if err != nil {
 		return nil, err
@@ -90,12 +45,8 @@ func (s *Service) serveImportPath(ctx context.Context, request *PathRequest) (*I
 	return s.pollImport(ctx, entry.Stat.Inode)
 }
 
-func (s *Service) serveSyncPath(ctx context.Context, conn *rpc.Conn, request *PathRequest) (*wire.Empty, error) {
-	names, err := splitPath(request.Path)
-	origin := namespace.Origin{Host: conn.Identity().Name, Prefix: conn.Identity().Prefix}
-	if err := cmp.Or(err, origin.CheckPrefix(keymap.DecodePrefix(names))); err != nil {
-		return nil, err
-	}
+// SyncPath returns once both sides have every change at or below the path of names that preceded the call.
+func (s *Service) SyncPath(ctx context.Context, names []string) error {
 	entry, err := s.checkPath(ctx, names)
 	switch {
 	case entry == nil:
@@ -104,13 +55,10 @@ func (s *Service) serveSyncPath(ctx context.Context, conn *rpc.Conn, request *Pa
 	default:
 		err = s.AwaitExport(ctx, model.FileRef{Location: entry.Location, Inode: entry.Stat.Inode})
 	}
-	if err == nil {
-		err = s.awaitDeletes(ctx, keymap.DecodePrefix(names))
+	if err != nil {
+		return err
 	}
-	if status.Is(err, status.Unavailable) && ctx.Err() == nil { // the caller's router would retry without end
-		err = status.Errorf(status.Internal, "%v", err)
-	}
-	return nil, err
+	return s.awaitDeletes(ctx, keymap.DecodePrefix(names))
 }
 
 // RestorePrefix creates the implicit directories that are missing on the path to prefix.

@@ -54,7 +54,7 @@ func (t *term) listSmallDirectory(ctx context.Context, id model.InodeID) error {
 	if !page.IsTruncated {
 		err = t.service.ListDirectory(ctx, id, false)
 	}
-	return cmp.Or(err, t.service.throttleScan(ctx, 2*max(minScanPageCost, len(page.Versions)+len(page.Prefixes))))
+	return cmp.Or(err, t.scanPacer.waitAfterRequest(ctx), t.service.throttleScan(ctx, 2*max(minScanPageCost, len(page.Versions)+len(page.Prefixes))))
 }
 
 func (s *Service) throttleScan(ctx context.Context, itemCount int) error {
@@ -84,19 +84,63 @@ func (t *term) newScan() *engine.Repair {
 	}
 }
 
+func (t *term) newPacedScan() *engine.Repair {
+	repair := t.newScan()
+	importKeys, throttle := repair.ImportKeys, repair.Throttle
+	repair.ImportKeys = func(ctx context.Context, keys []engine.KeyHints) error {
+		if len(keys) > 0 {
+			t.scanPacer.noteReason()
+		}
+		return importKeys(ctx, keys)
+	}
+	repair.Throttle = func(ctx context.Context, itemCount int) error {
+		return cmp.Or(t.scanPacer.waitAfterRequest(ctx), throttle(ctx, itemCount))
+	}
+	return repair
+}
+
+func isScanned(directory *namespace.Directory) bool {
+	return directory.Listed || directory.Covers(namespace.CoverageEvents)
+}
+
+// countScannedDirectories stops at the number that the full rate covers in pacedScanPeriod.
+func (t *term) countScannedDirectories(ctx context.Context) (count int, err error) {
+	limit := t.service.config.ScanRate * int(pacedScanPeriod.Seconds()) / minScanPageCost
+	for page := (namespace.DirectoryPage{Limit: scanPageLength}); count < limit; {
+		records, err := namespace.ListDirectories.Call(ctx, t.leader, t.leader.Shard, &page)
+		if err != nil || len(records.Directories) == 0 {
+			return count, err
+		}
+		for index := range records.Directories {
+			if page.After = records.Directories[index].ID; isScanned(&records.Directories[index]) {
+				count++
+			}
+		}
+	}
+	return count, nil
+}
+
 // finishScanPass scans the directories from page on, and resets page.
 func (t *term) finishScanPass(ctx context.Context, page *namespace.DirectoryPage) error {
-	repair := t.newScan()
+	directoryCount, err := t.countScannedDirectories(ctx)
+	if err != nil {
+		return err
+	}
+	t.scanPacer.beginPass(directoryCount)
+	repair := t.newPacedScan()
 	for page.Limit = scanPageLength; ; {
 		records, err := namespace.ListDirectories.Call(ctx, t.leader, t.leader.Shard, page)
 		if err != nil {
 			return err
 		}
 		for _, directory := range records.Directories {
-			var err error
+			if !isScanned(&directory) {
+				continue
+			}
+			startTime := time.Now()
 			if directory.Listed {
 				err = repair.ComparePrefix(ctx, directory.Prefix)
-			} else if directory.Covers(namespace.CoverageEvents) {
+			} else {
 				err = t.listSmallDirectory(ctx, directory.ID)
 			}
 			if err != nil {
@@ -105,16 +149,21 @@ func (t *term) finishScanPass(ctx context.Context, page *namespace.DirectoryPage
 				}
 				slog.Debug("the scan skips a directory", "prefix", directory.Prefix, "error", err)
 			}
+			if err := t.scanPacer.waitAfterDirectory(ctx, startTime); err != nil {
+				return err
+			}
 		}
 		previous := page.After
 		if page.After = 0; len(records.Directories) == page.Limit {
 			page.After = records.Directories[page.Limit-1].ID
 		}
 		if page.After != previous {
-			_, err = namespace.SaveScanPosition.Call(ctx, t.leader, t.leader.Shard, page)
+			if _, err := namespace.SaveScanPosition.Call(ctx, t.leader, t.leader.Shard, page); err != nil {
+				return err
+			}
 		}
-		if err != nil || page.After == 0 {
-			return err
+		if page.After == 0 {
+			return nil
 		}
 	}
 }

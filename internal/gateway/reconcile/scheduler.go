@@ -80,10 +80,11 @@ type task struct {
 	// same for the marks that the running export may have missed.
 	markTime, nextMarkTime time.Duration
 	// pool is where the task is queued, or nil.
-	pool          *workqueue.Pool[job]
+	pool *workqueue.Pool[job]
+	// runningPool is that of the task's worker, or nil.
+	runningPool   *workqueue.Pool[job]
 	needsExport   bool
 	isDelayed     bool
-	isRunning     bool
 	isInteractive bool
 	isCountedMove bool
 	// isExportNext keeps a stream of hints from starving a due export.
@@ -151,8 +152,7 @@ var (
 	errTooManyTasks  = status.Errorf(status.Overloaded, "the shard has too many keys in progress")
 )
 
-// submitHints returns the result for each of keys, after at most timeout. The work continues afterwards.
-func (s *scheduler) submitHints(keys []engine.KeyHints, isInteractive bool, timeout time.Duration) []HintResult {
+func (s *scheduler) startHints(keys []engine.KeyHints, isInteractive bool) *hintCall {
 	call := &hintCall{results: make([]HintResult, len(keys)), remainingCount: len(keys), done: make(chan struct{})}
 	s.mutex.Lock()
 	for index, key := range keys {
@@ -172,7 +172,11 @@ func (s *scheduler) submitHints(keys []engine.KeyHints, isInteractive bool, time
 		s.dispatchTask(t)
 	}
 	s.mutex.Unlock()
+	return call
+}
 
+// awaitHints returns the result for each key of call, after at most timeout. The work continues afterwards.
+func (s *scheduler) awaitHints(call *hintCall, timeout time.Duration) []HintResult {
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {
@@ -297,7 +301,7 @@ func (s *scheduler) tryLoadMark(key string, class keytable.Class, markTime time.
 // dispatchTask queues t in the pool of its most urgent work, or removes it if it has none.
 func (s *scheduler) dispatchTask(t *task) {
 	var pool *workqueue.Pool[job]
-	if t.isRunning || s.ctx.Err() != nil {
+	if t.runningPool != nil || s.ctx.Err() != nil {
 		return
 	}
 	hasHints, hasSave, class := !t.hints.IsEmpty() || len(t.waiters) > 0, t.needsExport && t.markTime != 0, admission.Classify(t.export.size)
@@ -351,7 +355,7 @@ func (s *scheduler) runTask(t *task, pool *workqueue.Pool[job]) {
 	defer s.running.Done()
 	var hints engine.Hints
 	var waiters []hintWaiter
-	if t.pool, t.isRunning = nil, true; !t.isExportNext {
+	if t.pool, t.runningPool = nil, pool; !t.isExportNext {
 		hints, waiters = t.hints, t.waiters
 		t.hints, t.waiters, t.isInteractive = engine.Hints{}, nil, false
 	}
@@ -372,7 +376,7 @@ func (s *scheduler) runTask(t *task, pool *workqueue.Pool[job]) {
 		}
 	}
 	s.mutex.Lock()
-	t.isRunning = false
+	t.runningPool = nil
 	for _, waiter := range waiters {
 		waiter.setResult(err)
 	}
@@ -384,6 +388,18 @@ func (s *scheduler) runTask(t *task, pool *workqueue.Pool[job]) {
 		s.recordSuccess(t, isExport)
 	}
 	s.dispatchTask(t)
+}
+
+// canPace reports whether the running worker of key may wait for a larger batch: no file operation
+// waits for the key, and neither a walk nor another key for the worker.
+func (s *scheduler) canPace(key string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	t := s.tasks[key]
+	if t == nil || t.isInteractive || t.runningPool == nil {
+		return false
+	}
+	return t.runningPool != s.workers.interactivePool && t.runningPool != s.workers.movePool && !t.runningPool.HasQueue()
 }
 
 // waitForWorkers must be called after ctx has ended.

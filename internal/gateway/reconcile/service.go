@@ -26,18 +26,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
-	"duplexfs.dev/duplexfs/internal/platform/wire"
 	"duplexfs.dev/duplexfs/internal/platform/workqueue"
-)
-
-// The calls of tools. Each may go to any gateway.
-var (
-	// FetchStatus describes the gateway and the shards that it leads.
-	FetchStatus = rpc.NewMethod[wire.Empty, NodeStatus](300, "reconcile.fetch_status")
-	// ImportPath is one poll of ImportPrefix.
-	ImportPath = rpc.NewMethod[PathRequest, ImportProgress](301, "reconcile.import_path")
-	// SyncPath is the call of AwaitAgreement.
-	SyncPath = rpc.NewMethod[PathRequest, wire.Empty](302, "reconcile.sync_path")
 )
 
 var (
@@ -66,15 +55,15 @@ type Service struct {
 	workers *workers
 	health  *health.Monitor
 
-	eventBatchers []*workqueue.Batcher[engine.KeyHints, HintResult]
-	nameChecks    workqueue.Coalescer[model.Location]
-	listings      workqueue.Coalescer[model.InodeID]
-	refreshes     workqueue.Coalescer[model.InodeID]
-	pageFills     workqueue.Coalescer[namespace.SummaryQuery]
-	usedNames     usedNames
+	events     *eventRouter
+	nameChecks workqueue.Coalescer[model.Location]
+	listings   workqueue.Coalescer[model.InodeID]
+	refreshes  workqueue.Coalescer[model.InodeID]
+	pageFills  workqueue.Coalescer[namespace.SummaryQuery]
+	usedNames  usedNames
 	// checkTimes holds when the last check of a name or listing began, while the feed is stale.
-	checkTimes  *otter.Cache[model.Location, time.Duration]
-	scanLimiter *rate.Limiter
+	checkTimes                   *otter.Cache[model.Location, time.Duration]
+	scanLimiter, idleScanLimiter *rate.Limiter
 	// auditedVersions holds the hashes of the noncurrent versions that a scan has had audited.
 	auditedVersions *otter.Cache[uint64, struct{}]
 	ownVersions     ownVersions
@@ -103,26 +92,23 @@ func New(config Config, dependencies Dependencies) *Service {
 		health:          health.NewMonitor(node, dependencies.Bucket),
 		checkTimes:      otter.Must(&otter.Options[model.Location, time.Duration]{MaximumSize: 100_000}),
 		scanLimiter:     rate.NewLimiter(rate.Limit(config.ScanRate), maxScanPageCost),
+		idleScanLimiter: rate.NewLimiter(idleScanRate, 1),
 		auditedVersions: otter.Must(&otter.Options[uint64, struct{}]{MaximumSize: 100_000}),
 	}
 	s.engine.Store = newStore(dependencies.Bucket, dependencies.Content, &s.ownVersions, s.engine.GetSourceSize)
 	s.engine.ImportKeys = s.importKeys
 	s.engine.EnableAuditCache()
-	for id := range statemachine.ShardID(node.ShardCount() + 1) {
-		s.eventBatchers = append(s.eventBatchers, s.newEventBatcher(id))
-	}
-	mux, tools := node.Mux(), pki.RoleAdmin|pki.RoleNode
-	handleCall(mux, FetchStatus, tools, func(ctx context.Context, _ *wire.Empty) (*NodeStatus, error) { return s.GetStatus(ctx), nil })
-	handleCall(mux, ImportPath, tools, s.serveImportPath)
-	rpc.Handle(mux, SyncPath, tools|pki.RoleHost, s.serveSyncPath)
-	handleCall(mux, submitHints, pki.RoleNode, s.serveHints)
-	handleCall(mux, pollImport, pki.RoleNode, s.serveImportPoll)
+	s.events = s.newEventRouter()
+	mux := node.Mux()
+	handleCall(mux, submitHints, s.serveHints)
+	handleCall(mux, submitEvents, s.serveEvents)
+	handleCall(mux, pollImport, s.serveImportPoll)
 	node.OnLeader(s.leadShard)
 	return s
 }
 
-func handleCall[Request, Response any](mux *rpc.Mux, method rpc.Method[Request, Response], roles pki.Role, serve func(context.Context, *Request) (*Response, error)) {
-	rpc.Handle(mux, method, roles, func(ctx context.Context, _ *rpc.Conn, request *Request) (*Response, error) {
+func handleCall[Request, Response any](mux *rpc.Mux, method rpc.Method[Request, Response], serve func(context.Context, *Request) (*Response, error)) {
+	rpc.Handle(mux, method, pki.RoleNode, func(ctx context.Context, _ *rpc.Conn, request *Request) (*Response, error) {
 		return serve(ctx, request)
 	})
 }

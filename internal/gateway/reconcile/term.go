@@ -19,6 +19,8 @@ import (
 )
 
 const (
+	// transitionInterval is the time between the commands of a busy shard; see journal/sync-batching.md.
+	transitionInterval    = 100 * time.Millisecond
 	transitionBatchDelay  = 2 * time.Millisecond
 	transitionBatchLength = 256
 	sourceBatchDelay      = 10 * time.Millisecond
@@ -59,11 +61,13 @@ func (t trigger) wait(ctx context.Context) error {
 
 // term is the work of one shard during one term of leadership.
 type term struct {
-	service   *Service
-	leader    *shard.Leader
-	engine    engine.Engine
-	scheduler *scheduler
-	imports   importJobs
+	service     *Service
+	leader      *shard.Leader
+	engine      engine.Engine
+	scheduler   *scheduler
+	imports     importJobs
+	transitions *workqueue.Batcher[keytable.Transition, bool]
+	scanPacer   scanPacer
 	// hasLoadedMarks is set once the scheduler has every mark of ClassOrdinary from earlier terms.
 	hasLoadedMarks atomic.Bool
 
@@ -77,12 +81,21 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 		service: s, leader: leader, engine: *s.engine,
 		marksPending: [...]trigger{newTrigger(), newTrigger()}, walksPending: newTrigger(), emptyChecksPending: newTrigger(),
 	}
+	t.scanPacer.idleLimiter, t.scanPacer.isFeedStale = s.idleScanLimiter, s.health.Feed.IsStale
+	t.scanPacer.noteReason() // the previous leader can have had one
 	exportContext, cancelExports := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelExports()
 	transitions, lateOutcomes := newTransitionBatcher(ctx, leader, leader.Shard), newTransitionBatcher(exportContext, s.node, leader.Shard)
-	t.engine.Caller = leader
+	t.engine.Caller, t.transitions = leader, transitions
 	t.engine.ApplyTransition = func(_ context.Context, transition keytable.Transition) (bool, error) {
-		isApplied, err := transitions.Add(transition).Wait(context.Background()) // each batch ends with its context
+		var interval time.Duration
+		if t.scheduler.canPace(transition.Key) {
+			interval = transitionInterval
+		}
+		if transition.Outcome != nil {
+			t.scanPacer.noteReason()
+		}
+		isApplied, err := transitions.AddPaced(transition, interval).Wait(context.Background()) // each batch ends with its context
 		if err != nil && transition.Outcome != nil {
 			return lateOutcomes.Add(transition).Wait(context.Background())
 		}

@@ -49,6 +49,13 @@ func (p *Pool[Job]) Submit(job Job) {
 	}
 }
 
+// HasQueue reports whether a job waits for a goroutine.
+func (p *Pool[Job]) HasQueue() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.queue) > 0
+}
+
 // SetLimit changes the number of concurrent jobs. It interrupts none.
 func (p *Pool[Job]) SetLimit(limit int) {
 	p.mutex.Lock()

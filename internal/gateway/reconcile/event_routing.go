@@ -1,0 +1,166 @@
+package reconcile
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/workqueue"
+)
+
+// eventInterval is the time between the calls of a busy gateway to another; see journal/sync-batching.md.
+const eventInterval = 200 * time.Millisecond
+
+// submitEvents answers status.NotLeader for each key whose shard the node does not lead.
+var submitEvents = rpc.NewMethod[EventBatch, HintReply](831, "reconcile.submit_events")
+
+type hintBatcher = workqueue.Batcher[engine.KeyHints, HintResult]
+
+// eventRouter takes hints to the leaders of their keys. One call carries those of all shards that a
+// node is believed to lead. A hint that misses its leader is sent again with the others of its shard,
+// so that the search for one leader delays no other shard.
+type eventRouter struct {
+	getLeader  func(statemachine.ShardID) membership.NodeID
+	sendToNode func(context.Context, membership.NodeID, []engine.KeyHints) ([]HintResult, error)
+	// shardBatchers is indexed by shard.
+	shardBatchers []*hintBatcher
+
+	mutex        sync.Mutex
+	nodeBatchers map[membership.NodeID]*hintBatcher
+}
+
+func newHintBatcher[Target any](target Target, send func(context.Context, Target, []engine.KeyHints) ([]HintResult, error)) *hintBatcher {
+	return workqueue.NewBatcher(eventBatchDelay, eventBatchLength, func(keys []engine.KeyHints) ([]HintResult, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), eventTimeout)
+		defer cancel()
+		return send(ctx, target, keys)
+	})
+}
+
+func (s *Service) newEventRouter() *eventRouter {
+	router := &eventRouter{getLeader: s.node.Router().GetLeader, sendToNode: s.sendEvents, nodeBatchers: map[membership.NodeID]*hintBatcher{}}
+	sendToShard := func(ctx context.Context, shard statemachine.ShardID, keys []engine.KeyHints) ([]HintResult, error) {
+		return s.sendHints(ctx, &HintRequest{Shard: shard, Keys: keys})
+	}
+	for shard := range statemachine.ShardID(s.node.ShardCount() + 1) {
+		router.shardBatchers = append(router.shardBatchers, newHintBatcher(shard, sendToShard))
+	}
+	return router
+}
+
+func (r *eventRouter) getNodeBatcher(node membership.NodeID) *hintBatcher {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.nodeBatchers[node] == nil {
+		r.nodeBatchers[node] = newHintBatcher(node, r.sendToNode)
+	}
+	return r.nodeBatchers[node]
+}
+
+// routeHints returns the result for each of keys.
+func (r *eventRouter) routeHints(ctx context.Context, keys []engine.KeyHints) []HintResult {
+	getShard := func(index int) statemachine.ShardID {
+		return keytable.GetShard(keys[index].Key, len(r.shardBatchers)-1)
+	}
+	futures, results := make([]workqueue.Future[HintResult], len(keys)), make([]HintResult, len(keys))
+	for index, key := range keys {
+		futures[index] = r.getNodeBatcher(r.getLeader(getShard(index))).AddPaced(key, eventInterval)
+	}
+	for index, key := range keys {
+		if result, err := futures[index].Wait(ctx); err != nil || result.Code == status.NotLeader {
+			futures[index] = r.shardBatchers[getShard(index)].Add(key)
+		}
+	}
+	for index := range keys {
+		var err error
+		if results[index], err = futures[index].Wait(ctx); err != nil {
+			results[index] = HintResult{status.Unavailable, formatCause(err)}
+		}
+	}
+	return results
+}
+
+func (s *Service) sendEvents(ctx context.Context, node membership.NodeID, keys []engine.KeyHints) ([]HintResult, error) {
+	conn, err := s.node.Router().GetConn(ctx, node)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := submitEvents.Call(ctx, conn, &EventBatch{Keys: keys})
+	if err != nil {
+		return nil, err
+	}
+	return reply.Results, nil
+}
+
+var resultNotLeader = HintResult{status.NotLeader, "the node does not lead the shard of the key"}
+
+// serveEvents starts the work of every shard before it waits for any.
+func (s *Service) serveEvents(_ context.Context, batch *EventBatch) (*HintReply, error) {
+	results, indexes := make([]HintResult, len(batch.Keys)), make([]int, len(batch.Keys))
+	for index := range indexes {
+		results[index], indexes[index] = resultNotLeader, index
+	}
+	var waits []func()
+	getShard := func(index *int) statemachine.ShardID {
+		return keytable.GetShard(batch.Keys[*index].Key, s.node.ShardCount())
+	}
+	keytable.GroupByShard(indexes, getShard, func(shard statemachine.ShardID, group []int) {
+		request := &HintRequest{Shard: shard, Keys: make([]engine.KeyHints, len(group))}
+		for position, index := range group {
+			request.Keys[position] = batch.Keys[index]
+		}
+		if wait, err := s.startHints(request); err == nil {
+			waits = append(waits, func() {
+				for position, result := range wait() {
+					results[group[position]] = result
+				}
+			})
+		}
+	})
+	for _, wait := range waits {
+		wait()
+	}
+	return &HintReply{Results: results}, nil
+}
+
+func (s *Service) serveHints(_ context.Context, request *HintRequest) (*HintReply, error) {
+	wait, err := s.startHints(request)
+	if err != nil {
+		return nil, err
+	}
+	if results := wait(); results != nil {
+		return &HintReply{Results: results}, nil
+	}
+	return nil, errTermEnded
+}
+
+// startHints queues the keys of request. wait returns their results within hintTimeout of this call,
+// or nil if the term has ended.
+func (s *Service) startHints(request *HintRequest) (wait func() []HintResult, err error) {
+	t, err := s.getTerm(request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	keys := make([]engine.KeyHints, len(request.Keys))
+	for index, key := range request.Keys {
+		if !s.ownVersions.isEcho(key.Key, key.Hints) {
+			keys[index] = key
+		}
+	}
+	call, deadline := t.scheduler.startHints(keys, request.IsInteractive), time.Now().Add(hintTimeout)
+	if request.IsInteractive {
+		t.transitions.EndPacing() // the batch can hold the previous worker of a key
+	}
+	return func() []HintResult {
+		if results := t.scheduler.awaitHints(call, time.Until(deadline)); t.leader.Context().Err() == nil {
+			return results
+		}
+		return nil
+	}, nil
+}
