@@ -32,6 +32,9 @@ const (
 	longPollTime = 5 * time.Second
 	// visibilityTimeout is the delay before the messages of a crashed gateway are delivered again.
 	visibilityTimeout = 2 * time.Second
+	// slowVisibilityTimeout replaces it for as long after a slow batch. Otherwise the messages of an
+	// overloaded gateway would return before their deletion, and add to its load.
+	slowVisibilityTimeout = 10 * time.Second
 	// batchingDelay lets a batch fill after a partial one, which bounds the request rate at low load.
 	batchingDelay   = 20 * time.Millisecond
 	queuePauseDelay = 50 * time.Millisecond
@@ -47,7 +50,9 @@ type queueConsumer struct {
 	goroutines    sync.WaitGroup
 	receiverCount atomic.Int32
 	handlerSlots  *semaphore.Weighted
-	errorLog      rate.Sometimes
+	// slowUntil is the clock.Now() up to which slowVisibilityTimeout applies.
+	slowUntil atomic.Int64
+	errorLog  rate.Sometimes
 }
 
 type receiptEntry struct {
@@ -139,6 +144,8 @@ func (q *queueConsumer) dispatchBatch(ctx context.Context) (messageBatch, error)
 // handleBatch deletes each message whose events have all had their effect. That includes a malformed
 // message, which has none.
 func (q *queueConsumer) handleBatch(ctx context.Context, batch *messageBatch) error {
+	extendVisibility := func() { q.slowUntil.Store(int64(clock.Now() + slowVisibilityTimeout)) }
+	defer time.AfterFunc(visibilityTimeout/2, extendVisibility).Stop()
 	results := q.handle(ctx, batch.events)
 	receipts := make([]receiptEntry, 0, len(batch.messages))
 	for index, message := range batch.messages {
@@ -162,12 +169,16 @@ const (
 )
 
 func (q *queueConsumer) receiveBatch(ctx context.Context) (batch messageBatch, err error) {
+	visibility := visibilityTimeout
+	if clock.Now() < time.Duration(q.slowUntil.Load()) {
+		visibility = slowVisibilityTimeout
+	}
 	response, err := q.call(ctx, receiveMessage, longPollTime, struct {
 		QueueURL                                                string `json:"QueueUrl"`
 		MaxNumberOfMessages, WaitTimeSeconds, VisibilityTimeout int
 		MessageSystemAttributeNames                             []string
 	}{
-		q.client.config.QueueURL, maxBatchMessages, int(longPollTime.Seconds()), int(visibilityTimeout.Seconds()),
+		q.client.config.QueueURL, maxBatchMessages, int(longPollTime.Seconds()), int(visibility.Seconds()),
 		[]string{sendTimeAttribute, receiveTimeAttribute},
 	})
 	if err != nil {

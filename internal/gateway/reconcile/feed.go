@@ -21,9 +21,9 @@ const (
 	eventBatchDelay  = 20 * time.Millisecond
 	eventBatchLength = 512
 	// hintTimeout keeps one slow key from delaying the acknowledgement of the others in its batch.
-	hintTimeout = 1500 * time.Millisecond
-	// eventTimeout covers a failover, and is below the visibility timeout of the queue.
-	eventTimeout      = 1800 * time.Millisecond
+	hintTimeout = 2 * time.Second
+	// eventTimeout covers a failover. Two are below the visibility timeout of a slow queue.
+	eventTimeout      = 3 * time.Second
 	hintRetryInterval = 100 * time.Millisecond
 	// maxTrustedEventAge ensures that the tombstone of any later delete still exists.
 	maxTrustedEventAge = generationInterval / 2
