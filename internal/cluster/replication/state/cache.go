@@ -69,6 +69,13 @@ func (c *readCache) put(serial uint64, key, value []byte) {
 	c.insert(shard, hash, serial, key, value)
 }
 
+func (c *readCache) remove(serial uint64, key []byte) {
+	shard, hash := c.lockShard(serial, key)
+	defer shard.mutex.Unlock()
+	delete(shard.young.offsets, hash)
+	delete(shard.old.offsets, hash)
+}
+
 func (c *readCache) insert(shard *cacheShard, hash, serial uint64, key, value []byte) {
 	young := &shard.young
 	if young.offsets == nil || len(young.blocks)*cacheBlockBytes+len(young.offsets)*cacheIndexBytes > c.generationBytes+cacheBlockBytes {

@@ -19,6 +19,8 @@ type pendingWrite struct {
 	value []byte
 	// below says whether the older layers have the key.
 	below presence
+	// isCopied marks a write of another replica, which this one is unlikely to read.
+	isCopied bool
 }
 
 type presence uint8

@@ -135,7 +135,11 @@ func (p *Partition) writeOverlay(flushing *overlay, metadata Metadata) {
 		default:
 			p.store.failOnError(batch.Delete(storedKey, nil))
 		}
-		p.store.cache.put(p.serial, key, write.value)
+		if write.isCopied {
+			p.store.cache.remove(p.serial, key)
+		} else {
+			p.store.cache.put(p.serial, key, write.value)
+		}
 	}
 	p.store.failOnError(batch.Commit(pebble.NoSync))
 }

@@ -45,7 +45,7 @@ func ApplyWrites(txn kv.Txn, encoded []byte) {
 		if valueEnd > keyEnd {
 			value = bytes.Clone(encoded[keyEnd:valueEnd])
 		}
-		active.set(encoded[writeHeaderBytes:keyEnd], value, presence(encoded[writeHeaderBytes-1]))
+		active.set(encoded[writeHeaderBytes:keyEnd], value, presence(encoded[writeHeaderBytes-1])).write.isCopied = true
 		encoded = encoded[valueEnd:]
 	}
 }
