@@ -59,6 +59,8 @@ type Placement struct {
 	Voters []NodeID
 	// Leader is the node that should lead the shard.
 	Leader NodeID
+	// ExtraWeight is the number of average shards by which the load of this one exceeds the average.
+	ExtraWeight int
 }
 
 // Revocation refuses one certificate, or all certificates of a retired authority.

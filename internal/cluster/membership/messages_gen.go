@@ -286,8 +286,8 @@ func (z NodeStateRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Placement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replicas)))
 	for za0001 := range z.Replicas {
 		o = msgp.AppendUint64(o, uint64(z.Replicas[za0001]))
@@ -297,6 +297,7 @@ func (z *Placement) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.Voters[za0002]))
 	}
 	o = msgp.AppendUint64(o, uint64(z.Leader))
+	o = msgp.AppendInt(o, z.ExtraWeight)
 	return
 }
 
@@ -371,6 +372,14 @@ func (z *Placement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ExtraWeight, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExtraWeight")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -385,7 +394,7 @@ func (z *Placement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Placement) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Replicas) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + msgp.Uint64Size
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Replicas) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.IntSize
 	return
 }
 

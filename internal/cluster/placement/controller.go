@@ -31,6 +31,7 @@ type controller struct {
 	router      *membership.Router
 	repairDelay time.Duration
 	slowNodes   slowNodeDetector
+	weights     weightMeter
 
 	mutex        sync.Mutex
 	observations map[membership.NodeID]observation
@@ -176,17 +177,18 @@ func (c *controller) applyObservations(topology *membership.Topology) {
 		}
 	}
 	var latencies []PeerLatency
-	terms := make([]uint64, len(topology.Shards))
+	newest := make([]ShardReport, len(topology.Shards))
 	for _, observed := range c.observations {
 		if observed.report == nil {
 			continue
 		}
 		latencies = append(latencies, observed.report.Latencies...)
 		for _, shard := range observed.report.Shards {
-			if int(shard.Shard) < len(terms) && shard.Term > terms[shard.Shard] {
-				terms[shard.Shard], topology.Shards[shard.Shard].Voters = shard.Term, shard.Voters
+			if int(shard.Shard) < len(newest) && shard.Term > newest[shard.Shard].Term {
+				newest[shard.Shard], topology.Shards[shard.Shard].Voters = shard, shard.Voters
 			}
 		}
 	}
 	c.slowNodes.markMembers(topology, latencies, clock.Now())
+	c.weights.weighShards(topology, newest, clock.Now())
 }

@@ -6,17 +6,17 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 )
 
-// balanceLeaders gives each shard an eligible leader, and evens out the number of shards that each
-// node leads. The system shard carries no load, so it is not counted.
+// balanceLeaders gives each shard an eligible leader, and evens out the weight of the shards that
+// each node leads. The system shard carries no load, so it is not counted.
 func balanceLeaders(topology *membership.Topology) {
 	for index := range topology.Shards {
 		shard := &topology.Shards[index]
 		if eligible := listEligibleLeaders(topology, shard); len(eligible) > 0 && !slices.Contains(eligible, shard.Leader) {
 			led := groupByLeader(topology)
-			shard.Leader = slices.MinFunc(eligible, func(a, b membership.NodeID) int { return len(led[a]) - len(led[b]) })
+			shard.Leader = slices.MinFunc(eligible, func(a, b membership.NodeID) int { return sumWeights(led[a]) - sumWeights(led[b]) })
 		}
 	}
-	for shiftLeadership(topology) {
+	for shiftLeadership(topology) || moveHeavyShard(topology) {
 	}
 }
 
@@ -29,19 +29,44 @@ func groupByLeader(topology *membership.Topology) map[membership.NodeID][]*membe
 	return led
 }
 
+func sumWeights(shards []*membership.Placement) int {
+	sum := len(shards)
+	for _, shard := range shards {
+		sum += shard.ExtraWeight
+	}
+	return sum
+}
+
+// moveHeavyShard is the last resort, because a transfer delays all calls to its shard.
+func moveHeavyShard(topology *membership.Topology) bool {
+	led := groupByLeader(topology)
+	for index := range topology.Shards {
+		if shard := &topology.Shards[index]; shard.ExtraWeight > 0 {
+			for _, next := range listEligibleLeaders(topology, shard) {
+				if sumWeights(led[next])+shard.ExtraWeight+2 <= sumWeights(led[shard.Leader]) {
+					shard.Leader = next
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
 // shiftLeadership searches breadth first for a chain of transfers from a node to one that leads at
 // least two shards fewer, and applies it. A chain is needed when the two nodes share no shard.
+// Only shards without extra weight move.
 func shiftLeadership(topology *membership.Topology) bool {
 	led := groupByLeader(topology)
 	sources := topology.ListNodes()
-	slices.SortStableFunc(sources, func(a, b membership.NodeID) int { return len(led[b]) - len(led[a]) })
+	slices.SortStableFunc(sources, func(a, b membership.NodeID) int { return sumWeights(led[b]) - sumWeights(led[a]) })
 	// receives maps each visited node to the shard that it would take over. What a busier source
 	// has visited in vain is of no use to a later one.
 	receives := map[membership.NodeID]*membership.Placement{}
 	for _, source := range sources {
 		receives[source] = nil
 		for queue := []membership.NodeID{source}; len(queue) > 0; queue = queue[1:] {
-			if node := queue[0]; len(led[node])+2 <= len(led[source]) {
+			if node := queue[0]; sumWeights(led[node])+2 <= sumWeights(led[source]) {
 				for node != source {
 					shard := receives[node]
 					node, shard.Leader = shard.Leader, node
@@ -50,7 +75,7 @@ func shiftLeadership(topology *membership.Topology) bool {
 			}
 			for _, shard := range led[queue[0]] {
 				for _, next := range listEligibleLeaders(topology, shard) {
-					if _, isVisited := receives[next]; !isVisited {
+					if _, isVisited := receives[next]; !isVisited && shard.ExtraWeight == 0 {
 						receives[next], queue = shard, append(queue, next)
 					}
 				}

@@ -49,4 +49,6 @@ type ShardReport struct {
 	Current []uint64
 	// Applied is the index of the last entry in the leader's state.
 	Applied uint64
+	// WorkCount is replication.GroupStatus.WorkCount. It is comparable within one Term.
+	WorkCount uint64
 }

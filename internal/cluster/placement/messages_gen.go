@@ -290,8 +290,8 @@ func (z *PollRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
@@ -308,6 +308,7 @@ func (z *ShardReport) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Current[za0003])
 	}
 	o = msgp.AppendUint64(o, z.Applied)
+	o = msgp.AppendUint64(o, z.WorkCount)
 	return
 }
 
@@ -419,6 +420,14 @@ func (z *ShardReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WorkCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WorkCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -433,6 +442,6 @@ func (z *ShardReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardReport) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Target) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Current) * (msgp.Uint64Size)) + msgp.Uint64Size
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Target) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Current) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size
 	return
 }

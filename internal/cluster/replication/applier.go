@@ -167,7 +167,7 @@ func (a *applier) applyEntry(task *applyTask) {
 			proposal.result = machine.Apply(txn, position, proposal.command)
 		}
 		if task.proposals != nil {
-			a.writeSets.recordWrites(position, txn)
+			r.workCount.Add(uint64(a.writeSets.recordWrites(position, txn)))
 		}
 		metadata.Index, metadata.Term = task.index, task.term
 		if task.record != nil {

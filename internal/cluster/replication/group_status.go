@@ -13,6 +13,8 @@ type GroupStatus struct {
 	Leader   NodeID
 	IsLeader bool
 	Applied  uint64
+	// WorkCount is the number of reads and of written keys for which this replica was the leader.
+	WorkCount uint64
 	// Target is the last argument of SetReplicas. Voters and Learners are sorted.
 	Target, Voters, Learners []NodeID
 	// Current lists, on the leader, the voters that are live, are caught up and know the membership.
@@ -41,12 +43,13 @@ func (h *Host) GetStatus() []GroupStatus {
 
 func (r *replica) getStatus() GroupStatus {
 	group := GroupStatus{
-		Group:    r.group,
-		Term:     r.hardState.Term,
-		Leader:   r.leaderHint.Load(),
-		IsLeader: r.leadership != nil && r.leadership.isAnnounced,
-		Applied:  r.applier.appliedIndex.Load(),
-		Target:   slices.Clone(r.membership.Target),
+		Group:     r.group,
+		Term:      r.hardState.Term,
+		Leader:    r.leaderHint.Load(),
+		IsLeader:  r.leadership != nil && r.leadership.isAnnounced,
+		Applied:   r.applier.appliedIndex.Load(),
+		WorkCount: r.workCount.Load(),
+		Target:    slices.Clone(r.membership.Target),
 	}
 	for _, each := range r.membership.Members {
 		if each.IsLearner {

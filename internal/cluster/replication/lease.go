@@ -94,6 +94,7 @@ func (h *Host) Read(ctx context.Context, group GroupID, term uint64, read func(k
 			return err
 		}
 		if current.isValid(clock.Now()) {
+			r.workCount.Add(1)
 			return h.readReplica(group, r, read)
 		}
 		if err := clock.Sleep(ctx, leasePollInterval); err != nil {

@@ -24,6 +24,7 @@ type replica struct {
 	// lease is nil unless the replica leads.
 	lease      atomic.Pointer[lease]
 	leaderHint atomic.Uint64
+	workCount  atomic.Uint64
 
 	// The remaining fields belong to the loop.
 	raft       *raft.RawNode

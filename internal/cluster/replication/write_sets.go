@@ -33,7 +33,7 @@ type writeSetQueue struct {
 	receivedBytes int
 }
 
-func (q *writeSetQueue) recordWrites(position Position, txn kv.Txn) {
+func (q *writeSetQueue) recordWrites(position Position, txn kv.Txn) (writeCount int) {
 	writeCount, byteCount := state.MeasureWrites(txn)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -41,6 +41,7 @@ func (q *writeSetQueue) recordWrites(position Position, txn kv.Txn) {
 		q.unsent = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(q.unsent, position.Index), position.Term)
 		q.unsent = state.AppendWrites(binary.LittleEndian.AppendUint32(q.unsent, uint32(byteCount)), txn)
 	}
+	return writeCount
 }
 
 // sendWriteSets precedes each append and heartbeat, so it needs no frame of its own.

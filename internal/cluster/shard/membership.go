@@ -168,6 +168,7 @@ func (n *Node) serveFetchReport(context.Context, *rpc.Conn, *wire.Empty) (*place
 				IsHealthy: group.Healthy,
 				Current:   group.Current,
 				Applied:   group.Applied,
+				WorkCount: group.WorkCount,
 			})
 		}
 	}
