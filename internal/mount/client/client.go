@@ -83,7 +83,7 @@ type Client struct {
 
 	lease          atomic.Pointer[lease]
 	clocks         shardClocks
-	failedCloses   sync.Map // *Handle: the sequence of the last grant before its close timed out
+	pendingCloses  sync.Map // *Handle: the sequence of the last grant before a close that left it unsaved
 	renewalRequest chan struct{}
 	offers         sync.Map // waiter id: *offeredLock
 	handovers      handoverSocket

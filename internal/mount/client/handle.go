@@ -225,7 +225,7 @@ func (c *Client) removeHandle(handle *Handle) {
 	handle.state.Close()
 	handle.dropUnsavedState()
 	c.guards.removeHandle(handle)
-	c.failedCloses.Delete(handle)
+	c.pendingCloses.Delete(handle)
 	if file.handles = slices.DeleteFunc(file.handles, func(other *Handle) bool { return other == handle }); len(file.handles) == 0 {
 		delete(c.files, file.Ref.Inode)
 	}

@@ -64,16 +64,16 @@ func (h *Handle) Flush(caller Caller) error {
 	}
 	err := h.saveAtClose(ctx, closer)
 	if isOutcomeUnknown(err) {
-		c.failedCloses.Store(h, c.guards.sequence.Load())
+		c.pendingCloses.Store(h, c.guards.sequence.Load())
 	}
 	return err
 }
 
-// listFailedCloses returns the handles whose close timed out after the grant with sequence. Release goes
+// listPendingCloses returns the handles that a close has left unsaved after the grant with sequence. Release goes
 // on saving them, and any process can have written them under that lock.
-func (c *Client) listFailedCloses(sequence uint64) (handles []*Handle) {
-	for handle, failureSequence := range c.failedCloses.Range {
-		if failureSequence.(uint64) >= sequence {
+func (c *Client) listPendingCloses(sequence uint64) (handles []*Handle) {
+	for handle, closeSequence := range c.pendingCloses.Range {
+		if closeSequence.(uint64) >= sequence {
 			handles = append(handles, handle.(*Handle))
 		}
 	}
@@ -156,6 +156,9 @@ func (h *Handle) Release(description Description) (isLast bool) {
 	h.referenceCount--
 	isLast = h.referenceCount == 0
 	ref, isSaving := file.Ref, h.isClosing()
+	if isSaving {
+		c.pendingCloses.LoadOrStore(h, c.guards.sequence.Load())
+	}
 	for _, other := range file.handles {
 		if isSaving && other != h && other.state.IsWritable() {
 			other.notifyChange() // its next use waits for the save

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
@@ -13,13 +14,14 @@ import (
 // saveGuardedHandles saves the handles other than h whose changes the weakened locks of holder protect.
 func (h *Handle) saveGuardedHandles(ctx context.Context, holder *lockHolder, weakened map[process.Thread]uint64) (err error) {
 	guarded := h.file.listHandles(holder.isWriterOf)
+	var closed []*Handle
 	for thread, sequence := range weakened {
 		guarded = append(guarded, h.client.guards.listGuarded(thread, sequence)...)
-		guarded = append(guarded, h.client.listFailedCloses(sequence)...)
+		closed = append(closed, h.client.listPendingCloses(sequence)...)
 	}
-	for _, other := range guarded {
+	for index, other := range slices.Concat(guarded, closed) {
 		other.file.mutex.Lock()
-		hasChanges := len(other.writers) > 0
+		hasChanges := len(other.writers) > 0 || other.isClosing()
 		other.file.mutex.Unlock()
 		if other == h || !hasChanges {
 			continue
@@ -28,7 +30,9 @@ func (h *Handle) saveGuardedHandles(ctx context.Context, holder *lockHolder, wea
 		if isOutcomeUnknown(saveErr) {
 			return saveErr
 		}
-		err = cmp.Or(err, saveErr)
+		if index < len(guarded) { // A closed handle can belong to an unrelated process.
+			err = cmp.Or(err, saveErr)
+		}
 	}
 	return err
 }
