@@ -89,6 +89,10 @@ func (c *Client) ScanHistory(ctx context.Context, key string, visit func(*Versio
 		if err != nil {
 			return err
 		}
+		// SeaweedFS lists versions by the start of their upload, but the one that ended last is current.
+		if index := slices.IndexFunc(page.Versions, func(version Version) bool { return version.Key == key && version.IsLatest }); index > 0 {
+			page.Versions = slices.Concat(page.Versions[index:index+1], page.Versions[:index], page.Versions[index+1:])
+		}
 		for index := range page.Versions {
 			if version := &page.Versions[index]; version.Key != key || !visit(version) {
 				return nil
