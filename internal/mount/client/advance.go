@@ -131,6 +131,11 @@ func (h *Handle) advanceTo(newer *model.Snapshot, wasLocked bool) error {
 	}
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
+	if h.state.Lineage() == filestate.Merged {
+		for _, relative := range h.listRelatives(&newer.Stat) {
+			relative.FollowMerge(newer)
+		}
+	}
 	h.state.Advance(newer, filestate.AdvanceOptions{WasLocked: wasLocked, HidesChanges: hidesChanges})
 	return nil
 }
@@ -142,7 +147,8 @@ func (h *Handle) overwritesChanges(newer *model.Snapshot) (bool, error) {
 	reader := blockReader{client: h.client, file: h.state.Target()}
 	h.file.mutex.Unlock()
 	for _, overlap := range overlaps {
-		if overlap.End() > base.Stat.Size || newer.Stat.Inode != base.Stat.Inode {
+		// An export turns the holes beyond the base into zeros.
+		if overlap.End() > base.Stat.Size && overlap.Object == nil || newer.Stat.Inode != base.Stat.Inode {
 			return true, nil
 		}
 		for offset := overlap.Offset; offset < overlap.End(); offset += smallBlockBytes {
@@ -170,6 +176,7 @@ func (h *Handle) Use(thread process.Thread) error {
 		return nil
 	}
 	if held.sequence > h.openSequence {
+		h.saveSiblings(ctx)
 		h.file.mutex.Lock()
 		wasLocked := h.isOwnerLocking()
 		h.file.mutex.Unlock()

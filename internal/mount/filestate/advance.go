@@ -66,6 +66,13 @@ func (h *Handle) Advance(newer *model.Snapshot, options AdvanceOptions) {
 	}
 }
 
+// FollowMerge moves a writable handle without changes to newer, into which a save of its process was merged.
+func (h *Handle) FollowMerge(newer *model.Snapshot) {
+	if h.isWritable && h.hasBaseContent() && h.isAttached() && newer.Stat.Inode == h.file.Ref.Inode {
+		h.Advance(newer, AdvanceOptions{})
+	}
+}
+
 // RecordExtents takes another description of a revision. After an export, that frees chunks and inline bytes.
 func (h *Handle) RecordExtents(snapshot *model.Snapshot) {
 	if h.lineage == Exact && snapshot.Stat.Inode == h.base.Stat.Inode && snapshot.Stat.Revision == h.base.Stat.Revision {

@@ -88,15 +88,15 @@ func (fs *fileSystem) announceSize(before *node) {
 	if size == 0 {
 		return
 	}
-	var last [1]byte
-	if byteCount, _ := before.handle.ReadAt(last[:], size-1); byteCount == 0 {
+	lastByte, exists := before.handle.ReadLastByte(size)
+	if !exists {
 		return
 	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	raiseSize := func(id uint64) {
 		fs.device.InvalidatePages(id)
-		fs.device.RaiseSize(id, size, last[0])
+		fs.device.RaiseSize(id, size, lastByte)
 	}
 	if target := fs.nodes[before.id]; fs.notifyOpenNode(target, before.handle, raiseSize) {
 		target.stat.Size = max(target.stat.Size, size)

@@ -57,3 +57,5 @@ overwritten truncation leaves no conflict copy:
 reader sees the append of a lock holder at its final offset on two hosts:
   t0 open 2 a CREAT|RDONLY; t0 setlk 2 shared 0 0; t0 open 3 a APPEND|WRONLY;
   t1 open 4 a RDWR; t1 write 4 yyy 0; t1 close 4; t0 write 3 QQQ 0; t0 read 2
+handle follows the merged save of its process:
+  t1 open 2 a APPEND|CREAT|RDWR|SYNC; t1 open 3 a WRONLY; t0 open 4 a RDWR; t0 write 4 hhh 0; t0 close 4; t1 write 2 D 0; t1 write 3 I 0
