@@ -3,6 +3,7 @@ package bucket
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -60,21 +61,31 @@ func BenchmarkRequest(b *testing.B) {
 			return sdk.PutObject(ctx, &s3.PutObjectInput{Bucket: &config.Bucket, Key: &key, Body: bytes.NewReader(body)})
 		},
 	} {
-		b.Run(name, func(b *testing.B) {
-			b.ReportAllocs()
-			b.SetParallelism(8)
-			start := getCPUNanoseconds(b)
-			b.RunParallel(func(iterations *testing.PB) {
-				for iterations.Next() {
-					if _, err := send(); err != nil {
-						b.Error(err)
-						return
-					}
-				}
-			})
-			b.ReportMetric(float64(getCPUNanoseconds(b)-start)/float64(b.N)/1000, "cpu-µs/op")
+		measureRequests(b, name, func(context.Context) error {
+			_, err := send()
+			return err
 		})
 	}
+}
+
+// measureRequests reports the CPU time of send, with 8 concurrent calls per processor.
+func measureRequests(b *testing.B, name string, send func(context.Context) error) {
+	b.Run(name, func(b *testing.B) {
+		b.ReportAllocs()
+		b.SetParallelism(8)
+		start := getCPUNanoseconds(b)
+		b.RunParallel(func(iterations *testing.PB) {
+			ctx, cancel := context.WithCancel(b.Context())
+			defer cancel()
+			for iterations.Next() {
+				if err := send(ctx); err != nil {
+					b.Error(err)
+					return
+				}
+			}
+		})
+		b.ReportMetric(float64(getCPUNanoseconds(b)-start)/float64(b.N)/1000, "cpu-µs/op")
+	})
 }
 
 func BenchmarkDecodePage(b *testing.B) {
