@@ -6,8 +6,14 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple FileLookupRequest FileLookupReply
+//msgp:vartuple FileRevision FileLookupRequest FileLookupReply
 //msgp:replace statemachine.ShardID with:uint32
+
+// FileRevision identifies immutable bytes.
+type FileRevision struct {
+	Inode    model.InodeID
+	Revision model.Revision
+}
 
 // FileLookupRequest is a LookupRequest for a name that is probably not a directory.
 type FileLookupRequest struct {
@@ -15,9 +21,12 @@ type FileLookupRequest struct {
 	// Location.Directory is 0 if the host knows only that directory's own location, Parent.
 	Location model.Location
 	Parent   model.Location
-	// IsWriter asks for the extents, after a check of the bucket. NeedsBytes inlines those of a small file.
-	IsWriter   bool
+	// IsWriter asks for the extents, after a check of the bucket.
+	IsWriter     bool
+	NeedsExtents bool
+	// NeedsBytes inlines the extents of a small file, unless the host has them as Cached.
 	NeedsBytes bool
+	Cached     FileRevision
 	// Prefix, if not nil, is the path to the directory, which the host has resolved under leases.
 	Prefix *string
 }

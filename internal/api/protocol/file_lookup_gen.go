@@ -80,8 +80,8 @@ func (z *FileLookupReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FileLookupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o, err = z.Location.MarshalMsg(o)
 	if err != nil {
@@ -94,7 +94,20 @@ func (z *FileLookupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsWriter)
+	o = msgp.AppendBool(o, z.NeedsExtents)
 	o = msgp.AppendBool(o, z.NeedsBytes)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Cached.Inode.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Cached", "Inode")
+		return
+	}
+	o, err = z.Cached.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Cached", "Revision")
+		return
+	}
 	if z.Prefix == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -148,10 +161,52 @@ func (z *FileLookupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NeedsExtents, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsExtents")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.NeedsBytes, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "NeedsBytes")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cached")
+			return
+		}
+		for zb0003 > 0 {
+			bts, err = z.Cached.Inode.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cached", "Inode")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			bts, err = z.Cached.Revision.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cached", "Revision")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -189,11 +244,72 @@ func (z *FileLookupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FileLookupRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + z.Location.Msgsize() + z.Parent.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + z.Location.Msgsize() + z.Parent.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + 1 + z.Cached.Inode.Msgsize() + z.Cached.Revision.Msgsize()
 	if z.Prefix == nil {
 		s += msgp.NilSize
 	} else {
 		s += msgp.StringPrefixSize + len(*z.Prefix)
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FileRevision) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Inode.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Inode")
+		return
+	}
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FileRevision) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Inode.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inode")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Revision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FileRevision) Msgsize() (s int) {
+	s = 1 + z.Inode.Msgsize() + z.Revision.Msgsize()
 	return
 }

@@ -15,7 +15,7 @@ import (
 const writerCheckTimeout = 250 * time.Millisecond
 
 func (c *call) lookupFile(ctx context.Context, request *protocol.FileLookupRequest) (*protocol.FileLookupReply, error) {
-	lookup := &protocol.LookupRequest{Location: request.Location, Content: request.IsWriter}
+	lookup := &protocol.LookupRequest{Location: request.Location, Content: request.IsWriter || request.NeedsExtents}
 	if lookup.Location.Directory == 0 {
 		err := c.term.leader.Read(ctx, func(view *statemachine.View) {
 			lookup.Location.Directory = namespace.GetDirectoryHint(view, request.Parent)
@@ -42,7 +42,8 @@ func (c *call) lookupFile(ctx context.Context, request *protocol.FileLookupReque
 	if err != nil || entry.Snapshot.Stat.Kind == model.KindDirectory {
 		return &protocol.FileLookupReply{}, err
 	}
-	if isChecked && request.NeedsBytes {
+	found := protocol.FileRevision{Inode: entry.Snapshot.Stat.Inode, Revision: entry.Snapshot.Stat.Revision}
+	if isChecked == request.IsWriter && request.NeedsBytes && found != request.Cached {
 		c.inlineContent(ctx, &entry.Snapshot)
 	}
 	return &protocol.FileLookupReply{Directory: lookup.Location.Directory, Entry: *entry, IsChecked: isChecked}, nil

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
@@ -18,9 +20,9 @@ import (
 )
 
 // The kernel splits one system call into a sequence of requests, and does not say what a lookup is for.
-// A host reads that from /proc, and sends the next request of the same system call at once: the bucket
-// check of an open for writing, or the lookup of a rename's target. Its reply serves only that system
-// call, during which it was requested. A wrong prediction costs one call. See journal/lookup-intents.md.
+// A host reads that from /proc, and sends the next request of the same system call at once: the lookup of
+// its last name, with the bytes or the bucket check that an open needs, or of a rename's target. Its reply
+// serves only that system call, during which it was requested. A wrong prediction costs one call. See journal/lookup-intents.md.
 
 const (
 	intentSlotCount = 251
@@ -37,13 +39,15 @@ type LookupOptions struct {
 	// IsRevalidation means that the kernel has an entry for the name. Without one, an open with O_CREAT
 	// locks the directory exclusively during the lookup.
 	IsRevalidation bool
+	// Cached is the revision of which the kernel has pages under the name, or zero.
+	Cached protocol.FileRevision
 }
 
 // intent is a call that was made for the next request of a system call.
 type intent struct {
 	thread     process.Thread
 	user       model.User
-	systemCall process.Call
+	systemCall pathCall
 	request    protocol.FileLookupRequest
 	// reply or err is set before loaded is closed.
 	reply  protocol.FileLookupReply
@@ -52,6 +56,20 @@ type intent struct {
 	// isForOpen means that the lookup has been answered, and expiry is on clock.Now.
 	isForOpen bool
 	expiry    time.Duration
+}
+
+// pathCall is a system call and, if it takes exactly one path, that path.
+type pathCall struct {
+	process.Call
+	path string
+}
+
+func peekPathCall(thread process.Thread) pathCall {
+	systemCall := pathCall{Call: thread.PeekCall()}
+	if argument, hasPath := systemCall.ParsePath(); hasPath {
+		systemCall.path = strings.TrimRight(thread.ReadPath(argument), "/")
+	}
+	return systemCall
 }
 
 // intentTable holds one intent per thread. It is direct-mapped: a collision costs one call.
@@ -93,7 +111,7 @@ func (c *Client) LookupForCaller(location model.Location, options LookupOptions)
 	if current == nil && (c.config.Strict || c.canLookupLocally(location)) {
 		return c.LookupContent(location, options.NeedsContent)
 	}
-	systemCall := options.Thread.PeekCall()
+	systemCall := peekPathCall(options.Thread)
 	isForThisLookup := current != nil && !current.isForOpen && current.systemCall == systemCall && current.user == options.User &&
 		current.request.Location.Name == location.Name && current.request.Shard == location.Directory.Home()
 	if !isForThisLookup {
@@ -112,7 +130,9 @@ func (c *Client) LookupForCaller(location model.Location, options LookupOptions)
 		}
 		current = nil
 	}
-	stat, content, err := c.LookupContent(location, options.NeedsContent)
+	// A page costs a gateway more than an intent, and is of no use above the last directory of a path.
+	needsPage := systemCall.path == "" || path.Base(systemCall.path) == location.Name
+	stat, content, err := c.lookupEntry(location, options.NeedsContent, needsPage)
 	// The system call is certain to continue after a parent directory, and after a regular file as its source.
 	if err == nil && current != nil && (current.request.Location.Directory == 0 || stat.Kind == model.KindFile) {
 		c.intents.putIntent(current)
@@ -127,10 +147,10 @@ func (c *Client) canLookupLocally(location model.Location) bool {
 }
 
 // startIntent returns nil unless the lookup of location predicts another request of systemCall.
-func (c *Client) startIntent(location model.Location, options LookupOptions, systemCall process.Call) *intent {
-	request := c.predictWriterLookup(location, options, systemCall)
+func (c *Client) startIntent(location model.Location, options LookupOptions, systemCall pathCall) *intent {
+	request := c.predictFileLookup(location, options, systemCall)
 	if request == nil {
-		request = c.predictTargetLookup(location, options.Thread, systemCall)
+		request = c.predictTargetLookup(location, options.Thread, systemCall.Call)
 	}
 	if request == nil {
 		return nil
@@ -161,19 +181,23 @@ func (c *Client) sendIntent(started *intent) error {
 	return err
 }
 
-// predictWriterLookup recognizes the last two components of a path that is being opened for writing.
-func (c *Client) predictWriterLookup(location model.Location, options LookupOptions, systemCall process.Call) *protocol.FileLookupRequest {
-	argument, flags, isOpen := systemCall.ParseOpen()
-	if !isOpen || flags&(os.O_WRONLY|os.O_RDWR) == 0 || flags&os.O_EXCL != 0 {
-		return nil
+// predictFileLookup recognizes the last two components of the path of systemCall.
+func (c *Client) predictFileLookup(location model.Location, options LookupOptions, systemCall pathCall) *protocol.FileLookupRequest {
+	directory, name := path.Split(systemCall.path)
+	isLast := name == location.Name
+	request := &protocol.FileLookupRequest{NeedsExtents: options.NeedsContent}
+	if _, flags, isOpen := systemCall.ParseOpen(); isOpen && flags&(os.O_EXCL|unix.O_PATH|unix.O_DIRECTORY) == 0 &&
+		(flags&os.O_CREATE == 0 || isLast && options.IsRevalidation) {
+		request.IsWriter, request.NeedsBytes = flags&(os.O_WRONLY|os.O_RDWR) != 0, flags&(os.O_WRONLY|os.O_TRUNC) == 0
 	}
-	directory, name := path.Split(options.Thread.ReadPath(argument))
-	request := &protocol.FileLookupRequest{IsWriter: true, NeedsBytes: flags&(os.O_RDWR|os.O_TRUNC) == os.O_RDWR}
 	switch {
-	case name == location.Name && (flags&os.O_CREATE == 0 || options.IsRevalidation):
+	case name == "" || name == "." || name == "..": // the kernel does not look these up
+	case isLast && request.IsWriter:
 		request.Shard, request.Location = location.Directory.Home(), location
 		request.Prefix = c.findLeasedPrefix(location.Directory)
-	case path.Base(directory) == location.Name && flags&os.O_CREATE == 0:
+	case isLast && request.NeedsBytes && !c.pages.expectsDirectory(location.Directory):
+		request.Shard, request.Location, request.Cached = location.Directory.Home(), location, options.Cached
+	case path.Base(directory) == location.Name:
 		if request.Prefix = c.findLeasedPrefix(location.Directory, location.Name); request.Prefix != nil {
 			request.Shard, request.Parent, request.Location.Name = model.GetPrefixShard(*request.Prefix, c.router.ShardCount()), location, name
 		}

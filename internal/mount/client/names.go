@@ -24,7 +24,12 @@ func (c *Client) LookupName(location model.Location) (model.Stat, error) {
 }
 
 // LookupContent is LookupName that, with needsContent, also returns a file's OpenOptions.Fallback.
-func (c *Client) LookupContent(location model.Location, needsContent bool) (stat model.Stat, content *model.Snapshot, err error) {
+func (c *Client) LookupContent(location model.Location, needsContent bool) (model.Stat, *model.Snapshot, error) {
+	return c.lookupEntry(location, needsContent, true)
+}
+
+// lookupEntry is LookupContent that fetches the entries of a directory only with needsPage.
+func (c *Client) lookupEntry(location model.Location, needsContent, needsPage bool) (stat model.Stat, content *model.Snapshot, err error) {
 	if cached, isTrusted := c.findLeasedDirectory(location); isTrusted {
 		return cached, nil, nil
 	}
@@ -37,7 +42,7 @@ func (c *Client) LookupContent(location model.Location, needsContent bool) (stat
 		reply = c.lookupInPage(location)
 	}
 	if reply == nil {
-		if reply, err = c.sendLookup(ctx, &protocol.LookupRequest{Location: location, CheckBucket: c.config.Strict, Content: needsContent}); err != nil {
+		if reply, err = c.sendLookup(ctx, &protocol.LookupRequest{Location: location, CheckBucket: c.config.Strict, Content: needsContent}, needsPage); err != nil {
 			return stat, nil, err
 		}
 	}
@@ -59,8 +64,12 @@ func (c *Client) acceptLookup(location model.Location, reply *protocol.LookupRep
 }
 
 // sendLookup asks the shard, and keeps the lease and the page of a directory that it finds.
-func (c *Client) sendLookup(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupReply, error) {
-	page, ticket := c.prefetchPage(request.Location), c.directories.BeginLookup(request.Location)
+func (c *Client) sendLookup(ctx context.Context, request *protocol.LookupRequest, needsPage bool) (*protocol.LookupReply, error) {
+	var page *leasedPage
+	if needsPage {
+		page = c.prefetchPage(request.Location)
+	}
+	ticket := c.directories.BeginLookup(request.Location)
 	request.Lease = ticket.Version
 	reply, err := call(ctx, c, mountrpc.Lookup, request)
 	if err != nil {
@@ -161,7 +170,7 @@ func (c *Client) LinkFile(thread process.Thread, request *protocol.LinkRequest) 
 func (c *Client) RemoveEntry(thread process.Thread, request *protocol.RemoveRequest) (changeTime int64, err error) {
 	c.describeRotation(request)
 	c.followAppendsAt(request.Location)
-	reply, err := mutateAs(c, thread, mountrpc.Remove, request, &request.ID)
+	reply, err := c.sendRemoval(thread, request)
 	if err != nil {
 		return 0, err
 	}

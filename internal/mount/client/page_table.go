@@ -86,6 +86,12 @@ func (t *pageTable) takePage(directory model.InodeID) *leasedPage {
 	return state.page
 }
 
+func (t *pageTable) isScanned(directory model.InodeID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.directories[directory] != nil && t.useDirectory(directory).isScanned
+}
+
 // recordListing starts a scan. Its first lookup goes to the shard, since a program may need only one entry.
 func (t *pageTable) recordListing(directory model.InodeID) {
 	t.mutex.Lock()

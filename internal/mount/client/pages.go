@@ -10,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/mount/process"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
@@ -23,7 +24,8 @@ const (
 	prefetchUseTime = 2 * time.Millisecond
 	scanUseTime     = 10 * time.Millisecond
 	// firstPageLength is the limit of a page when nothing predicts how much of it is used.
-	firstPageLength = 128
+	firstPageLength   = 128
+	removalPageLength = 4
 	// maxPageCallCount bounds the calls that wait for an unavailable shard.
 	maxPageCallCount = 256
 )
@@ -61,21 +63,31 @@ func (p *leasedPage) findEntry(location model.Location) (entry *protocol.PageEnt
 	return nil, page.IsExhaustive && (index < len(page.Entries) || !page.More)
 }
 
-// requestPage starts the call. It returns nil if the page could not be used.
-func (c *Client) requestPage(request protocol.PageRequest, useTime time.Duration) *leasedPage {
+func (p *leasedPage) setReply(reply *protocol.Page) {
+	if reply != nil && reply.Lease.ID != 0 {
+		p.reply = reply
+	}
+	close(p.loaded)
+}
+
+// newPage must precede the call. It returns nil if the page could not be used.
+func (c *Client) newPage(request protocol.PageRequest, useTime time.Duration) *leasedPage {
 	mean, upperBound := c.roundTrip.getEstimate()
 	request.Duration = min((upperBound+useTime)*10/9, statemachine.MaxReadLease)
 	if c.config.Strict || mean >= discountDrift(request.Duration) {
 		return nil
 	}
-	page := &leasedPage{request: request, expiry: clock.Now() + discountDrift(request.Duration), loaded: make(chan struct{})}
-	isStarted := c.pageCalls.TryGo(func() error {
-		defer close(page.loaded)
+	return &leasedPage{request: request, expiry: clock.Now() + discountDrift(request.Duration), loaded: make(chan struct{})}
+}
+
+// requestPage is newPage that also starts the call.
+func (c *Client) requestPage(request protocol.PageRequest, useTime time.Duration) *leasedPage {
+	page := c.newPage(request, useTime)
+	isStarted := page != nil && c.pageCalls.TryGo(func() error {
 		sendTime := clock.Now()
-		if reply, err := call(c.getContext(), c, mountrpc.LeasePage, &page.request); err == nil {
-			if c.roundTrip.addSample(clock.Now() - sendTime); reply.Lease.ID != 0 {
-				page.reply = reply
-			}
+		reply, err := call(c.getContext(), c, mountrpc.LeasePage, &page.request)
+		if page.setReply(reply); err == nil {
+			c.roundTrip.addSample(clock.Now() - sendTime)
 		}
 		return nil // the lookup that needs the page asks the shard, and reports its own error
 	})
@@ -110,8 +122,7 @@ func (c *Client) prefetchPage(location model.Location) *leasedPage {
 func (c *Client) lookupInPage(location model.Location) *protocol.LookupReply {
 	entry, isKnown := c.pages.getPage(location.Directory).findEntry(location)
 	if limit := c.pages.recordLookup(location.Directory, isKnown); limit > 0 {
-		request := protocol.PageRequest{Shard: location.Directory.Home(), Directory: location.Directory, Start: location.Name, Limit: limit}
-		page := c.requestPage(request, scanUseTime)
+		page := c.requestPage(makePageRequest(location, limit), scanUseTime)
 		c.pages.setPage(location.Directory, page)
 		entry, isKnown = page.findEntry(location)
 	}
@@ -143,6 +154,37 @@ func (c *Client) listFromPage(directory model.InodeID, limit uint32) *protocol.R
 		reply.Entries[index] = protocol.DirectoryEntry{Name: page.Entries[index].Name, Stat: page.Entries[index].Snapshot.Stat}
 	}
 	return reply
+}
+
+// sendRemoval expects a program that has listed a directory to remove its next entry too.
+func (c *Client) sendRemoval(thread process.Thread, removal *protocol.RemoveRequest) (*protocol.FileReply, error) {
+	directory := removal.Location.Directory
+	var page *leasedPage
+	if removal.IsDirectory {
+		removed, _, _ := c.directories.Get(removal.Location)
+		c.releasePage(removed.Inode)
+	} else if c.pages.isScanned(directory) {
+		page = c.newPage(makePageRequest(removal.Location, removalPageLength), prefetchUseTime)
+	}
+	if page == nil {
+		return mutateAs(c, thread, mountrpc.Remove, removal, &removal.ID)
+	}
+	request := &protocol.RemovalWithPage{Removal: *removal, Page: page.request}
+	if previous := c.pages.takePage(directory).awaitReply(directory); previous != nil {
+		request.Release = previous.Lease
+	}
+	reply, err := mutateAs(c, thread, mountrpc.RemoveWithPage, request, &request.Removal.ID)
+	if err == nil && reply.Page != nil {
+		page.expiry += discountDrift(reply.Page.Delay)
+		page.setReply(reply.Page)
+		c.pages.setPage(directory, page)
+		c.pages.recordListing(directory)
+	}
+	return reply, err
+}
+
+func makePageRequest(start model.Location, limit uint32) protocol.PageRequest {
+	return protocol.PageRequest{Shard: start.Directory.Home(), Directory: start.Directory, Start: start.Name, Limit: limit}
 }
 
 // releasePages gives up the leases that a request would otherwise have to wait out.

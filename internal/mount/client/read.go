@@ -10,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/failpoint"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -88,6 +89,16 @@ func (h *Handle) ReadAt(buffer []byte, offset uint64) (int, error) {
 		}
 	}
 	return byteCount, err
+}
+
+// PostponeRefresh restarts RefreshInterval at the end of an open that has read the file. Otherwise the
+// first read after a slow open would ask the gateway again.
+func (h *Handle) PostponeRefresh() {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	if len(h.file.handles) == 1 && h.file.checkTime != 0 {
+		h.file.checkTime = clock.Now()
+	}
 }
 
 func (h *Handle) readContent(buffer []byte, offset uint64) (int, error) {

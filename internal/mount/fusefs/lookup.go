@@ -9,6 +9,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/dirlease"
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/mount/client"
 	"duplexfs.dev/duplexfs/internal/mount/process"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
@@ -31,7 +32,8 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	thread := getThread(header)
 	fs.mutex.Lock()
 	_, isRetry := fs.retries[thread]
-	isRevalidation := fs.entries[model.Location{Directory: fs.nodes[header.NodeId].stat.Inode, Name: name}] != nil
+	known := fs.entries[model.Location{Directory: fs.nodes[header.NodeId].stat.Inode, Name: name}]
+	cached := known.getCachedRevision()
 	fs.mutex.Unlock()
 	isRetry = isRetry || thread == 0 // callers outside the PID namespace cannot be told apart
 	var location model.Location
@@ -40,7 +42,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	err := fs.runAtName(header.NodeId, name, nil, func(current model.Location) (err error) {
 		location = current
 		stat, content, err = fs.client.LookupForCaller(location, client.LookupOptions{
-			Thread: thread, User: model.MakeUser(header.Uid), NeedsContent: isRetry, IsRevalidation: isRevalidation,
+			Thread: thread, User: model.MakeUser(header.Uid), NeedsContent: isRetry, IsRevalidation: known != nil, Cached: cached,
 		})
 		return err
 	})
@@ -63,6 +65,14 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	selected.fallback, selected.lookupThread, selected.lookupTime = content, thread, clock.Now()
 	fs.fillEntry(out, selected, thread)
 	return fuse.OK
+}
+
+// getCachedRevision returns the revision of the kernel's pages, or zero. n may be nil.
+func (n *node) getCachedRevision() protocol.FileRevision {
+	if n == nil || !n.hasPages {
+		return protocol.FileRevision{}
+	}
+	return protocol.FileRevision{Inode: n.stat.Inode, Revision: n.stat.Revision}
 }
 
 // selectNode returns the node that presents stat. A private node is offered to no other lookup

@@ -126,6 +126,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 
 // storeContent spares the first read of a small file its round trip. That read reports any error.
 func (fs *fileSystem) storeContent(id uint64, handle *client.Handle, size int) bool {
+	defer handle.PostponeRefresh()
 	return fs.device.StorePages(id, size, func(content []byte) bool {
 		byteCount, _ := handle.ReadAt(content, 0)
 		return byteCount == size

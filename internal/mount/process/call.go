@@ -21,7 +21,10 @@ type PathArgument struct {
 // Only amd64 has these calls.
 const (
 	legacyOpen   = 2
+	legacyStat   = 4
+	legacyLstat  = 6
 	legacyRename = 82
+	legacyUnlink = 87
 )
 
 // An unprivileged mount would make the kernel log each refusal.
@@ -60,6 +63,17 @@ func (c Call) ParseOpen() (path PathArgument, flags int, isOpen bool) {
 		return PathArgument{unix.AT_FDCWD, c[1]}, int(c[2]), true
 	}
 	return PathArgument{int32(c[1]), c[2]}, int(c[3]), c[0] == unix.SYS_OPENAT
+}
+
+// ParsePath returns the path of open, stat and unlink in all their forms.
+func (c Call) ParsePath() (path PathArgument, hasPath bool) {
+	switch c[0] {
+	case legacyOpen, legacyStat, legacyLstat, legacyUnlink:
+		return PathArgument{unix.AT_FDCWD, c[1]}, runtime.GOARCH == "amd64"
+	case unix.SYS_OPENAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_UNLINKAT:
+		return PathArgument{int32(c[1]), c[2]}, true
+	}
+	return path, false
 }
 
 // ParseRename returns the arguments of rename, renameat and renameat2.

@@ -16,6 +16,8 @@ const (
 	tableDirectoryHint = 0x6e // parent, name: id of the directory
 	// maxPageEntryExtents bounds the size of a page, of which a host usually opens one entry.
 	maxPageEntryExtents = 2
+	// maxSubdirectoryIndex ends the prefetched page of a large inner directory, which would answer no lookup.
+	maxSubdirectoryIndex = 16
 )
 
 // GetDirectoryHint returns the directory on this shard that is probably at location, or 0.
@@ -83,6 +85,9 @@ func ReadPage(view *statemachine.View, origin *Origin, request *protocol.PageReq
 		remaining--
 		switch entry := decodeEntry(parseLocationKey(key), value); {
 		case entry.State == EntryHidden:
+		case request.Directory == 0 && entry.isDirectory() && request.Limit-remaining > maxSubdirectoryIndex:
+			page.More = true
+			return false
 		case entry.State != EntryLive, entry.NeedsMetadata, entry.Provisional != nil: // a lookup may have to wait
 			page.IsExhaustive = false
 		default:
