@@ -21,6 +21,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/load"
 	"duplexfs.dev/duplexfs/internal/gateway/mountserver"
+	"duplexfs.dev/duplexfs/internal/gateway/resolver"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
@@ -63,7 +64,8 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, syncer: &fakeSyncer{}}
 	f.cluster = shardtest.Start(t, shardtest.Options{NodeCount: 1, Register: namespace.Register, Setup: func(node *shard.Node) func(context.Context) {
 		mountserver.Register(mountserver.Config{
-			Node: node, Syncer: f.syncer, Load: &load.Meter{}, Root: namespace.RootSettings{KeyLimit: 1024}, LeaseDuration: time.Hour, PinInterval: time.Hour,
+			Node: node, Syncer: f.syncer, Resolver: resolver.New(node), Load: &load.Meter{},
+			Root: namespace.RootSettings{KeyLimit: 1024}, LeaseDuration: time.Hour, PinInterval: time.Hour,
 		})
 		return nil
 	}})
