@@ -28,3 +28,30 @@ Reading the call costs 10 µs of CPU for each lookup that goes to a gateway (`Be
 see its caller, makes the earlier calls. The kernel locks the directory during a lookup, so the gateway gives that check 250 ms and otherwise
 leaves it to the OPEN.
 
+## Results
+
+`bench round-trips --stores 1 --hosts 8 --round-trip 15ms` on an otherwise idle 32-core VM, medians of three alternating runs, for an active and an idle host.
+The fractions are processing time. The figures include [path resolution](path-resolution.md).
+
+| Action | b7ba3c4 | bb49b4f |
+|---|---|---|
+| Locked edit | 11.9 / 16.1 | 6.7 / 7.8 |
+| Create + `fsync` | 6.6 / 9.7 | 5.6 / 6.6 |
+| Replace | 10.9 / 14.0 | 8.8 / 10.1 |
+| Rename | 5.4 / 8.7 | 3.3 / 4.5 |
+| Unlink | 4.4 / 7.6 | 3.3 / 4.5 |
+
+## `tar x` and `echo >> log`: 3 times faster is missed
+
+`bench operations --entries 400` at 1 ms, in the same runs. Two more clusters shared the machine with bb49b4f than with b7ba3c4.
+
+| Per second | b7ba3c4 | bb49b4f | Round trips |
+|---|---|---|---|
+| `echo >> log` | 114 to 127 | 133 to 158 | 4, now 3 |
+| `tar x` | 90 to 99 | 80 to 89 | 5, unchanged |
+
+The contract is the limit. Each `close` must be on a majority of disks (2 round trips). An append must first check the bucket (1 and a HEAD). A created
+name must be exclusive on all hosts before `open` returns (2). Even commits of 1 round trip would give at most a factor of 2.5.
+
+`tar` could skip its lookup of each new name, for a fifth of its round trips, if the mount answered `ENOENT` unasked under `O_EXCL`. That was not built:
+through a symlink outside the mount the same name can be an earlier component of the path, and the answer would then be wrong.
