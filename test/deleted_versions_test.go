@@ -19,7 +19,7 @@ func TestWrittenBytesSurviveTheDeletionOfTheirBase(t *testing.T) {
 	f := useSharedCluster(t)
 	base := f.putObject("doc", "0123456789")
 	f.waitForTree(tree{"doc": "0123456789"})
-	file := f.hosts[0].openFile("doc", os.O_RDWR)
+	file := f.hosts[0].openFile("doc", os.O_WRONLY) // An open for reading too would bring the bytes of the base.
 	require.NoError(t, file.WriteRange(2, []byte("new")))
 	f.putObject("doc", "replacement")
 	f.deleteVersionPermanently("doc", base)
