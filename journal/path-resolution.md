@@ -5,7 +5,7 @@
 On separate machines a `stat` took 7.7 ms at the median and 43 ms at p99, with a round trip of 2.7 ms. `bench round-trips` showed why. A document
 in a claim that the host had not used cost 2 sequential round trips, and 5 after 1.5 s of idleness. The floor is 1, because P4 needs one answer from a leader.
 
-- A directory lease was renewed only by a lookup on its own shard. At 77 actions/s over 60 shards, about 30% of the leases had ended at their next use.
+- A directory lease was renewed only by a lookup on its own shard. At 77 actions/s over 60 shards, arithmetic says that up to 30% of the leases have ended at their next use.
 - The kernel names the document only after it has the reply for the claim directory.
 
 ## Renewal per gateway
@@ -22,9 +22,9 @@ older than the kernel's request, and something must prove that no write has fini
 |---|---|
 | Trust it for a few milliseconds | Breaks P4. Without the leader's wait, `TestStatAfterListingSeesEverySaveThatHasReturned` fails within 2 s. |
 | Prove from FUSE requests that both lookups belong to one system call | Not possible: `open(directory, O_PATH)` and a later `fstatat` send the same requests as one `stat`. |
-| Prove it from `/proc/TID/syscall` | Needs a mount that runs as root, and covers one system call, so no listing and no `ls -l`. |
+| Prove it from `/proc/TID/syscall` | Chosen for `stat`, `open` and `unlink`; see [lookup-intents.md](lookup-intents.md). It needs a mount that runs as root, and covers one system call. |
 | A lease with recalls | See [read-leases.md](read-leases.md): more calls than it saves, and a paused host stalls writers. |
-| **A lease of about one round trip that writers wait out** | Chosen. It also serves `ls -l`, `du` and the absent name before a create. |
+| A *page* of entries, under a lease of about one round trip that writers wait out | Chosen for everything else: listings, `ls -l`, `du`, `rm -r` and unprivileged mounts. |
 
 The lease lasts for the host's smoothed round trip, plus 4 deviations, plus 2 ms (10 ms during a scan of a listing), and at most 50 ms.
 Hosts that are more than 45 ms away, and strict mounts, take none.
@@ -43,7 +43,39 @@ are detected in the one place that writes entries. A command applies at once, so
 - A stale feed refuses pages and renewals. Names that a page answered are reported within 1 s, so that lost events heal. Treating each
   page as a listing would instead cost a LIST request per directory. A host that crashes within that second loses the report.
 
+## Bytes with the lookup
+
+The lookup of a read-only open returns the bytes of a small file, unless the kernel has pages of that revision. A read then takes one call instead of two.
+Each such handle keeps up to 128 KiB while it is open. Without knowing the system call, every `stat` would have to carry the bytes too, so unprivileged mounts do not ask.
+
+## Measurements
+
+Sequential round trips, active / idle host (`bench round-trips --stores 1`, 20 ms, one run each on a loaded machine):
+
+| | `stat` | List | Read | Unlink |
+|---|---|---|---|---|
+| Before (679daff) | 2.1 / 5.3 | 2.2 / 5.4 | 3.3 / 7.6 | 4.4 / 7.4 |
+| Renewal and pages (1c12df1) | 1.1 / 2.3 | 1.1 / 2.2 | 3.2 / 4.3 | 3.3 / 4.3 |
+| System calls and bytes (62efdba) | 1.1 / 2.5 | 1.2 / 2.4 | 1.3 / 2.5 | 3.2 / 4.3 |
+
+Each part of 1c12df1 alone, through a temporary switch: `bench claims --hosts 32 --gateways 5 --sparse --load 0.08 --duration 10s --round-trip 2.7ms` on an
+otherwise idle 32-core machine, three alternating runs. A bare round trip took 3.5 to 4.2 ms at the median. The first run of the first three variants met CPU contention on the machine's host.
+
+| ms | Neither | Renewal | Pages | Both |
+|---|---|---|---|---|
+| `stat` p50 | 8.6, 8.4, 8.4 | 10.3, 8.5, 8.3 | 6.3, 5.3, 5.5 | 5.4, 5.2, 5.0 |
+| `stat` p99 | 45.8, 17.7, 15.8 | 23.6, 17.5, 15.9 | 18.0, 14.9, 15.5 | 16.8, 15.4, 13.6 |
+| Create p50 | 30.0, 29.8, 28.9 | 38.9, 29.7, 28.7 | 30.5, 26.4, 26.9 | 26.5, 26.1, 24.7 |
+| Save p99 | 39.4, 18.8, 16.9 | 26.0, 18.4, 16.6 | 21.4, 18.0, 18.8 | 20.5, 19.7, 18.0 |
+| Gateway CPU per operation, µs | 1,168, 1,179, 1,193 | 1,156, 1,181, 1,193 | 1,243, 1,227, 1,215 | 1,273, 1,273, 1,189 |
+
+Pages remove one round trip from the median, for about 4% of the gateways' CPU and about 1 ms of a save's p99. Renewal alone gained nothing in these runs: in its first
+10 s a host looks up so many new claims that those lookups renew its leases. Its measured gain is the idle host's. No run was long enough for warm caches.
+
 ## What failed
 
 - The first pages made a create slower: 7.7 round trips against 6.6. The lookup that they replaced had also carried the shard's clock, without which
   the first mutation is refused as late. Pages now carry it.
+- A read stayed at 3 round trips. Its open outlasted the kernel's 20 ms of attributes, so the first `read` asked the gateway again. That interval now starts when the open ends.
+- Pages for every new directory took 6% of the gateways' CPU at 1x on separate machines, mostly in Pebble's seeks, and half of them were refused. A root mount now
+  reads one key instead, and the page of a directory with many subdirectories ends early.
