@@ -23,7 +23,7 @@ type Config struct {
 	ExportDelay time.Duration
 	ScanRate    int
 	// TrustsEvents saves the HEAD of each new key. It is off because the first stat of such a key then
-	// waits for that HEAD, and because it relies on wall clocks. Turn it on if mounts never use most
+	// waits for that HEAD. Turn it on if mounts never use most
 	// new keys. See journal/head-or-trust-events.md.
 	TrustsEvents bool
 	RaceWindow   engine.RaceWindow

@@ -77,10 +77,7 @@ func (t *term) newScan() *engine.Repair {
 			scannedVersionCount.Add(float64(itemCount))
 			return s.throttleScan(ctx, itemCount)
 		},
-		NeedsAudit: func(key string, version model.VersionID) bool {
-			_, isAudited := s.auditedVersions.GetIfPresent(hashKeyVersion(key, version))
-			return !isAudited
-		},
+		NeedsAudit: s.needsAudit,
 	}
 }
 
@@ -166,6 +163,11 @@ func (t *term) finishScanPass(ctx context.Context, page *namespace.DirectoryPage
 			return nil
 		}
 	}
+}
+
+func (s *Service) needsAudit(key string, version model.VersionID) bool {
+	_, isAudited := s.auditedVersions.GetIfPresent(hashKeyVersion(key, version))
+	return !isAudited
 }
 
 func hashKeyVersion(key string, version model.VersionID) uint64 {

@@ -125,7 +125,7 @@ func (s *Service) checkUsedName(ctx context.Context, location model.Location) er
 	}
 	// The scan rate does not apply, because the listings of hosts bound these requests.
 	repair := &engine.Repair{
-		Engine: s.engine, ImportKeys: s.importScannedKeys,
+		Engine: s.engine, ImportKeys: s.importScannedKeys, NeedsAudit: s.needsAudit,
 		Throttle: func(_ context.Context, itemCount int) error {
 			scannedVersionCount.Add(float64(itemCount))
 			return nil
