@@ -24,6 +24,7 @@ The signer and the connection pool were not measured separately. The price is th
 `encoding/xml` would have held one core to about 70,000 listed keys a second, so listings have their own scanner.
 
 The SQS consumer adds a poller after each full batch and drops one after a partial batch. In that run it got 9.4 events per request.
+Its receivers were later separated from its handlers (`sync-batching.md`).
 
 ## Bounding the life of a write
 
