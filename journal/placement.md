@@ -18,7 +18,10 @@ It is a pure function, so tests run it to a fixed point. They rejected two parts
 | A shard's leadership goes to its least busy voter | Stopped at 3 to 5 leaders per node (12 nodes, 3 zones) | Breadth-first search for a chain of transfers: 4 each |
 
 Growing from 1 to 20 nodes copies exactly the new node's share at each step. With zones, replica moves are single steps, and counts have been seen to differ by 2.
-Balance is by count. Under a skewed workload the gateway that leads the hottest shard does more work than the others.
+
+Leaders were first balanced by count, and one run at the peak collapsed on the machine that led the intake directory. A shard now has a weight: its reads and
+written keys over 10 s, as a multiple of the average shard's. CPU time was rejected as the measure, because it depends on the leader's machine and so changes with each transfer.
+Shards of weight 1 move first, so a hot shard keeps its caches. Only the planner's tests cover this; its gain has not been measured.
 
 ## Hand-off at shutdown
 

@@ -27,4 +27,4 @@ instead of 5, and releases its followers at once.
 
 Ticks were later aligned to the wall clock, so that an idle node receives its peers' frames together. Elections on aligned
 ticks would split votes, so they have their own timers. A ping period of 300 ms was rejected: an echo could then be 600 ms old,
-against a lease of 810 ms.
+against a lease of 810 ms. `failover.md` describes how the promise was later shortened to 600 ms.

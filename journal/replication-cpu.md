@@ -52,10 +52,39 @@ flush. Afterwards, at load 0.3, `stat` had a p99 of 6.8, 7.3 and 33.5 ms in thre
 
 Transparent huge pages for the heap, by `madvise`: 52 and 57 µs, against 58 and 56 without. Not kept.
 
+## Second pass: five replicas
+With 5 gateways and 5 replicas, appliers took 24% of a gateway's CPU, 18 points of it on followers. Rounds (the loop, frames and syncs)
+took 23% on a saturated machine. Where cores are free, rounds are smaller, and they and the scheduler took 48%.
+
+| Change | Effect alone (load 0.06, one profile each, loaded machine) | Cost |
+|---|---|---|
+| Followers copy the leader's writes (`write_sets.go`) | Appliers 15.1 to 7.5 s of CPU in 20 s | Small values cross the network twice. A new leader has colder caches. |
+| Only a quorum gets an entry at once (`deferral.go`) | Frames of one node: 72,800 to 57,400, although that run had more rounds | A failed follower delays commits by 12 ms until it is ranked last |
+| Pacing of 8 ms, or until 16 commands wait; no spare follower below 0.3 ms | Frames: 57,400 to 48,500, on a busier machine | Up to 8 ms for each command of synchronization |
+| The goroutine that has read a frame or synced runs the round | Removes 2 of a follower's 3 wake-ups; its CPU was not measured alone | |
+
+All four on a quiet 32-core machine, three alternating runs of `bench claims --gateways 5 --hosts 48 --sparse --load 0.15 --duration 10s`:
+
+| | `1b9c509` | `2e1b421` |
+|---|---|---|
+| Gateway CPU per file operation, µs | 854, 886, 920 | 703, 709, 743 |
+| Store CPU, µs | 447, 447, 474 | 417, 421, 437 |
+| Save p50, ms | 2.7 to 2.8 | 2.8 to 2.9 |
+| Save p99, ms | 10.0, 10.4, 43.5 | 9.3, 9.6, 10.0 |
+
+Logging writes instead of commands was rejected: it needs speculative state on the leader and a new log format. As hints, write sets need neither,
+and losing one is harmless. Followers that keep only the log were not built. They would save about a tenth more, but a failover would wait for a replay or a snapshot.
+
+## Parts that had to justify themselves
+| Part | With | Without | Decision |
+|---|---|---|---|
+| Frame codec, against protobuf (`BenchmarkCodec`, 3 runs) | 0.66 to 0.80 µs and 4 allocations per append | 1.9 to 2.1 µs and 14 | Kept, narrowly: under 1% of a gateway, but encoding is on the one loop |
+| Read cache: gets, sets and flushes in a 20 s profile (1 run) | 4.2 s, 9.6% of the gateways | 5.3 s, 11.1% | Kept. It also tells followers which keys need no tombstone. |
+
 ## What remains
-At load 0.3 a gateway spends about 16% of its CPU in appliers, 7% in the loop and 4% in the log writer. Lookups below the overlay,
-mostly for new keys, are about 8%, and every replica repeats them. Replicating the leader's writes instead of its commands would
-spare the followers that, but needs speculative state on the leader.
+The goal was half, and the gain is a fifth. A save that arrives alone still costs 3 syncs and 4 frames with 5 replicas, and system calls are 22 to 27% of the profile.
+Only delaying saves would batch them further, and a contended lock cannot afford that. Running handlers on a connection's reader was not built:
+the whole scheduler is 5% of a saturated gateway, and a handler that waits for the disk would stall every call of that host.
 
 A large value is written twice on each replica, to the log and to a blob file. Referring to it in the log would halve that, and
 would need garbage collection of segments.
