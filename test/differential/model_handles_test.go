@@ -44,6 +44,8 @@ type file struct {
 	saveTime  int
 	// saverAfterRemoval has saved to a file that has no name, and so no revisions that other handles must follow.
 	saverAfterRemoval *handle
+	// isRenamed, then a reader, and then a save make the file look like a rotated log, whose unread bytes survive its removal.
+	isRenamed, isArchived, hasUnreadBytes bool
 	// isReplacing means that a truncation is published with the pending O_APPEND writes.
 	isReplacing bool
 }
@@ -137,7 +139,7 @@ func (m *model) requireVisibleAppends(f *file) {
 func (m *model) openHandle(f *file, flags openFlags) *handle {
 	h := &handle{file: f, flags: flags, opener: m.caller, openTime: m.time}
 	if f.handles, h.source = append(f.handles, h), h; !h.isWritable() {
-		h.readerCount = 1
+		h.readerCount, f.isArchived = 1, f.isRenamed
 	}
 	m.resetHandle(h)
 	m.advanceHandle(h)
@@ -156,8 +158,8 @@ func (m *model) resetHandle(h *handle) {
 // advanceHandle makes h read the newest revision plus its own writes.
 func (m *model) advanceHandle(h *handle) {
 	m.requireVisibleAppends(h.file)
-	m.rejectIf(h.conflictCopy != nil)                // Only a lock of its own is said to end the saves to the copy.
-	m.rejectIf(h.file.remover != nil && h.isStale()) // A removed file has no newest revision.
+	m.rejectIf(h.conflictCopy != nil)                                                  // Only a lock of its own is said to end the saves to the copy.
+	m.rejectIf(h.file.remover != nil && (h.isStale() || h.expectsEmpty && h.base > 0)) // A removed file has no newest revision.
 	if h.written == 0 && !h.isResized {
 		m.resetHandle(h)
 	}
@@ -191,11 +193,19 @@ func (m *model) beginChange(h *handle) {
 	}
 	// A change of bytes that are visible, but unsaved or unexpected, both races with them and begins after them.
 	m.rejectIf(h.isUnknown || h.isLagging || h.findVisibleWriter() != nil || h.expectsEmpty && h.getBaseContent() != "")
-	m.rejectIf(slices.ContainsFunc(h.file.handles, func(other *handle) bool { return other.isAppending }))
+	m.requireVisibleAppends(h.file)
+	for _, other := range h.file.handles { // A change comes after the appends that its handle sees.
+		m.rejectIf(other.isAppending && (other == h || h.isStale()))
+		other.isAppending = false
+	}
 }
 
 func (m *model) resizeHandle(h *handle, size int) {
 	m.beginChange(h)
+	// A truncation by path may come after the unsaved bytes of its own process or an ancestor, or race with them.
+	m.rejectIf(h.openTime == m.time && h.hasSibling(func(other *handle) bool {
+		return other.isDirty() && other.content != "" && m.caller.isOrDescendsFrom(other.opener) && other.getBaseContent() == ""
+	}))
 	h.file.localContent = resizeContent(h.file.localContent, size)
 	if size == len(h.content) {
 		h.expectsEmpty = h.getBaseContent() == ""
@@ -256,7 +266,10 @@ func (h *handle) isRemovedByOtherHost() bool {
 // saveHandle publishes the changes of h, merges them, or keeps them as a conflict copy.
 func (m *model) saveHandle(h *handle) {
 	f := h.file
-	if h.isAppending = false; !h.isDirty() {
+	if h.isAppending {
+		h.isAppending, f.saveTime = false, m.time
+	}
+	if !h.isDirty() {
 		h.writers = nil
 		return
 	}
@@ -310,6 +323,7 @@ func (m *model) publishRevision(saver *handle, saved revision) {
 	if f.revisions = append(f.revisions, saved); f.remover != nil {
 		f.saverAfterRemoval = saver
 	}
+	f.hasUnreadBytes = f.isArchived
 	visibleWriters := map[*handle]*handle{}
 	for _, h := range f.handles {
 		visibleWriters[h] = h.findVisibleWriter()

@@ -65,6 +65,7 @@ func (m *model) requestLock(h *handle, o operation) (errno string) {
 		requested.cells = makeCells(o.Offset, o.Length)
 	}
 	isHolder := slices.ContainsFunc(m.grants, func(held *grant) bool { return held.file == h.file && held.owner == requested.owner })
+	isWeakening := slices.ContainsFunc(m.grants, func(held *grant) bool { return held.isWeakenedBy(h, requested.owner, requested.cells, o.Mode) })
 	for _, held := range m.grants {
 		switch {
 		case held.file != h.file || held.owner.isFlock != requested.owner.isFlock || held.cells&requested.cells == 0 || o.Mode == unlocked:
@@ -75,7 +76,8 @@ func (m *model) requestLock(h *handle, o operation) (errno string) {
 				requested.guarded = append(requested.guarded, held.guarded...)
 			}
 		case max(held.mode, o.Mode) == exclusive:
-			m.rejectIf(isHolder && o.Call == "flock") // flock(2) may drop the old lock when a conversion fails.
+			m.rejectIf(isHolder && o.Call == "flock")    // flock(2) may drop the old lock when a conversion fails.
+			m.rejectIf(isWeakening && o.Call != "getlk") // Does a downgrade that fails save?
 			return "EAGAIN"
 		}
 	}
@@ -83,7 +85,7 @@ func (m *model) requestLock(h *handle, o operation) (errno string) {
 		return ""
 	}
 	holdsNoLock := !m.mayHoldLock(h)
-	if slices.ContainsFunc(m.grants, func(held *grant) bool { return held.isWeakenedBy(h, requested.owner, requested.cells, o.Mode) }) {
+	if isWeakening {
 		m.saveHandle(h)
 	}
 	m.weakenLocks(h, requested.owner, requested.cells, o.Mode)

@@ -184,7 +184,8 @@ func (m *model) applyToPath(o operation) prediction {
 	case "truncate":
 		h := m.openHandle(target, unix.O_WRONLY)
 		defer h.removeFromFile()
-		m.rejectIf(h.base == 0 && o.Length == 0) // Is a truncation of nothing the first save?
+		m.rejectIf(h.base == 0 && o.Length == 0)                                                                     // Is a truncation of nothing the first save?
+		m.rejectIf(h.hasSibling(func(other *handle) bool { return other.opener == m.caller && other.written != 0 })) // Does a process race with itself?
 		m.resizeHandle(h, o.Length)
 		m.saveHandle(h)
 	case "unlink":
@@ -192,7 +193,7 @@ func (m *model) applyToPath(o operation) prediction {
 	case "rename":
 		delete(m.files, o.Path)
 		m.removePath(o.NewPath)
-		m.files[o.NewPath] = target
+		m.files[o.NewPath], target.isRenamed = target, true
 	}
 	return prediction{}
 }
@@ -200,6 +201,7 @@ func (m *model) applyToPath(o operation) prediction {
 func (m *model) removePath(path string) {
 	if removed := m.files[path]; removed != nil {
 		m.requireVisibleAppends(removed)
+		m.rejectIf(removed.hasUnreadBytes)
 		removed.remover = m.caller
 		for _, h := range removed.handles { // An append need not reach another host before the removal.
 			h.isUnknown = h.isUnknown || h.isLagging && m.threads[1].host > 0
@@ -213,7 +215,7 @@ func (m *model) closeDescriptor(descriptor int) {
 	h := m.caller.descriptors[descriptor]
 	m.rejectIf(h.isDirty() && h.isStale() && m.findNewGrant(h) != nil) // Is a close a use?
 	isWriter := slices.Contains(h.writers, m.caller)
-	if isWriter && (h.written != 0 || h.isAppending) {
+	if isWriter && (h.written != 0 || h.isAppending && h.writers[len(h.writers)-1] == m.caller) {
 		m.saveHandle(h)
 	}
 	delete(m.caller.descriptors, descriptor)

@@ -171,12 +171,12 @@ func (h *Handle) Use(thread process.Thread) error {
 	}
 	ctx := h.client.getContext()
 	h.awaitClosedHandles(ctx)
+	h.saveSiblings(ctx)
 	held := h.client.guards.findNewGrant(thread, h)
 	if held == nil {
 		return nil
 	}
 	if held.sequence > h.openSequence {
-		h.saveSiblings(ctx)
 		h.file.mutex.Lock()
 		wasLocked := h.isOwnerLocking()
 		h.file.mutex.Unlock()

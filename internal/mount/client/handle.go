@@ -142,11 +142,7 @@ func (c *Client) OpenFile(ref model.FileRef, lookedUp *model.Stat, options OpenO
 		return nil, err
 	}
 	handle := c.addHandle(ref, snapshot, held, openSequence, options)
-	if options.Truncate {
-		handle.file.mutex.Lock()
-		defer handle.file.mutex.Unlock()
-		handle.state.Resize(0, time.Now().UnixNano())
-	} else if err := handle.joinWriters(ctx); err != nil {
+	if err := handle.joinWriters(ctx, options.Truncate); err != nil {
 		handle.Release(0)
 		return nil, err
 	}

@@ -237,6 +237,9 @@ func (c *Client) isHolder(inode model.InodeID, lock model.Lock) bool {
 func (h *Handle) advanceAfterGrant(granted *grant, reply *protocol.FileReply, wasLocked bool) error {
 	ctx := h.client.getContext()
 	err := h.advanceToGranted(ctx, reply, wasLocked)
+	if err == nil {
+		err = h.advanceToLocalSaves(ctx, wasLocked)
+	}
 	if err == nil && h.client.config.Strict {
 		err = h.advanceToNewest(ctx, wasLocked)
 	}

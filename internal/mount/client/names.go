@@ -60,7 +60,7 @@ func (c *Client) acceptLookup(location model.Location, reply *protocol.LookupRep
 			content = &reply.Snapshot
 		}
 	}
-	return c.observeStat(location, reply.Snapshot.Stat), content, nil
+	return c.mergeAppends(c.observeStat(location, reply.Snapshot.Stat)), content, nil
 }
 
 // sendLookup asks the shard, and keeps the lease and the page of a directory that it finds.

@@ -50,6 +50,7 @@ func (h *Handle) Flush(caller Caller) error {
 		h.interruptIfKilled(caller.Thread, closer, isHolder)
 	}
 	if isDirty {
+		h.awaitClosedHandles(ctx)
 		h.recordSaver(caller.Thread)
 	}
 	if isHolder {

@@ -28,6 +28,7 @@ func (h *Handle) Save() error { return h.Sync(h.opener) }
 
 // Sync is the fsync of thread, which publishes the unsaved changes atomically.
 func (h *Handle) Sync(thread process.Thread) error {
+	h.awaitClosedHandles(h.client.getContext())
 	h.recordSaver(thread)
 	return h.saveChanges(h.client.getContext())
 }

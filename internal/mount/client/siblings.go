@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/mount/filestate"
@@ -45,6 +46,20 @@ func (h *Handle) saveSiblings(ctx context.Context) {
 	}
 }
 
+// mergeAppends adds to stat the O_APPEND writes of the handles that are outdated, which only a save can place.
+func (c *Client) mergeAppends(stat model.Stat) model.Stat {
+	if file := c.findFile(stat.Inode); file != nil {
+		for _, appender := range file.listHandles(func(h *Handle) bool { return h.isBehind(h) }) {
+			if appender.saveChanges(c.getContext()) == nil { // the appender's own fsync or close reports an error
+				file.mutex.Lock()
+				stat = file.GetVisibleStat(file.Newest)
+				file.mutex.Unlock()
+			}
+		}
+	}
+	return stat
+}
+
 // PrepareRead precedes a read up to end for which the kernel has not asked for the size. It saves the
 // O_APPEND writes of h that the read would return, because a merge can still move them.
 func (h *Handle) PrepareRead(end uint64) error {
@@ -63,23 +78,34 @@ func (h *Handle) PrepareRead(end uint64) error {
 	return nil
 }
 
-// joinWriters shows a new handle the unsaved bytes that are visible on this host, and the revisions
-// that the host has learned of since the open began.
-func (h *Handle) joinWriters(ctx context.Context) error {
-	h.file.mutex.Lock()
-	isBehind := h.isBehindSibling() || h.file.Newest.Revision > h.state.Base().Stat.Revision
-	h.file.mutex.Unlock()
-	if isBehind {
-		h.saveSiblings(ctx)
-		if err := h.advanceToNewest(ctx, false); err != nil {
-			return err
-		}
+// joinWriters shows a new handle the unsaved bytes that are visible on this host, or truncates it after them.
+func (h *Handle) joinWriters(ctx context.Context, truncates bool) error {
+	h.awaitClosedHandles(ctx)
+	if err := h.advanceToLocalSaves(ctx, false); err != nil {
+		return err
 	}
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	h.previewWriters()
-	h.state.ObservePreview(MaxFileSize)
+	if truncates {
+		h.state.Resize(0, time.Now().UnixNano())
+	} else {
+		h.previewWriters()
+		h.state.ObservePreview(MaxFileSize)
+	}
 	return nil
+}
+
+// advanceToLocalSaves follows an open or a lock grant. It adds the O_APPEND writes of the host's other
+// handles, and the revisions that the host has learned of meanwhile.
+func (h *Handle) advanceToLocalSaves(ctx context.Context, wasLocked bool) error {
+	h.saveSiblings(ctx)
+	h.file.mutex.Lock()
+	isOutdated := h.isOutdated()
+	h.file.mutex.Unlock()
+	if !isOutdated {
+		return nil
+	}
+	return h.advanceToNewest(ctx, wasLocked)
 }
 
 // previewWriters requires file.mutex.

@@ -108,5 +108,6 @@ func (h *Handle) isTruncationObsolete(saver *Handle, saved *model.Snapshot) bool
 	hasTruncatedBytes := slices.ContainsFunc(saved.Extents.Clip(h.retained, saved.Stat.Size), func(extent model.Extent) bool {
 		return extent.Revision < saved.Stat.Revision
 	})
-	return saver.base.Stat.Revision > h.base.Stat.Revision || !hasTruncatedBytes && (saver.isTruncated() || h.size == 0)
+	endsWithBytes := h.size <= saved.Stat.Size && len(saved.Extents) > 0 && saved.Extents[len(saved.Extents)-1].End() == saved.Stat.Size
+	return saver.base.Stat.Revision > h.base.Stat.Revision || !hasTruncatedBytes && (saver.isTruncated() || h.size == 0 || endsWithBytes)
 }

@@ -257,7 +257,7 @@ func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 	target.descriptions = slices.DeleteFunc(slices.Clone(target.descriptions), func(other *description) bool { return other == released })
 	if isLast := handle.Release(client.Description(input.Fh)); isLast && target.handle == handle {
 		fs.open.removeNode(target)
-		newest := handle.GetNewestRevision()
+		newest, kernelSize := handle.GetNewestRevision(), target.stat.Size
 		if target.hasChanged() {
 			target.invalidationTime = clock.Now()
 		}
@@ -266,6 +266,7 @@ func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 		target.stat.Revision = newest // the oldest that the next open may return
 		if target.hasPages = target.hasPages && !target.hasSecondaryPages; len(target.descriptions) > 0 {
 			fs.bindHandle(target.descriptions[0], false)
+			target.stat.Size = max(target.stat.Size, kernelSize)
 			fs.noteChange(target.watch)
 		}
 	}

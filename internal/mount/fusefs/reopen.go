@@ -76,7 +76,7 @@ func (fs *fileSystem) replySecondaryAttributes(input *fuse.GetAttrIn, target *no
 	}
 	if isAnswered {
 		// The kernel must keep the size for lseek, and a larger one for mmap. The next cached read restores it.
-		isKept := hasHandle || handle != target.handle && described.stat.Size > target.stat.Size
+		isKept := hasHandle || handle != target.handle && described.stat.Size >= target.stat.Size
 		if described.fillAttributes(&out.Attr); !isKept {
 			fs.mutex.Lock()
 			defer fs.mutex.Unlock()

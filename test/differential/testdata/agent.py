@@ -56,8 +56,8 @@ def list_paths():
     return sorted(os.path.join(directory, name)[2:] for directory, _, names in os.walk(".") for name in names)
 
 
-def apply_to_file(path, function):
-    descriptor = os.open(path, os.O_RDONLY)
+def apply_to_file(path, flags, function):
+    descriptor = os.open(path, flags)
     try:
         return function(descriptor)
     finally:
@@ -133,11 +133,11 @@ def execute_request(request):
         case "list":
             return " ".join(path for path in list_paths() if ".conflict-" not in path)
         case "list-copies":
-            contents = (apply_to_file(path, read_content) for path in list_paths() if ".conflict-" in path)
+            contents = (apply_to_file(path, os.O_RDONLY, read_content) for path in list_paths() if ".conflict-" in path)
             return "".join(sorted(f"[{format_content(content, cell_bytes)}]" for content in contents))
         case "await-releases":
             for path in list_paths():
-                apply_to_file(path, lambda opened: call_fcntl(opened, fcntl.F_GETLK, 1))
+                apply_to_file(path, os.O_WRONLY, lambda opened: call_fcntl(opened, fcntl.F_GETLK, 1))
         case unknown:
             raise ValueError(f"unknown call {unknown}")
     return ""

@@ -59,3 +59,13 @@ reader sees the append of a lock holder at its final offset on two hosts:
   t1 open 4 a RDWR; t1 write 4 yyy 0; t1 close 4; t0 write 3 QQQ 0; t0 read 2
 handle follows the merged save of its process:
   t1 open 2 a APPEND|CREAT|RDWR|SYNC; t1 open 3 a WRONLY; t0 open 4 a RDWR; t0 write 4 hhh 0; t0 close 4; t1 write 2 D 0; t1 write 3 I 0
+truncation follows the unsaved appends of its host:
+  t0 open 2 a APPEND|CREAT|RDWR; t0 write 2 i 0; t0 fsync 2; t0 write 2 LLL 0; t1 truncate a 0
+lock shows the unsaved appends of its host:
+  t0 open 2 a APPEND|CREAT|RDWR; t1 open 3 a WRONLY; t0 write 2 B 0; t1 flock 3 exclusive; t0 close 2; t1 write 3 ee 1
+write does not overtake an append:
+  t1 open 2 a CREAT|RDWR; t1 open 3 a APPEND|WRONLY; t1 write 3 w 0; t1 write 2 z 4
+stat counts the appends of an outdated handle on two hosts:
+  t0 open 2 a APPEND|CREAT|RDWR; t1 open 3 a WRONLY; t1 write 3 OOO 0; t1 close 3; t0 write 2 TT 0; t0 stat a
+overwritten partial truncation leaves no conflict copy:
+  t1 open 2 a CREAT|WRONLY; t1 write 2 Y 5; t1 fsync 2; t1 open 3 a RDWR; t1 ftruncate 3 5; t1 write 2 DDD 4; t1 fsync 2; t1 write 2 G 1
