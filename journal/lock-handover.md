@@ -57,7 +57,7 @@ A lost or filtered datagram costs half a round trip, because the early grant sti
 
 - A TLS mesh among 400 hosts was rejected: a handshake takes longer than the cycle, and successive holders rarely repeat.
 - A grant that carries the holder's own view is wrong: an import or a save without a lock can land between its `fsync` and its unlock. The leader
-  therefore takes a read lease on the file, until the unlock arrives or for about 1 round trip and 3 ms. A later unlock goes through the leader.
+  therefore takes a read lease on the file, until the unlock or the next holder's save arrives, or for about 1 round trip and 3 ms. A later unlock goes through the leader.
 - A lease on the directory would not do: any change of a sibling would stall the shard and suspend leases for 1 s.
 
 A test cluster delays these datagrams in the sender, since they bypass its relays.

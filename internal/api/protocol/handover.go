@@ -31,7 +31,7 @@ type HandoverPlan struct {
 	Lock model.Lock
 	// Duration is how long after sending the save the host may send the secret.
 	Duration time.Duration
-	// Replaced, if not zero, is the Tag of an earlier plan whose secret the host will never send.
+	// Replaced, if not zero, is the Tag of an earlier plan whose secret the host has received or will never send.
 	Replaced HandoverTag
 }
 

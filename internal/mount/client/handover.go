@@ -54,6 +54,7 @@ func (h *Handle) planHandover(request *protocol.SaveRequest) *handover {
 		if previous := holder.handover; previous != nil { // This owner does not unlock after its first save.
 			planned.plan.Replaced, holder.isContended = previous.plan.Tag, false
 		} else {
+			planned.plan.Replaced = holder.receivedTag // This save can overtake the previous holder's unlock.
 			mean, upperBound := h.client.roundTrip.getEstimate()
 			planned.plan.Duration = min(2*upperBound+unlockAllowance, mean+statemachine.MaxReadLease*2/3)
 		}
@@ -82,7 +83,7 @@ type offeredLock struct {
 }
 
 // directGrant is the cause with which a handover ends the wait for a lock.
-type directGrant struct{ reply *protocol.FileReply }
+type directGrant struct{ offer *protocol.LockOffer }
 
 func (directGrant) Error() string { return "the previous holder has passed the lock on" }
 
@@ -95,7 +96,7 @@ func (c *Client) updateOffer(waiterID uint64, update func(*offeredLock)) {
 	offered.mutex.Lock()
 	defer offered.mutex.Unlock()
 	if update(offered); offered.offer != nil && offered.receivedTag != nil && offered.offer.Tag == *offered.receivedTag {
-		offered.endWait(directGrant{&offered.offer.Grant})
+		offered.endWait(directGrant{offered.offer})
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/mount/process"
 )
 
@@ -30,6 +31,8 @@ type lockHolder struct {
 	isContended bool
 	// handover is that of the last save under this lock, or nil.
 	handover *handover
+	// receivedTag is that of the last handover that gave the owner a lock.
+	receivedTag protocol.HandoverTag
 }
 
 type grantedMode struct {

@@ -142,7 +142,10 @@ func (h *Handle) finishLockRequest(holder *lockHolder, request *protocol.LockReq
 		holder.grantedWaiterID = request.WaiterID
 	}
 	holder.setRange(request.Lock, granted, &h.client.guards)
-	holder.isContended = request.HandoverAddress != "" && request.Lock.IsEntire(model.LockExclusive)
+	holder.isContended = request.HandoverAddress != ""
+	if received := request.Handover; received != nil {
+		holder.receivedTag = received.Tag
+	}
 	if reply.Outcome == protocol.OutcomeApplied {
 		file.recordStat(reply.Location, &reply.Snapshot.Stat)
 	}
@@ -193,13 +196,16 @@ func (c *Client) awaitLock(request *protocol.LockRequest, interrupt <-chan struc
 		case <-ctx.Done():
 		}
 	}()
-	request.HandoverAddress = c.getHandoverAddress(ctx, request.GetShard())
+	if request.Lock.IsEntire(model.LockExclusive) {
+		request.HandoverAddress = c.getHandoverAddress(ctx, request.GetShard())
+	}
 	c.offers.Store(request.WaiterID, &offeredLock{endWait: cancel})
 	defer c.offers.Delete(request.WaiterID)
 	reply, err := call(ctx, c, mountrpc.AwaitLock, request)
 	if grant := (directGrant{}); err != nil && errors.As(context.Cause(ctx), &grant) {
 		shortcutCounter.WithLabelValues("direct_handover").Inc()
-		return grant.reply, nil
+		request.Handover = &protocol.HandoverPlan{Tag: grant.offer.Tag}
+		return &grant.offer.Grant, nil
 	}
 	if err != nil && errors.Is(context.Cause(ctx), ErrInterrupted) {
 		return nil, ErrInterrupted
