@@ -17,6 +17,8 @@ const (
 	// followerWakeBytes is the backlog at which a follower applies without waiting for the next tick.
 	followerWakeBytes = 128 << 10
 	taskOverheadBytes = 128
+	// maxApplyBatchBytes bounds the backlog that applies while reads wait.
+	maxApplyBatchBytes = 256 << 10
 )
 
 type taskKind uint8
@@ -133,10 +135,12 @@ func (a *applier) run() {
 		a.mutex.Lock()
 		tasks, a.tasks = a.tasks, tasks[:0]
 		a.mutex.Unlock()
-		for index := range tasks {
+		for index := 0; index < len(tasks); index++ {
 			switch task := &tasks[index]; task.kind {
 			case taskApplyEntry:
-				a.applyEntry(task)
+				batch := takeEntryBatch(tasks[index:])
+				a.applyEntries(batch)
+				index += len(batch) - 1
 			case taskStartTerm, taskEndTerm:
 				r.host.config.StateMachine.SetLeadership(r.group, task.term, task.kind == taskStartTerm)
 			case taskAcknowledge:
@@ -150,38 +154,58 @@ func (a *applier) run() {
 	}
 }
 
-func (a *applier) applyEntry(task *applyTask) {
+// takeEntryBatch returns the entries at the start of tasks, whose first task is one.
+func takeEntryBatch(tasks []applyTask) []applyTask {
+	var byteCount int64
+	for index := range tasks {
+		if tasks[index].kind != taskApplyEntry || byteCount >= maxApplyBatchBytes {
+			return tasks[:index]
+		}
+		byteCount += tasks[index].byteCount
+	}
+	return tasks
+}
+
+func (a *applier) applyEntries(tasks []applyTask) {
+	r := a.replica
+	isApplied := r.partition.UpdateEach(len(tasks), func(index int, txn kv.Txn, metadata *state.Metadata) {
+		a.applyEntry(&tasks[index], txn, metadata)
+	})
+	for index := range tasks {
+		task := &tasks[index]
+		if !isApplied {
+			failProposals(task.proposals, errClosed)
+			continue
+		}
+		a.appliedIndex.Store(task.index)
+		a.queuedBytes.Add(-task.byteCount)
+		for _, proposal := range task.proposals {
+			r.host.config.StateMachine.Publish(Position{r.group, task.term, task.index}, proposal.result)
+			close(proposal.done)
+		}
+	}
+}
+
+func (a *applier) applyEntry(task *applyTask, txn kv.Txn, metadata *state.Metadata) {
 	r := a.replica
 	machine := r.host.config.StateMachine
 	position := Position{r.group, task.term, task.index}
-	isApplied := r.partition.Update(func(txn kv.Txn, metadata *state.Metadata) {
-		if writes, found := a.writeSets.takeWrites(position); found && task.proposals == nil {
-			state.ApplyWrites(txn, writes)
-			writeSetCount.Inc()
-		} else {
-			for command := range splitCommands(task.commands) {
-				machine.Apply(txn, position, command)
-			}
+	if writes, found := a.writeSets.takeWrites(position); found && task.proposals == nil {
+		state.ApplyWrites(txn, writes)
+		writeSetCount.Inc()
+	} else {
+		for command := range splitCommands(task.commands) {
+			machine.Apply(txn, position, command)
 		}
-		for _, proposal := range task.proposals {
-			proposal.result = machine.Apply(txn, position, proposal.command)
-		}
-		if task.proposals != nil {
-			r.workCount.Add(uint64(a.writeSets.recordWrites(position, txn)))
-		}
-		metadata.Index, metadata.Term = task.index, task.term
-		if task.record != nil {
-			metadata.Replica = task.record
-		}
-	})
-	if !isApplied {
-		failProposals(task.proposals, errClosed)
-		return
 	}
-	a.appliedIndex.Store(task.index)
-	a.queuedBytes.Add(-task.byteCount)
 	for _, proposal := range task.proposals {
-		machine.Publish(position, proposal.result)
-		close(proposal.done)
+		proposal.result = machine.Apply(txn, position, proposal.command)
+	}
+	if task.proposals != nil {
+		r.workCount.Add(uint64(a.writeSets.recordWrites(position, txn)))
+	}
+	metadata.Index, metadata.Term = task.index, task.term
+	if task.record != nil {
+		metadata.Replica = task.record
 	}
 }

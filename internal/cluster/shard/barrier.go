@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -60,10 +61,18 @@ func (b *commitBarrier) findUnfinished(limit time.Duration) <-chan struct{} {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.dropFinishedLocked(); len(b.commands) == 0 || b.commands[0].uptime >= limit {
+	b.dropFinishedLocked()
+	overdueCount := sort.Search(len(b.commands), func(index int) bool { return b.commands[index].uptime >= limit })
+	if overdueCount == 0 {
 		return nil
 	}
-	return b.commands[0].done
+	// A query that waited for the oldest would wake once for each command of a backlog.
+	select {
+	case <-b.commands[overdueCount-1].done: // it has failed ahead of the others
+		return b.commands[0].done
+	default:
+		return b.commands[overdueCount-1].done
+	}
 }
 
 // awaitOverdue waits for the commands that are older than statemachine.MaxCommitDelay.

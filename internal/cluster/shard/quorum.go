@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -57,10 +58,13 @@ func (n *Node) serveForceQuorum(ctx context.Context, _ *rpc.Conn, survivor *Surv
 	return nil, n.host.ForceSoleVoter(ctx, survivor.Shard, command)
 }
 
+// survivorTimeout is long, because a gateway that is only slow must not pass for lost.
+const survivorTimeout = 5 * time.Second
+
 // PlanQuorums changes nothing. It fails unless lost names exactly the nodes that do not answer.
 func (c Client) PlanQuorums(ctx context.Context, lost []membership.NodeID) (*QuorumPlan, error) {
 	known := c.Topology()
-	replies := membership.CallNodes(ctx, c.Router, known.ListNodes(), healthCheckTimeout, listSurvivorsMethod, &wire.Empty{})
+	replies := membership.CallNodes(ctx, c.Router, known.ListNodes(), survivorTimeout, listSurvivorsMethod, &wire.Empty{})
 	for _, reply := range replies {
 		if reply.Err == nil {
 			c.OfferTopology(reply.Response.Topology)

@@ -62,14 +62,22 @@ func (p *Partition) Read(read func(kv.Reader)) bool {
 // Update applies the changes of update atomically. It returns false, without a call, if the
 // partition is closed. It waits for a flush only if the overlays have reached twice their limit.
 func (p *Partition) Update(update func(kv.Txn, *Metadata)) bool {
+	return p.UpdateEach(1, func(_ int, txn kv.Txn, metadata *Metadata) { update(txn, metadata) })
+}
+
+// UpdateEach is updateCount calls of Update with no read in between. Each release of the lock makes
+// the next update wait until all blocked readers have run, which takes long on a busy machine.
+func (p *Partition) UpdateEach(updateCount int, update func(int, kv.Txn, *Metadata)) bool {
 	p.mutex.Lock()
 	if p.closed {
 		p.mutex.Unlock()
 		return false
 	}
 	bytesBefore := p.active.byteCount
-	update((*transaction)(p), &p.metadata)
-	(*transaction)(p).discardUndoFrom(0)
+	for index := range updateCount {
+		update(index, (*transaction)(p), &p.metadata)
+		(*transaction)(p).discardUndoFrom(0)
+	}
 	p.dirty = true
 	ownBytes := p.active.byteCount
 	totalBytes := p.store.overlayBytes.Add(ownBytes - bytesBefore)
