@@ -82,7 +82,7 @@ func TestHostSynchronizesWithinItsPrefix(t *testing.T) {
 	command := fmt.Sprintf("%s sync --gateways %s --tls-dir %s ", f.cluster.Config.Binary, f.cluster.Gateways[0].Address, host.TLSDirectory)
 	f.hosts[0].runScript("echo -n body > " + host.MountPath + "/doc; " + command + host.MountPath)
 	require.NoError(t, f.compareBucket(tree{"doc": "body"}))
-	for _, path := range []string{"/", f.directory + "-other"} {
+	for _, path := range []string{"/", "/" + f.directory + "-other"} {
 		_, err := f.hosts[0].tryScript(command + path)
 		require.ErrorContains(t, err, "is limited to prefix")
 	}
