@@ -22,7 +22,7 @@ var errReleaseTimeout = status.Errorf(status.Unavailable, "an earlier close of t
 type release struct {
 	file     model.FileRef
 	isSaving bool
-	// guarded lists the files whose other handles the release of a lock saves.
+	// guarded lists the files whose other handles the release of a lock may save.
 	guarded []model.FileRef
 	done    chan struct{}
 }
@@ -42,6 +42,9 @@ func (h *Handle) Flush(caller Caller) error {
 	file.mutex.Lock()
 	isHolder, isDirty := file.findHolder(caller.Owner, false) != nil, h.state.IsDirty()
 	isOverwriting := h.state.IsOverwriting()
+	if isDirty { // Release would be too late for a cached read that follows at once.
+		h.notifyWriters()
+	}
 	file.mutex.Unlock()
 	c.forgetLostLocks(func(lost lostLock) bool {
 		return lost.handle == h && lost.holder != nil && lost.holder.owner == caller.Owner
@@ -160,10 +163,8 @@ func (h *Handle) Release(description Description) (isLast bool) {
 	if isSaving {
 		c.pendingCloses.LoadOrStore(h, c.guards.sequence.Load())
 	}
-	for _, other := range file.handles {
-		if isSaving && other != h && other.state.IsWritable() {
-			other.notifyChange() // its next use waits for the save
-		}
+	if isSaving {
+		h.notifyWriters()
 	}
 	file.mutex.Unlock()
 	c.forgetLostLocks(func(lost lostLock) bool {
@@ -179,7 +180,7 @@ func (h *Handle) Release(description Description) (isLast bool) {
 		removeIfLast()
 		return isLast
 	}
-	c.startRelease(&release{file: ref, isSaving: isSaving, guarded: h.listChangedFiles(guarded)}, func(ctx context.Context) (err error) {
+	c.startRelease(&release{file: ref, isSaving: isSaving, guarded: h.listOtherFiles(guarded)}, func(ctx context.Context) (err error) {
 		for _, unlock := range unlocks {
 			if err = h.unlockRange(ctx, unlock); isOutcomeUnknown(err) {
 				return err
@@ -193,16 +194,24 @@ func (h *Handle) Release(description Description) (isLast bool) {
 	return isLast
 }
 
-// listChangedFiles returns the files of the handles, other than h, that have unsaved changes.
-func (h *Handle) listChangedFiles(handles []*Handle) (changed []model.FileRef) {
+// listOtherFiles returns the files of the handles other than h.
+func (h *Handle) listOtherFiles(handles []*Handle) (files []model.FileRef) {
 	for _, other := range handles {
-		other.file.mutex.Lock()
-		if other != h && other.state.NeedsSave() {
-			changed = append(changed, other.file.Ref)
+		if other != h {
+			files = append(files, other.GetFileRef())
 		}
-		other.file.mutex.Unlock()
 	}
-	return changed
+	return files
+}
+
+// notifyWriters makes the next use of the file's other writable handles a request, which waits for
+// the save at h's last close. It requires file.mutex.
+func (h *Handle) notifyWriters() {
+	for _, other := range h.file.handles {
+		if other != h && other.state.IsWritable() {
+			other.notifyChange()
+		}
+	}
 }
 
 // saveLastChanges gives up a draft that can never be saved.

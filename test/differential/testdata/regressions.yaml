@@ -69,3 +69,8 @@ stat counts the appends of an outdated handle on two hosts:
   t0 open 2 a APPEND|CREAT|RDWR; t1 open 3 a WRONLY; t1 write 3 OOO 0; t1 close 3; t0 write 2 TT 0; t0 stat a
 overwritten partial truncation leaves no conflict copy:
   t1 open 2 a CREAT|WRONLY; t1 write 2 Y 5; t1 fsync 2; t1 open 3 a RDWR; t1 ftruncate 3 5; t1 write 2 DDD 4; t1 fsync 2; t1 write 2 G 1
+close of a lock file does not publish a later write:
+  t0 open 2 a CREAT|RDWR; t0 write 2 w 0; t0 fsync 2; t0 open 3 b CREAT|RDWR; t0 fsync 3; t0 flock 3 exclusive;
+  t0 read 2; t0 close 3; t0 write 2 y 0; t1 open 4 a RDONLY; t1 read 4
+cached handle follows the truncation of a last close:
+  t0 open 2 a CREAT|RDWR; t0 write 2 NNN 0; t0 fsync 2; t0 ftruncate 2 0; t0 open 3 a RDWR|SYNC; t0 close 2; t0 read 3
