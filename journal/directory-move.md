@@ -43,5 +43,10 @@ In the last flat run most workers were idle: the walk, at 256 entries per comman
 The next limits are the apply loops of two shards and the one gateway that sends all its copies. Splitting the key records
 of a large directory over shards would lift both limits.
 
+Commit 1c0b18f kept four commands of a walk in flight. On an idle 32-core machine, `bench rename --flat --files 150000 --hosts 2 --stores 1
+--round-trip 2ms` moved 12,200 to 14,100 files/s before it and 11,700 to 14,100 with it (three alternating runs), so it was removed.
+Both used 0.63 to 0.70 ms of gateway CPU per file, so 50,000 files/s need 33 cores. In a profile 38% of that was in the one gateway
+that sends the copies of a flat directory, which would need 12 cores for them alone.
+
 The HEAD could be dropped by copying with the `COPY` metadata directive. That was rejected: such a copy loses the storage class and the
 encryption settings, and carries no export id for an unknown outcome.

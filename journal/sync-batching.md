@@ -38,6 +38,21 @@ and `--scan-rate=1`, three alternating runs. The CPU of each change alone was no
 The first run before was starved of CPU by other tenants, which makes larger batches too. The gain is 6% at the median, for 0.1 s of
 export lag and 0.2 s of import lag. The goal is missed: imports that cost nothing would not reach it.
 
+## One flat directory
+
+The same machine, `bench hot-spot --kind directory --hosts 4 --stores 1 --store-profile s3 --sparse --documents 10000 --load 0.01
+--object-load 1.43 --duration 6s`, three alternating runs. It sends 15,000 new keys a second to one directory, and 6,400 overwrites elsewhere.
+
+| | Before | After |
+|---|---|---|
+| Gateway cores | 4.16 to 4.28 | 3.59 to 3.82 |
+| Import lag p99 (ms) | 2,212 to 2,228 | 2,146 to 2,163 |
+| Queued events, second and last quarter | 42,000; 47,000 to 48,000 | 42,000; 50,000 to 52,000 |
+| `stat` p99 (ms) | 179 to 233 | 72 to 183 |
+
+One shard imports at that rate within the lag limit, but `stat` misses its own, and 6 s do not show that the backlog is level.
+No host listed the directory or renamed its files.
+
 ## Not built
 
 - **Stages without a goroutine per key.** A batch now starts its workers together and wakes them together. What remains for each key
