@@ -19,12 +19,29 @@ minimal server in the same process, which was 37% of the profile of this client'
 The client signs into the connection's buffer and does all I/O in the calling goroutine. A property test compares its
 signatures with the SDK's. System calls are now 54% of the benchmark. Under `bench claims --load 0.15`, all bucket
 requests together were 8% of a gateway's CPU, so we stopped there: replacing `http.ReadResponse` could save 2% at most.
-The signer and the connection pool were not measured separately. The price is that HTTP proxies are not supported.
 
 `encoding/xml` would have held one core to about 70,000 listed keys a second, so listings have their own scanner.
 
 The SQS consumer adds a poller after each full batch and drops one after a partial batch. In that run it got 9.4 events per request.
 Its receivers were later separated from its handlers (`sync-batching.md`).
+
+## The connection pool alone
+
+`BenchmarkConnections` sends the same signed requests through the pool and through `http.Transport`, without TLS. The transport gets a URL
+and headers that were built once, which favors it. These are µs of CPU per request, the server's included: the median and range of three
+alternating runs on a quiet 32-core VM, with 8 concurrent requests per processor.
+
+| | `http.Transport` | Pool |
+|---|---|---|
+| HEAD, 1 processor | 40.6 (39.7 to 44.2) | 28.7 (28.6 to 28.9) |
+| HEAD, 4 processors | 48.9 (44.9 to 57.1) | 37.3 (35.6 to 38.8) |
+| PUT of 4 KiB, 1 processor | 43.3 (42.8 to 44.4) | 30.7 (29.8 to 32.4) |
+| PUT of 4 KiB, 4 processors | 56.4 (52.0 to 61.7) | 39.1 (36.1 to 40.9) |
+| Allocations, HEAD and PUT | 66 and 72 | 40 and 39 |
+
+The pool saves 24 to 31% of a request. That is only about 0.2 cores at 15,000 requests a second. It stays for that gain and because the write
+protocol uses it: a request is signed after its connection is chosen, by the clock of that connection's server, and a failure says whether
+the request was sent. The price is 280 lines, with their own proxy tunnel.
 
 ## Bounding the life of a write
 
