@@ -27,6 +27,7 @@ type Config struct {
 	Web               web.Config
 	AuditLog          string
 	ContentCacheBytes int64
+	DiskCacheBytes    int64
 	LeaseDuration     time.Duration
 }
 
@@ -40,6 +41,7 @@ func AddFlags(flags *pflag.FlagSet, c *Config) {
 	// turn it on once its disk and rotation are sized. See journal/operator-tools.md.
 	flags.StringVar(&c.AuditLog, "audit-log", "", "`file` that receives a JSON line for each save, rename, delete, conflict, fenced write and broken lock")
 	config.BytesVar(flags, &c.ContentCacheBytes, "content-cache-size", 256<<20, "memory for cached object content")
+	config.BytesVar(flags, &c.DiskCacheBytes, "disk-cache-size", 8<<30, "space on the disk of --data-dir for cached object content; it shrinks when free space is low, and 0 disables it")
 	flags.DurationVar(&c.LeaseDuration, "lease", 10*time.Second, "time without renewal after which a host is fenced and loses its locks")
 }
 

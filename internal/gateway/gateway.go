@@ -63,7 +63,8 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 	if err != nil {
 		return err
 	}
-	contents := content.NewService(client, chunks, config.ContentCacheBytes)
+	diskCache := content.NewDiskCache(node.FS(), node.DataDirectory(), config.DiskCacheBytes)
+	contents := content.NewService(client, chunks, config.ContentCacheBytes, diskCache)
 	directories := resolver.New(node)
 	syncer := reconcile.New(config.Sync, reconcile.Dependencies{
 		Node: node, Bucket: client, Content: contents, Resolver: directories,
@@ -100,6 +101,10 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 	group.Go(func() error { return syncer.Run(serviceCtx) })
 	group.Go(func() error {
 		enrollment.RunRenewal(ctx, node.Router())
+		return nil
+	})
+	group.Go(func() error {
+		diskCache.Run(serviceCtx)
 		return nil
 	})
 	chunks.Run(serviceCtx)

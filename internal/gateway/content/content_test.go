@@ -19,7 +19,9 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/buckettest"
 )
 
-func newTestService(t *testing.T) *Service { return NewService(buckettest.Open(t), nil, 1<<20) }
+func newTestService(t *testing.T) *Service {
+	return NewService(buckettest.Open(t), nil, 1<<20, NewDiskCache(nil, "", 0))
+}
 
 // importObject writes random bytes to key, and returns them with the snapshot that refers to them.
 func importObject(t *testing.T, service *Service, key string, size int, metadata *bucket.Metadata) ([]byte, *model.Snapshot) {

@@ -4,6 +4,7 @@ package content
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -48,7 +49,8 @@ type Service struct {
 	bucket *bucket.Client
 	chunks ChunkStore
 	// cache holds exact ranges: all mounts split a file at the same offsets, so ranges repeat.
-	cache *otter.Cache[objectRange, []byte]
+	cache     *otter.Cache[objectRange, *cachedRange]
+	diskCache *DiskCache
 
 	downloadBudget *semaphore.Weighted
 	putBudget      *semaphore.Weighted
@@ -60,17 +62,28 @@ type objectRange struct {
 	offset, length uint64
 }
 
-// NewService returns a Service that caches up to cacheBytes of object content in memory.
-func NewService(client *bucket.Client, chunks ChunkStore, cacheBytes int64) *Service {
+type cachedRange struct {
+	data      []byte
+	readCount atomic.Uint64
+}
+
+// NewService returns a Service that caches up to cacheBytes of object content in memory, and evicts it to diskCache.
+func NewService(client *bucket.Client, chunks ChunkStore, cacheBytes int64, diskCache *DiskCache) *Service {
 	return &Service{
 		bucket: client,
 		chunks: chunks,
-		cache: otter.Must(&otter.Options[objectRange, []byte]{
+		cache: otter.Must(&otter.Options[objectRange, *cachedRange]{
 			MaximumWeight: uint64(max(cacheBytes, 1)),
-			Weigher: func(key objectRange, data []byte) uint32 {
-				return uint32(len(data) + len(key.object.Key) + cacheEntryOverheadBytes)
+			Weigher: func(key objectRange, cached *cachedRange) uint32 {
+				return uint32(len(cached.data) + len(key.object.Key) + cacheEntryOverheadBytes)
+			},
+			OnAtomicDeletion: func(event otter.DeletionEvent[objectRange, *cachedRange]) {
+				if event.WasEvicted() {
+					diskCache.enqueueWrite(diskWrite{event.Key, event.Value.data, event.Value.readCount.Load() > 1})
+				}
 			},
 		}),
+		diskCache:      diskCache,
 		downloadBudget: semaphore.NewWeighted(downloadBudgetBytes),
 		putBudget:      semaphore.NewWeighted(putBudgetBytes),
 		partBudget:     partBudget{bytes: semaphore.NewWeighted(partBudgetBytes)},
@@ -93,22 +106,41 @@ func (s *Service) ReadExtent(ctx context.Context, extent *model.Extent) ([]byte,
 			extent.Length, extent.SourceOffset, extent.Object.Size)
 	}
 	objectReads.Inc()
-	return s.cache.Get(ctx, objectRange{*extent.Object, extent.SourceOffset, extent.Length}, otter.LoaderFunc[objectRange, []byte](s.downloadRange))
+	cached, err := s.cache.Get(ctx, objectRange{*extent.Object, extent.SourceOffset, extent.Length}, otter.LoaderFunc[objectRange, *cachedRange](s.loadRange))
+	if err != nil {
+		return nil, err
+	}
+	cached.readCount.Add(1)
+	return cached.data, nil
 }
 
-func (s *Service) downloadRange(ctx context.Context, source objectRange) ([]byte, error) {
-	cacheMisses.Inc()
+// NeedsDiskCache reports whether ReadExtent would read extent from the disk cache. It does no I/O.
+func (s *Service) NeedsDiskCache(extent *model.Extent) bool {
+	if extent.Object == nil {
+		return false
+	}
+	key := objectRange{*extent.Object, extent.SourceOffset, extent.Length}
+	_, isInMemory := s.cache.GetEntryQuietly(key)
+	return !isInMemory && s.diskCache.index.hasKey(key)
+}
+
+func (s *Service) loadRange(ctx context.Context, source objectRange) (*cachedRange, error) {
 	// Other readers share this download, so only the bucket client's timeouts end it.
 	ctx = context.WithoutCancel(ctx)
 	if err := s.downloadBudget.Acquire(ctx, int64(source.length)); err != nil {
 		return nil, err
 	}
 	defer s.downloadBudget.Release(int64(source.length))
+	if data := s.diskCache.readRange(source); data != nil {
+		diskCacheHits.Inc()
+		return &cachedRange{data: data}, nil
+	}
+	cacheMisses.Inc()
 	data := make([]byte, source.length)
 	if err := s.bucket.ReadRange(ctx, &source.object, source.offset, data); err != nil {
 		return nil, err
 	}
-	return data, nil
+	return &cachedRange{data: data}, nil
 }
 
 // zeros backs the holes of sparse files. It is never written, so it occupies no physical memory.

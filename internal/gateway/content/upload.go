@@ -157,7 +157,7 @@ func (s *Service) putObject(ctx context.Context, upload *Upload, metadata *bucke
 	}
 	written, err := s.bucket.Put(ctx, upload.Key, metadata, condition, body...)
 	if err == nil && size > 0 && size <= MaxSmallFileBytes {
-		s.cache.Set(objectRange{written, 0, size}, bytes.Join(body, nil))
+		s.cache.Set(objectRange{written, 0, size}, &cachedRange{data: bytes.Join(body, nil)})
 	}
 	return written, err
 }

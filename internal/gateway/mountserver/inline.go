@@ -25,7 +25,11 @@ func (s *Server) inlineContent(ctx context.Context, snapshot *model.Snapshot) {
 		for index := 0; index < len(extents) && ctx.Err() == nil; index++ {
 			if extent := &extents[index]; hasSmallSource(*extent) {
 				// The whole source is the range that hosts read and that exports cache.
-				data, err := s.Content.ReadExtent(ctx, &model.Extent{Length: getSourceSize(extent), Chunk: extent.Chunk, Object: extent.Object})
+				source := &model.Extent{Length: getSourceSize(extent), Chunk: extent.Chunk, Object: extent.Object}
+				if s.Content.NeedsDiskCache(source) {
+					cancel() // The reply does not wait for the disk. The read continues as a prefetch for the host's own.
+				}
+				data, err := s.Content.ReadExtent(ctx, source)
 				if err != nil {
 					return
 				}
