@@ -15,6 +15,7 @@ defect that they found, and each mistake of the checker itself.
 | SQLite with threads | The `sqlite3` shell has one thread. Python or a cgo driver needs packages on each machine. | `modernc.org/sqlite`, SQLite's C source translated to Go. A program with nothing else has 6 MB, and the package initializes in under 1 ms. |
 | Settings that default runs never reached | Flags: nobody passed them, and 200 seeds missed a rename that outlives its lock. | The seed selects the gateway count, a short mount timeout and an idle time. |
 | Handles that outlive reclamation | Rename at the start of the run: found nothing on `0700cb2`, probably because the final comparison showed every host the new name. | Rename again after the comparison, then wait. |
+| Read leases of a few milliseconds | Random readers never list a directory and then open its files. | The `listing` workload. In 15 s it reported 100 violations of P4 on a build that does not wait for those leases. |
 
 ## Defects in the product
 
@@ -82,6 +83,9 @@ lag. The probe now runs first, only differing paths are polled, and the passing 
 | `checkVisibilityOfUnsavedBytes` | An unsaved extension without `O_APPEND` must be invisible. | As strict. The earlier expectation permitted a mix of two writes. |
 | `TestPausedLockHolderIsFenced`, `TestObjectCopyOfExportedFileIsImported`, `TestAlternatingWritesLeaveNoConflictCopy` | The PUT waits until the window after the save has passed. The last test writes from a process that has not read the file. | As strict: the earlier sequences now must leave a conflict copy. |
 | The oracle of the engine simulation | It knows the new conflict rules and late writes. | Stricter about loss. It permits a late write to show an older version until its repair. |
+| `devcluster.RestartAll` | It waits until every node is healthy. | As strict: no fault or limit changed. |
+| `checkUnlinkedFileStaysUsable` | The writer's own host unlinks the file. | As strict. An unlink by another host must now leave a conflict copy, which the checker requires. |
+| `TestWrittenBytesSurviveTheDeletionOfTheirBase` | It opens with `O_WRONLY`, because `O_RDWR` now fetches a small base. | As strict about a lost base, but that change dropped the `O_RDWR` case. |
 
 ## What 200 clean seeds missed
 
