@@ -149,7 +149,8 @@ func (m *model) openHandle(f *file, flags openFlags) *handle {
 // resetHandle makes h a clean handle of the newest revision.
 func (m *model) resetHandle(h *handle) {
 	h.revision, h.base, h.advanceTime = revision{content: h.file.getNewestContent()}, len(h.file.revisions)-1, m.time
-	h.retainedSize, h.isLagging, h.mayLag, h.isUnknown, h.expectsEmpty = len(h.content), false, false, false, false
+	h.retainedSize, h.isLagging, h.mayLag, h.isUnknown = len(h.content), false, false, false
+	h.expectsEmpty = h.expectsEmpty && h.content == ""
 	if !h.isAppending {
 		h.writers = nil
 	}
@@ -336,7 +337,7 @@ func (m *model) publishRevision(saver *handle, saved revision) {
 			return other.isOrDescendsFrom(h.opener) != m.caller.isOrDescendsFrom(h.opener)
 		}))
 		switch h.isCreator = false; {
-		case writer != nil && writer != saver, f.remover != nil && h != saver && !saver.isAppending && (writer == nil || previousIndex > 0):
+		case writer != nil && writer != saver, f.remover != nil && h != saver && (!saver.isAppending || h.opener.host != saver.opener.host) && (writer == nil || previousIndex > 0):
 			h.isUnknown = true
 		case h == saver, followsCaller && m.caller.isOrDescendsFrom(h.opener):
 			// An unsaved truncation ends here if the save already has its effect.

@@ -167,6 +167,7 @@ func (m *model) openPath(o operation) (errno string) {
 	m.caller.descriptors[o.NewID], h.isCreator, h.expectsEmpty = h, isNew, isNew
 	if o.Flags&unix.O_TRUNC != 0 {
 		m.resizeHandle(h, 0)
+		h.writers = nil // O_TRUNC is not a write.
 	}
 	return ""
 }
@@ -201,7 +202,7 @@ func (m *model) applyToPath(o operation) prediction {
 func (m *model) removePath(path string) {
 	if removed := m.files[path]; removed != nil {
 		m.requireVisibleAppends(removed)
-		m.rejectIf(removed.hasUnreadBytes)
+		m.rejectIf(removed.hasUnreadBytes || removed.isArchived && slices.ContainsFunc(removed.handles, (*handle).isWritable))
 		removed.remover = m.caller
 		for _, h := range removed.handles { // An append need not reach another host before the removal.
 			h.isUnknown = h.isUnknown || h.isLagging && m.threads[1].host > 0

@@ -108,6 +108,13 @@ func (h *Handle) advanceToLocalSaves(ctx context.Context, wasLocked bool) error 
 	return h.advanceToNewest(ctx, wasLocked)
 }
 
+// ObserveContent records that h's user knows of all its bytes, so that its writes do not race with them.
+func (h *Handle) ObserveContent() {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	h.state.ObservePreview(MaxFileSize)
+}
+
 // previewWriters requires file.mutex.
 func (h *Handle) previewWriters() {
 	for _, other := range h.file.handles {

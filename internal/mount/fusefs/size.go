@@ -71,6 +71,7 @@ func refreshHandle(input *fuse.GetAttrIn, handle *client.Handle) (err error) {
 	}
 	if refreshErr := handle.Refresh(); hasHandle {
 		err = cmp.Or(err, refreshErr)
+		handle.ObserveContent() // The cached read that follows may need no request.
 	}
 	return err
 }

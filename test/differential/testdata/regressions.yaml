@@ -74,3 +74,6 @@ close of a lock file does not publish a later write:
   t0 read 2; t0 close 3; t0 write 2 y 0; t1 open 4 a RDONLY; t1 read 4
 cached handle follows the truncation of a last close:
   t0 open 2 a CREAT|RDWR; t0 write 2 NNN 0; t0 fsync 2; t0 ftruncate 2 0; t0 open 3 a RDWR|SYNC; t0 close 2; t0 read 3
+POSIX lock shows unsaved appends to each handle of its process:
+  t1 open 2 a CREAT|RDONLY; t1 open 3 a RDONLY; t1 open 4 a APPEND|WRONLY; t1 write 4 vw 0;
+  t1 setlk 3 shared 0 0; t1 fsync 4; t0 truncate a 1; t1 read 2
