@@ -62,7 +62,7 @@ func newCommandGenerator(t *testing.T, seed uint64) *commandGenerator {
 	g.States = states
 	for id := range statemachine.OperationID(1024) {
 		// A delivery is trusted to come from an outbox. The replica rolls back a forged message that panics.
-		if _, err := g.registry.GetHandler(id); err == nil && id != statemachine.Deliver.ID {
+		if _, err := g.registry.GetHandler(id); err == nil && id != statemachine.Deliver.ID && id != statemachine.DeliverBatch.ID {
 			g.operations = append(g.operations, id)
 		}
 	}
