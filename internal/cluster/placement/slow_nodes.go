@@ -16,10 +16,20 @@ const (
 	slowDelay        = 3 * time.Second
 	recoveryDelay    = 10 * time.Second
 	nodesPerSlowNode = 5
+	// A node can be slow only while it leads, so each relapse multiplies recoveryDelay by 4.
+	relapseWindow   = 30 * time.Second
+	maxRelapseCount = 2
 )
 
-// slowNodeDetector has, for each node whose latency contradicts its Member.IsSlow, when that began.
-type slowNodeDetector map[membership.NodeID]time.Duration
+type slowNodeDetector map[membership.NodeID]*slowNodeState
+
+type slowNodeState struct {
+	// isPending is set, since pendingTime, while the latency contradicts Member.IsSlow.
+	isPending                 bool
+	pendingTime, recoveryTime time.Duration
+	// relapseCount is the number of consecutive recoveries that lasted less than relapseWindow.
+	relapseCount int
+}
 
 // markMembers updates Member.IsSlow. A slow node sees all its peers as slow, so the latency of a
 // node is the median of what its peers observe.
@@ -35,18 +45,26 @@ func (d slowNodeDetector) markMembers(topology *membership.Topology, observed []
 	limit := outlierFactor*findLowerMedian(slices.Collect(maps.Values(latencies))) + outlierMargin
 	for index := range topology.Members {
 		member, delay := &topology.Members[index], slowDelay
-		if member.IsSlow {
-			delay = recoveryDelay
+		if d[member.ID] == nil {
+			d[member.ID] = &slowNodeState{}
 		}
-		isOutlier := latencies[member.ID] > limit
-		switch since, isPending := d[member.ID]; {
+		state := d[member.ID]
+		if member.IsSlow {
+			delay = recoveryDelay << (2 * state.relapseCount)
+		}
+		switch isOutlier := latencies[member.ID] > limit; {
 		case isOutlier == member.IsSlow:
-			delete(d, member.ID)
-		case !isPending:
-			d[member.ID] = now
-		case now-since >= delay && (member.IsSlow || canAddSlowNode(topology)):
-			member.IsSlow = isOutlier
-			delete(d, member.ID)
+			state.isPending = false
+		case !state.isPending:
+			state.isPending, state.pendingTime = true, now
+		case now-state.pendingTime < delay:
+		case member.IsSlow:
+			member.IsSlow, state.isPending, state.recoveryTime = false, false, now
+		case canAddSlowNode(topology):
+			member.IsSlow, state.isPending = true, false
+			if state.relapseCount = min(state.relapseCount+1, maxRelapseCount); state.recoveryTime == 0 || now-state.recoveryTime > relapseWindow {
+				state.relapseCount = 0
+			}
 		}
 	}
 }

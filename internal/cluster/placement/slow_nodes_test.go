@@ -38,6 +38,9 @@ func TestOnlyPersistentOutlierLosesItsLeadership(t *testing.T) {
 	require.Equal(t, []membership.NodeID{2}, observeFor(recoveryDelay-time.Second, fast, fast))
 	require.Empty(t, observeFor(time.Second, fast, fast))
 	require.Len(t, groupByLeader(topology)[2], 4)
+	require.NotEmpty(t, observeFor(slowDelay, fast, slow))
+	require.NotEmpty(t, observeFor(3*recoveryDelay, fast, fast), "a relapse extends the delay")
+	require.Empty(t, observeFor(recoveryDelay, fast, fast))
 }
 
 func TestOnlyOneOfFiveNodesIsMarkedSlow(t *testing.T) {

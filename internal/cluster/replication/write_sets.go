@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"encoding/binary"
 	"sync"
 
@@ -19,10 +20,11 @@ const (
 	writeSetHeaderBytes = 20
 	// Copying more than maxBytesPerWrite to a follower costs more than running the command there.
 	maxBytesPerWrite = 2 << 10
-	// maxWriteSetBytes bounds the unsent bytes of a leader, and the unused bytes of a follower.
-	maxWriteSetBytes = 2 << 20
-	// maxWriteSetBatches bounds the frames that a lagging follower retains.
-	maxWriteSetBatches = 1024
+	maxUnsentBytes   = 2 << 20
+	// maxReceivedBytes covers seconds of a hot group, since a follower needs write sets most when it lags.
+	maxReceivedBytes = 16 << 20
+	// maxAliasedBatches bounds the frames that a lagging follower retains. Further batches are copied.
+	maxAliasedBatches = 128
 )
 
 // writeSetQueue passes write sets between the applier and the loop. It is safe for concurrent use.
@@ -37,7 +39,7 @@ func (q *writeSetQueue) recordWrites(position Position, txn kv.Txn) (writeCount 
 	writeCount, byteCount := state.MeasureWrites(txn)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if byteCount <= writeCount*maxBytesPerWrite && len(q.unsent)+byteCount <= maxWriteSetBytes {
+	if byteCount <= writeCount*maxBytesPerWrite && len(q.unsent)+byteCount <= maxUnsentBytes {
 		q.unsent = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(q.unsent, position.Index), position.Term)
 		q.unsent = state.AppendWrites(binary.LittleEndian.AppendUint32(q.unsent, uint32(byteCount)), txn)
 	}
@@ -66,7 +68,10 @@ func (r *replica) sendWriteSets() {
 func (q *writeSetQueue) addBatch(batch []byte) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(batch) > 0 && q.receivedBytes < maxWriteSetBytes && len(q.received) < maxWriteSetBatches {
+	if len(batch) > 0 && q.receivedBytes < maxReceivedBytes {
+		if len(q.received) >= maxAliasedBatches {
+			batch = bytes.Clone(batch)
+		}
 		q.received, q.receivedBytes = append(q.received, batch), q.receivedBytes+len(batch)
 	}
 }
