@@ -71,6 +71,23 @@ otherwise idle 32-core machine, three alternating runs. A bare round trip took 3
 
 Pages remove one round trip from the median, for about 4% of the gateways' CPU and about 1 ms of a save's p99. Renewal alone gained nothing in these runs: in its first
 10 s a host looks up so many new claims that those lookups renew its leases. Its measured gain is the idle host's. No run was long enough for warm caches.
+The latency and CPU of 62efdba were not measured alone.
+
+Entries/s in `bench operations --round-trip 1ms --entries 600 --hosts 4 --stores 1`, on the same machine, three alternating runs. b7ba3c4 had the
+benchmark of 2b53760 added. c15bc4e also contains the work on locks and replication.
+
+| | b7ba3c4 | c15bc4e | Ratio of medians |
+|---|---|---|---|
+| `ls -l` | 501, 591, 574 | 14,161, 6,107, 12,330 | 21 |
+| `du` | 461, 525, 486 | 4,079, 3,976, 3,924 | 8.2 |
+| `find` | 4,231, 5,155, 4,530 | 6,016, 6,566, 5,785 | 1.3 |
+| `rm -r` | 126, 150, 138 | 180, 187, 175 | 1.3 |
+| `echo >> log` | 101, 119, 100 | 146, 156, 153 | 1.5 |
+| `tar x` | 76, 94, 86 | 80, 92, 76 | 0.9 |
+
+The last three miss the target of 3. Each unlink of `rm -r` now returns a page for the next, which removes its lookup. What remains is the request and its commit,
+2 round trips of the former 3, so the limit is 1.5. Acknowledgements from replicas to the host would raise it to 2. Beyond that, `unlink` would have to
+return before it is durable and visible on other hosts. `tar x` waits in the same way for two commits per file, and an append for a bucket check and one commit.
 
 ## What failed
 
