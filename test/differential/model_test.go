@@ -94,6 +94,10 @@ func (m *model) applyOperation(o operation) prediction {
 	h := m.caller.descriptors[o.Descriptor]
 	// FUSE does not say which of several reopened descriptors an fstat is about.
 	m.rejectIf((o.Call == "fstat" || o.Call == "load") && !h.isWritable() && h.source.readerCount > 1)
+	// Is an fstat a use of a handle that was opened under the lock?
+	m.rejectIf((o.Call == "fstat" || o.Call == "load") && h.isWritable() && slices.ContainsFunc(m.grants, func(held *grant) bool {
+		return held.thread == m.thread && held.time < h.openTime && !slices.Contains(held.used, h)
+	}))
 	switch o.Call {
 	case "fork":
 		m.threads[o.NewID] = &process{host: m.caller.host, parent: m.caller, descriptors: maps.Clone(m.caller.descriptors)}

@@ -183,7 +183,7 @@ func (h *Handle) setSaver(saver process.Thread) {
 
 // listRelatives returns the handles that may follow h's save of saved. It requires file.mutex.
 func (h *Handle) listRelatives(saved *model.Stat) (relatives []*filestate.Handle) {
-	if len(h.writers) == 1 { // The unlock of another file names no saver.
+	if len(h.writers) == 1 && h.writers[0].owner != UnknownOwner { // The unlock of another file names no saver.
 		h.setSaver(h.writers[0].process)
 	}
 	for _, other := range h.file.handles {

@@ -77,3 +77,5 @@ cached handle follows the truncation of a last close:
 POSIX lock shows unsaved appends to each handle of its process:
   t1 open 2 a CREAT|RDONLY; t1 open 3 a RDONLY; t1 open 4 a APPEND|WRONLY; t1 write 4 vw 0;
   t1 setlk 3 shared 0 0; t1 fsync 4; t0 truncate a 1; t1 read 2
+child follows its own msync of an inherited handle:
+  t1 open 2 a CREAT|RDWR; t1 write 2 C 2; t1 fsync 2; t1 fork 3; t3 open 4 a RDWR; t3 store 2 m 0; t3 read 4
