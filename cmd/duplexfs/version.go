@@ -2,4 +2,4 @@ package main
 
 import "duplexfs.dev/duplexfs/internal/platform/version"
 
-func init() { rootCommand.Version = version.Release }
+func init() { rootCommand.Version = version.Software }

@@ -22,6 +22,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/mountserver"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
 	"duplexfs.dev/duplexfs/internal/gateway/resolver"
+	"duplexfs.dev/duplexfs/internal/gateway/state"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -50,7 +51,7 @@ func Run(ctx context.Context, config *Config) error {
 	config.Node.Scope = config.Bucket.Bucket + "/" + client.GetPrefix()
 	config.Node.Registry = statemachine.NewRegistry()
 	chunkref.Register(config.Node.Registry)
-	namespace.Register(config.Node.Registry)
+	state.Register(config.Node.Registry)
 	node, err := shard.NewNode(ctx, config.Node)
 	if err != nil {
 		return err

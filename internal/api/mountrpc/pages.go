@@ -14,7 +14,7 @@ var (
 	// LeasePage never waits for the bucket or for a rename.
 	LeasePage = rpc.NewMethod[protocol.PageRequest, protocol.Page](751, "mount.lease_page")
 	// ReleasePage keeps a lease from delaying its holder's own change.
-	ReleasePage = rpc.NewMethod[protocol.PageLease, wire.Empty](752, "mount.release_page")
+	ReleasePage = rpc.NewMethod[protocol.ReadLease, wire.Empty](752, "mount.release_page")
 	// RemoveWithPage spares the next unlink of `rm -r` its lookup.
 	RemoveWithPage = rpc.NewMethod[protocol.RemovalWithPage, protocol.FileReply](754, "mount.remove_with_page")
 	// ReportUsedNames may go to any gateway. It schedules the checks that heal lost events, as Lookup

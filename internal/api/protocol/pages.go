@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple PageRequest PageEntry Page PageLease RemovalWithPage UsedNames
+//msgp:vartuple PageRequest PageEntry Page ReadLease RemovalWithPage UsedNames
 //msgp:replace statemachine.ShardID with:uint32
 
 const (
@@ -38,8 +38,8 @@ type PageEntry struct {
 	HasExtents bool
 }
 
-// PageLease identifies the read lease of a Page.
-type PageLease struct {
+// ReadLease identifies the read lease of a Page.
+type ReadLease struct {
 	Directory model.InodeID
 	ID        uint64
 }
@@ -47,7 +47,7 @@ type PageLease struct {
 // Page is the answer to a PageRequest. Lease is zero if it was refused. Otherwise nobody learns
 // of a change of the directory's entries for the requested duration.
 type Page struct {
-	Lease   PageLease
+	Lease   ReadLease
 	Entries []PageEntry
 	// More means that the page ends at its last entry, before the end of the directory.
 	More bool
@@ -62,7 +62,7 @@ func (r *Page) GetClock() *model.ShardTime { return &r.Clock }
 
 // RemovalWithPage ends the lease Release, removes a name, and then leases the entries that follow it.
 type RemovalWithPage struct {
-	Release PageLease
+	Release ReadLease
 	Removal RemoveRequest
 	Page    PageRequest
 }
@@ -71,5 +71,5 @@ type RemovalWithPage struct {
 type UsedNames struct{ Locations []model.Location }
 
 func (r *PageRequest) GetShard() statemachine.ShardID     { return r.Shard }
-func (r *PageLease) GetShard() statemachine.ShardID       { return r.Directory.Home() }
+func (r *ReadLease) GetShard() statemachine.ShardID       { return r.Directory.Home() }
 func (r *RemovalWithPage) GetShard() statemachine.ShardID { return r.Removal.GetShard() }

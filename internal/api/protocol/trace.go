@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple TraceRequest TraceReply FileMove
+//msgp:vartuple TraceRequest TraceReply FileTrace
 //msgp:replace statemachine.ShardID with:uint32
 
 const (
@@ -26,11 +26,11 @@ type TraceRequest struct {
 
 func (r *TraceRequest) GetShard() statemachine.ShardID { return r.Shard }
 
-// TraceReply has one FileMove for each file.
-type TraceReply struct{ Moves []FileMove }
+// TraceReply has one FileTrace for each file.
+type TraceReply struct{ Traces []FileTrace }
 
-// FileMove names the directory to which a file went, or 0 if it did not move.
-type FileMove struct {
+// FileTrace names the directory to which a file went, or 0 if it did not move.
+type FileTrace struct {
 	Directory model.InodeID
 	// IsUndecided means that the rename has not finished, and can fail.
 	IsUndecided bool

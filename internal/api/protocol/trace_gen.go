@@ -9,7 +9,7 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *FileMove) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *FileTrace) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
@@ -24,7 +24,7 @@ func (z *FileMove) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *FileMove) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *FileTrace) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -69,7 +69,7 @@ func (z *FileMove) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *FileMove) Msgsize() (s int) {
+func (z *FileTrace) Msgsize() (s int) {
 	s = 1 + z.Directory.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
@@ -79,17 +79,17 @@ func (z *TraceReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
 	o = append(o, 0x91)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
-	for za0001 := range z.Moves {
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Traces)))
+	for za0001 := range z.Traces {
 		// array header, size 3
 		o = append(o, 0x93)
-		o, err = z.Moves[za0001].Directory.MarshalMsg(o)
+		o, err = z.Traces[za0001].Directory.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Moves", za0001, "Directory")
+			err = msgp.WrapError(err, "Traces", za0001, "Directory")
 			return
 		}
-		o = msgp.AppendBool(o, z.Moves[za0001].IsUndecided)
-		o = msgp.AppendBool(o, z.Moves[za0001].IsAbsent)
+		o = msgp.AppendBool(o, z.Traces[za0001].IsUndecided)
+		o = msgp.AppendBool(o, z.Traces[za0001].IsAbsent)
 	}
 	return
 }
@@ -106,41 +106,41 @@ func (z *TraceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Moves")
+			err = msgp.WrapError(err, "Traces")
 			return
 		}
-		if cap(z.Moves) >= int(zb0002) {
-			z.Moves = (z.Moves)[:zb0002]
+		if cap(z.Traces) >= int(zb0002) {
+			z.Traces = (z.Traces)[:zb0002]
 		} else {
-			z.Moves = make([]FileMove, zb0002)
+			z.Traces = make([]FileTrace, zb0002)
 		}
-		for za0001 := range z.Moves {
+		for za0001 := range z.Traces {
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Moves", za0001)
+				err = msgp.WrapError(err, "Traces", za0001)
 				return
 			}
 			for zb0003 > 0 {
-				bts, err = z.Moves[za0001].Directory.UnmarshalMsg(bts)
+				bts, err = z.Traces[za0001].Directory.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0001, "Directory")
+					err = msgp.WrapError(err, "Traces", za0001, "Directory")
 					return
 				}
 				if zb0003--; zb0003 == 0 {
 					break
 				}
-				z.Moves[za0001].IsUndecided, bts, err = msgp.ReadBoolBytes(bts)
+				z.Traces[za0001].IsUndecided, bts, err = msgp.ReadBoolBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0001, "IsUndecided")
+					err = msgp.WrapError(err, "Traces", za0001, "IsUndecided")
 					return
 				}
 				if zb0003--; zb0003 == 0 {
 					break
 				}
-				z.Moves[za0001].IsAbsent, bts, err = msgp.ReadBoolBytes(bts)
+				z.Traces[za0001].IsAbsent, bts, err = msgp.ReadBoolBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0001, "IsAbsent")
+					err = msgp.WrapError(err, "Traces", za0001, "IsAbsent")
 					return
 				}
 				if zb0003--; zb0003 == 0 {
@@ -173,8 +173,8 @@ func (z *TraceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TraceReply) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Moves {
-		s += 1 + z.Moves[za0001].Directory.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	for za0001 := range z.Traces {
+		s += 1 + z.Traces[za0001].Directory.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	}
 	return
 }

@@ -16,10 +16,10 @@ import (
 
 const (
 	pollInterval = time.Second
-	// movingPollInterval applies while replicas move, because each report permits the next moves.
-	movingPollInterval = 200 * time.Millisecond
-	pollTimeout        = 5 * time.Second
-	planInterval       = 200 * time.Millisecond
+	// migrationPollInterval applies while replicas migrate, because each report permits the next migrations.
+	migrationPollInterval = 200 * time.Millisecond
+	pollTimeout           = 5 * time.Second
+	planInterval          = 200 * time.Millisecond
 	// downFailureCount is the number of consecutive failed polls after which a node is down.
 	downFailureCount = 3
 )
@@ -122,7 +122,7 @@ func (c *controller) pollNode(ctx context.Context, id membership.NodeID) {
 		if err != nil {
 			changed = nil // failures are counted, so they must be evenly spaced
 		} else if reportedVersion = report.TopologyVersion; reportedVersion < topology.Version || !IsSettled(topology) {
-			interval = movingPollInterval
+			interval = migrationPollInterval
 		}
 		select {
 		case <-time.After(interval):

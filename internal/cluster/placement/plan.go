@@ -9,8 +9,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 )
 
-// maxIncomingMoves limits the replicas that one node receives at a time for balance. Repair is not limited.
-const maxIncomingMoves = 8
+// maxIncomingMigrations limits the replicas that one node receives at a time for balance. Repair is not limited.
+const maxIncomingMigrations = 8
 
 // NewLayout returns the version 0 Topology of a new cluster. Each shard lives on consecutive
 // members, so each node exchanges Raft heartbeats with few others.
@@ -72,7 +72,7 @@ func Plan(topology *membership.Topology) {
 	for index := range topology.Shards {
 		p.spreadOverZones(&topology.Shards[index])
 	}
-	for p.moveFromBusiestNode() {
+	for p.migrateFromBusiestNode() {
 	}
 	balanceLeaders(topology)
 }
@@ -173,14 +173,14 @@ func (p *planner) areAllUp(shard *membership.Placement) bool {
 // spreadOverZones moves one replica of shard out of its fullest zone, if another zone has two fewer.
 func (p *planner) spreadOverZones(shard *membership.Placement) {
 	source := slices.MaxFunc(shard.Replicas, func(a, b membership.NodeID) int { return p.compareLoad(shard, a, b) })
-	p.tryMove(shard, source, func(destination membership.NodeID) bool {
+	p.tryMigration(shard, source, func(destination membership.NodeID) bool {
 		return p.countInZone(shard, destination) < p.countInZone(shard, source)
 	})
 }
 
-// moveFromBusiestNode makes one move that narrows a difference in replica counts without worsening
+// migrateFromBusiestNode makes one migration that narrows a difference in replica counts without worsening
 // the spread over zones, so moves cannot cycle. It reports whether one exists.
-func (p *planner) moveFromBusiestNode() bool {
+func (p *planner) migrateFromBusiestNode() bool {
 	sources := slices.SortedStableFunc(slices.Values(p.candidates), func(a, b membership.NodeID) int { return p.replicaCounts[b] - p.replicaCounts[a] })
 	for _, source := range sources {
 		if p.replicaCounts[source] <= p.replicaCounts[sources[len(sources)-1]]+1 {
@@ -189,7 +189,7 @@ func (p *planner) moveFromBusiestNode() bool {
 		for index := range p.topology.Shards {
 			shard := &p.topology.Shards[index]
 			if slices.Contains(shard.Replicas, source) &&
-				p.tryMove(shard, source, func(destination membership.NodeID) bool { return p.compareLoad(shard, destination, source) < 0 }) {
+				p.tryMigration(shard, source, func(destination membership.NodeID) bool { return p.compareLoad(shard, destination, source) < 0 }) {
 				return true
 			}
 		}
@@ -197,15 +197,15 @@ func (p *planner) moveFromBusiestNode() bool {
 	return false
 }
 
-// tryMove moves the replica on source to the best destination, if shard is healthy and isGain, which
+// tryMigration migrates the replica on source to the best destination, if shard is healthy and isGain, which
 // sees shard without that replica, accepts the destination.
-func (p *planner) tryMove(shard *membership.Placement, source membership.NodeID, isGain func(destination membership.NodeID) bool) bool {
+func (p *planner) tryMigration(shard *membership.Placement, source membership.NodeID, isGain func(destination membership.NodeID) bool) bool {
 	if !shard.IsSettled() || !p.areAllUp(shard) {
 		return false
 	}
 	p.removeReplica(shard, source)
 	destination := p.findDestination(shard)
-	if destination == 0 || p.incomingCounts[destination] >= maxIncomingMoves || !isGain(destination) {
+	if destination == 0 || p.incomingCounts[destination] >= maxIncomingMigrations || !isGain(destination) {
 		destination = source
 	}
 	p.addReplica(shard, destination)

@@ -142,10 +142,10 @@ func (a *applier) run() {
 				a.applyEntries(batch)
 				index += len(batch) - 1
 			case taskStartTerm, taskEndTerm:
-				r.host.config.StateMachine.SetLeadership(r.group, task.term, task.kind == taskStartTerm)
+				r.runtime.config.StateMachine.SetLeadership(r.group, task.term, task.kind == taskStartTerm)
 			case taskAcknowledge:
 				applied, responses := task.index, task.responses
-				r.host.postEvent(func() { r.acknowledgeApplied(applied, responses) })
+				r.runtime.postEvent(func() { r.acknowledgeApplied(applied, responses) })
 			case taskExit:
 				return
 			}
@@ -180,7 +180,7 @@ func (a *applier) applyEntries(tasks []applyTask) {
 		a.appliedIndex.Store(task.index)
 		a.queuedBytes.Add(-task.byteCount)
 		for _, proposal := range task.proposals {
-			r.host.config.StateMachine.Publish(Position{r.group, task.term, task.index}, proposal.result)
+			r.runtime.config.StateMachine.Publish(Position{r.group, task.term, task.index}, proposal.result)
 			close(proposal.done)
 		}
 	}
@@ -188,7 +188,7 @@ func (a *applier) applyEntries(tasks []applyTask) {
 
 func (a *applier) applyEntry(task *applyTask, txn kv.Txn, metadata *state.Metadata) {
 	r := a.replica
-	machine := r.host.config.StateMachine
+	machine := r.runtime.config.StateMachine
 	position := Position{r.group, task.term, task.index}
 	if writes, found := a.writeSets.takeWrites(position); found && task.proposals == nil {
 		state.ApplyWrites(txn, writes)

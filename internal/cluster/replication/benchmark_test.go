@@ -57,20 +57,20 @@ func dialLoopback(target *runningNode, from NodeID) (net.Conn, error) {
 	return client, err
 }
 
-// startBenchmarkCluster runs three hosts in this process, with default limits, real files and TCP without TLS.
+// startBenchmarkCluster runs three runtimes in this process, with default limits, real files and TCP without TLS.
 func startBenchmarkCluster(b *testing.B) *testCluster {
 	c := newCluster(b, 3, 3, benchmarkGroupCount)
 	for id, node := range c.nodes {
 		machine := &journalMachine{t: b}
-		host, err := Open(Config{
+		runtime, err := Open(Config{
 			NodeID: id, Directory: b.TempDir(), FS: vfs.Default, StateMachine: insertMachine{machine},
-			Dial: func(_ context.Context, to NodeID) (net.Conn, error) { return dialLoopback(c.getHost(to), id) },
+			Dial: func(_ context.Context, to NodeID) (net.Conn, error) { return dialLoopback(c.getRuntime(to), id) },
 		})
 		require.NoError(b, err)
-		b.Cleanup(func() { require.NoError(b, host.Close()) })
-		node.running.Store(&runningNode{host, machine})
+		b.Cleanup(func() { require.NoError(b, runtime.Close()) })
+		node.running.Store(&runningNode{runtime, machine})
 	}
-	require.NoError(b, c.getHost(1).Bootstrap(b.Context(), c.layout))
+	require.NoError(b, c.getRuntime(1).Bootstrap(b.Context(), c.layout))
 	for group, nodes := range c.layout {
 		c.moveLeader(group, nodes[0])
 	}
@@ -158,18 +158,18 @@ func (fillMachine) Apply(txn kv.Txn, _ Position, command []byte) any {
 // restart until every group has replayed its log and leads. Run it with -benchtime 50000000x.
 func BenchmarkRestart(b *testing.B) {
 	c, directory := newCluster(b, 1, 1, benchmarkGroupCount), b.TempDir()
-	openHost := func() *Host {
+	openRuntime := func() *Runtime {
 		machine := &journalMachine{t: b}
-		host, err := Open(Config{NodeID: 1, Directory: directory, FS: vfs.Default, CacheBytes: 256 << 20, StateMachine: fillMachine{insertMachine{machine}}})
+		runtime, err := Open(Config{NodeID: 1, Directory: directory, FS: vfs.Default, CacheBytes: 256 << 20, StateMachine: fillMachine{insertMachine{machine}}})
 		require.NoError(b, err)
-		c.nodes[1].running.Store(&runningNode{host, machine})
-		require.NoError(b, host.Bootstrap(b.Context(), c.layout))
+		c.nodes[1].running.Store(&runningNode{runtime, machine})
+		require.NoError(b, runtime.Bootstrap(b.Context(), c.layout))
 		for group := range c.layout {
 			c.moveLeader(group, 1)
 		}
-		return host
+		return runtime
 	}
-	host := openHost()
+	runtime := openRuntime()
 	var clients sync.WaitGroup
 	const clientCount = 4 * benchmarkGroupCount
 	for client := range clientCount {
@@ -179,18 +179,18 @@ func BenchmarkRestart(b *testing.B) {
 			for range b.N / keysPerFill / clientCount {
 				command := make([]byte, 64*keysPerFill)
 				binary.BigEndian.PutUint64(command, rand.Uint64())
-				_, err := host.SubmitPaced(group, term, command).Wait(b.Context())
+				_, err := runtime.SubmitPaced(group, term, command).Wait(b.Context())
 				assert.NoError(b, err)
 			}
 		})
 	}
 	clients.Wait()
 	b.StopTimer()
-	require.NoError(b, host.Close())
+	require.NoError(b, runtime.Close())
 	var usage syscall.Rusage
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	b.ReportMetric(float64(usage.Maxrss>>10), "peak-MiB")
 	start := time.Now()
-	defer openHost().Close()
+	defer openRuntime().Close()
 	b.ReportMetric(time.Since(start).Seconds(), "restart-s")
 }

@@ -26,26 +26,26 @@ type checkpointState struct {
 }
 
 // tickCheckpoint makes the applied state durable from time to time, so that the log can be truncated.
-func (h *Host) tickCheckpoint() {
-	_, segment := h.storage.log.GetSegmentRange()
-	last := &h.checkpoint
-	if last.isRunning || segment < last.segment+checkpointSegments && h.now < last.time+checkpointInterval {
+func (rt *Runtime) tickCheckpoint() {
+	_, segment := rt.storage.log.GetSegmentRange()
+	last := &rt.checkpoint
+	if last.isRunning || segment < last.segment+checkpointSegments && rt.now < last.time+checkpointInterval {
 		return
 	}
-	*last = checkpointState{isRunning: true, time: h.now, segment: segment}
+	*last = checkpointState{isRunning: true, time: rt.now, segment: segment}
 	flushedIndexes, needsSync := map[*replica]uint64{}, false
-	for _, replica := range h.getReplicas() {
+	for _, replica := range rt.getReplicas() {
 		flushedIndexes[replica] = 0
 		needsSync = needsSync || replica.dispatchedIndex > replica.checkpointIndex
 	}
-	h.goroutines.Go(func() {
+	rt.goroutines.Go(func() {
 		for replica := range flushedIndexes {
 			flushedIndexes[replica] = replica.partition.Flush()
 		}
-		if needsSync && h.storage.state.Sync(h.ctx) != nil {
+		if needsSync && rt.storage.state.Sync(rt.ctx) != nil {
 			return
 		}
-		h.postEvent(func() {
+		rt.postEvent(func() {
 			for replica, index := range flushedIndexes {
 				// The snapshot that replaces a stopped replica can precede index.
 				if !replica.stopped {
@@ -53,16 +53,16 @@ func (h *Host) tickCheckpoint() {
 				}
 			}
 			last.isRunning = false
-			h.truncateLog()
+			rt.truncateLog()
 		})
 	})
 }
 
-func (h *Host) truncateLog() {
-	log := h.storage.log
+func (rt *Runtime) truncateLog() {
+	log := rt.storage.log
 	_, last := log.GetSegmentRange()
 	oldest := last - min(last, minRetainedSegments)
-	for _, replica := range h.getReplicas() {
+	for _, replica := range rt.getReplicas() {
 		oldest = min(oldest, replica.log.getSegmentAfter(replica.checkpointIndex))
 		if replica.leadership != nil {
 			replica.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
@@ -75,7 +75,7 @@ func (h *Host) truncateLog() {
 			})
 		}
 	}
-	for _, replica := range h.getReplicas() {
+	for _, replica := range rt.getReplicas() {
 		replica.log.discardSegmentsBefore(oldest)
 	}
 	log.DropBefore(oldest)

@@ -39,12 +39,12 @@ type testNode struct {
 }
 
 type runningNode struct {
-	*Host
+	*Runtime
 	machine *journalMachine
 }
 
 // injectDiskFault limits a full disk to the log and the tables, because other writes end the
-// process if they fail while the host closes.
+// process if they fail while the runtime closes.
 func (n *testNode) injectDiskFault(operation errorfs.Op) error {
 	switch operation.Kind {
 	case errorfs.OpFileSync, errorfs.OpFileSyncData:
@@ -123,7 +123,7 @@ func startCluster(t *testing.T, nodeCount, founderCount, groupCount int) *testCl
 
 func (c *testCluster) listNodes() []NodeID { return slices.Sorted(maps.Keys(c.nodes)) }
 
-func (c *testCluster) getHost(id NodeID) *runningNode { return c.nodes[id].running.Load() }
+func (c *testCluster) getRuntime(id NodeID) *runningNode { return c.nodes[id].running.Load() }
 
 func (c *testCluster) isBlocked(link direction) bool {
 	_, blocked := c.blocked.Load(link)
@@ -142,7 +142,7 @@ func (c *testCluster) blockTraffic(node NodeID, outgoing, incoming bool) {
 }
 
 func (c *testCluster) dialNode(from, to NodeID) (net.Conn, error) {
-	target := c.getHost(to)
+	target := c.getRuntime(to)
 	if target == nil {
 		return nil, errors.New("connection refused")
 	}
@@ -157,7 +157,7 @@ func (c *testCluster) startNodes(ids ...NodeID) {
 		if node.running.Load() != nil {
 			continue
 		}
-		host, err := Open(Config{
+		runtime, err := Open(Config{
 			NodeID:         id,
 			Directory:      testDirectory,
 			FS:             errorfs.Wrap(node.fs, errorfs.InjectorFunc(node.injectDiskFault)),
@@ -169,8 +169,8 @@ func (c *testCluster) startNodes(ids ...NodeID) {
 			clusterVersion: version.Cluster + node.upgradeCount,
 		})
 		require.NoError(c.t, err)
-		node.running.Store(&runningNode{host, machine})
-		go func() { _ = host.Bootstrap(context.Background(), c.layout) }()
+		node.running.Store(&runningNode{runtime, machine})
+		go func() { _ = runtime.Bootstrap(context.Background(), c.layout) }()
 	}
 }
 
@@ -180,7 +180,7 @@ func (c *testCluster) copyDisk(id NodeID) *vfs.MemFS {
 	return c.nodes[id].fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(2), RNG: random})
 }
 
-// stopNodes cuts the power: whatever the hosts write while they close is lost.
+// stopNodes cuts the power: whatever the runtimes write while they close is lost.
 func (c *testCluster) stopNodes(ids ...NodeID) {
 	for _, id := range ids {
 		node := c.nodes[id]
@@ -202,7 +202,7 @@ func (c *testCluster) stopNodes(ids ...NodeID) {
 // pauseLoop stops the loop of a node, but not its readers, until the result is called.
 func (c *testCluster) pauseLoop(id NodeID) (resume func()) {
 	paused, resumed := make(chan struct{}), make(chan struct{})
-	c.getHost(id).postEvent(func() {
+	c.getRuntime(id).postEvent(func() {
 		close(paused)
 		<-resumed
 	})
@@ -217,8 +217,8 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(testPollInterval) {
 		if time.Now().After(deadline) {
 			for _, id := range c.listNodes() {
-				if host := c.getHost(id); host != nil {
-					c.t.Logf("node %d: %+v", id, host.GetStatus())
+				if runtime := c.getRuntime(id); runtime != nil {
+					c.t.Logf("node %d: %+v", id, runtime.GetStatus())
 				}
 			}
 			require.FailNow(c.t, "timeout", "waiting until %s", description)
@@ -245,9 +245,9 @@ func (c *testCluster) waitUntilHealthy() {
 // findLeader returns the node with the highest announced term, or nil.
 func (c *testCluster) findLeader(group GroupID) (leader *runningNode, term uint64) {
 	for id := range c.nodes {
-		if host := c.getHost(id); host != nil {
-			if candidateTerm := host.machine.getTerm(group); candidateTerm > term {
-				leader, term = host, candidateTerm
+		if runtime := c.getRuntime(id); runtime != nil {
+			if candidateTerm := runtime.machine.getTerm(group); candidateTerm > term {
+				leader, term = runtime, candidateTerm
 			}
 		}
 	}

@@ -25,7 +25,7 @@ func (r *replica) rankRemotes() {
 		if remote.IsLearner || remote.peer.isDiskSlow || remote.commitIndex == 0 || !remote.isLive() {
 			class = 1 << 16
 		}
-		return class<<32 | uint64(uint32(remote.peer.node-r.host.config.NodeID))
+		return class<<32 | uint64(uint32(remote.peer.node-r.runtime.config.NodeID))
 	}
 	ranked := slices.Clone(r.remotes)
 	slices.SortFunc(ranked, func(a, b *remoteReplica) int { return cmp.Compare(getCost(a), getCost(b)) })
@@ -39,7 +39,7 @@ func (r *replica) rankRemotes() {
 func (r *replica) allowDeferral(proposals []*Proposal) {
 	count := (len(r.remotes) + 1) / 2
 	isNearby := !slices.ContainsFunc(r.remotes, func(remote *remoteReplica) bool {
-		return remote.rank < count && r.host.now > remote.peer.latency.nearbyUntil
+		return remote.rank < count && r.runtime.now > remote.peer.latency.nearbyUntil
 	})
 	if !isNearby && slices.ContainsFunc(proposals, func(proposal *Proposal) bool { return proposal.isUrgent }) {
 		count++
@@ -51,34 +51,34 @@ func (r *replica) allowDeferral(proposals []*Proposal) {
 func (r *replica) sendInOrder(remote *remoteReplica, message *raftpb.Message) {
 	p := remote.peer
 	if r.immediateCount > 0 && remote.rank >= r.immediateCount && !r.sendsProbes {
-		remote.deferredBatch = p.releasedBatchCount + 1
+		remote.deferredBatch = p.sentBatchCount + 1
 		p.deferMessage(r.group, message)
 		return
 	}
-	if remote.deferredBatch > p.releasedBatchCount {
-		p.releaseDeferred()
+	if remote.deferredBatch > p.sentBatchCount {
+		p.sendDeferred()
 	}
 	p.sendMessage(r.group, message)
 }
 
 func (p *peer) deferMessage(group GroupID, message *raftpb.Message) {
 	if p.deferred = appendMessage(p.deferred, group, message); len(p.deferred) >= flushFrameBytes {
-		p.releaseDeferred()
+		p.sendDeferred()
 	}
-	if host := p.host; !host.hasDeferralTimer {
-		host.hasDeferralTimer = true
-		time.AfterFunc(deferralInterval, func() { host.postEvent(host.releaseDeferred) })
-	}
-}
-
-func (h *Host) releaseDeferred() {
-	h.hasDeferralTimer = false
-	for _, peer := range h.peers {
-		peer.releaseDeferred()
+	if runtime := p.runtime; !runtime.hasDeferralTimer {
+		runtime.hasDeferralTimer = true
+		time.AfterFunc(deferralInterval, func() { runtime.postEvent(runtime.sendDeferred) })
 	}
 }
 
-func (p *peer) releaseDeferred() {
+func (rt *Runtime) sendDeferred() {
+	rt.hasDeferralTimer = false
+	for _, peer := range rt.peers {
+		peer.sendDeferred()
+	}
+}
+
+func (p *peer) sendDeferred() {
 	if len(p.deferred) > 0 && p.openFrame() {
 		if p.frame = append(p.frame, p.deferred...); len(p.frame) >= flushFrameBytes {
 			p.flushFrame()
@@ -87,5 +87,5 @@ func (p *peer) releaseDeferred() {
 	if p.deferred = p.deferred[:0]; cap(p.deferred) > 2*maxMessageBytes {
 		p.deferred = nil
 	}
-	p.releasedBatchCount++
+	p.sentBatchCount++
 }

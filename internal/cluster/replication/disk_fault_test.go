@@ -33,11 +33,11 @@ func corruptFiles(t testing.TB, fs vfs.FS, directory, pattern string, offset int
 }
 
 func (c *testCluster) waitForCheckpoint(id NodeID, group GroupID) {
-	host := c.getHost(id)
+	runtime := c.getRuntime(id)
 	c.waitUntil("the log is truncated", func() (isTruncated bool) {
 		c.appendRecords(group, 10)
-		require.NoError(c.t, host.callOnLoop(func() error {
-			isTruncated = host.getReplicas()[group].log.baseIndex > 1
+		require.NoError(c.t, runtime.callOnLoop(func() error {
+			isTruncated = runtime.getReplicas()[group].log.baseIndex > 1
 			return nil
 		}))
 		return isTruncated
@@ -103,15 +103,15 @@ func TestNodeThatForgotWritesDoesNotVote(t *testing.T) {
 
 func (c *testCluster) waitUntilWitnessed(subject, observer NodeID) {
 	var expected witness
-	host := c.getHost(subject)
-	require.NoError(c.t, host.callOnLoop(func() error {
-		expected = witness{host.identity.Disk, host.identity.getIncarnation(), host.writer.durableSequence}
+	runtime := c.getRuntime(subject)
+	require.NoError(c.t, runtime.callOnLoop(func() error {
+		expected = witness{runtime.identity.Disk, runtime.identity.getIncarnation(), runtime.writer.durableSequence}
 		return nil
 	}))
-	host = c.getHost(observer)
+	runtime = c.getRuntime(observer)
 	c.waitUntil("the log sequence is witnessed", func() (isWitnessed bool) {
-		require.NoError(c.t, host.callOnLoop(func() error {
-			isWitnessed = slices.ContainsFunc(host.getPeer(subject).witnesses, func(seen witness) bool {
+		require.NoError(c.t, runtime.callOnLoop(func() error {
+			isWitnessed = slices.ContainsFunc(runtime.getPeer(subject).witnesses, func(seen witness) bool {
 				return seen.Disk == expected.Disk && seen.Sequence >= expected.Sequence
 			})
 			return nil
@@ -140,7 +140,7 @@ func TestFiveNodesSurviveTheLossOfTwoWithTheirDisks(t *testing.T) {
 
 func TestPowerLossOfEveryNodeLosesNothingAndResetsNoDisk(t *testing.T) {
 	c := startCluster(t, 3, 3, 3)
-	disk := c.getHost(1).getReplicas()[0].disk
+	disk := c.getRuntime(1).getReplicas()[0].disk
 	stopWorkload := c.startWorkload()
 	for range 4 {
 		c.appendRecords(0, 100)
@@ -149,7 +149,7 @@ func TestPowerLossOfEveryNodeLosesNothingAndResetsNoDisk(t *testing.T) {
 	}
 	stopWorkload()
 	c.verifyReplicas()
-	require.Equal(t, disk, c.getHost(1).getReplicas()[0].disk)
+	require.Equal(t, disk, c.getRuntime(1).getReplicas()[0].disk)
 }
 
 func TestLeaderWithAStalledDiskHandsOver(t *testing.T) {

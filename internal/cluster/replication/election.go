@@ -51,12 +51,12 @@ func (r *replica) releaseSupport(message *raftpb.Message) {
 }
 
 func (r *replica) checkLeader() {
-	r.host.sendControl(r.group, msgCheckLeader, r.id, r.support.leader, r.support.term)
+	r.runtime.sendControl(r.group, msgCheckLeader, r.id, r.support.leader, r.support.term)
 }
 
 // admitVoteRequest reports whether a vote for request would break no lease and lose no entry.
 func (r *replica) admitVoteRequest(request *raftpb.Message) bool {
-	host := r.host
+	runtime := r.runtime
 	switch {
 	case !r.mayElect(logPosition{request.GetLogTerm(), request.GetIndex()}):
 		return false
@@ -70,18 +70,18 @@ func (r *replica) admitVoteRequest(request *raftpb.Message) bool {
 	case r.support.isActive():
 		r.checkLeader()
 		return false
-	case host.now-host.startTime < supportDuration:
+	case runtime.now-runtime.startTime < supportDuration:
 		// The previous run of this process may have made a promise.
 		return false
 	}
 	if request.GetType() == raftpb.MsgVote && request.GetTerm() > r.hardState.Term {
-		r.electionTime = host.now + supportDuration/2
+		r.electionTime = runtime.now + supportDuration/2
 	}
 	return true
 }
 
 func (r *replica) tickFollower() {
-	host := r.host
+	runtime := r.runtime
 	for _, remote := range r.remotes {
 		remote.peer.requireContact(memberPingInterval)
 		if remote.voteTerm == r.hardState.Term && !r.support.isActive() {
@@ -91,7 +91,7 @@ func (r *replica) tickFollower() {
 	r.queryPositions()
 	if r.support.isActive() {
 		// Support follows the leader's node, so it would outlast a replica that was deleted while it led.
-		if r.support.incarnation != r.support.peer.incarnation || r.findRemote(r.support.leader) == nil || host.tickCount%leaderCheckTicks == 0 {
+		if r.support.incarnation != r.support.peer.incarnation || r.findRemote(r.support.leader) == nil || runtime.tickCount%leaderCheckTicks == 0 {
 			r.checkLeader()
 		}
 	}
@@ -101,23 +101,23 @@ func (r *replica) tickFollower() {
 // scheduleElection campaigns if that is due. If the promise ends or the election is due before the
 // next tick, it runs again at that time: nodes tick in phase, so elections on ticks would split the vote.
 func (r *replica) scheduleElection() {
-	host := r.host
-	due := host.startTime + supportDuration
+	runtime := r.runtime
+	due := runtime.startTime + supportDuration
 	if r.support.isActive() {
 		due = r.support.peer.lastHeardTime + supportDuration
-	} else if r.leaderHint.Store(0); host.now >= due {
+	} else if r.leaderHint.Store(0); runtime.now >= due {
 		if r.electionTime == 0 {
-			r.electionTime = host.now + r.getElectionDelay()
+			r.electionTime = runtime.now + r.getElectionDelay()
 		}
-		if r.electionTime <= host.now {
+		if r.electionTime <= runtime.now {
 			r.startElection()
 		}
 		due = r.electionTime
 	}
-	if due < host.now+tickInterval && !r.hasElectionTimer {
+	if due < runtime.now+tickInterval && !r.hasElectionTimer {
 		r.hasElectionTimer = true
-		time.AfterFunc(due-host.now, func() {
-			host.postEvent(func() {
+		time.AfterFunc(due-runtime.now, func() {
+			runtime.postEvent(func() {
 				r.hasElectionTimer = false
 				if r.processReady(); !r.stopped && r.leadership == nil {
 					r.scheduleElection()
@@ -135,10 +135,10 @@ func (r *replica) getElectionDelay() time.Duration {
 			rank++
 		}
 	}
-	delay := time.Duration(1+rank%(len(r.remotes)+1))*electionStagger + r.host.stalls.getGracePeriod()
+	delay := time.Duration(1+rank%(len(r.remotes)+1))*electionStagger + r.runtime.stalls.getGracePeriod()
 	// A leader whose frames have resumed after a gap is about to ask for a new promise.
 	isLeaderBack := r.support.peer != nil && r.support.peer.wasHeardRecently()
-	if isLeaderBack || r.host.isDiskSlow() || r.hasApplyBacklog() {
+	if isLeaderBack || r.runtime.isDiskSlow() || r.hasApplyBacklog() {
 		delay += supportDuration / 2
 	}
 	return delay
@@ -154,20 +154,20 @@ func (r *replica) startElection() {
 	}
 	r.postponeElection(preVoteRetryDelay)
 	r.releaseFollowers(lostTerm)
-	if !r.host.isWriteStalled() && r.mayElect(r.getLastPosition()) {
+	if !r.runtime.isWriteStalled() && r.mayElect(r.getLastPosition()) {
 		r.stepLocal(raftpb.MsgHup)
 	}
 }
 
 func (r *replica) postponeElection(delay time.Duration) {
 	delay <<= r.failedElections
-	r.electionTime = max(r.electionTime, r.host.now+delay+rand.N(delay))
+	r.electionTime = max(r.electionTime, r.runtime.now+delay+rand.N(delay))
 }
 
 // releaseFollowers ends the promises made to this replica up to term. It also asks whether this replica is still a member.
 func (r *replica) releaseFollowers(term uint64) {
 	for _, remote := range r.remotes {
-		r.host.sendControl(r.group, msgNotLeader, r.id, remote.ID, term)
+		r.runtime.sendControl(r.group, msgNotLeader, r.id, remote.ID, term)
 	}
 }
 

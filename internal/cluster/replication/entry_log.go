@@ -72,12 +72,12 @@ func (l *entryLog) appendEntry(entry *raftpb.Entry) {
 	binary.LittleEndian.PutUint64(header[4:], entry.GetIndex())
 	binary.LittleEndian.PutUint64(header[12:], entry.GetTerm())
 	header[20] = byte(entry.GetType())
-	location := l.replica.host.storage.log.Append(header[:], entry.GetData())
+	location := l.replica.runtime.storage.log.Append(header[:], entry.GetData())
 	l.setSlot(entry.GetIndex(), entrySlot{entry.GetTerm(), location, entry})
 }
 
-func (h *Host) appendReset(group GroupID) {
-	h.storage.log.Append(binary.LittleEndian.AppendUint32(nil, uint32(group)), nil)
+func (rt *Runtime) appendReset(group GroupID) {
+	rt.storage.log.Append(binary.LittleEndian.AppendUint32(nil, uint32(group)), nil)
 }
 
 // evictThrough drops the cached entries up to index that Raft counts as applied.
@@ -134,7 +134,7 @@ func (l *entryLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) 
 	if low <= l.baseIndex {
 		return nil, raft.ErrCompacted
 	}
-	storage := l.replica.host.storage
+	storage := l.replica.runtime.storage
 	reader := storage.log.NewReader()
 	defer reader.Close()
 	entries := make([]*raftpb.Entry, 0, min(high-low, 256))

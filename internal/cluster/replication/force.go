@@ -29,10 +29,10 @@ type LogEnd struct {
 }
 
 // ListLogEnds describes each replica of this node.
-func (h *Host) ListLogEnds() (ends []LogEnd, err error) {
-	err = h.callOnLoop(func() error {
-		h.processReadyReplicas()
-		for _, r := range h.getReplicas() {
+func (rt *Runtime) ListLogEnds() (ends []LogEnd, err error) {
+	err = rt.callOnLoop(func() error {
+		rt.processReadyReplicas()
+		for _, r := range rt.getReplicas() {
 			last := r.getLastPosition()
 			ends = append(ends, LogEnd{r.group, r.id, last.term, last.index, r.membership.getConfState().Voters, r.findLastCommand()})
 		}
@@ -42,14 +42,14 @@ func (h *Host) ListLogEnds() (ends []LogEnd, err error) {
 }
 
 func (r *replica) findLastCommand() []byte {
-	reader := r.host.storage.log.NewReader()
+	reader := r.runtime.storage.log.NewReader()
 	defer reader.Close()
 	for _, slot := range slices.Backward(r.log.slots) {
 		entry := slot.cached
 		if entry == nil {
 			var err error
 			entry, err = readEntry(&reader, slot.location)
-			r.host.storage.exitOnError(err)
+			r.runtime.storage.exitOnError(err)
 		}
 		if entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 {
 			commands := slices.Collect(splitCommands(entry.Data))
@@ -62,15 +62,15 @@ func (r *replica) findLastCommand() []byte {
 // ForceSoleVoter commits the whole log of this node's replica of group, then command unless that is
 // nil, and then the removal of every other member. A node without a replica starts an empty one.
 // The group loses what only the others had, and they must never form a quorum again.
-func (h *Host) ForceSoleVoter(ctx context.Context, group GroupID, command []byte) error {
-	slog.Warn("a group continues from a minority", "audit", true, "node", h.config.NodeID, "group", group)
+func (rt *Runtime) ForceSoleVoter(ctx context.Context, group GroupID, command []byte) error {
+	slog.Warn("a group continues from a minority", "audit", true, "node", rt.config.NodeID, "group", group)
 	entry := &raftpb.Entry{Type: raftpb.EntryNormal.Enum()}
 	if command != nil {
 		entry.Data = appendCommand(nil, command)
 	}
 	for isDone := false; !isDone; {
-		err := h.callOnLoop(func() error {
-			r, err := h.getOrCreateReplica(group)
+		err := rt.callOnLoop(func() error {
+			r, err := rt.getOrCreateReplica(group)
 			if err != nil {
 				return err
 			}
@@ -108,7 +108,7 @@ func (r *replica) forceEntry(entry *raftpb.Entry) {
 
 // makeForcedChange returns the next membership change that leaves r as the sole voter, or nil.
 func (r *replica) makeForcedChange() *raftpb.Entry {
-	node := r.host.config.NodeID
+	node := r.runtime.config.NodeID
 	next := membership{Target: []NodeID{node}, Members: []member{{ID: r.id, Disk: r.disk}}, LastSerial: r.membership.LastSerial + forcedGap}
 	change, remaining := &raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &r.id}, r.remotes
 	if self := r.membership.findNode(node); self != nil && !self.IsLearner {
@@ -122,33 +122,33 @@ func (r *replica) makeForcedChange() *raftpb.Entry {
 	}
 	change.Context = wire.Encode(&next)
 	data, err := proto.Marshal(change)
-	r.host.storage.exitOnError(err)
+	r.runtime.storage.exitOnError(err)
 	return &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: data}
 }
 
-func (h *Host) getOrCreateReplica(group GroupID) (*replica, error) {
-	r := h.getReplicas()[group]
-	if h.busy[group] || h.founding == nil || h.retired[group] != nil {
-		return nil, status.Errorf(status.Unavailable, "node %d cannot hold a replica of group %d now", h.config.NodeID, group)
+func (rt *Runtime) getOrCreateReplica(group GroupID) (*replica, error) {
+	r := rt.getReplicas()[group]
+	if rt.busy[group] || rt.founding == nil || rt.retired[group] != nil {
+		return nil, status.Errorf(status.Unavailable, "node %d cannot hold a replica of group %d now", rt.config.NodeID, group)
 	}
 	if r != nil {
 		return r, nil
 	}
-	initial := membership{Target: []NodeID{h.config.NodeID}, LastSerial: forcedGap}
-	initial.addMember(h.config.NodeID, h.identity.Disk, false)
-	stored := h.createEmptyReplica(group, initial)
-	if err := h.storage.state.Sync(h.ctx); err != nil {
+	initial := membership{Target: []NodeID{rt.config.NodeID}, LastSerial: forcedGap}
+	initial.addMember(rt.config.NodeID, rt.identity.Disk, false)
+	stored := rt.createEmptyReplica(group, initial)
+	if err := rt.storage.state.Sync(rt.ctx); err != nil {
 		return nil, err
 	}
-	return h.startReplica(stored), nil
+	return rt.startReplica(stored), nil
 }
 
 // createEmptyReplica stores this node's member of initial. The caller syncs the state.
-func (h *Host) createEmptyReplica(group GroupID, initial membership) *storedReplica {
-	self := initial.findNode(h.config.NodeID)
-	record := &replicaRecord{ID: self.ID, Disk: self.Disk, Membership: initial, Version: h.config.clusterVersion}
+func (rt *Runtime) createEmptyReplica(group GroupID, initial membership) *storedReplica {
+	self := initial.findNode(rt.config.NodeID)
+	record := &replicaRecord{ID: self.ID, Disk: self.Disk, Membership: initial, Version: rt.config.clusterVersion}
 	stored := newStoredReplica(group, state.Metadata{Index: 1, Term: 1, Replica: wire.Encode(record)})
-	partition := h.storage.state.OpenPartition(uint32(group), stored.metadata)
+	partition := rt.storage.state.OpenPartition(uint32(group), stored.metadata)
 	partition.Flush()
 	partition.Close()
 	return stored

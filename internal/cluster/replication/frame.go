@@ -38,12 +38,12 @@ type groupMessage struct {
 }
 
 // encodeInto fills the first frameHeaderBytes of a complete frame.
-func (h frameHeader) encodeInto(frame []byte) {
+func (rt frameHeader) encodeInto(frame []byte) {
 	header := binary.LittleEndian.AppendUint32(frame[:0], uint32(len(frame)-lengthBytes))
-	for _, field := range [...]uint64{uint64(h.sendTime), uint64(h.echo), h.supportEpoch, h.logSequence, uint64(h.latencyEcho)} {
+	for _, field := range [...]uint64{uint64(rt.sendTime), uint64(rt.echo), rt.supportEpoch, rt.logSequence, uint64(rt.latencyEcho)} {
 		header = binary.LittleEndian.AppendUint64(header, field)
 	}
-	frame[len(header)] = h.flags
+	frame[len(header)] = rt.flags
 }
 
 func appendMessage(frame []byte, group GroupID, message *raftpb.Message) []byte {

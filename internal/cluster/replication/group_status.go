@@ -28,11 +28,11 @@ type GroupStatus struct {
 }
 
 // GetStatus describes each replica of this node, in the order of the groups.
-func (h *Host) GetStatus() []GroupStatus {
+func (rt *Runtime) GetStatus() []GroupStatus {
 	var groups []GroupStatus
-	// A closed host has no replicas.
-	_ = h.callOnLoop(func() error {
-		for _, replica := range h.getReplicas() {
+	// A closed runtime has no replicas.
+	_ = rt.callOnLoop(func() error {
+		for _, replica := range rt.getReplicas() {
 			groups = append(groups, replica.getStatus())
 		}
 		return nil
@@ -61,7 +61,7 @@ func (r *replica) getStatus() GroupStatus {
 	slices.Sort(group.Voters)
 	slices.Sort(group.Learners)
 	if group.IsLeader {
-		group.Current = []NodeID{r.host.config.NodeID}
+		group.Current = []NodeID{r.runtime.config.NodeID}
 		for _, remote := range r.remotes {
 			if !remote.IsLearner && remote.maxCommitIndex >= r.membershipIndex && r.isCaughtUp(remote) {
 				group.Current = append(group.Current, remote.peer.node)

@@ -21,25 +21,25 @@ var (
 )
 
 func (p *peer) makeHello(isSnapshot bool) *hello {
-	h := p.host
+	rt := p.runtime
 	return &hello{
-		Version:     h.config.clusterVersion,
-		Node:        h.config.NodeID,
+		Version:     rt.config.clusterVersion,
+		Node:        rt.config.NodeID,
 		IsSnapshot:  isSnapshot,
-		Disk:        h.identity.Disk,
-		Incarnation: h.identity.getIncarnation(),
-		Founding:    h.founding,
+		Disk:        rt.identity.Disk,
+		Incarnation: rt.identity.getIncarnation(),
+		Founding:    rt.founding,
 		Witnesses:   slices.Clone(p.witnesses),
 	}
 }
 
 func (p *peer) validateHello(received *hello) error {
-	own := p.host.founding
+	own := p.runtime.founding
 	switch {
-	case received.Version != p.host.config.clusterVersion:
-		return fmt.Errorf("cluster version is %d, expected %d", received.Version, p.host.config.clusterVersion)
-	case received.Node != p.node || p.node == p.host.config.NodeID:
-		return fmt.Errorf("it has node id %d, and this node has id %d", received.Node, p.host.config.NodeID)
+	case received.Version != p.runtime.config.clusterVersion:
+		return fmt.Errorf("cluster version is %d, expected %d", received.Version, p.runtime.config.clusterVersion)
+	case received.Node != p.node || p.node == p.runtime.config.NodeID:
+		return fmt.Errorf("it has node id %d, and this node has id %d", received.Node, p.runtime.config.NodeID)
 	case own != nil && received.Founding != nil && own.ClusterID != received.Founding.ClusterID:
 		return fmt.Errorf("cluster id is %x, expected %x", received.Founding.ClusterID, own.ClusterID)
 	}
@@ -48,7 +48,7 @@ func (p *peer) validateHello(received *hello) error {
 
 // receiveHello learns from received, and returns an error unless its connection may be used.
 func (p *peer) receiveHello(received *hello) error {
-	h := p.host
+	rt := p.runtime
 	if err := p.validateHello(received); err != nil {
 		refusalLogLimiter.Do(func() { slog.Error("refusing a replication peer", "peer", p.node, "error", err.Error()) })
 		return err
@@ -58,39 +58,39 @@ func (p *peer) receiveHello(received *hello) error {
 		p.disk, p.incarnation, p.echo = received.Disk, received.Incarnation, 0
 		p.latency = latencyMeter{}
 	}
-	if slices.ContainsFunc(received.Witnesses, h.identity.isContradictedBy) {
-		h.retireDisk(p.node)
+	if slices.ContainsFunc(received.Witnesses, rt.identity.isContradictedBy) {
+		rt.retireDisk(p.node)
 	}
-	if h.founding == nil && received.Founding != nil {
-		h.adoptFounding(received.Founding)
+	if rt.founding == nil && received.Founding != nil {
+		rt.adoptFounding(received.Founding)
 	}
-	if h.founding == nil || received.Founding == nil {
-		h.tickFounding()
+	if rt.founding == nil || received.Founding == nil {
+		rt.tickFounding()
 		return errRedial
 	}
 	return nil
 }
 
 // dialPeer opens a connection and exchanges hellos. On success it has called accept on the loop.
-func (h *Host) dialPeer(p *peer, sent *hello, accept func(*connection)) (*connection, error) {
-	ctx, cancel := context.WithTimeout(h.ctx, handshakeTimeout)
+func (rt *Runtime) dialPeer(p *peer, sent *hello, accept func(*connection)) (*connection, error) {
+	ctx, cancel := context.WithTimeout(rt.ctx, handshakeTimeout)
 	defer cancel()
-	stream, err := h.config.Dial(ctx, p.node)
+	stream, err := rt.config.Dial(ctx, p.node)
 	if err != nil {
 		return nil, err
 	}
-	c := newConnection(h.ctx, stream)
+	c := newConnection(rt.ctx, stream)
 	defer context.AfterFunc(ctx, c.close)()
 	var received *hello
 	if err = c.writeRecord(sent); err == nil {
 		received, err = readRecord[hello](c)
 	}
 	if err == nil {
-		err = h.callOnLoop(func() error {
+		err = rt.callOnLoop(func() error {
 			if err := p.receiveHello(received); err != nil {
 				return err
 			}
-			if sent.Founding == nil || sent.Disk != h.identity.Disk {
+			if sent.Founding == nil || sent.Disk != rt.identity.Disk {
 				return errRedial
 			}
 			accept(c)
@@ -105,27 +105,27 @@ func (h *Host) dialPeer(p *peer, sent *hello, accept func(*connection)) (*connec
 }
 
 func (p *peer) startDial() {
-	h := p.host
-	if p.isDialing || h.now-p.dialTime < redialInterval {
+	rt := p.runtime
+	if p.isDialing || rt.now-p.dialTime < redialInterval {
 		return
 	}
 	p.isDialing = true
 	sent := p.makeHello(false)
-	h.goroutines.Go(func() {
-		c, err := h.dialPeer(p, sent, func(c *connection) {
+	rt.goroutines.Go(func() {
+		c, err := rt.dialPeer(p, sent, func(c *connection) {
 			c.frames, c.spare = make(chan []byte, maxQueuedFrames), make(chan []byte, maxSpareBuffers)
-			p.outbound, p.isDialing, p.dialTime = c, false, h.now
+			p.outbound, p.isDialing, p.dialTime = c, false, rt.now
 			p.openFrame()
-			h.goroutines.Go(c.writeFrames)
+			rt.goroutines.Go(c.writeFrames)
 		})
 		if err != nil {
 			slog.Debug("cannot connect to a replication peer", "peer", p.node, "error", err.Error())
-			h.postEvent(func() { p.isDialing, p.dialTime = false, h.now })
+			rt.postEvent(func() { p.isDialing, p.dialTime = false, rt.now })
 			return
 		}
 		// The peer sends nothing more, so this read returns when the connection ends.
 		_, _ = c.reader.ReadByte()
-		h.postEvent(func() {
+		rt.postEvent(func() {
 			if p.outbound == c {
 				p.closeOutbound()
 			}
@@ -134,16 +134,16 @@ func (p *peer) startDial() {
 }
 
 // ServePeer serves a stream that the authenticated node from has opened with Config.Dial. It
-// returns, and closes stream, when the stream or the host ends.
-func (h *Host) ServePeer(from NodeID, stream net.Conn) {
-	c := newConnection(h.ctx, stream)
+// returns, and closes stream, when the stream or the runtime ends.
+func (rt *Runtime) ServePeer(from NodeID, stream net.Conn) {
+	c := newConnection(rt.ctx, stream)
 	defer c.close()
-	if err := h.serveConnection(from, c); err != nil {
+	if err := rt.serveConnection(from, c); err != nil {
 		slog.Debug("a replication connection ended", "peer", from, "error", err.Error())
 	}
 }
 
-func (h *Host) serveConnection(from NodeID, c *connection) error {
+func (rt *Runtime) serveConnection(from NodeID, c *connection) error {
 	timeout := time.AfterFunc(handshakeTimeout, c.close)
 	received, err := readRecord[hello](c)
 	timeout.Stop()
@@ -152,8 +152,8 @@ func (h *Host) serveConnection(from NodeID, c *connection) error {
 	}
 	var sender *peer
 	var reply *hello
-	err = h.callOnLoop(func() error {
-		sender = h.getPeer(from)
+	err = rt.callOnLoop(func() error {
+		sender = rt.getPeer(from)
 		err := sender.receiveHello(received)
 		reply = sender.makeHello(false)
 		if err == nil && !received.IsSnapshot {
@@ -161,32 +161,32 @@ func (h *Host) serveConnection(from NodeID, c *connection) error {
 			sender.inbound = c
 		}
 		// Close waits for this connection.
-		h.goroutines.Add(1)
+		rt.goroutines.Add(1)
 		return err
 	})
 	if reply == nil {
 		return err
 	}
-	defer h.goroutines.Done()
+	defer rt.goroutines.Done()
 	if err := errors.Join(err, c.writeRecord(reply)); err != nil {
 		return err
 	}
 	if received.IsSnapshot {
-		return h.receiveSnapshot(c)
+		return rt.receiveSnapshot(c)
 	}
-	return h.readFrames(sender, c)
+	return rt.readFrames(sender, c)
 }
 
-func (h *Host) readFrames(sender *peer, c *connection) error {
+func (rt *Runtime) readFrames(sender *peer, c *connection) error {
 	for {
 		body, err := c.readBlock(maxFrameBytes)
 		if err != nil {
 			return err
 		}
-		header, messages, err := decodeFrame(body, sender.node, h.config.NodeID)
+		header, messages, err := decodeFrame(body, sender.node, rt.config.NodeID)
 		if err != nil {
 			return err
 		}
-		h.runEvent(func() { sender.receiveFrame(c, header, messages) })
+		rt.runEvent(func() { sender.receiveFrame(c, header, messages) })
 	}
 }

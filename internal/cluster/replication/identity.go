@@ -17,26 +17,26 @@ const (
 func newRandomID() uint64 { return rand.Uint64()>>1 | 1 }
 
 // startIncarnation makes this run of the process durable before any other node hears of it.
-func (h *Host) startIncarnation() error {
-	log := h.storage.log
+func (rt *Runtime) startIncarnation() error {
+	log := rt.storage.log
 	if stored := getRegister[identity](log, registerIdentity); stored != nil {
-		h.identity = *stored
+		rt.identity = *stored
 	} else {
-		h.identity.Disk, h.isDiskTrusted = newRandomID(), true
+		rt.identity.Disk, rt.isDiskTrusted = newRandomID(), true
 	}
-	history := append(h.identity.Incarnations, incarnation{newRandomID(), log.GetOpenSequence()})
-	h.identity.Incarnations = history[max(0, len(history)-maxIncarnations):]
-	log.SetRegister(registerIdentity, wire.Encode(&h.identity))
+	history := append(rt.identity.Incarnations, incarnation{newRandomID(), log.GetOpenSequence()})
+	rt.identity.Incarnations = history[max(0, len(history)-maxIncarnations):]
+	log.SetRegister(registerIdentity, wire.Encode(&rt.identity))
 	batch := log.Seal()
 	if err := batch.Write(); err != nil {
 		return fmt.Errorf("write the log: %w", err)
 	}
-	h.writer.durableSequence = batch.GetSequence()
-	if h.founding = getRegister[founding](log, registerFounding); h.founding != nil {
-		close(h.founded)
+	rt.writer.durableSequence = batch.GetSequence()
+	if rt.founding = getRegister[founding](log, registerFounding); rt.founding != nil {
+		close(rt.founded)
 	} else {
 		// This disk has no replica, so it has no promises to keep.
-		h.startTime -= supportDuration
+		rt.startTime -= supportDuration
 	}
 	return nil
 }
@@ -54,17 +54,17 @@ func (i *identity) isContradictedBy(seen witness) bool {
 
 // retireDisk takes a new disk id. The replicas of the old id never vote or answer again, and each
 // leader replaces them as it does after a wipe.
-func (h *Host) retireDisk(reporter NodeID) {
+func (rt *Runtime) retireDisk(reporter NodeID) {
 	slog.Warn("the data directory lacks acknowledged writes; its replicas will be rebuilt",
-		"node", h.config.NodeID, "reported_by", reporter)
+		"node", rt.config.NodeID, "reported_by", reporter)
 	diskResetCount.Inc()
-	h.identity.Disk = newRandomID()
-	h.storage.log.SetRegister(registerIdentity, wire.Encode(&h.identity))
-	for group, replica := range h.getReplicas() {
-		h.unloadReplica(replica)
-		h.retireReplica(group, replica.getRecord())
+	rt.identity.Disk = newRandomID()
+	rt.storage.log.SetRegister(registerIdentity, wire.Encode(&rt.identity))
+	for group, replica := range rt.getReplicas() {
+		rt.unloadReplica(replica)
+		rt.retireReplica(group, replica.getRecord())
 	}
-	for _, peer := range h.peers {
+	for _, peer := range rt.peers {
 		peer.disconnect()
 	}
 }
@@ -81,8 +81,8 @@ func (p *peer) recordWitness(sequence uint64) {
 }
 
 func (p *peer) saveWitnesses() {
-	if p.witnessesChanged && !p.host.writer.isBacklogged {
+	if p.witnessesChanged && !p.runtime.writer.isBacklogged {
 		p.witnessesChanged = false
-		p.host.storage.log.SetRegister(registerWitnesses|p.node, wire.Encode(&witnessList{p.witnesses}))
+		p.runtime.storage.log.SetRegister(registerWitnesses|p.node, wire.Encode(&witnessList{p.witnesses}))
 	}
 }

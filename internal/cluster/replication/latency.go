@@ -61,12 +61,12 @@ func (m *latencyMeter) finishTick(now time.Duration) {
 }
 
 // GetPeerLatencies returns the average round trip to each peer that has answered recently.
-func (h *Host) GetPeerLatencies() map[NodeID]time.Duration {
+func (rt *Runtime) GetPeerLatencies() map[NodeID]time.Duration {
 	latencies := map[NodeID]time.Duration{}
-	// A closed host has no peers.
-	_ = h.callOnLoop(func() error {
-		for node, peer := range h.peers {
-			if h.now-peer.latency.updateTime < maxLatencyAge {
+	// A closed runtime has no peers.
+	_ = rt.callOnLoop(func() error {
+		for node, peer := range rt.peers {
+			if rt.now-peer.latency.updateTime < maxLatencyAge {
 				latencies[node] = peer.latency.average
 			}
 		}

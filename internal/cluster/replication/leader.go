@@ -44,7 +44,7 @@ func (r *replica) updateLeadership() {
 	if !isLeader || r.leadership != nil {
 		return
 	}
-	slog.Debug("elected", "node", r.host.config.NodeID, "group", r.group, "term", current.GetTerm())
+	slog.Debug("elected", "node", r.runtime.config.NodeID, "group", r.group, "term", current.GetTerm())
 	electionCount.Inc()
 	leaderCount.Inc()
 	r.leadership = &leadership{term: current.GetTerm(), previousTickIndex: r.dispatchedIndex}
@@ -52,8 +52,8 @@ func (r *replica) updateLeadership() {
 	for _, remote := range r.remotes {
 		remote.supportEpoch, remote.commitIndex = 0, 0
 	}
-	r.leaderHint.Store(r.host.config.NodeID)
-	r.publishLease()
+	r.leaderHint.Store(r.runtime.config.NodeID)
+	r.publishLeaderLease()
 	r.stepLocal(raftpb.MsgBeat)
 }
 
@@ -64,8 +64,8 @@ func (r *replica) endLeadership() {
 	}
 	leaderCount.Dec()
 	r.leadership = nil
-	r.lease.Store(nil)
-	r.leaderHint.CompareAndSwap(r.host.config.NodeID, 0)
+	r.leaderLease.Store(nil)
+	r.leaderHint.CompareAndSwap(r.runtime.config.NodeID, 0)
 	err := status.Errorf(status.Unavailable, "the leader of group %d changed before the command committed", r.group)
 	for _, proposals := range ended.proposed {
 		failProposals(proposals, err)
@@ -84,9 +84,9 @@ func (r *replica) tickLeader() {
 		isSettled := remote.commitIndex == r.log.getLastIndex() && remote.supportEpoch == remote.peer.grant.Load().epoch
 		needsHeartbeat = needsHeartbeat || !isSettled && remote.isLive()
 	}
-	if lease := r.lease.Load(); lease != nil && lease.isValid(r.host.now) {
+	if lease := r.leaderLease.Load(); lease != nil && lease.isValid(r.runtime.now) {
 		current.ticksWithoutLease = 0
-	} else if current.ticksWithoutLease++; current.ticksWithoutLease > maxTicksWithoutLease+int(r.host.stalls.getGracePeriod()/tickInterval) {
+	} else if current.ticksWithoutLease++; current.ticksWithoutLease > maxTicksWithoutLease+int(r.runtime.stalls.getGracePeriod()/tickInterval) {
 		// The first check clears the activity of every follower, so the second one steps down.
 		r.stepLocal(raftpb.MsgCheckQuorum)
 		r.stepLocal(raftpb.MsgCheckQuorum)
@@ -109,12 +109,12 @@ func (r *replica) tickLeader() {
 // transferIfDiskIsSlow hands over if the local disk holds up entries that the followers have
 // committed: at once for a stalled write, and otherwise when that is so on most ticks.
 func (r *replica) transferIfDiskIsSlow() {
-	host, current := r.host, r.leadership
-	if r.hardState.Commit == r.dispatchedIndex || !host.isWriteStalled() && host.writer.lastDuration < degradedWriteDuration {
+	runtime, current := r.runtime, r.leadership
+	if r.hardState.Commit == r.dispatchedIndex || !runtime.isWriteStalled() && runtime.writer.lastDuration < degradedWriteDuration {
 		current.degradedTicks = max(0, current.degradedTicks-1)
-	} else if current.degradedTicks++; current.degradedTicks > maxDegradedTicks || host.isWriteStalled() {
+	} else if current.degradedTicks++; current.degradedTicks > maxDegradedTicks || runtime.isWriteStalled() {
 		current.degradedTicks = 0
-		host.writer.slowUntil = host.now + slowDiskPenalty
+		runtime.writer.slowUntil = runtime.now + slowDiskPenalty
 		r.transferToAny()
 	}
 }
@@ -154,9 +154,9 @@ func (r *replica) transferToAny() {
 
 // TransferLeader starts to hand the leadership of group to node. It returns status.NotLeader unless
 // this node leads, and status.Unavailable unless node is a caught-up voter with a healthy disk.
-func (h *Host) TransferLeader(group GroupID, node NodeID) error {
-	return h.callOnLeader(group, func(r *replica) error {
-		if node == h.config.NodeID {
+func (rt *Runtime) TransferLeader(group GroupID, node NodeID) error {
+	return rt.callOnLeader(group, func(r *replica) error {
+		if node == rt.config.NodeID {
 			return nil
 		}
 		for _, remote := range r.remotes {
@@ -169,25 +169,25 @@ func (h *Host) TransferLeader(group GroupID, node NodeID) error {
 	})
 }
 
-func (h *Host) callOnLeader(group GroupID, event func(*replica) error) error {
-	return h.callOnLoop(func() error {
-		h.processReadyReplicas()
-		if r := h.getReplicas()[group]; r != nil && r.leadership != nil {
+func (rt *Runtime) callOnLeader(group GroupID, event func(*replica) error) error {
+	return rt.callOnLoop(func() error {
+		rt.processReadyReplicas()
+		if r := rt.getReplicas()[group]; r != nil && r.leadership != nil {
 			return event(r)
 		}
-		return h.newNotLeaderError(group)
+		return rt.newNotLeaderError(group)
 	})
 }
 
 // GetLeader returns the node that most likely leads group, or 0.
-func (h *Host) GetLeader(group GroupID) NodeID {
-	if r := h.getReplicas()[group]; r != nil {
+func (rt *Runtime) GetLeader(group GroupID) NodeID {
+	if r := rt.getReplicas()[group]; r != nil {
 		return r.leaderHint.Load()
 	}
 	return 0
 }
 
-func (h *Host) newNotLeaderError(group GroupID) error {
-	message := fmt.Sprintf("node %d does not lead group %d", h.config.NodeID, group)
-	return &status.Error{Code: status.NotLeader, Message: message, Detail: h.GetLeader(group)}
+func (rt *Runtime) newNotLeaderError(group GroupID) error {
+	message := fmt.Sprintf("node %d does not lead group %d", rt.config.NodeID, group)
+	return &status.Error{Code: status.NotLeader, Message: message, Detail: rt.GetLeader(group)}
 }

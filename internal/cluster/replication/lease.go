@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// leaseDuration is shorter than supportDuration, which tolerates clock rates that differ by 10%.
-	leaseDuration     = supportDuration * 9 / 10
-	leasePollInterval = 5 * time.Millisecond
+	// leaderLeaseDuration is shorter than supportDuration, which tolerates clock rates that differ by 10%.
+	leaderLeaseDuration = supportDuration * 9 / 10
+	leasePollInterval   = 5 * time.Millisecond
 )
 
 // grant states that a peer keeps the promises that it made in epoch at least until expiry, on this node's clock.
@@ -26,16 +26,16 @@ type supporter struct {
 	epoch uint64
 }
 
-// lease is an immutable list of the voters that support a leader. No other leader can be elected
+// leaderLease is an immutable list of the voters that support a leader. No other leader can be elected
 // while it is valid.
-type lease struct {
+type leaderLease struct {
 	term uint64
 	// requiredCount is the quorum without the leader.
 	requiredCount int
 	supporters    []supporter
 }
 
-func (l *lease) isValid(now time.Duration) bool {
+func (l *leaderLease) isValid(now time.Duration) bool {
 	count := 0
 	for _, supporter := range l.supporters {
 		if grant := supporter.peer.grant.Load(); grant.epoch == supporter.epoch && now < grant.expiry {
@@ -48,54 +48,54 @@ func (l *lease) isValid(now time.Duration) bool {
 func (r *replica) recordSupport(remote *remoteReplica, epoch uint64) {
 	if remote.supportEpoch != epoch {
 		remote.supportEpoch = epoch
-		r.publishLease()
+		r.publishLeaderLease()
 	}
 }
 
-func (r *replica) publishLease() {
+func (r *replica) publishLeaderLease() {
 	if r.leadership == nil || r.leadership.isLeaseRevoked {
 		return
 	}
-	current := &lease{term: r.leadership.term}
+	current := &leaderLease{term: r.leadership.term}
 	for _, remote := range r.remotes {
 		if !remote.IsLearner {
 			current.supporters = append(current.supporters, supporter{remote.peer, remote.supportEpoch})
 		}
 	}
 	current.requiredCount = (len(current.supporters) + 1) / 2
-	r.lease.Store(current)
+	r.leaderLease.Store(current)
 }
 
-// revokeLease ends the lease for the rest of the term, because successor may now win at any time.
-func (r *replica) revokeLease(successor NodeID) {
+// revokeLeaderLease ends the lease for the rest of the term, because successor may now win at any time.
+func (r *replica) revokeLeaderLease(successor NodeID) {
 	if r.leadership != nil {
 		r.leadership.isLeaseRevoked = true
 		r.leaderHint.Store(successor)
-		r.lease.Store(nil)
+		r.leaderLease.Store(nil)
 	}
 }
 
-// getLease returns the replica of group and its lease, or status.NotLeader unless it leads in term.
-func (h *Host) getLease(group GroupID, term uint64) (*replica, *lease, error) {
-	if r := h.getReplicas()[group]; r != nil {
-		if current := r.lease.Load(); current != nil && current.term == term {
+// getLeaderLease returns the replica of group and its lease, or status.NotLeader unless it leads in term.
+func (rt *Runtime) getLeaderLease(group GroupID, term uint64) (*replica, *leaderLease, error) {
+	if r := rt.getReplicas()[group]; r != nil {
+		if current := r.leaderLease.Load(); current != nil && current.term == term {
 			return r, current, nil
 		}
 	}
-	return nil, nil, h.newNotLeaderError(group)
+	return nil, nil, rt.newNotLeaderError(group)
 }
 
 // Read calls read with a linearizable view of group, which this node must lead in term. It needs no
 // message. While the lease is not valid it waits, until the term or ctx ends.
-func (h *Host) Read(ctx context.Context, group GroupID, term uint64, read func(kv.Reader)) error {
+func (rt *Runtime) Read(ctx context.Context, group GroupID, term uint64, read func(kv.Reader)) error {
 	for {
-		r, current, err := h.getLease(group, term)
+		r, current, err := rt.getLeaderLease(group, term)
 		if err != nil {
 			return err
 		}
 		if current.isValid(clock.Now()) {
 			r.workCount.Add(1)
-			return h.readReplica(group, r, read)
+			return rt.readReplica(group, r, read)
 		}
 		if err := clock.Sleep(ctx, leasePollInterval); err != nil {
 			return status.Errorf(status.Unavailable, "the leader of group %d has no contact with its quorum: %v", group, err)
@@ -105,13 +105,13 @@ func (h *Host) Read(ctx context.Context, group GroupID, term uint64, read func(k
 
 // ReadLocal calls read with the state of this node's replica, which may be stale. It returns
 // status.NotLeader if the node has no replica of group.
-func (h *Host) ReadLocal(group GroupID, read func(kv.Reader)) error {
-	return h.readReplica(group, h.getReplicas()[group], read)
+func (rt *Runtime) ReadLocal(group GroupID, read func(kv.Reader)) error {
+	return rt.readReplica(group, rt.getReplicas()[group], read)
 }
 
-func (h *Host) readReplica(group GroupID, r *replica, read func(kv.Reader)) error {
+func (rt *Runtime) readReplica(group GroupID, r *replica, read func(kv.Reader)) error {
 	if r == nil || !r.partition.Read(read) {
-		return h.newNotLeaderError(group)
+		return rt.newNotLeaderError(group)
 	}
 	return nil
 }

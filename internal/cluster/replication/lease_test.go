@@ -23,26 +23,26 @@ func TestUnreachableLeaderIsReplacedAndServesNoStaleRead(t *testing.T) {
 				leader, term := c.findLeader(0)
 				return leader != nil && leader.config.NodeID != 1 && c.tryAppend(leader, 0, term) == nil
 			})
-			require.Error(t, c.tryRead(c.getHost(1), 0, oldTerm))
+			require.Error(t, c.tryRead(c.getRuntime(1), 0, oldTerm))
 		})
 	}
 }
 
 func TestFollowerRefusesCandidatesWhileItSupportsALeader(t *testing.T) {
-	host := &Host{now: time.Hour, peers: map[NodeID]*peer{}}
-	leader := &peer{host: host, node: 1, lastHeardTime: host.now, isDialing: true}
-	host.peers[1] = leader
-	follower := &replica{host: host}
+	runtime := &Runtime{now: time.Hour, peers: map[NodeID]*peer{}}
+	leader := &peer{runtime: runtime, node: 1, lastHeardTime: runtime.now, isDialing: true}
+	runtime.peers[1] = leader
+	follower := &replica{runtime: runtime}
 	follower.supportLeader(leader, &raftpb.Message{From: new(makeReplicaID(1, 1)), Term: new(uint64(5))})
 	request := &raftpb.Message{Type: raftpb.MsgVote.Enum(), Term: new(uint64(6))}
 
-	host.now += leaseDuration
+	runtime.now += leaderLeaseDuration
 	require.False(t, follower.admitVoteRequest(request), "the lease may still be valid")
 	follower.releaseSupport(&raftpb.Message{From: new(makeReplicaID(1, 1)), Term: new(uint64(4))})
 	require.False(t, follower.admitVoteRequest(request), "the release was for an earlier term")
-	host.now += supportDuration
+	runtime.now += supportDuration
 	require.True(t, follower.admitVoteRequest(request))
-	host.startTime = host.now
+	runtime.startTime = runtime.now
 	require.False(t, follower.admitVoteRequest(request), "a restart loses the record of a promise")
 }
 
@@ -50,9 +50,9 @@ func TestIdleGroupsSendNoMessagesAndWriteNothing(t *testing.T) {
 	c := startCluster(t, 3, 3, 32)
 	sumLogSequences := func() (sum uint64) {
 		for id := range c.nodes {
-			host := c.getHost(id)
-			require.NoError(t, host.callOnLoop(func() error {
-				sum += host.storage.log.GetOpenSequence()
+			runtime := c.getRuntime(id)
+			require.NoError(t, runtime.callOnLoop(func() error {
+				sum += runtime.storage.log.GetOpenSequence()
 				return nil
 			}))
 		}

@@ -21,29 +21,29 @@ const (
 // raftLogger discards Raft's routine output. Its assertions still panic with their message.
 var raftLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
-func (h *Host) restoreReplicas(recovered []*storedReplica) {
+func (rt *Runtime) restoreReplicas(recovered []*storedReplica) {
 	for _, stored := range recovered {
 		switch {
 		case stored.hardState.IsRemoved:
-			h.deleteReplica(stored.group, stored.record.ID)
-		case stored.record.Disk != h.identity.Disk:
-			h.retireReplica(stored.group, stored.record)
-		case h.founding != nil:
-			stored.upgradeRecord(h.config.clusterVersion)
-			h.startReplica(stored)
+			rt.deleteReplica(stored.group, stored.record.ID)
+		case stored.record.Disk != rt.identity.Disk:
+			rt.retireReplica(stored.group, stored.record)
+		case rt.founding != nil:
+			stored.upgradeRecord(rt.config.clusterVersion)
+			rt.startReplica(stored)
 		}
 	}
 }
 
-func (h *Host) startReplica(stored *storedReplica) *replica {
+func (rt *Runtime) startReplica(stored *storedReplica) *replica {
 	applied := stored.metadata
 	r := &replica{
-		host:              h,
+		runtime:           rt,
 		group:             stored.group,
 		id:                stored.record.ID,
 		disk:              stored.record.Disk,
 		lineage:           stored.record.Lineage,
-		partition:         h.storage.state.OpenPartition(uint32(stored.group), applied),
+		partition:         rt.storage.state.OpenPartition(uint32(stored.group), applied),
 		log:               stored.entries,
 		hardState:         stored.hardState,
 		checkpointIndex:   applied.Index,
@@ -57,7 +57,7 @@ func (h *Host) startReplica(stored *storedReplica) *replica {
 	}
 	if r.log == nil {
 		r.log = &entryLog{baseIndex: applied.Index, baseTerm: applied.Term}
-		h.appendReset(r.group)
+		rt.appendReset(r.group)
 		r.saveHardState()
 	}
 	r.log.replica = r
@@ -84,20 +84,20 @@ func (h *Host) startReplica(stored *storedReplica) *replica {
 		DisableConfChangeValidation: true,
 		Logger:                      raftLogger,
 	})
-	h.storage.exitOnError(err)
+	rt.storage.exitOnError(err)
 	r.applier = newApplier(r)
-	h.goroutines.Go(r.applier.run)
+	rt.goroutines.Go(r.applier.run)
 
-	replicas := maps.Clone(h.getReplicas())
+	replicas := maps.Clone(rt.getReplicas())
 	replicas[r.group] = r
-	h.replicas.Store(&replicas)
+	rt.replicas.Store(&replicas)
 	replicaCount.Set(float64(len(replicas)))
-	delete(h.retired, r.group)
+	delete(rt.retired, r.group)
 	r.markReady()
 	return r
 }
 
-// stop ends the replica's part in its group. Its entries stay in the log while it is in Host.replicas.
+// stop ends the replica's part in its group. Its entries stay in the log while it is in Runtime.replicas.
 func (r *replica) stop() {
 	if r.stopped {
 		return
@@ -110,57 +110,57 @@ func (r *replica) stop() {
 	r.applier.wakeIfQueued()
 }
 
-func (h *Host) unloadReplica(r *replica) {
+func (rt *Runtime) unloadReplica(r *replica) {
 	r.stop()
 	r.partition.Close()
-	replicas := maps.Clone(h.getReplicas())
+	replicas := maps.Clone(rt.getReplicas())
 	delete(replicas, r.group)
-	h.replicas.Store(&replicas)
+	rt.replicas.Store(&replicas)
 	replicaCount.Set(float64(len(replicas)))
 }
 
 // retireReplica keeps the applied state of a replica that is not loaded, and releases its entries.
-func (h *Host) retireReplica(group GroupID, record *replicaRecord) {
-	h.retired[group] = record
-	h.appendReset(group)
-	h.saveHardState(group, &hardState{Replica: record.ID})
+func (rt *Runtime) retireReplica(group GroupID, record *replicaRecord) {
+	rt.retired[group] = record
+	rt.appendReset(group)
+	rt.saveHardState(group, &hardState{Replica: record.ID})
 }
 
 // deleteReplica deletes the data of replica id, which is not loaded, once its removal is durable.
-func (h *Host) deleteReplica(group GroupID, id uint64) {
-	slog.Info("deleting a removed replica", "node", h.config.NodeID, "group", group)
-	delete(h.retired, group)
-	h.busy[group] = true
-	h.saveHardState(group, &hardState{Replica: id, IsRemoved: true})
-	h.runWhenDurable(func() {
-		h.goroutines.Go(func() {
-			h.storage.exitOnError(h.storage.state.DeletePartition(uint32(group)))
-			h.postEvent(func() { delete(h.busy, group) })
+func (rt *Runtime) deleteReplica(group GroupID, id uint64) {
+	slog.Info("deleting a removed replica", "node", rt.config.NodeID, "group", group)
+	delete(rt.retired, group)
+	rt.busy[group] = true
+	rt.saveHardState(group, &hardState{Replica: id, IsRemoved: true})
+	rt.runWhenDurable(func() {
+		rt.goroutines.Go(func() {
+			rt.storage.exitOnError(rt.storage.state.DeletePartition(uint32(group)))
+			rt.postEvent(func() { delete(rt.busy, group) })
 		})
 	})
 }
 
 // handleRemoval reacts to a leader's statement that replica id is no longer a member.
-func (h *Host) handleRemoval(group GroupID, id uint64) {
-	if h.busy[group] {
+func (rt *Runtime) handleRemoval(group GroupID, id uint64) {
+	if rt.busy[group] {
 		return
 	}
-	if r := h.getReplicas()[group]; r != nil && r.id == id {
-		h.unloadReplica(r)
-	} else if record := h.retired[group]; record == nil || record.ID != id {
+	if r := rt.getReplicas()[group]; r != nil && r.id == id {
+		rt.unloadReplica(r)
+	} else if record := rt.retired[group]; record == nil || record.ID != id {
 		return
 	}
-	h.deleteReplica(group, id)
+	rt.deleteReplica(group, id)
 }
 
-func (h *Host) tickRetired() {
-	if h.tickCount%retiredProbeTicks != 0 {
+func (rt *Runtime) tickRetired() {
+	if rt.tickCount%retiredProbeTicks != 0 {
 		return
 	}
-	for group, record := range h.retired {
+	for group, record := range rt.retired {
 		for _, other := range record.Membership.Members {
-			if getNodeID(other.ID) != h.config.NodeID {
-				h.sendControl(group, msgNotLeader, record.ID, other.ID, 0)
+			if getNodeID(other.ID) != rt.config.NodeID {
+				rt.sendControl(group, msgNotLeader, record.ID, other.ID, 0)
 			}
 		}
 	}

@@ -15,14 +15,14 @@ import (
 // replica also forgets the entries that the state covers.
 func (c *testCluster) syncState(id NodeID, truncatesLog bool) {
 	c.waitUntil("the replica has applied every record", func() bool { return c.getLocalCount(id, 0) >= c.history[0].getObservedCount() })
-	host := c.getHost(id)
-	host.getReplicas()[0].partition.Flush()
-	require.NoError(c.t, host.storage.state.Sync(c.t.Context()))
+	runtime := c.getRuntime(id)
+	runtime.getReplicas()[0].partition.Flush()
+	require.NoError(c.t, runtime.storage.state.Sync(c.t.Context()))
 	if truncatesLog {
 		isDurable := make(chan struct{})
-		host.postEvent(func() {
-			host.appendReset(0)
-			host.runWhenDurable(func() { close(isDurable) })
+		runtime.postEvent(func() {
+			runtime.appendReset(0)
+			runtime.runWhenDurable(func() { close(isDurable) })
 		})
 		<-isDurable
 	}
@@ -40,7 +40,7 @@ func (c *testCluster) requireEqualStates() {
 	c.verifyReplicas()
 	sums := map[uint64][]NodeID{}
 	for _, id := range c.targets[0] {
-		require.NoError(c.t, c.getHost(id).ReadLocal(0, func(reader kv.Reader) {
+		require.NoError(c.t, c.getRuntime(id).ReadLocal(0, func(reader kv.Reader) {
 			sum := kv.GetUint64(reader, upgradeSumKey)
 			sums[sum] = append(sums[sum], id)
 		}))
@@ -74,8 +74,8 @@ func TestReplicaThatMissedAnUpgradeTakesTheStateOfItsGroup(t *testing.T) {
 	c.syncState(3, false)
 	c.upgradeNodes(1, 2, 3)
 	c.startNodes(1, 2)
-	require.NoError(t, c.getHost(1).VouchForDisk())
-	require.NoError(t, c.getHost(2).VouchForDisk())
+	require.NoError(t, c.getRuntime(1).VouchForDisk())
+	require.NoError(t, c.getRuntime(2).VouchForDisk())
 	c.appendRecords(0, 3)
 	c.startNodes(3)
 	c.requireEqualStates()

@@ -46,71 +46,71 @@ type logWriter struct {
 
 func newLogWriter() logWriter { return logWriter{batches: make(chan *wal.Batch, 1)} }
 
-func (h *Host) runWhenDurable(callback func()) {
-	h.writer.openResponses = append(h.writer.openResponses, deferredResponses{callback: callback})
+func (rt *Runtime) runWhenDurable(callback func()) {
+	rt.writer.openResponses = append(rt.writer.openResponses, deferredResponses{callback: callback})
 }
 
 // flushLog starts the next write. It reports whether it instead delivered responses that needed none.
-func (h *Host) flushLog() (delivered bool) {
-	writer, log := &h.writer, h.storage.log
+func (rt *Runtime) flushLog() (delivered bool) {
+	writer, log := &rt.writer, rt.storage.log
 	writer.isBacklogged = writer.isWriting && (log.GetOpenBytes() > maxOpenBatchBytes || len(writer.openResponses) > maxOpenResponses)
 	if writer.isWriting || log.GetOpenBytes() == 0 && len(writer.openResponses) == 0 {
 		return false
 	}
 	writer.openResponses, writer.writingResponses = writer.writingResponses[:0], writer.openResponses
 	if log.GetOpenBytes() == 0 {
-		h.deliverResponses()
+		rt.deliverResponses()
 		return true
 	}
 	logByteCount.Add(float64(log.GetOpenBytes()))
-	writer.isWriting, writer.startTime = true, h.now
+	writer.isWriting, writer.startTime = true, rt.now
 	writer.writingHasRaftState = writer.raftSequence == log.GetOpenSequence()
 	writer.batches <- log.Seal()
 	return false
 }
 
-func (h *Host) runLogWriter() {
+func (rt *Runtime) runLogWriter() {
 	for {
 		select {
-		case batch := <-h.writer.batches:
-			if err := disk.RetryWhileFull(h.ctx, batch.Write); h.ctx.Err() == nil {
-				h.storage.exitOnError(err)
-				h.runEvent(func() { h.finishWrite(batch) })
+		case batch := <-rt.writer.batches:
+			if err := disk.RetryWhileFull(rt.ctx, batch.Write); rt.ctx.Err() == nil {
+				rt.storage.exitOnError(err)
+				rt.runEvent(func() { rt.finishWrite(batch) })
 			}
-		case <-h.ctx.Done():
+		case <-rt.ctx.Done():
 			return
 		}
 	}
 }
 
-func (h *Host) finishWrite(batch *wal.Batch) {
-	writer := &h.writer
-	writer.lastDuration = h.now - writer.startTime
+func (rt *Runtime) finishWrite(batch *wal.Batch) {
+	writer := &rt.writer
+	writer.lastDuration = rt.now - writer.startTime
 	logSyncSeconds.Observe(writer.lastDuration.Seconds())
-	if h.isWriteStalled() {
-		writer.slowUntil = h.now + slowDiskPenalty
+	if rt.isWriteStalled() {
+		writer.slowUntil = rt.now + slowDiskPenalty
 	}
 	if writer.writingHasRaftState {
 		writer.durableSequence = batch.GetSequence()
 	}
 	writer.isWriting = false
-	h.storage.log.Release(batch)
-	h.deliverResponses()
+	rt.storage.log.Release(batch)
+	rt.deliverResponses()
 }
 
-func (h *Host) deliverResponses() {
-	for _, deferred := range h.writer.writingResponses {
+func (rt *Runtime) deliverResponses() {
+	for _, deferred := range rt.writer.writingResponses {
 		if deferred.callback != nil {
 			deferred.callback()
 		} else {
 			deferred.replica.deliverResponses(deferred.messages)
 		}
 	}
-	clear(h.writer.writingResponses)
+	clear(rt.writer.writingResponses)
 }
 
-func (h *Host) isWriteStalled() bool {
-	return h.writer.isWriting && h.now-h.writer.startTime >= slowWriteDuration
+func (rt *Runtime) isWriteStalled() bool {
+	return rt.writer.isWriting && rt.now-rt.writer.startTime >= slowWriteDuration
 }
 
-func (h *Host) isDiskSlow() bool { return h.isWriteStalled() || h.now < h.writer.slowUntil }
+func (rt *Runtime) isDiskSlow() bool { return rt.isWriteStalled() || rt.now < rt.writer.slowUntil }

@@ -46,82 +46,82 @@ func sendWakeup(wake chan<- struct{}) {
 }
 
 // postEvent runs event on the loop, later.
-func (h *Host) postEvent(event func()) {
-	h.events.addEvent(event)
-	sendWakeup(h.events.wake)
+func (rt *Runtime) postEvent(event func()) {
+	rt.events.addEvent(event)
+	sendWakeup(rt.events.wake)
 }
 
 // runEvent is postEvent for a goroutine that holds no lock and that Close waits for. If the loop is
 // idle it runs the round itself, which saves a wake-up.
-func (h *Host) runEvent(event func()) {
-	if h.events.addEvent(event); h.events.roundMutex.TryLock() {
-		h.runRound(false)
-		h.events.finishRound()
+func (rt *Runtime) runEvent(event func()) {
+	if rt.events.addEvent(event); rt.events.roundMutex.TryLock() {
+		rt.runRound(false)
+		rt.events.finishRound()
 	}
 }
 
 // callOnLoop runs event on the loop and returns its error, or errClosed if it never runs.
-func (h *Host) callOnLoop(event func() error) error {
+func (rt *Runtime) callOnLoop(event func() error) error {
 	result := make(chan error, 1)
 	var once sync.Once
-	h.postEvent(func() { once.Do(func() { result <- event() }) })
+	rt.postEvent(func() { once.Do(func() { result <- event() }) })
 	select {
 	case err := <-result:
 		return err
-	case <-h.ctx.Done():
+	case <-rt.ctx.Done():
 		once.Do(func() { result <- errClosed })
 		return <-result
 	}
 }
 
-func (h *Host) runLoop() {
+func (rt *Runtime) runLoop() {
 	ticker := time.NewTimer(getTickDelay())
 	defer ticker.Stop()
-	for h.ctx.Err() == nil {
+	for rt.ctx.Err() == nil {
 		tickIsDue := false
 		select {
-		case <-h.events.wake:
-		case <-h.pacer.timer.C:
+		case <-rt.events.wake:
+		case <-rt.pacer.timer.C:
 		case <-ticker.C:
 			tickIsDue = true
 			ticker.Reset(getTickDelay())
-		case <-h.ctx.Done():
+		case <-rt.ctx.Done():
 		}
-		h.events.roundMutex.Lock()
-		h.runRound(tickIsDue)
-		h.events.finishRound()
+		rt.events.roundMutex.Lock()
+		rt.runRound(tickIsDue)
+		rt.events.finishRound()
 	}
-	h.events.roundMutex.Lock()
-	defer h.events.roundMutex.Unlock()
-	for _, replica := range h.getReplicas() {
+	rt.events.roundMutex.Lock()
+	defer rt.events.roundMutex.Unlock()
+	for _, replica := range rt.getReplicas() {
 		replica.stop()
 	}
 }
 
 // runRound runs the queued events. All groups share the one frame for each peer and the one log batch that it produces.
-func (h *Host) runRound(tickIsDue bool) {
-	if h.ctx.Err() != nil {
+func (rt *Runtime) runRound(tickIsDue bool) {
+	if rt.ctx.Err() != nil {
 		return
 	}
-	h.events.mutex.Lock()
-	h.roundEvents, h.events.events = h.events.events, h.roundEvents[:0]
-	h.events.mutex.Unlock()
+	rt.events.mutex.Lock()
+	rt.roundEvents, rt.events.events = rt.events.events, rt.roundEvents[:0]
+	rt.events.mutex.Unlock()
 
 	// Invariant: h.now is not earlier than the arrival of any frame of this round.
-	h.now = clock.Now()
-	for _, event := range h.roundEvents {
+	rt.now = clock.Now()
+	for _, event := range rt.roundEvents {
 		event()
 	}
-	clear(h.roundEvents)
-	h.releaseProposals()
-	h.processReadyReplicas()
+	clear(rt.roundEvents)
+	rt.submitDueProposals()
+	rt.processReadyReplicas()
 	if tickIsDue {
-		h.runTick()
+		rt.runTick()
 	}
-	for h.processReadyReplicas(); h.flushLog(); {
-		h.processReadyReplicas()
+	for rt.processReadyReplicas(); rt.flushLog(); {
+		rt.processReadyReplicas()
 	}
-	h.flushFrames()
+	rt.flushFrames()
 }
 
 // getTickDelay aligns the ticks of all nodes, so that an idle node receives the frames of its peers in
@@ -131,27 +131,27 @@ func getTickDelay() time.Duration {
 	return now.Round(tickInterval).Add(tickInterval).Sub(now)
 }
 
-func (h *Host) processReadyReplicas() {
-	for index := 0; index < len(h.readyReplicas); index++ {
-		h.readyReplicas[index].processReady()
+func (rt *Runtime) processReadyReplicas() {
+	for index := 0; index < len(rt.readyReplicas); index++ {
+		rt.readyReplicas[index].processReady()
 	}
-	clear(h.readyReplicas)
-	h.readyReplicas = h.readyReplicas[:0]
+	clear(rt.readyReplicas)
+	rt.readyReplicas = rt.readyReplicas[:0]
 }
 
-func (h *Host) runTick() {
-	h.tickCount++
-	h.stalls.recordTick(h.now)
-	h.pacer.tick()
-	h.tickFounding()
-	for _, replica := range h.getReplicas() {
+func (rt *Runtime) runTick() {
+	rt.tickCount++
+	rt.stalls.recordTick(rt.now)
+	rt.pacer.tick()
+	rt.tickFounding()
+	for _, replica := range rt.getReplicas() {
 		if !replica.stopped {
 			replica.tick()
 		}
 	}
-	h.tickRetired()
-	for _, peer := range h.peers {
+	rt.tickRetired()
+	for _, peer := range rt.peers {
 		peer.tick()
 	}
-	h.tickCheckpoint()
+	rt.tickCheckpoint()
 }

@@ -69,13 +69,13 @@ func (m *membership) getConfState() *raftpb.ConfState {
 
 // SetReplicas sets the nodes that should hold group, which this node must lead. It returns once that
 // target is committed. Whichever node leads then adds, promotes and removes replicas to reach it.
-func (h *Host) SetReplicas(ctx context.Context, group GroupID, nodes []NodeID) error {
+func (rt *Runtime) SetReplicas(ctx context.Context, group GroupID, nodes []NodeID) error {
 	if err := validateNodes(nodes); err != nil {
 		return err
 	}
 	for {
 		isCommitted := false
-		err := h.callOnLeader(group, func(r *replica) error {
+		err := rt.callOnLeader(group, func(r *replica) error {
 			next := r.membership
 			if isCommitted = slices.Equal(next.Target, nodes); !isCommitted && r.canChangeMembership() {
 				next.Target = nodes
@@ -128,14 +128,14 @@ func (r *replica) reconcileMembership() {
 		if next.findNode(node) != nil {
 			continue
 		}
-		peer := r.host.getPeer(node)
+		peer := r.runtime.getPeer(node)
 		if peer.requireContact(leaderPingInterval); peer.isLive() {
 			id := next.addMember(node, peer.disk, true)
 			r.proposeMembership(raftpb.ConfChangeAddLearnerNode, id, &next)
 			return
 		}
 	}
-	if !slices.Contains(next.Target, r.host.config.NodeID) && r.isSurplusVoter(true) {
+	if !slices.Contains(next.Target, r.runtime.config.NodeID) && r.isSurplusVoter(true) {
 		r.transferToAny()
 	}
 }
@@ -159,7 +159,7 @@ func (r *replica) isSurplusVoter(voterIsLive bool) bool {
 
 func (r *replica) applyMembershipChange(entry *raftpb.Entry) {
 	change := &raftpb.ConfChange{}
-	r.host.storage.exitOnError(proto.Unmarshal(entry.GetData(), change))
+	r.runtime.storage.exitOnError(proto.Unmarshal(entry.GetData(), change))
 	r.raft.ApplyConfChange(change)
 	r.setMembership(*kv.DecodeRecord[membership](change.Context))
 	if id := change.GetNodeId(); change.GetType() == raftpb.ConfChangeRemoveNode && id != r.id {
@@ -180,36 +180,36 @@ func (r *replica) applyMembershipChange(entry *raftpb.Entry) {
 func (r *replica) setMembership(next membership) {
 	var remotes []*remoteReplica
 	for _, each := range next.Members {
-		if node := getNodeID(each.ID); node != r.host.config.NodeID {
+		if node := getNodeID(each.ID); node != r.runtime.config.NodeID {
 			remote := r.findRemote(each.ID)
 			if remote == nil {
-				remote = &remoteReplica{peer: r.host.getPeer(node)}
+				remote = &remoteReplica{peer: r.runtime.getPeer(node)}
 			}
 			remote.member = each
 			remotes = append(remotes, remote)
 		}
 	}
 	r.membership, r.remotes = next, remotes
-	r.membershipIndex, r.membershipTime = r.dispatchedIndex, r.host.now
-	r.publishLease()
+	r.membershipIndex, r.membershipTime = r.dispatchedIndex, r.runtime.now
+	r.publishLeaderLease()
 }
 
 // isMembershipSettled reports whether every live member has had time to learn the membership, and so
 // no longer needs the vote of a former member.
 func (r *replica) isMembershipSettled() bool {
-	return r.leaderHint.Load() != 0 && r.host.now-r.membershipTime >= membershipSettleDelay
+	return r.leaderHint.Load() != 0 && r.runtime.now-r.membershipTime >= membershipSettleDelay
 }
 
 // notifyIfRemoved lets replica id delete its data if it is a former member.
 func (r *replica) notifyIfRemoved(id uint64) {
 	if r.isMembershipSettled() && r.findRemote(id) == nil && getSerial(id) <= r.membership.LastSerial {
-		r.host.sendControl(r.group, msgRemoved, r.id, id, 0)
+		r.runtime.sendControl(r.group, msgRemoved, r.id, id, 0)
 	}
 }
 
 func (r *replica) notifyFormerMembers() {
 	for _, id := range r.formerMembers {
-		r.host.getPeer(getNodeID(id)).requireContact(memberPingInterval)
+		r.runtime.getPeer(getNodeID(id)).requireContact(memberPingInterval)
 		r.notifyIfRemoved(id)
 	}
 	if r.isMembershipSettled() {

@@ -33,8 +33,8 @@ type pacer struct {
 	isBusy       bool
 }
 
-func (h *Host) scheduleProposal(r *replica, isFirstOfReplica, isUrgent bool) {
-	p := &h.pacer
+func (rt *Runtime) scheduleProposal(r *replica, isFirstOfReplica, isUrgent bool) {
+	p := &rt.pacer
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if isFirstOfReplica {
@@ -43,15 +43,15 @@ func (h *Host) scheduleProposal(r *replica, isFirstOfReplica, isUrgent bool) {
 	p.queuedCount++
 	isUrgent = isUrgent || p.queuedCount == fullRoundCount
 	if p.hasUrgent = p.hasUrgent || isUrgent; isUrgent || !p.isHolding {
-		sendWakeup(h.events.wake)
+		sendWakeup(rt.events.wake)
 	}
 }
 
-// releaseProposals ends an interval early if a sync is due anyway. That aligns the rounds of the nodes, which then share syncs.
-func (h *Host) releaseProposals() {
-	p := &h.pacer
-	remaining := p.releaseTime - h.now
-	isDue := remaining <= 0 || remaining <= pacingInterval/2 && len(h.readyReplicas) > 0
+// submitDueProposals ends an interval early if a sync is due anyway. That aligns the rounds of the nodes, which then share syncs.
+func (rt *Runtime) submitDueProposals() {
+	p := &rt.pacer
+	remaining := p.releaseTime - rt.now
+	isDue := remaining <= 0 || remaining <= pacingInterval/2 && len(rt.readyReplicas) > 0
 	p.mutex.Lock()
 	if !isDue && !p.hasUrgent {
 		p.mutex.Unlock()
@@ -61,7 +61,7 @@ func (h *Host) releaseProposals() {
 	p.replicas, p.queuedCount, p.hasUrgent, p.isHolding = nil, 0, false, p.isBusy && len(replicas) > 0
 	p.mutex.Unlock()
 	if p.releaseTime = 0; p.isHolding {
-		p.releaseTime = h.now + pacingInterval
+		p.releaseTime = rt.now + pacingInterval
 		p.timer.Reset(pacingInterval)
 	}
 	for _, replica := range replicas {
@@ -69,9 +69,9 @@ func (h *Host) releaseProposals() {
 	}
 }
 
-func (h *Host) countCommands(count int) {
-	if count > 1 || h.writer.isWriting || len(h.readyReplicas) > 0 {
-		h.pacer.commandCount += count
+func (rt *Runtime) countCommands(count int) {
+	if count > 1 || rt.writer.isWriting || len(rt.readyReplicas) > 0 {
+		rt.pacer.commandCount += count
 	}
 }
 

@@ -22,9 +22,9 @@ const (
 
 // peer is what this node knows about another node. The loop owns every field but grant.
 type peer struct {
-	host  *Host
-	node  NodeID
-	grant atomic.Pointer[grant]
+	runtime *Runtime
+	node    NodeID
+	grant   atomic.Pointer[grant]
 
 	// disk and incarnation come from the last hello, and are 0 before the first.
 	disk, incarnation uint64
@@ -48,30 +48,30 @@ type peer struct {
 	// pingInterval is the shortest interval that requireContact was given in this tick, or 0.
 	pingInterval time.Duration
 	needsReplies bool
-	// frame collects the messages of this round. If it is not nil, the peer is in Host.pendingPeers.
+	// frame collects the messages of this round. If it is not nil, the peer is in Runtime.pendingPeers.
 	frame []byte
 	// deferred holds encoded messages for a later frame.
-	deferred           []byte
-	releasedBatchCount uint64
+	deferred       []byte
+	sentBatchCount uint64
 }
 
-func (h *Host) getPeer(node NodeID) *peer {
-	p := h.peers[node]
+func (rt *Runtime) getPeer(node NodeID) *peer {
+	p := rt.peers[node]
 	if p == nil {
-		p = &peer{host: h, node: node, supportEpoch: newRandomID()}
+		p = &peer{runtime: rt, node: node, supportEpoch: newRandomID()}
 		p.grant.Store(&grant{})
-		if stored := getRegister[witnessList](h.storage.log, registerWitnesses|node); stored != nil {
+		if stored := getRegister[witnessList](rt.storage.log, registerWitnesses|node); stored != nil {
 			p.witnesses = stored.Witnesses
 		}
-		h.peers[node] = p
+		rt.peers[node] = p
 	}
 	return p
 }
 
-func (p *peer) wasHeardRecently() bool { return p.host.now-p.lastHeardTime <= supportDuration }
+func (p *peer) wasHeardRecently() bool { return p.runtime.now-p.lastHeardTime <= supportDuration }
 
 // isLive reports whether frames have recently passed in both directions.
-func (p *peer) isLive() bool { return p.outbound != nil && p.host.now < p.grant.Load().expiry }
+func (p *peer) isLive() bool { return p.outbound != nil && p.runtime.now < p.grant.Load().expiry }
 
 // requireContact asks, for the current tick, that frames go to the peer at least every interval.
 func (p *peer) requireContact(interval time.Duration) {
@@ -81,17 +81,17 @@ func (p *peer) requireContact(interval time.Duration) {
 }
 
 func (p *peer) tick() {
-	host := p.host
+	runtime := p.runtime
 	p.saveWitnesses()
-	p.latency.finishTick(host.now)
-	if p.outbound != nil && host.now-max(p.dialTime, p.grant.Load().expiry-leaseDuration) > echoTimeout {
+	p.latency.finishTick(runtime.now)
+	if p.outbound != nil && runtime.now-max(p.dialTime, p.grant.Load().expiry-leaderLeaseDuration) > echoTimeout {
 		p.closeOutbound()
 	}
 	if p.needsReplies = p.pingInterval > 0; p.needsReplies {
-		if p.sentSequence != host.writer.durableSequence {
+		if p.sentSequence != runtime.writer.durableSequence {
 			p.requireContact(leaderPingInterval)
 		}
-		if p.outbound == nil || host.now-p.lastSendTime >= p.pingInterval {
+		if p.outbound == nil || runtime.now-p.lastSendTime >= p.pingInterval {
 			p.openFrame()
 		}
 	}
@@ -106,7 +106,7 @@ func (p *peer) openFrame() bool {
 	}
 	if p.frame == nil {
 		p.frame = p.outbound.getBuffer()
-		p.host.pendingPeers = append(p.host.pendingPeers, p)
+		p.runtime.pendingPeers = append(p.runtime.pendingPeers, p)
 	}
 	return true
 }
@@ -120,25 +120,25 @@ func (p *peer) sendMessage(group GroupID, message *raftpb.Message) {
 	}
 }
 
-func (h *Host) flushFrames() {
-	for _, peer := range h.pendingPeers {
+func (rt *Runtime) flushFrames() {
+	for _, peer := range rt.pendingPeers {
 		peer.flushFrame()
 	}
-	h.pendingPeers = h.pendingPeers[:0]
+	rt.pendingPeers = rt.pendingPeers[:0]
 }
 
 func (p *peer) flushFrame() {
 	if p.frame == nil {
 		return
 	}
-	host := p.host
-	p.lastSendTime, p.sentSequence = host.now, host.writer.durableSequence
-	header := frameHeader{sendTime: host.now, echo: p.echo, supportEpoch: p.supportEpoch, logSequence: p.sentSequence}
-	header.latencyEcho = p.latency.takeEcho(host.now)
+	runtime := p.runtime
+	p.lastSendTime, p.sentSequence = runtime.now, runtime.writer.durableSequence
+	header := frameHeader{sendTime: runtime.now, echo: p.echo, supportEpoch: p.supportEpoch, logSequence: p.sentSequence}
+	header.latencyEcho = p.latency.takeEcho(runtime.now)
 	if p.needsReplies {
 		header.flags |= flagNeedsReply
 	}
-	if host.isDiskSlow() {
+	if runtime.isDiskSlow() {
 		header.flags |= flagSlowDisk
 	}
 	header.encodeInto(p.frame)
@@ -153,22 +153,22 @@ func (p *peer) receiveFrame(source *connection, header frameHeader, messages []g
 	if p.inbound != source {
 		return
 	}
-	host := p.host
+	runtime := p.runtime
 	if !p.wasHeardRecently() {
 		p.supportEpoch++
 	}
-	p.lastHeardTime, p.echo, p.isDiskSlow = host.now, header.sendTime, header.flags&flagSlowDisk != 0
+	p.lastHeardTime, p.echo, p.isDiskSlow = runtime.now, header.sendTime, header.flags&flagSlowDisk != 0
 	if header.echo != 0 {
-		p.grant.Store(&grant{header.supportEpoch, header.echo + leaseDuration})
+		p.grant.Store(&grant{header.supportEpoch, header.echo + leaderLeaseDuration})
 	}
 	p.recordWitness(header.logSequence)
 	p.sampleClock(header.sendTime)
-	p.latency.recordFrame(header, host.now)
-	if header.flags&flagNeedsReply != 0 && host.now-p.lastSendTime >= replyInterval {
+	p.latency.recordFrame(header, runtime.now)
+	if header.flags&flagNeedsReply != 0 && runtime.now-p.lastSendTime >= replyInterval {
 		p.openFrame()
 	}
 	for _, each := range messages {
-		host.receiveMessage(p, each.group, each.message)
+		runtime.receiveMessage(p, each.group, each.message)
 	}
 }
 

@@ -23,9 +23,9 @@ type peerClocks struct {
 }
 
 func (p *peer) sampleClock(sendTime time.Duration) {
-	if p.host.now-p.lastSampleTime >= clockSampleInterval {
-		p.lastSampleTime = clock.Now() // Host.now can precede the frame's arrival.
-		p.host.clocks.addSample(p.node, clockSample{sendTime, p.lastSampleTime})
+	if p.runtime.now-p.lastSampleTime >= clockSampleInterval {
+		p.lastSampleTime = clock.Now() // Runtime.now can precede the frame's arrival.
+		p.runtime.clocks.addSample(p.node, clockSample{sendTime, p.lastSampleTime})
 	}
 }
 
@@ -56,6 +56,6 @@ func (c *peerClocks) findLowerBound(node NodeID, localTime time.Duration) (bound
 
 // BoundPeerClock returns a time that the boot clock of node had reached when this node's showed
 // localTime, or 0. Its error is about the latency of a frame.
-func (h *Host) BoundPeerClock(node NodeID, localTime time.Duration) time.Duration {
-	return h.clocks.findLowerBound(node, localTime)
+func (rt *Runtime) BoundPeerClock(node NodeID, localTime time.Duration) time.Duration {
+	return rt.clocks.findLowerBound(node, localTime)
 }

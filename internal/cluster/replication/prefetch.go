@@ -41,15 +41,15 @@ func (l *entryLog) startPrefetch(index uint64) {
 		slots = append(slots, *l.getSlot(next))
 		byteCount += int(l.getSlot(next).location.Length)
 	}
-	reader := r.host.storage.log.NewReader()
-	r.host.goroutines.Go(func() {
+	reader := r.runtime.storage.log.NewReader()
+	r.runtime.goroutines.Go(func() {
 		defer reader.Close()
 		entries := make([]*raftpb.Entry, len(slots))
 		var err error
 		for offset := 0; offset < len(slots) && err == nil; offset++ {
 			entries[offset], err = readEntry(&reader, slots[offset].location)
 		}
-		r.host.postEvent(func() { l.finishPrefetch(index, entries, err) })
+		r.runtime.postEvent(func() { l.finishPrefetch(index, entries, err) })
 	})
 }
 
@@ -60,8 +60,8 @@ func (l *entryLog) finishPrefetch(index uint64, entries []*raftpb.Entry, err err
 		// The segment may have been dropped meanwhile, so err says nothing about the disk.
 		return
 	}
-	r.host.storage.exitOnError(err)
-	l.prefetched = append(l.prefetched, prefetchedRun{entries, r.host.now + prefetchLifetime})
+	r.runtime.storage.exitOnError(err)
+	l.prefetched = append(l.prefetched, prefetchedRun{entries, r.runtime.now + prefetchLifetime})
 	l.prefetched = slices.Delete(l.prefetched, 0, max(0, len(l.prefetched)-maxPrefetchedRuns))
 	r.stepLocal(raftpb.MsgBeat)
 }

@@ -37,18 +37,18 @@ type proposalQueue struct {
 
 // Submit proposes command, and takes ownership of it, without blocking. The command is applied in
 // term or never. Commands that are applied keep the order of their Submit calls.
-func (h *Host) Submit(group GroupID, term uint64, command []byte) *Proposal {
-	return h.submitProposal(group, &Proposal{command: command, term: term, isUrgent: true})
+func (rt *Runtime) Submit(group GroupID, term uint64, command []byte) *Proposal {
+	return rt.submitProposal(group, &Proposal{command: command, term: term, isUrgent: true})
 }
 
 // SubmitPaced is Submit for a command that may wait a few milliseconds to share a round with others.
-func (h *Host) SubmitPaced(group GroupID, term uint64, command []byte) *Proposal {
-	return h.submitProposal(group, &Proposal{command: command, term: term})
+func (rt *Runtime) SubmitPaced(group GroupID, term uint64, command []byte) *Proposal {
+	return rt.submitProposal(group, &Proposal{command: command, term: term})
 }
 
-func (h *Host) submitProposal(group GroupID, proposal *Proposal) *Proposal {
+func (rt *Runtime) submitProposal(group GroupID, proposal *Proposal) *Proposal {
 	proposal.done = make(chan struct{})
-	r, _, err := h.getLease(group, proposal.term)
+	r, _, err := rt.getLeaderLease(group, proposal.term)
 	if err == nil {
 		err = r.enqueueProposal(proposal)
 	}
@@ -87,13 +87,13 @@ func (r *replica) enqueueProposal(proposal *Proposal) error {
 	case len(proposal.command) > MaxCommandBytes:
 		return status.Errorf(status.TooLarge, "a command of %d bytes exceeds the limit of %d", len(proposal.command), MaxCommandBytes)
 	case queue.closed:
-		return r.host.newNotLeaderError(r.group)
+		return r.runtime.newNotLeaderError(r.group)
 	case queue.byteCount > maxUncommittedBytes:
 		return r.newOverloadedError()
 	}
 	queue.proposals = append(queue.proposals, proposal)
 	queue.byteCount += commandHeaderBytes + len(proposal.command)
-	r.host.scheduleProposal(r, len(queue.proposals) == 1, proposal.isUrgent)
+	r.runtime.scheduleProposal(r, len(queue.proposals) == 1, proposal.isUrgent)
 	return nil
 }
 
@@ -125,18 +125,18 @@ func (r *replica) proposeQueued() {
 func (r *replica) proposeEntry(proposals []*Proposal, byteCount int) error {
 	current := r.leadership
 	if current == nil || current.term != proposals[0].term || current.transferTicks > 0 {
-		return r.host.newNotLeaderError(r.group)
+		return r.runtime.newNotLeaderError(r.group)
 	}
 	data := make([]byte, 0, byteCount)
 	for _, proposal := range proposals {
 		data = appendCommand(data, proposal.command)
 	}
-	if r.host.writer.isBacklogged || r.raft.Propose(data) != nil {
+	if r.runtime.writer.isBacklogged || r.raft.Propose(data) != nil {
 		return r.newOverloadedError()
 	}
 	proposalCount.Add(float64(len(proposals)))
 	entryCount.Inc()
-	r.host.countCommands(len(proposals))
+	r.runtime.countCommands(len(proposals))
 	r.allowDeferral(proposals)
 	current.proposed = append(current.proposed, proposals)
 	r.markReady()

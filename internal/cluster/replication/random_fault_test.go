@@ -55,7 +55,7 @@ func (c *testCluster) applyRandomFault(random *rand.Rand) {
 		{"block outgoing", func() { c.blockTraffic(id, true, false) }},
 		{"block incoming", func() { c.blockTraffic(id, false, true) }},
 		{"block one link", func() { c.blocked.Store(direction{id, nodes[1]}, true) }},
-		{"fill disk", func() { c.nodes[id].isDiskFull.Store(c.getHost(id) != nil) }},
+		{"fill disk", func() { c.nodes[id].isDiskFull.Store(c.getRuntime(id) != nil) }},
 		{"slow disk", func() { c.startNodes(id); c.nodes[id].syncDelay.Store(int64(duration)) }},
 		{"pause", func() { c.startNodes(id); time.AfterFunc(duration, c.pauseLoop(id)) }},
 		{"transfer", func() {
@@ -77,7 +77,7 @@ func (c *testCluster) applyRandomFault(random *rand.Rand) {
 func (c *testCluster) replaceDisk(id NodeID, replacement *vfs.MemFS) {
 	c.clearFaults()
 	c.waitUntilHealthy()
-	for _, group := range c.getHost(id).GetStatus() {
+	for _, group := range c.getRuntime(id).GetStatus() {
 		for _, observer := range group.Voters {
 			if observer != id && slices.Contains(c.targets[group.Group], id) && slices.Contains(c.targets[group.Group], observer) {
 				c.waitUntilWitnessed(id, observer)

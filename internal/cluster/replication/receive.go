@@ -30,20 +30,20 @@ const (
 // heartbeatContextBytes is the size of a heartbeat response's context: support epoch u64 | commit index u64.
 const heartbeatContextBytes = 16
 
-func (h *Host) sendControl(group GroupID, kind raftpb.MessageType, from, to, term uint64) {
-	h.getPeer(getNodeID(to)).sendMessage(group, &raftpb.Message{Type: &kind, From: &from, To: &to, Term: &term})
+func (rt *Runtime) sendControl(group GroupID, kind raftpb.MessageType, from, to, term uint64) {
+	rt.getPeer(getNodeID(to)).sendMessage(group, &raftpb.Message{Type: &kind, From: &from, To: &to, Term: &term})
 }
 
-func (h *Host) receiveMessage(sender *peer, group GroupID, message *raftpb.Message) {
+func (rt *Runtime) receiveMessage(sender *peer, group GroupID, message *raftpb.Message) {
 	from, to, term := message.GetFrom(), message.GetTo(), message.GetTerm()
-	r := h.getReplicas()[group]
+	r := rt.getReplicas()[group]
 	exists := r != nil && r.id == to
 	switch kind := message.GetType(); {
 	case kind == msgRemoved:
-		h.handleRemoval(group, to)
+		rt.handleRemoval(group, to)
 	case kind == msgCheckLeader:
 		if !exists || r.leadership == nil || r.leadership.term != term {
-			h.sendControl(group, msgNotLeader, to, from, term)
+			rt.sendControl(group, msgNotLeader, to, from, term)
 		}
 	case kind == msgNotLeader && r != nil:
 		r.releaseSupport(message)
@@ -58,11 +58,11 @@ func (h *Host) receiveMessage(sender *peer, group GroupID, message *raftpb.Messa
 	case exists:
 		// The leader may have been elected after its answer, or be missing from this replica's membership.
 		if kind == raftpb.MsgHeartbeat {
-			h.sendControl(group, msgQueryPosition, to, from, 0)
+			rt.sendControl(group, msgQueryPosition, to, from, 0)
 		}
 	// A replica that does not exist yet answers like an empty log, so that its leader sends a snapshot.
 	case kind == raftpb.MsgHeartbeat:
-		h.sendControl(group, raftpb.MsgHeartbeatResp, to, from, term)
+		rt.sendControl(group, raftpb.MsgHeartbeatResp, to, from, term)
 	case kind == raftpb.MsgApp:
 		sender.sendMessage(group, &raftpb.Message{
 			Type: raftpb.MsgAppResp.Enum(), From: message.To, To: message.From, Term: message.Term, Index: message.Index, Reject: new(true),
@@ -78,7 +78,7 @@ func (r *replica) receiveMessage(sender *peer, message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgApp:
 		r.supportLeader(sender, message)
-		if r.host.writer.isBacklogged || !r.admitAppend(message) {
+		if r.runtime.writer.isBacklogged || !r.admitAppend(message) {
 			return
 		}
 	case raftpb.MsgAppResp:
@@ -86,14 +86,14 @@ func (r *replica) receiveMessage(sender *peer, message *raftpb.Message) {
 	case raftpb.MsgHeartbeat:
 		// A leader sends no commit index beyond what this replica has acknowledged.
 		if r.processReady(); message.GetCommit() > r.log.getLastIndex() {
-			r.host.retireDisk(sender.node)
+			r.runtime.retireDisk(sender.node)
 			return
 		}
 		r.supportLeader(sender, message)
 		message.Context = make([]byte, heartbeatContextBytes)
 		binary.LittleEndian.PutUint64(message.Context, sender.supportEpoch)
 		if !r.sharesLineage(message) {
-			r.host.sendControl(r.group, msgRequestSnapshot, r.id, message.GetFrom(), message.GetTerm())
+			r.runtime.sendControl(r.group, msgRequestSnapshot, r.id, message.GetFrom(), message.GetTerm())
 		} else if !r.hasApplyBacklog() {
 			binary.LittleEndian.PutUint64(message.Context[8:], message.GetCommit())
 		}
@@ -110,7 +110,7 @@ func (r *replica) receiveMessage(sender *peer, message *raftpb.Message) {
 		}
 	case raftpb.MsgTimeoutNow:
 		r.releaseSupport(message)
-		r.electionTime = r.host.now + supportDuration
+		r.electionTime = r.runtime.now + supportDuration
 	case raftpb.MsgVoteResp:
 		if remote != nil && !message.GetReject() && !r.recordVote(remote, message.GetTerm()) {
 			return

@@ -13,7 +13,7 @@ import (
 
 // replica is this node's member of one group.
 type replica struct {
-	host      *Host
+	runtime   *Runtime
 	group     GroupID
 	id        uint64
 	disk      uint64
@@ -21,10 +21,10 @@ type replica struct {
 	partition *state.Partition
 	applier   *applier
 	proposals proposalQueue
-	// lease is nil unless the replica leads.
-	lease      atomic.Pointer[lease]
-	leaderHint atomic.Uint64
-	workCount  atomic.Uint64
+	// leaderLease is nil unless the replica leads.
+	leaderLease atomic.Pointer[leaderLease]
+	leaderHint  atomic.Uint64
+	workCount   atomic.Uint64
 
 	// The remaining fields belong to the loop.
 	raft       *raft.RawNode
@@ -91,14 +91,14 @@ func (r *replica) findRemote(id uint64) *remoteReplica {
 }
 
 func (r *replica) getRecord() *replicaRecord {
-	return &replicaRecord{r.id, r.disk, r.membership, r.host.config.clusterVersion, r.lineage}
+	return &replicaRecord{r.id, r.disk, r.membership, r.runtime.config.clusterVersion, r.lineage}
 }
 
 // markReady schedules processReady for this round.
 func (r *replica) markReady() {
 	if !r.isReady {
 		r.isReady = true
-		r.host.readyReplicas = append(r.host.readyReplicas, r)
+		r.runtime.readyReplicas = append(r.runtime.readyReplicas, r)
 	}
 }
 
@@ -143,19 +143,19 @@ func (r *replica) appendToLog(request *raftpb.Message) {
 		r.saveHardState()
 		r.notifyWatches(request.Entries)
 	}
-	if writer := &r.host.writer; len(request.Responses) > 0 {
+	if writer := &r.runtime.writer; len(request.Responses) > 0 {
 		writer.openResponses = append(writer.openResponses, deferredResponses{replica: r, messages: request.Responses})
 	}
 }
 
 func (r *replica) saveHardState() {
 	r.hardState.LastIndex = r.log.getLastIndex()
-	r.host.saveHardState(r.group, &r.hardState)
+	r.runtime.saveHardState(r.group, &r.hardState)
 }
 
-func (h *Host) saveHardState(group GroupID, state *hardState) {
-	h.storage.log.SetRegister(registerHardState|uint64(group), wire.Encode(state))
-	h.writer.raftSequence = h.storage.log.GetOpenSequence()
+func (rt *Runtime) saveHardState(group GroupID, state *hardState) {
+	rt.storage.log.SetRegister(registerHardState|uint64(group), wire.Encode(state))
+	rt.writer.raftSequence = rt.storage.log.GetOpenSequence()
 }
 
 func (r *replica) deliverResponses(messages []*raftpb.Message) {
@@ -173,7 +173,7 @@ func (r *replica) deliverResponses(messages []*raftpb.Message) {
 
 func (r *replica) sendMessage(message *raftpb.Message) {
 	to := message.GetTo()
-	peer := r.host.getPeer(getNodeID(to))
+	peer := r.runtime.getPeer(getNodeID(to))
 	switch message.GetType() {
 	case raftpb.MsgSnap:
 		r.startSnapshot(to, message.GetTerm())
@@ -181,7 +181,7 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 	case raftpb.MsgVote:
 		r.postponeElection(electionRetryDelay)
 	case raftpb.MsgTimeoutNow:
-		r.revokeLease(peer.node)
+		r.revokeLeaderLease(peer.node)
 	case raftpb.MsgHeartbeat:
 		message.RejectHint = &r.lineage
 		r.sendWriteSets()
@@ -209,6 +209,6 @@ func (r *replica) tick() {
 		r.tickFollower()
 	}
 	r.notifyFormerMembers()
-	r.log.expirePrefetched(r.host.now)
+	r.log.expirePrefetched(r.runtime.now)
 	r.applier.wakeIfQueued()
 }

@@ -44,20 +44,20 @@ func (s idleStream) Write(data []byte) (int, error) {
 }
 
 func (r *replica) startSnapshot(to, term uint64) {
-	h := r.host
-	receiver := h.getPeer(getNodeID(to))
+	rt := r.runtime
+	receiver := rt.getPeer(getNodeID(to))
 	sent := receiver.makeHello(true)
 	r.snapshotReceivers = append(r.snapshotReceivers, to)
-	h.goroutines.Go(func() {
+	rt.goroutines.Go(func() {
 		outcome := raft.SnapshotFinish
 		if err := r.sendSnapshot(receiver, sent, &snapshotHeader{Group: uint32(r.group), Replica: to, LeaderTerm: term, Lineage: r.lineage}); err != nil {
-			if clock.Sleep(h.ctx, snapshotRetryDelay) != nil {
+			if clock.Sleep(rt.ctx, snapshotRetryDelay) != nil {
 				return
 			}
 			slog.Warn("cannot send a snapshot", "group", r.group, "peer", receiver.node, "error", err.Error())
 			outcome = raft.SnapshotFailure
 		}
-		h.postEvent(func() {
+		rt.postEvent(func() {
 			r.snapshotReceivers = slices.DeleteFunc(r.snapshotReceivers, func(id uint64) bool { return id == to })
 			if r.leadership != nil && r.leadership.term == term {
 				r.raft.ReportSnapshot(to, outcome)
@@ -67,13 +67,13 @@ func (r *replica) startSnapshot(to, term uint64) {
 }
 
 func (r *replica) sendSnapshot(receiver *peer, sent *hello, header *snapshotHeader) error {
-	h := r.host
-	h.snapshotSlots <- struct{}{}
-	defer func() { <-h.snapshotSlots }()
-	if _, _, err := h.getLease(r.group, header.LeaderTerm); err != nil {
+	rt := r.runtime
+	rt.snapshotSlots <- struct{}{}
+	defer func() { <-rt.snapshotSlots }()
+	if _, _, err := rt.getLeaderLease(r.group, header.LeaderTerm); err != nil {
 		return err
 	}
-	c, err := h.dialPeer(receiver, sent, func(*connection) {})
+	c, err := rt.dialPeer(receiver, sent, func(*connection) {})
 	if err != nil {
 		return err
 	}
@@ -101,7 +101,7 @@ func (r *replica) sendSnapshot(receiver *peer, sent *hello, header *snapshotHead
 	return err
 }
 
-func (h *Host) receiveSnapshot(c *connection) error {
+func (rt *Runtime) receiveSnapshot(c *connection) error {
 	stream := newIdleStream(c)
 	defer stream.timer.Stop()
 	header, err := readRecord[snapshotHeader](c)
@@ -109,48 +109,48 @@ func (h *Host) receiveSnapshot(c *connection) error {
 		return err
 	}
 	group := GroupID(header.Group)
-	record := &replicaRecord{ID: header.Replica, Membership: header.Membership, Version: h.config.clusterVersion, Lineage: header.Lineage}
-	err = h.callOnLoop(func() error {
-		if h.busy[group] {
+	record := &replicaRecord{ID: header.Replica, Membership: header.Membership, Version: rt.config.clusterVersion, Lineage: header.Lineage}
+	err = rt.callOnLoop(func() error {
+		if rt.busy[group] {
 			return fmt.Errorf("group %d is being received or deleted", group)
 		}
-		if err := h.validateSnapshot(header); err != nil {
+		if err := rt.validateSnapshot(header); err != nil {
 			return err
 		}
-		h.busy[group], record.Disk = true, h.identity.Disk
+		rt.busy[group], record.Disk = true, rt.identity.Disk
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	defer h.postEvent(func() { delete(h.busy, group) })
+	defer rt.postEvent(func() { delete(rt.busy, group) })
 	if err := c.writeRecord(&wire.Empty{}); err != nil {
 		return err
 	}
 	metadata := state.Metadata{Index: header.Index, Term: header.Term, Replica: wire.Encode(record)}
-	staged, err := h.storage.state.StageSnapshot(header.Group, metadata, stream)
+	staged, err := rt.storage.state.StageSnapshot(header.Group, metadata, stream)
 	if err != nil {
 		return err
 	}
 	defer staged.Discard()
-	if err := h.installSnapshot(header, newStoredReplica(group, metadata), staged); err != nil {
+	if err := rt.installSnapshot(header, newStoredReplica(group, metadata), staged); err != nil {
 		return err
 	}
 	return c.writeRecord(&wire.Empty{})
 }
 
 // validateSnapshot applies Raft's conditions for replacing a log by a snapshot.
-func (h *Host) validateSnapshot(header *snapshotHeader) error {
-	h.processReadyReplicas()
-	self := header.Membership.findNode(h.config.NodeID)
-	if self == nil || self.ID != header.Replica || self.Disk != h.identity.Disk {
+func (rt *Runtime) validateSnapshot(header *snapshotHeader) error {
+	rt.processReadyReplicas()
+	self := header.Membership.findNode(rt.config.NodeID)
+	if self == nil || self.ID != header.Replica || self.Disk != rt.identity.Disk {
 		return errors.New("the snapshot does not list this disk as a member")
 	}
-	saved := getRegister[hardState](h.storage.log, registerHardState|uint64(header.Group))
+	saved := getRegister[hardState](rt.storage.log, registerHardState|uint64(header.Group))
 	if saved != nil && (saved.Replica > header.Replica || saved.Replica == header.Replica && saved.IsRemoved) {
 		return errors.New("the snapshot is for a removed replica")
 	}
-	r := h.getReplicas()[GroupID(header.Group)]
+	r := rt.getReplicas()[GroupID(header.Group)]
 	if r == nil || r.id != header.Replica {
 		return nil
 	}
@@ -165,18 +165,18 @@ func (h *Host) validateSnapshot(header *snapshotHeader) error {
 }
 
 // installSnapshot replaces the replica. The old one keeps its log entries until the new state is durable.
-func (h *Host) installSnapshot(header *snapshotHeader, stored *storedReplica, staged *state.StagedSnapshot) error {
+func (rt *Runtime) installSnapshot(header *snapshotHeader, stored *storedReplica, staged *state.StagedSnapshot) error {
 	var old *replica
 	logSynced := make(chan struct{})
-	err := h.callOnLoop(func() error {
-		if err := h.validateSnapshot(header); err != nil {
+	err := rt.callOnLoop(func() error {
+		if err := rt.validateSnapshot(header); err != nil {
 			return err
 		}
-		if old = h.getReplicas()[stored.group]; old != nil {
+		if old = rt.getReplicas()[stored.group]; old != nil {
 			old.stop()
 			old.checkpointIndex = min(old.checkpointIndex, header.Index)
 		}
-		h.runWhenDurable(func() { close(logSynced) })
+		rt.runWhenDurable(func() { close(logSynced) })
 		return nil
 	})
 	if err != nil {
@@ -185,30 +185,30 @@ func (h *Host) installSnapshot(header *snapshotHeader, stored *storedReplica, st
 	// The new replica treats the entries that it takes over as durable.
 	select {
 	case <-logSynced:
-	case <-h.ctx.Done():
+	case <-rt.ctx.Done():
 		return errClosed
 	}
 	if old != nil {
 		old.partition.Close()
 		<-old.applier.exited
 	}
-	h.storage.exitOnError(staged.Install())
+	rt.storage.exitOnError(staged.Install())
 	snapshotCount.Inc()
-	slog.Info("installed a snapshot", "node", h.config.NodeID, "group", stored.group, "index", header.Index)
-	return h.callOnLoop(func() error {
+	slog.Info("installed a snapshot", "node", rt.config.NodeID, "group", stored.group, "index", header.Index)
+	return rt.callOnLoop(func() error {
 		switch {
-		case stored.record.Disk != h.identity.Disk:
-			h.retireReplica(stored.group, stored.record)
+		case stored.record.Disk != rt.identity.Disk:
+			rt.retireReplica(stored.group, stored.record)
 		case old != nil && old.id == header.Replica:
 			stored.hardState = old.hardState
 			if old.log.hasEntry(header.Index, header.Term) {
 				// Only the lineage changes. The entries after the snapshot may have been acknowledged.
 				stored.entries = &entryLog{baseIndex: old.log.baseIndex, baseTerm: old.log.baseTerm, slots: old.log.slots}
 			}
-			started := h.startReplica(stored)
+			started := rt.startReplica(stored)
 			started.support, started.verification = old.support, old.verification
 		default:
-			h.startReplica(stored)
+			rt.startReplica(stored)
 		}
 		return nil
 	})

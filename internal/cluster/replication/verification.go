@@ -32,9 +32,9 @@ type verification struct {
 
 // VouchForDisk states that the disk is not an old copy, so that its replicas take part without
 // verification until the process ends.
-func (h *Host) VouchForDisk() error {
-	return h.callOnLoop(func() error {
-		h.isDiskTrusted = true
+func (rt *Runtime) VouchForDisk() error {
+	return rt.callOnLoop(func() error {
+		rt.isDiskTrusted = true
 		return nil
 	})
 }
@@ -42,16 +42,16 @@ func (h *Host) VouchForDisk() error {
 func (r *replica) isVerified() bool {
 	proof := &r.verification
 	// The delay lets a candidate notice the restart; see recordVote.
-	proof.isComplete = proof.isComplete || r.host.isDiskTrusted || len(r.listAwaited(logPosition{term: math.MaxUint64})) == 0 ||
-		proof.leaderCommit != nil && r.host.now-r.host.startTime >= supportDuration
+	proof.isComplete = proof.isComplete || r.runtime.isDiskTrusted || len(r.listAwaited(logPosition{term: math.MaxUint64})) == 0 ||
+		proof.leaderCommit != nil && r.runtime.now-r.runtime.startTime >= supportDuration
 	return proof.isComplete
 }
 
 // mayElect reports whether the replica may vote for a candidate, including itself, whose log ends at last.
 func (r *replica) mayElect(last logPosition) bool {
 	switch proof := &r.verification; {
-	case r.host.isDiskTrusted || !r.isVerified():
-		return r.host.isDiskTrusted
+	case r.runtime.isDiskTrusted || !r.isVerified():
+		return r.runtime.isDiskTrusted
 	case proof.leaderCommit != nil:
 		return !last.isBefore(*proof.leaderCommit)
 	default:
@@ -78,7 +78,7 @@ func (r *replica) getLastPosition() logPosition { return r.getPosition(r.log.get
 func (r *replica) queryPositions() {
 	if last := r.getLastPosition(); !r.mayElect(last) {
 		for _, remote := range r.listAwaited(last) {
-			r.host.sendControl(r.group, msgQueryPosition, r.id, remote.ID, 0)
+			r.runtime.sendControl(r.group, msgQueryPosition, r.id, remote.ID, 0)
 		}
 	}
 }
@@ -91,9 +91,9 @@ func makePositionAnswer(r *replica, query *raftpb.Message) *raftpb.Message {
 	}
 	r.processReady()
 	position := r.getLastPosition()
-	if lease := r.lease.Load(); lease != nil && r.leadership.isAnnounced && lease.isValid(r.host.now) {
+	if lease := r.leaderLease.Load(); lease != nil && r.leadership.isAnnounced && lease.isValid(r.runtime.now) {
 		answer.Type, position = msgCommitPosition.Enum(), r.getPosition(r.hardState.Commit)
-	} else if self := r.membership.findNode(r.host.config.NodeID); r.dispatchedIndex == r.hardState.Commit && (self == nil || self.IsLearner) {
+	} else if self := r.membership.findNode(r.runtime.config.NodeID); r.dispatchedIndex == r.hardState.Commit && (self == nil || self.IsLearner) {
 		// This replica cannot be elected, so no candidate might ever reach its uncommitted entries.
 		position = r.getPosition(r.hardState.Commit)
 	}

@@ -23,7 +23,7 @@ func TestOldDiskDoesNotVoteWhileItsOnlyWitnessIsUnreachable(t *testing.T) {
 	oldDisk := c.copyDisk(2)
 	c.appendRecords(0, 5)
 	c.blockTraffic(1, true, true)
-	c.waitUntil("node 1 does not lead", func() bool { return c.getHost(1).machine.getTerm(0) == 0 })
+	c.waitUntil("node 1 does not lead", func() bool { return c.getRuntime(1).machine.getTerm(0) == 0 })
 	c.stopNodes(2)
 	c.nodes[2].fs = oldDisk
 	c.startNodes(2, 3)
@@ -43,7 +43,7 @@ func TestOldDiskWithoutAnyWitnessElectsOnlyACompleteLog(t *testing.T) {
 	c.blocked.Store(direction{2, 3}, true)
 	oldDisk := c.copyDisk(2)
 	c.startNodes(3)
-	require.NoError(t, c.getHost(3).VouchForDisk())
+	require.NoError(t, c.getRuntime(3).VouchForDisk())
 	for group := range c.layout {
 		c.appendRecords(group, 5)
 	}
@@ -71,12 +71,12 @@ func TestVouchedDiskVotesWithoutTheMissingMember(t *testing.T) {
 	c.stopNodes(3)
 	c.appendRecords(0, 5)
 	c.stopNodes(2)
-	c.waitUntil("node 1 does not lead", func() bool { return c.getHost(1).machine.getTerm(0) == 0 })
+	c.waitUntil("node 1 does not lead", func() bool { return c.getRuntime(1).machine.getTerm(0) == 0 })
 	c.startNodes(2)
 	c.requireNoLease()
-	require.True(t, c.getHost(2).GetStatus()[0].IsUnverified)
-	require.Contains(t, c.getHost(2).GetStatus()[0].Awaited, NodeID(3))
-	require.NoError(t, c.getHost(2).VouchForDisk())
+	require.True(t, c.getRuntime(2).GetStatus()[0].IsUnverified)
+	require.Contains(t, c.getRuntime(2).GetStatus()[0].Awaited, NodeID(3))
+	require.NoError(t, c.getRuntime(2).VouchForDisk())
 	c.appendRecords(0, 5)
 	c.clearFaults()
 	c.verifyReplicas()
@@ -87,14 +87,14 @@ func TestRestartedReplicasDoNotWaitForALogThatWasWipedAfterItsAnswer(t *testing.
 	c := startCluster(t, 3, 3, 1)
 	term := c.moveLeader(0, 1)
 	c.stopNodes(2, 3)
-	require.Error(t, c.tryAppend(c.getHost(1), 0, term))
+	require.Error(t, c.tryAppend(c.getRuntime(1), 0, term))
 	c.stopNodes(1)
 	c.startWithoutCampaigning(1)
 	c.startNodes(2, 3)
-	for _, host := range []*runningNode{c.getHost(2), c.getHost(3)} {
+	for _, runtime := range []*runningNode{c.getRuntime(2), c.getRuntime(3)} {
 		c.waitUntil("every member has answered", func() (isVerified bool) {
-			require.NoError(t, host.callOnLoop(func() error {
-				isVerified = host.getReplicas()[0].isVerified()
+			require.NoError(t, runtime.callOnLoop(func() error {
+				isVerified = runtime.getReplicas()[0].isVerified()
 				return nil
 			}))
 			return isVerified
@@ -109,8 +109,8 @@ func TestRestartedReplicasDoNotWaitForALogThatWasWipedAfterItsAnswer(t *testing.
 func (c *testCluster) startWithoutCampaigning(ids ...NodeID) {
 	for _, id := range ids {
 		c.startNodes(id)
-		host := c.getHost(id)
-		host.postEvent(func() { host.getReplicas()[0].electionTime = host.now + testTimeout })
+		runtime := c.getRuntime(id)
+		runtime.postEvent(func() { runtime.getReplicas()[0].electionTime = runtime.now + testTimeout })
 	}
 }
 
@@ -124,6 +124,6 @@ func TestReplicaThatWasRemovedDuringItsDowntimeAsksForItsDeletion(t *testing.T) 
 	}
 	c.stopNodes(2, 3, 4)
 	c.startNodes(1, 2, 3, 4)
-	c.waitUntil("node 1 has no replica", func() bool { return len(c.getHost(1).GetStatus()) == 0 })
+	c.waitUntil("node 1 has no replica", func() bool { return len(c.getRuntime(1).GetStatus()) == 0 })
 	c.verifyReplicas()
 }

@@ -17,7 +17,7 @@ func TestCandidateCountsNoVoteAfterLosingAnEarlierVoter(t *testing.T) {
 			const term = 7
 			candidate := &replica{}
 			for range 3 {
-				voter := &remoteReplica{peer: &peer{host: &Host{}, outbound: &connection{}}}
+				voter := &remoteReplica{peer: &peer{runtime: &Runtime{}, outbound: &connection{}}}
 				voter.peer.grant.Store(&grant{expiry: time.Second})
 				candidate.remotes = append(candidate.remotes, voter)
 			}

@@ -42,10 +42,10 @@ type entryWatch struct {
 }
 
 // AwaitStored returns once this node has stored an uncommitted entry of group with a command that contains tag.
-func (h *Host) AwaitStored(ctx context.Context, group GroupID, tag []byte) (*StoredEntry, error) {
+func (rt *Runtime) AwaitStored(ctx context.Context, group GroupID, tag []byte) (*StoredEntry, error) {
 	watch := &entryWatch{ctx, tag, make(chan *StoredEntry, 1)}
-	h.postEvent(func() {
-		if r := h.getReplicas()[group]; r != nil && !r.stopped {
+	rt.postEvent(func() {
+		if r := rt.getReplicas()[group]; r != nil && !r.stopped {
 			r.addWatch(watch)
 		}
 	})
@@ -83,7 +83,7 @@ func (r *replica) matchWatch(watch *entryWatch, entry *raftpb.Entry) bool {
 	if current := r.leadership; current != nil && current.term == stored.Term && !current.isChangingMembership {
 		r.preparePreview(stored)
 	}
-	r.host.runWhenDurable(func() { watch.stored <- stored })
+	r.runtime.runWhenDurable(func() { watch.stored <- stored })
 	return true
 }
 
@@ -107,7 +107,7 @@ func (r *replica) preparePreview(stored *StoredEntry) {
 	}
 }
 
-// ReplayUnapplied passes apply the commands that follow the state of reader, which comes from Host.Read, up
+// ReplayUnapplied passes apply the commands that follow the state of reader, which comes from Runtime.Read, up
 // to the one with the tag. It reports whether it reached that one.
 func (e *StoredEntry) ReplayUnapplied(reader kv.Reader, apply func(Position, []byte)) bool {
 	for _, entry := range e.unapplied {

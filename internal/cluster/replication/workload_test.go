@@ -67,21 +67,21 @@ type groupHistory struct {
 	observedCount uint64
 }
 
-func (h *groupHistory) getObservedCount() uint64 {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.observedCount
+func (rt *groupHistory) getObservedCount() uint64 {
+	rt.mutex.Lock()
+	defer rt.mutex.Unlock()
+	return rt.observedCount
 }
 
 // tryAppend proposes one record, and checks the result against every operation that ended before.
-func (c *testCluster) tryAppend(host *runningNode, group GroupID, term uint64) error {
+func (c *testCluster) tryAppend(runtime *runningNode, group GroupID, term uint64) error {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
 	history, id := c.history[group], rand.Uint64()
 	command := make([]byte, 8+rand.IntN(1<<rand.IntN(13)))
 	binary.BigEndian.PutUint64(command, id)
 	countBefore := history.getObservedCount()
-	result, err := host.Submit(group, term, command).Wait(ctx)
+	result, err := runtime.Submit(group, term, command).Wait(ctx)
 
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
@@ -97,14 +97,14 @@ func (c *testCluster) tryAppend(host *runningNode, group GroupID, term uint64) e
 }
 
 // tryRead reads the record count, and checks it against every operation that ended before.
-func (c *testCluster) tryRead(host *runningNode, group GroupID, term uint64) error {
+func (c *testCluster) tryRead(runtime *runningNode, group GroupID, term uint64) error {
 	ctx, cancel := context.WithTimeout(context.Background(), 20*time.Millisecond)
 	defer cancel()
 	history := c.history[group]
 	countBefore := history.getObservedCount()
-	return host.Read(ctx, group, term, func(reader kv.Reader) {
+	return runtime.Read(ctx, group, term, func(reader kv.Reader) {
 		count := kv.GetUint64(reader, countKey)
-		assert.GreaterOrEqual(c.t, count, countBefore, "stale read of group %d on node %d", group, host.config.NodeID)
+		assert.GreaterOrEqual(c.t, count, countBefore, "stale read of group %d on node %d", group, runtime.config.NodeID)
 		history.mutex.Lock()
 		defer history.mutex.Unlock()
 		history.observedCount = max(history.observedCount, count)
@@ -130,9 +130,9 @@ func (c *testCluster) startWorkload() (stop func()) {
 			for _, operation := range []func(*runningNode, GroupID, uint64) error{c.tryAppend, c.tryAppend, c.tryRead} {
 				workers.Go(func() {
 					for clock.Sleep(ctx, rand.N(20*time.Millisecond)) == nil {
-						if host := c.getHost(id); host != nil && host.machine.getTerm(group) != 0 {
+						if runtime := c.getRuntime(id); runtime != nil && runtime.machine.getTerm(group) != 0 {
 							// The operation checks its own result, and faults make errors legitimate.
-							_ = operation(host, group, host.machine.getTerm(group))
+							_ = operation(runtime, group, runtime.machine.getTerm(group))
 						}
 					}
 				})
@@ -149,8 +149,8 @@ func (c *testCluster) startWorkload() (stop func()) {
 
 // getLocalCount returns 0 if the node is stopped or has no replica.
 func (c *testCluster) getLocalCount(id NodeID, group GroupID) (count uint64) {
-	if host := c.getHost(id); host != nil {
-		_ = host.ReadLocal(group, func(reader kv.Reader) { count = kv.GetUint64(reader, countKey) })
+	if runtime := c.getRuntime(id); runtime != nil {
+		_ = runtime.ReadLocal(group, func(reader kv.Reader) { count = kv.GetUint64(reader, countKey) })
 	}
 	return count
 }
@@ -166,7 +166,7 @@ func (c *testCluster) verifyReplicas() {
 				continue
 			}
 			numbers := map[uint64]uint64{}
-			require.NoError(c.t, c.getHost(id).ReadLocal(group, func(reader kv.Reader) {
+			require.NoError(c.t, c.getRuntime(id).ReadLocal(group, func(reader kv.Reader) {
 				kv.ScanPrefix(reader, []byte{tableRecords}, func(key, value []byte) bool {
 					numbers[binary.BigEndian.Uint64(value)] = binary.BigEndian.Uint64(key[1:])
 					return true

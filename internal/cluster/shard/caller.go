@@ -29,7 +29,7 @@ func (n *Node) GetLeader(shard statemachine.ShardID) (*Leader, error) {
 func (n *Node) newNotLeaderError(shard statemachine.ShardID) error {
 	err := &status.Error{Code: status.NotLeader, Message: fmt.Sprintf("node %d does not lead shard %d", n.ID(), shard)}
 	if n.isOpen() {
-		if hint := n.host.GetLeader(shard); hint != n.ID() {
+		if hint := n.runtime.GetLeader(shard); hint != n.ID() {
 			err.Detail = hint
 		}
 	}
@@ -52,7 +52,7 @@ func (n *Node) ReadLocal(shard statemachine.ShardID, read func(*statemachine.Vie
 	if !n.isOpen() {
 		return status.Errorf(status.Unavailable, "node %d is starting", n.ID())
 	}
-	return n.host.ReadLocal(shard, func(reader kv.Reader) { read(n.newView(reader, shard)) })
+	return n.runtime.ReadLocal(shard, func(reader kv.Reader) { read(n.newView(reader, shard)) })
 }
 
 func (n *Node) newView(reader kv.Reader, shard statemachine.ShardID) *statemachine.View {

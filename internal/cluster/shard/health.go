@@ -71,7 +71,7 @@ func (n *Node) listProblems(ctx context.Context, leaders []placement.ShardReport
 func (n *Node) describeUnverifiedReplicas() string {
 	unverifiedCount := 0
 	var awaited []membership.NodeID
-	for _, group := range n.host.GetStatus() {
+	for _, group := range n.runtime.GetStatus() {
 		if group.IsUnverified {
 			unverifiedCount++
 			awaited = append(awaited, group.Awaited...)
@@ -89,7 +89,7 @@ func (n *Node) describeUnverifiedReplicas() string {
 
 func (n *Node) countLaggingReplicas(leaders []placement.ShardReport) int {
 	applied := map[statemachine.ShardID]uint64{}
-	for _, group := range n.host.GetStatus() {
+	for _, group := range n.runtime.GetStatus() {
 		applied[group.Group] = group.Applied
 	}
 	shards, count := n.router.Topology().Shards, 0
@@ -103,10 +103,10 @@ func (n *Node) countLaggingReplicas(leaders []placement.ShardReport) int {
 }
 
 func (n *Node) serveCheckHealth(ctx context.Context, _ *rpc.Conn, request *healthRequest) (*nodeHealth, error) {
-	return &nodeHealth{version.Release, version.Cluster, n.listProblems(ctx, request.Leaders)}, nil
+	return &nodeHealth{version.Software, version.Cluster, n.listProblems(ctx, request.Leaders)}, nil
 }
 
 func (n *Node) serveVouch(_ context.Context, conn *rpc.Conn, _ *wire.Empty) (*wire.Empty, error) {
 	slog.Warn("disk vouched for", "audit", true, "node", n.ID(), "operator", conn.Identity().Name)
-	return nil, n.host.VouchForDisk()
+	return nil, n.runtime.VouchForDisk()
 }

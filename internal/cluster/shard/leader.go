@@ -148,7 +148,7 @@ func (l *Leader) Read(ctx context.Context, read func(*statemachine.View)) error 
 }
 
 func (l *Leader) readState(ctx context.Context, read func(*statemachine.View)) error {
-	return l.node.host.Read(ctx, l.Shard, l.Term, func(reader kv.Reader) { read(l.node.newView(reader, l.Shard)) })
+	return l.node.runtime.Read(ctx, l.Shard, l.Term, func(reader kv.Reader) { read(l.node.newView(reader, l.Shard)) })
 }
 
 // ReadLocal runs read on state that includes every published event, without checking leadership.

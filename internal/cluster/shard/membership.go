@@ -38,7 +38,7 @@ func (n *Node) foundCluster(ctx context.Context, layout *membership.Topology) er
 		leaderIndex := slices.Index(located.Replicas, located.Leader)
 		groups[statemachine.ShardID(shard)] = slices.Concat(located.Replicas[leaderIndex:], located.Replicas[:leaderIndex])
 	}
-	if err := n.host.Bootstrap(ctx, groups); err != nil && ctx.Err() == nil {
+	if err := n.runtime.Bootstrap(ctx, groups); err != nil && ctx.Err() == nil {
 		return fmt.Errorf("found the cluster: %w", err)
 	}
 	return nil
@@ -121,7 +121,7 @@ func (n *Node) serveFetchTopology(_ context.Context, _ *rpc.Conn, request *membe
 func (n *Node) listLeaderHints() []membership.NodeID {
 	var leaders []membership.NodeID
 	for shard := 0; shard <= n.ShardCount() && n.isOpen(); shard++ {
-		leaders = append(leaders, n.host.GetLeader(statemachine.ShardID(shard)))
+		leaders = append(leaders, n.runtime.GetLeader(statemachine.ShardID(shard)))
 	}
 	return leaders
 }
@@ -155,10 +155,10 @@ func (n *Node) servePoll(ctx context.Context, conn *rpc.Conn, request *placement
 func (n *Node) serveFetchReport(context.Context, *rpc.Conn, *wire.Empty) (*placement.NodeReport, error) {
 	topology := n.router.Topology()
 	report := &placement.NodeReport{TopologyVersion: topology.Version, IsImpaired: n.isImpaired.Load() || n.isStopping.Load(), IsSlow: n.IsSlow()}
-	for node, roundTrip := range n.host.GetPeerLatencies() {
+	for node, roundTrip := range n.runtime.GetPeerLatencies() {
 		report.Latencies = append(report.Latencies, placement.PeerLatency{Node: node, RoundTrip: roundTrip})
 	}
-	for _, group := range n.host.GetStatus() {
+	for _, group := range n.runtime.GetStatus() {
 		if group.IsLeader {
 			report.Shards = append(report.Shards, placement.ShardReport{
 				Shard:     group.Group,

@@ -37,7 +37,7 @@ type nodeRecord struct {
 type healthRequest struct{ Leaders []placement.ShardReport }
 
 type nodeHealth struct {
-	Release        string
-	ClusterVersion int
-	Problems       []string
+	SoftwareVersion string
+	ClusterVersion  int
+	Problems        []string
 }

@@ -356,7 +356,7 @@ func (z *nodeHealth) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	o = msgp.AppendString(o, z.Release)
+	o = msgp.AppendString(o, z.SoftwareVersion)
 	o = msgp.AppendInt(o, z.ClusterVersion)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Problems)))
 	for za0001 := range z.Problems {
@@ -374,9 +374,9 @@ func (z *nodeHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		z.Release, bts, err = msgp.ReadStringBytes(bts)
+		z.SoftwareVersion, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Release")
+			err = msgp.WrapError(err, "SoftwareVersion")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -425,7 +425,7 @@ func (z *nodeHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *nodeHealth) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Release) + msgp.IntSize + msgp.ArrayHeaderSize
+	s = 1 + msgp.StringPrefixSize + len(z.SoftwareVersion) + msgp.IntSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Problems {
 		s += msgp.StringPrefixSize + len(z.Problems[za0001])
 	}

@@ -44,8 +44,8 @@ type Node struct {
 	healthChecks  []func(context.Context) error
 
 	// opened is closed once host is set.
-	opened chan struct{}
-	host   *replication.Host
+	opened  chan struct{}
+	runtime *replication.Runtime
 
 	leaders     [membership.MaxShardCount + 1]atomic.Pointer[Leader]
 	leaderTasks sync.WaitGroup
@@ -74,7 +74,7 @@ func NewNode(ctx context.Context, config Config) (*Node, error) {
 		TLS:         credentials.ServerConfig(),
 		Mux:         rpc.NewMux(),
 		Authorize:   func(identity pki.Identity) error { return n.router.Topology().AuthorizePeer(identity) },
-		ServeStream: func(stream *rpc.Stream) { n.host.ServePeer(stream.Identity().NodeID, stream) },
+		ServeStream: func(stream *rpc.Stream) { n.runtime.ServePeer(stream.Identity().NodeID, stream) },
 	}
 	if n.fs, err = disk.Open(config.DataDirectory, config.FaultInjection); err != nil {
 		return nil, err
@@ -210,7 +210,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	defer stopDebugServer()
 	initial := n.router.Topology()
-	n.host, err = replication.Open(replication.Config{
+	n.runtime, err = replication.Open(replication.Config{
 		NodeID:       n.config.ID,
 		Directory:    n.config.DataDirectory,
 		FS:           n.fs,
@@ -244,7 +244,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	stopServing()
 	n.router.Close()
-	err = n.host.Close()
+	err = n.runtime.Close()
 	err = errors.Join(tasks.Wait(), err)
 	for shard := range n.leaders {
 		n.replaceLeader(statemachine.ShardID(shard), nil)

@@ -43,9 +43,9 @@ type NodeOverview struct {
 	Health       string `json:"health"`
 	ReplicaCount int    `json:"replicas"`
 	LeaderCount  int    `json:"leaders"`
-	// Release and ClusterVersion are absent if the node does not answer.
-	Release        string `json:"release,omitempty"`
-	ClusterVersion int    `json:"cluster_version,omitempty"`
+	// SoftwareVersion and ClusterVersion are absent if the node does not answer.
+	SoftwareVersion string `json:"release,omitempty"`
+	ClusterVersion  int    `json:"cluster_version,omitempty"`
 }
 
 // FetchOverview asks every node directly, so it needs no quorum. The cluster is healthy if every node
@@ -98,7 +98,7 @@ func (o *Overview) addReachableNode(node NodeOverview, report *placement.NodeRep
 		health = &nodeHealth{Problems: []string{"its health is unknown: " + check.Err.Error()}}
 	}
 	node.Health, node.LeaderCount = "up", len(report.Shards)
-	node.Release, node.ClusterVersion = health.Release, health.ClusterVersion
+	node.SoftwareVersion, node.ClusterVersion = health.SoftwareVersion, health.ClusterVersion
 	if report.IsImpaired {
 		node.Health = "impaired"
 	}
@@ -140,7 +140,7 @@ func (n NodeOverview) FormatVersion() string {
 	if n.ClusterVersion == 0 {
 		return "unknown"
 	}
-	return fmt.Sprintf("%s (cluster %d)", n.Release, n.ClusterVersion)
+	return fmt.Sprintf("%s (cluster %d)", n.SoftwareVersion, n.ClusterVersion)
 }
 
 // fetchReports returns the reply of each node, and the report of each shard's newest leader.

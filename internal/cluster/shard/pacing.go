@@ -26,9 +26,9 @@ func (l *Leader) submitCommand(id statemachine.OperationID, request wire.Message
 	if delivery, ok := request.(*statemachine.Delivery); ok {
 		isUrgent = slices.ContainsFunc(delivery.Envelopes, func(envelope statemachine.Envelope) bool { return isUrgentOperation(envelope.ID) })
 	}
-	submit := l.node.host.SubmitPaced
+	submit := l.node.runtime.SubmitPaced
 	if isUrgent {
-		submit = l.node.host.Submit
+		submit = l.node.runtime.Submit
 	}
 	command := encodeCommand(id, l.ShardCount(), request)
 	var proposal *replication.Proposal

@@ -11,5 +11,5 @@ func (n *Node) BoundNodeClock(node membership.NodeID, localTime time.Duration) t
 	if node == n.ID() {
 		return localTime
 	}
-	return n.host.BoundPeerClock(node, localTime)
+	return n.runtime.BoundPeerClock(node, localTime)
 }

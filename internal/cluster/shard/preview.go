@@ -65,7 +65,7 @@ func (t *readLeaseTable) addPreviewed(command previewedCommand) bool {
 
 // AwaitStored returns once this node has stored an uncommitted command of shard that contains tag.
 func (n *Node) AwaitStored(ctx context.Context, shard statemachine.ShardID, tag []byte) (*replication.StoredEntry, error) {
-	return n.host.AwaitStored(ctx, shard, tag)
+	return n.runtime.AwaitStored(ctx, shard, tag)
 }
 
 // PreviewCommand calls inspect with the response of a stored command, and with the state after it. It reports

@@ -36,7 +36,7 @@ func (n *Node) registerQuorumRecovery() {
 }
 
 func (n *Node) serveListSurvivors(context.Context, *rpc.Conn, *wire.Empty) (*survivorList, error) {
-	ends, err := n.host.ListLogEnds()
+	ends, err := n.runtime.ListLogEnds()
 	list := &survivorList{Topology: n.router.Topology()}
 	for _, end := range ends {
 		survivor := Survivor{Shard: end.Group, Node: n.ID(), Replica: end.Replica, Term: end.Term, Index: end.Index, Voters: end.Voters}
@@ -55,7 +55,7 @@ func (n *Node) serveForceQuorum(ctx context.Context, _ *rpc.Conn, survivor *Surv
 	if survivor.Shard != statemachine.SystemShard {
 		command = encodeCommand(statemachine.Suspend.ID, n.ShardCount(), &statemachine.Suspension{IsBehind: true, LastCommandTime: survivor.LastCommandTime})
 	}
-	return nil, n.host.ForceSoleVoter(ctx, survivor.Shard, command)
+	return nil, n.runtime.ForceSoleVoter(ctx, survivor.Shard, command)
 }
 
 // survivorTimeout is long, because a gateway that is only slow must not pass for lost.

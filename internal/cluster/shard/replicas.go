@@ -46,7 +46,7 @@ func (l *Leader) startReplicaChange(replicas []membership.NodeID) {
 		defer l.isChangingReplicas.Store(false)
 		ctx, cancel := context.WithTimeout(l.ctx, setReplicasTimeout)
 		defer cancel()
-		err := l.node.host.SetReplicas(ctx, l.Shard, replicas)
+		err := l.node.runtime.SetReplicas(ctx, l.Shard, replicas)
 		slog.Debug("changed the replicas of a shard", "shard", l.Shard, "replicas", replicas, "error", err)
 	}()
 }
@@ -56,7 +56,7 @@ func (l *Leader) startTransfer(target membership.NodeID) {
 	if age-time.Duration(l.lastTransferAge.Load()) < transferInterval {
 		return
 	}
-	err := l.node.host.TransferLeader(l.Shard, target)
+	err := l.node.runtime.TransferLeader(l.Shard, target)
 	if err == nil {
 		l.lastTransferAge.Store(int64(age))
 	}
@@ -67,7 +67,7 @@ func (l *Leader) startTransfer(target membership.NodeID) {
 // meanwhile are ignored, so that nodes which stop together do not pass shards back and forth.
 func (n *Node) handOffLeadership() {
 	n.isStopping.Store(true)
-	groups := n.host.GetStatus()
+	groups := n.runtime.GetStatus()
 	for start := time.Now(); len(groups) > 0 && time.Since(start) < handOffTimeout; time.Sleep(handOffRetryInterval) {
 		groups = slices.DeleteFunc(groups, func(group replication.GroupStatus) bool { return !n.continueHandOff(group) })
 	}
@@ -79,7 +79,7 @@ func (n *Node) continueHandOff(group replication.GroupStatus) bool {
 		return false
 	}
 	for _, index := range rand.Perm(len(group.Voters)) {
-		if successor := group.Voters[index]; successor != n.ID() && n.host.TransferLeader(group.Group, successor) == nil {
+		if successor := group.Voters[index]; successor != n.ID() && n.runtime.TransferLeader(group.Group, successor) == nil {
 			return true
 		}
 	}

@@ -12,7 +12,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
-	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 )
 
@@ -29,8 +29,8 @@ func (s *Server) serveCompare(ctx context.Context, _ *rpc.Conn, request *compare
 	if err != nil || !isExact {
 		return nil, err
 	}
-	query := &namespace.SummaryQuery{Directory: directory.ID, After: request.After, Limit: comparePageSize}
-	summaries, err := namespace.ListSummaries.Call(ctx, s.Node, directory.ID.Home(), query)
+	query := &bucketsync.SummaryQuery{Directory: directory.ID, After: request.After, Limit: comparePageSize}
+	summaries, err := bucketsync.ListSummaries.Call(ctx, s.Node, directory.ID.Home(), query)
 	if err != nil {
 		return nil, engine.IgnoreStale(err)
 	}
@@ -63,7 +63,7 @@ func (s *Server) serveCompare(ctx context.Context, _ *rpc.Conn, request *compare
 	return reply, err
 }
 
-func matchesETag(entry *namespace.EntrySummary, key, etag string) bool {
+func matchesETag(entry *bucketsync.EntrySummary, key, etag string) bool {
 	return entry.Sync.HasExported(key, entry.Change) && entry.Sync.Source.ETag == etag && entry.Sync.Source.Size == entry.Stat.Size
 }
 

@@ -12,6 +12,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
@@ -187,8 +188,8 @@ func (s *Server) inspectDirectory(ctx context.Context, prefix string) (*PathStat
 		result.Inode, result.State = directory.ID, StateSynchronized
 	case isExact:
 		// A directory with entries reaches the bucket with them; only an empty one needs a marker.
-		var summaries *namespace.EntrySummaries
-		summaries, err = namespace.ListSummaries.Call(ctx, s.Node, directory.ID.Home(), &namespace.SummaryQuery{Directory: directory.ID, Limit: 1})
+		var summaries *bucketsync.EntrySummaries
+		summaries, err = bucketsync.ListSummaries.Call(ctx, s.Node, directory.ID.Home(), &bucketsync.SummaryQuery{Directory: directory.ID, Limit: 1})
 		if result.Inode, result.State = directory.ID, StateExporting; err == nil && len(summaries.Entries) > 0 {
 			result.State = StateUnsaved
 		}

@@ -21,6 +21,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/load"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
 	"duplexfs.dev/duplexfs/internal/gateway/resolver"
+	"duplexfs.dev/duplexfs/internal/gateway/state"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
@@ -82,7 +83,7 @@ type Client struct {
 // NewClient returns a Client that uses the connected router.
 func NewClient(router *membership.Router) *Client {
 	registry := statemachine.NewRegistry()
-	namespace.Register(registry)
+	state.Register(registry)
 	membership.Register(registry)
 	return &Client{router, shard.Client{Router: router, Registry: registry}}
 }

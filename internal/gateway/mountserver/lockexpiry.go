@@ -104,7 +104,7 @@ func (c *call) traceFiles(ctx context.Context, request *protocol.TraceRequest) (
 			leaseErr = namespace.CheckLease(view, request.Epoch, c.identity.Name)
 		}
 		for _, file := range request.Files {
-			reply.Moves = append(reply.Moves, namespace.TraceFile(view, file))
+			reply.Traces = append(reply.Traces, namespace.TraceFile(view, file))
 		}
 	})
 	if err == nil && !status.Is(leaseErr, status.Pending) {

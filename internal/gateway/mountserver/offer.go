@@ -63,14 +63,14 @@ func (c *call) endHandover(tag protocol.HandoverTag) {
 func (c *call) offerLock(planned *plannedHandover) {
 	ctx, cancel := context.WithTimeout(c.term.leader.Context(), shortcutTimeout)
 	defer cancel()
-	handover := c.leaseHandover(ctx, planned)
+	handover := c.readHandoverWithLease(ctx, planned)
 	if waiter := c.term.waiters.findWaiter(handover); waiter != nil && waiter.address != "" && strings.HasPrefix(c.identity.Prefix, waiter.conn.Identity().Prefix) {
 		c.inlineContent(ctx, &handover.Grant.Snapshot)
 		_, _ = mountrpc.OfferLock.Call(ctx, waiter.conn, &protocol.LockOffer{WaiterID: handover.WaiterID, Tag: planned.tag, Grant: handover.Grant})
 	}
 }
 
-func (c *call) leaseHandover(ctx context.Context, planned *plannedHandover) (handover *namespace.Handover) {
+func (c *call) readHandoverWithLease(ctx context.Context, planned *plannedHandover) (handover *namespace.Handover) {
 	planned.mutex.Lock()
 	defer planned.mutex.Unlock()
 	if remaining := planned.expiry - clock.Now(); !planned.isEnded && remaining > 0 && remaining <= statemachine.MaxReadLease {

@@ -37,7 +37,7 @@ func (c *call) leasePage(ctx context.Context, request *protocol.PageRequest) (*p
 	return page, nil
 }
 
-func (c *call) releasePage(_ context.Context, lease *protocol.PageLease) (*wire.Empty, error) {
+func (c *call) releasePage(_ context.Context, lease *protocol.ReadLease) (*wire.Empty, error) {
 	c.term.leader.ReleaseReadLease(shard.ReadLease{Scope: statemachine.Scope(lease.Directory), ID: lease.ID})
 	return nil, nil
 }

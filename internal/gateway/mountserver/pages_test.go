@@ -22,6 +22,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/load"
 	"duplexfs.dev/duplexfs/internal/gateway/mountserver"
 	"duplexfs.dev/duplexfs/internal/gateway/resolver"
+	"duplexfs.dev/duplexfs/internal/gateway/state"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
@@ -62,7 +63,7 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
 	f := &fixture{t: t, syncer: &fakeSyncer{}}
-	f.cluster = shardtest.Start(t, shardtest.Options{NodeCount: 1, Register: namespace.Register, Setup: func(node *shard.Node) func(context.Context) {
+	f.cluster = shardtest.Start(t, shardtest.Options{NodeCount: 1, Register: state.Register, Setup: func(node *shard.Node) func(context.Context) {
 		mountserver.Register(mountserver.Config{
 			Node: node, Syncer: f.syncer, Resolver: resolver.New(node), Load: &load.Meter{},
 			Root: namespace.RootSettings{KeyLimit: 1024}, LeaseDuration: time.Hour, PinInterval: time.Hour,

@@ -6,7 +6,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
-	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -70,7 +70,7 @@ type ShardStatus struct {
 	StuckCount uint64
 	// StuckKeys and Walks are samples of bounded length.
 	StuckKeys []StuckKey
-	Walks     []namespace.WalkInfo
+	Walks     []bucketsync.WalkInfo
 }
 
 // NodeStatus describes one gateway and the shards that it leads.

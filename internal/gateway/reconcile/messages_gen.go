@@ -5,7 +5,7 @@ package reconcile
 import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
-	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -658,7 +658,7 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Walks) >= int(zb0005) {
 			z.Walks = (z.Walks)[:zb0005]
 		} else {
-			z.Walks = make([]namespace.WalkInfo, zb0005)
+			z.Walks = make([]bucketsync.WalkInfo, zb0005)
 		}
 		for za0002 := range z.Walks {
 			bts, err = z.Walks[za0002].UnmarshalMsg(bts)

@@ -10,7 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
-	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -18,7 +18,7 @@ import (
 const syncConcurrency = 32
 
 // checkPath checks each of names against the bucket, and returns the entry of the last one or nil.
-func (s *Service) checkPath(ctx context.Context, names []string) (*namespace.EntrySummary, error) {
+func (s *Service) checkPath(ctx context.Context, names []string) (*bucketsync.EntrySummary, error) {
 	entry, err := s.engine.GetSummary(ctx, model.RootRef.Location)
 	for _, name := range names {
 		if entry == nil || entry.Stat.Kind != model.KindDirectory {
@@ -111,9 +111,9 @@ func (s *Service) syncDirectory(ctx context.Context, group *errgroup.Group, id m
 	if err == nil {
 		err = s.AwaitExport(ctx, directory.GetRef())
 	}
-	for query := (namespace.SummaryQuery{Directory: id, Limit: 1000}); err == nil; {
-		var page *namespace.EntrySummaries
-		if page, err = namespace.ListSummaries.Call(ctx, s.node, id.Home(), &query); err != nil {
+	for query := (bucketsync.SummaryQuery{Directory: id, Limit: 1000}); err == nil; {
+		var page *bucketsync.EntrySummaries
+		if page, err = bucketsync.ListSummaries.Call(ctx, s.node, id.Home(), &query); err != nil {
 			return err
 		}
 		for _, entry := range page.Entries {

@@ -11,6 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
@@ -33,7 +34,7 @@ func (t *term) scanDirectories(ctx context.Context) error {
 			return err
 		}
 	}
-	page, err := namespace.GetScanPosition.Call(ctx, t.leader, t.leader.Shard, &wire.Empty{})
+	page, err := bucketsync.GetScanPosition.Call(ctx, t.leader, t.leader.Shard, &wire.Empty{})
 	for start := time.Now(); err == nil && clock.Sleep(ctx, minScanPeriod-time.Since(start)) == nil; {
 		start = time.Now()
 		err = t.finishScanPass(ctx, page)
@@ -155,7 +156,7 @@ func (t *term) finishScanPass(ctx context.Context, page *namespace.DirectoryPage
 			page.After = records.Directories[page.Limit-1].ID
 		}
 		if page.After != previous {
-			if _, err := namespace.SaveScanPosition.Call(ctx, t.leader, t.leader.Shard, page); err != nil {
+			if _, err := bucketsync.SaveScanPosition.Call(ctx, t.leader, t.leader.Shard, page); err != nil {
 				return err
 			}
 		}

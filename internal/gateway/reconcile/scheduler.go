@@ -230,17 +230,17 @@ func (t *task) recordMarkTime(now time.Duration) {
 	}
 }
 
-func (s *scheduler) releaseDelayedExports() {
+func (s *scheduler) startDelayedExports() {
 	tick := min(exportTick, s.exportDelay)
 	for s.hasDelayed.wait(s.ctx) == nil {
-		for remaining := s.releaseDueExports(); remaining > 0 && clock.Sleep(s.ctx, max(remaining, tick)) == nil; {
-			remaining = s.releaseDueExports()
+		for remaining := s.startDueExports(); remaining > 0 && clock.Sleep(s.ctx, max(remaining, tick)) == nil; {
+			remaining = s.startDueExports()
 		}
 	}
 }
 
-// releaseDueExports returns the time until the next export is due, or 0 if none is delayed.
-func (s *scheduler) releaseDueExports() time.Duration {
+// startDueExports returns the time until the next export is due, or 0 if none is delayed.
+func (s *scheduler) startDueExports() time.Duration {
 	now := clock.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -36,7 +36,7 @@ func startScheduler(t *testing.T, worker fakeWorker) *scheduler {
 	}
 	group.Go(func() { workers.stopAfter(t.Context()) })
 	s := newScheduler(t.Context(), t.Context(), workers, time.Millisecond, worker, func(keytable.Class) {})
-	group.Go(s.releaseDelayedExports)
+	group.Go(s.startDelayedExports)
 	return s
 }
 

@@ -21,7 +21,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/health"
 	"duplexfs.dev/duplexfs/internal/gateway/resolver"
-	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
@@ -59,7 +59,7 @@ type Service struct {
 	nameChecks workqueue.Coalescer[model.Location]
 	listings   workqueue.Coalescer[model.InodeID]
 	refreshes  workqueue.Coalescer[model.InodeID]
-	pageFills  workqueue.Coalescer[namespace.SummaryQuery]
+	pageFills  workqueue.Coalescer[bucketsync.SummaryQuery]
 	usedNames  usedNames
 	// checkTimes holds when the last check of a name or listing began, while the feed is stale.
 	checkTimes                   *otter.Cache[model.Location, time.Duration]

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
@@ -61,7 +62,7 @@ func (t *term) getStatus(ctx context.Context) (ShardStatus, error) {
 		return report, err
 	}
 	report.ExportBacklog, report.MoveBacklog = statistics.MarkCounts[keytable.ClassOrdinary], statistics.MarkCounts[keytable.ClassMove]
-	walks, err := namespace.ListWalks.Call(ctx, t.leader, report.Shard, &namespace.DirectoryPage{Limit: maxSampleLength})
+	walks, err := bucketsync.ListWalks.Call(ctx, t.leader, report.Shard, &namespace.DirectoryPage{Limit: maxSampleLength})
 	if err == nil {
 		report.Walks = walks.Walks
 	}

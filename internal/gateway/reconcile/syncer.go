@@ -7,6 +7,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -52,7 +53,7 @@ func (s *Service) PreparePage(ctx context.Context, request *protocol.ReadDirecto
 	if err := s.ListDirectory(ctx, request.Directory, false); err != nil {
 		return err
 	}
-	query := namespace.SummaryQuery{Directory: request.Directory, After: request.After, Limit: int(request.Limit)}
+	query := bucketsync.SummaryQuery{Directory: request.Directory, After: request.After, Limit: int(request.Limit)}
 	return s.pageFills.Do(ctx, query, func() error { return s.engine.FillPage(ctx, &query) })
 }
 
@@ -105,7 +106,7 @@ func (s *Service) exportNow(ctx context.Context, key string) error {
 }
 
 // findInode follows the renames of file, and returns its entry or nil. For a directory it returns its marker.
-func (s *Service) findInode(ctx context.Context, file model.FileRef) (*namespace.EntrySummary, error) {
+func (s *Service) findInode(ctx context.Context, file model.FileRef) (*bucketsync.EntrySummary, error) {
 	if file.Inode.Home() != 0 {
 		return s.engine.GetSummary(ctx, model.Location{Directory: file.Inode})
 	}

@@ -10,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
@@ -123,7 +124,7 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.reclaimTombstones) })
 	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.scanDirectories) })
 	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.scanRemovedDirectories) })
-	group.Go(t.scheduler.releaseDelayedExports)
+	group.Go(t.scheduler.startDelayedExports)
 	group.Wait()
 	t.imports.waitForJobs()
 	defer time.AfterFunc(exportGracePeriod, cancelExports).Stop()
@@ -150,7 +151,7 @@ func (t *term) receiveEvent(event any) {
 		}
 	case keytable.MoveMarked:
 		t.scheduler.addMoveMarks(event.Keys)
-	case namespace.WalkStarted:
+	case bucketsync.WalkStarted:
 		t.walksPending.fire()
 	case namespace.EmptyCheckQueued:
 		t.emptyChecksPending.fire()

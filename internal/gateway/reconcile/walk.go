@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
-	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
@@ -23,8 +23,8 @@ const (
 // reach the storage engine, and what the walk prefetches is still cached.
 func (t *term) advanceWalks(ctx context.Context) error {
 	stuckCounts := map[uint32]uint64{}
-	for position := (namespace.WalkPosition{}); ; {
-		next, err := namespace.AdvanceWalks.Call(ctx, t.leader, t.leader.Shard, &position)
+	for position := (bucketsync.WalkPosition{}); ; {
+		next, err := bucketsync.AdvanceWalks.Call(ctx, t.leader, t.leader.Shard, &position)
 		if err != nil || next.Directory == 0 {
 			return err
 		}

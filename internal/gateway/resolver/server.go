@@ -16,8 +16,8 @@ var resolveName = rpc.NewMethod[protocol.LookupRequest, protocol.LookupReply](83
 
 // term is what the resolvers of all gateways use of one term of a shard's leader.
 type term struct {
-	leader *shard.Leader
-	leases *dirlease.Table[*rpc.Conn]
+	leader          *shard.Leader
+	directoryLeases *dirlease.Table[*rpc.Conn]
 }
 
 // ServeTerm answers the lookups for the shard of leader, with grants from leases, until stop is called.
@@ -30,7 +30,7 @@ func (r *Resolver) serveName(ctx context.Context, conn *rpc.Conn, request *proto
 	if err != nil {
 		return nil, err
 	}
-	counter := t.leases.GetCounter()
+	counter := t.directoryLeases.GetCounter()
 	query := &namespace.FileQuery{Origin: namespace.Origin{NamesChecked: true}, File: model.FileRef{Location: request.Location}, IsStat: true}
 	result, err := namespace.Lookup.Call(ctx, t.leader, request.GetShard(), query)
 	if err != nil && !status.Is(err, status.NotFound) {
@@ -43,6 +43,6 @@ func (r *Resolver) serveName(ctx context.Context, conn *rpc.Conn, request *proto
 			directory = reply.Snapshot.Stat.Inode
 		}
 	}
-	reply.Lease = t.leases.Grant(conn, request.Lease, directory, counter)
+	reply.Lease = t.directoryLeases.Grant(conn, request.Lease, directory, counter)
 	return reply, nil
 }

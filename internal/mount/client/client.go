@@ -94,10 +94,10 @@ type Client struct {
 	guards         guardTable
 	streams        streamCounter
 
-	mutex     sync.Mutex
-	files     map[model.InodeID]*file
-	lostLocks []lostLock
-	releases  []*release
+	mutex          sync.Mutex
+	files          map[model.InodeID]*file
+	lostLocks      []lostLock
+	deferredCloses []*deferredClose
 }
 
 type sharedDeadline struct {
@@ -143,11 +143,11 @@ func Connect(ctx context.Context, router *membership.Router, mux *rpc.Mux, confi
 	return c, nil
 }
 
-// Close finishes pending releases, stops background work and gives up the lease with its locks.
+// Close finishes deferred closes, stops background work and gives up the lease with its locks.
 func (c *Client) Close() {
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
-	_ = c.awaitReleases(ctx, func(*release) bool { return true })
+	_ = c.awaitDeferredCloses(ctx, func(*deferredClose) bool { return true })
 	c.cancel()
 	c.tasks.Wait()
 	defer c.reportUsedNames(ctx)

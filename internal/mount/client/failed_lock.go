@@ -31,7 +31,7 @@ func (h *Handle) SetLock(lock model.Lock, options LockOptions) error {
 
 // continueUnlock makes later lock requests for the file wait until unlock has applied.
 func (h *Handle) continueUnlock(unlock model.Lock) {
-	h.client.startRelease(&release{file: h.GetFileRef()}, func(ctx context.Context) error { return h.unlockRange(ctx, unlock) }, func() {})
+	h.client.startDeferredClose(&deferredClose{file: h.GetFileRef()}, func(ctx context.Context) error { return h.unlockRange(ctx, unlock) }, func() {})
 }
 
 // listUnheldRanges returns an unlock for each part of lock that its owner does not hold.
@@ -75,7 +75,7 @@ func (h *Handle) undoAcquisition(unlocks []model.Lock, thread process.Thread) {
 	if len(requests) == 0 {
 		return
 	}
-	h.client.startRelease(&release{file: requests[0].File}, func(ctx context.Context) error {
+	h.client.startDeferredClose(&deferredClose{file: requests[0].File}, func(ctx context.Context) error {
 		for ; len(requests) > 0; requests = requests[1:] {
 			if _, err := mutate(ctx, h.client, holder.lease, mountrpc.SetLock, requests[0], &requests[0].ID); err != nil {
 				return err

@@ -188,7 +188,7 @@ func (c *Client) replaceLease(ctx context.Context, expired *lease) error {
 // resumeFile restores, in the background, the name that h's never-saved file loses with expired.
 func (h *Handle) resumeFile(expired *lease) {
 	c, request := h.client, &protocol.SaveRequest{File: h.GetFileRef(), Resume: expired.epoch}
-	c.startRelease(&release{file: request.File, isSaving: true}, func(ctx context.Context) error {
+	c.startDeferredClose(&deferredClose{file: request.File, isSaving: true}, func(ctx context.Context) error {
 		if err := h.checkUsable(ctx); err != nil {
 			return err
 		}

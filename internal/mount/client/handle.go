@@ -265,11 +265,11 @@ func (h *Handle) IsUnlinked() bool {
 	return h.file.IsUnlinked
 }
 
-// GetGeneration returns a value that changes whenever h advances to other content.
-func (h *Handle) GetGeneration() filestate.Generation {
+// GetAdvanceCounts returns a value that changes whenever h advances to other content.
+func (h *Handle) GetAdvanceCounts() filestate.AdvanceCounts {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	return h.state.Generation()
+	return h.state.GetAdvanceCounts()
 }
 
 func (h *Handle) notifyChange() {

@@ -38,7 +38,7 @@ func (h *Handle) TestLock(thread process.Thread, lock model.Lock) (model.Lock, e
 	if err != nil {
 		return lock, err
 	}
-	if err := h.awaitFileReleases(ctx); err != nil {
+	if err := h.awaitFileCloses(ctx); err != nil {
 		return lock, err
 	}
 	request := &protocol.LockRequest{ID: model.RequestID{Epoch: held.epoch}, File: h.GetFileRef(), Lock: lock}
@@ -59,7 +59,7 @@ func (h *Handle) TestLock(thread process.Thread, lock model.Lock) (model.Lock, e
 
 func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 	ctx := h.client.getContext()
-	if err := h.awaitFileReleases(ctx); err != nil {
+	if err := h.awaitFileCloses(ctx); err != nil {
 		return err
 	}
 	if h.state.IsWritable() {
@@ -81,7 +81,7 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 	}
 	if unlocked := holder.finalUnlock; unlocked != nil {
 		file.mutex.Unlock()
-		if err := awaitRelease(ctx, unlocked); err != nil {
+		if err := awaitDeferredClose(ctx, unlocked); err != nil {
 			return err
 		}
 		return h.changeLock(lock, options)
@@ -217,7 +217,7 @@ func (c *Client) awaitLock(request *protocol.LockRequest, interrupt <-chan struc
 // grant unless the owner holds other locks, whose release then covers it. Lock requests for the
 // file wait until then.
 func (c *Client) abandonLockRequest(held *lease, cancellation *protocol.LockRequest) {
-	c.startRelease(&release{file: cancellation.File}, func(ctx context.Context) error {
+	c.startDeferredClose(&deferredClose{file: cancellation.File}, func(ctx context.Context) error {
 		reply, err := mutate(ctx, c, held, mountrpc.SetLock, cancellation, &cancellation.ID)
 		if err != nil || reply.Outcome == protocol.OutcomeQueued || c.isHolder(cancellation.File.Inode, cancellation.Lock) {
 			return err

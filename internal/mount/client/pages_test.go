@@ -26,7 +26,7 @@ func TestPageAnswersOnlyItsRangeAndOnlyDuringItsLease(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			page := &leasedPage{request: protocol.PageRequest{Start: "b"}, expiry: clock.Now() + time.Hour, loaded: make(chan struct{}), reply: &protocol.Page{
-				Lease: protocol.PageLease{Directory: model.RootDirectory}, Entries: []protocol.PageEntry{{Name: "c"}, {Name: "e"}}, IsExhaustive: true,
+				Lease: protocol.ReadLease{Directory: model.RootDirectory}, Entries: []protocol.PageEntry{{Name: "c"}, {Name: "e"}}, IsExhaustive: true,
 			}}
 			close(page.loaded)
 			test.change(page)

@@ -104,7 +104,7 @@ func (h *Handle) PostponeRefresh() {
 func (h *Handle) readContent(buffer []byte, offset uint64) (int, error) {
 	c, file := h.client, h.file
 	file.mutex.Lock()
-	if h.state.IsWritable() || h.state.Generation().Replacements > 0 || h.awaitsRead {
+	if h.state.IsWritable() || h.state.GetAdvanceCounts().Replacements > 0 || h.awaitsRead {
 		h.awaitsRead = false
 		h.recordRead()
 	}

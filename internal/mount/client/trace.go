@@ -56,7 +56,7 @@ func (c *Client) advanceTraces(ctx context.Context, epoch model.LeaseEpoch, shar
 		if current.err = err; err != nil {
 			continue
 		}
-		move := reply.Moves[index]
+		move := reply.Traces[index]
 		if current.isAbsent = move.IsAbsent; move.Directory == 0 {
 			continue
 		}

@@ -50,7 +50,7 @@ func (h *Handle) unlockRange(ctx context.Context, lock model.Lock) error {
 	if unlocked := holder.finalUnlock; !holder.isUncertain && len(weakened) == 0 {
 		file.mutex.Unlock()
 		if unlocked != nil {
-			return awaitRelease(ctx, unlocked)
+			return awaitDeferredClose(ctx, unlocked)
 		}
 		return nil
 	}
@@ -108,7 +108,7 @@ func (h *Handle) sendFinalUnlock(ctx context.Context, holder *lockHolder, unlock
 	finish := func() { h.file.unblockRequests(holder) }
 	err := send(ctx)
 	if isOutcomeUnknown(err) {
-		h.client.startRelease(&release{file: unlock.File}, send, finish)
+		h.client.startDeferredClose(&deferredClose{file: unlock.File}, send, finish)
 	} else {
 		finish()
 	}

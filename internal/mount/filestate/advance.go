@@ -22,7 +22,7 @@ func (h *Handle) ExtendTo(newer *model.Snapshot) {
 	if h.phase != Clean {
 		emptyDraft = new(h.draft)
 	}
-	h.replaceDraft(newDraft(*newer), &h.generation.Extensions)
+	h.replaceDraft(newDraft(*newer), &h.advanceCounts.Extensions)
 	h.emptyDraft = emptyDraft
 }
 
@@ -30,7 +30,7 @@ func (h *Handle) ExtendTo(newer *model.Snapshot) {
 // has not read what was appended since, races with those bytes and must not be mixed with them.
 func (h *Handle) restoreEmptyDraft(offset uint64) {
 	if h.emptyDraft != nil && offset < h.size {
-		h.replaceDraft(*h.emptyDraft, &h.generation.Replacements)
+		h.replaceDraft(*h.emptyDraft, &h.advanceCounts.Replacements)
 	}
 	h.emptyDraft = nil
 }
@@ -53,7 +53,7 @@ func (h *Handle) Advance(newer *model.Snapshot, options AdvanceOptions) {
 	case h.conflictCopy != nil:
 		if !options.WasLocked && !h.IsDirty() && newer.Stat.Inode == h.file.Ref.Inode {
 			h.conflictCopy, h.lineage = nil, Exact
-			h.replaceDraft(newDraft(*newer), &h.generation.Replacements)
+			h.replaceDraft(newDraft(*newer), &h.advanceCounts.Replacements)
 		}
 	case newer.Stat.Revision == base.Revision && h.hasFrozenPreview():
 		h.EndPreview()
@@ -62,7 +62,7 @@ func (h *Handle) Advance(newer *model.Snapshot, options AdvanceOptions) {
 	case options.HidesChanges, h.HasWrites() && h.isTruncated():
 	default:
 		h.lineage = Exact
-		h.replaceDraft(h.rebaseOnto(*newer), &h.generation.Replacements)
+		h.replaceDraft(h.rebaseOnto(*newer), &h.advanceCounts.Replacements)
 	}
 }
 

@@ -48,18 +48,18 @@ type Handle struct {
 	isWritable bool
 	onChange   func()
 	// changeIndex is file.changeCount after the handle's latest change.
-	changeIndex uint64
-	generation  Generation
+	changeIndex   uint64
+	advanceCounts AdvanceCounts
 }
 
-// Generation counts the times that a handle's content changed other than by its own writes.
-type Generation struct {
+// AdvanceCounts counts the times that a handle's content changed other than by its own writes.
+type AdvanceCounts struct {
 	// Extensions counts the changes that kept every byte, and Replacements the others.
 	Extensions, Replacements uint64
 }
 
-// Generation returns the zero value until h first advances.
-func (h *Handle) Generation() Generation { return h.generation }
+// GetAdvanceCounts returns the zero value until h first advances.
+func (h *Handle) GetAdvanceCounts() AdvanceCounts { return h.advanceCounts }
 
 // Lineage relates Base to the revisions of Target.
 func (h *Handle) Lineage() Lineage { return h.lineage }

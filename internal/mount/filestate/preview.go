@@ -48,7 +48,7 @@ func (h *Handle) hasFrozenPreview() bool {
 func (h *Handle) StartPreview(writer *Handle) {
 	if h.preview == nil && h.hasBaseContent() && h.sharesBase() && h.base.Stat.Revision == writer.base.Stat.Revision && writer.IsVisible() {
 		h.preview = &preview{shown: &writer.draft}
-		h.generation.Extensions++
+		h.advanceCounts.Extensions++
 		h.onChange()
 	}
 }
@@ -72,7 +72,7 @@ func (h *Handle) PrepareChange(offset uint64) (needsSave bool) {
 // EndPreview returns h to its base.
 func (h *Handle) EndPreview() {
 	if h.preview != nil {
-		h.replaceDraft(h.draft, &h.generation.Replacements)
+		h.replaceDraft(h.draft, &h.advanceCounts.Replacements)
 	}
 }
 

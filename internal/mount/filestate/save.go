@@ -79,14 +79,14 @@ func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileR
 func (h *Handle) followSave(saver *Handle, request *protocol.SaveRequest, saved *model.Snapshot, isRelative bool) {
 	switch {
 	case h.IsPreviewing(saver) && (h.preview.isObserved || !h.isWritable || isRelative):
-		h.replaceDraft(newDraft(*saved), &h.generation.Extensions)
+		h.replaceDraft(newDraft(*saved), &h.advanceCounts.Extensions)
 	case h.IsPreviewing(saver):
 		h.EndPreview()
 	case !isRelative, !h.isWritable, h.HasWrites(), !h.isAttached(), saved.Stat.Revision <= h.base.Stat.Revision,
 		saved.Stat.ImportRevision > h.base.Stat.Revision && !h.hasBaseContent():
 		h.onChange()
 	case h.hasBaseContent(), h.changeIndex < saver.changeIndex && h.isTruncationObsolete(saver, saved):
-		h.replaceDraft(newDraft(*saved), &h.generation.Replacements)
+		h.replaceDraft(newDraft(*saved), &h.advanceCounts.Replacements)
 	default:
 		// h has a truncation that saver did not see. It does not remove bytes that were written later.
 		rebased := h.rebaseOnto(*saved)
@@ -98,7 +98,7 @@ func (h *Handle) followSave(saver *Handle, request *protocol.SaveRequest, saved 
 				rebased.setSize(request.Size)
 			}
 		}
-		h.replaceDraft(rebased, &h.generation.Replacements)
+		h.replaceDraft(rebased, &h.advanceCounts.Replacements)
 	}
 }
 

@@ -86,7 +86,7 @@ func (fs *fileSystem) replyAttributes(header *fuse.InHeader, stat *model.Stat, o
 	switch {
 	case stat.Kind == model.KindDirectory:
 		target.stat = *stat
-		out.SetTimeout(fs.applyLease(target))
+		out.SetTimeout(fs.applyDirectoryLease(target))
 	case target.handle != nil:
 		announcedSize := target.stat.Size
 		if target.stat = target.handle.GetStat(); !target.isWritable {

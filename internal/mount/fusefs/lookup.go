@@ -153,7 +153,7 @@ func (fs *fileSystem) fillEntry(out *fuse.EntryOut, target *node, thread process
 	fs.recency.MoveToFront(target.element)
 	timeout := target.getFileTimeout()
 	if target.stat.Kind == model.KindDirectory {
-		if timeout = fs.applyLease(target); fs.isEntryCacheable(target) {
+		if timeout = fs.applyDirectoryLease(target); fs.isEntryCacheable(target) {
 			out.SetEntryTimeout(min(timeout, fs.device.GetMaxEntryTimeout()))
 		}
 	}
@@ -162,9 +162,9 @@ func (fs *fileSystem) fillEntry(out *fuse.EntryOut, target *node, thread process
 	target.fillAttributes(&out.Attr)
 }
 
-// applyLease returns how long the kernel may cache a directory. It requires fs.mutex, and that the
+// applyDirectoryLease returns how long the kernel may cache a directory. It requires fs.mutex, and that the
 // reply has been recorded: a recall either precedes this call or sees that record.
-func (fs *fileSystem) applyLease(directory *node) time.Duration {
+func (fs *fileSystem) applyDirectoryLease(directory *node) time.Duration {
 	stat, remaining := fs.client.GetLeasedDirectory(directory.location)
 	if remaining <= 0 || stat.Inode != directory.stat.Inode {
 		return 0

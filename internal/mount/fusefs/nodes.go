@@ -57,7 +57,7 @@ type node struct {
 	isContended bool
 	// hasPages means that the kernel may have pages: those of stat's content if the node is not writable.
 	hasPages bool
-	// replacementCount is that of handle's generation when the pages were last dropped.
+	// replacementCount is that of handle's AdvanceCounts when the pages were last dropped.
 	replacementCount uint64
 
 	// entryChangeTime is when this host last changed a directory's entries, on the gateway's clock.

@@ -262,7 +262,7 @@ func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 			target.invalidationTime = clock.Now()
 		}
 		target.handle, target.watch, target.stat = nil, nil, handle.GetStat()
-		target.hasPages = target.hasPages && !target.isWritable && handle.GetGeneration() == filestate.Generation{} && target.stat.Revision == newest
+		target.hasPages = target.hasPages && !target.isWritable && handle.GetAdvanceCounts() == filestate.AdvanceCounts{} && target.stat.Revision == newest
 		target.stat.Revision = newest // the oldest that the next open may return
 		if target.hasPages = target.hasPages && !target.hasSecondaryPages; len(target.descriptions) > 0 {
 			fs.bindHandle(target.descriptions[0], false)

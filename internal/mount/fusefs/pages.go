@@ -104,7 +104,7 @@ func (fs *fileSystem) dropReplacedPages(opened *description) {
 		if handle == nil {
 			continue
 		}
-		if count := handle.GetGeneration().Replacements; count != target.replacementCount {
+		if count := handle.GetAdvanceCounts().Replacements; count != target.replacementCount {
 			kernelSize := target.stat.Size
 			// dropWriterPages can discard any reply about a writable node with pages, so announceGrowth must raise its size.
 			if target.stat = handle.GetStat(); kernelSize > target.stat.Size || target.isWritable && target.hasPages {

@@ -78,7 +78,7 @@ func refreshHandle(input *fuse.GetAttrIn, handle *client.Handle) (err error) {
 
 // announceGrowth raises the kernel's size if the node's handle has advanced to longer content.
 func (fs *fileSystem) announceGrowth(before *node) {
-	if before.handle.GetStat().Size > before.stat.Size && before.handle.GetGeneration() != (filestate.Generation{}) {
+	if before.handle.GetStat().Size > before.stat.Size && before.handle.GetAdvanceCounts() != (filestate.AdvanceCounts{}) {
 		fs.announceSize(before)
 	}
 }

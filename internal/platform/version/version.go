@@ -6,5 +6,5 @@ package version
 // other, and a node refuses a data directory of a higher one. See docs/formats.md.
 const Cluster = 2
 
-// Release is set by deploy/build-package.
-var Release = "development"
+// Software is set by deploy/build-package.
+var Software = "development"

@@ -119,7 +119,7 @@ func FetchInventory(ctx context.Context, caller statemachine.Caller) (*Inventory
 func (i *Inventory) ListOutdated() []string {
 	var names []string
 	for _, holder := range i.Holders {
-		if holder.IsValid(time.Now().Unix()) && holder.Generation < i.Generation {
+		if holder.IsValid(time.Now().Unix()) && holder.PhaseNumber < i.PhaseNumber {
 			names = append(names, holder.Grant.Name)
 		}
 	}
@@ -129,7 +129,7 @@ func (i *Inventory) ListOutdated() []string {
 // RotateAuthority replaces the certificate authority, or completes an interrupted rotation. Each phase
 // waits for every valid holder, so none is locked out. report is called with each Inventory.
 func RotateAuthority(ctx context.Context, client shard.Client, report func(*Inventory)) error {
-	var firstGeneration uint64
+	var firstPhaseNumber uint64
 	for {
 		if err := Renew(ctx, client.Router, false); err != nil {
 			return err
@@ -138,15 +138,15 @@ func RotateAuthority(ctx context.Context, client shard.Client, report func(*Inve
 		if err != nil {
 			return err
 		}
-		if firstGeneration == 0 {
-			firstGeneration = inventory.Generation
+		if firstPhaseNumber == 0 {
+			firstPhaseNumber = inventory.PhaseNumber
 		}
-		if inventory.Phase == PhaseStable && inventory.Generation > firstGeneration {
+		if inventory.Phase == PhaseStable && inventory.PhaseNumber > firstPhaseNumber {
 			return nil
 		}
 		report(inventory)
 		if inventory.Phase == PhaseStable || len(inventory.ListOutdated()) == 0 {
-			_, err = membership.CallShard(ctx, client.Router, statemachine.SystemShard, rotateMethod, &RotateRequest{inventory.Generation})
+			_, err = membership.CallShard(ctx, client.Router, statemachine.SystemShard, rotateMethod, &RotateRequest{inventory.PhaseNumber})
 		} else {
 			err = clock.Sleep(ctx, retryInterval)
 		}

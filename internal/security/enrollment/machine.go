@@ -104,14 +104,14 @@ func readInventory(view *statemachine.View, _ *wire.Empty) (*Inventory, error) {
 		return cmp.Or(cmp.Compare(a.Grant.Role, b.Grant.Role), cmp.Compare(a.Grant.NodeID, b.Grant.NodeID), cmp.Compare(a.Grant.Name, b.Grant.Name))
 	})
 	if authority := kv.GetRecord[authorityRecord](view, authorityKey); authority != nil {
-		inventory.Generation, inventory.Phase = authority.Generation, authority.Phase
+		inventory.PhaseNumber, inventory.Phase = authority.PhaseNumber, authority.Phase
 	}
 	return inventory, nil
 }
 
 func applyImportAuthority(txn *statemachine.Txn, request *authorityRecord) (*wire.Empty, error) {
 	if txn.Get(authorityKey) == nil {
-		kv.SetRecord(txn, authorityKey, &authorityRecord{Generation: 1, Current: request.Current})
+		kv.SetRecord(txn, authorityKey, &authorityRecord{PhaseNumber: 1, Current: request.Current})
 	}
 	return nil, nil
 }
@@ -181,7 +181,7 @@ func checkNameIsFree(txn *statemachine.Txn, name string) error {
 	return nil
 }
 
-// applyUpdateHolder adds certificates and a generation to a holder. It fails for a revoked holder,
+// applyUpdateHolder adds certificates and a phase number to a holder. It fails for a revoked holder,
 // so a renewal that races with a revocation cannot escape it.
 func applyUpdateHolder(txn *statemachine.Txn, update *Holder) (*wire.Empty, error) {
 	key := makeKey(tableHolders, update.KeyID)
@@ -196,7 +196,7 @@ func applyUpdateHolder(txn *statemachine.Txn, update *Holder) (*wire.Empty, erro
 		}
 	}
 	holder.Certificates = dropExpired(txn, holder.Certificates)
-	holder.Generation = max(holder.Generation, update.Generation)
+	holder.PhaseNumber = max(holder.PhaseNumber, update.PhaseNumber)
 	kv.SetRecord(txn, key, holder)
 	return nil, nil
 }
@@ -241,7 +241,7 @@ func applyRevoke(txn *statemachine.Txn, request *RevokeRequest) (*Inventory, err
 
 func applyAdvancePhase(txn *statemachine.Txn, request *rotation) (*wire.Empty, error) {
 	authority := kv.GetRecord[authorityRecord](txn, authorityKey)
-	if authority == nil || authority.Generation != request.Generation {
+	if authority == nil || authority.PhaseNumber != request.PhaseNumber {
 		return nil, nil
 	}
 	switch authority.Phase {
@@ -258,7 +258,7 @@ func applyAdvancePhase(txn *statemachine.Txn, request *rotation) (*wire.Empty, e
 		}
 		authority.Phase, authority.Current, authority.Next = PhaseStable, authority.Next, nil
 	}
-	authority.Generation++
+	authority.PhaseNumber++
 	kv.SetRecord(txn, authorityKey, authority)
 	deleteTokens(txn, func(*tokenRecord) bool { return true }) // they pin the old authority
 	return nil, nil

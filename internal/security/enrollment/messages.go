@@ -53,28 +53,28 @@ type Holder struct {
 	Grant Grant
 	// Certificates lists the serials that revoking the holder revokes.
 	Certificates []membership.Revocation
-	// Generation is the last Inventory.Generation whose files the holder is known to have.
-	Generation uint64
-	IsRevoked  bool
+	// PhaseNumber is the last Inventory.PhaseNumber whose files the holder is known to have.
+	PhaseNumber uint64
+	IsRevoked   bool
 }
 
 // Inventory is the public state of the certificate authority.
 type Inventory struct {
-	// Generation increases with each Phase. It is 0 if the cluster has no authority.
-	Generation uint64
-	Phase      Phase
-	Holders    []Holder
+	// PhaseNumber increases with each Phase. It is 0 if the cluster has no authority.
+	PhaseNumber uint64
+	Phase       Phase
+	Holders     []Holder
 }
 
 // RevokeRequest selects holders by name, or one certificate and its holder by serial.
 type RevokeRequest struct{ Name, Serial string }
 
-// RotateRequest starts the phase after that of Generation. It does nothing if that has happened.
-type RotateRequest struct{ Generation uint64 }
+// RotateRequest starts the phase after that of PhaseNumber. It does nothing if that has happened.
+type RotateRequest struct{ PhaseNumber uint64 }
 
 type authorityRecord struct {
-	Generation uint64
-	Phase      Phase
+	PhaseNumber uint64
+	Phase       Phase
 	// Current and Next are results of pki.Authority.Encode. Next is empty in PhaseStable.
 	Current, Next []byte
 }
@@ -110,7 +110,7 @@ type certificateReply struct {
 }
 
 type rotation struct {
-	Generation uint64
-	Next       []byte
-	Retired    membership.Revocation
+	PhaseNumber uint64
+	Next        []byte
+	Retired     membership.Revocation
 }

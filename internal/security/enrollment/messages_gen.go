@@ -129,7 +129,7 @@ func (z *Holder) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendUint64(o, z.PhaseNumber)
 	o = msgp.AppendBool(o, z.IsRevoked)
 	return
 }
@@ -180,9 +180,9 @@ func (z *Holder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		z.PhaseNumber, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Generation")
+			err = msgp.WrapError(err, "PhaseNumber")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -223,7 +223,7 @@ func (z *Inventory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendUint64(o, z.PhaseNumber)
 	o = msgp.AppendUint8(o, uint8(z.Phase))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
 	for za0001 := range z.Holders {
@@ -245,9 +245,9 @@ func (z *Inventory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		z.PhaseNumber, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Generation")
+			err = msgp.WrapError(err, "PhaseNumber")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -393,7 +393,7 @@ func (z RotateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
 	o = append(o, 0x91)
-	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendUint64(o, z.PhaseNumber)
 	return
 }
 
@@ -406,9 +406,9 @@ func (z *RotateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		z.PhaseNumber, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Generation")
+			err = msgp.WrapError(err, "PhaseNumber")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -547,7 +547,7 @@ func (z *authorityRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
 	o = append(o, 0x94)
-	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendUint64(o, z.PhaseNumber)
 	o = msgp.AppendUint8(o, uint8(z.Phase))
 	o = msgp.AppendBytes(o, z.Current)
 	o = msgp.AppendBytes(o, z.Next)
@@ -563,9 +563,9 @@ func (z *authorityRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		z.PhaseNumber, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Generation")
+			err = msgp.WrapError(err, "PhaseNumber")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -871,7 +871,7 @@ func (z *rotation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendUint64(o, z.PhaseNumber)
 	o = msgp.AppendBytes(o, z.Next)
 	o, err = z.Retired.MarshalMsg(o)
 	if err != nil {
@@ -890,9 +890,9 @@ func (z *rotation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		z.PhaseNumber, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Generation")
+			err = msgp.WrapError(err, "PhaseNumber")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

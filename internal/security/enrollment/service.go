@@ -39,7 +39,7 @@ type service struct {
 
 // authorities is a parsed authorityRecord.
 type authorities struct {
-	generation      uint64
+	phaseNumber     uint64
 	phase           Phase
 	current, signer *pki.Authority
 	trustedPEM      []byte
@@ -100,14 +100,14 @@ func (s *service) loadAuthorities(ctx context.Context, leader *shard.Leader) (*a
 		}
 		return s.loadAuthorities(ctx, leader)
 	}
-	if cached := s.cached.Load(); cached != nil && cached.generation == record.Generation {
+	if cached := s.cached.Load(); cached != nil && cached.phaseNumber == record.PhaseNumber {
 		return cached, nil
 	}
 	current, err := pki.ParseAuthority(record.Current)
 	if err != nil {
 		return nil, err
 	}
-	loaded := &authorities{record.Generation, record.Phase, current, current, pki.EncodeCertificate(current.Certificate)}
+	loaded := &authorities{record.PhaseNumber, record.Phase, current, current, pki.EncodeCertificate(current.Certificate)}
 	if record.Phase != PhaseStable {
 		next, err := pki.ParseAuthority(record.Next)
 		if err != nil {
@@ -173,7 +173,7 @@ func (s *service) enrollHolder(ctx context.Context, c call, request *joinRequest
 	if err != nil {
 		return nil, err
 	}
-	reply, err := c.issueCertificate(ctx, &Holder{KeyID: holder.KeyID, Grant: holder.Grant, Generation: c.generation}, publicKey)
+	reply, err := c.issueCertificate(ctx, &Holder{KeyID: holder.KeyID, Grant: holder.Grant, PhaseNumber: c.phaseNumber}, publicKey)
 	if err != nil {
 		return nil, err
 	}
@@ -248,9 +248,9 @@ func (s *service) renewCertificate(ctx context.Context, c call, request *renewRe
 	}
 	reply := &certificateReply{AuthorityPEM: c.trustedPEM}
 	if bytes.Equal(request.AuthorityPEM, c.trustedPEM) {
-		reply.AuthorityPEM, update.Generation = nil, c.generation
+		reply.AuthorityPEM, update.PhaseNumber = nil, c.phaseNumber
 	}
-	if holder == nil || holder.Generation < update.Generation {
+	if holder == nil || holder.PhaseNumber < update.PhaseNumber {
 		_, err = updateHolder.Call(ctx, c.leader, statemachine.SystemShard, update)
 	}
 	return reply, err
@@ -270,11 +270,11 @@ func countRecentCertificates(holder *Holder) int {
 }
 
 func (s *service) rotateAuthority(ctx context.Context, c call, request *RotateRequest) (*wire.Empty, error) {
-	if request.Generation != c.generation {
+	if request.PhaseNumber != c.phaseNumber {
 		return nil, nil
 	}
 	retired := c.current.Certificate
-	step := &rotation{Generation: c.generation, Retired: membership.Revocation{Serial: retired.Subject.CommonName, NotAfter: retired.NotAfter.Unix()}}
+	step := &rotation{PhaseNumber: c.phaseNumber, Retired: membership.Revocation{Serial: retired.Subject.CommonName, NotAfter: retired.NotAfter.Unix()}}
 	if c.phase == PhaseStable {
 		next, err := pki.NewAuthority()
 		if err != nil {
@@ -284,6 +284,6 @@ func (s *service) rotateAuthority(ctx context.Context, c call, request *RotateRe
 			return nil, err
 		}
 	}
-	slog.Info("certificate authority rotation advanced", "audit", true, "by", c.conn.Identity().Name, "generation", c.generation+1)
+	slog.Info("certificate authority rotation advanced", "audit", true, "by", c.conn.Identity().Name, "generation", c.phaseNumber+1)
 	return advancePhase.Call(ctx, c.leader, statemachine.SystemShard, step)
 }

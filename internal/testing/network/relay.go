@@ -37,12 +37,12 @@ type segment struct {
 // StartRelay returns a Relay that works until ctx ends.
 func StartRelay(ctx context.Context, roundTrip time.Duration) *Relay {
 	relay := &Relay{delay: roundTrip / 2, delayed: make(chan *segment, maxDelayedSegments)}
-	go relay.releaseSegments(ctx)
+	go relay.deliverSegments(ctx)
 	return relay
 }
 
-// releaseSegments sleeps in the kernel, because a Go timer in an idle process is up to 1 ms late.
-func (r *Relay) releaseSegments(ctx context.Context) {
+// deliverSegments sleeps in the kernel, because a Go timer in an idle process is up to 1 ms late.
+func (r *Relay) deliverSegments(ctx context.Context) {
 	runtime.LockOSThread()
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(10*time.Microsecond), 0, 0, 0)
 	for {

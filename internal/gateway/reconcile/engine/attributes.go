@@ -9,6 +9,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
@@ -81,7 +82,7 @@ func (e *Engine) lookupWithMetadata(ctx context.Context, location model.Location
 		if !entry.NeedsMetadata {
 			return entry.Stat, nil
 		}
-		if err := e.fillMetadata(ctx, []namespace.EntrySummary{*entry}); err != nil {
+		if err := e.fillMetadata(ctx, []bucketsync.EntrySummary{*entry}); err != nil {
 			return model.Stat{}, err
 		}
 	}
@@ -113,7 +114,7 @@ func (e *Engine) setImportAttributes(ctx context.Context, request *keytable.Impo
 }
 
 // makeMetadata returns what completes entry. object stores its attributes, or is nil.
-func (d Defaults) makeMetadata(entry *namespace.EntrySummary, object *bucket.Object) namespace.Metadata {
+func (d Defaults) makeMetadata(entry *bucketsync.EntrySummary, object *bucket.Object) namespace.Metadata {
 	metadata := namespace.Metadata{
 		File: model.FileRef{Location: entry.Location, Inode: entry.Stat.Inode}, Revision: entry.Stat.Revision,
 		Kind: entry.Stat.Kind, Attributes: d.File, Missing: ^protocol.AttributeMask(0),
@@ -129,13 +130,13 @@ func (d Defaults) makeMetadata(entry *namespace.EntrySummary, object *bucket.Obj
 }
 
 // setMetadata completes entries, which are in one directory. objects has an element for each of them.
-func (e *Engine) setMetadata(ctx context.Context, entries []namespace.EntrySummary, objects []*bucket.Object) error {
+func (e *Engine) setMetadata(ctx context.Context, entries []bucketsync.EntrySummary, objects []*bucket.Object) error {
 	directory := entries[0].Location.Directory
 	defaults, err := e.findFinalDefaults(ctx, directory)
 	if err != nil {
 		return err
 	}
-	batch := &namespace.MetadataBatch{Entries: make([]namespace.Metadata, len(entries))}
+	batch := &bucketsync.MetadataBatch{Entries: make([]namespace.Metadata, len(entries))}
 	err = e.runConcurrently(ctx, len(entries), metadataConcurrency, func(ctx context.Context, index int) error {
 		batch.Entries[index] = defaults.makeMetadata(&entries[index], objects[index])
 		if objects[index] == nil || !entries[index].Sync.HasUnreadPredecessor {
@@ -144,7 +145,7 @@ func (e *Engine) setMetadata(ctx context.Context, entries []namespace.EntrySumma
 		return e.inheritFromPredecessors(ctx, &batch.Entries[index], cmp.Or(entries[index].Sync.ImportedSource, &objects[index].ObjectRef))
 	})
 	if err == nil {
-		_, err = namespace.SetMetadata.Call(ctx, e.Caller, directory.Home(), batch)
+		_, err = bucketsync.SetMetadata.Call(ctx, e.Caller, directory.Home(), batch)
 	}
 	return err
 }

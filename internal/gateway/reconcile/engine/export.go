@@ -14,6 +14,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/content"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/failpoint"
@@ -91,7 +92,7 @@ func (e *Engine) readSource(ctx context.Context, key string, changed model.Inode
 	if err != nil || id == 0 {
 		return &namespace.ExportSource{}, err
 	}
-	source, err := namespace.GetExportSource.Call(ctx, e.Caller, id.Home(), &namespace.KeyLocation{Directory: id, Key: key})
+	source, err := bucketsync.GetExportSource.Call(ctx, e.Caller, id.Home(), &bucketsync.KeyLocation{Directory: id, Key: key})
 	if status.Is(err, status.Stale) {
 		return nil, e.refreshForRetry(ctx, id)
 	}
@@ -137,11 +138,11 @@ func (e *Engine) ReadSources(ctx context.Context, keys []string) ([]*namespace.E
 	}
 	getShard := func(index *int) statemachine.ShardID { return directories[*index].Home() }
 	return sources, runByShard(ctx, e, resolved, getShard, func(ctx context.Context, indexes []int) error {
-		query := &namespace.KeyLocations{}
+		query := &bucketsync.KeyLocations{}
 		for _, index := range indexes {
-			query.Keys = append(query.Keys, namespace.KeyLocation{Directory: directories[index], Key: keys[index]})
+			query.Keys = append(query.Keys, bucketsync.KeyLocation{Directory: directories[index], Key: keys[index]})
 		}
-		reply, err := namespace.GetExportSources.Call(ctx, e.Caller, getShard(&indexes[0]), query)
+		reply, err := bucketsync.GetExportSources.Call(ctx, e.Caller, getShard(&indexes[0]), query)
 		for replyIndex := 0; err == nil && replyIndex < len(indexes); replyIndex++ {
 			sources[indexes[replyIndex]] = reply.Sources[replyIndex]
 		}
@@ -153,7 +154,7 @@ func (e *Engine) ReadSources(ctx context.Context, keys []string) ([]*namespace.E
 func (e *Engine) markMovedEntry(ctx context.Context, location model.Location) error {
 	_, err := e.refreshPrefix(ctx, location.Directory)
 	if err == nil {
-		_, err = namespace.MarkEntry.Call(ctx, e.Caller, location.Directory.Home(), &location)
+		_, err = bucketsync.MarkEntry.Call(ctx, e.Caller, location.Directory.Home(), &location)
 	}
 	return IgnoreStale(err)
 }

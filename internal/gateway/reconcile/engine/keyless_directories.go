@@ -7,7 +7,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
-	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 )
 
 // ListKeylessSubdirectories returns the subdirectories of id whose prefix has no current object.
@@ -17,8 +17,8 @@ func (e *Engine) ListKeylessSubdirectories(ctx context.Context, id model.InodeID
 		return nil, err
 	}
 	idsByPrefix := map[string]model.InodeID{}
-	for query := (namespace.SummaryQuery{Directory: id, Limit: basePageLength}); ; {
-		page, err := namespace.ListSummaries.Call(ctx, e.Caller, id.Home(), &query)
+	for query := (bucketsync.SummaryQuery{Directory: id, Limit: basePageLength}); ; {
+		page, err := bucketsync.ListSummaries.Call(ctx, e.Caller, id.Home(), &query)
 		if err != nil {
 			return nil, err
 		}

@@ -9,6 +9,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
@@ -43,15 +44,15 @@ func (e *Engine) ListDirectory(ctx context.Context, id model.InodeID) error {
 
 func (e *Engine) applyDirectoryPage(ctx context.Context, id model.InodeID, page *bucket.Page, generation uint64) error {
 	if len(page.Prefixes) > 0 {
-		subdirectories := make([]namespace.Subdirectory, len(page.Prefixes))
+		subdirectories := make([]bucketsync.Subdirectory, len(page.Prefixes))
 		for index, prefix := range page.Prefixes {
-			subdirectories[index] = namespace.Subdirectory{Parent: id, Prefix: prefix}
+			subdirectories[index] = bucketsync.Subdirectory{Parent: id, Prefix: prefix}
 		}
 		if _, err := e.addSubdirectories(ctx, subdirectories, true); err != nil {
 			return err
 		}
 	}
-	listing := namespace.Listing{Directory: id, IsLast: !page.IsTruncated}
+	listing := bucketsync.Listing{Directory: id, IsLast: !page.IsTruncated}
 	for index := range page.Versions {
 		if version := &page.Versions[index]; isCurrentObject(version) {
 			listing.Objects = append(listing.Objects, makeListedObject(page, index))
@@ -64,19 +65,19 @@ func isCurrentObject(version *bucket.Version) bool {
 	return version.IsLatest && !version.IsDeleteMarker && !IsReserved(version.Key)
 }
 
-func makeListedObject(page *bucket.Page, index int) namespace.ListedObject {
+func makeListedObject(page *bucket.Page, index int) bucketsync.ListedObject {
 	version := &page.Versions[index]
 	_, component := keymap.SplitKey(version.Key)
-	return namespace.ListedObject{
+	return bucketsync.ListedObject{
 		Component: component, Version: keytable.NewVersion(&version.ObjectRef), WriteTime: version.LastModified.UnixNano(),
 		MayHavePredecessor: !isFirstVersion(page, index),
 	}
 }
 
 // applyListings runs namespace.ApplyListings for directories that have one home.
-func (e *Engine) applyListings(ctx context.Context, generation uint64, listings ...namespace.Listing) error {
-	batch := &namespace.ListingBatch{Listings: listings, StoreTime: e.Store.GetTime().UnixNano(), Generation: generation, Attributes: e.Defaults.File}
-	_, err := namespace.ApplyListings.Call(ctx, e.Caller, listings[0].Directory.Home(), batch)
+func (e *Engine) applyListings(ctx context.Context, generation uint64, listings ...bucketsync.Listing) error {
+	batch := &bucketsync.ListingBatch{Listings: listings, StoreTime: e.Store.GetTime().UnixNano(), Generation: generation, Attributes: e.Defaults.File}
+	_, err := bucketsync.ApplyListings.Call(ctx, e.Caller, listings[0].Directory.Home(), batch)
 	return err
 }
 
@@ -84,7 +85,7 @@ func (e *Engine) extendCoverage(ctx context.Context, directory *namespace.Direct
 	if directory.Covers(coverage) {
 		return nil
 	}
-	return e.applyListings(ctx, 0, namespace.Listing{Directory: directory.ID, Coverage: coverage})
+	return e.applyListings(ctx, 0, bucketsync.Listing{Directory: directory.ID, Coverage: coverage})
 }
 
 func (e *Engine) getGeneration(ctx context.Context, shard statemachine.ShardID) (uint64, error) {

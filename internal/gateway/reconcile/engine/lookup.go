@@ -7,6 +7,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
@@ -37,7 +38,7 @@ func (e *Engine) checkNameIn(ctx context.Context, directory *namespace.Directory
 	case err != nil || len(key) > directory.KeyLimit || IsReserved(key):
 		return err
 	case entry != nil && entry.Stat.Kind == model.KindDirectory:
-		return e.fillMetadata(ctx, []namespace.EntrySummary{*entry})
+		return e.fillMetadata(ctx, []bucketsync.EntrySummary{*entry})
 	case entry != nil && (directory.Listed || !entry.NeedsMetadata):
 		return e.checkFile(ctx, key, entry)
 	}
@@ -52,7 +53,7 @@ func (e *Engine) checkNameIn(ctx context.Context, directory *namespace.Directory
 	}
 	reply, err := e.getRecord(ctx, key)
 	if err == nil && reply.Record.Intent != nil {
-		err = e.checkFile(ctx, key, &namespace.EntrySummary{})
+		err = e.checkFile(ctx, key, &bucketsync.EntrySummary{})
 	} else if err == nil {
 		err = e.ImportKeys(ctx, []KeyHints{forced})
 	}
@@ -67,12 +68,12 @@ func (e *Engine) fillEntry(ctx context.Context, location model.Location) error {
 	if entry == nil {
 		return err
 	}
-	return e.fillMetadata(ctx, []namespace.EntrySummary{*entry})
+	return e.fillMetadata(ctx, []bucketsync.EntrySummary{*entry})
 }
 
 // checkFile waits for the key's worker only if there is something to import, so that a long export
 // or an unknown outcome does not delay an open.
-func (e *Engine) checkFile(ctx context.Context, key string, entry *namespace.EntrySummary) error {
+func (e *Engine) checkFile(ctx context.Context, key string, entry *bucketsync.EntrySummary) error {
 	current, err := e.headObject(ctx, key, "")
 	if err != nil {
 		return err
@@ -81,7 +82,7 @@ func (e *Engine) checkFile(ctx context.Context, key string, entry *namespace.Ent
 		if !entry.NeedsMetadata {
 			return nil
 		}
-		return e.setMetadata(ctx, []namespace.EntrySummary{*entry}, []*bucket.Object{current})
+		return e.setMetadata(ctx, []bucketsync.EntrySummary{*entry}, []*bucket.Object{current})
 	}
 	reply, err := e.getRecord(ctx, key)
 	if err != nil {
@@ -96,7 +97,7 @@ func (e *Engine) checkFile(ctx context.Context, key string, entry *namespace.Ent
 		}
 		return e.fillEntry(ctx, entry.Location)
 	}
-	return e.fillMetadata(ctx, []namespace.EntrySummary{*entry})
+	return e.fillMetadata(ctx, []bucketsync.EntrySummary{*entry})
 }
 
 // probeSubdirectory creates the subdirectory of parent with prefix, if the bucket has keys for it.
@@ -127,9 +128,9 @@ func (e *Engine) listFirstKeys(ctx context.Context, prefix string, limit int) ([
 }
 
 // FillPage fetches the metadata that a listing left out, for one page of a directory.
-func (e *Engine) FillPage(ctx context.Context, query *namespace.SummaryQuery) error {
+func (e *Engine) FillPage(ctx context.Context, query *bucketsync.SummaryQuery) error {
 	for filledCount, page := 0, *query; ; {
-		summaries, err := namespace.ListSummaries.Call(ctx, e.Caller, page.Directory.Home(), &page)
+		summaries, err := bucketsync.ListSummaries.Call(ctx, e.Caller, page.Directory.Home(), &page)
 		if err != nil {
 			return err
 		}
@@ -141,8 +142,8 @@ func (e *Engine) FillPage(ctx context.Context, query *namespace.SummaryQuery) er
 }
 
 // fillMetadata completes those of entries that need metadata. They are in one directory.
-func (e *Engine) fillMetadata(ctx context.Context, entries []namespace.EntrySummary) error {
-	entries = slices.DeleteFunc(entries, func(entry namespace.EntrySummary) bool { return !entry.NeedsMetadata })
+func (e *Engine) fillMetadata(ctx context.Context, entries []bucketsync.EntrySummary) error {
+	entries = slices.DeleteFunc(entries, func(entry bucketsync.EntrySummary) bool { return !entry.NeedsMetadata })
 	objects := make([]*bucket.Object, len(entries))
 	err := e.runConcurrently(ctx, len(entries), metadataConcurrency, func(ctx context.Context, index int) error {
 		object, err := e.headSource(ctx, &entries[index])
@@ -156,7 +157,7 @@ func (e *Engine) fillMetadata(ctx context.Context, entries []namespace.EntrySumm
 }
 
 // headSource returns the object that stores the attributes of entry, or nil.
-func (e *Engine) headSource(ctx context.Context, entry *namespace.EntrySummary) (*bucket.Object, error) {
+func (e *Engine) headSource(ctx context.Context, entry *bucketsync.EntrySummary) (*bucket.Object, error) {
 	if entry.Stat.Kind == model.KindDirectory {
 		directory, err := e.getDirectory(ctx, entry.Stat.Inode)
 		if err != nil {

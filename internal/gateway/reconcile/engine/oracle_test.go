@@ -11,6 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
@@ -152,7 +153,7 @@ func (w *world) readMount() map[string]string {
 	tree := map[string]string{}
 	var visit func(string, model.InodeID)
 	visit = func(path string, id model.InodeID) {
-		for _, entry := range mustCall(w, namespace.ListSummaries.Operation, id.Home(), &namespace.SummaryQuery{Directory: id, Limit: maxStepCount}).Entries {
+		for _, entry := range mustCall(w, bucketsync.ListSummaries.Operation, id.Home(), &bucketsync.SummaryQuery{Directory: id, Limit: maxStepCount}).Entries {
 			if child := path + entry.Location.Name; entry.Stat.Kind == model.KindDirectory {
 				tree[child+"/"] = ""
 				visit(child+"/", entry.Stat.Inode)

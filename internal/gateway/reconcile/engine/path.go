@@ -6,6 +6,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -23,8 +24,8 @@ func (e *Engine) getDirectory(ctx context.Context, id model.InodeID) (*namespace
 }
 
 // GetSummary returns the visible entry at location, or nil.
-func (e *Engine) GetSummary(ctx context.Context, location model.Location) (*namespace.EntrySummary, error) {
-	summaries, err := namespace.GetSummary.Call(ctx, e.Caller, location.Directory.Home(), &location)
+func (e *Engine) GetSummary(ctx context.Context, location model.Location) (*bucketsync.EntrySummary, error) {
+	summaries, err := bucketsync.GetSummary.Call(ctx, e.Caller, location.Directory.Home(), &location)
 	if err != nil || len(summaries.Entries) == 0 {
 		return nil, err
 	}
@@ -74,8 +75,8 @@ func (e *Engine) addSubdirectory(ctx context.Context, parent model.InodeID, pref
 	if err != nil {
 		return 0, err
 	}
-	subdirectory := namespace.Subdirectory{Parent: parent, Prefix: prefix, Attributes: &defaults.Directory, NeedsMetadata: !isFinal}
-	ids, err := e.addSubdirectories(ctx, []namespace.Subdirectory{subdirectory}, fromListing)
+	subdirectory := bucketsync.Subdirectory{Parent: parent, Prefix: prefix, Attributes: &defaults.Directory, NeedsMetadata: !isFinal}
+	ids, err := e.addSubdirectories(ctx, []bucketsync.Subdirectory{subdirectory}, fromListing)
 	if err != nil {
 		return 0, err
 	}
@@ -83,9 +84,9 @@ func (e *Engine) addSubdirectory(ctx context.Context, parent model.InodeID, pref
 }
 
 // addSubdirectories runs namespace.AddSubdirectories for parents that have one home.
-func (e *Engine) addSubdirectories(ctx context.Context, subdirectories []namespace.Subdirectory, fromListing bool) ([]model.InodeID, error) {
-	batch := &namespace.SubdirectoryBatch{Subdirectories: subdirectories, Attributes: e.Defaults.Directory, FromListing: fromListing}
-	list, err := namespace.AddSubdirectories.Call(ctx, e.Caller, subdirectories[0].Parent.Home(), batch)
+func (e *Engine) addSubdirectories(ctx context.Context, subdirectories []bucketsync.Subdirectory, fromListing bool) ([]model.InodeID, error) {
+	batch := &bucketsync.SubdirectoryBatch{Subdirectories: subdirectories, Attributes: e.Defaults.Directory, FromListing: fromListing}
+	list, err := bucketsync.AddSubdirectories.Call(ctx, e.Caller, subdirectories[0].Parent.Home(), batch)
 	if err != nil {
 		return nil, err
 	}
@@ -112,11 +113,11 @@ func (e *Engine) refreshPrefix(ctx context.Context, id model.InodeID) (*namespac
 	if _, err := e.refreshPrefix(ctx, parent); err != nil {
 		return nil, err
 	}
-	update, err := namespace.GetPrefixUpdate.Call(ctx, e.Caller, parent.Home(), new(directory.GetRef()))
+	update, err := bucketsync.GetPrefixUpdate.Call(ctx, e.Caller, parent.Home(), new(directory.GetRef()))
 	if err != nil || update.Order == directory.Sync.Order {
 		return directory, err
 	}
-	if _, err := namespace.UpdatePrefix.Call(ctx, e.Caller, id.Home(), update); err != nil {
+	if _, err := bucketsync.UpdatePrefix.Call(ctx, e.Caller, id.Home(), update); err != nil {
 		return nil, err
 	}
 	return e.getDirectory(ctx, id)

@@ -15,6 +15,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
@@ -68,8 +69,8 @@ func (s *SubtreeImport) Run(ctx context.Context, id model.InodeID) error {
 	return s.engine.applyListings(ctx, 0, makeCompleteListing(id))
 }
 
-func makeCompleteListing(id model.InodeID) namespace.Listing {
-	return namespace.Listing{Directory: id, Coverage: namespace.CoverageAll, IsLast: true}
+func makeCompleteListing(id model.InodeID) bucketsync.Listing {
+	return bucketsync.Listing{Directory: id, Coverage: namespace.CoverageAll, IsLast: true}
 }
 
 // coverEvents makes the gateway import every later event below directory id.
@@ -86,8 +87,8 @@ func (s *SubtreeImport) coverEvents(ctx context.Context, id model.InodeID) error
 
 func (s *SubtreeImport) visitSubdirectories(ctx context.Context, id model.InodeID, visit func(context.Context, model.InodeID) error) error {
 	return runGroup(ctx, func(ctx context.Context, group *errgroup.Group) error {
-		for query := (namespace.SummaryQuery{Directory: id, Limit: 2000, OnlyDirectories: true}); ; {
-			page, err := namespace.ListSummaries.Call(ctx, s.engine.Caller, id.Home(), &query)
+		for query := (bucketsync.SummaryQuery{Directory: id, Limit: 2000, OnlyDirectories: true}); ; {
+			page, err := bucketsync.ListSummaries.Call(ctx, s.engine.Caller, id.Home(), &query)
 			if err != nil {
 				return err
 			}
@@ -138,7 +139,7 @@ type rangeImport struct {
 
 	mutex sync.Mutex
 	// ranges holds the remainder of each unfinished range, by its last key.
-	ranges map[string]namespace.KeyRange
+	ranges map[string]bucketsync.KeyRange
 	// spanning holds the directories whose keys are in several pages.
 	spanning       map[model.InodeID]struct{}
 	nextCheckpoint time.Duration
@@ -147,16 +148,16 @@ type rangeImport struct {
 
 func (s *SubtreeImport) importRanges(ctx context.Context, root *namespace.Directory) error {
 	caller := s.engine.Caller
-	checkpoint, err := namespace.GetCheckpoint.Call(ctx, caller, root.ID.Home(), &namespace.ImportCheckpoint{Directory: root.ID})
+	checkpoint, err := bucketsync.GetCheckpoint.Call(ctx, caller, root.ID.Home(), &bucketsync.ImportCheckpoint{Directory: root.ID})
 	if err != nil {
 		return err
 	}
 	r := &rangeImport{
-		SubtreeImport: s, root: root, ranges: map[string]namespace.KeyRange{}, spanning: map[model.InodeID]struct{}{},
+		SubtreeImport: s, root: root, ranges: map[string]bucketsync.KeyRange{}, spanning: map[model.InodeID]struct{}{},
 		nextCheckpoint: s.engine.Clock.Now() + checkpointInterval, hasCheckpoint: len(checkpoint.Ranges) > 0,
 	}
 	if !r.hasCheckpoint {
-		checkpoint.Ranges = []namespace.KeyRange{{Last: "\xff"}} // above every UTF-8 string
+		checkpoint.Ranges = []bucketsync.KeyRange{{Last: "\xff"}} // above every UTF-8 string
 	}
 	for _, keys := range checkpoint.Ranges {
 		r.ranges[keys.Last] = keys
@@ -179,7 +180,7 @@ func (s *SubtreeImport) importRanges(ctx context.Context, root *namespace.Direct
 
 func (r *rangeImport) finishImport(ctx context.Context) error {
 	for ids := range slices.Chunk(slices.Sorted(maps.Keys(r.spanning)), 1000) {
-		listings := make([]namespace.Listing, len(ids))
+		listings := make([]bucketsync.Listing, len(ids))
 		for index, id := range ids {
 			listings[index] = makeCompleteListing(id)
 		}
@@ -193,12 +194,12 @@ func (r *rangeImport) finishImport(ctx context.Context) error {
 	return r.saveCheckpoint(ctx, nil)
 }
 
-func (r *rangeImport) saveCheckpoint(ctx context.Context, ranges []namespace.KeyRange) error {
-	_, err := namespace.SaveCheckpoint.Call(ctx, r.engine.Caller, r.root.ID.Home(), &namespace.ImportCheckpoint{Directory: r.root.ID, Ranges: ranges})
+func (r *rangeImport) saveCheckpoint(ctx context.Context, ranges []bucketsync.KeyRange) error {
+	_, err := bucketsync.SaveCheckpoint.Call(ctx, r.engine.Caller, r.root.ID.Home(), &bucketsync.ImportCheckpoint{Directory: r.root.ID, Ranges: ranges})
 	return err
 }
 
-func (r *rangeImport) importRange(ctx context.Context, group *errgroup.Group, keys namespace.KeyRange) error {
+func (r *rangeImport) importRange(ctx context.Context, group *errgroup.Group, keys bucketsync.KeyRange) error {
 	for {
 		generations, err := r.getGenerations(ctx)
 		if err != nil {
@@ -231,7 +232,7 @@ func (r *rangeImport) importRange(ctx context.Context, group *errgroup.Group, ke
 // one acquired unit of spareWorkers. The lower part ends with the keys that share the shortest
 // possible prefix with last, so the ranges follow the actual distribution of keys. The page from
 // first to last shows which prefixes are too long to fill a page.
-func (r *rangeImport) splitRange(ctx context.Context, group *errgroup.Group, keys namespace.KeyRange, first, last string) (namespace.KeyRange, error) {
+func (r *rangeImport) splitRange(ctx context.Context, group *errgroup.Group, keys bucketsync.KeyRange, first, last string) (bucketsync.KeyRange, error) {
 	lower := keys
 	for length := len(r.root.Prefix) + 1; length < min(len(first), len(last), maxSplitLength) && first[length-1] == last[length-1]; length++ {
 		bound := last[:length] + string(utf8.MaxRune)
@@ -243,7 +244,7 @@ func (r *rangeImport) splitRange(ctx context.Context, group *errgroup.Group, key
 			r.spareWorkers.Release(1)
 			return keys, err
 		}
-		upper := namespace.KeyRange{After: bound, Last: lower.Last}
+		upper := bucketsync.KeyRange{After: bound, Last: lower.Last}
 		lower.Last = bound
 		if len(probe.Versions) == 0 && probe.IsTruncated || len(probe.Versions) > 0 && probe.Versions[0].Key <= upper.Last {
 			r.replaceRange(keys, lower, upper)
@@ -256,7 +257,7 @@ func (r *rangeImport) splitRange(ctx context.Context, group *errgroup.Group, key
 	return lower, nil
 }
 
-func (r *rangeImport) replaceRange(previous namespace.KeyRange, parts ...namespace.KeyRange) {
+func (r *rangeImport) replaceRange(previous bucketsync.KeyRange, parts ...bucketsync.KeyRange) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	delete(r.ranges, previous.Last)
@@ -267,9 +268,9 @@ func (r *rangeImport) replaceRange(previous namespace.KeyRange, parts ...namespa
 	}
 }
 
-func (r *rangeImport) recordProgress(ctx context.Context, remainder namespace.KeyRange) error {
+func (r *rangeImport) recordProgress(ctx context.Context, remainder bucketsync.KeyRange) error {
 	r.replaceRange(remainder, remainder)
-	var ranges []namespace.KeyRange
+	var ranges []bucketsync.KeyRange
 	r.mutex.Lock()
 	if now := r.engine.Clock.Now(); now >= r.nextCheckpoint {
 		r.nextCheckpoint, r.hasCheckpoint = now+checkpointInterval, true

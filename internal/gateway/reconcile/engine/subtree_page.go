@@ -8,6 +8,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
@@ -17,7 +18,7 @@ type pageDirectory struct {
 	prefix  string
 	parent  *pageDirectory
 	depth   int
-	listing namespace.Listing
+	listing bucketsync.Listing
 }
 
 // pageTree holds the directories of one page.
@@ -46,9 +47,9 @@ func (t *pageTree) getOrAddDirectory(prefix string) *pageDirectory {
 
 // importPage imports the keys of page that are in covered. A directory with no keys outside that
 // range becomes listed in the same command.
-func (r *rangeImport) importPage(ctx context.Context, page *bucket.Page, covered namespace.KeyRange, generations []uint64) error {
+func (r *rangeImport) importPage(ctx context.Context, page *bucket.Page, covered bucketsync.KeyRange, generations []uint64) error {
 	tree, keyCount := pageTree{byPrefix: map[string]*pageDirectory{}}, uint64(0)
-	tree.addDirectory(&pageDirectory{prefix: r.root.Prefix, listing: namespace.Listing{Directory: r.root.ID}})
+	tree.addDirectory(&pageDirectory{prefix: r.root.Prefix, listing: bucketsync.Listing{Directory: r.root.ID}})
 	for index := range page.Versions {
 		if version := &page.Versions[index]; isCurrentObject(version) && version.Key <= covered.Last {
 			prefix, _ := keymap.SplitKey(version.Key)
@@ -57,7 +58,7 @@ func (r *rangeImport) importPage(ctx context.Context, page *bucket.Page, covered
 			keyCount++
 		}
 	}
-	var listings []namespace.Listing
+	var listings []bucketsync.Listing
 	for _, level := range tree.byDepth {
 		if err := r.createLevel(ctx, level); err != nil {
 			return err
@@ -88,14 +89,14 @@ func (r *rangeImport) importPage(ctx context.Context, page *bucket.Page, covered
 
 // applyLeavesFirst completes a directory that has subdirectories only after their keys are imported,
 // because it can be renamed from then on.
-func (r *rangeImport) applyLeavesFirst(ctx context.Context, tree *pageTree, listings []namespace.Listing, generations []uint64) error {
+func (r *rangeImport) applyLeavesFirst(ctx context.Context, tree *pageTree, listings []bucketsync.Listing, generations []uint64) error {
 	hasSubdirectory := map[model.InodeID]bool{}
 	for _, directory := range tree.byPrefix {
 		if directory.parent != nil {
 			hasSubdirectory[directory.parent.listing.Directory] = true
 		}
 	}
-	var parents []namespace.Listing
+	var parents []bucketsync.Listing
 	for index := range listings {
 		if listing := &listings[index]; listing.IsLast && hasSubdirectory[listing.Directory] {
 			parents = append(parents, makeCompleteListing(listing.Directory))
@@ -119,9 +120,9 @@ func (r *rangeImport) createLevel(ctx context.Context, level []*pageDirectory) e
 	}
 	getShard := func(child **pageDirectory) statemachine.ShardID { return (*child).parent.listing.Directory.Home() }
 	return runByShard(ctx, r.engine, children, getShard, func(ctx context.Context, group []*pageDirectory) error {
-		subdirectories := make([]namespace.Subdirectory, len(group))
+		subdirectories := make([]bucketsync.Subdirectory, len(group))
 		for index, child := range group {
-			subdirectories[index] = namespace.Subdirectory{Parent: child.parent.listing.Directory, Prefix: child.prefix}
+			subdirectories[index] = bucketsync.Subdirectory{Parent: child.parent.listing.Directory, Prefix: child.prefix}
 		}
 		ids, err := r.engine.addSubdirectories(ctx, subdirectories, true)
 		for index, id := range ids {
@@ -131,9 +132,9 @@ func (r *rangeImport) createLevel(ctx context.Context, level []*pageDirectory) e
 	})
 }
 
-func (r *rangeImport) applyListingsByShard(ctx context.Context, listings []namespace.Listing, generations []uint64) error {
-	getShard := func(listing *namespace.Listing) statemachine.ShardID { return listing.Directory.Home() }
-	return runByShard(ctx, r.engine, listings, getShard, func(ctx context.Context, group []namespace.Listing) error {
+func (r *rangeImport) applyListingsByShard(ctx context.Context, listings []bucketsync.Listing, generations []uint64) error {
+	getShard := func(listing *bucketsync.Listing) statemachine.ShardID { return listing.Directory.Home() }
+	return runByShard(ctx, r.engine, listings, getShard, func(ctx context.Context, group []bucketsync.Listing) error {
 		return r.engine.applyListings(ctx, generations[getShard(&group[0])], group...)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -147,7 +148,7 @@ func (m mount) runFileOperation(verb, path, targetPath string) error {
 		err = m.lockFile(path, location, file)
 	case verb == "list" && isDirectory:
 		if err = m.engine.ListDirectory(background, inode); err == nil {
-			err = m.engine.FillPage(background, &namespace.SummaryQuery{Directory: inode, Limit: 100})
+			err = m.engine.FillPage(background, &bucketsync.SummaryQuery{Directory: inode, Limit: 100})
 		}
 	case verb == "import" && isDirectory:
 		err = m.engine.NewSubtreeImport().Run(background, inode)

@@ -14,6 +14,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -33,7 +35,7 @@ var (
 
 func newRegistry() *statemachine.Registry {
 	registry := statemachine.NewRegistry()
-	namespace.Register(registry)
+	state.Register(registry)
 	return registry
 }
 
@@ -431,7 +433,7 @@ func (w *world) advanceClock() {
 func (w *world) advanceWalks() {
 	w.stateVersion++
 	for shard := range listShards() {
-		if w.hasWalks = mustCall(w, namespace.AdvanceWalks.Operation, shard, &namespace.WalkPosition{}).Directory != 0; w.hasWalks {
+		if w.hasWalks = mustCall(w, bucketsync.AdvanceWalks.Operation, shard, &bucketsync.WalkPosition{}).Directory != 0; w.hasWalks {
 			w.logStep("walk on shard %d", shard)
 			return
 		}
@@ -482,7 +484,7 @@ func (w *world) receiveEvents() {
 			for _, key := range event.Keys {
 				w.getTask(key).needsExport = true
 			}
-		case namespace.WalkStarted:
+		case bucketsync.WalkStarted:
 			w.hasWalks = true
 		case namespace.EmptyCheckQueued:
 			w.hasEmptyChecks = true

@@ -34,12 +34,12 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 	if request.Mask&protocol.SetPermissions != 0 {
 		entry.Stat.PermissionSource = model.PermissionsOwn
 	}
-	if entry.isDirectory() && request.Mask&protocol.SetModifyTime != 0 {
+	if entry.IsDirectory() && request.Mask&protocol.SetModifyTime != 0 {
 		supersedeTouches(txn, entry)
 	}
 	previous.AccessTime = attributes.AccessTime
 	if previous != *attributes {
-		commitChange(txn, file.directory, entry, author{command.Origin.Host, request.User})
+		CommitChange(txn, file.directory, entry, Author{command.Origin.Host, request.User})
 	} else { // nothing that the bucket stores has changed
 		entry.Stat.ChangeTime = txn.Time
 		putInode(txn, entry)

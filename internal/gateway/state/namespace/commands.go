@@ -3,13 +3,14 @@ package namespace
 import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/gateway/state/locks"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Origin CreateCommand SaveCommand SetAttributesCommand RemoveCommand RenameCommand LockCommand Result
 //msgp:vartuple RootSettings Reclamation FileQuery DirectoryQuery LeaseList LockInfo LockList ConflictInfo ConflictList
-//msgp:vartuple FenceOutcome Touch Removal Move MoveDecision MoveQueue
+//msgp:vartuple FenceOutcome Touch Removal PendingRename RenameDecision RenameQueue
 //msgp:replace status.Code with:uint8
 
 // Origin is what the gateway adds to a host's request. Its zero value has no restrictions.
@@ -155,7 +156,7 @@ type ConflictList struct {
 	More      bool
 }
 
-// FenceOutcome confirms the fence of a lease to its home, and then releases it on every shard.
+// FenceOutcome confirms the fence of a lease to its home, and then retires it on every shard.
 type FenceOutcome struct {
 	Epoch    model.LeaseEpoch
 	HeldLock bool
@@ -174,18 +175,18 @@ type Touch struct {
 type Removal struct {
 	Directory model.FileRef
 	Removed   bool
-	// Move is the rename that replaces the directory. Without one, ID is the rmdir.
-	Move *Move
-	ID   model.RequestID
+	// Rename is the rename that replaces the directory. Without one, ID is the rmdir.
+	Rename *PendingRename
+	ID     model.RequestID
 	// IsPrune marks the removal of an implicit directory whose last key was deleted.
 	IsPrune bool
 }
 
-// Move is a rename on its way from the source shard to the target shard.
-type Move struct {
+// PendingRename is a rename on its way from the source shard to the target shard.
+type PendingRename struct {
 	Command RenameCommand
 	Entry   Entry
-	Locks   *LockSet
+	Locks   *locks.Record
 	// Ancestor is the next directory that the cycle check visits.
 	Ancestor model.InodeID
 	// Departure is the stamp of the command that began the rename, if that preceded StartRounds.
@@ -194,12 +195,12 @@ type Move struct {
 	TargetPrefix string
 }
 
-// MoveDecision returns the result of a rename to its source shard.
-type MoveDecision struct {
+// RenameDecision returns the result of a rename to its source shard.
+type RenameDecision struct {
 	ID     model.RequestID
 	Source model.Location
 	Result Result
 }
 
-// MoveQueue serializes the renames that change a directory's parent. Only the first one runs.
-type MoveQueue struct{ Moves []Move }
+// RenameQueue serializes the renames that change a directory's parent. Only the first one runs.
+type RenameQueue struct{ Renames []PendingRename }

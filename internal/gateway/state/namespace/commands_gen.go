@@ -4,6 +4,7 @@ package namespace
 
 import (
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/state/locks"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -697,331 +698,6 @@ func (z *LockList) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Move) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Command.Origin.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Command", "Origin")
-		return
-	}
-	o, err = z.Command.Request.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Command", "Request")
-		return
-	}
-	o, err = z.Entry.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Entry")
-		return
-	}
-	if z.Locks == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Locks.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Locks")
-			return
-		}
-	}
-	o, err = z.Ancestor.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Ancestor")
-		return
-	}
-	if z.Departure == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Departure.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Departure")
-			return
-		}
-	}
-	o = msgp.AppendString(o, z.TargetPrefix)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Move) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Command")
-			return
-		}
-		for zb0002 > 0 {
-			bts, err = z.Command.Origin.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Command", "Origin")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Command.Request.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Command", "Request")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Entry.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Entry")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Locks = nil
-		} else {
-			if z.Locks == nil {
-				z.Locks = new(LockSet)
-			}
-			bts, err = z.Locks.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Locks")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Ancestor.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Ancestor")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Departure = nil
-		} else {
-			if z.Departure == nil {
-				z.Departure = new(Stamp)
-			}
-			bts, err = z.Departure.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Departure")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.TargetPrefix, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "TargetPrefix")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Move) Msgsize() (s int) {
-	s = 1 + 1 + z.Command.Origin.Msgsize() + z.Command.Request.Msgsize() + z.Entry.Msgsize()
-	if z.Locks == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Locks.Msgsize()
-	}
-	s += z.Ancestor.Msgsize()
-	if z.Departure == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Departure.Msgsize()
-	}
-	s += msgp.StringPrefixSize + len(z.TargetPrefix)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *MoveDecision) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	o, err = z.Source.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Source")
-		return
-	}
-	o, err = z.Result.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Result")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *MoveDecision) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.ID.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Source.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Source")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Result.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Result")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *MoveDecision) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.Source.Msgsize() + z.Result.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *MoveQueue) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
-	for za0001 := range z.Moves {
-		o, err = z.Moves[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Moves", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *MoveQueue) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Moves")
-			return
-		}
-		if cap(z.Moves) >= int(zb0002) {
-			z.Moves = (z.Moves)[:zb0002]
-		} else {
-			z.Moves = make([]Move, zb0002)
-		}
-		for za0001 := range z.Moves {
-			bts, err = z.Moves[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Moves", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *MoveQueue) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Moves {
-		s += z.Moves[za0001].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -1139,6 +815,190 @@ func (z *Origin) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *PendingRename) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Command.Origin.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Command", "Origin")
+		return
+	}
+	o, err = z.Command.Request.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Command", "Request")
+		return
+	}
+	o, err = z.Entry.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Entry")
+		return
+	}
+	if z.Locks == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Locks.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Locks")
+			return
+		}
+	}
+	o, err = z.Ancestor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ancestor")
+		return
+	}
+	if z.Departure == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Departure.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Departure")
+			return
+		}
+	}
+	o = msgp.AppendString(o, z.TargetPrefix)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PendingRename) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Command")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Command.Origin.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Command", "Origin")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Command.Request.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Command", "Request")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Entry.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Locks = nil
+		} else {
+			if z.Locks == nil {
+				z.Locks = new(locks.Record)
+			}
+			bts, err = z.Locks.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Locks")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Ancestor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ancestor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Departure = nil
+		} else {
+			if z.Departure == nil {
+				z.Departure = new(Stamp)
+			}
+			bts, err = z.Departure.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Departure")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.TargetPrefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TargetPrefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PendingRename) Msgsize() (s int) {
+	s = 1 + 1 + z.Command.Origin.Msgsize() + z.Command.Request.Msgsize() + z.Entry.Msgsize()
+	if z.Locks == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Locks.Msgsize()
+	}
+	s += z.Ancestor.Msgsize()
+	if z.Departure == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Departure.Msgsize()
+	}
+	s += msgp.StringPrefixSize + len(z.TargetPrefix)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Reclamation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1202,12 +1062,12 @@ func (z *Removal) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Removed)
-	if z.Move == nil {
+	if z.Rename == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		o, err = z.Move.MarshalMsg(o)
+		o, err = z.Rename.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Move")
+			err = msgp.WrapError(err, "Rename")
 			return
 		}
 	}
@@ -1250,14 +1110,14 @@ func (z *Removal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				return
 			}
-			z.Move = nil
+			z.Rename = nil
 		} else {
-			if z.Move == nil {
-				z.Move = new(Move)
+			if z.Rename == nil {
+				z.Rename = new(PendingRename)
 			}
-			bts, err = z.Move.UnmarshalMsg(bts)
+			bts, err = z.Rename.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Move")
+				err = msgp.WrapError(err, "Rename")
 				return
 			}
 		}
@@ -1295,10 +1155,10 @@ func (z *Removal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Removal) Msgsize() (s int) {
 	s = 1 + z.Directory.Msgsize() + msgp.BoolSize
-	if z.Move == nil {
+	if z.Rename == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.Move.Msgsize()
+		s += z.Rename.Msgsize()
 	}
 	s += z.ID.Msgsize() + msgp.BoolSize
 	return
@@ -1423,6 +1283,147 @@ func (z *RenameCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenameCommand) Msgsize() (s int) {
 	s = 1 + z.Origin.Msgsize() + z.Request.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RenameDecision) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	o, err = z.Source.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Source")
+		return
+	}
+	o, err = z.Result.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Result")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RenameDecision) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.ID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Source.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Source")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Result.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Result")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RenameDecision) Msgsize() (s int) {
+	s = 1 + z.ID.Msgsize() + z.Source.Msgsize() + z.Result.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RenameQueue) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Renames)))
+	for za0001 := range z.Renames {
+		o, err = z.Renames[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Renames", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RenameQueue) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Renames")
+			return
+		}
+		if cap(z.Renames) >= int(zb0002) {
+			z.Renames = (z.Renames)[:zb0002]
+		} else {
+			z.Renames = make([]PendingRename, zb0002)
+		}
+		for za0001 := range z.Renames {
+			bts, err = z.Renames[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Renames", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RenameQueue) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Renames {
+		s += z.Renames[za0001].Msgsize()
+	}
 	return
 }
 

@@ -31,13 +31,13 @@ const (
 
 // createConflictCopy stores content (its kind, attributes, size and extents) as a new sibling of
 // name, and schedules its export.
-func createConflictCopy(txn *statemachine.Txn, directory *Directory, name string, content *model.Snapshot, writer author, cause string) *Entry {
-	entry := newEntry(txn, model.Location{Directory: directory.ID}, content.Stat.Kind, 0, content.Stat.Attributes)
+func createConflictCopy(txn *statemachine.Txn, directory *Directory, name string, content *model.Snapshot, writer Author, cause string) *Entry {
+	entry := NewEntry(txn, model.Location{Directory: directory.ID}, content.Stat.Kind, 0, content.Stat.Attributes)
 	entry.location = chooseConflictLocation(txn, directory, name, entry.Stat.Inode, writer.host)
 	addRevision(txn, entry, 0, slices.Clone(content.Extents), content.Stat.Size)
 	entry.Conflict = newConflict(txn, directory, name, writer.host, cause)
-	commitChange(txn, directory, entry, writer)
-	touchDirectory(txn, directory, entry)
+	CommitChange(txn, directory, entry, writer)
+	TouchDirectory(txn, directory, entry)
 	txn.Emit(describeConflict(directory, entry))
 	return entry
 }
@@ -53,7 +53,7 @@ func chooseConflictLocation(txn *statemachine.Txn, directory *Directory, name st
 		hash := hashConflictName(inode, attempt)
 		// If every name that fits is taken, a key that cannot be exported is better than lost data.
 		location := model.Location{Directory: directory.ID, Name: formatConflictName(name, host, txn.Time, hash, limit+attempt/1000)}
-		if getEntry(txn, location) == nil {
+		if LoadEntry(txn, location) == nil {
 			return location
 		}
 	}
@@ -96,5 +96,27 @@ func formatConflictName(name, host string, unixNanos int64, hash uint64, limit i
 }
 
 func describeConflict(directory *Directory, entry *Entry) ConflictInfo {
-	return ConflictInfo{Path: directory.Prefix + entry.location.Name, File: entry.getRef(), Size: entry.Stat.Size, Conflict: *entry.Conflict}
+	return ConflictInfo{Path: directory.Prefix + entry.location.Name, File: entry.GetRef(), Size: entry.Stat.Size, Conflict: *entry.Conflict}
+}
+
+// DisplaceToConflictCopy copies the content of entry, and passes its source to the copy. So the copy
+// inherits the object's metadata, and a key that entry was renamed from outlives the copy's export.
+func DisplaceToConflictCopy(txn *statemachine.Txn, directory *Directory, entry *Entry, cause string) {
+	content := &model.Snapshot{Stat: entry.Stat, Extents: entry.Extents}
+	writer := entry.Sync.getAuthor()
+	if writer.host == "" {
+		writer = BucketAuthor
+	}
+	duplicate := createConflictCopy(txn, directory, entry.location.Name, content, writer, cause)
+	duplicate.Sync.Source, duplicate.NeedsMetadata = entry.Sync.Source, entry.NeedsMetadata
+	entry.Sync.Source, entry.Displaced = nil, &Displacement{entry.Stat.Revision, duplicate.GetRef()}
+	PutEntry(txn, duplicate)
+}
+
+// PreserveShadowedVersion makes object a conflict copy of the name at location.
+func PreserveShadowedVersion(txn *statemachine.Txn, directory *Directory, location model.Location, stat model.Stat, object *model.ObjectRef) {
+	shadowed := &Entry{location: location, Stat: stat}
+	shadowed.Sync.Source = object
+	shadowed.AddImportedRevision(txn, shadowed.Sync.Source)
+	DisplaceToConflictCopy(txn, directory, shadowed, CauseShadowedVersion)
 }

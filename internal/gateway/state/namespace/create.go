@@ -12,11 +12,11 @@ func createEntry(txn *statemachine.Txn, command *CreateCommand) (*Result, error)
 	if err != nil {
 		return nil, err
 	}
-	if existing.isVisible() {
+	if existing.IsVisible() {
 		switch {
 		case request.Exclusive || request.Kind != model.KindFile:
 			return nil, errExists
-		case existing.isDirectory():
+		case existing.IsDirectory():
 			return nil, errIsDirectory
 		}
 		return newResult(protocol.OutcomeExisted, existing), nil
@@ -27,9 +27,9 @@ func createEntry(txn *statemachine.Txn, command *CreateCommand) (*Result, error)
 
 	var entry *Entry
 	if request.Kind == model.KindDirectory {
-		entry = newDirectoryEntry(txn, directory, request.Location.Name, request.Attributes, true)
+		entry = NewDirectoryEntry(txn, directory, request.Location.Name, request.Attributes, true)
 	} else {
-		entry = newEntry(txn, request.Location, request.Kind, 0, request.Attributes)
+		entry = NewEntry(txn, request.Location, request.Kind, 0, request.Attributes)
 		stampCreation(txn, directory, entry, request.ID.Epoch)
 	}
 	switch request.Kind {
@@ -43,8 +43,8 @@ func createEntry(txn *statemachine.Txn, command *CreateCommand) (*Result, error)
 		replaceHiddenEntry(txn, existing, entry)
 	}
 	inheritObjectMetadata(txn, entry)
-	commitChange(txn, directory, entry, author{command.Origin.Host, request.User})
-	touchDirectory(txn, directory, entry)
+	CommitChange(txn, directory, entry, Author{command.Origin.Host, request.User})
+	TouchDirectory(txn, directory, entry)
 	return newChangeResult(protocol.OutcomeApplied, directory, entry), nil
 }
 

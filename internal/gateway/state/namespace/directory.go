@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"encoding/binary"
 	"strings"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -10,10 +11,10 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
-// getDirectory returns the record of id. It fails with status.Pending while the record is on its
+// LoadDirectory returns the record of id. It fails with status.Pending while the record is on its
 // way from the parent's shard, and with status.Stale once it has been removed. Directories of one
 // allocator arrive in counter order, so no tombstone is needed to tell the two apart.
-func getDirectory(reader kv.Reader, id model.InodeID) (*Directory, error) {
+func LoadDirectory(reader kv.Reader, id model.InodeID) (*Directory, error) {
 	if directory := kv.GetRecord[Directory](reader, kv.MakeKey(tableDirectory, uint64(id))); directory != nil {
 		return directory, nil
 	}
@@ -26,18 +27,18 @@ func getDirectory(reader kv.Reader, id model.InodeID) (*Directory, error) {
 	return nil, status.Errorf(status.Stale, "directory %d no longer exists", id)
 }
 
-// getParent returns the directory of an existing entry.
-func getParent(reader kv.Reader, entry *Entry) *Directory {
-	directory, err := getDirectory(reader, entry.location.Directory)
+// LoadParent returns the directory of an existing entry.
+func LoadParent(reader kv.Reader, entry *Entry) *Directory {
+	directory, err := LoadDirectory(reader, entry.location.Directory)
 	if err != nil {
 		panic("entry without a directory: " + err.Error())
 	}
 	return directory
 }
 
-// openDirectory is getDirectory for a directory that must be inside origin.Prefix.
+// openDirectory is LoadDirectory for a directory that must be inside origin.Prefix.
 func openDirectory(reader kv.Reader, origin *Origin, id model.InodeID) (*Directory, error) {
-	directory, err := getDirectory(reader, id)
+	directory, err := LoadDirectory(reader, id)
 	if err == nil {
 		err = origin.CheckPrefix(directory.Prefix)
 	}
@@ -55,17 +56,18 @@ func (o *Origin) CheckPrefix(prefix string) error {
 	return nil
 }
 
-func putDirectory(txn *statemachine.Txn, directory *Directory) {
+// PutDirectory stores directory, on its home.
+func PutDirectory(txn *statemachine.Txn, directory *Directory) {
 	kv.SetRecord(txn, kv.MakeKey(tableDirectory, uint64(directory.ID)), directory)
 }
 
-// newDirectoryEntry sends the record of a new directory to its home, and returns its entry, which
+// NewDirectoryEntry sends the record of a new directory to its home, and returns its entry, which
 // the caller stores.
-func newDirectoryEntry(txn *statemachine.Txn, parent *Directory, name string, attributes model.Attributes, listed bool) *Entry {
+func NewDirectoryEntry(txn *statemachine.Txn, parent *Directory, name string, attributes model.Attributes, listed bool) *Entry {
 	prefix := parent.GetKey(name, model.KindDirectory)
 	location := model.Location{Directory: parent.ID, Name: name}
 	home := model.GetPrefixShard(prefix, txn.ShardCount)
-	entry := newEntry(txn, location, model.KindDirectory, home, attributes)
+	entry := NewEntry(txn, location, model.KindDirectory, home, attributes)
 	entry.TouchTime = txn.Time
 	directoryCreated.Send(txn, home, &Directory{
 		ID: entry.Stat.Inode, Location: location, Prefix: prefix, Listed: listed, Correction: parent.getCorrection(txn),
@@ -78,17 +80,17 @@ func installDirectory(txn *statemachine.Txn, directory *Directory) {
 	if directory.Listed {
 		inheritVacantWrites(txn, directory)
 	}
-	putDirectory(txn, directory)
+	PutDirectory(txn, directory)
 	putDirectoryHint(txn, directory)
 	kv.SetUint64(txn, kv.MakeKey(tableCreatedDirectory, uint64(directory.ID.Allocator())), directory.ID.Counter())
 	txn.Raise(statemachine.Signal(directory.ID))
 }
 
 func createRoot(txn *statemachine.Txn, settings *RootSettings) (*wire.Empty, error) {
-	if getEntry(txn, model.RootRef.Location) == nil {
+	if LoadEntry(txn, model.RootRef.Location) == nil {
 		stat := model.Stat{Inode: model.RootDirectory, Kind: model.KindDirectory, Attributes: settings.Attributes, ChangeTime: txn.Time}
 		stat.PermissionSource = model.PermissionsInherited
-		putEntry(txn, &Entry{location: model.RootRef.Location, Stat: stat})
+		PutEntry(txn, &Entry{location: model.RootRef.Location, Stat: stat})
 		installDirectory(txn, &Directory{ID: model.RootDirectory, Location: model.RootRef.Location, KeyLimit: settings.KeyLimit})
 	}
 	return nil, nil
@@ -99,4 +101,25 @@ type DirectoryChanged struct {
 	Inode model.InodeID
 	// ModifyTime is not 0 if only the directory's times have changed, to that value.
 	ModifyTime int64
+}
+
+// GetRef returns the reference to the directory's own entry.
+func (d *Directory) GetRef() model.FileRef { return model.FileRef{Location: d.Location, Inode: d.ID} }
+
+// ScanDirectoryTable visits one page of a table that is keyed by directory id.
+func ScanDirectoryTable(reader kv.Reader, table byte, page *DirectoryPage, visit func(model.InodeID, []byte)) {
+	rowCount := 0
+	reader.Scan(kv.MakeKey(table, uint64(page.After)+1), []byte{table + 1}, func(key, value []byte) bool {
+		visit(model.InodeID(binary.BigEndian.Uint64(key[1:])), value)
+		rowCount++
+		return rowCount < page.Limit
+	})
+}
+
+func listDirectories(view *statemachine.View, page *DirectoryPage) (*DirectoryRecords, error) {
+	records := &DirectoryRecords{}
+	ScanDirectoryTable(view, tableDirectory, page, func(_ model.InodeID, value []byte) {
+		records.Directories = append(records.Directories, *kv.DecodeRecord[Directory](value))
+	})
+	return records, nil
 }

@@ -5,6 +5,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/locks"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -19,12 +20,15 @@ func makeLocationKey(table byte, location model.Location) []byte {
 	return append(kv.MakeKey(table, uint64(location.Directory)), location.Name...)
 }
 
+// MakeEntryKey returns the key of the record at location.
+func MakeEntryKey(location model.Location) []byte { return makeLocationKey(tableEntry, location) }
+
 func parseLocationKey(key []byte) model.Location {
 	return model.Location{Directory: model.InodeID(binary.BigEndian.Uint64(key[1:])), Name: string(key[9:])}
 }
 
-// getEntry returns the entry at location in any state, or nil.
-func getEntry(reader kv.Reader, location model.Location) *Entry {
+// LoadEntry returns the entry at location in any state, or nil.
+func LoadEntry(reader kv.Reader, location model.Location) *Entry {
 	entry := getEntryRecord(reader, location)
 	if entry != nil && entry.HasSeparateExtents {
 		entry.Extents = *kv.DecodeRecord[model.Extents](reader.Get(makeLocationKey(tableExtents, location)))
@@ -33,16 +37,17 @@ func getEntry(reader kv.Reader, location model.Location) *Entry {
 	return entry
 }
 
-// getEntryRecord is getEntry without separate extents.
+// getEntryRecord is LoadEntry without separate extents.
 func getEntryRecord(reader kv.Reader, location model.Location) *Entry {
-	value := reader.Get(makeLocationKey(tableEntry, location))
+	value := reader.Get(MakeEntryKey(location))
 	if value == nil {
 		return nil
 	}
-	return decodeEntry(location, value)
+	return DecodeEntry(location, value)
 }
 
-func decodeEntry(location model.Location, value []byte) *Entry {
+// DecodeEntry decodes a value from ScanEntries, without separate extents.
+func DecodeEntry(location model.Location, value []byte) *Entry {
 	entry := kv.DecodeRecord[Entry](value)
 	entry.location, entry.lacksExtents = location, entry.HasSeparateExtents
 	if entry.Sync.SourceIsFirstExtent {
@@ -52,16 +57,16 @@ func decodeEntry(location model.Location, value []byte) *Entry {
 	return entry
 }
 
-// scanEntries visits the encoded entries of directory whose names sort after the name after.
-func scanEntries(reader kv.Reader, directory model.InodeID, after string, visit func(model.Location, []byte) bool) {
-	start := append(makeLocationKey(tableEntry, model.Location{Directory: directory, Name: after}), 0)
+// ScanEntries visits the encoded entries of directory whose names sort after the name after.
+func ScanEntries(reader kv.Reader, directory model.InodeID, after string, visit func(model.Location, []byte) bool) {
+	start := append(MakeEntryKey(model.Location{Directory: directory, Name: after}), 0)
 	reader.Scan(start, kv.MakeKey(tableEntry, uint64(directory)+1), func(key, value []byte) bool {
 		return visit(parseLocationKey(key), value)
 	})
 }
 
-// putEntry stores entry at entry.location.
-func putEntry(txn *statemachine.Txn, entry *Entry) {
+// PutEntry stores entry at entry.location.
+func PutEntry(txn *statemachine.Txn, entry *Entry) {
 	recordVisibleChange(txn, entry)
 	source, extents := entry.Sync.Source, entry.Extents
 	if len(extents) > maxEmbeddedExtents {
@@ -73,16 +78,16 @@ func putEntry(txn *statemachine.Txn, entry *Entry) {
 	if source != nil && len(entry.Extents) > 0 && entry.Extents[0].Object != nil && *entry.Extents[0].Object == *source {
 		entry.Sync.Source, entry.Sync.SourceIsFirstExtent = nil, true
 	}
-	kv.SetRecord(txn, makeLocationKey(tableEntry, entry.location), entry)
+	kv.SetRecord(txn, MakeEntryKey(entry.location), entry)
 	entry.Sync.Source, entry.Sync.SourceIsFirstExtent, entry.Extents = source, false, extents
 	updateIndexes(txn, entry, entry.listIndexes())
 }
 
-// deleteEntry deletes the record only: the inode keeps its chunks and locks.
-func deleteEntry(txn *statemachine.Txn, entry *Entry) {
+// DeleteEntry deletes the record only: the inode keeps its chunks and locks.
+func DeleteEntry(txn *statemachine.Txn, entry *Entry) {
 	entry.stored = visibleState{}
 	recordEntryChange(txn, entry)
-	txn.Delete(makeLocationKey(tableEntry, entry.location))
+	txn.Delete(MakeEntryKey(entry.location))
 	updateIndex(txn, tableExtents, entry.location, &entry.HasSeparateExtents, false)
 	updateIndexes(txn, entry, entryIndexes{})
 }
@@ -110,8 +115,8 @@ func updateIndex(txn *statemachine.Txn, table byte, location model.Location, isI
 	*isIndexed = belongs
 }
 
-// newEntry allocates an inode, without storing it. home is 0 unless kind is a directory.
-func newEntry(txn *statemachine.Txn, location model.Location, kind model.Kind, home statemachine.ShardID, attributes model.Attributes) *Entry {
+// NewEntry allocates an inode, without storing it. home is 0 unless kind is a directory.
+func NewEntry(txn *statemachine.Txn, location model.Location, kind model.Kind, home statemachine.ShardID, attributes model.Attributes) *Entry {
 	stat := model.Stat{Inode: allocateInode(txn, home), Kind: kind, Attributes: attributes, ChangeTime: txn.Time}
 	return &Entry{location: location, Stat: stat, Unsaved: kind.IsSpecial()}
 }
@@ -120,8 +125,8 @@ func allocateInode(txn *statemachine.Txn, home statemachine.ShardID) model.Inode
 	return model.MakeInodeID(home, txn.Shard, kv.Increment(txn, []byte{tableInodeCounter}))
 }
 
-// commitChange stores a file-side change of entry and schedules its export, under each name of the inode.
-func commitChange(txn *statemachine.Txn, directory *Directory, entry *Entry, writer author) {
+// CommitChange stores a file-side change of entry and schedules its export, under each name of the inode.
+func CommitChange(txn *statemachine.Txn, directory *Directory, entry *Entry, writer Author) {
 	entry.Stat.ChangeTime = txn.Time
 	for _, other := range listOtherNames(txn, entry) {
 		copyInode(txn, other, entry)
@@ -130,35 +135,35 @@ func commitChange(txn *statemachine.Txn, directory *Directory, entry *Entry, wri
 	commitEntry(txn, directory, entry, writer)
 }
 
-func commitEntry(txn *statemachine.Txn, directory *Directory, entry *Entry, writer author) {
+func commitEntry(txn *statemachine.Txn, directory *Directory, entry *Entry, writer Author) {
 	if !entry.Unsaved {
 		entry.Change++
 		onEntryChanged(txn, directory, entry, writer)
 	}
-	putEntry(txn, entry)
+	PutEntry(txn, entry)
 }
 
 // unlinkEntry removes a name for a file program, and the inode with its last name. Its locks remain until they are released.
 func unlinkEntry(txn *statemachine.Txn, directory *Directory, entry *Entry, remover model.LeaseEpoch) {
 	onEntryUnlinked(txn, directory, entry)
 	setExtents(txn, entry, nil)
-	deleteEntry(txn, entry)
+	DeleteEntry(txn, entry)
 	if entry.Stat.ChangeTime = txn.Time; !leaveInode(txn, entry) {
 		putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalUnlinked, Remover: remover})
 	}
 }
 
-// dropDeletedEntry destroys an inode whose object was deleted. A later save to it makes a conflict copy.
-func dropDeletedEntry(txn *statemachine.Txn, entry *Entry) {
+// DropDeletedEntry destroys an inode whose object was deleted. A later save to it makes a conflict copy.
+func DropDeletedEntry(txn *statemachine.Txn, entry *Entry) {
 	setExtents(txn, entry, nil)
-	if getLocks(txn, entry.Stat.Inode) != nil || entry.isSuspended() {
+	if locks.Load(txn, entry.Stat.Inode) != nil || entry.isSuspended() {
 		entry.State, entry.Conflict, entry.Provisional = EntryHidden, nil, nil
-		putEntry(txn, entry)
+		PutEntry(txn, entry)
 		return
 	}
-	deleteEntry(txn, entry)
-	if directory := entry.location.Directory; entry.State == EntryHidden && txn.Get(kv.MakeKey(tableEmptyCheck, uint64(directory))) == nil && txn.ClusterVersion > 1 {
-		queueEmptyCheck(txn, directory, objectSide)
+	DeleteEntry(txn, entry)
+	if directory := entry.location.Directory; entry.State == EntryHidden && !HasEmptyCheck(txn, directory) && txn.ClusterVersion > 1 {
+		QueueEmptyCheck(txn, directory, ObjectSide)
 	}
 	// The older record of a renamed inode would send its handles in a cycle.
 	if entry.RenameCount > 0 || entry.Displaced != nil {
@@ -166,17 +171,19 @@ func dropDeletedEntry(txn *statemachine.Txn, entry *Entry) {
 	}
 }
 
-func (e *Entry) isDirectory() bool { return e.Stat.Kind == model.KindDirectory }
+// IsDirectory reports whether the inode is a directory.
+func (e *Entry) IsDirectory() bool { return e.Stat.Kind == model.KindDirectory }
 
-// isVisible is false for a nil entry.
-func (e *Entry) isVisible() bool { return e != nil && e.State != EntryHidden }
+// IsVisible is false for a nil entry.
+func (e *Entry) IsVisible() bool { return e != nil && e.State != EntryHidden }
 
-func (e *Entry) getRef() model.FileRef {
+// GetRef returns the inode and its location.
+func (e *Entry) GetRef() model.FileRef {
 	return model.FileRef{Location: e.location, Inode: e.Stat.Inode}
 }
 
-// newBusyError returns the error with which an operation waits for the busy entry of inode.
-func newBusyError(inode model.InodeID) error {
+// NewBusyError returns the error with which an operation waits for the busy entry of inode.
+func NewBusyError(inode model.InodeID) error {
 	return statemachine.NewPending(statemachine.Signal(inode), "a rename or rmdir of the entry is in progress")
 }
 
@@ -184,7 +191,7 @@ func newBusyError(inode model.InodeID) error {
 func restoreEntry(txn *statemachine.Txn, directory *Directory, entry *Entry) {
 	entry.State = EntryLive
 	onEntryRestored(txn, directory, entry)
-	putEntry(txn, entry)
+	PutEntry(txn, entry)
 	settleProvisional(txn, entry)
 }
 
@@ -195,12 +202,12 @@ func findName(reader kv.Reader, origin *Origin, location model.Location) (*Direc
 	if err != nil {
 		return nil, nil, err
 	}
-	entry := getEntry(reader, location)
+	entry := LoadEntry(reader, location)
 	switch {
 	case entry == nil && !directory.Listed && !origin.NamesChecked:
 		return nil, nil, errUnlisted
 	case entry != nil && entry.State == EntryBusy:
-		return nil, nil, newBusyError(entry.Stat.Inode)
+		return nil, nil, NewBusyError(entry.Stat.Inode)
 	}
 	return directory, entry, nil
 }
@@ -208,7 +215,7 @@ func findName(reader kv.Reader, origin *Origin, location model.Location) (*Direc
 // findExistingName is findName for a name that must exist.
 func findExistingName(reader kv.Reader, origin *Origin, location model.Location) (*Directory, *Entry, error) {
 	directory, entry, err := findName(reader, origin, location)
-	if err == nil && !entry.isVisible() {
+	if err == nil && !entry.IsVisible() {
 		err = errNotFound
 	}
 	return directory, entry, err
@@ -222,3 +229,29 @@ var (
 	errNotDirectory = status.Errorf(status.NotDirectory, "the entry is not a directory")
 	errNotEmpty     = status.Errorf(status.NotEmpty, "the directory is not empty")
 )
+
+// DestroyEntry frees the name of an inode, locked or not. A later save to it makes a conflict copy.
+func DestroyEntry(txn *statemachine.Txn, entry *Entry) {
+	setExtents(txn, entry, nil)
+	DeleteEntry(txn, entry)
+	putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalDeleted})
+}
+
+// HasEntryBetween reports whether directory has a name in [first, last].
+func HasEntryBetween(reader kv.Reader, directory model.InodeID, first, last string) (found bool) {
+	start := MakeEntryKey(model.Location{Directory: directory, Name: first})
+	end := MakeEntryKey(model.Location{Directory: directory, Name: last + "\x00"})
+	reader.Scan(start, end, func(_, _ []byte) bool {
+		found = true
+		return false
+	})
+	return found
+}
+
+// LoadReferencedEntry returns the entry of file in any state, or nil if the inode is not at its location.
+func LoadReferencedEntry(reader kv.Reader, file model.FileRef) *Entry {
+	if entry := LoadEntry(reader, file.Location); entry != nil && entry.Stat.Inode == file.Inode {
+		return entry
+	}
+	return nil
+}

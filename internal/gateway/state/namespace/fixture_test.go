@@ -8,6 +8,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
@@ -30,7 +31,7 @@ type host struct {
 
 func newSimulation(t require.TestingT) *simulation {
 	registry := statemachine.NewRegistry()
-	namespace.Register(registry)
+	state.Register(registry)
 	s := &simulation{statemachine.NewSimulator(registry, shardCount), t}
 	mustCall(s, namespace.CreateRoot.Operation, root.Home(), &namespace.RootSettings{KeyLimit: 1024})
 	return s

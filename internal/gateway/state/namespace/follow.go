@@ -6,6 +6,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/locks"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 )
 
@@ -33,23 +34,23 @@ func FindFile(ctx context.Context, caller statemachine.Caller, query *FileQuery)
 
 // TraceFile returns where an inode and its locks have gone, as far as this shard knows. It finds a
 // locked inode under any name.
-func TraceFile(reader kv.Reader, file model.FileRef) protocol.FileMove {
-	switch locks := kv.GetRecord[LockSet](reader, makeLocksKey(file.Inode)); {
-	case locks == nil:
-	case locks.Destination != 0:
-		return protocol.FileMove{Directory: locks.Destination, IsUndecided: true}
-	case locks.File != file:
-		return protocol.FileMove{Directory: locks.File.Location.Directory}
+func TraceFile(reader kv.Reader, file model.FileRef) protocol.FileTrace {
+	switch lockSet := locks.LoadRecord(reader, file.Inode); {
+	case lockSet == nil:
+	case lockSet.Destination != 0:
+		return protocol.FileTrace{Directory: lockSet.Destination, IsUndecided: true}
+	case lockSet.File != file:
+		return protocol.FileTrace{Directory: lockSet.File.Location.Directory}
 	default:
-		return protocol.FileMove{}
+		return protocol.FileTrace{}
 	}
-	header := kv.GetRecord[EntryHeader](reader, makeLocationKey(tableEntry, file.Location))
+	header := kv.GetRecord[EntryHeader](reader, MakeEntryKey(file.Location))
 	isHere := header != nil && header.Stat.Inode == file.Inode
 	if isHere && header.State != EntryBusy {
-		return protocol.FileMove{}
+		return protocol.FileTrace{}
 	}
 	forward, _ := getForward(reader, file.Inode)
-	return protocol.FileMove{Directory: forward.Location.Directory, IsUndecided: isHere, IsAbsent: !isHere}
+	return protocol.FileTrace{Directory: forward.Location.Directory, IsUndecided: isHere, IsAbsent: !isHere}
 }
 
 // dropRemovalRecord precedes a rename, so that forwardRename finds only removals that followed it.

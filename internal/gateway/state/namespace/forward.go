@@ -19,7 +19,7 @@ type resolution struct {
 
 // resolveFile follows the renames of file as far as this shard knows them.
 func resolveFile(reader kv.Reader, origin *Origin, file model.FileRef) (resolution, error) {
-	entry := getEntry(reader, file.Location)
+	entry := LoadEntry(reader, file.Location)
 	if entry == nil || entry.Stat.Inode != file.Inode {
 		forward, _ := getForward(reader, file.Inode)
 		return resolution{forward: forward}, nil
@@ -29,7 +29,7 @@ func resolveFile(reader kv.Reader, origin *Origin, file model.FileRef) (resoluti
 	case err != nil || entry.State == EntryHidden:
 		return resolution{forward: Forward{Displaced: entry.Displaced}}, err
 	case entry.State == EntryBusy:
-		return resolution{}, newBusyError(file.Inode)
+		return resolution{}, NewBusyError(file.Inode)
 	}
 	return resolution{entry: entry, directory: directory}, nil
 }
@@ -71,9 +71,9 @@ func putForward(txn *statemachine.Txn, inode model.InodeID, forward *Forward) {
 }
 
 // forwardRename records that entry has moved to target. By way of other shards the inode can have
-// come back and left again before this shard learns of the first move, and the later record stays.
+// come back and left again before this shard learns of the first rename, and the later record stays.
 func forwardRename(txn *statemachine.Txn, entry *Entry, target model.Location) {
-	if target.Directory.Home() != txn.Shard || entry.isDirectory() {
+	if target.Directory.Home() != txn.Shard || entry.IsDirectory() {
 		if later, found := getForward(txn, entry.Stat.Inode); found && (later.RemovalReason != RemovalRenamed || later.RenameCount > entry.RenameCount) {
 			return
 		}

@@ -6,7 +6,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
-	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 )
 
@@ -26,8 +25,8 @@ func recordFormerFile(txn *statemachine.Txn, entry *Entry) {
 	}
 }
 
-// takeFormerFile deletes and returns the record of location, or returns nil.
-func takeFormerFile(txn *statemachine.Txn, location model.Location) *FormerFile {
+// TakeFormerFile deletes and returns the record of location, or returns nil.
+func TakeFormerFile(txn *statemachine.Txn, location model.Location) *FormerFile {
 	current := GetGeneration(txn)
 	for _, generation := range []uint64{current, current - 1} {
 		key := makeFormerFileKey(generation, location)
@@ -44,49 +43,18 @@ func inheritObjectMetadata(txn *statemachine.Txn, entry *Entry) {
 	if entry.Stat.Kind != model.KindFile {
 		return
 	}
-	if former := takeFormerFile(txn, entry.location); former != nil {
+	if former := TakeFormerFile(txn, entry.location); former != nil {
 		entry.Sync.Replaced = &former.Object
 	}
 }
 
-// resolveImportedAttributes returns the attributes that request gives to the name at location.
-// replaced is the entry there, or nil.
-func resolveImportedAttributes(txn *statemachine.Txn, directory *Directory, location model.Location, replaced *Entry, request *keytable.Import) model.Attributes {
-	var previous *model.Attributes
-	if replaced != nil && replaced.Stat.Kind == request.Kind && !replaced.NeedsMetadata {
-		previous = &replaced.Stat.Attributes
-	} else if replaced == nil && request.Kind == model.KindFile && request.Previous != "" {
-		if former := takeFormerFile(txn, location); former != nil {
-			previous = &former.Attributes
-		}
-	}
-	attributes := request.Attributes
-	if inheritsPermissions(request) {
-		directory.correctNewEntry(txn, request.Kind, &attributes)
-	}
-	// The time of a version has a resolution of one second, and object clients copy stored times
-	// along with other metadata. So neither shows that the content has changed.
-	switch {
-	case previous != nil:
-		(request.Missing & protocol.SetPermissions).Copy(&attributes, previous)
-		attributes.ModifyTime = max(txn.Time, previous.ModifyTime+1)
-	case directory.Listed && request.Missing&protocol.SetModifyTime != 0:
-		attributes.ModifyTime = txn.Time
-	}
-	return attributes
-}
-
-func inheritsPermissions(request *keytable.Import) bool {
-	return request.Missing&protocol.SetPermissions == protocol.SetPermissions
-}
-
-// applyMetadata gives entry the attributes that its object stores. For the others it keeps its own,
+// ApplyMetadata gives entry the attributes that its object stores. For the others it keeps its own,
 // unless its permissions are still placeholders.
-func (e *Entry) applyMetadata(metadata *Metadata) {
+func (e *Entry) ApplyMetadata(metadata *Metadata) {
 	mask := ^metadata.Missing
-	if e.isDirectory() && mask&protocol.SetPermissions != 0 {
+	if e.IsDirectory() && mask&protocol.SetPermissions != 0 {
 		e.Stat.PermissionSource = model.PermissionsOwn
-	} else if e.isDirectory() && e.NeedsMetadata {
+	} else if e.IsDirectory() && e.NeedsMetadata {
 		e.Stat.PermissionSource = model.PermissionsInherited
 	}
 	if e.NeedsMetadata {

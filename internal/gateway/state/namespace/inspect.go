@@ -3,6 +3,7 @@ package namespace
 import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/locks"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
@@ -23,24 +24,19 @@ func listLeases(view *statemachine.View, _ *wire.Empty) (*LeaseList, error) {
 
 func listLocks(view *statemachine.View, _ *wire.Empty) (*LockList, error) {
 	list := &LockList{}
-	for _, locks := range getAllLocks(view) {
-		path := locks.File.Location.Name
-		if directory, err := getDirectory(view, locks.File.Location.Directory); err == nil {
+	for _, lockSet := range locks.LoadAll(view) {
+		path := lockSet.File.Location.Name
+		if directory, err := LoadDirectory(view, lockSet.File.Location.Directory); err == nil {
 			path = directory.Prefix + path
 		}
 		addLock := func(lock model.Lock, waiting bool) {
-			info := LockInfo{Path: path, Inode: locks.File.Inode, Lock: lock, Waiting: waiting}
+			info := LockInfo{Path: path, Inode: lockSet.File.Inode, Lock: lock, Waiting: waiting}
 			if lease := GetLease(view, lock.Epoch); lease != nil {
 				info.Host = lease.Host
 			}
 			list.Locks = append(list.Locks, info)
 		}
-		for _, lock := range locks.held.listLocks() {
-			addLock(lock, false)
-		}
-		for waiter := range locks.listWaiters() {
-			addLock(waiter.lock, true)
-		}
+		lockSet.VisitLocks(addLock)
 	}
 	return list, nil
 }
@@ -49,8 +45,8 @@ func listConflicts(view *statemachine.View, after *model.Location) (*ConflictLis
 	list := &ConflictList{}
 	view.Scan(append(makeLocationKey(tableConflictIndex, *after), 0), []byte{tableConflictIndex + 1}, func(key, _ []byte) bool {
 		if list.More = len(list.Conflicts) == conflictPageSize; !list.More {
-			entry := getEntry(view, parseLocationKey(key))
-			list.Conflicts = append(list.Conflicts, describeConflict(getParent(view, entry), entry))
+			entry := LoadEntry(view, parseLocationKey(key))
+			list.Conflicts = append(list.Conflicts, describeConflict(LoadParent(view, entry), entry))
 		}
 		return !list.More
 	})

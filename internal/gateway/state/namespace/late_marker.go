@@ -17,11 +17,7 @@ import (
 const (
 	// correctionLifetime covers the importers that have cached or read the previous permissions.
 	correctionLifetime = 10 * time.Second
-	// maxCorrectionVisits bounds the work for one directory.
-	maxCorrectionVisits = 4096
 )
-
-var permissionsCorrected = statemachine.NewMessage[Correction](483, "namespace.permissions_corrected")
 
 // Correction says that keys in Directory that were imported after WriteTime must inherit from
 // Current instead of Previous.
@@ -34,8 +30,8 @@ type Correction struct {
 	ApplyTime int64
 }
 
-// correctPermissions reports whether it changed attributes, which belong to an inode of kind.
-func (c *Correction) correctPermissions(kind model.Kind, attributes *model.Attributes) bool {
+// CorrectPermissions reports whether it changed attributes, which belong to an inode of kind.
+func (c *Correction) CorrectPermissions(kind model.Kind, attributes *model.Attributes) bool {
 	if attributes.GetPermissions() != c.Previous.GetInheritedPermissions(kind) {
 		return false
 	}
@@ -43,10 +39,10 @@ func (c *Correction) correctPermissions(kind model.Kind, attributes *model.Attri
 	return true
 }
 
-// correctNewEntry applies a recent correction of d to the inherited attributes of a new entry.
-func (d *Directory) correctNewEntry(txn *statemachine.Txn, kind model.Kind, attributes *model.Attributes) {
+// CorrectNewEntry applies a recent correction of d to the inherited attributes of a new entry.
+func (d *Directory) CorrectNewEntry(txn *statemachine.Txn, kind model.Kind, attributes *model.Attributes) {
 	if correction := d.getCorrection(txn); correction != nil {
-		correction.correctPermissions(kind, attributes)
+		correction.CorrectPermissions(kind, attributes)
 	}
 }
 
@@ -55,31 +51,4 @@ func (d *Directory) getCorrection(txn *statemachine.Txn) *Correction {
 		return nil
 	}
 	return d.Correction
-}
-
-func applyCorrection(txn *statemachine.Txn, correction *Correction) {
-	directory, err := getDirectory(txn, correction.Directory)
-	if err != nil {
-		return
-	}
-	directory.Correction, correction.ApplyTime = correction, txn.Time
-	putDirectory(txn, directory)
-	var entries []*Entry
-	scanEntries(txn, directory.ID, "", func(location model.Location, value []byte) bool {
-		entries = append(entries, decodeEntry(location, value))
-		return len(entries) < maxCorrectionVisits
-	})
-	for _, entry := range entries {
-		stat := &entry.Stat
-		if stat.PermissionSource != model.PermissionsInherited || entry.Sync.Host != "" || stat.ChangeTime < correction.WriteTime ||
-			!correction.correctPermissions(stat.Kind, &stat.Attributes) {
-			continue
-		}
-		if putEntry(txn, entry); entry.isDirectory() {
-			txn.Emit(DirectoryChanged{Inode: stat.Inode})
-			next := *correction
-			next.Directory = stat.Inode
-			permissionsCorrected.Send(txn, stat.Inode.Home(), &next)
-		}
-	}
 }

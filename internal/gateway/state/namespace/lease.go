@@ -6,6 +6,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/locks"
 	"duplexfs.dev/duplexfs/internal/platform/failpoint"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -13,7 +14,7 @@ import (
 )
 
 // A lease's home broadcasts three messages in turn: registered, fenced and, once every shard has
-// confirmed the fence, released. The last frees the locks, because no shard can then accept a write of
+// confirmed the fence, retired. The last frees the locks, because no shard can then accept a write of
 // their holder. While a shard is unreachable, each other shard frees its own (lock_expiry.go).
 
 // LeaseAcquired is the event emitted on the home of a new lease.
@@ -84,8 +85,8 @@ func expireLease(txn *statemachine.Txn, request *protocol.LeaseRequest) (*wire.E
 
 func fenceLease(txn *statemachine.Txn, request *protocol.LeaseRequest) {
 	lease := GetLease(txn, request.Epoch)
-	for _, locks := range getAllLocks(txn) {
-		lease.HeldLock = lease.HeldLock || lease.HasDeadlines && locks.mayHoldLock(lease.Epoch)
+	for _, lockSet := range locks.LoadAll(txn) {
+		lease.HeldLock = lease.HeldLock || lease.HasDeadlines && lockSet.MayHoldLock(lease.Epoch)
 	}
 	lease.IsFenceLocal = false
 	fenceLocally(txn, lease)
@@ -111,11 +112,11 @@ func confirmFence(txn *statemachine.Txn, request *FenceOutcome) {
 	lease.HeldLock = lease.HeldLock || request.HeldLock
 	putLease(txn, lease)
 	if lease.ConfirmedShards == txn.ShardCount {
-		leaseReleased.Broadcast(txn, &FenceOutcome{lease.Epoch, lease.HeldLock})
+		leaseRetired.Broadcast(txn, &FenceOutcome{lease.Epoch, lease.HeldLock})
 	}
 }
 
-func releaseLease(txn *statemachine.Txn, request *FenceOutcome) {
+func retireLease(txn *statemachine.Txn, request *FenceOutcome) {
 	if lease := GetLease(txn, request.Epoch); lease.HasDeadlines {
 		lease.HeldLock = request.HeldLock
 		retireResults(txn, lease)
@@ -127,16 +128,16 @@ func releaseLease(txn *statemachine.Txn, request *FenceOutcome) {
 	for _, entry := range listProvisionalEntries(txn, request.Epoch) {
 		settleProvisional(txn, entry)
 	}
-	for _, locks := range getAllLocks(txn) {
-		if dropReleasedLocks(txn, locks) {
-			commitLocks(txn, locks)
+	for _, lockSet := range locks.LoadAll(txn) {
+		if dropRetiredLocks(txn, lockSet) {
+			commitLocks(txn, lockSet)
 		}
 	}
 }
 
-// dropReleasedLocks removes the locks and waiters of released leases, and reports whether any existed.
-func dropReleasedLocks(reader kv.Reader, locks *fileLocks) bool {
-	return locks.dropLeases(func(epoch model.LeaseEpoch) bool {
+// dropRetiredLocks removes the locks and waiters of retired leases, and reports whether any existed.
+func dropRetiredLocks(reader kv.Reader, lockSet *locks.Set) bool {
+	return lockSet.DropLeases(func(epoch model.LeaseEpoch) bool {
 		return GetLease(reader, epoch) == nil && wasRegistered(reader, epoch)
 	})
 }

@@ -51,9 +51,9 @@ func linkFile(txn *statemachine.Txn, command *LinkCommand) (*Result, error) {
 	case err != nil:
 	case source == nil:
 		err = errNotFound
-	case existing.isVisible():
+	case existing.IsVisible():
 		err = errExists
-	case source.isDirectory() || source.Unsaved:
+	case source.IsDirectory() || source.Unsaved:
 		err = status.Errorf(status.Unsupported, "inode %d is neither a saved file nor a symlink", source.Stat.Inode)
 	case source.Stat.ExtraLinkCount == math.MaxUint8:
 		err = status.Errorf(status.TooManyLinks, "inode %d has the limit of %d names", source.Stat.Inode, math.MaxUint8+1)
@@ -75,17 +75,17 @@ func linkFile(txn *statemachine.Txn, command *LinkCommand) (*Result, error) {
 	added.Sync.Replaced = cmp.Or(source.Sync.Replaced, source.Sync.Source)
 	added.Change++
 	settleLinkRace(txn, directory, added, request.LastRead)
-	onEntryArrived(txn, directory, added, author{command.Origin.Host, request.User})
-	putEntry(txn, added)
-	touchDirectory(txn, directory, added)
+	onEntryArrived(txn, directory, added, Author{command.Origin.Host, request.User})
+	PutEntry(txn, added)
+	TouchDirectory(txn, directory, added)
 	return newChangeResult(protocol.OutcomeApplied, directory, added), nil
 }
 
 // settleLinkRace keeps the last object write of a vacant name, unless the content of added is known to be newer.
 func settleLinkRace(txn *statemachine.Txn, directory *Directory, added *Entry, read protocol.LastRead) {
 	write := getVacantWrite(txn, directory, added.location)
-	move := &Move{Entry: *added, Command: RenameCommand{Request: protocol.RenameRequest{LastRead: read}}}
-	if judgeRename(txn, move, nil, write) != verdictReplace {
+	rename := &PendingRename{Entry: *added, Command: RenameCommand{Request: protocol.RenameRequest{LastRead: read}}}
+	if judgeRename(txn, rename, nil, write) != verdictReplace {
 		write.preserve(txn, directory, added.location.Name)
 	}
 	added.supersede(write)
@@ -107,7 +107,7 @@ func listOtherNames(reader kv.Reader, entry *Entry) (others []*Entry) {
 	})
 	for _, name := range names {
 		ref := model.FileRef{Location: model.Location{Directory: entry.location.Directory, Name: name}, Inode: entry.Stat.Inode}
-		if other := getReferencedEntry(reader, ref); other != nil && name != entry.location.Name {
+		if other := LoadReferencedEntry(reader, ref); other != nil && name != entry.location.Name {
 			others = append(others, other)
 		}
 	}
@@ -127,13 +127,13 @@ func copyInode(txn *statemachine.Txn, target, source *Entry) {
 	}
 }
 
-// putInode is putEntry for all names, after a change that needs no export.
+// putInode is PutEntry for all names, after a change that needs no export.
 func putInode(txn *statemachine.Txn, entry *Entry) {
 	for _, other := range listOtherNames(txn, entry) {
 		copyInode(txn, other, entry)
-		putEntry(txn, other)
+		PutEntry(txn, other)
 	}
-	putEntry(txn, entry)
+	PutEntry(txn, entry)
 }
 
 // leaveInode sends the handles and locks of entry to the other names of its inode. It reports false if
@@ -143,7 +143,7 @@ func leaveInode(txn *statemachine.Txn, entry *Entry) bool {
 	for _, other := range others {
 		other.Stat.ExtraLinkCount, other.Stat.ChangeTime = uint8(len(others)-1), txn.Time
 		other.RenameCount = max(other.RenameCount, entry.RenameCount) + 1
-		putEntry(txn, other)
+		PutEntry(txn, other)
 	}
 	if len(others) > 0 {
 		forwardTo(txn, others[0])
@@ -151,11 +151,11 @@ func leaveInode(txn *statemachine.Txn, entry *Entry) bool {
 	return len(others) > 0
 }
 
-// separateName gives entry, which may be nil, an inode of its own. An object client changes one key.
-func separateName(txn *statemachine.Txn, entry *Entry) {
+// SeparateName gives entry, which may be nil, an inode of its own. An object client changes one key.
+func SeparateName(txn *statemachine.Txn, entry *Entry) {
 	if entry != nil && leaveInode(txn, entry) {
-		deleteEntry(txn, entry)
+		DeleteEntry(txn, entry)
 		entry.Stat.Inode, entry.Stat.ExtraLinkCount = allocateInode(txn, 0), 0
-		putEntry(txn, entry)
+		PutEntry(txn, entry)
 	}
 }

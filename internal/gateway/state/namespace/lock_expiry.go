@@ -5,12 +5,15 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/locks"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
 // A host renews its locks on the shard that has them, and its mutations' deadlines end within a lease
 // duration of that. So the shard can free the locks of a silent host without asking any other shard.
+
+const tableLockActivity = 0x69 // epoch: LockActivity.Count
 
 func makeActivityKey(epoch model.LeaseEpoch) []byte {
 	return kv.MakeKey(tableLockActivity, uint64(epoch))
@@ -38,11 +41,11 @@ func listLockActivity(view *statemachine.View, _ *wire.Empty) (*LockActivityList
 
 // dropExpiredLocks returns the lock sets that change, without the locks and waiters of epoch. A set in
 // an unfinished rename is left to the shard that ends up with it.
-func dropExpiredLocks(reader kv.Reader, epoch model.LeaseEpoch) (changed []*fileLocks, heldLock bool) {
-	for _, locks := range getAllLocks(reader) {
-		hadLock := locks.mayHoldLock(epoch)
-		if locks.Destination == 0 && locks.dropLeases(func(other model.LeaseEpoch) bool { return other == epoch }) {
-			changed, heldLock = append(changed, locks), heldLock || hadLock
+func dropExpiredLocks(reader kv.Reader, epoch model.LeaseEpoch) (changed []*locks.Set, heldLock bool) {
+	for _, lockSet := range locks.LoadAll(reader) {
+		hadLock := lockSet.MayHoldLock(epoch)
+		if lockSet.Destination == 0 && lockSet.DropLeases(func(other model.LeaseEpoch) bool { return other == epoch }) {
+			changed, heldLock = append(changed, lockSet), heldLock || hadLock
 		}
 	}
 	return changed, heldLock
@@ -63,8 +66,8 @@ func expireLocks(txn *statemachine.Txn, activity *LockActivity) (*LeaseRecord, e
 	if len(changed) == 0 {
 		return nil, nil
 	}
-	for _, locks := range changed {
-		commitLocks(txn, locks)
+	for _, lockSet := range changed {
+		commitLocks(txn, lockSet)
 	}
 	lease.HeldLock, lease.IsFenceLocal = lease.HeldLock || heldLock, !lease.isEnding()
 	fenceLocally(txn, lease)

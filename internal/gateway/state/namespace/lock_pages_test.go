@@ -8,6 +8,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -34,7 +35,7 @@ func (c *byteCounter) Set(key, value []byte) {
 func TestLockRequestTouchesBoundedStateUpToTheLimit(t *testing.T) {
 	const lockLimit = 16384
 	s, registry := newSimulation(t), statemachine.NewRegistry()
-	namespace.Register(registry)
+	state.Register(registry)
 	h := s.addHost("h0")
 	file := h.createFile(scan, "x")
 	for count, index := range rand.New(rand.NewPCG(1, 0)).Perm(lockLimit) {

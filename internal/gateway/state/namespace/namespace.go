@@ -1,4 +1,5 @@
-// Package namespace owns entries, revisions, locks and host leases, as a pure state machine.
+// Package namespace owns entries, revisions and host leases, as a pure state machine. It applies the
+// commands of hosts. Package bucketsync applies the bucket's changes, through the functions exported here.
 //
 // An entry is keyed by its directory and name, embeds its inode, and lives on the directory's home
 // shard. An operation that spans shards marks its entry busy and continues by machine messages, so
@@ -20,13 +21,14 @@ const (
 	tableLease            = 0x34 // epoch: LeaseRecord
 	tableRegisteredLease  = 0x35 // home: highest counter of a lease registered here
 	tableSlot             = 0x36 // epoch, slot: Result
-	tableLocks            = 0x37 // inode: LockSet
 	tableForward          = 0x38 // generation, inode: Forward; generation, directory, name: FormerFile
 	tableGeneration       = 0x39
 	tableLeaseCounter     = 0x3a
-	tableMoveQueue        = 0x3b // on the root's shard: MoveQueue
+	tableRenameQueue      = 0x3b // on the root's shard: RenameQueue
 	tableConflictIndex    = 0x3c // directory, name of each conflict copy
 	tableProvisionalIndex = 0x3d // directory, name of each entry with a Provisional
+	tableEmptyCheck       = 0x51 // directory: side that removed an entry last
+	tableVacatedName      = 0x52 // directory, name of a subdirectory that left an unlisted directory
 )
 
 // Mutations by hosts. Each applies once per request id.
@@ -52,6 +54,8 @@ var (
 	ExpireLocks = statemachine.NewCommand[LockActivity, LeaseRecord](520, "namespace.expire_locks")
 	// Reclaim advances the generation of forwarding records and deletes a batch of old ones.
 	Reclaim = statemachine.NewCommand[Reclamation, Reclamation](413, "namespace.reclaim")
+	// CheckEmptyDirectories gives each empty directory a marker, or removes it.
+	CheckEmptyDirectories = statemachine.NewCommand[DirectoryList, wire.Empty](342, "namespace.check_empty_directories")
 )
 
 // Queries.
@@ -83,13 +87,17 @@ var (
 	ListConflicts = statemachine.NewQuery[model.Location, ConflictList](429, "namespace.list_conflicts")
 	// GetEntry returns the whole record at a location, or fails as Lookup does.
 	GetEntry = statemachine.NewQuery[model.Location, Entry](430, "namespace.get_entry")
+	// ListEmptyChecks returns directories that may have become empty, for CheckEmptyDirectories.
+	ListEmptyChecks = statemachine.NewQuery[DirectoryPage, DirectoryList](341, "namespace.list_empty_checks")
+	// ListDirectories returns the directories whose home is the shard.
+	ListDirectories = statemachine.NewQuery[DirectoryPage, DirectoryRecords](343, "namespace.list_directories")
 )
 
 var (
 	leaseRegistered = statemachine.NewMessage[LeaseRecord](440, "namespace.lease_registered")
 	leaseFenced     = statemachine.NewMessage[protocol.LeaseRequest](441, "namespace.lease_fenced")
 	fenceConfirmed  = statemachine.NewMessage[FenceOutcome](442, "namespace.fence_confirmed")
-	leaseReleased   = statemachine.NewMessage[FenceOutcome](443, "namespace.lease_released")
+	leaseRetired    = statemachine.NewMessage[FenceOutcome](443, "namespace.lease_released")
 
 	directoryCreated  = statemachine.NewMessage[Directory](450, "namespace.directory_created")
 	directoryTouched  = statemachine.NewMessage[Touch](451, "namespace.directory_touched")
@@ -98,13 +106,24 @@ var (
 	removalRequested  = statemachine.NewMessage[Removal](452, "namespace.removal_requested")
 	removalDecided    = statemachine.NewMessage[Removal](453, "namespace.removal_decided")
 
-	moveQueued        = statemachine.NewMessage[Move](460, "namespace.move_queued")
-	ancestorChecked   = statemachine.NewMessage[Move](461, "namespace.ancestor_checked")
-	moveArrived       = statemachine.NewMessage[Move](462, "namespace.move_arrived")
-	directoryRelinked = statemachine.NewMessage[Move](463, "namespace.directory_relinked")
-	moveDecided       = statemachine.NewMessage[MoveDecision](464, "namespace.move_decided")
-	moveDequeued      = statemachine.NewMessage[wire.Empty](465, "namespace.move_dequeued")
+	renameQueued      = statemachine.NewMessage[PendingRename](460, "namespace.move_queued")
+	ancestorChecked   = statemachine.NewMessage[PendingRename](461, "namespace.ancestor_checked")
+	renameArrived     = statemachine.NewMessage[PendingRename](462, "namespace.move_arrived")
+	directoryRelinked = statemachine.NewMessage[PendingRename](463, "namespace.directory_relinked")
+	renameDecided     = statemachine.NewMessage[RenameDecision](464, "namespace.move_decided")
+	renameDequeued    = statemachine.NewMessage[wire.Empty](465, "namespace.move_dequeued")
+
+	markerChanged   = statemachine.NewMessage[Metadata](361, "namespace.marker_changed")
+	pruneRequested  = statemachine.NewMessage[model.FileRef](363, "namespace.prune_requested")
+	markerRequested = statemachine.NewMessage[model.FileRef](366, "namespace.marker_requested")
+	nameVacated     = statemachine.NewMessage[model.Location](364, "namespace.name_vacated")
 )
+
+// PruneDeferred makes the home of an implicit directory check later whether it is empty.
+var PruneDeferred = statemachine.NewMessage[model.FileRef](365, "namespace.prune_deferred")
+
+// PrefixUpdated starts the move of a renamed directory. Package bucketsync handles it.
+var PrefixUpdated = statemachine.NewMessage[PrefixUpdate](360, "namespace.prefix_updated")
 
 // Register adds the namespace's operations to registry.
 func Register(registry *statemachine.Registry) {
@@ -139,23 +158,31 @@ func Register(registry *statemachine.Registry) {
 	leaseRegistered.Handle(registry, registerLease)
 	leaseFenced.Handle(registry, fenceLease)
 	fenceConfirmed.Handle(registry, confirmFence)
-	leaseReleased.Handle(registry, releaseLease)
+	leaseRetired.Handle(registry, retireLease)
 
 	directoryCreated.Handle(registry, installDirectory)
 	directoryTouched.Handle(registry, applyTouch)
 	touchConfirmed.Handle(registry, confirmTouch)
 	touchesSuperseded.Handle(registry, raiseTouchTime)
-	permissionsCorrected.Handle(registry, applyCorrection)
 	removalRequested.Handle(registry, decideRemoval)
 	removalDecided.Handle(registry, finishRemoval)
 
-	moveQueued.Handle(registry, enqueueMove)
+	renameQueued.Handle(registry, enqueueRename)
 	ancestorChecked.Handle(registry, checkAncestor)
-	moveArrived.Handle(registry, receiveMove)
+	renameArrived.Handle(registry, receiveRename)
 	directoryRelinked.Handle(registry, relinkDirectory)
-	moveDecided.Handle(registry, finishRename)
-	moveDequeued.Handle(registry, dequeueMove)
+	renameDecided.Handle(registry, finishRename)
+	renameDequeued.Handle(registry, dequeueRename)
+
+	SalvageFile.Handle(registry, salvageFile)
+	ListEmptyChecks.Handle(registry, listEmptyChecks)
+	CheckEmptyDirectories.Handle(registry, checkEmptyDirectories)
+	ListDirectories.Handle(registry, listDirectories)
+	markerChanged.Handle(registry, ChangeMarker)
+	pruneRequested.Handle(registry, beginPrune)
+	PruneDeferred.Handle(registry, queuePrune)
+	markerRequested.Handle(registry, requestMarker)
+	nameVacated.Handle(registry, restoreAliasName)
 
 	registerRounds(registry)
-	registerSync(registry)
 }

@@ -56,7 +56,7 @@ func recordVisibleChange(txn *statemachine.Txn, entry *Entry) {
 
 // recordEntryChange outdates the pages of the entry's directory, and the offer of a lock on its file.
 func recordEntryChange(txn *statemachine.Txn, entry *Entry) {
-	if txn.RecordChange(statemachine.Scope(entry.location.Directory)); !entry.isDirectory() {
+	if txn.RecordChange(statemachine.Scope(entry.location.Directory)); !entry.IsDirectory() {
 		txn.RecordChange(GetEntryScope(entry.location))
 	}
 }
@@ -76,16 +76,16 @@ func ReadPage(view *statemachine.View, origin *Origin, request *protocol.PageReq
 	if err != nil {
 		return nil
 	}
-	page := &protocol.Page{Lease: protocol.PageLease{Directory: id}, IsExhaustive: directory.Listed}
-	start, remaining := makeLocationKey(tableEntry, model.Location{Directory: id, Name: cmp.Or(request.Start, "\x00")}), request.Limit
+	page := &protocol.Page{Lease: protocol.ReadLease{Directory: id}, IsExhaustive: directory.Listed}
+	start, remaining := MakeEntryKey(model.Location{Directory: id, Name: cmp.Or(request.Start, "\x00")}), request.Limit
 	view.Scan(start, kv.MakeKey(tableEntry, uint64(id)+1), func(key, value []byte) bool {
 		if page.More = remaining == 0; page.More {
 			return false
 		}
 		remaining--
-		switch entry := decodeEntry(parseLocationKey(key), value); {
+		switch entry := DecodeEntry(parseLocationKey(key), value); {
 		case entry.State == EntryHidden:
-		case request.Directory == 0 && entry.isDirectory() && request.Limit-remaining > maxSubdirectoryIndex:
+		case request.Directory == 0 && entry.IsDirectory() && request.Limit-remaining > maxSubdirectoryIndex:
 			page.More = true
 			return false
 		case entry.State != EntryLive, entry.NeedsMetadata, entry.Provisional != nil: // a lookup may have to wait

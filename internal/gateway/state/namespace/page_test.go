@@ -79,7 +79,7 @@ func TestPageIsFoundByTheCurrentLocationOfItsDirectory(t *testing.T) {
 	}
 	request := protocol.PageRequest{Shard: directory.Home(), Location: locate(root, "old"), Start: "b", Limit: 1}
 	expected := []protocol.PageEntry{{Name: "b", Snapshot: model.Snapshot{Stat: h.openFile(locate(directory, "b")).Snapshot.Stat}}}
-	require.Equal(t, &protocol.Page{Lease: protocol.PageLease{Directory: directory}, Entries: expected, More: true, IsExhaustive: true}, h.readPage(request))
+	require.Equal(t, &protocol.Page{Lease: protocol.ReadLease{Directory: directory}, Entries: expected, More: true, IsExhaustive: true}, h.readPage(request))
 
 	require.NoError(t, h.renameEntry(locate(root, "old"), locate(root, "new")))
 	require.Nil(t, h.readPage(request))

@@ -26,7 +26,7 @@ func recordProvisional(txn *statemachine.Txn, entry *Entry, request *protocol.Sa
 			Epoch: request.ID.Epoch, Publish: true, Retained: request.Retained, Size: request.Size, Time: txn.Time,
 			Resumable: true, MayStayOpen: request.MayStayOpen, User: request.User,
 		}
-		putEntry(txn, entry)
+		PutEntry(txn, entry)
 	}
 }
 
@@ -37,7 +37,7 @@ func listProvisionalEntries(reader kv.Reader, epoch model.LeaseEpoch) (entries [
 		return true
 	})
 	for _, location := range locations {
-		if entry := getEntry(reader, location); entry.Provisional.Epoch == epoch {
+		if entry := LoadEntry(reader, location); entry.Provisional.Epoch == epoch {
 			entries = append(entries, entry)
 		}
 	}
@@ -58,14 +58,14 @@ func settleProvisional(txn *statemachine.Txn, entry *Entry) {
 	case !isReleased && (!lease.Fenced || lease.HasDeadlines):
 		// Other shards can have its locks, or still accept its writes. Cluster version 1 did not wait for them.
 	case provisional.MayStayOpen && lease.HeldLock:
-		discardProvisional(txn, getParent(txn, entry), entry)
+		discardProvisional(txn, LoadParent(txn, entry), entry)
 	default:
 		applyProvisional(txn, entry, lease.Host)
 	}
 }
 
 func applyProvisional(txn *statemachine.Txn, entry *Entry, host string) {
-	provisional, directory := entry.Provisional, getParent(txn, entry)
+	provisional, directory := entry.Provisional, LoadParent(txn, entry)
 	if !provisional.Publish {
 		discardProvisional(txn, directory, entry)
 		return
@@ -73,21 +73,21 @@ func applyProvisional(txn *statemachine.Txn, entry *Entry, host string) {
 	addRevision(txn, entry, provisional.Retained, nil, provisional.Size)
 	recordTruncation(txn, entry)
 	entry.Stat.Attributes.ModifyTime = txn.Time
-	commitChange(txn, directory, entry, author{host, provisional.User})
+	CommitChange(txn, directory, entry, Author{host, provisional.User})
 }
 
 func discardProvisional(txn *statemachine.Txn, directory *Directory, entry *Entry) {
 	switch {
 	case !entry.Unsaved:
 		entry.Provisional = nil
-		putEntry(txn, entry)
+		PutEntry(txn, entry)
 	case entry.Provisional.Resumable:
 		suspendEntry(txn, directory, entry)
 	default:
 		unlinkEntry(txn, directory, entry, 0)
 		putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalDeleted}) // No program asked for this removal.
 		entry.Unsaved = false
-		dropDeletedEntry(txn, entry)
+		DropDeletedEntry(txn, entry)
 	}
 }
 
@@ -98,22 +98,22 @@ func suspendEntry(txn *statemachine.Txn, directory *Directory, entry *Entry) {
 	reclaimSuspendedEntries(txn)
 	onEntryUnlinked(txn, directory, entry)
 	entry.State, entry.Conflict, entry.Provisional, entry.Sync = EntryHidden, nil, nil, EntrySync{}
-	putEntry(txn, entry)
-	touchDirectory(txn, directory, entry)
+	PutEntry(txn, entry)
+	TouchDirectory(txn, directory, entry)
 	kv.SetRecord(txn, kv.MakeKey(tableSuspended, uint64(txn.Time), uint64(entry.Stat.Inode)), &entry.location)
 }
 
 // resumeEntry makes file visible again if it is suspended, as a file that epoch has created.
 func resumeEntry(txn *statemachine.Txn, file model.FileRef, epoch model.LeaseEpoch) (resumed resolution, isResumed bool) {
-	entry := getEntry(txn, file.Location)
+	entry := LoadEntry(txn, file.Location)
 	if !entry.isSuspended() || entry.Stat.Inode != file.Inode {
 		return resumed, false
 	}
-	directory := getParent(txn, entry)
+	directory := LoadParent(txn, entry)
 	entry.State, entry.Provisional = EntryLive, &Provisional{Epoch: epoch, Resumable: true}
 	inheritObjectMetadata(txn, entry)
-	putEntry(txn, entry)
-	touchDirectory(txn, directory, entry)
+	PutEntry(txn, entry)
+	TouchDirectory(txn, directory, entry)
 	return resolution{entry: entry, directory: directory}, true
 }
 
@@ -125,9 +125,9 @@ func reclaimSuspendedEntries(txn *statemachine.Txn) {
 		return len(keys) < reclaimBatchSize
 	})
 	for _, key := range keys {
-		if entry := getEntry(txn, *kv.GetRecord[model.Location](txn, []byte(key))); entry.isSuspended() {
+		if entry := LoadEntry(txn, *kv.GetRecord[model.Location](txn, []byte(key))); entry.isSuspended() {
 			entry.Unsaved = false
-			dropDeletedEntry(txn, entry)
+			DropDeletedEntry(txn, entry)
 		}
 		txn.Delete([]byte(key))
 	}

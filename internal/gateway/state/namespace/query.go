@@ -23,7 +23,7 @@ func newContentResult(entry *Entry) *Result {
 // findReadableEntry answers the common read with one lookup. It also admits the directories on the
 // path to origin.Prefix, which the prefix check would refuse.
 func findReadableEntry(reader kv.Reader, query *FileQuery) *Entry {
-	origin, location, read := &query.Origin, query.File.Location, getEntry
+	origin, location, read := &query.Origin, query.File.Location, LoadEntry
 	if query.IsStat {
 		read = getEntryRecord
 	}
@@ -32,7 +32,7 @@ func findReadableEntry(reader kv.Reader, query *FileQuery) *Entry {
 		return nil
 	}
 	if origin.Prefix == "" || entry.Stat.Inode == model.RootDirectory ||
-		entry.isDirectory() && strings.HasPrefix(origin.Prefix, getParent(reader, entry).GetKey(location.Name, model.KindDirectory)) {
+		entry.IsDirectory() && strings.HasPrefix(origin.Prefix, LoadParent(reader, entry).GetKey(location.Name, model.KindDirectory)) {
 		return entry
 	}
 	return nil
@@ -49,7 +49,7 @@ func lookupName(view *statemachine.View, query *FileQuery) (*Result, error) {
 	if entry.NeedsMetadata && !query.Origin.NamesChecked {
 		return nil, errUnlisted
 	}
-	if entry.NeedsMetadata && entry.isDirectory() {
+	if entry.NeedsMetadata && entry.IsDirectory() {
 		entry.Stat.PermissionSource = model.PermissionsUnknown
 	}
 	view.Scope = statemachine.Scope(entry.location.Directory)
@@ -92,11 +92,11 @@ func readDirectory(view *statemachine.View, query *DirectoryQuery) (*protocol.Re
 		return nil, errUnlisted
 	}
 	reply := &protocol.ReadDirectoryReply{}
-	scanEntries(view, directory.ID, query.Request.After, func(location model.Location, value []byte) bool {
+	ScanEntries(view, directory.ID, query.Request.After, func(location model.Location, value []byte) bool {
 		header := kv.DecodeRecord[EntryHeader](value)
 		switch {
 		case header.State == EntryBusy && len(reply.Entries) == 0:
-			err = newBusyError(header.Stat.Inode)
+			err = NewBusyError(header.Stat.Inode)
 		case header.State == EntryBusy || len(reply.Entries) == int(query.Request.Limit):
 			reply.More = true
 		case header.State == EntryLive && header.NeedsMetadata && !query.Origin.NamesChecked:

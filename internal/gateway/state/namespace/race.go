@@ -35,21 +35,21 @@ const (
 	verdictUnordered
 )
 
-// settleRenameRace applies the rule to the move of a file onto target, which may be nil. It reports
-// whether it has decided the move; otherwise the file takes the name.
-func settleRenameRace(txn *statemachine.Txn, directory *Directory, move *Move, target *Entry) (isDecided bool) {
-	source, request := &move.Entry, &move.Command.Request
+// settleRenameRace applies the rule to the rename of a file onto target, which may be nil. It reports
+// whether it has decided the rename; otherwise the file takes the name.
+func settleRenameRace(txn *statemachine.Txn, directory *Directory, rename *PendingRename, target *Entry) (isDecided bool) {
+	source, request := &rename.Entry, &rename.Command.Request
 	var write *ObjectWrite
-	if target.isVisible() {
+	if target.IsVisible() {
 		write = target.getObjectWrite()
 	} else {
 		write = getVacantWrite(txn, directory, request.Target)
 	}
-	verdict, name := judgeRename(txn, move, target, write), request.Target.Name
+	verdict, name := judgeRename(txn, rename, target, write), request.Target.Name
 	if verdict == verdictUnordered {
 		result := newFailure(statemachine.NewPending(0, "the rename is not ordered against an import yet"))
 		result.Unordered = &WritePair{write.Stamp, *source.Began}
-		decideMove(txn, move, result)
+		decideRename(txn, rename, result)
 		return true
 	}
 	if source.Creator = 0; !HasRounds(txn) {
@@ -60,8 +60,8 @@ func settleRenameRace(txn *statemachine.Txn, directory *Directory, move *Move, t
 	switch verdict {
 	case verdictCopyFile:
 		source.supersede(nil)
-		request.Target = chooseConflictLocation(txn, directory, name, source.Stat.Inode, move.Command.Origin.Host)
-		installConflictingMove(txn, directory, move, name)
+		request.Target = chooseConflictLocation(txn, directory, name, source.Stat.Inode, rename.Command.Origin.Host)
+		installConflictingRename(txn, directory, rename, name)
 		return true
 	case verdictCopyObject:
 		write.preserve(txn, directory, name)
@@ -72,21 +72,21 @@ func settleRenameRace(txn *statemachine.Txn, directory *Directory, move *Move, t
 	return false
 }
 
-// judgeRename returns the verdict on move. write and target, which may be nil, are those of its target name.
-func judgeRename(txn *statemachine.Txn, move *Move, target *Entry, write *ObjectWrite) raceVerdict {
-	source := &move.Entry
+// judgeRename returns the verdict on rename. write and target, which may be nil, are those of its target name.
+func judgeRename(txn *statemachine.Txn, rename *PendingRename, target *Entry, write *ObjectWrite) raceVerdict {
+	source := &rename.Entry
 	switch {
 	case write == nil, source.Began == nil && write.Object != nil && source.Sync.RefersTo(write.Object.Key, write.Object.Version):
 		return verdictReplace
 	case !HasRounds(txn):
-		return judgeReplayedRename(txn, move, target)
+		return judgeReplayedRename(txn, rename, target)
 	}
-	earlier := move.Command.Request.EarlierImport
+	earlier := rename.Command.Request.EarlierImport
 	// To rename a conflict copy is to resolve it.
 	isObjectOlder := source.Began == nil || source.Conflict != nil || source.Began.Round == 0 && write.Stamp.Round == 0 ||
 		earlier.Inode == source.Stat.Inode && earlier.ImportIndex == write.Stamp.Index
 	if !isObjectOlder {
-		pair, order := WritePair{write.Stamp, *source.Began}, move.Command.Origin.Order
+		pair, order := WritePair{write.Stamp, *source.Began}, rename.Command.Origin.Order
 		var isKnown bool
 		if isObjectOlder, isKnown = pair.orderLogically(); !isKnown && order == nil {
 			return verdictUnordered
@@ -95,9 +95,9 @@ func judgeRename(txn *statemachine.Txn, move *Move, target *Entry, write *Object
 		}
 	}
 	switch {
-	case !isObjectOlder && target.isVisible():
+	case !isObjectOlder && target.IsVisible():
 		return verdictCopyFile
-	case !isObjectOlder, write.followsRead(move.Command.Request.LastRead):
+	case !isObjectOlder, write.followsRead(rename.Command.Request.LastRead):
 		return verdictCopyObject
 	}
 	return verdictReplace
@@ -139,8 +139,8 @@ func (e *Entry) stampImport(txn *statemachine.Txn) {
 	requestRounds(txn)
 }
 
-// stampDiscovery backdates the import of an object that can be much older than the gateway's knowledge of it.
-func (e *Entry) stampDiscovery(txn *statemachine.Txn, request *keytable.Import) {
+// StampDiscovery backdates the import of an object that can be much older than the gateway's knowledge of it.
+func (e *Entry) StampDiscovery(txn *statemachine.Txn, request *keytable.Import) {
 	if e.Imported.Round > 0 {
 		e.Imported.Age = measureObjectAge(txn, request)
 	} else if isReplayedDiscoveryOld(txn, request) {
@@ -180,7 +180,7 @@ func preserveUnreadObject(txn *statemachine.Txn, directory *Directory, entry *En
 	isAppend := request.BaseSize > 0 && request.Retained == request.BaseSize && (len(request.Writes) == 0 || request.Writes[0].Offset >= request.BaseSize)
 	if write := entry.getObjectWrite(); !isAppend && write.preserve(txn, directory, entry.location.Name) {
 		entry.supersede(write)
-		putEntry(txn, entry)
+		PutEntry(txn, entry)
 	}
 }
 
@@ -192,9 +192,9 @@ func (w *ObjectWrite) preserve(txn *statemachine.Txn, directory *Directory, name
 	content := &model.Snapshot{
 		Stat: model.Stat{Kind: w.Kind, Attributes: w.Attributes, Size: w.Object.Size}, Extents: model.Extents{{Length: w.Object.Size, Object: w.Object}},
 	}
-	duplicate := createConflictCopy(txn, directory, name, content, bucketAuthor, CauseUnseenObject)
+	duplicate := createConflictCopy(txn, directory, name, content, BucketAuthor, CauseUnseenObject)
 	duplicate.Sync.Replaced, duplicate.NeedsMetadata, w.Object = w.Object, w.NeedsMetadata, nil
-	putEntry(txn, duplicate)
+	PutEntry(txn, duplicate)
 	return true
 }
 
@@ -232,7 +232,7 @@ func recordVacantWrite(txn *statemachine.Txn, directory *Directory, entry *Entry
 		kv.SetRecord(txn, makeVacantWriteKey(era, directory.getVacantWriteOwner(), entry.location.Name), write)
 		if directory.Sync.VacantWriteEra != era {
 			directory.Sync.VacantWriteEra = era
-			putDirectory(txn, directory)
+			PutDirectory(txn, directory)
 		}
 	}
 }

@@ -19,22 +19,22 @@ func isReplayedDiscoveryOld(txn *statemachine.Txn, request *keytable.Import) boo
 	return time.Duration(txn.Time-request.WriteTime) > maxClockSkew
 }
 
-func stampReplayedDeparture(txn *statemachine.Txn, move *Move) {
+func stampReplayedDeparture(txn *statemachine.Txn, rename *PendingRename) {
 	if HasRounds(txn) {
 		return
 	}
-	move.Departure = makeStamp(txn)
-	entry := &move.Entry
+	rename.Departure = makeStamp(txn)
+	entry := &rename.Entry
 	if entry.Began != nil && time.Duration(txn.Time-entry.Stat.ChangeTime) >= temporaryFileAge && GetGeneration(txn) >= entry.Began.Generation+2 {
 		entry.Creator = 0
 	}
 }
 
-func judgeReplayedRename(txn *statemachine.Txn, move *Move, target *Entry) raceVerdict {
-	if move.Entry.Began == nil || !target.isVisible() || target.Imported == nil || target.Stat.Revision != target.Stat.ImportRevision {
+func judgeReplayedRename(txn *statemachine.Txn, rename *PendingRename, target *Entry) raceVerdict {
+	if rename.Entry.Began == nil || !target.IsVisible() || target.Imported == nil || target.Stat.Revision != target.Stat.ImportRevision {
 		return verdictReplace
 	}
-	if move.Departure == nil { // the source shard has started its rounds already
+	if rename.Departure == nil { // the source shard has started its rounds already
 		return verdictUnordered
 	}
 	measureAge := func(start, end *Stamp) int64 {
@@ -43,12 +43,12 @@ func judgeReplayedRename(txn *statemachine.Txn, move *Move, target *Entry) raceV
 		}
 		return end.Time - start.Time
 	}
-	imported, created := target.Imported, move.Entry.Began
+	imported, created := target.Imported, rename.Entry.Began
 	isImportOlder := imported.Index < created.Index
-	if fileAge := measureAge(created, move.Departure); imported.Shard != created.Shard {
+	if fileAge := measureAge(created, rename.Departure); imported.Shard != created.Shard {
 		isImportOlder = fileAge >= 0 && measureAge(imported, makeStamp(txn)) > fileAge && imported.Time < created.Time
 	}
-	if isImportOlder || move.Entry.Creator == 0 {
+	if isImportOlder || rename.Entry.Creator == 0 {
 		return verdictReplace
 	}
 	return verdictCopyFile

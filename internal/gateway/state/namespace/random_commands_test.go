@@ -18,6 +18,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
@@ -53,7 +55,7 @@ func newCommandGenerator(t *testing.T, seed uint64) *commandGenerator {
 		random: rand.New(rand.NewPCG(seed, 0)), registry: statemachine.NewRegistry(),
 		known: map[reflect.Type][]reflect.Value{}, directories: []model.InodeID{root}, isCorrupting: seed%4 > 0,
 	}
-	namespace.Register(g.registry)
+	state.Register(g.registry)
 	chunkref.Register(g.registry)
 	g.simulation = newSimulation(t)
 	g.hosts = []*host{g.addHost("h0"), g.addHost("h1")}
@@ -212,12 +214,12 @@ func (g *commandGenerator) sendSyncCommand() {
 	transition := keytable.Transition{Key: key, Sequence: record.Sequence, Generation: stored.Generation}
 	switch choice := g.random.IntN(8); {
 	case choice == 0:
-		g.sendCommand(home, namespace.AddSubdirectories.ID, &namespace.SubdirectoryBatch{Subdirectories: []namespace.Subdirectory{{Parent: location.Directory, Prefix: key + "/"}}})
+		g.sendCommand(home, bucketsync.AddSubdirectories.ID, &bucketsync.SubdirectoryBatch{Subdirectories: []bucketsync.Subdirectory{{Parent: location.Directory, Prefix: key + "/"}}})
 	case choice == 1:
-		listing := namespace.Listing{Directory: location.Directory, Objects: []namespace.ListedObject{{Component: "b", Version: version}}, IsLast: g.random.IntN(2) == 0}
-		g.sendCommand(home, namespace.ApplyListings.ID, &namespace.ListingBatch{Listings: []namespace.Listing{listing}, Generation: stored.Generation})
+		listing := bucketsync.Listing{Directory: location.Directory, Objects: []bucketsync.ListedObject{{Component: "b", Version: version}}, IsLast: g.random.IntN(2) == 0}
+		g.sendCommand(home, bucketsync.ApplyListings.ID, &bucketsync.ListingBatch{Listings: []bucketsync.Listing{listing}, Generation: stored.Generation})
 	case choice == 2:
-		g.sendCommand(home, namespace.AdvanceWalks.ID, &namespace.WalkPosition{})
+		g.sendCommand(home, bucketsync.AdvanceWalks.ID, &bucketsync.WalkPosition{})
 		g.sendCommand(home, namespace.CheckEmptyDirectories.ID, &namespace.DirectoryList{Directories: []model.InodeID{location.Directory}})
 	case record.Intent != nil:
 		transition.Outcome = &keytable.Outcome{Applied: choice > 3, Version: version, Nonce: record.Intent.Nonce}

@@ -65,13 +65,13 @@ type Entry struct {
 	TouchTime int64
 	// Superseded is the last object write of the name, once Imported is nil.
 	Superseded *ObjectWrite
-	// HasSeparateExtents means that the stored record lacks its long list of extents, which getEntry adds.
+	// HasSeparateExtents means that the stored record lacks its long list of extents, which LoadEntry adds.
 	HasSeparateExtents bool
 
 	location model.Location
 	// stored is that of the record in the state, or zero.
 	stored visibleState
-	// lacksExtents means that separate extents were not loaded, so putEntry leaves them as they are.
+	// lacksExtents means that separate extents were not loaded, so PutEntry leaves them as they are.
 	lacksExtents bool
 	entryIndexes `msg:"-"`
 }
@@ -186,6 +186,6 @@ type LeaseRecord struct {
 	// that the fence of the home has not arrived.
 	IsFenceLocal bool
 	// HeldLock means that the lease held a lock or an exclusive name on this shard when it was fenced
-	// here. On its home, and once it is released, it covers the other shards too.
+	// here. On its home, and once it is retired, it covers the other shards too.
 	HeldLock bool
 }

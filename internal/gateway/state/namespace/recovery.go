@@ -69,11 +69,11 @@ func ScanRemainder(view *statemachine.View, start []byte) *Remainder {
 			remainder.Next = slices.Clone(key)
 			return false
 		}
-		entry := getEntry(view, parseLocationKey(key))
+		entry := LoadEntry(view, parseLocationKey(key))
 		if directory == nil || directory.ID != entry.location.Directory {
-			directory = getParent(view, entry)
+			directory = LoadParent(view, entry)
 		}
-		if entry.isVisible() {
+		if entry.IsVisible() {
 			remainder.addEntry(view, directory, entry)
 		}
 		return true
@@ -88,11 +88,11 @@ func (r *Remainder) addEntry(view *statemachine.View, directory *Directory, entr
 		r.Annotations = append(r.Annotations, annotation)
 	}
 	key := directory.GetKey(name, model.KindFile)
-	if entry.isDirectory() || entry.Unsaved || entry.Sync.HasExported(key, entry.Change) {
+	if entry.IsDirectory() || entry.Unsaved || entry.Sync.HasExported(key, entry.Change) {
 		return
 	}
 	conflictName := formatConflictName(name, entry.Sync.Host, entry.Stat.ChangeTime, hashConflictName(entry.Stat.Inode, 0), directory.getNameLimit())
-	export := PendingExport{Key: key, Source: *newExportSource(entry), ConflictKey: directory.Prefix + conflictName}
+	export := PendingExport{Key: key, Source: *NewExportSource(entry), ConflictKey: directory.Prefix + conflictName}
 	if name == "" {
 		export.Source.Snapshot.Stat.Kind = model.KindDirectory
 	}
@@ -153,11 +153,11 @@ func ListAnnotations(reader kv.Reader) (annotations []Annotation) {
 }
 
 func applyAnnotation(txn *statemachine.Txn, annotation *Annotation) (*wire.Empty, error) {
-	if entry := getEntry(txn, annotation.Location); entry != nil && entry.State == EntryLive && len(entry.ExtendedAttributes) == 0 && entry.Conflict == nil {
+	if entry := LoadEntry(txn, annotation.Location); entry != nil && entry.State == EntryLive && len(entry.ExtendedAttributes) == 0 && entry.Conflict == nil {
 		entry.ExtendedAttributes, entry.Conflict = annotation.ExtendedAttributes, annotation.Conflict
 		entry.Stat.HasExtendedAttributes = len(entry.ExtendedAttributes) > 0
-		putEntry(txn, entry)
-		if entry.isDirectory() {
+		PutEntry(txn, entry)
+		if entry.IsDirectory() {
 			txn.Emit(DirectoryChanged{Inode: entry.Stat.Inode})
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/locks"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 )
 
@@ -13,18 +14,18 @@ func removeName(txn *statemachine.Txn, command *RemoveCommand) (*Result, error) 
 	switch {
 	case err != nil:
 		return nil, err
-	case entry.isDirectory() && !request.IsDirectory:
+	case entry.IsDirectory() && !request.IsDirectory:
 		return nil, errIsDirectory
-	case !entry.isDirectory() && request.IsDirectory:
+	case !entry.IsDirectory() && request.IsDirectory:
 		return nil, errNotDirectory
-	case !entry.isDirectory():
+	case !entry.IsDirectory():
 		preserveUnreadAppends(txn, directory, entry, command)
 		remover := request.ID.Epoch
 		if request.KeepsOwnSaves {
 			remover = 0
 		}
 		unlinkEntry(txn, directory, entry, remover)
-		touchDirectory(txn, directory, entry)
+		TouchDirectory(txn, directory, entry)
 		return newChangeResult(protocol.OutcomeApplied, directory, entry), nil
 	}
 	if result := requirePreparation(&command.Origin, entry); result != nil {
@@ -50,28 +51,28 @@ func preserveUnreadAppends(txn *statemachine.Txn, directory *Directory, entry *E
 
 func beginRemoval(txn *statemachine.Txn, entry *Entry, removal *Removal) {
 	entry.State = EntryBusy
-	putEntry(txn, entry)
-	removal.Directory = entry.getRef()
+	PutEntry(txn, entry)
+	removal.Directory = entry.GetRef()
 	removalRequested.Send(txn, entry.Stat.Inode.Home(), removal)
 }
 
 // decideRemoval runs on the directory's home.
 func decideRemoval(txn *statemachine.Txn, removal *Removal) {
 	id := removal.Directory.Inode
-	directory, err := getDirectory(txn, id)
-	removal.Removed = err == nil && directory.Listed && (!removal.IsPrune || getMarker(txn, id) == nil)
+	directory, err := LoadDirectory(txn, id)
+	removal.Removed = err == nil && directory.Listed && (!removal.IsPrune || LoadMarker(txn, id) == nil)
 	var hidden []*Entry
-	scanEntries(txn, id, "", func(location model.Location, value []byte) bool {
-		entry := decodeEntry(location, value)
+	ScanEntries(txn, id, "", func(location model.Location, value []byte) bool {
+		entry := DecodeEntry(location, value)
 		hidden = append(hidden, entry)
 		// A lock stays with its name, so the directory must too.
-		blocksPrune := removal.IsPrune && txn.ClusterVersion > 1 && getLocks(txn, entry.Stat.Inode) != nil
-		removal.Removed = removal.Removed && !entry.isVisible() && !blocksPrune
+		blocksPrune := removal.IsPrune && txn.ClusterVersion > 1 && locks.Load(txn, entry.Stat.Inode) != nil
+		removal.Removed = removal.Removed && !entry.IsVisible() && !blocksPrune
 		return removal.Removed
 	})
 	if removal.Removed {
 		for _, entry := range hidden {
-			deleteEntry(txn, entry)
+			DeleteEntry(txn, entry)
 			putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalDeleted})
 		}
 		onDirectoryRemoved(txn, directory)
@@ -84,14 +85,14 @@ func decideRemoval(txn *statemachine.Txn, removal *Removal) {
 
 // finishRemoval runs on the shard of the directory's entry.
 func finishRemoval(txn *statemachine.Txn, removal *Removal) {
-	entry := getEntry(txn, removal.Directory.Location)
-	parent := getParent(txn, entry)
+	entry := LoadEntry(txn, removal.Directory.Location)
+	parent := LoadParent(txn, entry)
 	txn.Raise(statemachine.Signal(entry.Stat.Inode))
 	result := newFailure(errNotEmpty)
 	if removal.Removed {
 		txn.Emit(DirectoryChanged{Inode: entry.Stat.Inode})
 		unlinkEntry(txn, parent, entry, removal.ID.Epoch)
-		touchDirectory(txn, parent, entry)
+		TouchDirectory(txn, parent, entry)
 		result = newChangeResult(protocol.OutcomeApplied, parent, entry)
 	} else {
 		restoreEntry(txn, parent, entry)
@@ -100,11 +101,11 @@ func finishRemoval(txn *statemachine.Txn, removal *Removal) {
 	case removal.IsPrune && removal.Removed:
 		onDirectoryPruned(txn, parent, entry.Stat.Inode)
 	case removal.IsPrune:
-	case removal.Move == nil:
+	case removal.Rename == nil:
 		finishRequest(txn, removal.ID, result)
 	case removal.Removed:
-		installMove(txn, parent, removal.Move)
+		installRename(txn, parent, removal.Rename)
 	default:
-		decideMove(txn, removal.Move, result)
+		decideRename(txn, removal.Rename, result)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/locks"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
@@ -15,7 +16,7 @@ import (
 //  1. beginRename, on the source shard, marks the entry busy and sends a copy of it.
 //  2. If a directory changes its parent, the root's shard queues the rename and the target's
 //     ancestors are checked for a cycle (rename_cycle.go).
-//  3. receiveMove, on the target shard, installs the copy. The rename takes effect here.
+//  3. receiveRename, on the target shard, installs the copy. The rename takes effect here.
 //  4. relinkDirectory, on a directory's home, records its new location.
 //  5. finishRename, on the source shard, deletes or restores the busy entry.
 
@@ -37,43 +38,43 @@ func beginRename(txn *statemachine.Txn, command *RenameCommand) (*Result, error)
 	if result := requirePreparation(&command.Origin, entry); result != nil {
 		return result, nil
 	}
-	move := &Move{Command: *command, Entry: *entry, Locks: sendLocks(txn, entry.Stat.Inode, request.Target.Directory), Ancestor: request.Target.Directory}
-	stampReplayedDeparture(txn, move)
+	rename := &PendingRename{Command: *command, Entry: *entry, Locks: locks.CopyForRename(txn, entry.Stat.Inode, request.Target.Directory), Ancestor: request.Target.Directory}
+	stampReplayedDeparture(txn, rename)
 	dropRemovalRecord(txn, entry)
 	entry.State = EntryBusy
-	putEntry(txn, entry)
-	if move.changesAncestry() {
-		moveQueued.Send(txn, model.RootDirectory.Home(), move)
+	PutEntry(txn, entry)
+	if rename.changesAncestry() {
+		renameQueued.Send(txn, model.RootDirectory.Home(), rename)
 	} else {
-		moveArrived.Send(txn, request.Target.Directory.Home(), move)
+		renameArrived.Send(txn, request.Target.Directory.Home(), rename)
 	}
 	return &Result{Step: StepInProgress}, nil
 }
 
-func receiveMove(txn *statemachine.Txn, move *Move) {
-	directory, target, err := checkMoveTarget(txn, move)
-	late := checkDeadline(txn, &move.Command.Request.ID)
+func receiveRename(txn *statemachine.Txn, rename *PendingRename) {
+	directory, target, err := checkRenameTarget(txn, rename)
+	late := checkDeadline(txn, &rename.Command.Request.ID)
 	switch {
 	case err != nil:
-		decideMove(txn, move, newFailure(err))
+		decideRename(txn, rename, newFailure(err))
 	case late != nil:
-		decideMove(txn, move, late)
-	case !move.Entry.isDirectory() && settleRenameRace(txn, directory, move, target):
+		decideRename(txn, rename, late)
+	case !rename.Entry.IsDirectory() && settleRenameRace(txn, directory, rename, target):
 	case target == nil:
-		installMove(txn, directory, move)
-	case !target.isVisible():
+		installRename(txn, directory, rename)
+	case !target.IsVisible():
 		putForward(txn, target.Stat.Inode, &Forward{RemovalReason: RemovalDeleted})
-		installMove(txn, directory, move)
-	case target.isDirectory():
-		beginRemoval(txn, target, &Removal{Move: move, ID: move.Command.Request.ID})
+		installRename(txn, directory, rename)
+	case target.IsDirectory():
+		beginRemoval(txn, target, &Removal{Rename: rename, ID: rename.Command.Request.ID})
 	default:
-		unlinkEntry(txn, directory, target, move.Command.Request.ID.Epoch)
-		installMove(txn, directory, move)
+		unlinkEntry(txn, directory, target, rename.Command.Request.ID.Epoch)
+		installRename(txn, directory, rename)
 	}
 }
 
-func checkMoveTarget(txn *statemachine.Txn, move *Move) (*Directory, *Entry, error) {
-	origin, request := &move.Command.Origin, &move.Command.Request
+func checkRenameTarget(txn *statemachine.Txn, rename *PendingRename) (*Directory, *Entry, error) {
+	origin, request := &rename.Command.Origin, &rename.Command.Request
 	// The lease can have ended, and its locks have new holders, since the source shard checked it.
 	if err := CheckLease(txn, request.ID.Epoch, origin.Host); err != nil {
 		return nil, nil, err
@@ -81,86 +82,86 @@ func checkMoveTarget(txn *statemachine.Txn, move *Move) (*Directory, *Entry, err
 	directory, target, err := findName(txn, origin, request.Target)
 	switch {
 	case err != nil:
-	case !target.isVisible():
-		err = directory.checkNewName(request.Target.Name, move.Entry.Stat.Kind)
+	case !target.IsVisible():
+		err = directory.checkNewName(request.Target.Name, rename.Entry.Stat.Kind)
 	case request.NoReplace:
 		err = errExists
-	case target.isDirectory() && !move.Entry.isDirectory():
+	case target.IsDirectory() && !rename.Entry.IsDirectory():
 		err = errIsDirectory
-	case !target.isDirectory() && move.Entry.isDirectory():
+	case !target.IsDirectory() && rename.Entry.IsDirectory():
 		err = errNotDirectory
 	}
 	return directory, target, err
 }
 
-func installMove(txn *statemachine.Txn, directory *Directory, move *Move) {
-	move.Entry.Conflict = nil // renaming a conflict copy resolves it
-	entry := storeMovedEntry(txn, directory, move)
-	if entry.isDirectory() {
-		directoryRelinked.Send(txn, entry.Stat.Inode.Home(), move)
+func installRename(txn *statemachine.Txn, directory *Directory, rename *PendingRename) {
+	rename.Entry.Conflict = nil // renaming a conflict copy resolves it
+	entry := storeRenamedEntry(txn, directory, rename)
+	if entry.IsDirectory() {
+		directoryRelinked.Send(txn, entry.Stat.Inode.Home(), rename)
 		return
 	}
-	decideMove(txn, move, newResult(protocol.OutcomeApplied, entry))
+	decideRename(txn, rename, newResult(protocol.OutcomeApplied, entry))
 }
 
-func installConflictingMove(txn *statemachine.Txn, directory *Directory, move *Move, originalName string) {
-	move.Entry.Conflict = newConflict(txn, directory, originalName, move.Command.Origin.Host, CauseObjectWrite)
-	entry := storeMovedEntry(txn, directory, move)
+func installConflictingRename(txn *statemachine.Txn, directory *Directory, rename *PendingRename, originalName string) {
+	rename.Entry.Conflict = newConflict(txn, directory, originalName, rename.Command.Origin.Host, CauseObjectWrite)
+	entry := storeRenamedEntry(txn, directory, rename)
 	txn.Emit(describeConflict(directory, entry))
-	decideMove(txn, move, newResult(protocol.OutcomeConflict, entry))
+	decideRename(txn, rename, newResult(protocol.OutcomeConflict, entry))
 }
 
-func storeMovedEntry(txn *statemachine.Txn, directory *Directory, move *Move) *Entry {
-	entry := &move.Entry
-	entry.location, entry.entryIndexes = move.Command.Request.Target, entryIndexes{}
+func storeRenamedEntry(txn *statemachine.Txn, directory *Directory, rename *PendingRename) *Entry {
+	entry := &rename.Entry
+	entry.location, entry.entryIndexes = rename.Command.Request.Target, entryIndexes{}
 	entry.RenameCount++
-	move.TargetPrefix = directory.Prefix
+	rename.TargetPrefix = directory.Prefix
 	entry.Stat.ChangeTime = txn.Time
-	onEntryArrived(txn, directory, entry, author{move.Command.Origin.Host, move.Command.Request.User})
-	putEntry(txn, entry)
-	touchDirectory(txn, directory, entry)
-	receiveLocks(txn, entry.getRef(), move.Locks)
+	onEntryArrived(txn, directory, entry, Author{rename.Command.Origin.Host, rename.Command.Request.User})
+	PutEntry(txn, entry)
+	TouchDirectory(txn, directory, entry)
+	receiveLocks(txn, entry.GetRef(), rename.Locks)
 	settled := *entry
 	settleProvisional(txn, &settled)
 	return entry
 }
 
-func relinkDirectory(txn *statemachine.Txn, move *Move) {
-	entry := &move.Entry
-	entry.location = move.Command.Request.Target
+func relinkDirectory(txn *statemachine.Txn, rename *PendingRename) {
+	entry := &rename.Entry
+	entry.location = rename.Command.Request.Target
 	// The gateway read the record while it prepared the rename, so only a later rmdir can fail this.
-	if directory, err := getDirectory(txn, entry.Stat.Inode); err == nil && entry.RenameCount > directory.RenameCount {
+	if directory, err := LoadDirectory(txn, entry.Stat.Inode); err == nil && entry.RenameCount > directory.RenameCount {
 		deleteDirectoryHint(txn, directory)
 		directory.Location, directory.RenameCount = entry.location, entry.RenameCount
-		putDirectory(txn, directory)
+		PutDirectory(txn, directory)
 		putDirectoryHint(txn, directory)
 		sendTouch(txn, directory, false)
 	}
-	decideMove(txn, move, newResult(protocol.OutcomeApplied, entry))
+	decideRename(txn, rename, newResult(protocol.OutcomeApplied, entry))
 }
 
-func decideMove(txn *statemachine.Txn, move *Move, result *Result) {
-	request := &move.Command.Request
-	result.Prefix = move.TargetPrefix
-	moveDecided.Send(txn, request.Source.Directory.Home(), &MoveDecision{ID: request.ID, Source: request.Source, Result: *result})
-	if move.changesAncestry() {
-		moveDequeued.Send(txn, model.RootDirectory.Home(), &wire.Empty{})
+func decideRename(txn *statemachine.Txn, rename *PendingRename, result *Result) {
+	request := &rename.Command.Request
+	result.Prefix = rename.TargetPrefix
+	renameDecided.Send(txn, request.Source.Directory.Home(), &RenameDecision{ID: request.ID, Source: request.Source, Result: *result})
+	if rename.changesAncestry() {
+		renameDequeued.Send(txn, model.RootDirectory.Home(), &wire.Empty{})
 	}
 }
 
-func finishRename(txn *statemachine.Txn, decision *MoveDecision) {
-	entry := getEntry(txn, decision.Source)
-	directory := getParent(txn, entry)
-	hasMoved := decision.Result.Code == status.OK && decision.Result.Step == StepDone
-	if settleSentLocks(txn, entry.getRef(), hasMoved); hasMoved {
+func finishRename(txn *statemachine.Txn, decision *RenameDecision) {
+	entry := LoadEntry(txn, decision.Source)
+	directory := LoadParent(txn, entry)
+	isRenamed := decision.Result.Code == status.OK && decision.Result.Step == StepDone
+	if settleSentLocks(txn, entry.GetRef(), isRenamed); isRenamed {
 		onEntryLeft(txn, directory, entry)
-		deleteEntry(txn, entry)
+		DeleteEntry(txn, entry)
 		forwardRename(txn, entry, decision.Result.Reply.Location)
 		// The host shows the target's time for both directories until their entries have a later one.
 		if changeTime := decision.Result.Reply.Snapshot.Stat.ChangeTime; changeTime > txn.Time && txn.ClusterVersion != 1 {
 			directory.TouchTime = max(directory.TouchTime, changeTime)
 		}
-		touchDirectory(txn, directory, entry)
+		TouchDirectory(txn, directory, entry)
 	} else {
 		restoreEntry(txn, directory, entry)
 	}

@@ -11,42 +11,42 @@ import (
 // Only one rename at a time changes a directory's parent, so the parent links that its cycle check
 // follows cannot change during the check.
 
-func (m *Move) changesAncestry() bool {
-	return m.Entry.isDirectory() && m.Command.Request.Source.Directory != m.Command.Request.Target.Directory
+func (m *PendingRename) changesAncestry() bool {
+	return m.Entry.IsDirectory() && m.Command.Request.Source.Directory != m.Command.Request.Target.Directory
 }
 
-func enqueueMove(txn *statemachine.Txn, move *Move) {
-	queue := kv.GetRecord[MoveQueue](txn, []byte{tableMoveQueue})
+func enqueueRename(txn *statemachine.Txn, rename *PendingRename) {
+	queue := kv.GetRecord[RenameQueue](txn, []byte{tableRenameQueue})
 	if queue == nil {
-		queue = &MoveQueue{}
+		queue = &RenameQueue{}
 	}
-	queue.Moves = append(queue.Moves, *move)
-	kv.SetRecord(txn, []byte{tableMoveQueue}, queue)
-	if len(queue.Moves) == 1 {
-		ancestorChecked.Send(txn, move.Ancestor.Home(), move)
-	}
-}
-
-func dequeueMove(txn *statemachine.Txn, _ *wire.Empty) {
-	queue := kv.GetRecord[MoveQueue](txn, []byte{tableMoveQueue})
-	queue.Moves = queue.Moves[1:]
-	kv.SetRecord(txn, []byte{tableMoveQueue}, queue)
-	if len(queue.Moves) > 0 {
-		ancestorChecked.Send(txn, queue.Moves[0].Ancestor.Home(), &queue.Moves[0])
+	queue.Renames = append(queue.Renames, *rename)
+	kv.SetRecord(txn, []byte{tableRenameQueue}, queue)
+	if len(queue.Renames) == 1 {
+		ancestorChecked.Send(txn, rename.Ancestor.Home(), rename)
 	}
 }
 
-func checkAncestor(txn *statemachine.Txn, move *Move) {
-	ancestor, err := getDirectory(txn, move.Ancestor)
+func dequeueRename(txn *statemachine.Txn, _ *wire.Empty) {
+	queue := kv.GetRecord[RenameQueue](txn, []byte{tableRenameQueue})
+	queue.Renames = queue.Renames[1:]
+	kv.SetRecord(txn, []byte{tableRenameQueue}, queue)
+	if len(queue.Renames) > 0 {
+		ancestorChecked.Send(txn, queue.Renames[0].Ancestor.Home(), &queue.Renames[0])
+	}
+}
+
+func checkAncestor(txn *statemachine.Txn, rename *PendingRename) {
+	ancestor, err := LoadDirectory(txn, rename.Ancestor)
 	switch {
 	case err != nil:
-		decideMove(txn, move, newFailure(err))
-	case ancestor.ID == move.Entry.Stat.Inode:
-		decideMove(txn, move, newFailure(status.Errorf(status.InvalidArgument, "a directory cannot move into its own subtree")))
-	case ancestor.ID == model.RootDirectory || ancestor.ID == move.Command.Request.Source.Directory:
-		moveArrived.Send(txn, move.Command.Request.Target.Directory.Home(), move)
+		decideRename(txn, rename, newFailure(err))
+	case ancestor.ID == rename.Entry.Stat.Inode:
+		decideRename(txn, rename, newFailure(status.Errorf(status.InvalidArgument, "a directory cannot move into its own subtree")))
+	case ancestor.ID == model.RootDirectory || ancestor.ID == rename.Command.Request.Source.Directory:
+		renameArrived.Send(txn, rename.Command.Request.Target.Directory.Home(), rename)
 	default:
-		move.Ancestor = ancestor.Location.Directory
-		ancestorChecked.Send(txn, move.Ancestor.Home(), move)
+		rename.Ancestor = ancestor.Location.Directory
+		ancestorChecked.Send(txn, rename.Ancestor.Home(), rename)
 	}
 }

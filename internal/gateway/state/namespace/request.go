@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	tableRetiredLease = 0x58 // the count of released leases; index modulo retiredLeaseCount: epoch
-	// retiredLeaseCount is the number of released leases whose results are kept.
+	tableRetiredLease = 0x58 // the count of retired leases; index modulo retiredLeaseCount: epoch
+	// retiredLeaseCount is the number of retired leases whose results are kept.
 	retiredLeaseCount = 4096
 )
 
@@ -108,7 +108,7 @@ func awaitResult(view *statemachine.View, id *model.RequestID) (*Result, error) 
 	return stored, nil
 }
 
-// retireResults keeps the results of a released lease, in place of those of the oldest one.
+// retireResults keeps the results of a retired lease, in place of those of the oldest one.
 func retireResults(txn *statemachine.Txn, lease *LeaseRecord) {
 	key := kv.MakeKey(tableRetiredLease, kv.Increment(txn, []byte{tableRetiredLease})%retiredLeaseCount)
 	if oldest := kv.GetUint64(txn, key); oldest != 0 {
@@ -118,7 +118,7 @@ func retireResults(txn *statemachine.Txn, lease *LeaseRecord) {
 	kv.SetRecord(txn, kv.MakeKey(tableSlot, uint64(lease.Epoch)), lease)
 }
 
-// findLease is GetLease that also returns a released lease whose results are kept.
+// findLease is GetLease that also returns a retired lease whose results are kept.
 func findLease(reader kv.Reader, epoch model.LeaseEpoch) *LeaseRecord {
 	return cmp.Or(GetLease(reader, epoch), kv.GetRecord[LeaseRecord](reader, kv.MakeKey(tableSlot, uint64(epoch))))
 }
@@ -177,7 +177,7 @@ func newChangeResult(outcome protocol.Outcome, directory *Directory, entry *Entr
 
 // requirePreparation returns the StepPrepare result if entry is a directory that still needs it.
 func requirePreparation(origin *Origin, entry *Entry) *Result {
-	if !entry.isDirectory() || origin.PreparedDirectory == entry.Stat.Inode {
+	if !entry.IsDirectory() || origin.PreparedDirectory == entry.Stat.Inode {
 		return nil
 	}
 	result := newResult(protocol.OutcomeApplied, entry)

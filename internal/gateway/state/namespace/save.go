@@ -6,6 +6,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/locks"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -51,7 +52,7 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 	case request.Resume != 0:
 		if entry != nil && entry.Provisional != nil && entry.Provisional.Epoch == request.Resume { // The fence has not arrived yet.
 			entry.Provisional.Epoch = request.ID.Epoch
-			putEntry(txn, entry)
+			PutEntry(txn, entry)
 		}
 		return newResult(protocol.OutcomeApplied, entry), nil
 	case request.Provisional && entry == nil:
@@ -62,7 +63,7 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 	case request.Unfinished && entry != nil:
 		if entry.Provisional != nil && entry.Provisional.Epoch == request.ID.Epoch { // The copy has the truncation.
 			entry.Provisional = nil
-			putEntry(txn, entry)
+			PutEntry(txn, entry)
 		}
 		entry, err = saveConflictCopy(txn, command, &file)
 	case outcome == protocol.OutcomeConflict && entry != nil && entry.isOnlyTruncatedSince(request.Base):
@@ -81,7 +82,7 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 		weakenLock(txn, request.File.Inode, *request.Unlock, request.GrantedWaiterID)
 	}
 	if outcome == protocol.OutcomeConflict {
-		file.directory = getParent(txn, entry)
+		file.directory = LoadParent(txn, entry)
 	}
 	return newChangeResult(outcome, file.directory, entry), nil
 }
@@ -151,8 +152,8 @@ func newBaseRequiredError(request *protocol.SaveRequest) error {
 	return status.Errorf(status.BaseRequired, "revision %d is no longer current", request.Base)
 }
 
-// moveAppend makes request append to content of baseSize bytes.
-func moveAppend(request *protocol.SaveRequest, baseSize uint64) {
+// rebaseAppend makes request append to content of baseSize bytes.
+func rebaseAppend(request *protocol.SaveRequest, baseSize uint64) {
 	for index := range request.Writes {
 		request.Writes[index].Offset += baseSize - request.BaseSize
 	}
@@ -166,7 +167,7 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 		return status.Errorf(status.InvalidArgument, "inode %d is not a regular file", entry.Stat.Inode)
 	}
 	if isMerge && request.Append {
-		moveAppend(request, entry.Stat.Size)
+		rebaseAppend(request, entry.Stat.Size)
 	}
 	retained, size, writes := request.Retained, request.Size, request.Writes
 	if isMerge {
@@ -194,14 +195,14 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 		entry.MergeFloor, entry.Written = floor, written
 		recordWrittenRanges(txn, entry, writes)
 	}
-	commitChange(txn, file.directory, entry, author{command.Origin.Host, request.User})
+	CommitChange(txn, file.directory, entry, Author{command.Origin.Host, request.User})
 	return nil
 }
 
 // recordWrittenRanges lets saves from older revisions merge with the newest one, which made writes.
 func recordWrittenRanges(txn *statemachine.Txn, entry *Entry, writes model.Extents) {
 	limit, isReplay := maxWrittenRanges, txn.ClusterVersion == 1 // A replayed save must make the conflict copy that it made then.
-	if getLocks(txn, entry.Stat.Inode).isLockedEntirely() {
+	if locks.Load(txn, entry.Stat.Inode).IsLockedEntirely() {
 		if limit = maxExclusiveWrittenRanges; isReplay {
 			entry.MergeFloor, entry.Written = entry.Stat.Revision, nil
 			return
@@ -260,7 +261,7 @@ func saveConflictCopy(txn *statemachine.Txn, command *SaveCommand, file *resolut
 		cause = CauseObjectWrite
 	}
 	if cause == CauseFileRemoval && request.Append && request.Retained == request.BaseSize {
-		moveAppend(request, 0) // The remover has dealt with the earlier lines of the log.
+		rebaseAppend(request, 0) // The remover has dealt with the earlier lines of the log.
 	}
 	if err := includeBase(txn, request); err != nil {
 		return nil, err
@@ -268,5 +269,5 @@ func saveConflictCopy(txn *statemachine.Txn, command *SaveCommand, file *resolut
 	content := model.Snapshot{Stat: model.Stat{Kind: model.KindFile, Attributes: base.Stat.Attributes, Size: request.Size}, Extents: request.Writes}
 	request.Mask.Copy(&content.Stat.Attributes, &request.Attributes)
 	content.Stat.Attributes.ModifyTime = request.ModifyTime
-	return createConflictCopy(txn, directory, request.File.Location.Name, &content, author{command.Origin.Host, request.User}, cause), nil
+	return createConflictCopy(txn, directory, request.File.Location.Name, &content, Author{command.Origin.Host, request.User}, cause), nil
 }

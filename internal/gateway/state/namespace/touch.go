@@ -18,8 +18,8 @@ const (
 	busyInterval = time.Second
 )
 
-// touchDirectory records that entry was added to directory or removed from it.
-func touchDirectory(txn *statemachine.Txn, directory *Directory, entry *Entry) {
+// TouchDirectory records that entry was added to directory or removed from it.
+func TouchDirectory(txn *statemachine.Txn, directory *Directory, entry *Entry) {
 	// The logs of other shards refer to messages by number, and version 1 sent one Touch per second.
 	if second := int64(time.Second); txn.ClusterVersion == 1 {
 		if txn.Time/second == directory.TouchTime/second {
@@ -34,13 +34,13 @@ func touchDirectory(txn *statemachine.Txn, directory *Directory, entry *Entry) {
 	if directory.raiseSuffixBound(measureSuffix(directory, entry)) || !wasWaiting {
 		sendTouch(txn, directory, isBusy && !wasWaiting)
 	}
-	putDirectory(txn, directory)
+	PutDirectory(txn, directory)
 }
 
 // measureSuffix returns the least SuffixBound that directory needs for a new entry.
 func measureSuffix(directory *Directory, entry *Entry) int {
 	length := len(directory.GetKey(entry.location.Name, entry.Stat.Kind)) - len(directory.Prefix)
-	if entry.isDirectory() {
+	if entry.IsDirectory() {
 		length += suffixBoundStep
 	}
 	return length
@@ -61,7 +61,7 @@ func recordDescendant(txn *statemachine.Txn, directory *Directory, suffixLength 
 	}
 	if isRaised || !directory.Sync.HasHadEntry {
 		directory.Sync.HasHadEntry = true
-		putDirectory(txn, directory)
+		PutDirectory(txn, directory)
 	}
 }
 
@@ -79,45 +79,50 @@ func applyTouch(txn *statemachine.Txn, touch *Touch) {
 	if touch.NeedsConfirmation {
 		touchConfirmed.SendLazily(txn, touch.Directory.Inode.Home(), touch)
 	}
-	entry := getReferencedEntry(txn, touch.Directory)
+	entry := LoadReferencedEntry(txn, touch.Directory)
 	if entry == nil {
 		return
 	}
 	if touch.Time > cmp.Or(entry.TouchTime, entry.Stat.ChangeTime) {
 		modifyTime := max(touch.Time, entry.Stat.ChangeTime+1)
 		entry.TouchTime, entry.Stat.Attributes.ModifyTime, entry.Stat.ChangeTime = touch.Time, modifyTime, modifyTime
-		putEntry(txn, entry)
+		PutEntry(txn, entry)
 		txn.Emit(DirectoryChanged{Inode: entry.Stat.Inode, ModifyTime: modifyTime})
 	}
 	if entry.Stat.Inode != model.RootDirectory {
-		parent := getParent(txn, entry)
+		parent := LoadParent(txn, entry)
 		recordDescendant(txn, parent, measureSuffix(parent, entry)-suffixBoundStep+touch.SuffixBound)
 	}
 }
 
 func confirmTouch(txn *statemachine.Txn, touch *Touch) {
-	directory, err := getDirectory(txn, touch.Directory.Inode)
+	directory, err := LoadDirectory(txn, touch.Directory.Inode)
 	if err != nil {
 		return
 	}
 	if directory.AwaitsConfirmation = directory.TouchTime > touch.Time; directory.AwaitsConfirmation {
 		sendTouch(txn, directory, true)
 	}
-	putDirectory(txn, directory)
+	PutDirectory(txn, directory)
 }
 
 // supersedeTouches keeps the earlier changes of a directory from undoing a utimes call on entry.
 func supersedeTouches(txn *statemachine.Txn, entry *Entry) {
 	entry.TouchTime = max(entry.TouchTime, txn.Time)
 	if txn.ClusterVersion != 1 {
-		touchesSuperseded.Send(txn, entry.Stat.Inode.Home(), &Touch{Directory: entry.getRef(), Time: entry.TouchTime})
+		touchesSuperseded.Send(txn, entry.Stat.Inode.Home(), &Touch{Directory: entry.GetRef(), Time: entry.TouchTime})
 	}
 }
 
 // raiseTouchTime makes later changes count even if the clock of the directory's home is behind.
 func raiseTouchTime(txn *statemachine.Txn, touch *Touch) {
-	if directory, err := getDirectory(txn, touch.Directory.Inode); err == nil && touch.Time > directory.TouchTime {
+	if directory, err := LoadDirectory(txn, touch.Directory.Inode); err == nil && touch.Time > directory.TouchTime {
 		directory.TouchTime = touch.Time
-		putDirectory(txn, directory)
+		PutDirectory(txn, directory)
 	}
+}
+
+// RecordListedEntry counts the key length of entry toward directory, without changing the directory's times.
+func RecordListedEntry(txn *statemachine.Txn, directory *Directory, entry *Entry) {
+	recordDescendant(txn, directory, measureSuffix(directory, entry))
 }

@@ -3,9 +3,6 @@ package namespace
 import (
 	"cmp"
 	"math"
-	"strings"
-
-	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 // Validate implements statemachine.Validator.
@@ -20,14 +17,4 @@ func (c *SaveCommand) Validate(shardCount int) error {
 // Validate implements statemachine.Validator.
 func (c *RenameCommand) Validate(shardCount int) error {
 	return c.Request.Target.Directory.ValidateDirectory(shardCount)
-}
-
-// Validate implements statemachine.Validator.
-func (b *SubdirectoryBatch) Validate(int) error {
-	for _, subdirectory := range b.Subdirectories {
-		if !strings.HasSuffix(subdirectory.Prefix, "/") {
-			return status.Errorf(status.InvalidArgument, "prefix %q does not end with a slash", subdirectory.Prefix)
-		}
-	}
-	return nil
 }

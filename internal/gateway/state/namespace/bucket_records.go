@@ -1,17 +1,17 @@
 package namespace
 
 import (
+	"cmp"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
-	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 )
 
 //go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple EntrySync FormerFile DirectorySync PrefixOrder PrefixUpdate ExportSource DirectoryList Metadata DirectoryPage
+//msgp:vartuple DirectoryRecords
 //msgp:replace model.User with:uint32
-//msgp:vartuple EntrySync DirectorySync PrefixOrder PrefixUpdate KeyLocation KeyLocations ExportSource ExportSources Subdirectory SubdirectoryBatch
-//msgp:vartuple DirectoryList ListedObject Listing ListingBatch KeyRange ImportCheckpoint SummaryQuery
 //msgp:replace protocol.AttributeMask with:uint8
-//msgp:vartuple FormerFile Metadata MetadataBatch EntrySummary EntrySummaries WalkPosition WalkInfo WalkList DirectoryPage DirectoryRecords
 
 // EntrySync relates an inode to the bucket. It moves with the inode.
 type EntrySync struct {
@@ -89,12 +89,6 @@ type PrefixUpdate struct {
 	Order     PrefixOrder
 }
 
-// KeyLocation is a key and the directory that its prefix resolved to.
-type KeyLocation struct {
-	Directory model.InodeID
-	Key       string
-}
-
 // ExportSource is the entry at the path of a key. File.Inode is 0 if no saved entry is there.
 type ExportSource struct {
 	File          model.FileRef
@@ -104,81 +98,8 @@ type ExportSource struct {
 	NeedsMetadata bool
 }
 
-// KeyLocations is the request of GetExportSources.
-type KeyLocations struct{ Keys []KeyLocation }
-
-// ExportSources has one element for each requested key. It is nil if GetExportSource must be used.
-type ExportSources struct{ Sources []*ExportSource }
-
-// Subdirectory names the directory with Prefix, in Parent.
-type Subdirectory struct {
-	Parent model.InodeID
-	Prefix string
-	// Attributes, if set, replaces those of the batch.
-	Attributes *model.Attributes
-	// NeedsMetadata says that the permissions of an ancestor are not known yet.
-	NeedsMetadata bool
-}
-
-// SubdirectoryBatch is the request of AddSubdirectories.
-type SubdirectoryBatch struct {
-	Subdirectories []Subdirectory
-	Attributes     model.Attributes
-	// FromListing says that the keys below the prefixes can be ones that the file side has already
-	// removed or renamed. Otherwise each prefix has a key that is about to be imported.
-	FromListing bool
-}
-
 // DirectoryList is a list of directories.
 type DirectoryList struct{ Directories []model.InodeID }
-
-// ListedObject is the current version of a key in a listing.
-type ListedObject struct {
-	Component string
-	Version   keytable.Version
-	WriteTime int64
-	// MayHavePredecessor is that of keytable.Import.
-	MayHavePredecessor bool
-}
-
-// Listing is a part of the first listing of one directory.
-type Listing struct {
-	Directory model.InodeID
-	Objects   []ListedObject
-	// Coverage is added to the directory's. IsLast makes the directory listed.
-	Coverage Coverage
-	IsLast   bool
-}
-
-// ListingBatch is the request of ApplyListings.
-type ListingBatch struct {
-	Listings []Listing
-	// Generation is the key table's generation before the bucket was asked.
-	Generation uint64
-	Attributes model.Attributes
-	// StoreTime is that of keytable.Import.
-	StoreTime int64
-}
-
-// KeyRange is the keys above After, up to and including Last.
-type KeyRange struct {
-	After string
-	Last  string
-}
-
-// ImportCheckpoint is the remaining work of the import of a subtree.
-type ImportCheckpoint struct {
-	Directory model.InodeID
-	Ranges    []KeyRange
-}
-
-// SummaryQuery is the request of ListSummaries. It examines up to Limit entries after the name After.
-type SummaryQuery struct {
-	Directory       model.InodeID
-	After           string
-	Limit           int
-	OnlyDirectories bool
-}
 
 // Metadata completes an entry that came from a listing. A Kind of 0 keeps the defaults.
 type Metadata struct {
@@ -192,45 +113,6 @@ type Metadata struct {
 	WriteTime int64
 }
 
-// MetadataBatch is the request of SetMetadata.
-type MetadataBatch struct{ Entries []Metadata }
-
-// EntrySummary is an entry without its content.
-type EntrySummary struct {
-	Location      model.Location
-	Stat          model.Stat
-	Change        uint64
-	Sync          EntrySync
-	Unsaved       bool
-	NeedsMetadata bool
-}
-
-// EntrySummaries is a list of entries in name order.
-type EntrySummaries struct {
-	Entries []EntrySummary
-	// Next is the After of the next page, or empty.
-	Next string
-}
-
-// WalkPosition is the request and the response of AdvanceWalks.
-type WalkPosition struct {
-	// Directory is the lowest id whose walk is advanced. It is 0 in the response after the last walk.
-	Directory model.InodeID
-	// MarkedShards lists the shards on which the command causes marks.
-	MarkedShards []uint32
-}
-
-// WalkInfo describes a directory whose entries are being marked under a new prefix.
-type WalkInfo struct {
-	Prefix string
-	// Cursor is the last name that was marked.
-	Cursor         string
-	PreviousPrefix string
-}
-
-// WalkList is the response of ListWalks.
-type WalkList struct{ Walks []WalkInfo }
-
 // DirectoryPage asks for up to Limit directories with ids above After.
 type DirectoryPage struct {
 	After model.InodeID
@@ -239,3 +121,35 @@ type DirectoryPage struct {
 
 // DirectoryRecords is the response of ListDirectories.
 type DirectoryRecords struct{ Directories []Directory }
+
+// RefersTo reports whether the inode's source is version of key.
+func (s *EntrySync) RefersTo(key string, version model.VersionID) bool {
+	return s.Source != nil && s.Source.Key == key && s.Source.Version == version
+}
+
+// HasExported reports whether the inode's changes up to change have been written to key.
+func (s *EntrySync) HasExported(key string, change uint64) bool {
+	return s.Source != nil && s.Source.Key == key && s.Change >= change
+}
+
+// NewExportSource describes a saved entry.
+func NewExportSource(entry *Entry) *ExportSource {
+	return &ExportSource{
+		File: entry.GetRef(), Change: entry.Change, Snapshot: model.Snapshot{Stat: entry.Stat, Extents: entry.Extents},
+		Sync: entry.Sync, NeedsMetadata: entry.NeedsMetadata,
+	}
+}
+
+// MakePrefixUpdate returns the update for the subdirectory entry of parent.
+func MakePrefixUpdate(parent *Directory, entry *Entry) *PrefixUpdate {
+	return &PrefixUpdate{
+		Directory: entry.Stat.Inode,
+		Prefix:    parent.GetKey(entry.location.Name, model.KindDirectory),
+		Order:     PrefixOrder{RenameCount: entry.RenameCount, ParentWalkCount: parent.Sync.WalkCount},
+	}
+}
+
+// IsAfter reports whether an update with o supersedes one with other.
+func (o PrefixOrder) IsAfter(other PrefixOrder) bool {
+	return cmp.Or(cmp.Compare(o.RenameCount, other.RenameCount), cmp.Compare(o.ParentWalkCount, other.ParentWalkCount)) > 0
+}

@@ -9,28 +9,28 @@ import (
 
 // onEntryChanged runs before a file-side change is stored: a save, new attributes, a new symlink,
 // directory or conflict copy. entry.Change has been incremented. entry can be the root's.
-func onEntryChanged(txn *statemachine.Txn, directory *Directory, entry *Entry, writer author) {
+func onEntryChanged(txn *statemachine.Txn, directory *Directory, entry *Entry, writer Author) {
 	entry.Sync.setAuthor(writer)
 	stampEdit(txn, entry, nil)
 	switch {
 	case entry.Stat.Kind == model.KindFile && entry.Stat.Size == 0 && entry.Sync.Source == nil && entry.location.Name != "":
 		key := directory.GetKey(entry.location.Name, model.KindFile)
 		keytable.SendNotices(txn, keytable.Notice{Key: key, Directory: directory.ID, IsPlaceholder: true})
-	case !entry.isDirectory():
-		markEntry(txn, directory, entry.location.Name)
+	case !entry.IsDirectory():
+		MarkName(txn, directory, entry.location.Name)
 	case entry.Stat.Inode != model.RootDirectory:
 		sendMarkerChange(txn, entry)
 	}
 }
 
 // onEntryArrived runs on the target shard of a rename, before the entry is stored.
-func onEntryArrived(txn *statemachine.Txn, directory *Directory, entry *Entry, writer author) {
+func onEntryArrived(txn *statemachine.Txn, directory *Directory, entry *Entry, writer Author) {
 	entry.Sync.setAuthor(writer)
 	inheritObjectMetadata(txn, entry)
-	if entry.isDirectory() {
-		prefixUpdated.Send(txn, entry.Stat.Inode.Home(), makePrefixUpdate(directory, entry))
+	if entry.IsDirectory() {
+		PrefixUpdated.Send(txn, entry.Stat.Inode.Home(), MakePrefixUpdate(directory, entry))
 	} else if !entry.Unsaved {
-		markEntry(txn, directory, entry.location.Name)
+		MarkName(txn, directory, entry.location.Name)
 	}
 }
 
@@ -39,8 +39,8 @@ func onEntryArrived(txn *statemachine.Txn, directory *Directory, entry *Entry, w
 func onEntryLeft(txn *statemachine.Txn, directory *Directory, entry *Entry) {
 	recordFormerFile(txn, entry)
 	recordVacantWrite(txn, directory, entry)
-	queueEmptyCheck(txn, directory.ID, fileSide)
-	if entry.isDirectory() {
+	QueueEmptyCheck(txn, directory.ID, FileSide)
+	if entry.IsDirectory() {
 		if !directory.Listed {
 			recordVacatedName(txn, directory, entry.location)
 		}
@@ -50,10 +50,10 @@ func onEntryLeft(txn *statemachine.Txn, directory *Directory, entry *Entry) {
 
 // onEntryRestored runs when an entry stops being busy because its rename or rmdir failed.
 func onEntryRestored(txn *statemachine.Txn, directory *Directory, entry *Entry) {
-	if entry.isDirectory() {
+	if entry.IsDirectory() {
 		return
 	}
-	markEntry(txn, directory, entry.location.Name)
+	MarkName(txn, directory, entry.location.Name)
 	if component := keymap.DecodeName(entry.location.Name); keymap.IsAlias(entry.location.Name) && component != "" {
 		nameVacated.Send(txn, txn.Shard, &model.Location{Directory: directory.ID, Name: keymap.EncodeName(component)})
 	}
@@ -62,14 +62,27 @@ func onEntryRestored(txn *statemachine.Txn, directory *Directory, entry *Entry) 
 // onEntryUnlinked runs before the file side destroys an inode: unlink, rmdir or a rename over it.
 func onEntryUnlinked(txn *statemachine.Txn, directory *Directory, entry *Entry) {
 	onEntryLeft(txn, directory, entry)
-	releaseSource(txn, entry)
+	ReleaseSource(txn, entry)
 }
 
 // onDirectoryRemoved runs on the home of an empty directory, before its record is deleted.
 func onDirectoryRemoved(txn *statemachine.Txn, directory *Directory) {
 	recordRemovedDirectory(txn, directory)
-	if marker := getMarker(txn, directory.ID); marker != nil {
-		releaseSource(txn, marker)
-		deleteEntry(txn, marker)
+	if marker := LoadMarker(txn, directory.ID); marker != nil {
+		ReleaseSource(txn, marker)
+		DeleteEntry(txn, marker)
+	}
+}
+
+// MarkName schedules the export of the file name in directory.
+func MarkName(txn *statemachine.Txn, directory *Directory, name string) {
+	keytable.SendNotices(txn, keytable.Notice{Key: directory.GetKey(name, model.KindFile), Directory: directory.ID})
+}
+
+// ReleaseSource permits the deletion of the version that entry refers to.
+func ReleaseSource(txn *statemachine.Txn, entry *Entry) {
+	if source := entry.Sync.Source; source != nil {
+		keytable.SendNotices(txn, keytable.Notice{Key: source.Key, Released: source.Version})
+		entry.Sync.Source = nil
 	}
 }

@@ -1,4 +1,4 @@
-package namespace
+package locks
 
 import (
 	"iter"
@@ -15,12 +15,12 @@ const (
 	pageWaiterCount = 16
 )
 
-func (s *fileLocks) makeWaiterPageKey(id uint64) []byte {
+func (s *Set) makeWaiterPageKey(id uint64) []byte {
 	return kv.MakeKey(tableWaiterPage, uint64(s.File.Inode), id)
 }
 
 // loadWaiterPage moves the first page to the end of s.Waiters, and reports whether there was one.
-func (s *fileLocks) loadWaiterPage() bool {
+func (s *Set) loadWaiterPage() bool {
 	if s.Backlog.WaiterCount == 0 {
 		return false
 	}
@@ -36,7 +36,7 @@ func (s *fileLocks) loadWaiterPage() bool {
 }
 
 // loadQueue returns every waiter.
-func (s *fileLocks) loadQueue() waiterQueue {
+func (s *Set) loadQueue() waiterQueue {
 	for hasPage := true; hasPage; {
 		hasPage = s.loadWaiterPage()
 	}
@@ -44,7 +44,7 @@ func (s *fileLocks) loadQueue() waiterQueue {
 }
 
 // listWaiters loads pages as it reaches them.
-func (s *fileLocks) listWaiters() iter.Seq[waiter] {
+func (s *Set) listWaiters() iter.Seq[waiter] {
 	return func(yield func(waiter) bool) {
 		for index := 0; index < s.getHead().getLength() || s.loadWaiterPage(); index++ {
 			if !yield(s.getHead().getWaiter(index)) {
@@ -54,17 +54,17 @@ func (s *fileLocks) listWaiters() iter.Seq[waiter] {
 	}
 }
 
-func (s *fileLocks) getHead() waiterQueue { return s.Waiters }
+func (s *Set) getHead() waiterQueue { return s.Waiters }
 
-func (s *fileLocks) countWaiters() int { return s.getHead().getLength() + s.Backlog.WaiterCount }
+func (s *Set) countWaiters() int { return s.getHead().getLength() + s.Backlog.WaiterCount }
 
 // isBacklogBlocked reports whether the held locks rule out a grant to any waiter in the pages.
-func (s *fileLocks) isBacklogBlocked() bool {
+func (s *Set) isBacklogBlocked() bool {
 	return (!s.Backlog.HasFlocks || s.findEntireLock(true) != nil) && (!s.Backlog.HasRangeLocks || s.findEntireLock(false) != nil)
 }
 
 // addWaiter queues added behind every other waiter.
-func (s *fileLocks) addWaiter(txn kv.Txn, added waiter) {
+func (s *Set) addWaiter(txn kv.Txn, added waiter) {
 	if s.Backlog.WaiterCount == 0 {
 		s.Waiters = s.getHead().addWaiter(added)
 	} else {
@@ -72,7 +72,7 @@ func (s *fileLocks) addWaiter(txn kv.Txn, added waiter) {
 	}
 }
 
-func (s *fileLocks) appendToBacklog(txn kv.Txn, added waiterQueue) {
+func (s *Set) appendToBacklog(txn kv.Txn, added waiterQueue) {
 	backlog := &s.Backlog
 	for next := range added.listWaiters() {
 		backlog.HasFlocks, backlog.HasRangeLocks = backlog.HasFlocks || next.lock.Flock, backlog.HasRangeLocks || !next.lock.Flock
@@ -90,7 +90,7 @@ func (s *fileLocks) appendToBacklog(txn kv.Txn, added waiterQueue) {
 }
 
 // storeWaiterPages deletes the pages that were loaded, and moves the end of a long s.Waiters to new ones.
-func (s *fileLocks) storeWaiterPages(txn kv.Txn) {
+func (s *Set) storeWaiterPages(txn kv.Txn) {
 	for ; s.loadedPageCount > 0; s.loadedPageCount-- {
 		txn.Delete(s.makeWaiterPageKey(s.Backlog.FirstPage - s.loadedPageCount))
 	}

@@ -1,4 +1,4 @@
-package namespace
+package locks
 
 import (
 	"cmp"
@@ -32,7 +32,7 @@ func makePageKey(inode model.InodeID, id uint64) []byte {
 	return kv.MakeKey(tableLockPage, uint64(inode), id)
 }
 
-func newHeldLocks(reader kv.Reader, set *LockSet) heldLocks {
+func newHeldLocks(reader kv.Reader, set *Record) heldLocks {
 	held := heldLocks{reader, set.File.Inode, make([]lockPage, max(len(set.Pages), 1))}
 	for index, page := range set.Pages {
 		held.pages[index].LockPage = page
@@ -44,9 +44,9 @@ func newHeldLocks(reader kv.Reader, set *LockSet) heldLocks {
 }
 
 // setLocks leaves the Start of an empty page as it is.
-func (p *lockPage) setLocks(locks []model.Lock) {
-	p.locks, p.Count, p.End, p.isLoaded, p.isDirty = locks, len(locks), 0, true, true
-	for index, lock := range locks {
+func (p *lockPage) setLocks(lockSet []model.Lock) {
+	p.locks, p.Count, p.End, p.isLoaded, p.isDirty = lockSet, len(lockSet), 0, true, true
+	for index, lock := range lockSet {
 		if p.End = max(p.End, lock.End); index == 0 || lock.Start < p.Start {
 			p.Start = lock.Start
 		}
@@ -102,16 +102,16 @@ func (h *heldLocks) addLock(lock model.Lock) {
 	page.setLocks(append(h.loadPage(page), lock))
 }
 
-func (h *heldLocks) listLocks() (locks []model.Lock) {
+func (h *heldLocks) listLocks() (lockSet []model.Lock) {
 	for page := range h.listPages(0, model.LockEnd) {
-		locks = append(locks, page.locks...)
+		lockSet = append(lockSet, page.locks...)
 	}
-	return locks
+	return lockSet
 }
 
 // storePages joins small pages, splits large ones and writes those that changed. It describes the
 // result in set, and leaves h unusable.
-func (h *heldLocks) storePages(txn kv.Txn, set *LockSet) {
+func (h *heldLocks) storePages(txn kv.Txn, set *Record) {
 	pages, lastID := h.pages[:1], h.pages[0].ID
 	for _, page := range h.pages[1:] {
 		lastID = max(lastID, page.ID)

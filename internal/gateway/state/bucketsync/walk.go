@@ -1,12 +1,12 @@
-package namespace
+package bucketsync
 
 import (
-	"cmp"
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -21,37 +21,25 @@ const walkBatchSize = 256
 // WalkStarted is the event emitted when AdvanceWalks has new work.
 type WalkStarted struct{}
 
-func makePrefixUpdate(parent *Directory, entry *Entry) *PrefixUpdate {
-	return &PrefixUpdate{
-		Directory: entry.Stat.Inode,
-		Prefix:    parent.GetKey(entry.location.Name, model.KindDirectory),
-		Order:     PrefixOrder{RenameCount: entry.RenameCount, ParentWalkCount: parent.Sync.WalkCount},
-	}
-}
-
-func getPrefixUpdate(view *statemachine.View, directory *model.FileRef) (*PrefixUpdate, error) {
-	entry := getReferencedEntry(view, *directory)
+func getPrefixUpdate(view *statemachine.View, directory *model.FileRef) (*namespace.PrefixUpdate, error) {
+	entry := namespace.LoadReferencedEntry(view, *directory)
 	if entry == nil {
 		return nil, status.Errorf(status.Stale, "directory %d is no longer named %q", directory.Inode, directory.Location.Name)
 	}
-	return makePrefixUpdate(getParent(view, entry), entry), nil
+	return namespace.MakePrefixUpdate(namespace.LoadParent(view, entry), entry), nil
 }
 
-func (o PrefixOrder) isAfter(other PrefixOrder) bool {
-	return cmp.Or(cmp.Compare(o.RenameCount, other.RenameCount), cmp.Compare(o.ParentWalkCount, other.ParentWalkCount)) > 0
-}
-
-func updatePrefix(txn *statemachine.Txn, update *PrefixUpdate) {
-	directory, err := getDirectory(txn, update.Directory)
-	if err != nil || !update.Order.isAfter(directory.Sync.Order) {
+func updatePrefix(txn *statemachine.Txn, update *namespace.PrefixUpdate) {
+	directory, err := namespace.LoadDirectory(txn, update.Directory)
+	if err != nil || !update.Order.IsAfter(directory.Sync.Order) {
 		return
 	}
 	walk := &WalkInfo{Prefix: update.Prefix, PreviousPrefix: directory.Prefix}
 	directory.Prefix, directory.Sync.Order = update.Prefix, update.Order
 	directory.Sync.WalkCount++
-	directory.Sync.Coverage = CoverageAll // the renamed ancestor had CoverageSubtree
-	setListed(txn, directory)
-	putDirectory(txn, directory)
+	directory.Sync.Coverage = namespace.CoverageAll // the renamed ancestor had CoverageSubtree
+	namespace.SetListed(txn, directory)
+	namespace.PutDirectory(txn, directory)
 	kv.SetRecord(txn, kv.MakeKey(tableWalk, uint64(directory.ID)), walk)
 	txn.Emit(WalkStarted{})
 }
@@ -66,13 +54,13 @@ type walker struct {
 func advanceWalks(txn *statemachine.Txn, position *WalkPosition) (*WalkPosition, error) {
 	var ids []model.InodeID
 	var walks [][]byte
-	page := &DirectoryPage{After: max(position.Directory, 1) - 1, Limit: walkBatchSize / 4}
-	scanDirectoryTable(txn, tableWalk, page, func(id model.InodeID, value []byte) { ids, walks = append(ids, id), append(walks, value) })
+	page := &namespace.DirectoryPage{After: max(position.Directory, 1) - 1, Limit: walkBatchSize / 4}
+	namespace.ScanDirectoryTable(txn, tableWalk, page, func(id model.InodeID, value []byte) { ids, walks = append(ids, id), append(walks, value) })
 	w, next := walker{txn: txn}, &WalkPosition{}
 	for index := 0; index < len(ids) && w.visitCount < walkBatchSize; index++ {
 		next.Directory = ids[index]
 		key, walk := kv.MakeKey(tableWalk, uint64(ids[index])), kv.DecodeRecord[WalkInfo](walks[index])
-		if directory, err := getDirectory(txn, ids[index]); err != nil || w.advanceWalk(directory, walk) {
+		if directory, err := namespace.LoadDirectory(txn, ids[index]); err != nil || w.advanceWalk(directory, walk) {
 			txn.Delete(key)
 		} else {
 			kv.SetRecord(txn, key, walk)
@@ -88,18 +76,18 @@ func advanceWalks(txn *statemachine.Txn, position *WalkPosition) (*WalkPosition,
 }
 
 // advanceWalk reports whether the walk has finished.
-func (w *walker) advanceWalk(directory *Directory, walk *WalkInfo) bool {
-	if walk.Cursor == "" && getMarker(w.txn, directory.ID) != nil {
+func (w *walker) advanceWalk(directory *namespace.Directory, walk *WalkInfo) bool {
+	if walk.Cursor == "" && namespace.LoadMarker(w.txn, directory.ID) != nil {
 		w.notices = append(w.notices, keytable.Notice{Key: directory.Prefix, Class: keytable.ClassMove})
 	}
-	var updates []*PrefixUpdate
+	var updates []*namespace.PrefixUpdate
 	var entryKeys [][]byte
 	var previousKeys []string
-	scanEntries(w.txn, directory.ID, walk.Cursor, func(location model.Location, value []byte) bool {
-		if kv.DecodeRecord[EntryHeader](value).Stat.Kind == model.KindDirectory {
-			updates = append(updates, makePrefixUpdate(directory, decodeEntry(location, value)))
+	namespace.ScanEntries(w.txn, directory.ID, walk.Cursor, func(location model.Location, value []byte) bool {
+		if kv.DecodeRecord[namespace.EntryHeader](value).Stat.Kind == model.KindDirectory {
+			updates = append(updates, namespace.MakePrefixUpdate(directory, namespace.DecodeEntry(location, value)))
 		} else {
-			entryKeys = append(entryKeys, makeLocationKey(tableEntry, location))
+			entryKeys = append(entryKeys, namespace.MakeEntryKey(location))
 			previousKeys = append(previousKeys, walk.PreviousPrefix+location.Name)
 			w.notices = append(w.notices, keytable.Notice{Key: directory.GetKey(location.Name, model.KindFile), Class: keytable.ClassMove})
 		}
@@ -113,17 +101,17 @@ func (w *walker) advanceWalk(directory *Directory, walk *WalkInfo) bool {
 		keytable.PrefetchRecords(w.txn, previousKeys)
 	}
 	for _, update := range updates {
-		prefixUpdated.Send(w.txn, update.Directory.Home(), update)
+		namespace.PrefixUpdated.Send(w.txn, update.Directory.Home(), update)
 	}
 	if walk.Cursor == "" {
-		queueEmptyCheck(w.txn, directory.ID, fileSide)
+		namespace.QueueEmptyCheck(w.txn, directory.ID, namespace.FileSide)
 	}
 	return w.visitCount < walkBatchSize
 }
 
-func listWalks(view *statemachine.View, page *DirectoryPage) (*WalkList, error) {
+func listWalks(view *statemachine.View, page *namespace.DirectoryPage) (*WalkList, error) {
 	list := &WalkList{}
-	scanDirectoryTable(view, tableWalk, page, func(_ model.InodeID, value []byte) {
+	namespace.ScanDirectoryTable(view, tableWalk, page, func(_ model.InodeID, value []byte) {
 		list.Walks = append(list.Walks, *kv.DecodeRecord[WalkInfo](value))
 	})
 	return list, nil

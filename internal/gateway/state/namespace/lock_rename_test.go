@@ -11,6 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -87,8 +88,8 @@ func TestRequestThatWasNeverQueuedIsNotGranted(t *testing.T) {
 }
 
 func (s *simulation) importSubdirectory(name string) error {
-	batch := &namespace.SubdirectoryBatch{Subdirectories: []namespace.Subdirectory{{Parent: root, Prefix: name + "/"}}}
-	_, err := namespace.AddSubdirectories.Call(context.Background(), s, root.Home(), batch)
+	batch := &bucketsync.SubdirectoryBatch{Subdirectories: []bucketsync.Subdirectory{{Parent: root, Prefix: name + "/"}}}
+	_, err := bucketsync.AddSubdirectories.Call(context.Background(), s, root.Home(), batch)
 	return err
 }
 

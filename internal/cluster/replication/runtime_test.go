@@ -66,7 +66,7 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 func TestFollowerNamesTheLeader(t *testing.T) {
 	c := startCluster(t, 3, 3, 1)
 	c.waitUntil("the follower names the leader", func() bool {
-		err := c.tryAppend(c.getHost(3), 0, c.moveLeader(0, 2))
+		err := c.tryAppend(c.getRuntime(3), 0, c.moveLeader(0, 2))
 		return status.Is(err, status.NotLeader) && status.GetDetail(err) == 2
 	})
 }
@@ -103,9 +103,9 @@ func TestLogIsTruncatedAndALaggingFollowerGetsASnapshot(t *testing.T) {
 	c.waitUntil("the log is truncated", func() bool {
 		c.appendRecords(0, 10)
 		isTruncated := true
-		for _, host := range []*runningNode{c.getHost(1), c.getHost(2)} {
-			require.NoError(t, host.callOnLoop(func() error {
-				first, _ := host.storage.log.GetSegmentRange()
+		for _, runtime := range []*runningNode{c.getRuntime(1), c.getRuntime(2)} {
+			require.NoError(t, runtime.callOnLoop(func() error {
+				first, _ := runtime.storage.log.GetSegmentRange()
 				isTruncated = isTruncated && first > 20
 				return nil
 			}))
@@ -132,25 +132,25 @@ func TestReplicaWithAnApplyBacklogCanBeElected(t *testing.T) {
 	defer unblock()
 	for id := range c.nodes {
 		blocked := make(chan struct{})
-		go func() { _ = c.getHost(id).ReadLocal(0, func(kv.Reader) { close(blocked); <-unblocked }) }()
+		go func() { _ = c.getRuntime(id).ReadLocal(0, func(kv.Reader) { close(blocked); <-unblocked }) }()
 		<-blocked
 	}
 	var leader *runningNode
 	var term uint64
 	c.waitUntil("every applier has a backlog", func() bool {
 		// A blocked applier announces no term, so the status names the leader.
-		group := c.getHost(1).GetStatus()[0]
+		group := c.getRuntime(1).GetStatus()[0]
 		if group.Leader == 0 {
 			return false
 		}
-		leader, term = c.getHost(group.Leader), group.Term
+		leader, term = c.getRuntime(group.Leader), group.Term
 		leader.Submit(0, term, make([]byte, maxApplyQueueBytes/16))
 		return !slices.ContainsFunc(c.listNodes(), func(id NodeID) bool {
-			return c.getHost(id).getReplicas()[0].applier.queuedBytes.Load() < maxApplyQueueBytes
+			return c.getRuntime(id).getReplicas()[0].applier.queuedBytes.Load() < maxApplyQueueBytes
 		})
 	})
 	c.blockTraffic(leader.config.NodeID, true, true)
-	follower := c.getHost(leader.config.NodeID%3 + 1)
+	follower := c.getRuntime(leader.config.NodeID%3 + 1)
 	c.waitUntil("a follower has campaigned", func() bool { return follower.GetStatus()[0].Term > term })
 	unblock()
 	c.clearFaults()
@@ -164,8 +164,8 @@ func TestWipedFounderDoesNotFoundASecondCluster(t *testing.T) {
 	c.startNodes(1)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	require.ErrorIs(t, c.getHost(1).Bootstrap(ctx, c.layout), context.DeadlineExceeded)
+	require.ErrorIs(t, c.getRuntime(1).Bootstrap(ctx, c.layout), context.DeadlineExceeded)
 	c.startNodes(2, 3)
-	require.NoError(t, c.getHost(1).Bootstrap(t.Context(), c.layout))
+	require.NoError(t, c.getRuntime(1).Bootstrap(t.Context(), c.layout))
 	c.verifyReplicas()
 }

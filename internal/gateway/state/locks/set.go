@@ -1,4 +1,4 @@
-package namespace
+package locks
 
 import (
 	"cmp"
@@ -8,16 +8,17 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 )
 
-// fileLocks is a LockSet in use. Until commitLocks, held stands for its Held and Pages.
-type fileLocks struct {
-	*LockSet
+// Set is a Record in use. Until Commit, held stands for its Held and Pages.
+type Set struct {
+	*Record
 	held heldLocks
 	// loadedPageCount counts the pages of the Backlog that have been moved to Waiters.
 	loadedPageCount uint64
 }
 
-func newFileLocks(reader kv.Reader, set *LockSet) *fileLocks {
-	return &fileLocks{LockSet: set, held: newHeldLocks(reader, set)}
+// NewSet wraps set, whose pages it loads from reader on demand.
+func NewSet(reader kv.Reader, set *Record) *Set {
+	return &Set{Record: set, held: newHeldLocks(reader, set)}
 }
 
 func hasSameOwner(a, b model.Lock) bool {
@@ -29,18 +30,18 @@ func isConflicting(a, b model.Lock) bool {
 		min(a.Mode, b.Mode) != model.LockNone && max(a.Mode, b.Mode) == model.LockExclusive
 }
 
-// findConflict returns a held lock that conflicts with request, or nil.
-func (s *fileLocks) findConflict(request model.Lock) *model.Lock {
+// FindConflict returns a held lock that conflicts with request, or nil.
+func (s *Set) FindConflict(request model.Lock) *model.Lock {
 	return s.held.findLock(request.Start, request.End, func(held model.Lock) bool { return isConflicting(held, request) })
 }
 
 // isHolder reports whether the owner of request holds any lock.
-func (s *fileLocks) isHolder(request model.Lock) bool {
+func (s *Set) isHolder(request model.Lock) bool {
 	return s.held.findLock(0, model.LockEnd, func(held model.Lock) bool { return hasSameOwner(held, request) }) != nil
 }
 
-// isGranted reports whether the owner of request holds its whole range in its mode.
-func (s *fileLocks) isGranted(request model.Lock) bool {
+// IsGranted reports whether the owner of request holds its whole range in its mode.
+func (s *Set) IsGranted(request model.Lock) bool {
 	return s.held.findLock(request.Start, request.Start, func(held model.Lock) bool {
 		return hasSameOwner(held, request) && held.Mode == request.Mode && held.Start <= request.Start && request.End <= held.End
 	}) != nil
@@ -48,8 +49,8 @@ func (s *fileLocks) isGranted(request model.Lock) bool {
 
 // mustWait reports whether request is blocked by a holder or by one of the earlier waiters. An
 // owner that holds a lock does not queue behind waiters, which may be waiting for it.
-func (s *fileLocks) mustWait(request model.Lock, earlier iter.Seq[waiter]) bool {
-	if s.findConflict(request) != nil {
+func (s *Set) mustWait(request model.Lock, earlier iter.Seq[waiter]) bool {
+	if s.FindConflict(request) != nil {
 		return true
 	}
 	for other := range earlier {
@@ -61,7 +62,7 @@ func (s *fileLocks) mustWait(request model.Lock, earlier iter.Seq[waiter]) bool 
 }
 
 // setRange gives the owner of request its mode on its range.
-func (s *fileLocks) setRange(request model.Lock) {
+func (s *Set) setRange(request model.Lock) {
 	var ranges model.Ranges[model.LockMode]
 	addRange := func(lock model.Lock) {
 		ranges.SetRange(model.Range[model.LockMode]{Start: lock.Start, End: lock.End, Value: lock.Mode}, nil)
@@ -83,7 +84,7 @@ func (s *fileLocks) setRange(request model.Lock) {
 }
 
 // grantWaiters grants the requests that no longer have to wait, in order, and returns them.
-func (s *fileLocks) grantWaiters() []waiter {
+func (s *Set) grantWaiters() []waiter {
 	var granted []waiter
 	for index := 0; index < s.getHead().getLength() || !s.isBacklogBlocked() && s.loadWaiterPage(); index++ {
 		if next := s.getHead().getWaiter(index); !s.mustWait(next.lock, s.getHead()[:index*waiterSize].listWaiters()) {
@@ -96,8 +97,8 @@ func (s *fileLocks) grantWaiters() []waiter {
 	return granted
 }
 
-// dropLeases removes the locks and waiters of the leases that isSelected accepts, and reports whether any existed.
-func (s *fileLocks) dropLeases(isSelected func(model.LeaseEpoch) bool) bool {
+// DropLeases removes the locks and waiters of the leases that isSelected accepts, and reports whether any existed.
+func (s *Set) DropLeases(isSelected func(model.LeaseEpoch) bool) bool {
 	lockCount, waiterCount := s.held.countLocks(), s.loadQueue().getLength()
 	s.held.removeLocks(0, model.LockEnd, func(held model.Lock) bool { return isSelected(held.Epoch) })
 	for index := waiterCount - 1; index >= 0; index-- {
@@ -108,12 +109,22 @@ func (s *fileLocks) dropLeases(isSelected func(model.LeaseEpoch) bool) bool {
 	return s.held.countLocks() < lockCount || s.getHead().getLength() < waiterCount
 }
 
-// isLockedEntirely reports whether one owner holds every byte exclusively. s may be nil.
-func (s *fileLocks) isLockedEntirely() bool {
+// IsLockedEntirely reports whether one owner holds every byte exclusively. s may be nil.
+func (s *Set) IsLockedEntirely() bool {
 	return s != nil && s.held.countLocks() == 1 && cmp.Or(s.findEntireLock(true), s.findEntireLock(false)) != nil
 }
 
 // findEntireLock returns the exclusive lock on every byte of one lock space, or nil.
-func (s *fileLocks) findEntireLock(isFlock bool) *model.Lock {
+func (s *Set) findEntireLock(isFlock bool) *model.Lock {
 	return s.held.findLock(0, 0, func(held model.Lock) bool { return held.Flock == isFlock && held.IsEntire(model.LockExclusive) })
+}
+
+// VisitLocks visits the held locks, and then the queued requests in order.
+func (s *Set) VisitLocks(visit func(lock model.Lock, isWaiting bool)) {
+	for _, lock := range s.held.listLocks() {
+		visit(lock, false)
+	}
+	for waiter := range s.listWaiters() {
+		visit(waiter.lock, true)
+	}
 }

@@ -1,4 +1,4 @@
-package namespace
+package locks
 
 import (
 	"encoding/binary"

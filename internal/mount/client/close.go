@@ -15,11 +15,11 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
-var errReleaseTimeout = status.Errorf(status.Unavailable, "an earlier close of the file did not finish within the timeout")
+var errCloseTimeout = status.Errorf(status.Unavailable, "an earlier close of the file did not finish within the timeout")
 
-// release is work that continues after close has returned. Operations on this host that could
+// deferredClose is work that continues after close has returned. Operations on this host that could
 // observe its effect wait for it.
-type release struct {
+type deferredClose struct {
 	file     model.FileRef
 	isSaving bool
 	// guarded lists the files whose other handles the release of a lock may save.
@@ -180,7 +180,7 @@ func (h *Handle) Release(description Description) (isLast bool) {
 		removeIfLast()
 		return isLast
 	}
-	c.startRelease(&release{file: ref, isSaving: isSaving, guarded: h.listOtherFiles(guarded)}, func(ctx context.Context) (err error) {
+	c.startDeferredClose(&deferredClose{file: ref, isSaving: isSaving, guarded: h.listOtherFiles(guarded)}, func(ctx context.Context) (err error) {
 		for _, unlock := range unlocks {
 			if err = h.unlockRange(ctx, unlock); isOutcomeUnknown(err) {
 				return err
@@ -245,7 +245,7 @@ func (c *Client) abandonFile(ctx context.Context, held *lease, ref model.FileRef
 // abandonCreate takes over the slot of a create that timed out, and undoes the create if it has applied.
 func (c *Client) abandonCreate(held *lease, request *protocol.CreateRequest) {
 	request.ID.Deadlines = []model.ShardTime{{}} // valid on no shard, so that it only fetches a stored result
-	c.startRelease(&release{file: model.FileRef{Location: request.Location}, isSaving: true}, func(ctx context.Context) error {
+	c.startDeferredClose(&deferredClose{file: model.FileRef{Location: request.Location}, isSaving: true}, func(ctx context.Context) error {
 		reply, err := call(ctx, c, mountrpc.Create, request)
 		if err != nil || reply.Outcome == protocol.OutcomeLate {
 			return err
@@ -254,11 +254,11 @@ func (c *Client) abandonCreate(held *lease, request *protocol.CreateRequest) {
 	}, func() { held.freeSlot(request.ID) })
 }
 
-// startRelease repeats attempt in the background until its outcome is known or c closes, and then calls finish.
-func (c *Client) startRelease(pending *release, attempt func(context.Context) error, finish func()) {
+// startDeferredClose repeats attempt in the background until its outcome is known or c closes, and then calls finish.
+func (c *Client) startDeferredClose(pending *deferredClose, attempt func(context.Context) error, finish func()) {
 	pending.done = make(chan struct{})
 	c.mutex.Lock()
-	c.releases = append(c.releases, pending)
+	c.deferredCloses = append(c.deferredCloses, pending)
 	c.mutex.Unlock()
 	go func() {
 		err := attempt(c.getContext())
@@ -270,36 +270,36 @@ func (c *Client) startRelease(pending *release, attempt func(context.Context) er
 		}
 		finish()
 		c.mutex.Lock()
-		c.releases = slices.DeleteFunc(c.releases, func(other *release) bool { return other == pending })
+		c.deferredCloses = slices.DeleteFunc(c.deferredCloses, func(other *deferredClose) bool { return other == pending })
 		c.mutex.Unlock()
 		close(pending.done)
 	}()
 }
 
-// awaitReleases waits for the releases that have started and that isRelevant accepts.
-func (c *Client) awaitReleases(ctx context.Context, isRelevant func(*release) bool) error {
-	var relevant []*release
+// awaitDeferredCloses waits for the deferred closes that have started and that isRelevant accepts.
+func (c *Client) awaitDeferredCloses(ctx context.Context, isRelevant func(*deferredClose) bool) error {
+	var relevant []*deferredClose
 	c.mutex.Lock()
-	for _, pending := range c.releases {
+	for _, pending := range c.deferredCloses {
 		if isRelevant(pending) {
 			relevant = append(relevant, pending)
 		}
 	}
 	c.mutex.Unlock()
 	for _, pending := range relevant {
-		if err := awaitRelease(ctx, pending.done); err != nil {
+		if err := awaitDeferredClose(ctx, pending.done); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func awaitRelease(ctx context.Context, done <-chan struct{}) error {
+func awaitDeferredClose(ctx context.Context, done <-chan struct{}) error {
 	select {
 	case <-done:
 		return nil
 	case <-ctx.Done():
-		return errReleaseTimeout
+		return errCloseTimeout
 	}
 }
 
@@ -308,7 +308,7 @@ func (c *Client) awaitSaves(ctx context.Context, location model.Location) error 
 }
 
 func (c *Client) awaitSavesOf(ctx context.Context, isSelected func(model.FileRef) bool) error {
-	return c.awaitReleases(ctx, func(pending *release) bool {
+	return c.awaitDeferredCloses(ctx, func(pending *deferredClose) bool {
 		return pending.isSaving && isSelected(pending.file) || slices.ContainsFunc(pending.guarded, isSelected)
 	})
 }
@@ -319,7 +319,7 @@ func (h *Handle) awaitClosedHandles(ctx context.Context) {
 	_ = h.client.awaitSavesOf(ctx, func(saved model.FileRef) bool { return saved.Inode == inode })
 }
 
-func (h *Handle) awaitFileReleases(ctx context.Context) error {
+func (h *Handle) awaitFileCloses(ctx context.Context) error {
 	inode := h.GetFileRef().Inode
-	return h.client.awaitReleases(ctx, func(pending *release) bool { return pending.file.Inode == inode })
+	return h.client.awaitDeferredCloses(ctx, func(pending *deferredClose) bool { return pending.file.Inode == inode })
 }

@@ -51,15 +51,15 @@ type StateMachine interface {
 	SetLeadership(group GroupID, term uint64, isLeader bool)
 }
 
-// Config configures a Host.
+// Config configures a Runtime.
 type Config struct {
 	NodeID NodeID
-	// Directory is the data directory of the node. The host uses its "raft" subdirectory.
+	// Directory is the data directory of the node. The runtime uses its "raft" subdirectory.
 	Directory string
 	FS        vfs.FS
 	// CacheBytes is the memory for cached state. The default is 64 MiB.
 	CacheBytes int64
-	// Dial opens an authenticated stream, which node must pass to its Host.ServePeer.
+	// Dial opens an authenticated stream, which node must pass to its Runtime.ServePeer.
 	Dial         func(ctx context.Context, node NodeID) (net.Conn, error)
 	StateMachine StateMachine
 
@@ -70,8 +70,8 @@ type Config struct {
 	clusterVersion uint32
 }
 
-// Host runs the replicas of one node. Its methods are safe for concurrent use.
-type Host struct {
+// Runtime runs the replicas of one node. Its methods are safe for concurrent use.
+type Runtime struct {
 	config     Config
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -111,9 +111,9 @@ type Host struct {
 	clocks peerClocks
 }
 
-// Open starts a host with the replicas in config.Directory. If they are corrupted, it moves them
+// Open starts a runtime with the replicas in config.Directory. If they are corrupted, it moves them
 // aside and starts empty, and the other nodes rebuild them.
-func Open(config Config) (*Host, error) {
+func Open(config Config) (*Runtime, error) {
 	if config.NodeID == 0 || config.NodeID > math.MaxUint32 {
 		return nil, fmt.Errorf("node id %d is outside the range 1 to %d", config.NodeID, uint32(math.MaxUint32))
 	}
@@ -128,7 +128,7 @@ func Open(config Config) (*Host, error) {
 		return nil, err
 	}
 	now := clock.Now()
-	host := &Host{
+	runtime := &Runtime{
 		config:        config,
 		ctx:           ctx,
 		cancel:        cancel,
@@ -144,25 +144,25 @@ func Open(config Config) (*Host, error) {
 		writer:        newLogWriter(),
 		snapshotSlots: make(chan struct{}, maxOutgoingSnapshots),
 	}
-	host.replicas.Store(&map[GroupID]*replica{})
-	if err := host.startIncarnation(); err != nil {
-		return nil, errors.Join(err, host.Close())
+	runtime.replicas.Store(&map[GroupID]*replica{})
+	if err := runtime.startIncarnation(); err != nil {
+		return nil, errors.Join(err, runtime.Close())
 	}
-	host.restoreReplicas(recovered)
-	host.goroutines.Go(host.runLoop)
-	host.goroutines.Go(host.runLogWriter)
-	host.goroutines.Go(storage.state.RunScrub)
-	return host, nil
+	runtime.restoreReplicas(recovered)
+	runtime.goroutines.Go(runtime.runLoop)
+	runtime.goroutines.Go(runtime.runLogWriter)
+	runtime.goroutines.Go(storage.state.RunScrub)
+	return runtime, nil
 }
 
-// Close stops the host. Proposals in flight fail with status.Unavailable.
-func (h *Host) Close() error {
-	h.cancel()
-	h.goroutines.Wait()
-	for _, replica := range h.getReplicas() {
+// Close stops the runtime. Proposals in flight fail with status.Unavailable.
+func (rt *Runtime) Close() error {
+	rt.cancel()
+	rt.goroutines.Wait()
+	for _, replica := range rt.getReplicas() {
 		replica.partition.Close()
 	}
-	return h.storage.close()
+	return rt.storage.close()
 }
 
-func (h *Host) getReplicas() map[GroupID]*replica { return *h.replicas.Load() }
+func (rt *Runtime) getReplicas() map[GroupID]*replica { return *rt.replicas.Load() }

@@ -25,8 +25,8 @@ type DeletedVersions struct {
 var SalvageFile = statemachine.NewCommand[DeletedVersions, wire.Empty](470, "namespace.salvage_file")
 
 func salvageFile(txn *statemachine.Txn, request *DeletedVersions) (*wire.Empty, error) {
-	entry := getReferencedEntry(txn, request.File)
-	directory, err := getDirectory(txn, request.File.Location.Directory)
+	entry := LoadReferencedEntry(txn, request.File)
+	directory, err := LoadDirectory(txn, request.File.Location.Directory)
 	if err != nil || entry == nil || entry.State != EntryLive {
 		return nil, err
 	}
@@ -43,12 +43,12 @@ func salvageFile(txn *statemachine.Txn, request *DeletedVersions) (*wire.Empty, 
 	if entry.Conflict != nil && entry.Stat.Kind == model.KindFile {
 		addRevision(txn, entry, 0, remaining, content.Stat.Size)
 		entry.Conflict.Cause = CauseDeletedBase
-		commitChange(txn, directory, entry, entry.Sync.getAuthor())
+		CommitChange(txn, directory, entry, entry.Sync.getAuthor())
 		txn.Emit(describeConflict(directory, entry))
 		return nil, nil
 	}
 	createConflictCopy(txn, directory, entry.location.Name, content, entry.Sync.getAuthor(), CauseDeletedBase)
 	onEntryUnlinked(txn, directory, entry)
-	dropDeletedEntry(txn, entry)
+	DropDeletedEntry(txn, entry)
 	return nil, nil
 }

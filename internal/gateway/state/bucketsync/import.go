@@ -1,0 +1,155 @@
+package bucketsync
+
+import (
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+)
+
+// ApplyImport makes the entry at the path of a key reflect a version. It refuses the import if the
+// directory has moved or the entry is busy.
+func (keyTablePeer) ApplyImport(txn *statemachine.Txn, request *keytable.Import) bool {
+	prefix, component := keymap.SplitKey(request.Key)
+	directory, err := getPrefixDirectory(txn, request.Directory, prefix)
+	if err != nil {
+		return false
+	}
+	location, entry := findComponentEntry(txn, directory.ID, component)
+	return importVersion(txn, directory, location, entry, request)
+}
+
+func importVersion(txn *statemachine.Txn, directory *namespace.Directory, location model.Location, entry *namespace.Entry, request *keytable.Import) bool {
+	if entry != nil && entry.State == namespace.EntryBusy {
+		return false
+	}
+	isMarkerKey := request.Key == directory.Prefix
+	isFile := request.Version.Exists() && (!isMarkerKey || request.Version.Size > 0)
+	if request.Mode.IsRecovery() {
+		if isFile {
+			recoverVersion(txn, directory, location, entry, request)
+		} else if request.Mode == keytable.ImportRestored {
+			namespace.ChangeMarker(txn, &namespace.Metadata{File: model.FileRef{Inode: directory.ID}, Attributes: request.Attributes})
+		}
+		return true
+	}
+	namespace.SeparateName(txn, entry)
+	if isMarkerKey {
+		importMarker(txn, directory, request, request.Version.Exists() && !isFile)
+	}
+	if entry.IsVisible() && !entry.Unsaved {
+		preserveUnexportedContent(txn, directory, entry, request)
+		if !isFile {
+			entry.Sync, entry.NeedsMetadata = namespace.EntrySync{}, false
+			namespace.DropDeletedEntry(txn, entry)
+			namespace.TouchDirectory(txn, directory, entry)
+			namespace.QueueEmptyCheck(txn, directory.ID, namespace.ObjectSide)
+		}
+	}
+	if isFile {
+		entry = replaceContent(txn, directory, location, entry, request)
+		entry.Sync.Change, entry.Sync.Revision = entry.Change, entry.Stat.Revision
+		namespace.PutEntry(txn, entry)
+	}
+	return true
+}
+
+// preserveUnexportedContent makes a conflict copy of entry unless its content is the version that
+// the object client meant to replace.
+func preserveUnexportedContent(txn *statemachine.Txn, directory *namespace.Directory, entry *namespace.Entry, request *keytable.Import) {
+	if !request.IsRacing && entry.Sync.RefersTo(request.Key, request.Previous) && entry.Sync.Revision == entry.Stat.Revision {
+		return
+	}
+	cause := namespace.CauseObjectWrite
+	if !request.Version.Exists() {
+		cause = namespace.CauseObjectDelete
+	}
+	namespace.DisplaceToConflictCopy(txn, directory, entry, cause)
+}
+
+// replaceContent gives entry, or a new entry if that is nil, the imported version. The caller stores it.
+func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, location model.Location, entry *namespace.Entry, request *keytable.Import) *namespace.Entry {
+	attributes := resolveImportedAttributes(txn, directory, location, entry, request)
+	if entry != nil && entry.Stat.Kind != request.Kind { // an inode never changes its kind
+		namespace.DestroyEntry(txn, entry)
+		entry = nil
+	}
+	wasVisible, hasUnreadPredecessor := entry.IsVisible(), mayReplaceUnreadObject(directory, entry, request)
+	if entry == nil {
+		entry = namespace.NewEntry(txn, location, request.Kind, 0, request.Attributes)
+		if inheritsPermissions(request) {
+			entry.Stat.PermissionSource = model.PermissionsInherited
+		}
+	}
+	object := request.Version.MakeRef(request.Key)
+	entry.AddImportedRevision(txn, object)
+	entry.Change++
+	entry.Stat.Attributes, entry.Sync = attributes, namespace.EntrySync{Source: object, HasUnreadPredecessor: hasUnreadPredecessor}
+	isUnchecked := (request.NeedsMetadata || request.Mode == keytable.ImportAnnounced && !directory.Listed) && (!wasVisible || entry.NeedsMetadata)
+	entry.NeedsMetadata = request.Mode == keytable.ImportListed || request.Mode == keytable.ImportTrusted || isUnchecked || hasUnreadPredecessor
+	if request.Mode == keytable.ImportListed {
+		namespace.RecordListedEntry(txn, directory, entry)
+	} else if !wasVisible {
+		namespace.TouchDirectory(txn, directory, entry)
+	}
+	if !directory.Listed && request.Previous == "" {
+		entry.StampDiscovery(txn, request)
+	}
+	return entry
+}
+
+// mayReplaceUnreadObject reports whether request can depend on permissions that no gateway has read. replaced may be nil.
+func mayReplaceUnreadObject(directory *namespace.Directory, replaced *namespace.Entry, request *keytable.Import) bool {
+	switch {
+	case request.Mode == keytable.ImportListed:
+		return request.MayHavePredecessor
+	case request.Missing&protocol.SetPermissions == 0:
+		return false
+	case replaced != nil:
+		return replaced.NeedsMetadata
+	}
+	return !directory.Listed && request.Previous == "" && request.MayHavePredecessor
+}
+
+// recoverVersion stores a shadowed version as a file that needs an export.
+func recoverVersion(txn *statemachine.Txn, directory *namespace.Directory, location model.Location, entry *namespace.Entry, request *keytable.Import) {
+	if request.Mode == keytable.ImportRestored && !entry.IsVisible() {
+		namespace.CommitChange(txn, directory, replaceContent(txn, directory, location, entry, request), namespace.BucketAuthor)
+		return
+	}
+	attributes := resolveImportedAttributes(txn, directory, location, entry, request)
+	namespace.PreserveShadowedVersion(txn, directory, location, model.Stat{Kind: request.Kind, Attributes: attributes}, request.Version.MakeRef(request.Key))
+}
+
+// resolveImportedAttributes returns the attributes that request gives to the name at location.
+// replaced is the entry there, or nil.
+func resolveImportedAttributes(txn *statemachine.Txn, directory *namespace.Directory, location model.Location, replaced *namespace.Entry, request *keytable.Import) model.Attributes {
+	var previous *model.Attributes
+	if replaced != nil && replaced.Stat.Kind == request.Kind && !replaced.NeedsMetadata {
+		previous = &replaced.Stat.Attributes
+	} else if replaced == nil && request.Kind == model.KindFile && request.Previous != "" {
+		if former := namespace.TakeFormerFile(txn, location); former != nil {
+			previous = &former.Attributes
+		}
+	}
+	attributes := request.Attributes
+	if inheritsPermissions(request) {
+		directory.CorrectNewEntry(txn, request.Kind, &attributes)
+	}
+	// The time of a version has a resolution of one second, and object clients copy stored times
+	// along with other metadata. So neither shows that the content has changed.
+	switch {
+	case previous != nil:
+		(request.Missing & protocol.SetPermissions).Copy(&attributes, previous)
+		attributes.ModifyTime = max(txn.Time, previous.ModifyTime+1)
+	case directory.Listed && request.Missing&protocol.SetModifyTime != 0:
+		attributes.ModifyTime = txn.Time
+	}
+	return attributes
+}
+
+func inheritsPermissions(request *keytable.Import) bool {
+	return request.Missing&protocol.SetPermissions == protocol.SetPermissions
+}

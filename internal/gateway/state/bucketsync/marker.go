@@ -1,0 +1,89 @@
+package bucketsync
+
+import (
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+)
+
+// importMarker makes no conflict copy, because a marker has no content.
+func importMarker(txn *statemachine.Txn, directory *namespace.Directory, request *keytable.Import, exists bool) {
+	marker := namespace.GetOrCreateMarker(txn, directory.ID)
+	if source := marker.Sync.Source; source != nil && source.Key != request.Key {
+		namespace.ReleaseSource(txn, marker)
+	}
+	if !request.Version.Exists() && request.IsRacing && marker.Change > 0 { // a late delete of the gateway can have removed it
+		marker.Sync.Source = nil
+		namespace.CommitChange(txn, directory, marker, namespace.Author{})
+		return
+	}
+	if !exists {
+		namespace.DeleteEntry(txn, marker)
+		namespace.QueueEmptyCheck(txn, directory.ID, namespace.ObjectSide)
+		return
+	}
+	marker.Change++
+	metadata := &namespace.Metadata{File: directory.GetRef(), Attributes: request.Attributes, Missing: request.Missing}
+	if txn.ClusterVersion != 1 { // version 1 sent no Correction
+		metadata.WriteTime = request.WriteTime
+	}
+	// A marker without permissions is copied as it is when its directory moves.
+	marker.Stat.Attributes = request.Attributes
+	marker.NeedsMetadata = request.Mode == keytable.ImportListed || request.Missing&protocol.SetPermissions != 0
+	marker.Sync = namespace.EntrySync{Source: request.Version.MakeRef(request.Key), Change: marker.Change}
+	namespace.PutEntry(txn, marker)
+	if request.Mode != keytable.ImportListed && !request.NeedsMetadata {
+		markerImported.Send(txn, directory.Location.Directory.Home(), metadata)
+	}
+}
+
+func applyMarkerAttributes(txn *statemachine.Txn, marker *namespace.Metadata) {
+	if entry := namespace.LoadReferencedEntry(txn, marker.File); entry != nil && entry.State == namespace.EntryLive {
+		if !entry.NeedsMetadata { // a stored time must not hide later changes of the entries
+			marker.Attributes.ModifyTime = max(marker.Attributes.ModifyTime, entry.Stat.Attributes.ModifyTime)
+		}
+		previous := entry.Stat
+		entry.ApplyMetadata(marker)
+		if current := entry.Stat.Attributes; previous.PermissionSource == model.PermissionsInherited && marker.WriteTime != 0 &&
+			current.GetPermissions() != previous.Attributes.GetPermissions() {
+			permissionsCorrected.Send(txn, previous.Inode.Home(), &namespace.Correction{
+				Directory: previous.Inode, Previous: previous.Attributes, Current: current, WriteTime: marker.WriteTime,
+			})
+		}
+		entry.Stat.ChangeTime = txn.Time
+		namespace.PutEntry(txn, entry)
+		txn.Emit(namespace.DirectoryChanged{Inode: entry.Stat.Inode})
+	}
+}
+
+// maxCorrectionVisits bounds the work for one directory.
+const maxCorrectionVisits = 4096
+
+func applyCorrection(txn *statemachine.Txn, correction *namespace.Correction) {
+	directory, err := namespace.LoadDirectory(txn, correction.Directory)
+	if err != nil {
+		return
+	}
+	directory.Correction, correction.ApplyTime = correction, txn.Time
+	namespace.PutDirectory(txn, directory)
+	var entries []*namespace.Entry
+	namespace.ScanEntries(txn, directory.ID, "", func(location model.Location, value []byte) bool {
+		entries = append(entries, namespace.DecodeEntry(location, value))
+		return len(entries) < maxCorrectionVisits
+	})
+	for _, entry := range entries {
+		stat := &entry.Stat
+		if stat.PermissionSource != model.PermissionsInherited || entry.Sync.Host != "" || stat.ChangeTime < correction.WriteTime ||
+			!correction.CorrectPermissions(stat.Kind, &stat.Attributes) {
+			continue
+		}
+		if namespace.PutEntry(txn, entry); entry.IsDirectory() {
+			txn.Emit(namespace.DirectoryChanged{Inode: stat.Inode})
+			next := *correction
+			next.Directory = stat.Inode
+			permissionsCorrected.Send(txn, stat.Inode.Home(), &next)
+		}
+	}
+}

@@ -1,0 +1,36 @@
+package bucketsync
+
+import (
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+)
+
+func (s *EntrySummaries) addEntry(entry *namespace.Entry) {
+	if entry.IsVisible() {
+		s.Entries = append(s.Entries, EntrySummary{
+			Location: entry.GetRef().Location, Stat: entry.Stat, Change: entry.Change, Sync: entry.Sync, Unsaved: entry.Unsaved, NeedsMetadata: entry.NeedsMetadata,
+		})
+	}
+}
+
+func getSummary(view *statemachine.View, location *model.Location) (*EntrySummaries, error) {
+	summaries := &EntrySummaries{}
+	summaries.addEntry(namespace.LoadEntry(view, *location))
+	return summaries, nil
+}
+
+func listSummaries(view *statemachine.View, query *SummaryQuery) (*EntrySummaries, error) {
+	summaries, visitCount := &EntrySummaries{}, 0
+	namespace.ScanEntries(view, query.Directory, query.After, func(location model.Location, value []byte) bool {
+		if !query.OnlyDirectories || kv.DecodeRecord[namespace.EntryHeader](value).Stat.Kind == model.KindDirectory {
+			summaries.addEntry(namespace.DecodeEntry(location, value))
+		}
+		if visitCount++; visitCount == query.Limit {
+			summaries.Next = location.Name
+		}
+		return visitCount < query.Limit
+	})
+	return summaries, nil
+}
