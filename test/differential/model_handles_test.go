@@ -221,7 +221,9 @@ func (m *model) resizeHandle(h *handle, size int) {
 }
 
 func (m *model) writeHandle(h *handle, offset int, data string) {
-	m.useHandle(h)
+	if m.useHandle(h); h.content == "" {
+		h.writers = nil // A truncation to 0 has the same effect as O_TRUNC.
+	}
 	h.writers = append(h.writers, m.caller)
 	if h.flags&unix.O_APPEND != 0 {
 		m.appendToHandle(h, data)

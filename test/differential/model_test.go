@@ -246,11 +246,11 @@ func (m *model) endProcess(isKilled bool) {
 		if !isKilled {
 			continue
 		}
-		m.rejectIf(h.isAppending && h.file.isReplacing)
+		m.rejectIf(h.isAppending && h.file.isReplacing || h.isDirty() && h.conflictCopy != nil)
 		if h.isTruncated() || h.written&makeCells(0, len(h.getBaseContent())) != 0 {
 			m.rejectIf(h.written == 0) // Does a truncation alone overwrite bytes?
 			if slices.Contains(h.writers, m.caller) {
-				m.rejectIf(h.file.remover != nil || h.conflictCopy != nil) // The previous revision has no name to keep.
+				m.rejectIf(h.file.remover != nil) // The previous revision has no name to keep.
 				m.saveToCopy(h)
 			}
 		}

@@ -12,6 +12,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
+	"duplexfs.dev/duplexfs/internal/mount/filestate"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -152,6 +153,9 @@ func (h *Handle) recordWriter(changer writer) {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
 	h.state.EndPreview()
+	if h.state.Phase() <= filestate.Durable { // Like O_TRUNC, a truncation to 0 does not make its process a writer of later bytes.
+		h.writers = nil
+	}
 	if !slices.Contains(h.writers, changer) {
 		h.writers = append(h.writers, changer)
 	}

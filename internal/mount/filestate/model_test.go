@@ -249,7 +249,8 @@ func (h *host) followSave(saver *modelHandle) (relatives []*Handle) {
 		case other.revision < h.stat.ImportRevision:
 		case other.changes[0].step > saver.changes[len(saver.changes)-1].step:
 			h.moveToNewest(other, other.changes...)
-		case saver.isTruncating() || len(saver.base) == 0:
+		case saver.isTruncating() || len(saver.base) == 0 || other.revision < saver.revision,
+			bytes.Equal(h.content, applyChanges(nil, saver.pinChanges())): // The truncation is older than the saved bytes, or has no effect.
 			h.moveToNewest(other)
 		default: // as on a local file system: the truncation, and then the later writes
 			h.moveToNewest(other, append(other.changes, saver.pinChanges()...)...)
@@ -285,6 +286,9 @@ func (h *host) Lock(t *rapid.T) {
 	case options.HidesChanges, locker.hasWrites() && locker.isTruncating():
 	default:
 		h.moveToNewest(locker, locker.pinChanges()...)
+		if content := locker.getContent(); len(h.content) == 0 && len(content) > 0 && !locker.hasOnlyAppends() && !slices.Contains(content, 0) {
+			locker.changes = []change{{step: h.step, data: content}} // An advance repeats the writes in the order of their offsets.
+		}
 		require.True(t, !locker.hasWrites() || bytes.HasPrefix(locker.getContent(), h.content), "the handle hides bytes that it has not seen")
 	}
 }
@@ -292,6 +296,7 @@ func (h *host) Lock(t *rapid.T) {
 func (h *host) Refresh(t *rapid.T) {
 	reader := h.drawHandle(t, false)
 	reader.actual.ExtendTo(h.getSnapshot())
+	reader.actual.ObservePreview(reader.actual.Size()) // The user reads the saved bytes, so its writes build on them.
 	if len(reader.changes) == 0 && !reader.isConflicted && reader.previewed == nil && reader.frozen == nil && reader.revision >= h.stat.AppendBase {
 		require.True(t, bytes.HasPrefix(h.content, reader.base))
 		h.moveToNewest(reader)

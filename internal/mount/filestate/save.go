@@ -42,10 +42,7 @@ func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileR
 		h.phase = Clean // the gateway also discards an empty save of a deleted object, whose later saves count
 		return
 	case reply.Outcome == protocol.OutcomeUnlinked:
-		h.lineage = Unlinked
-		for _, other := range h.file.handles { // Its appends will never be a revision.
-			other.StartPreview(h)
-		}
+		h.MarkUnlinked()
 		return
 	}
 	saved := model.Snapshot{Stat: reply.Snapshot.Stat, Extents: h.base.Extents.Clip(0, request.Retained).Overlay(request.Writes)}

@@ -107,7 +107,8 @@ func (fs *fileSystem) dropReplacedPages(opened *description) {
 		if count := handle.GetAdvanceCounts().Replacements; count != target.replacementCount {
 			kernelSize := target.stat.Size
 			// dropWriterPages can discard any reply about a writable node with pages, so announceGrowth must raise its size.
-			if target.stat = handle.GetStat(); kernelSize > target.stat.Size || target.isWritable && target.hasPages {
+			// replySecondaryAttributes needs the kernel's size too.
+			if target.stat = handle.GetStat(); kernelSize > target.stat.Size || target.isWritable && target.hasPages || len(target.descriptions) > 1 {
 				target.stat.Size = kernelSize
 			}
 			if fs.notifyOpenNode(target, handle, fs.device.InvalidatePages) {

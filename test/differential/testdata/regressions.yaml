@@ -79,3 +79,10 @@ POSIX lock shows unsaved appends to each handle of its process:
   t1 setlk 3 shared 0 0; t1 fsync 4; t0 truncate a 1; t1 read 2
 child follows its own msync of an inherited handle:
   t1 open 2 a CREAT|RDWR; t1 write 2 C 2; t1 fsync 2; t1 fork 3; t3 open 4 a RDWR; t3 store 2 m 0; t3 read 4
+close after a truncation does not publish the writes of a child:
+  t0 open 2 a CREAT|RDWR; t0 ftruncate 2 0; t0 fork 3; t3 write 2 fff 0; t0 close 2; t3 write 2 w 0; t0 open 4 a RDONLY; t0 read 4
+reader sees the appends of a handle that knows of its unlink:
+  t1 open 2 a CREAT|RDWR; t1 open 3 a APPEND|RDWR; t0 unlink a; t1 write 3 OOO 0; t1 fstat 3; t1 close 3; t1 read 2
+reopened file can be mapped after the first handle has grown:
+  t0 open 2 a CREAT|WRONLY; t0 write 2 D 0; t0 fsync 2; t0 reopen 2 3; t0 ftruncate 2 0;
+  t0 open 4 a TRUNC|WRONLY; t0 write 4 JJJJ 0; t0 close 4; t0 load 3
