@@ -9,7 +9,7 @@ an action used had its own ping timeout of 1.2 s, or a dial timeout of 1 s. A ga
 |---|---|
 | A promise of 600 ms instead of 900 | Built. Less would need twice the idle frames, because an echo can be 400 ms old. |
 | Campaign when the promise ends, 15 ms apart in a fixed order, instead of at the next tick plus up to 150 ms | Built |
-| Wait longer on a node whose own ticks are late, or whose leader's frames have resumed | Built. A gateway won no extra election in five runs at a load average of 80 to 170. |
+| Wait longer on a node whose own ticks are late, or whose leader's frames have resumed | Built. The one gateway that was checked won no extra election in three runs on an overloaded machine. |
 | A shorter ping timeout | Rejected: on a busy machine it repeats calls that are only slow. |
 | After 0.3 s of silence, ask the followers, and give up once they name a successor | Built. It errs no more often than elections do. Its first version crashed a gateway that asked itself while starting. |
 | An SQS visibility timeout of 2 s instead of 10 s; an isolated or slow gateway stops polling | Built. A fixed 2 s would redeliver every event once imports are slow, so the timeout returns to 10 s after a slow batch. |
