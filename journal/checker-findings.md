@@ -83,6 +83,10 @@ lag. The probe now runs first, only differing paths are polled, and the passing 
 | `checkVisibilityOfUnsavedBytes` | An unsaved extension without `O_APPEND` must be invisible. | As strict. The earlier expectation permitted a mix of two writes. |
 | `TestPausedLockHolderIsFenced`, `TestObjectCopyOfExportedFileIsImported`, `TestAlternatingWritesLeaveNoConflictCopy` | The PUT waits until the window after the save has passed. The last test writes from a process that has not read the file. | As strict: the earlier sequences now must leave a conflict copy. |
 | The oracle of the engine simulation | It knows the new conflict rules and late writes. | Stricter about loss. It permits a late write to show an older version until its repair. |
+| `TestNewFileIsWithdrawnAfterItsUploadFails` | It became two tests: a repeated `fsync` saves the whole file, and a failed `write` withdraws it. | Stricter. |
+| `record-locks.py` | It replaces the two tests of `--process-wide-locks`. | Stricter: three concurrent hosts, three kinds of access, and no option. |
+| `stamp_test.go` | It draws clock rates and elections as well as wall clocks. | Stricter. |
+| `TestImportedSubtreeNeedsNoListing` | A scan of one key's history no longer counts as a listing. | Narrower: that change left such scans unbounded in this test. |
 | `devcluster.RestartAll` | It waits until every node is healthy. | As strict: no fault or limit changed. |
 | `checkUnlinkedFileStaysUsable` | The writer's own host unlinks the file. | As strict. An unlink by another host must now leave a conflict copy, which the checker requires. |
 | `TestWrittenBytesSurviveTheDeletionOfTheirBase` | It opens with `O_WRONLY`, because `O_RDWR` now fetches a small base. | As strict about a lost base, but that change dropped the `O_RDWR` case. |
