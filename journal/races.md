@@ -33,8 +33,19 @@ restarted gateway. The former leader still has the clock of the stamp, so a rena
 An imported file that is rewritten has no create. Stamping its first save dropped a PUT between the open and that save, and its import would make
 a copy of every later edit. The save carries the host's lower bound of the leader's clock at the open, which needs no request.
 
-A removed directory leaves its vacant names to the next one with its prefix. A renamed one takes its names along. Covering that needs a record per moved key,
-or an import stamp in every key record and a comparison at each export. Neither was built: the object keeps a name until a program unlinks it.
+A removed directory leaves its vacant names to the next one with its prefix. A renamed one takes its names along, its own rename
+judges none of its files, and a vacant name expires. Nine programs lost a PUT in those ways.
+
+| Option | Result |
+|---|---|
+| The walk records each moved key | Rejected. The export of the new file does not wait for the old directory's walk. |
+| The export lists the key's versions | Rejected. It costs a request per moved file, and only wall clocks order a version against a stamp. |
+| The key's record keeps the stamp of its last import, and a file's first export to the key compares the two | Built. Only a race costs a request, one HEAD. |
+
+When a tombstone is reclaimed, its stamp and version move to a table without expiry, since a file of any age can still arrive.
+That table has a row for each distinct key that an object client wrote and a file program removed or moved. A row is useless once a
+lifecycle rule has expired its version, but finding that out costs a request per row, which was not built. The table of vacant names remains:
+it makes the copy within the rename, and serves the stale reader.
 
 Only a rename over a recent import on another shard, or over a newly discovered object, reads clocks. Other renames have no new step.
 

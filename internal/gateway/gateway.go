@@ -68,7 +68,7 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 	contents := content.NewService(client, chunks, config.ContentCacheBytes, diskCache)
 	directories := resolver.New(node)
 	syncer := reconcile.New(config.Sync, reconcile.Dependencies{
-		Node: node, Bucket: client, Content: contents, Resolver: directories,
+		Node: node, Bucket: client, Content: contents, Resolver: directories, OrderWrites: mountserver.ClockReader{Node: node}.OrderWrites,
 	})
 	meter := &load.Meter{}
 	mountserver.Register(mountserver.Config{

@@ -63,7 +63,7 @@ func (c *call) runMutation(ctx context.Context, m *mutation) (*protocol.FileRepl
 			}
 		case result.Unordered != nil:
 			origin.Attempt = result.NextAttempt
-			origin.Order, err = c.orderWrites(ctx, result.Unordered)
+			origin.Order, err = ClockReader{c.Node}.OrderWrites(ctx, result.Unordered)
 		case result.Reply.Outcome == protocol.OutcomeLate && id.IsValidAt(result.Reply.Clock): // the result of an earlier call
 			origin.Attempt = result.NextAttempt
 		case result.Code == status.OK:

@@ -79,9 +79,12 @@ func (s *Server) readOwnClock(query *namespace.ClockQuery, term uint64, termStar
 	}
 }
 
+// ClockReader reads the boot clocks of the leaders of any shard.
+type ClockReader struct{ Node *shard.Node }
+
 // readStampClock reads the clock that made the stamp of query if its process still runs, and otherwise the current leader's.
-func (s *Server) readStampClock(ctx context.Context, query *namespace.ClockQuery) (*namespace.ClockReading, error) {
-	router := s.Node.Router()
+func (r ClockReader) readStampClock(ctx context.Context, query *namespace.ClockQuery) (*namespace.ClockReading, error) {
+	router := r.Node.Router()
 	reading, err := membership.CallShard(ctx, router, query.Stamp.Shard, readClock, query)
 	if err != nil || reading.Term == query.Stamp.Term {
 		return reading, err
@@ -95,13 +98,13 @@ func (s *Server) readStampClock(ctx context.Context, query *namespace.ClockQuery
 	return reading, nil
 }
 
-// orderWrites orders two writes that no round separates.
-func (s *Server) orderWrites(ctx context.Context, pair *namespace.WritePair) (*namespace.WriteOrder, error) {
-	objectClock, err := s.readStampClock(ctx, &namespace.ClockQuery{Stamp: pair.Object})
+// OrderWrites orders two writes that no round separates.
+func (r ClockReader) OrderWrites(ctx context.Context, pair *namespace.WritePair) (*namespace.WriteOrder, error) {
+	objectClock, err := r.readStampClock(ctx, &namespace.ClockQuery{Stamp: pair.Object})
 	if err != nil {
 		return nil, err
 	}
-	fileClock, err := s.readStampClock(ctx, &namespace.ClockQuery{Stamp: pair.File, Peer: objectClock.Node})
+	fileClock, err := r.readStampClock(ctx, &namespace.ClockQuery{Stamp: pair.File, Peer: objectClock.Node})
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/health"
 	"duplexfs.dev/duplexfs/internal/gateway/resolver"
 	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
@@ -40,6 +41,8 @@ type Dependencies struct {
 	Bucket   *bucket.Client
 	Content  *content.Service
 	Resolver *resolver.Resolver
+	// OrderWrites orders two writes by the boot clocks of their shards.
+	OrderWrites func(context.Context, *namespace.WritePair) (*namespace.WriteOrder, error)
 }
 
 // Service implements mountserver.Syncer.
@@ -83,7 +86,7 @@ func New(config Config, dependencies Dependencies) *Service {
 	s := &Service{
 		config: config, node: node, bucket: dependencies.Bucket,
 		engine: &engine.Engine{
-			Caller: node, Resolver: dependencies.Resolver,
+			Caller: node, Resolver: dependencies.Resolver, OrderWrites: dependencies.OrderWrites,
 			Clock: bootClock{}, Defaults: config.Defaults, GenerateNonce: rand.Uint64, TrustsEvents: config.TrustsEvents, RaceWindow: config.RaceWindow,
 			LookupName:      dependencies.Resolver.LookupName,
 			CoveredPrefixes: otter.Must(&otter.Options[string, bool]{MaximumSize: 100_000}),

@@ -64,6 +64,8 @@ type Engine struct {
 	// AdmitWrite, if not nil, precedes the intent of each write. size is 0 for a delete. ExportKey
 	// returns its error, and the key stays marked.
 	AdmitWrite func(key string, size uint64) error
+	// OrderWrites orders two writes by the boot clocks of their shards.
+	OrderWrites func(context.Context, *namespace.WritePair) (*namespace.WriteOrder, error)
 	// ImportKeys serves the procedures that file operations wait for.
 	ImportKeys Importer
 	// GenerateNonce returns a number that no other export has used.

@@ -61,6 +61,9 @@ func (e *Engine) ExportKey(ctx context.Context, key *Key) error {
 		if err != nil {
 			return err
 		}
+		if err := e.preserveUnseenImport(ctx, state, source); err != nil {
+			return err
+		}
 		if !needsWrite(state, source) {
 			return e.advanceRecord(ctx, state, keytable.Transition{ClearMark: state.Record.Mark.Count})
 		}

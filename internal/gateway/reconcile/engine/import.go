@@ -154,6 +154,9 @@ func (e *Engine) applyImport(ctx context.Context, state keyState, request *keyta
 	if err != nil {
 		return false, err
 	}
+	if last := answered.Record.LastImport; request.Mode == keytable.ImportUnseen {
+		return last != nil && len(last.Stamp) == 0, nil
+	}
 	if !request.Mode.IsRecovery() {
 		return answered.Record.Base.ID == request.Version.ID, nil
 	}

@@ -100,6 +100,11 @@ func (w *world) runObjectOperation(verb, source, key string) {
 	w.oracle.foreignVersions[b.histories[key][0]] = true
 }
 
+func (w *world) orderWrites(pair *namespace.WritePair) *namespace.WriteOrder {
+	clock := &namespace.ClockReading{Term: w.simulator.Term, TermStart: w.simulator.Uptime, Uptime: w.simulator.Uptime}
+	return &namespace.WriteOrder{Pair: *pair, IsObjectOlder: pair.OrderByAge(clock, clock)}
+}
+
 // mount runs file operations with the steps of package mountserver.
 type mount struct {
 	*world
@@ -135,13 +140,8 @@ func (m mount) runFileOperation(verb, path, targetPath string) error {
 		return err
 	}
 	inode, isDirectory := file.Stat.Inode, file.Stat.Kind == model.KindDirectory
-	if verb == "remove" || verb == "rename" {
-		if m.holder != nil {
-			m.holder.path = ""
-		}
-		if isDirectory {
-			defer clear(m.oracle.imports)
-		}
+	if (verb == "remove" || verb == "rename") && m.holder != nil {
+		m.holder.path = ""
 	}
 	switch {
 	case verb == "lock" && !isDirectory:
@@ -252,8 +252,7 @@ func runMutation[Command any](m mount, operation statemachine.Command[Command, n
 				err = m.engine.ListDirectory(background, origin.PreparedDirectory)
 			}
 		case result.Unordered != nil:
-			clock := &namespace.ClockReading{Term: m.simulator.Term, TermStart: m.simulator.Uptime, Uptime: m.simulator.Uptime}
-			origin.Attempt, origin.Order = result.NextAttempt, &namespace.WriteOrder{Pair: *result.Unordered, IsObjectOlder: result.Unordered.OrderByAge(clock, clock)}
+			origin.Attempt, origin.Order = result.NextAttempt, m.orderWrites(result.Unordered)
 		case result.Step == namespace.StepRetry && result.Code == status.OK:
 			origin.Attempt, *location = result.NextAttempt, result.Reply.Location
 		default:

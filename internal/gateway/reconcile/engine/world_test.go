@@ -218,6 +218,9 @@ func (*world) Sleep(context.Context, time.Duration) error { return nil }
 func (w *world) newEngine(c caller) *engine.Engine {
 	e := &engine.Engine{
 		Caller: c, Store: w.bucket, Resolver: w, Clock: w, IsSequential: true, TrustsEvents: w.trustsEvents, RaceWindow: w.raceWindow, ImportKeys: w.importKeys,
+		OrderWrites: func(_ context.Context, pair *namespace.WritePair) (*namespace.WriteOrder, error) {
+			return w.orderWrites(pair), nil
+		},
 		GenerateNonce: func() uint64 { w.nonce++; return w.nonce },
 		ApplyTransition: func(ctx context.Context, transition keytable.Transition) (bool, error) {
 			if transition.Intent != nil {

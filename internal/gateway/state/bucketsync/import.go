@@ -97,6 +97,7 @@ func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, locat
 	if !directory.Listed && request.Previous == "" {
 		entry.StampDiscovery(txn, request)
 	}
+	request.Stamp = entry.EncodeImportStamp()
 	return entry
 }
 
@@ -120,7 +121,11 @@ func recoverVersion(txn *statemachine.Txn, directory *namespace.Directory, locat
 		return
 	}
 	attributes := resolveImportedAttributes(txn, directory, location, entry, request)
-	namespace.PreserveShadowedVersion(txn, directory, location, model.Stat{Kind: request.Kind, Attributes: attributes}, request.Version.MakeRef(request.Key))
+	preserve := namespace.PreserveShadowedVersion
+	if request.Mode == keytable.ImportUnseen {
+		preserve = namespace.PreserveUnseenVersion
+	}
+	preserve(txn, directory, location, model.Stat{Kind: request.Kind, Attributes: attributes}, request.Version.MakeRef(request.Key))
 }
 
 // resolveImportedAttributes returns the attributes that request gives to the name at location.

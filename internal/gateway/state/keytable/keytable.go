@@ -26,6 +26,7 @@ const (
 	tableTombstone  = 0x43 // generation, key
 	tableGeneration = 0x44
 	tableTickCount  = 0x45 // ticks in the current generation
+	tableLastImport = 0x46 // key: the LastImport of a reclaimed record
 )
 
 // The operations of a shard's reconcile workers.
@@ -169,6 +170,7 @@ func describeRecord(view *statemachine.View, query *KeyQuery) (*RecordReply, err
 	if record.Delivery != nil {
 		return nil, statemachine.NewPending(makeKeySignal(query.Key), "an import of the key is in progress")
 	}
+	completeLastImport(view, query.Key, record)
 	return &RecordReply{Record: *record, Generation: getGeneration(view)}, nil
 }
 

@@ -31,7 +31,8 @@ func (r ListedRange) AdoptKey(txn *statemachine.Txn, request *Import, applyImpor
 	if record.Sequence != 0 || !applyImport() {
 		return false
 	}
-	record.Base, record.Sequence = request.Version, 1
+	record.recordImport(request.Version, request.Stamp)
+	record.Sequence = 1
 	putRecord(txn, request.Key, record)
 	return true
 }

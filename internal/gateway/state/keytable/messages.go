@@ -87,6 +87,8 @@ const (
 	ImportRestored
 	// ImportTrusted comes from the event of a new key, without a HEAD. Its kind and attributes are defaults.
 	ImportTrusted
+	// ImportUnseen is the LastImport of a key whose file began before it. It becomes a conflict copy.
+	ImportUnseen
 )
 
 // Import delivers a version, or the absence of a key, to the entry at the key's path.
@@ -115,6 +117,8 @@ type Import struct {
 	StoreTime int64
 	// MayHavePredecessor means that Version can have replaced an object, even if Previous is empty.
 	MayHavePredecessor bool
+	// Stamp is a result of Namespace.ApplyImport: the encoded logical time at which a file received Version.
+	Stamp []byte `msg:"-"`
 }
 
 // ImportBatch is the payload of the message that carries imports.
@@ -127,6 +131,8 @@ type ImportBatch struct {
 type ImportResult struct {
 	Key      string
 	Accepted bool
+	// Stamp is that of the Import.
+	Stamp []byte
 }
 
 // ImportResults is the payload of the answer to an ImportBatch.

@@ -470,12 +470,13 @@ func (z ImportMode) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z ImportResult) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *ImportResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendBool(o, z.Accepted)
+	o = msgp.AppendBytes(o, z.Stamp)
 	return
 }
 
@@ -504,6 +505,14 @@ func (z *ImportResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Stamp, bts, err = msgp.ReadBytesBytes(bts, z.Stamp)
+		if err != nil {
+			err = msgp.WrapError(err, "Stamp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -517,8 +526,8 @@ func (z *ImportResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ImportResult) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.BoolSize
+func (z *ImportResult) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Stamp)
 	return
 }
 
@@ -529,10 +538,11 @@ func (z *ImportResults) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
 	for za0001 := range z.Results {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendString(o, z.Results[za0001].Key)
 		o = msgp.AppendBool(o, z.Results[za0001].Accepted)
+		o = msgp.AppendBytes(o, z.Results[za0001].Stamp)
 	}
 	return
 }
@@ -581,6 +591,14 @@ func (z *ImportResults) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0003--; zb0003 == 0 {
 					break
 				}
+				z.Results[za0001].Stamp, bts, err = msgp.ReadBytesBytes(bts, z.Results[za0001].Stamp)
+				if err != nil {
+					err = msgp.WrapError(err, "Results", za0001, "Stamp")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
 				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -609,7 +627,7 @@ func (z *ImportResults) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *ImportResults) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Results {
-		s += 1 + msgp.StringPrefixSize + len(z.Results[za0001].Key) + msgp.BoolSize
+		s += 1 + msgp.StringPrefixSize + len(z.Results[za0001].Key) + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Results[za0001].Stamp)
 	}
 	return
 }

@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Version Record Mark Intent Delivery History Deletion AbandonedWrite ExportedSave
+//msgp:vartuple Version Record Mark Intent Delivery History Deletion AbandonedWrite ExportedSave LastImport
 
 // Version is an object version without its key. The zero Version means that the key is absent.
 type Version struct {
@@ -39,6 +39,16 @@ type Record struct {
 	Late *Version
 	// Save is set if Base has the bytes of a file-side save.
 	Save *ExportedSave
+	// LastImport is nil if this record has had no import. tableLastImport can have that of an earlier one.
+	LastImport *LastImport
+}
+
+// LastImport is the last object write of a key. It outlives exports, and the deletes of the gateway.
+type LastImport struct {
+	// Stamp is that of the Import. It is empty if the object was empty, was deleted by an object client, or has a conflict copy.
+	Stamp []byte
+	// Version is not stored while it is the ID of Record.Base.
+	Version model.VersionID
 }
 
 // Mark says that the key may differ from the entry at its path.
@@ -90,6 +100,8 @@ type Delivery struct {
 	IsRecovery bool
 	// Released records a Release of Version that arrived before the answer, from a third shard.
 	Released bool
+	// IsUnseen means ImportUnseen.
+	IsUnseen bool
 }
 
 // History is what the audit needs to know about a key that the gateway wrote. Versions are hashed,

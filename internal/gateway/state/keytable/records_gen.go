@@ -152,8 +152,8 @@ func (z Deletion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Delivery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Version.ID.MarshalMsg(o)
@@ -165,6 +165,7 @@ func (z *Delivery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Version.Size)
 	o = msgp.AppendBool(o, z.IsRecovery)
 	o = msgp.AppendBool(o, z.Released)
+	o = msgp.AppendBool(o, z.IsUnseen)
 	return
 }
 
@@ -235,6 +236,14 @@ func (z *Delivery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUnseen, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUnseen")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -249,7 +258,7 @@ func (z *Delivery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Delivery) Msgsize() (s int) {
-	s = 1 + 1 + z.Version.ID.Msgsize() + msgp.StringPrefixSize + len(z.Version.ETag) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + 1 + z.Version.ID.Msgsize() + msgp.StringPrefixSize + len(z.Version.ETag) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -656,6 +665,63 @@ func (z *Intent) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *LastImport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, z.Stamp)
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LastImport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Stamp, bts, err = msgp.ReadBytesBytes(bts, z.Stamp)
+		if err != nil {
+			err = msgp.WrapError(err, "Stamp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LastImport) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Stamp) + z.Version.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Mark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
@@ -764,8 +830,8 @@ func (z *Mark) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Base.ID.MarshalMsg(o)
@@ -840,6 +906,18 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Save.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Save")
+			return
+		}
+	}
+	if z.LastImport == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendBytes(o, z.LastImport.Stamp)
+		o, err = z.LastImport.Version.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LastImport", "Version")
 			return
 		}
 	}
@@ -1116,6 +1194,51 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.LastImport = nil
+		} else {
+			if z.LastImport == nil {
+				z.LastImport = new(LastImport)
+			}
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastImport")
+				return
+			}
+			for zb0006 > 0 {
+				z.LastImport.Stamp, bts, err = msgp.ReadBytesBytes(bts, z.LastImport.Stamp)
+				if err != nil {
+					err = msgp.WrapError(err, "LastImport", "Stamp")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				bts, err = z.LastImport.Version.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LastImport", "Version")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1164,6 +1287,11 @@ func (z *Record) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Save.Msgsize()
+	}
+	if z.LastImport == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.BytesPrefixSize + len(z.LastImport.Stamp) + z.LastImport.Version.Msgsize()
 	}
 	return
 }

@@ -45,6 +45,7 @@ func reclaimTombstones(txn *statemachine.Txn, request *Reclamation) (*Reclamatio
 	for _, key := range keys {
 		if record := getRecord(txn, key); record.isTombstone() && record.Generation == expired {
 			if len(record.Abandoned) == 0 {
+				archiveLastImport(txn, key, record)
 				txn.Delete(makeRecordKey(key))
 			} else {
 				putRecord(txn, key, record)

@@ -67,13 +67,13 @@ func (t table) applyTransitions(txn *statemachine.Txn, batch *TransitionBatch) (
 // beginImport leaves a Delivery in record if the entry is on another shard. It returns false if the
 // entry is on this shard and refused the import, or if the record of a recovery has been reclaimed.
 func (t table) beginImport(txn *statemachine.Txn, key string, record *Record, request *Import) bool {
-	if request.Mode.IsRecovery() && record.History == nil {
+	if request.Mode.IsRecovery() && request.Mode != ImportUnseen && record.History == nil {
 		return false
 	}
 	request.Key, request.Previous = key, record.Base.ID
 	request.IsRacing = request.IsRacing || record.Save.isWithin(txn, request.RaceWindow)
 	record.attributeMarkerDelete(request)
-	delivery := Delivery{Version: request.Version, IsRecovery: request.Mode.IsRecovery()}
+	delivery := Delivery{Version: request.Version, IsRecovery: request.Mode.IsRecovery(), IsUnseen: request.Mode == ImportUnseen}
 	record.Sequence++
 	switch {
 	case request.Directory == 0:
@@ -83,7 +83,7 @@ func (t table) beginImport(txn *statemachine.Txn, key string, record *Record, re
 	case !t.namespace.ApplyImport(txn, request):
 		return false
 	}
-	record.acceptDelivery(&delivery)
+	record.acceptDelivery(&delivery, request.Stamp)
 	return true
 }
 
@@ -92,6 +92,7 @@ func (t table) applyImports(txn *statemachine.Txn, batch *ImportBatch) {
 	for index := range batch.Imports {
 		request := &batch.Imports[index]
 		results[index] = ImportResult{Key: request.Key, Accepted: t.namespace.ApplyImport(txn, request)}
+		results[index].Stamp = request.Stamp
 	}
 	importsAnswered.Send(txn, batch.Source, &ImportResults{results})
 }
@@ -100,7 +101,7 @@ func applyImportResults(txn *statemachine.Txn, answer *ImportResults) {
 	for _, result := range answer.Results {
 		record := getRecord(txn, result.Key)
 		if result.Accepted {
-			record.acceptDelivery(record.Delivery)
+			record.acceptDelivery(record.Delivery, result.Stamp)
 		}
 		record.Delivery = nil
 		record.Sequence++
@@ -109,12 +110,19 @@ func applyImportResults(txn *statemachine.Txn, answer *ImportResults) {
 	}
 }
 
-func (r *Record) acceptDelivery(delivery *Delivery) {
-	if delivery.IsRecovery {
-		r.History.Recovered = appendBounded(r.History.Recovered, hashVersion(delivery.Version.ID), maxRecoveredCount)
+func (r *Record) acceptDelivery(delivery *Delivery, stamp []byte) {
+	if delivery.IsUnseen {
+		r.LastImport = &LastImport{}
 		return
 	}
-	r.setBase(delivery.Version)
+	if delivery.IsRecovery {
+		r.History.Recovered = appendBounded(r.History.Recovered, hashVersion(delivery.Version.ID), maxRecoveredCount)
+		if len(stamp) > 0 && delivery.Version.Size > 0 { // the version has its name back
+			r.LastImport = &LastImport{stamp, delivery.Version.ID}
+		}
+		return
+	}
+	r.recordImport(delivery.Version, stamp)
 	r.Released = delivery.Released
 }
 
@@ -126,6 +134,7 @@ func (r *Record) setBase(version Version) {
 		}
 	}
 	r.setLate(nil)
+	r.resolveImportedVersion()
 	r.Base, r.Released, r.Save = version, false, nil
 }
 
@@ -176,7 +185,9 @@ func (t table) applyExports(txn *statemachine.Txn, batch *ExportBatch) {
 }
 
 // IsRecovery reports whether the version is not current, and so does not become the base.
-func (m ImportMode) IsRecovery() bool { return m == ImportShadowed || m == ImportRestored }
+func (m ImportMode) IsRecovery() bool {
+	return m == ImportShadowed || m == ImportRestored || m == ImportUnseen
+}
 
 // IsDelete reports whether the write is a delete.
 func (i *Intent) IsDelete() bool { return i.ID == "" }

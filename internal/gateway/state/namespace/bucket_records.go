@@ -96,6 +96,9 @@ type ExportSource struct {
 	Snapshot      model.Snapshot
 	Sync          EntrySync
 	NeedsMetadata bool
+	// Began is that of a file that is not a conflict copy. Superseded is the object write that it has been ordered against.
+	Began      *Stamp
+	Superseded *Stamp
 }
 
 // DirectoryList is a list of directories.
@@ -134,10 +137,17 @@ func (s *EntrySync) HasExported(key string, change uint64) bool {
 
 // NewExportSource describes a saved entry.
 func NewExportSource(entry *Entry) *ExportSource {
-	return &ExportSource{
+	source := &ExportSource{
 		File: entry.GetRef(), Change: entry.Change, Snapshot: model.Snapshot{Stat: entry.Stat, Extents: entry.Extents},
 		Sync: entry.Sync, NeedsMetadata: entry.NeedsMetadata,
 	}
+	if entry.Conflict == nil && entry.Stat.Kind != model.KindDirectory {
+		source.Began = entry.Began
+	}
+	if entry.Superseded != nil {
+		source.Superseded = &entry.Superseded.Stamp
+	}
+	return source
 }
 
 // MakePrefixUpdate returns the update for the subdirectory entry of parent.

@@ -572,8 +572,8 @@ func (z *EntrySync) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExportSource) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -591,6 +591,24 @@ func (z *ExportSource) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.NeedsMetadata)
+	if z.Began == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Began.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Began")
+			return
+		}
+	}
+	if z.Superseded == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Superseded.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Superseded")
+			return
+		}
+	}
 	return
 }
 
@@ -643,6 +661,44 @@ func (z *ExportSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Began = nil
+		} else {
+			if z.Began == nil {
+				z.Began = new(Stamp)
+			}
+			bts, err = z.Began.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Began")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Superseded = nil
+		} else {
+			if z.Superseded == nil {
+				z.Superseded = new(Stamp)
+			}
+			bts, err = z.Superseded.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Superseded")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -658,6 +714,16 @@ func (z *ExportSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExportSource) Msgsize() (s int) {
 	s = 1 + z.File.Msgsize() + msgp.Uint64Size + z.Snapshot.Msgsize() + z.Sync.Msgsize() + msgp.BoolSize
+	if z.Began == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Began.Msgsize()
+	}
+	if z.Superseded == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Superseded.Msgsize()
+	}
 	return
 }
 

@@ -8,6 +8,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
 // Content carries the logical time at which its writer began (Entry.Began), through every rename.
@@ -17,6 +18,8 @@ import (
 //     a conflict copy.
 //   - If the name is vacant, such content takes it, and the object becomes a conflict copy.
 //   - So it does if the process that replaces it last read the name before the object write.
+//
+// A name moves with its directory, and a vacant one expires. The export covers both, with keytable.LastImport.
 
 const (
 	tableVacantWrite = 0x57 // era, directory, name: ObjectWrite. era, 0, prefix: RemovedDirectory. Alone: the last era of those.
@@ -88,7 +91,7 @@ func judgeRename(txn *statemachine.Txn, rename *PendingRename, target *Entry, wr
 	if !isObjectOlder {
 		pair, order := WritePair{write.Stamp, *source.Began}, rename.Command.Origin.Order
 		var isKnown bool
-		if isObjectOlder, isKnown = pair.orderLogically(); !isKnown && order == nil {
+		if isObjectOlder, isKnown = pair.OrderLogically(); !isKnown && order == nil {
 			return verdictUnordered
 		} else if !isKnown {
 			isObjectOlder = order.Pair == pair && order.IsObjectOlder
@@ -148,6 +151,14 @@ func (e *Entry) StampDiscovery(txn *statemachine.Txn, request *keytable.Import) 
 	}
 }
 
+// EncodeImportStamp returns the keytable.Import.Stamp of the content of e.
+func (e *Entry) EncodeImportStamp() []byte {
+	if e.Imported == nil || e.Imported.Round == 0 {
+		return nil
+	}
+	return wire.Encode(e.Imported)
+}
+
 // stampCreation runs before a new file or symlink is stored.
 func stampCreation(txn *statemachine.Txn, directory *Directory, entry *Entry, epoch model.LeaseEpoch) {
 	if stamp := makeStamp(txn); stamp.Round > 0 {
@@ -196,6 +207,11 @@ func (w *ObjectWrite) preserve(txn *statemachine.Txn, directory *Directory, name
 	duplicate.Sync.Replaced, duplicate.NeedsMetadata, w.Object = w.Object, w.NeedsMetadata, nil
 	PutEntry(txn, duplicate)
 	return true
+}
+
+// PreserveUnseenVersion makes object, with the kind and attributes of stat, a conflict copy of location.
+func PreserveUnseenVersion(txn *statemachine.Txn, directory *Directory, location model.Location, stat model.Stat, object *model.ObjectRef) {
+	(&ObjectWrite{Object: object, Kind: stat.Kind, Attributes: stat.Attributes}).preserve(txn, directory, location.Name)
 }
 
 // getEra counts from 1.

@@ -25,9 +25,9 @@ func measureObjectAge(txn *statemachine.Txn, request *keytable.Import) time.Dura
 	return max(0, time.Duration(min(txn.Time, cmp.Or(request.StoreTime, request.WriteTime))-request.WriteTime)-WriteTimeResolution)
 }
 
-// orderLogically reports whether the object write preceded the beginning of the file write, as far
+// OrderLogically reports whether the object write preceded the beginning of the file write, as far
 // as the stamps alone tell.
-func (p *WritePair) orderLogically() (isObjectOlder, isKnown bool) {
+func (p *WritePair) OrderLogically() (isObjectOlder, isKnown bool) {
 	object, file := &p.Object, &p.File
 	switch {
 	case object.Round+roundDistance <= file.Round:
