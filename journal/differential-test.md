@@ -37,6 +37,10 @@ With all runners stopping at their first failure, 12 of the first 50 seeds faile
 | Calls overtook a last close | RELEASE is asynchronous, and only lookups of the closed file waited for it. |
 | Conflict copies of a program with itself | Merged saves, and saves at the unlock of another file, advanced no handle of the process. |
 
+Each batch of new seeds found rarer cases, and the last one was not clean. Of seeds 10,000 to 12,999, three failed on e3e00e1. Two were
+gaps in the model. The third, 12959, is an open race: `lseek` on a descriptor that was reopened through `/proc`, just after the close
+of the original, can return the original's size.
+
 ## Other stores
 
 SeaweedFS lists versions by the start of their upload but makes the last to end current, so a save during a slow PUT got no conflict

@@ -273,6 +273,10 @@ func (m *model) saveHandle(h *handle) {
 		h.isAppending, f.saveTime = false, m.time
 	}
 	if !h.isDirty() {
+		// Does a creator save the file if another handle has saved it first?
+		m.rejectIf(h.expectsEmpty && h.hasSibling(func(other *handle) bool {
+			return other.isWritable() && other.base < len(f.revisions)-1 && m.caller.isOrDescendsFrom(other.opener)
+		}))
 		h.writers = nil
 		return
 	}
@@ -284,7 +288,7 @@ func (m *model) saveHandle(h *handle) {
 	for _, newer := range f.revisions[h.base+1:] {
 		intervening.written |= newer.written
 		intervening.mayBeLocked = intervening.mayBeLocked && (newer.mayBeLocked || newer.written == 0)
-		intervening.mayBeUnlocked = intervening.mayBeUnlocked || newer.mayBeUnlocked || newer.isResized
+		intervening.mayBeUnlocked = intervening.mayBeUnlocked || newer.mayBeUnlocked || newer.isResized || newer.isMapped
 	}
 	switch saved := h.revision; {
 	case h.conflictCopy != nil:
@@ -295,7 +299,7 @@ func (m *model) saveHandle(h *handle) {
 	case h.base == len(f.revisions)-1, h.written != 0 && intervening.written == 0: // A truncation alone never beats written bytes.
 		m.publishRevision(h, saved)
 	case h.written&intervening.written == 0 && h.mayBeLocked && intervening.mayBeLocked:
-		m.rejectIf(h.mayBeUnlocked || h.isResized || intervening.mayBeUnlocked)
+		m.rejectIf(h.mayBeUnlocked || h.isResized || h.isMapped || intervening.mayBeUnlocked)
 		saved.content = h.applyWrites(f.getNewestContent())
 		m.publishRevision(h, saved)
 	default:
