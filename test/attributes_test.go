@@ -11,10 +11,6 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
-
-	"duplexfs.dev/duplexfs/internal/testing/devcluster"
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
-	"duplexfs.dev/duplexfs/internal/testing/verify/s3client"
 )
 
 // waitForOutput waits until script prints expected on host.
@@ -89,15 +85,13 @@ func TestNewKeysInheritFromNearestDirectoryWithOwnPermissions(t *testing.T) {
 var teamMarker = map[string]string{"file-owner": "1001", "file-group": "2000", "file-permissions": "0040775"}
 
 func TestKeysOfExistingBucketInheritFromItsMarkers(t *testing.T) {
-	skipOnExternalStore(t)
-	t.Parallel()
-	cluster := devclustertest.Start(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: longLease})
-	f := &fixture{t: t, cluster: cluster, bucket: s3client.New(&cluster.Info, "")}
+	f := startClusterWithUnlistedDirectory(t)
 	for _, team := range []string{"looked-up", "imported"} {
 		f.putObjectWithUserMetadata(team+"/", "", teamMarker)
 		f.putObject(team+"/a/file", "body")
 	}
-	f.runTool("import", "imported")
+	f.waitForQueuedEvents(0)
+	f.runTool("import", f.directory+"/imported")
 	f.putObject("imported/b/file", "body")
 	f.hosts = []*process{f.startProcess(0)}
 	for _, directory := range []string{"imported/b", "imported/a", "looked-up/a"} {

@@ -32,6 +32,24 @@ func TestWrittenBytesSurviveTheDeletionOfTheirBase(t *testing.T) {
 	f.waitForTree(tree{"doc": "replacement"})
 }
 
+func TestWrittenBytesSurviveTheDeletionOfTheirBaseWithReadWriteHandle(t *testing.T) {
+	f := useSharedCluster(t)
+	base := f.putObject("doc", "0123456789")
+	f.waitForTree(tree{"doc": "0123456789"})
+	file := f.hosts[0].openFile("doc", os.O_RDWR)
+	require.NoError(t, file.WriteRange(2, []byte("new")))
+	f.putObject("doc", "replacement")
+	f.deleteVersionPermanently("doc", base)
+	require.NoError(t, file.Close())
+
+	// The copy is whole if the bytes of the base are available until its export.
+	f.waitForOutput(f.hosts[0], "ls | wc -l", "2")
+	f.runTool("sync", f.directory)
+	content := f.hosts[0].runScript("cat doc.conflict*")
+	require.Contains(t, []string{"01new56789", "\x00\x00new"}, content)
+	f.waitForTree(tree{"doc": "replacement", "doc.conflict": content})
+}
+
 func TestWrittenBytesSurviveTheDeletionOfTheirBaseAfterRename(t *testing.T) {
 	f := useSharedCluster(t)
 	base := f.putObject("doc", "0123456789")

@@ -11,12 +11,7 @@ import (
 )
 
 func TestPutKeepsPermissionsThatNoGatewayHasRead(t *testing.T) {
-	skipOnExternalStore(t)
-	t.Parallel()
-	layer := simdata.Layer{Count: 1, SizeDivisor: 1}
-	cluster := devclustertest.Start(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, BaseLayer: layer, GatewayArgs: longLease})
-	unlisted := path.Dir(layer.GetKey(0))
-	f := &fixture{t: t, cluster: cluster, directory: unlisted, bucket: s3client.New(&cluster.Info, unlisted+"/")}
+	f := startClusterWithUnlistedDirectory(t)
 	directories := []string{"unused", "in-use", "listed-before", "listed-after", "moved"}
 	for _, directory := range directories {
 		f.putObject(directory+"/other", "body")
@@ -33,12 +28,12 @@ func TestPutKeepsPermissionsThatNoGatewayHasRead(t *testing.T) {
 		f.putObjectWithUserMetadata(directory+"/deleted", "first", private)
 		f.deleteObject(directory + "/deleted")
 		if directory == "listed-before" {
-			f.runTool("import", unlisted+"/"+directory)
+			f.runTool("import", f.directory+"/"+directory)
 		}
 		f.putObject(directory+"/replaced", "third")
 		f.putObject(directory+"/deleted", "second")
 		if directory == "listed-before" || directory == "listed-after" {
-			f.runTool("sync", unlisted+"/"+directory)
+			f.runTool("sync", f.directory+"/"+directory)
 		}
 		if directory == "moved" {
 			f.hosts[0].runScript("mv moved renamed")
@@ -48,4 +43,14 @@ func TestPutKeepsPermissionsThatNoGatewayHasRead(t *testing.T) {
 		expected[directory+"/replaced"], expected[directory+"/deleted"] = "1001:3000 600", "0:0 644"
 	}
 	f.requirePermissions(expected)
+}
+
+// startClusterWithUnlistedDirectory uses a bucket with a key, because in an empty one every directory is listed.
+func startClusterWithUnlistedDirectory(t *testing.T) *fixture {
+	skipOnExternalStore(t)
+	t.Parallel()
+	layer := simdata.Layer{Count: 1, SizeDivisor: 1}
+	cluster := devclustertest.Start(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, BaseLayer: layer, GatewayArgs: longLease})
+	unlisted := path.Dir(layer.GetKey(0))
+	return &fixture{t: t, cluster: cluster, directory: unlisted, bucket: s3client.New(&cluster.Info, unlisted+"/")}
 }
