@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io"
 	"net"
@@ -69,11 +70,19 @@ func dialServer(ctx context.Context, address string, config *tls.Config, kind fr
 	return conn, nil
 }
 
+// expiredCertificateAlert is compared as text, because crypto/tls does not export the type of a received alert.
+const expiredCertificateAlert tls.AlertError = 45
+
 func classifyDialError(address string, err error) error {
 	code := status.GetCode(err)
 	_, isUnverified := errors.AsType[*tls.CertificateVerificationError](err)
 	operation, isOperation := errors.AsType[*net.OpError](err)
-	if isUnverified || (isOperation && operation.Op == "remote error") { // the latter is a TLS alert
+	isAlert := isOperation && operation.Op == "remote error"
+	// A wrong wall clock on either end can be corrected. As a refusal it would end the retries of a
+	// request that an earlier connection has delivered, and its caller would take it as never applied.
+	invalid, isInvalid := errors.AsType[x509.CertificateInvalidError](err)
+	dependsOnClock := isInvalid && invalid.Reason == x509.Expired || isAlert && operation.Err.Error() == expiredCertificateAlert.Error()
+	if (isUnverified || isAlert) && !dependsOnClock {
 		code = status.PermissionDenied
 	} else if code == status.Internal {
 		code = status.Unavailable

@@ -3,6 +3,8 @@ package rpc
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"io"
 	"net"
 	"slices"
@@ -281,4 +283,25 @@ func FuzzFrameDecoding(f *testing.F) {
 		}}
 		require.Error(t, reader.readAvailable())
 	})
+}
+
+func TestClockOutsideCertificateValidityIsTransient(t *testing.T) {
+	f := newFixture(t)
+	config := f.issueCredentials(pki.RoleHost, "host").ClientConfig()
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		_, err := state.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: x509.NewCertPool(), CurrentTime: time.Now().Add(-48 * time.Hour)})
+		return &tls.CertificateVerificationError{Err: err}
+	}
+	_, err := DialConfig(t.Context(), f.address, config, pki.RoleHost, NewMux())
+	require.ErrorContains(t, err, "not yet valid")
+	require.Equal(t, status.Unavailable, status.GetCode(err), "by the clock of the client")
+
+	bundle, err := f.authority.IssueBundle(pki.Identity{Role: pki.RoleHost, Name: "host"}, 5*time.Second)
+	require.NoError(t, err)
+	credentials, err := pki.NewCredentials(bundle)
+	require.NoError(t, err)
+	time.Sleep(time.Until(credentials.Certificate().Leaf.NotAfter))
+	_, err = Dial(t.Context(), f.address, credentials, NewMux())
+	require.ErrorContains(t, err, "expired certificate")
+	require.Equal(t, status.Unavailable, status.GetCode(err), "by the clock of the server")
 }
