@@ -3,7 +3,8 @@
 # $(call require_program,PROGRAM,WHAT TO INSTALL)
 require_program = @command -v $(1) >/dev/null || { echo "missing prerequisite: $(1) (install $(2))" >&2; exit 1; }
 
-unit_test_packages = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./internal/... | awk '!/devclustertest/ {print $$1}')
+# The engine's simulations run one coroutine at a time, and need over 100 GB of memory under the race detector.
+unit_test_packages = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./internal/... | awk '!/devclustertest/ && $$1 !~ /engine$$/ {print $$1}')
 
 build: check-go
 	go build ./cmd/duplexfs
@@ -15,7 +16,8 @@ demo: check-fuse build
 test: check-go check-fuse
 	test/install-prerequisites
 	go test -count=1 -timeout 60m ./...
-	go test -race -timeout 60m $(unit_test_packages)
+	@echo go test -race on the unit tests
+	@go test -race -timeout 60m $(unit_test_packages)
 
 generate: check-go
 	go generate ./...

@@ -128,6 +128,7 @@ func TestImportedSubtreeNeedsNoListing(t *testing.T) {
 	}
 	w := runProgram(t, strings.Join(setup, "; ")+"; import .", "list d/1/1; rename d/2 d/x")
 	require.Zero(t, w.bucket.requestCounts["LIST"])
+	require.LessOrEqual(t, w.bucket.requestCounts["HISTORY"], 1, "history scans must not grow with the 40 keys")
 }
 
 // interruptedStore advances the clock with each listing, and fails after remainingCount of them.
