@@ -75,3 +75,18 @@ The source was the reference text in the AWS SDK for Go. A copy falls back to `S
 storage class, so a rename reads the source's headers first. A ranged part copy needs a source above 5 MB, which the part
 planner respects. Object Lock needs a checksum on every upload. SQS may return fewer messages than it has, or no list.
 The tag count on HEAD depends on a permission, so it is probed.
+
+## Policies, credentials and limits of Amazon S3
+
+| Behaviour | Choice | Rejected |
+|---|---|---|
+| HEAD is refused for one object, or for expired credentials, and has no body | List the key's versions, which names or repairs a general cause, then ask once more. A second refusal belongs to the object. | Taking every 400 or 403 for an unreadable object would drop attributes whenever a token expires. |
+| User metadata leaves no room for the export id | An extension directive of `Cache-Control` | Dropping the user's items loses data. Tags are limited to 10, and HEAD does not return them. |
+| A policy requires the `Authorization` header | The probe falls back to it. The signature then lasts 15 minutes, which the repair of late writes covers. | Using it always would make late writes more frequent. |
+| A listing takes minutes | The first attempt has 4 s, and the others 15 minutes. | One long attempt would make each dead connection cost minutes. |
+| Proxies | A `CONNECT` tunnel in the pool's dialer | |
+
+## A deleted base version
+
+An export that needs a permanently deleted version can never succeed. Copying each base to the gateways at the first write would prevent the loss, but makes
+a 4 KiB edit as expensive as the file. So the remaining bytes become a conflict copy. They never keep the name, because zeros in place of the lost bytes would pass for a document.

@@ -110,3 +110,20 @@ The second and third rows ran before the workloads of the last row existed.
 
 The campaign of 252 seeds had 3 violations of P6. With both fixes, at `afaa87b`, the 200 new seeds from 50000 had none, in 2,897,463
 operations. At the earlier rate, 200 seeds would pass by chance about one time in ten, so the regression tests are the stronger evidence.
+
+## Campaigns with the stricter checker
+
+| Commit | Seeds | Failed | Causes |
+|---|---|---|---|
+| `59373f2` | 90 from 20000, and 96 from 21000 with a round trip of 2 ms or `--strict` | 12 | The first five rows below. 14 more seeds were spoiled or cut off by mistakes in running them. |
+| `bbc92b9` | 100 from 22000, with 2 ms | 0 | |
+| `b523906` | 100 from 23000; 39 with `--workloads locked,mmap --fault-interval 3s` | 0; 1 | The last row |
+
+| Seeds | Finding | Fix |
+|---|---|---|
+| 20045, 20046, 21092 | A `close` waited through the expiry that took its `O_EXCL` name, found nothing left to save, and returned 0. The program renamed the empty file over the document. | The failure is read again after the wait. |
+| 20038, 21074 | A gateway that was paused at the start of a bucket outage accepted saves afterwards. | The pause counts as time without contact. |
+| 20005, 20031, 21009, 21057 | The backup workload got a wrong or a second conflict copy. | A former leader's clock still orders writes. 21009 was not diagnosed by itself, and has not recurred. |
+| 21001, 21002 | A strict open stopped waiting for its export when the file was replaced. | It then waits for the name. |
+| 21054 | A SQLite database stayed locked after lock calls had timed out. | An unlock continues in the background, and an acquisition is undone. |
+| 26188 | A host's clock jumped back 32 hours, so TLS refused a reconnection. Its queued `flock` failed with `EACCES`, and by inference the lock was then granted to nobody. | A refusal that depends on a clock is retried. |

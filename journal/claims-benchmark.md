@@ -52,3 +52,9 @@ wake-ups that they cause, which any application pays. The S3 client is 19% and t
 1 ms to each latency, because latency counts from the scheduled start. Each kind of action has its own workers, so that
 waiters for the hottest lock cannot occupy them all. On separate machines that lock saturated and its waiters took all edit
 workers, so at most 16 edits of one document now run at once and the others wait in its queue.
+
+## Injecting a round trip
+
+A relay process in front of each gateway delays both directions. The kernel here has no `netem`, which also needs root. A delay inside `rpc` would charge its CPU to the
+measured processes. The relay sleeps in the kernel, because a Go timer in an idle process can be 1 ms late. At `b7ba3c4`, `bench round-trips` gave 2.2 / 5.6 for `stat`,
+14.3 for a locked edit and 6.8 for a contended cycle, close to the counts from separate machines.

@@ -50,3 +50,18 @@ next read restores its size. A cached read that overlapped such a call still saw
 
 Each file could hold 256 KiB outside the budget. Uploading the current writer's segment whenever the mount is over budget would turn each small write
 into a chunk while idle files hold the memory, so the oldest segments go first. With 200 KB in each of 1,500 open files, the mount's peak resident set fell from 345 MiB to 103 MiB (one run each).
+
+## Cost
+
+`bench claims --hosts 400 --sparse --load 0.2 --duration 20s` on a 32-core machine, three alternating runs. `03e203c` has the new rules for handles, races, attributes and
+fencing, and no speed work. No run had a violation or a failed operation. The machine's host was busy, and more so during the runs of `03e203c`.
+
+| | `0700cb2` | `03e203c` |
+|---|---|---|
+| Gateway CPU per file operation, µs | 546, 535, 531 | 545, 557, 536 |
+| Mount CPU per file operation, µs | 478, 416, 435 | 579, 562, 572 |
+| `stat` p50 / p99, ms | 2.3 / 54, 2.0 / 9.1, 2.2 / 12 | 3.1 / 40, 2.8 / 16, 3.0 / 85 |
+| Save p50 / p99, ms | 3.6 / 57, 2.9 / 9.5, 3.7 / 16 | 5.6 / 46, 4.9 / 19, 5.3 / 220 |
+
+Mounts cost 31% more. In a profile of a short run, first touches of memory were 14% of their CPU, the runtime's monitor thread 6%, and reads of `/proc` to find a
+thread's process 4%. A new thread is now first tried against the last process that was found; that change was not timed alone.

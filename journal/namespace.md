@@ -41,3 +41,9 @@ extent therefore records the revision that wrote it, and an export of revision R
 The first lock set encoded its waiters as a list of structs. At 1x on separate machines the most popular document collected
 thousands of waiters, and decoding them took 10% of a gateway's CPU (2.84 s of 29 s in a profile), in the shard's critical path.
 Waiters now have a fixed width and stay encoded, so an operation scans and copies bytes and allocates nothing per waiter.
+
+## Long extent lists
+
+100,000 scattered writes made an entry of 12 MB, which each `stat` decoded. A list of more than 64 extents is now a record of its own, and an export merges extents
+across holes, so the list ends as one extent. A save still rewrites the whole list until then. The first version relied on callers not to store an entry that a scan had
+decoded without its list, and one caller did. The entry now knows whether its list was loaded.

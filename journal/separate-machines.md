@@ -53,3 +53,35 @@ goroutines rose from about 500 to between 1,200 and 1,900 after faults, and did 
 
 - A store node writes bodies to a shard that it leads, so clients must be spread over all store nodes.
 - Ten minutes at 15,000 PUT/s need about 300 GB in the store.
+- A store node has about 23 GB free. Give the store `--replicas 3`: with the default of 5, 14 nodes filled after 6 minutes at 15,000 PUT/s, which spoiled a bad-feed run.
+- Start the load at least 85 s after the machines, for the preparation.
+- The final comparison causes checks for lost events 40 s later. A run that follows at once pays for them: the one at 0.5x below sent 68,000 listings instead of about 3,000.
+
+## The claims workload during the work on round trips
+
+1x on 4 independent sets, 10 gateways with 5 replicas, one run each on new machines. The store had 5 replicas, and 3 in the last row.
+
+| Commit | Floor p50 / p99, ms | `stat` p50 / p99, ms | Gateway cores | Failed operations |
+|---|---|---|---|---|
+| `a3c6ab3`: pages, early grants | 5.6 / 35 | 22 / 7,800 | 35 | 9 |
+| `b147d36`: faster failover | 6.6 / 26 | 15 / 137 | 38 | 0 |
+| `bbc92b9`: followers copy writes, batched sync | about 7 / 55 | about 40 / 25,000 | 37 | over 3,700 |
+| `31b7413`: point lookups, batched apply | 4.0 / 25 | 9.1 / 137 | 28 | 0 |
+
+The first and third runs collapsed within 6 s. In the third, one gateway lost a third of its CPU to its hypervisor, and two effects kept its backlog growing:
+
+- The applier took the state's write lock for each entry, and each time waited until all blocked readers had been scheduled. It now applies up to 256 KiB at once.
+- A query waits for commands that are older than 500 ms. It woke once for each of them, which was 14% of one gateway's CPU. It now waits for the newest.
+
+The last run did not collapse, but it had no such machine and other changes too, so the gain of these two is not known.
+
+**What stops 1x.** Every packet costs CPU in the tunnels, so the floor rises with the load, and its p99 alone is above the 10 ms limit from 0.5x. In the last
+run edits queued, although each of the four hot locks needs only 48 cycles a second; every other kind of action kept up. Not tried: fewer packets per commit (a gateway sends
+about 9,000 Raft frames a second), and a run long enough for each host to have seen all 160 directories above the claims.
+
+The final comparison took 46 s after 40 s of load, and 397 s after 6 minutes on hosts of 2 cores. It is still longer than its load.
+
+## The checker under real faults, again
+
+`verify --cluster --seed 27001` for 130 s at `b523906`, on 5 gateways and 3 store nodes: power loss of one gateway, of all five, and of a store node;
+partitions of a minority, of the gateways from the bucket, one-way, and of the host. 106,043 operations and 33,525 writes had no violation.
