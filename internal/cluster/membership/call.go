@@ -110,8 +110,9 @@ func (r *Router) Route(ctx context.Context, shard statemachine.ShardID, call fun
 			return err
 		}
 		holders := r.Topology().Shards[shard].ListHolders()
-		// One node's refusal of a connection can be that node's fault, such as its own expired certificate.
-		if !isRetryable(err) {
+		// One node's refusal of a connection can be that node's fault, such as a revoked certificate.
+		// A wrong clock can be corrected, and must not end the retries of a request that may have been delivered.
+		if !isRetryable(err) && !rpc.IsClockRefusal(err) {
 			if refusalCount++; refusalCount > len(holders) {
 				return err
 			}

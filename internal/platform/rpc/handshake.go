@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"time"
@@ -78,16 +79,25 @@ func classifyDialError(address string, err error) error {
 	_, isUnverified := errors.AsType[*tls.CertificateVerificationError](err)
 	operation, isOperation := errors.AsType[*net.OpError](err)
 	isAlert := isOperation && operation.Op == "remote error"
-	// A wrong wall clock on either end can be corrected. As a refusal it would end the retries of a
-	// request that an earlier connection has delivered, and its caller would take it as never applied.
 	invalid, isInvalid := errors.AsType[x509.CertificateInvalidError](err)
-	dependsOnClock := isInvalid && invalid.Reason == x509.Expired || isAlert && operation.Err.Error() == expiredCertificateAlert.Error()
-	if (isUnverified || isAlert) && !dependsOnClock {
+	var detail uint64
+	if isInvalid && invalid.Reason == x509.Expired || isAlert && operation.Err.Error() == expiredCertificateAlert.Error() {
+		detail = detailValidityPeriod
+	}
+	if isUnverified || isAlert {
 		code = status.PermissionDenied
 	} else if code == status.Internal {
 		code = status.Unavailable
 	}
-	return status.Errorf(code, "connect to %s: %v", address, err)
+	return &status.Error{Code: code, Message: fmt.Sprintf("connect to %s: %v", address, err), Detail: detail}
+}
+
+const detailValidityPeriod = 1
+
+// IsClockRefusal reports whether Dial failed because a certificate is outside its validity period by
+// the wall clock of either end.
+func IsClockRefusal(err error) bool {
+	return status.Is(err, status.PermissionDenied) && status.GetDetail(err) == detailValidityPeriod
 }
 
 func performHandshake(tcpConn *net.TCPConn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, mux *Mux) (*Conn, error) {

@@ -229,8 +229,10 @@ func TestConcurrencyLimitIsPerHost(t *testing.T) {
 	for index, name := range []string{"first", "first", "second"} {
 		conns = append(conns, f.dialServer(pki.RoleHost, name))
 		for callID := range uint32(5) {
-			require.NoError(t, conns[index].sendFrame(frameHeader{kind: kindRequest, method: blockMethod.ID, callID: callID}, &wire.Empty{}))
+			require.NoError(t, conns[index].sendFrame(frameHeader{kind: kindRequest, method: blockMethod.ID, callID: 1000 + callID}, &wire.Empty{}))
 		}
+		_, err := echoMethod.Call(t.Context(), conns[index], &errorMessage{})
+		require.NoError(t, err, "the reply shows that the server has read the earlier requests")
 		f.waitForBlockedCount([]int{2, 2, 4}[index])
 	}
 	conns[0].Close() // passes its slots to the other connection of its host
@@ -285,7 +287,7 @@ func FuzzFrameDecoding(f *testing.F) {
 	})
 }
 
-func TestClockOutsideCertificateValidityIsTransient(t *testing.T) {
+func TestClockOutsideCertificateValidityIsRecognized(t *testing.T) {
 	f := newFixture(t)
 	config := f.issueCredentials(pki.RoleHost, "host").ClientConfig()
 	config.VerifyConnection = func(state tls.ConnectionState) error {
@@ -294,7 +296,7 @@ func TestClockOutsideCertificateValidityIsTransient(t *testing.T) {
 	}
 	_, err := DialConfig(t.Context(), f.address, config, pki.RoleHost, NewMux())
 	require.ErrorContains(t, err, "not yet valid")
-	require.Equal(t, status.Unavailable, status.GetCode(err), "by the clock of the client")
+	require.True(t, IsClockRefusal(err), "by the clock of the client")
 
 	bundle, err := f.authority.IssueBundle(pki.Identity{Role: pki.RoleHost, Name: "host"}, 5*time.Second)
 	require.NoError(t, err)
@@ -303,5 +305,5 @@ func TestClockOutsideCertificateValidityIsTransient(t *testing.T) {
 	time.Sleep(time.Until(credentials.Certificate().Leaf.NotAfter))
 	_, err = Dial(t.Context(), f.address, credentials, NewMux())
 	require.ErrorContains(t, err, "expired certificate")
-	require.Equal(t, status.Unavailable, status.GetCode(err), "by the clock of the server")
+	require.True(t, IsClockRefusal(err), "by the clock of the server")
 }

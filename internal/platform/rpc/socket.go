@@ -83,7 +83,8 @@ func (s *socket) setOutput(output *buffer) {
 func (s *socket) readUntilError(consume func() error) error {
 	var err error
 	// The callback returns false to wait for the next edge. The poller keeps an edge that arrives
-	// in between, so a short read needs no second read that returns EAGAIN.
+	// in between, so a short read needs no second read that returns EAGAIN. If the end of the stream
+	// arrives with the last bytes, the next write or TCP keepalive reveals it.
 	pollErr := s.raw.Read(func(descriptor uintptr) bool {
 		input := acquireBuffer(socketBatchBytes)
 		defer input.release()
