@@ -118,6 +118,7 @@ operations. At the earlier rate, 200 seeds would pass by chance about one time i
 | `59373f2` | 90 from 20000, and 96 from 21000 with a round trip of 2 ms or `--strict` | 12 | The first five rows below. 14 more seeds were spoiled or cut off by mistakes in running them. |
 | `bbc92b9` | 100 from 22000, with 2 ms | 0 | |
 | `b523906` | 100 from 23000; 39 with `--workloads locked,mmap --fault-interval 3s` | 0; 1 | The last row |
+| `e21886d` | 100 from 30000; 100 from 31000 with 2 ms; 25 from 33000 with `--strict`; 50 runs with `--workloads locked,mmap`, 26188 among them | 0 | |
 
 | Seeds | Finding | Fix |
 |---|---|---|

@@ -45,3 +45,19 @@ SeaweedFS failed its first write in all three side-by-side rounds, because `benc
 A last comparison of `ce8348e` with the baseline was discarded. The VM's cores waited for their host about as long as they ran, or
 longer, and the claims runs of both commits timed out. The phases that finished gave 21,000 to 24,700 imports/s, 3,700 to 5,600
 exports/s, 680 to 1,370 creates/s (baseline 1,530), 2,300 to 2,500 entries/s for `ls -l`, and 550 to 620 lock handovers/s.
+
+A comparison of `b523906` with `0700cb2` was discarded for the same reason. Both commits had failed operations, and `b523906` had more.
+
+## Mount CPU and import lag have regressed
+
+Three alternating runs of `bench claims --hosts 400 --sparse --load 0.2 --duration 15s`:
+
+| | `0700cb2` | `9481d2b` |
+|---|---|---|
+| Mount CPU per file operation, µs | 445, 378, 380 | 663, 645, 650 |
+| Gateway CPU per file operation, µs | 553, 518, 514 | 487, 485, 496 |
+| Bucket to mount p50, ms | 58, 54, 57 | 129, 135, 118 |
+| Bucket to mount p99, ms | 89, 79, 82 | 291, 287, 260 |
+
+The first pair was noisy. An earlier comparison at `03e203c`, which has the fixes for file programs, gave 435 and 572 µs for mounts.
+Neither regression has been bisected.

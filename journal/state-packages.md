@@ -24,3 +24,7 @@ inside entries and directories. One message, `PrefixUpdated`, is declared in `na
 
 Operation ids and names, tables and encodings did not change. Replaying one log before and after gave the same bytes in every
 response and in the state of every shard.
+
+Three alternating runs of `bench claims` at 0.1x, before and after `deb1074`, gave medians of 2.51 and 2.53 ms for save p50, 1.99 and
+1.96 ms for `stat` p50, 620 and 617 µs of gateway CPU, and 765 and 758 µs of mount CPU. One pair was disturbed by the VM's host. In the
+other two, save p99 was 6.2 and 7.0 ms before, and 8.1 and 7.1 ms after, which two pairs cannot tell from noise.
