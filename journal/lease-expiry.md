@@ -45,3 +45,15 @@ no descriptor of the file and no child is the last one, and its truncation is pu
 The parent chain in `/proc` misses an orphan, and the process connector that reports forks needs root and costs every fork.
 An orphan is recognized by its session, and counts if it started after the lock file was opened, in the holder's control group.
 This can refuse an unrelated daemon until the holder closes its handle; the opposite error would overwrite a save.
+
+The session was not enough. Under a subreaper, or an init in the holder's own session as in a container, an orphan looks like any other
+child of its adopter, and one overwrote the new holder's save. `/proc` does not show which processes are subreapers.
+
+| Option | Result |
+|---|---|
+| Count each later child of the holder's ancestors as an orphan | Every new job of the same shell or supervisor fails. |
+| Use the process connector only while a lock is lost | It misses the forks of the pause itself, and works in no container. |
+| **Mark the holder's tree with an inherited value, at its first lock** | A process whose marker is not its parent's was adopted. It costs two `prlimit` calls per lock. |
+
+The marker is the soft `RLIMIT_LOCKS`, which another process can set, survives `execve` and `setsid`, and has no effect. The session rule
+remains for an orphan that is older than the first lock, or whose adopter has the same marker.

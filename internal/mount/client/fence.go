@@ -102,6 +102,9 @@ func (c *Client) recordLosses(file *file, expired *lease) {
 
 // recordCreation completes the open of a new file. It fails if the file has already lost its exclusive name.
 func (h *Handle) recordCreation(isExclusive bool) error {
+	if isExclusive {
+		h.opener.MarkTree()
+	}
 	h.file.mutex.Lock()
 	h.state.MarkCreated()
 	isExpired := h.writeLease.isFenced()

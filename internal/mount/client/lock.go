@@ -72,6 +72,8 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 	if err = cmp.Or(err, h.checkUsable(ctx)); err != nil {
 		return err
 	}
+	h.opener.MarkTree()
+	options.Thread.MarkTree()
 	file := h.file
 	file.mutex.Lock()
 	holder := file.findHolder(Owner(lock.Owner), lock.Flock)

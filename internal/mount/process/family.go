@@ -18,7 +18,7 @@ const (
 	clockTick = 10 * time.Millisecond
 )
 
-// Family is the processes that have one open file description, and tancestor descendants.
+// Family is the processes that have one open file description, and their descendants.
 type Family struct {
 	// Opener opened the description. Locker, which may be 0, took a lock through it.
 	Opener, Locker Thread
@@ -86,7 +86,7 @@ func (f Family) mayDescend(t, ancestor Thread) bool {
 		}
 		parent, session := t.readRelative("PPid"), t.readRelative("NSsid")
 		// A child leaves the session of its parent only to lead a new one.
-		isOrphan := session != parent.readRelative("NSsid") && (parent == 1 || !t.IsSameProcess(session))
+		isOrphan := t.hasForeignMarker(parent) || session != parent.readRelative("NSsid") && (parent == 1 || !t.IsSameProcess(session))
 		if isOrphan && t.GetProcess().readStartTime()+clockTick >= f.OpenTime && t.mayShareControlGroup(ancestor) {
 			return true
 		}
