@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -33,7 +34,7 @@ func init() {
 	flags.StringVar(&options.echoAddress, "echo-listen", "", "`host:port` of the echo service")
 	flags.StringToStringVar(&options.targetByAddress, "relay", nil, "forward connections, as `address=target,...`")
 	flags.DurationVar(&options.roundTrip, "round-trip", 0, "round trip that each relay adds")
-	flags.StringVar(&options.debugAddress, "debug-listen", "", "`host:port` for /healthz")
+	flags.StringVar(&options.debugAddress, "debug-listen", "", "`host:port` for /healthz and the control of the relays")
 	command.MarkFlagsOneRequired("echo-listen", "relay")
 	benchCommand.AddCommand(command)
 }
@@ -49,15 +50,16 @@ func (f *networkFlags) serve(ctx context.Context) (err error) {
 	if f.echoAddress != "" {
 		startServer(f.echoAddress, func(listener net.Listener) error { return network.ServeEcho(ctx, listener) })
 	}
+	handler := debugserver.NewHandler(rpc.NewMux(), false)
 	for address, target := range f.targetByAddress {
-		startServer(address, func(listener net.Listener) error {
-			return network.StartRelay(ctx, f.roundTrip).Serve(ctx, listener, target)
-		})
+		relay := network.StartRelay(ctx, f.roundTrip)
+		handler.HandleFunc("PUT "+network.GetDegradePath(address), func(http.ResponseWriter, *http.Request) { relay.DegradeLink() })
+		startServer(address, func(listener net.Listener) error { return relay.Serve(ctx, listener, target) })
 	}
 	if err != nil {
 		return err
 	}
-	stopDebugServer, err := debugserver.Start(f.debugAddress, debugserver.NewHandler(rpc.NewMux(), false))
+	stopDebugServer, err := debugserver.Start(f.debugAddress, handler)
 	if err != nil {
 		return err
 	}

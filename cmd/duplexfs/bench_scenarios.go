@@ -71,7 +71,7 @@ func init() {
 		failover.Cluster = target.temporary
 		return scenario.RunFailover(ctx, config, failover)
 	})
-	command.Flags().StringVar(&failover.Fault, "fault", "kill", "kill or pause (one gateway), stutter (it stops for 400 ms in every 800) or outage (all are down for 3 s)")
+	command.Flags().StringVar(&failover.Fault, "fault", "kill", "kill or pause (one gateway), stutter (it stops for 400 ms in every 800), delay (its link gets 100 ms and 2% loss; needs --round-trip) or outage (all are down for 3 s)")
 	command.Flags().BoolVar(&failover.KillStore, "kill-store", false, "kill a store node at the same time")
 }
 

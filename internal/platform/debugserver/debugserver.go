@@ -67,11 +67,16 @@ func Start(address string, handler http.Handler) (stop func(), err error) {
 
 // SetPartition replaces the partition of the process whose --debug-listen is address.
 func SetPartition(ctx context.Context, address string, partition rpc.Partition) error {
-	body, err := json.Marshal(partition)
+	return PutFault(ctx, address, partitionPath, partition)
+}
+
+// PutFault sends fault as JSON to path of the process whose --debug-listen is address.
+func PutFault(ctx context.Context, address, path string, fault any) error {
+	body, err := json.Marshal(fault)
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPut, "http://"+address+partitionPath, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, "http://"+address+path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
@@ -82,7 +87,7 @@ func SetPartition(ctx context.Context, address string, partition rpc.Partition) 
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("set the partition of %s, which needs --fault-injection: %s", address, response.Status)
+		return fmt.Errorf("PUT %s%s, which needs --fault-injection: %s", address, path, response.Status)
 	}
 	return nil
 }

@@ -1,6 +1,21 @@
 package devcluster
 
-import "slices"
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/platform/debugserver"
+	"duplexfs.dev/duplexfs/internal/testing/network"
+)
+
+// DegradeLink adds 100 ms of delay and 2% loss to the traffic that a gateway receives from mounts and other gateways.
+func (p *Process) DegradeLink(ctx context.Context) error {
+	if len(p.cluster.relays) == 0 {
+		return errors.New("a link can be degraded only in a cluster with --round-trip")
+	}
+	return debugserver.PutFault(ctx, p.cluster.relays[0].DebugAddress, network.GetDegradePath(p.Address), nil)
+}
 
 // defineNetwork implements Config.RoundTrip. It moves each gateway to a private address, puts a relay
 // on the address that the others use, and adds an echo service behind a relay of its own.

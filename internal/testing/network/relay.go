@@ -6,9 +6,12 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"math/rand/v2"
 	"net"
+	"net/url"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,19 +22,27 @@ const (
 	// maxConnectionSegments and maxDelayedSegments bound the bytes in flight. A full queue slows the sender.
 	maxConnectionSegments = 1024
 	maxDelayedSegments    = 1 << 16
+
+	// The conditions of a degraded link. A lost segment delays its stream by TCP's retransmission timeout.
+	degradedDelay         = 100 * time.Millisecond
+	degradedLossRate      = 0.02
+	retransmissionTimeout = 200*time.Millisecond + degradedDelay
 )
 
 // Relay forwards TCP connections, and delays each direction by half of a round trip.
 type Relay struct {
 	delay time.Duration
 	// delayed is in order of due time, because all segments have the same delay.
-	delayed chan *segment
+	delayed    chan *segment
+	isDegraded atomic.Bool
 }
 
 type segment struct {
 	data    []byte // empty at the end of the stream
 	dueTime time.Time
 	due     chan struct{}
+	// extraDelay counts from dueTime.
+	extraDelay time.Duration
 }
 
 // StartRelay returns a Relay that works until ctx ends.
@@ -40,6 +51,12 @@ func StartRelay(ctx context.Context, roundTrip time.Duration) *Relay {
 	go relay.deliverSegments(ctx)
 	return relay
 }
+
+// GetDegradePath returns the HTTP path of `bench network` at which a PUT degrades the relay on address.
+func GetDegradePath(address string) string { return "/degraded/" + url.PathEscape(address) }
+
+// DegradeLink adds 100 ms of delay and 2% loss to the traffic toward the target.
+func (r *Relay) DegradeLink() { r.isDegraded.Store(true) }
 
 // deliverSegments sleeps in the kernel, because a Go timer in an idle process is up to 1 ms late.
 func (r *Relay) deliverSegments(ctx context.Context) {
@@ -69,7 +86,7 @@ func (r *Relay) Serve(ctx context.Context, listener net.Listener, target string)
 		var directions sync.WaitGroup
 		for destination, source := range map[net.Conn]net.Conn{server: client, client: server} {
 			segments := make(chan *segment, maxConnectionSegments)
-			directions.Go(func() { r.readSegments(ctx, source, segments) })
+			directions.Go(func() { r.readSegments(ctx, source, segments, source == client) })
 			directions.Go(func() {
 				defer destination.Close()
 				defer cancel()
@@ -81,11 +98,16 @@ func (r *Relay) Serve(ctx context.Context, listener net.Listener, target string)
 	})
 }
 
-func (r *Relay) readSegments(ctx context.Context, source net.Conn, segments chan<- *segment) {
+func (r *Relay) readSegments(ctx context.Context, source net.Conn, segments chan<- *segment, isTowardTarget bool) {
 	buffer := make([]byte, segmentBytes)
 	for count := 1; count > 0; {
 		count, _ = source.Read(buffer) // an error ends the stream
-		next := &segment{bytes.Clone(buffer[:count]), time.Now().Add(r.delay), make(chan struct{})}
+		next := &segment{bytes.Clone(buffer[:count]), time.Now().Add(r.delay), make(chan struct{}), 0}
+		if isTowardTarget && r.isDegraded.Load() {
+			if next.extraDelay = degradedDelay; rand.Float64() < degradedLossRate {
+				next.extraDelay += retransmissionTimeout
+			}
+		}
 		for _, queue := range []chan<- *segment{segments, r.delayed} {
 			select {
 			case queue <- next:
@@ -108,6 +130,9 @@ func writeSegments(ctx context.Context, destination net.Conn, segments <-chan *s
 		case <-next.due:
 		case <-ctx.Done():
 			return
+		}
+		if next.extraDelay > 0 {
+			time.Sleep(time.Until(next.dueTime) + next.extraDelay)
 		}
 		if _, err := destination.Write(next.data); err != nil || len(next.data) == 0 {
 			return

@@ -50,7 +50,8 @@ type Report struct {
 	// OverrunMs is how long after the end of the schedule the last action finished.
 	OverrunMs int64 `json:"overrun_ms"`
 	// LongestSlowPeriod is the longest sequence of seconds that each missed the save or stat limit.
-	LongestSlowPeriod int `json:"longest_slow_period_seconds"`
+	LongestSlowPeriod int      `json:"longest_slow_period_seconds"`
+	Timeline          Timeline `json:"timeline"`
 
 	Cores                map[string]float64 `json:"cores"`
 	CPUPerOperation      map[string]float64 `json:"cpu_us_per_file_operation"`
@@ -81,6 +82,7 @@ func (r *Results) BuildReport() *Report {
 		QueuedEventsTrend: computeTrend(r.Timeline, func(second Second) int64 { return second.QueuedEvents }),
 		OverrunMs:         r.Elapsed.Milliseconds() - int64(1000*r.Parameters.DurationSeconds),
 		LongestSlowPeriod: findLongestSlowPeriod(r.Timeline),
+		Timeline:          summarizeTimeline(r.Timeline),
 		Actions:           map[string]bench.Latency{}, Cores: map[string]float64{}, CPUPerOperation: map[string]float64{},
 		PrivateMiB: r.Usage.PrivateMiB, PeakResidentMiB: r.Usage.PeakResidentMiB,
 		BucketRequests: r.BucketRequests, FinalChecks: r.FinalChecks, Problems: &r.Problems,

@@ -61,8 +61,11 @@ type Second struct {
 	Stats           int64 `json:"stats"`
 	SlowStats       int64 `json:"slow_stats"`
 	MaxSaveMs       int64 `json:"max_save_ms"`
+	MaxActionMs     int64 `json:"max_action_ms"`
 	MaxVisibilityMs int64 `json:"max_visibility_ms"`
 	QueuedEvents    int64 `json:"queued_events"`
+	// FinishedOperations counts the file operations that ended in this second instead.
+	FinishedOperations int64 `json:"finished_operations"`
 }
 
 func newResults(config *Config) *Results {
@@ -83,12 +86,17 @@ func newResults(config *Config) *Results {
 func (r *Results) updateSecond(offset time.Duration, update Second) {
 	r.timelineMutex.Lock()
 	defer r.timelineMutex.Unlock()
-	second := &r.Timeline[min(int(offset/time.Second), len(r.Timeline)-1)]
+	r.Timeline[min(int(offset/time.Second), len(r.Timeline)-1)].merge(update)
+}
+
+func (second *Second) merge(update Second) {
 	second.Saves += update.Saves
 	second.SlowSaves += update.SlowSaves
 	second.Stats += update.Stats
 	second.SlowStats += update.SlowStats
 	second.MaxSaveMs = max(second.MaxSaveMs, update.MaxSaveMs)
+	second.MaxActionMs = max(second.MaxActionMs, update.MaxActionMs)
+	second.FinishedOperations += update.FinishedOperations
 	second.MaxVisibilityMs = max(second.MaxVisibilityMs, update.MaxVisibilityMs)
 	second.QueuedEvents = max(second.QueuedEvents, update.QueuedEvents)
 }
@@ -102,8 +110,16 @@ func countIfSlow(latency, limit time.Duration) int64 {
 
 func (r *Results) recordAction(kind actionKind, offset, latency time.Duration) {
 	r.Actions[kind].Record(latency)
+	callCount, update := actionDefinitions[kind].callCount, Second{MaxActionMs: latency.Milliseconds()}
+	if callCount == 0 {
+		return
+	}
 	if kind == statAction {
-		r.updateSecond(offset, Second{Stats: 1, SlowStats: countIfSlow(latency, readLimit)})
+		update.Stats, update.SlowStats = 1, countIfSlow(latency, readLimit)
+	}
+	r.updateSecond(offset, update)
+	if end := offset + latency; end.Seconds() < r.Parameters.DurationSeconds {
+		r.updateSecond(end, Second{FinishedOperations: callCount})
 	}
 }
 

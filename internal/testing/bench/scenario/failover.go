@@ -22,7 +22,7 @@ const (
 
 // Failover describes the fault of RunFailover.
 type Failover struct {
-	// Fault is kill, pause, stutter or outage.
+	// Fault is kill, pause, stutter, delay or outage.
 	Fault     string
 	KillStore bool
 	// Cluster is nil unless this process has started the cluster.
@@ -35,7 +35,8 @@ func RunFailover(ctx context.Context, config claims.Config, failover Failover) (
 	if len(gateways) < 3 || failover.KillStore && len(stores) < 3 {
 		return nil, fmt.Errorf("the cluster has %d gateways and %d store nodes, but a failover needs 3", len(gateways), len(stores))
 	}
-	pid, faultDuration := gateways[rand.N(len(gateways))].PID, config.Duration*2/3
+	index := rand.N(len(gateways))
+	pid, faultDuration := gateways[index].PID, config.Duration*2/3
 	var injectFault func() error
 	switch {
 	case failover.Fault == "kill":
@@ -44,10 +45,12 @@ func RunFailover(ctx context.Context, config claims.Config, failover Failover) (
 		injectFault = func() error { return pauseProcess(ctx, pid, faultDuration) }
 	case failover.Fault == "stutter":
 		injectFault = func() error { return stutterProcess(ctx, pid, faultDuration) }
+	case failover.Fault == "delay" && failover.Cluster != nil && config.Cluster.RoundTrip > 0:
+		injectFault = func() error { return failover.Cluster.Gateways[index].DegradeLink(ctx) }
 	case failover.Fault == "outage" && failover.Cluster != nil:
 		injectFault = func() error { return restartGateways(ctx, failover.Cluster) }
 	default:
-		return nil, fmt.Errorf("--fault is %q, expected kill, pause, stutter or, without --cluster, outage", failover.Fault)
+		return nil, fmt.Errorf("--fault is %q, expected kill, pause, stutter, delay (with --round-trip) or outage (without --cluster)", failover.Fault)
 	}
 	config.DuringLoad = func(ctx context.Context) error {
 		err := clock.Sleep(ctx, config.Duration-faultDuration)

@@ -42,7 +42,7 @@ func RunBadFeed(ctx context.Context, config claims.Config, maxDelay, outage time
 	config.DuringLoad = func(loadCtx context.Context) error {
 		var sampler sync.WaitGroup
 		defer sampler.Wait()
-		sampler.Go(func() { report.GatewayPrivateMiB = sampleGatewayMemory(loadCtx, config.Cluster, config.Duration/5) })
+		sampler.Go(func() { report.GatewayPrivateMiB = sampleMemory(loadCtx, config.Cluster, config.Duration/5)["gateway"] })
 		return errors.Join(setFeed(outage > 0), clock.Sleep(ctx, outage), setFeed(false))
 	}
 	results, err := claims.Run(ctx, config)
@@ -60,11 +60,15 @@ func RunBadFeed(ctx context.Context, config claims.Config, maxDelay, outage time
 	return report, nil
 }
 
-func sampleGatewayMemory(ctx context.Context, info *devcluster.Info, interval time.Duration) (samples []uint64) {
+// sampleMemory returns the private MiB of the largest process of each kind after each interval.
+func sampleMemory(ctx context.Context, info *devcluster.Info, interval time.Duration) map[string][]uint64 {
+	samples := map[string][]uint64{}
 	meter := bench.StartUsageMeter(info)
 	for isRunning := true; isRunning; {
 		isRunning = clock.Sleep(ctx, interval) == nil
-		samples = append(samples, meter.ReadUsage().PrivateMiB["gateway"])
+		for kind, privateMiB := range meter.ReadUsage().PrivateMiB {
+			samples[kind] = append(samples[kind], privateMiB)
+		}
 	}
 	return samples
 }
