@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"duplexfs.dev/duplexfs/internal/api/dirlease"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 )
@@ -29,6 +30,8 @@ type FileLookupRequest struct {
 	Cached     FileRevision
 	// Prefix, if not nil, is the path to the directory, which the host has resolved under leases.
 	Prefix *string
+	// Lease is that of a LookupRequest, if Location.Directory is known. Only then can the entry be a directory.
+	Lease dirlease.Version
 }
 
 // FileLookupReply is the answer to a FileLookupRequest.

@@ -80,8 +80,8 @@ func (z *FileLookupReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FileLookupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o, err = z.Location.MarshalMsg(o)
 	if err != nil {
@@ -112,6 +112,11 @@ func (z *FileLookupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendNil(o)
 	} else {
 		o = msgp.AppendString(o, *z.Prefix)
+	}
+	o, err = z.Lease.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lease")
+		return
 	}
 	return
 }
@@ -230,6 +235,14 @@ func (z *FileLookupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Lease.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lease")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -250,6 +263,7 @@ func (z *FileLookupRequest) Msgsize() (s int) {
 	} else {
 		s += msgp.StringPrefixSize + len(*z.Prefix)
 	}
+	s += z.Lease.Msgsize()
 	return
 }
 

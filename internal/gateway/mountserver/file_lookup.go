@@ -15,8 +15,10 @@ import (
 const writerCheckTimeout = 250 * time.Millisecond
 
 func (c *call) lookupFile(ctx context.Context, request *protocol.FileLookupRequest) (*protocol.FileLookupReply, error) {
-	lookup := &protocol.LookupRequest{Location: request.Location, Content: request.IsWriter || request.NeedsExtents}
-	if lookup.Location.Directory == 0 {
+	lookup := &protocol.LookupRequest{Location: request.Location, Content: request.IsWriter || request.NeedsExtents, Lease: request.Lease}
+	isPredicted, lookupName := request.Location.Directory == 0, c.lookupName
+	if isPredicted {
+		lookupName = c.describeName
 		err := c.term.leader.Read(ctx, func(view *statemachine.View) {
 			lookup.Location.Directory = namespace.GetDirectoryHint(view, request.Parent)
 		})
@@ -28,7 +30,7 @@ func (c *call) lookupFile(ctx context.Context, request *protocol.FileLookupReque
 		return nil, err
 	}
 	c.recordLoad(c.identity, lookup)
-	entry, err := c.describeName(ctx, lookup)
+	entry, err := lookupName(ctx, lookup)
 	isChecked := false
 	if err == nil && request.IsWriter && entry.Snapshot.Stat.Kind == model.KindFile {
 		if request.NeedsBytes {
@@ -37,9 +39,9 @@ func (c *call) lookupFile(ctx context.Context, request *protocol.FileLookupReque
 		checkCtx, cancel := context.WithTimeout(ctx, writerCheckTimeout)
 		defer cancel()
 		isChecked = c.Syncer.CheckResolvedName(checkCtx, lookup.Location, request.Prefix) == nil
-		entry, err = c.describeName(ctx, lookup)
+		entry, err = lookupName(ctx, lookup)
 	}
-	if err != nil || entry.Snapshot.Stat.Kind == model.KindDirectory {
+	if err != nil || isPredicted && entry.Snapshot.Stat.Kind == model.KindDirectory {
 		return &protocol.FileLookupReply{}, err
 	}
 	found := protocol.FileRevision{Inode: entry.Snapshot.Stat.Inode, Revision: entry.Snapshot.Stat.Revision}

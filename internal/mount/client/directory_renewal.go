@@ -24,6 +24,7 @@ const (
 type directoryRenewals struct {
 	mutex             sync.Mutex
 	isRunning, isUsed bool
+	cancelRound       context.CancelFunc
 	// replies has a channel for each shard of the latest round, which is closed once its call has ended.
 	replies map[statemachine.ShardID]chan struct{}
 }
@@ -38,6 +39,7 @@ func (c *Client) findLeasedDirectory(location model.Location) (model.Stat, bool)
 	r.mutex.Lock()
 	if r.isUsed = true; !r.isRunning {
 		c.startRenewalRound()
+		go clock.Repeat(c.ctx, directoryRenewalInterval, c.finishRenewalRound)
 	}
 	reply := r.replies[location.Directory.Home()]
 	r.mutex.Unlock()
@@ -59,6 +61,7 @@ func (c *Client) startRenewalRound() {
 	}
 	r.isRunning, r.isUsed, r.replies = true, false, map[statemachine.ShardID]chan struct{}{}
 	ctx, cancel := context.WithCancel(c.ctx)
+	r.cancelRound = cancel
 	for node, tickets := range ticketsByNode {
 		reply := make(chan struct{})
 		for _, ticket := range tickets {
@@ -69,14 +72,17 @@ func (c *Client) startRenewalRound() {
 			c.renewDirectories(ctx, node, tickets)
 		}()
 	}
-	time.AfterFunc(directoryRenewalInterval, func() {
-		cancel()
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		if r.isRunning = false; r.isUsed {
-			c.startRenewalRound()
-		}
-	})
+}
+
+func (c *Client) finishRenewalRound() (hasNextRound bool) {
+	r := &c.directoryRenewals
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.cancelRound()
+	if r.isRunning = false; r.isUsed {
+		c.startRenewalRound()
+	}
+	return r.isRunning
 }
 
 // renewDirectories makes one attempt. The next lookup on a shard finds its new leader, and reports any error.

@@ -64,9 +64,12 @@ type pathCall struct {
 	path string
 }
 
-func peekPathCall(thread process.Thread) pathCall {
+// peekPathCall takes assumedPath for the path, unless that is "".
+func peekPathCall(thread process.Thread, assumedPath string) pathCall {
 	systemCall := pathCall{Call: thread.PeekCall()}
-	if argument, hasPath := systemCall.ParsePath(); hasPath {
+	if argument, hasPath := systemCall.ParsePath(); hasPath && assumedPath != "" {
+		systemCall.path = assumedPath
+	} else if hasPath {
 		systemCall.path = strings.TrimRight(thread.ReadPath(argument), "/")
 	}
 	return systemCall
@@ -111,7 +114,15 @@ func (c *Client) LookupForCaller(location model.Location, options LookupOptions)
 	if current == nil && (c.config.Strict || c.canLookupLocally(location)) {
 		return c.LookupContent(location, options.NeedsContent)
 	}
-	systemCall := peekPathCall(options.Thread)
+	// Reading the path wakes a second thread, which is not worth the round trip to a near gateway.
+	assumedPath := ""
+	if current == nil && c.roundTrip.isNear(c.router.GetLeader(location.Directory.Home()), clock.Now()) {
+		if c.pages.expectsDirectory(location.Directory) {
+			return c.lookupEntry(location, options.NeedsContent, c.pages.isScanned(location.Directory))
+		}
+		assumedPath = location.Name
+	}
+	systemCall := peekPathCall(options.Thread, assumedPath)
 	isForThisLookup := current != nil && !current.isForOpen && current.systemCall == systemCall && current.user == options.User &&
 		current.request.Location.Name == location.Name && current.request.Shard == location.Directory.Home()
 	if !isForThisLookup {
@@ -156,11 +167,14 @@ func (c *Client) startIntent(location model.Location, options LookupOptions, sys
 		return nil
 	}
 	started := &intent{thread: options.Thread, user: options.User, systemCall: systemCall, request: *request, loaded: make(chan struct{})}
-	if !c.pageCalls.TryGo(func() error {
+	send := func() error {
 		defer close(started.loaded)
 		started.err = c.sendIntent(started)
 		return nil
-	}) {
+	}
+	if request.Location == location {
+		_ = send()
+	} else if !c.pageCalls.TryGo(send) {
 		return nil
 	}
 	return started
@@ -174,9 +188,14 @@ func (c *Client) sendIntent(started *intent) error {
 	if err != nil {
 		return err
 	}
+	finishLookup := func(*protocol.LookupReply) {}
+	if location.Directory != 0 {
+		finishLookup = c.beginLookup(location, &started.request.Lease)
+	}
 	reply, err := call(ctx, c, mountrpc.LookupFile, &started.request)
 	if err == nil {
 		started.reply = *reply
+		finishLookup(&reply.Entry)
 	}
 	return err
 }

@@ -81,11 +81,12 @@ func (t *lockTable) getDeadline(leaseDuration time.Duration) time.Duration {
 
 // keepLocks renews the locks of the current lease.
 func (c *Client) keepLocks() {
-	for clock.Sleep(c.ctx, c.terms.Duration/lockChecksPerLease) == nil {
+	clock.Repeat(c.ctx, c.terms.Duration/lockChecksPerLease, func() bool {
 		if current := c.lease.Load(); !current.isExpired.Load() {
 			c.renewLocks(current)
 		}
-	}
+		return true
+	})
 }
 
 func (c *Client) renewLocks(held *lease) {

@@ -9,6 +9,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/mount/process"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -69,19 +70,27 @@ func (c *Client) sendLookup(ctx context.Context, request *protocol.LookupRequest
 	if needsPage {
 		page = c.prefetchPage(request.Location)
 	}
-	ticket := c.directories.BeginLookup(request.Location)
-	request.Lease = ticket.Version
+	finishLookup := c.beginLookup(request.Location, &request.Lease)
 	reply, err := call(ctx, c, mountrpc.Lookup, request)
 	if err != nil {
 		return nil, err
 	}
-	stat := &reply.Snapshot.Stat
-	c.directories.FinishLookup(ticket, &reply.Lease, stat)
-	c.pages.recordKind(request.Location.Directory, stat.Kind)
-	if page != nil && page.request.Shard == stat.Inode.Home() {
-		c.pages.setPage(stat.Inode, page)
+	finishLookup(reply)
+	if found := reply.Snapshot.Stat.Inode; page != nil && page.request.Shard == found.Home() {
+		c.pages.setPage(found, page)
 	}
 	return reply, nil
+}
+
+// beginLookup sets the lease version of a request for location. finishLookup records its reply.
+func (c *Client) beginLookup(location model.Location, version *dirlease.Version) (finishLookup func(*protocol.LookupReply)) {
+	ticket, sendTime := c.directories.BeginLookup(location), clock.Now()
+	*version = ticket.Version
+	return func(reply *protocol.LookupReply) {
+		c.roundTrip.recordReply(c.router.GetLeader(ticket.Shard), sendTime, clock.Now())
+		c.directories.FinishLookup(ticket, &reply.Lease, &reply.Snapshot.Stat)
+		c.pages.recordKind(location.Directory, reply.Snapshot.Stat.Kind)
+	}
 }
 
 // GetLeasedDirectory returns the cached directory at location and how long it stays valid without

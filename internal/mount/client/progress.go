@@ -10,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
 // progressInterval is below half of the 2 s within which the mtime of a file in progress must advance.
@@ -17,15 +18,8 @@ const progressInterval = 750 * time.Millisecond
 
 // reportProgress advances, on all hosts, the mtime of each file that stays unsaved for a whole interval.
 func (c *Client) reportProgress() {
-	ticker := time.NewTicker(progressInterval)
-	defer ticker.Stop()
 	var previous map[*Handle]model.Revision
-	for {
-		select {
-		case <-ticker.C:
-		case <-c.ctx.Done():
-			return
-		}
+	clock.Repeat(c.ctx, progressInterval, func() bool {
 		unsaved, filesByShard := map[*Handle]model.Revision{}, map[statemachine.ShardID][]protocol.FileProgress{}
 		for _, handle := range c.listHandles(func(handle *Handle) bool {
 			return handle.state.NeedsSave() && handle.writeLease.getActive().isTrusted()
@@ -40,9 +34,11 @@ func (c *Client) reportProgress() {
 			}
 			handle.file.mutex.Unlock()
 		}
-		previous = unsaved
-		c.sendProgress(filesByShard)
-	}
+		if previous = unsaved; len(filesByShard) > 0 {
+			c.sendProgress(filesByShard)
+		}
+		return true
+	})
 }
 
 // sendProgress ignores failures, because the next reports supersede these.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"hash/maphash"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/mount/process"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
 const (
@@ -43,7 +45,7 @@ func (r *readHistory) recordRead(reader process.Thread, location model.Location,
 	defer r.mutex.Unlock()
 	if r.readers == nil {
 		r.readers = map[process.Thread]*processReads{}
-		time.AfterFunc(readerSweepInterval, r.dropEndedReaders)
+		go clock.Repeat(context.Background(), readerSweepInterval, r.dropEndedReaders) // ends with the last reader
 	}
 	reads := r.readers[reader]
 	if reads == nil {
@@ -73,12 +75,12 @@ func (r *readHistory) getLastRead(reader process.Thread, location model.Location
 	return read
 }
 
-func (r *readHistory) dropEndedReaders() {
+func (r *readHistory) dropEndedReaders() (hasReaders bool) {
 	r.mutex.Lock()
 	readers := slices.Collect(maps.Keys(r.readers))
 	r.mutex.Unlock()
 	// Process 0 stands for all callers outside the mount's PID namespace.
-	ended := slices.DeleteFunc(readers, func(reader process.Thread) bool { return reader == 0 || reader.IsRunning() })
+	ended := slices.DeleteFunc(readers, func(reader process.Thread) bool { return reader == 0 || reader.GetProcess() != 0 })
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, reader := range ended {
@@ -86,9 +88,8 @@ func (r *readHistory) dropEndedReaders() {
 	}
 	if len(r.readers) == 0 {
 		r.readers = nil
-		return
 	}
-	time.AfterFunc(readerSweepInterval, r.dropEndedReaders)
+	return r.readers != nil
 }
 
 // recordRead notes that the opener has seen the base of h. It requires file.mutex.

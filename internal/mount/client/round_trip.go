@@ -3,16 +3,45 @@ package client
 import (
 	"sync"
 	"time"
+
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
 )
 
-// maxRoundTripSample keeps one stalled call from dominating the estimate.
-const maxRoundTripSample = 250 * time.Millisecond
+const (
+	// maxRoundTripSample keeps one stalled call from dominating the estimate.
+	maxRoundTripSample = 250 * time.Millisecond
+	// nearRoundTrip is the round trip below which predicting a lookup costs about as much time as it saves.
+	nearRoundTrip = 600 * time.Microsecond
+	nearLifetime  = 5 * time.Minute
+)
 
 // roundTripEstimator tracks the latency of calls that never wait for a commit or the bucket, with the
 // smoothing of RFC 6298.
 type roundTripEstimator struct {
 	mutex           sync.Mutex
 	mean, deviation time.Duration
+	// nearUntil is on clock.Now. One fast reply shows that a node is near, whereas mean rises with the load.
+	nearUntil map[membership.NodeID]time.Duration
+}
+
+// recordReply notes the times, on clock.Now, of a call of any kind to node.
+func (e *roundTripEstimator) recordReply(node membership.NodeID, sendTime, receiveTime time.Duration) {
+	if receiveTime-sendTime >= nearRoundTrip {
+		return
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.nearUntil == nil {
+		e.nearUntil = map[membership.NodeID]time.Duration{}
+	}
+	e.nearUntil[node] = receiveTime + nearLifetime
+}
+
+// isNear reports whether node has recently answered within nearRoundTrip.
+func (e *roundTripEstimator) isNear(node membership.NodeID, now time.Duration) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return now < e.nearUntil[node]
 }
 
 func (e *roundTripEstimator) addSample(sample time.Duration) {

@@ -124,15 +124,15 @@ func (d *Device) Serve(ctx context.Context, fileSystem fuse.RawFileSystem, optio
 	})()
 
 	input, runtimeGovernor := takeBuffer(largeBufferBytes), governor.New()
-	var readErr error
+	var readErr syscall.Errno
 	readRequests := func(descriptor uintptr) (isFinished bool) {
 		for {
 			var byteCount int
-			if byteCount, readErr = transferNonblocking(unix.SYS_READ, descriptor, input.bytes); readErr == nil {
+			if byteCount, readErr = transferNonblocking(unix.SYS_READ, descriptor, input.bytes); readErr == 0 {
 				runtimeGovernor.NoteWork()
 				input = d.dispatchRequest(input, byteCount)
-			} else if !errors.Is(readErr, unix.EINTR) && !errors.Is(readErr, unix.ENOENT) {
-				return !errors.Is(readErr, unix.EAGAIN)
+			} else if readErr != unix.EINTR && readErr != unix.ENOENT {
+				return readErr != unix.EAGAIN
 			}
 		}
 	}
@@ -141,7 +141,7 @@ func (d *Device) Serve(ctx context.Context, fileSystem fuse.RawFileSystem, optio
 		_ = d.conn.Control(func(descriptor uintptr) { readRequests(descriptor) })
 	}
 	switch {
-	case errors.Is(readErr, unix.ENODEV):
+	case readErr == unix.ENODEV:
 		return nil
 	case ctx.Err() != nil:
 		if err := detachMount(d.directory); err != nil {
@@ -227,19 +227,16 @@ func getPayloadLimit(request *buffer) int {
 // writeNonblocking fails if the caller, the node or the mount is gone.
 func (d *Device) writeNonblocking(message []byte) (isWritten bool) {
 	_ = d.conn.Control(func(descriptor uintptr) {
-		_, err := transferNonblocking(unix.SYS_WRITE, descriptor, message)
-		isWritten = err == nil
+		_, errno := transferNonblocking(unix.SYS_WRITE, descriptor, message)
+		isWritten = errno == 0
 	})
 	return isWritten
 }
 
 // transferNonblocking bypasses the scheduler, which would wake its monitor thread in an idle process.
-func transferNonblocking(trap, descriptor uintptr, data []byte) (int, error) {
+func transferNonblocking(trap, descriptor uintptr, data []byte) (int, syscall.Errno) {
 	byteCount, _, errno := unix.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)))
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(byteCount), nil
+	return int(byteCount), errno
 }
 
 func viewRequest[T any](request *buffer) *T { return (*T)(unsafe.Pointer(&request.bytes[0])) }

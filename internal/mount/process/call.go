@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"runtime"
 	"strconv"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,25 +31,31 @@ const (
 // An unprivileged mount would make the kernel log each refusal.
 var mayTrace = unix.Geteuid() == 0
 
-// PeekCall returns the system call in which t is blocked, without waiting for it to block.
+// PeekCall returns the system call in which t is blocked, without waiting for it to block. t must be
+// waiting for a lookup: execve cannot hold the lock of the file then, so no step blocks, and each can bypass the
+// scheduler, which would wake its monitor thread in an idle process.
 func (t Thread) PeekCall() (call Call) {
 	if t == 0 || !mayTrace {
 		return call
 	}
-	descriptor, err := unix.Open("/proc/"+strconv.Itoa(int(t))+"/syscall", unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
+	var line [128]byte
+	path := append(strconv.AppendUint(append(make([]byte, 0, 32), "/proc/"...), uint64(t), 10), "/syscall\x00"...)
+	descriptor, _, errno := unix.RawSyscall(unix.SYS_OPENAT, 0, uintptr(unsafe.Pointer(&path[0])), unix.O_RDONLY|unix.O_CLOEXEC)
+	if errno != 0 {
 		return call
 	}
-	defer unix.Close(descriptor)
-	var line [128]byte
-	length, _ := unix.Pread(descriptor, line[:], 0)
-	if bytes.HasPrefix(line[:], []byte("running")) { // This thread has preempted t.
-		_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
-		length, _ = unix.Pread(descriptor, line[:], 0)
+	readLine := func() {
+		_, _, _ = unix.RawSyscall6(unix.SYS_PREAD64, descriptor, uintptr(unsafe.Pointer(&line)), uintptr(len(line)), 0, 0, 0)
 	}
-	rest := line[:max(length, 0)]
+	if readLine(); bytes.HasPrefix(line[:], []byte("running")) { // This thread has preempted t.
+		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+		readLine()
+	}
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, descriptor, 0, 0)
+	rest := line[:]
 	for index := range call {
 		var field []byte
+		var err error
 		field, rest, _ = bytes.Cut(rest, []byte(" "))
 		if call[index], err = strconv.ParseUint(string(field), 0, 64); err != nil {
 			return Call{}
@@ -84,7 +91,7 @@ func (c Call) ParseRename() (source, target PathArgument, isRename bool) {
 	return PathArgument{int32(c[1]), c[2]}, PathArgument{int32(c[3]), c[4]}, c[0] == unix.SYS_RENAMEAT || c[0] == unix.SYS_RENAMEAT2
 }
 
-// ReadPath returns a path argument of t's system call, or "".
+// ReadPath returns a path argument of t's system call, or "". It can wait for a lock on t's memory.
 func (t Thread) ReadPath(argument PathArgument) string {
 	const maxPathBytes, pageBytes = 512, 4096
 	buffer := make([]byte, maxPathBytes)

@@ -18,6 +18,7 @@ import (
 
 const (
 	sampleInterval    = 50 * time.Millisecond
+	requestsPerSample = 16
 	maxProcessorCount = 12
 	// A mount becomes busy above busyCores and idle below idleCores. A busy one keeps its processors
 	// at targetUtilization, because callers wait whenever all are in use.
@@ -34,6 +35,7 @@ type Governor struct {
 	processorLimit int
 	processorCount int
 	gcPercent      int
+	requestCount   uint
 	sampleTime     time.Time
 	cpuTime        time.Duration
 	liveHeap       []metrics.Sample
@@ -56,7 +58,10 @@ func newGovernor(processorCount, processorLimit int) *Governor {
 
 // NoteWork is called for each request, so that an idle process needs no timer. g may be nil.
 func (g *Governor) NoteWork() {
-	if g == nil || time.Since(g.sampleTime) < sampleInterval {
+	if g == nil {
+		return
+	}
+	if g.requestCount++; g.requestCount%requestsPerSample != 0 || time.Since(g.sampleTime) < sampleInterval {
 		return
 	}
 	g.setProcessorCount(chooseProcessorCount(g.processorCount, g.measureUsedCores()))

@@ -43,6 +43,8 @@ type Conn struct {
 	sendLimit int
 	// probeInterval is raised by tests that must not depend on the machine's load.
 	probeInterval time.Duration
+	// isMostlyIdle stops probeTimer after the last reply, because its expiry would have to wake the process.
+	isMostlyIdle bool
 
 	silentTicks atomic.Int32
 	droppedBy   atomic.Pointer[Partition]
@@ -222,6 +224,10 @@ func (c *Conn) completeCall(callID uint32, result callResult) {
 	c.mutex.Lock()
 	call := c.calls[callID]
 	delete(c.calls, callID)
+	if c.isMostlyIdle && len(c.calls) == 0 && result.payload != nil && c.silentTicks.Load() == 0 &&
+		c.probeTimer != nil && clock.RemoveTimer(c.probeTimer) {
+		c.probeTimer = nil
+	}
 	c.mutex.Unlock()
 	if call != nil {
 		call.complete(result)

@@ -36,6 +36,7 @@ func DialConfig(ctx context.Context, address string, config *tls.Config, role pk
 		return nil, err
 	}
 	conn.sendLimit = getPeerLimits(role).messageBytes
+	conn.isMostlyIdle = role == pki.RoleHost
 	conn.socket.buffersInput = true
 	go conn.runReadLoop()
 	return conn, nil
