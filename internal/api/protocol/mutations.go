@@ -74,6 +74,11 @@ type SaveRequest struct {
 	OpenTime *model.ShardTime
 	// Handover is only for the gateways' memory. It is in the log so that each replica can recognize the save.
 	Handover *HandoverPlan
+	// HasExclusiveName says that the process behind a MayStayOpen save, or an ancestor, has a never-saved
+	// O_EXCL file. Such a name counts as a lock for this save only.
+	HasExclusiveName bool
+	// LacksBase says that the save is Unfinished because chunks of BaseSnapshot are gone.
+	LacksBase bool
 }
 
 // LastRead describes what the calling process last read under the name that it changes.

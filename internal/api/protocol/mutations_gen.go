@@ -3,8 +3,9 @@
 package protocol
 
 import (
-	"duplexfs.dev/duplexfs/internal/api/model"
 	"github.com/tinylib/msgp/msgp"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -930,8 +931,8 @@ func (z *RenameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 27
+	o = append(o, 0xdc, 0x0, 0x1b)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1016,6 +1017,8 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.HasExclusiveName)
+	o = msgp.AppendBool(o, z.LacksBase)
 	return
 }
 
@@ -1306,6 +1309,22 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasExclusiveName, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasExclusiveName")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LacksBase, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LacksBase")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1342,6 +1361,7 @@ func (z *SaveRequest) Msgsize() (s int) {
 	} else {
 		s += z.Handover.Msgsize()
 	}
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 

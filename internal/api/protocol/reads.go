@@ -144,7 +144,14 @@ type Bytes struct {
 type WriteChunkRequest struct {
 	Directory model.InodeID
 	Data      []byte `msg:",zerocopy"`
+	// Holder is the epoch of the mount's first lease. The gateways keep its chunks while it is absent.
+	Holder model.LeaseEpoch
 }
 
 // PinChunksRequest lists the chunks that a host's open handles refer to.
-type PinChunksRequest struct{ Chunks []chunkref.Ref }
+type PinChunksRequest struct {
+	Chunks []chunkref.Ref
+	// Released lists chunks that Holder has written or pinned, and no longer needs.
+	Released []chunkref.Ref
+	Holder   model.LeaseEpoch
+}

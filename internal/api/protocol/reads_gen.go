@@ -3,10 +3,11 @@
 package protocol
 
 import (
+	"github.com/tinylib/msgp/msgp"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
-	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -756,8 +757,8 @@ func (z Outcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PinChunksRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Chunks)))
 	for za0001 := range z.Chunks {
 		o, err = z.Chunks[za0001].MarshalMsg(o)
@@ -765,6 +766,19 @@ func (z *PinChunksRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Chunks", za0001)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Released)))
+	for za0002 := range z.Released {
+		o, err = z.Released[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Released", za0002)
+			return
+		}
+	}
+	o, err = z.Holder.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Holder")
+		return
 	}
 	return
 }
@@ -799,6 +813,35 @@ func (z *PinChunksRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Released")
+			return
+		}
+		if cap(z.Released) >= int(zb0003) {
+			z.Released = (z.Released)[:zb0003]
+		} else {
+			z.Released = make([]chunkref.Ref, zb0003)
+		}
+		for za0002 := range z.Released {
+			bts, err = z.Released[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Released", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Holder.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holder")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -817,6 +860,11 @@ func (z *PinChunksRequest) Msgsize() (s int) {
 	for za0001 := range z.Chunks {
 		s += z.Chunks[za0001].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Released {
+		s += z.Released[za0002].Msgsize()
+	}
+	s += z.Holder.Msgsize()
 	return
 }
 
@@ -1065,14 +1113,19 @@ func (z *ReadExtentRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteChunkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Directory")
 		return
 	}
 	o = msgp.AppendBytes(o, z.Data)
+	o, err = z.Holder.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Holder")
+		return
+	}
 	return
 }
 
@@ -1101,6 +1154,14 @@ func (z *WriteChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Holder.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holder")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1115,6 +1176,6 @@ func (z *WriteChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteChunkRequest) Msgsize() (s int) {
-	s = 1 + z.Directory.Msgsize() + msgp.BytesPrefixSize + len(z.Data)
+	s = 1 + z.Directory.Msgsize() + msgp.BytesPrefixSize + len(z.Data) + z.Holder.Msgsize()
 	return
 }

@@ -17,43 +17,58 @@ import (
 
 // Pin restarts the grace period of unreferenced chunks. It disregards chunks that do not exist.
 func (s *Store) Pin(ctx context.Context, refs []chunkref.Ref) error {
-	return s.callLeaders(ctx, pinMethod, refs)
+	return s.ChangeHolds(ctx, 0, refs, nil)
+}
+
+// ChangeHolds pins held. Unless holder is 0, it also adds its holds on held, and ends those on released.
+func (s *Store) ChangeHolds(ctx context.Context, holder uint64, held, released []chunkref.Ref) error {
+	if holder == 0 {
+		released = nil
+	}
+	return s.callLeaders(ctx, pinMethod, chunkref.HoldRequest{Held: held, Released: released, Holder: holder})
 }
 
 // Confirm is Pin with a guarantee: if it returns nil, every chunk exists for a grace period from the
 // call. It returns status.DataLoss for a chunk that was collected. A command may add a reference to a
 // chunk of another shard only after Confirm, because chunkref.Check cannot see that shard.
 func (s *Store) Confirm(ctx context.Context, refs []chunkref.Ref) error {
-	return s.callLeaders(ctx, confirmMethod, refs)
+	return s.callLeaders(ctx, confirmMethod, chunkref.HoldRequest{Held: refs})
 }
 
-func (s *Store) callLeaders(ctx context.Context, method rpc.Method[chunkref.RefList, wire.Empty], refs []chunkref.Ref) error {
-	byShard := map[statemachine.ShardID][]chunkref.Ref{}
-	for _, ref := range refs {
+func (s *Store) callLeaders(ctx context.Context, method rpc.Method[chunkref.HoldRequest, wire.Empty], request chunkref.HoldRequest) error {
+	byShard := map[statemachine.ShardID]chunkref.HoldRequest{}
+	for index, ref := range slices.Concat(request.Held, request.Released) {
 		if err := ref.Validate(s.node.ShardCount()); err != nil {
 			return err
 		}
-		byShard[ref.Shard] = append(byShard[ref.Shard], ref)
+		part := byShard[ref.Shard]
+		if part.Holder = request.Holder; index < len(request.Held) {
+			part.Held = append(part.Held, ref)
+		} else {
+			part.Released = append(part.Released, ref)
+		}
+		byShard[ref.Shard] = part
 	}
 	// The timeout keeps one unavailable shard from delaying the next pins of the others.
 	ctx, cancel := context.WithTimeout(ctx, PinInterval/2)
 	defer cancel()
 	var group errgroup.Group
-	for shardID, shardRefs := range byShard {
+	for shardID, part := range byShard {
 		group.Go(func() error {
-			_, err := membership.CallShard(ctx, s.node.Router(), shardID, method, &chunkref.RefList{Refs: shardRefs})
+			_, err := membership.CallShard(ctx, s.node.Router(), shardID, method, &part)
 			return err
 		})
 	}
 	return group.Wait()
 }
 
-// restartGracePeriods pins refs, which belong to one shard. isTooLate is set if one is being collected.
-func (s *Store) restartGracePeriods(refs []chunkref.Ref) (leader *shard.Leader, isTooLate bool, err error) {
-	if len(refs) == 0 {
+// restartGracePeriods pins request.Held. isTooLate is set if one is being collected.
+func (s *Store) restartGracePeriods(request *chunkref.HoldRequest) (leader *shard.Leader, isTooLate bool, err error) {
+	refs, named := request.Held, slices.Concat(request.Held, request.Released)
+	if len(named) == 0 {
 		return nil, false, status.Errorf(status.InvalidArgument, "the request names no chunk")
 	}
-	if leader, err = s.node.GetLeader(refs[0].Shard); err != nil {
+	if leader, err = s.node.GetLeader(named[0].Shard); err != nil {
 		return nil, false, err
 	}
 	s.mutex.Lock()
@@ -66,14 +81,21 @@ func (s *Store) restartGracePeriods(refs []chunkref.Ref) (leader *shard.Leader, 
 	return leader, slices.ContainsFunc(refs, func(ref chunkref.Ref) bool { return s.collecting[ref] }), nil
 }
 
-func (s *Store) servePin(_ context.Context, _ *rpc.Conn, request *chunkref.RefList) (*wire.Empty, error) {
-	_, _, err := s.restartGracePeriods(request.Refs)
-	return nil, err
+func (s *Store) servePin(ctx context.Context, _ *rpc.Conn, request *chunkref.HoldRequest) (*wire.Empty, error) {
+	leader, _, err := s.restartGracePeriods(request)
+	hasEffect := false
+	if err == nil && request.Holder != 0 {
+		err = leader.Read(ctx, func(view *statemachine.View) { hasEffect = request.HasEffect(view) })
+	}
+	if err != nil || !hasEffect {
+		return nil, err
+	}
+	return chunkref.ChangeHolds.Call(ctx, leader, leader.Shard, request)
 }
 
 // serveConfirm reads the records after the pin and in its term, so no collection can come between them.
-func (s *Store) serveConfirm(ctx context.Context, _ *rpc.Conn, request *chunkref.RefList) (*wire.Empty, error) {
-	leader, isTooLate, err := s.restartGracePeriods(request.Refs)
+func (s *Store) serveConfirm(ctx context.Context, _ *rpc.Conn, request *chunkref.HoldRequest) (*wire.Empty, error) {
+	leader, isTooLate, err := s.restartGracePeriods(request)
 	if err != nil {
 		return nil, err
 	}
@@ -81,8 +103,8 @@ func (s *Store) serveConfirm(ctx context.Context, _ *rpc.Conn, request *chunkref
 		return nil, status.Errorf(status.Unavailable, "a chunk of shard %d is being collected", leader.Shard)
 	}
 	if readErr := leader.Read(ctx, func(view *statemachine.View) {
-		for index := 0; index < len(request.Refs) && err == nil; index++ {
-			err = chunkref.CheckRecord(view, request.Refs[index])
+		for index := 0; index < len(request.Held) && err == nil; index++ {
+			err = chunkref.CheckRecord(view, request.Held[index])
 		}
 	}); readErr != nil {
 		return nil, readErr

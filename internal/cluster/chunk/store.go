@@ -7,7 +7,7 @@
 //  2. Each replica compares its files with its records, and fetches what it lacks. A former replica
 //     keeps a file until every current replica has it.
 //  3. The shard's leader deletes the record once the chunk has been neither referenced nor pinned
-//     for the grace period. Each replica then deletes its file.
+//     for the grace period, unless it is held. Each replica then deletes its file.
 package chunk
 
 import (
@@ -37,7 +37,6 @@ import (
 const PinInterval = chunkref.PinInterval
 
 const (
-	defaultGracePeriod  = 4 * PinInterval
 	defaultPassInterval = 2 * time.Second
 	// maxLaggingBytes bounds the acknowledged writes that are still on their way to a slow replica.
 	maxLaggingBytes      = 64 << 20
@@ -49,8 +48,8 @@ var (
 	storeMethod       = rpc.NewMethod[storeRequest, wire.Empty](150, "chunk.store")
 	loadMethod        = rpc.NewMethod[loadRequest, loadResponse](151, "chunk.load")
 	findMissingMethod = rpc.NewMethod[findMissingRequest, chunkref.RefList](152, "chunk.find_missing")
-	pinMethod         = rpc.NewMethod[chunkref.RefList, wire.Empty](153, "chunk.pin")
-	confirmMethod     = rpc.NewMethod[chunkref.RefList, wire.Empty](154, "chunk.confirm")
+	pinMethod         = rpc.NewMethod[chunkref.HoldRequest, wire.Empty](153, "chunk.pin")
+	confirmMethod     = rpc.NewMethod[chunkref.HoldRequest, wire.Empty](154, "chunk.confirm")
 )
 
 type refSet map[chunkref.Ref]bool
@@ -92,7 +91,7 @@ func Open(node *shard.Node) (*Store, error) {
 	s := &Store{
 		node:         node,
 		files:        files,
-		gracePeriod:  defaultGracePeriod,
+		gracePeriod:  chunkref.GracePeriod,
 		passInterval: defaultPassInterval,
 		laggingBytes: semaphore.NewWeighted(maxLaggingBytes),
 		diskWrites:   semaphore.NewWeighted(maxDiskWriteCount),

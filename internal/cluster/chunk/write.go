@@ -18,15 +18,24 @@ const writeRetryDelay = 100 * time.Millisecond
 // durable on a majority of the replicas of shardID, and retries until then or until ctx ends. It
 // returns status.NoSpace if too many disks are full. The new chunk is unreferenced.
 func (s *Store) Write(ctx context.Context, shardID statemachine.ShardID, data []byte) (chunkref.Ref, error) {
+	return s.WriteHeld(ctx, shardID, data, 0)
+}
+
+// WriteHeld is Write for a chunk on which holder has a hold.
+func (s *Store) WriteHeld(ctx context.Context, shardID statemachine.ShardID, data []byte, holder uint64) (chunkref.Ref, error) {
 	ref := chunkref.Ref{Shard: shardID, Size: uint32(min(len(data), chunkref.MaxSize+1))}
 	if err := ref.Validate(s.node.ShardCount()); err != nil {
 		return chunkref.Ref{}, err
 	}
 	rand.Read(ref.ID[:])
-	if _, err := chunkref.Create.Call(ctx, s.node, shardID, &ref); err != nil {
+	refs := []chunkref.Ref{ref}
+	if _, err := chunkref.CreateHeld.Call(ctx, s.node, shardID, &chunkref.HoldRequest{Held: refs, Holder: holder}); err != nil {
 		return chunkref.Ref{}, err
 	}
 	if err := s.replicate(ctx, &storeRequest{ref, data}); err != nil {
+		releaseContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), queryTimeout)
+		defer cancel()
+		_ = s.ChangeHolds(releaseContext, holder, nil, refs) // otherwise the hold expires
 		return chunkref.Ref{}, err
 	}
 	return ref, nil

@@ -3,13 +3,23 @@ package chunkref
 import "duplexfs.dev/duplexfs/internal/cluster/statemachine"
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple record retainRequest RefList RetainCount RetainCounts CollectRequest
+//msgp:vartuple record retainRequest RefList RetainCount RetainCounts CollectRequest HoldRequest
 //msgp:replace statemachine.ShardID with:uint32
 
 type record struct {
 	Size uint32
 	// ReferenceCount is negative while a release has overtaken a retain from another shard.
 	ReferenceCount int64
+	Holders        []uint64
+	// MissedPeriodCount counts the grace periods that have ended while the chunk had Holders.
+	MissedPeriodCount int
+}
+
+// HoldRequest changes the holds of Holder on chunks of one shard. Holder 0 holds nothing.
+type HoldRequest struct {
+	Held     []Ref
+	Released []Ref
+	Holder   uint64
 }
 
 // RefList is a batch of chunks of one shard.

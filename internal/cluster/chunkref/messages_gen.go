@@ -3,8 +3,9 @@
 package chunkref
 
 import (
-	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"github.com/tinylib/msgp/msgp"
+
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -143,6 +144,116 @@ func (z *CollectRequest) Msgsize() (s int) {
 		s += z.Refs[za0001].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize + (len(z.Barrier) * (21 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *HoldRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
+	for za0001 := range z.Held {
+		o, err = z.Held[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Held", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Released)))
+	for za0002 := range z.Released {
+		o, err = z.Released[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Released", za0002)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.Holder)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HoldRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Held")
+			return
+		}
+		if cap(z.Held) >= int(zb0002) {
+			z.Held = (z.Held)[:zb0002]
+		} else {
+			z.Held = make([]Ref, zb0002)
+		}
+		for za0001 := range z.Held {
+			bts, err = z.Held[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Held", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Released")
+			return
+		}
+		if cap(z.Released) >= int(zb0003) {
+			z.Released = (z.Released)[:zb0003]
+		} else {
+			z.Released = make([]Ref, zb0003)
+		}
+		for za0002 := range z.Released {
+			bts, err = z.Released[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Released", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Holder, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holder")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *HoldRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Held {
+		s += z.Held[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Released {
+		s += z.Released[za0002].Msgsize()
+	}
+	s += msgp.Uint64Size
 	return
 }
 
@@ -390,12 +501,17 @@ func (z *RetainCounts) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z record) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint32(o, z.Size)
 	o = msgp.AppendInt64(o, z.ReferenceCount)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
+	for za0001 := range z.Holders {
+		o = msgp.AppendUint64(o, z.Holders[za0001])
+	}
+	o = msgp.AppendInt(o, z.MissedPeriodCount)
 	return
 }
 
@@ -424,6 +540,35 @@ func (z *record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holders")
+			return
+		}
+		if cap(z.Holders) >= int(zb0002) {
+			z.Holders = (z.Holders)[:zb0002]
+		} else {
+			z.Holders = make([]uint64, zb0002)
+		}
+		for za0001 := range z.Holders {
+			z.Holders[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holders", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MissedPeriodCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MissedPeriodCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -437,8 +582,8 @@ func (z *record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z record) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size
+func (z *record) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint64Size)) + msgp.IntSize
 	return
 }
 

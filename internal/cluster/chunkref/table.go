@@ -25,7 +25,7 @@ var (
 	// Create adds an unreferenced record. It precedes the first write of the chunk's bytes, so bytes
 	// without a record are garbage.
 	Create = statemachine.NewCommand[Ref, wire.Empty](100, "chunk.create")
-	// Collect deletes unreferenced records. It fails with status.Stale while a retain message that
+	// Collect deletes unreferenced records that are not held. It fails with status.Stale while a retain message that
 	// its barrier counts is undelivered.
 	Collect = statemachine.NewCommand[CollectRequest, wire.Empty](101, "chunk.collect")
 	// FindCollected returns those chunks of the request that have no record.
@@ -40,6 +40,8 @@ var (
 // Register adds the operations of this package to registry.
 func Register(registry *statemachine.Registry) {
 	Create.Handle(registry, createRecord)
+	CreateHeld.Handle(registry, createHeldRecords)
+	ChangeHolds.Handle(registry, changeHolds)
 	Collect.Handle(registry, collectRecords)
 	FindCollected.Handle(registry, findCollected)
 	GetRetainCounts.Handle(registry, getRetainCounts)
@@ -113,6 +115,9 @@ func makeRecordKey(id ID) []byte { return append(kv.MakeKey(tableRecords), id[:]
 func addReferences(txn *statemachine.Txn, id ID, delta int64) {
 	key := makeRecordKey(id)
 	if stored := kv.GetRecord[record](txn, key); stored != nil {
+		if stored.ReferenceCount == 0 && delta > 0 { // spares the writer's release a command
+			stored.Holders = nil
+		}
 		stored.ReferenceCount += delta
 		kv.SetRecord(txn, key, stored)
 	}
@@ -134,7 +139,12 @@ func collectRecords(txn *statemachine.Txn, request *CollectRequest) (*wire.Empty
 	}
 	for _, ref := range request.Refs {
 		key := makeRecordKey(ref.ID)
-		if stored := kv.GetRecord[record](txn, key); stored != nil && stored.ReferenceCount == 0 {
+		switch stored := kv.GetRecord[record](txn, key); {
+		case stored == nil || stored.ReferenceCount != 0:
+		case stored.isHeld():
+			stored.MissedPeriodCount++
+			kv.SetRecord(txn, key, stored)
+		default:
 			txn.Delete(key)
 		}
 	}

@@ -54,15 +54,15 @@ func (s *Server) writeChunk(ctx context.Context, conn *rpc.Conn, request *protoc
 		return nil, err
 	}
 	s.recordLoad(conn.Identity(), request)
-	ref, err := s.Chunks.Write(ctx, request.GetShard(), request.Data)
+	ref, err := s.Chunks.WriteHeld(ctx, request.GetShard(), request.Data, uint64(request.Holder))
 	return &ref, err
 }
 
 func (s *Server) pinChunks(ctx context.Context, _ *rpc.Conn, request *protocol.PinChunksRequest) (*wire.Empty, error) {
-	for _, ref := range request.Chunks {
+	for _, ref := range slices.Concat(request.Chunks, request.Released) {
 		if err := s.checkShard(ref.Shard); err != nil {
 			return nil, err
 		}
 	}
-	return nil, s.Chunks.Pin(ctx, request.Chunks)
+	return nil, s.Chunks.ChangeHolds(ctx, uint64(request.Holder), request.Chunks, request.Released)
 }

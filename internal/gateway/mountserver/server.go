@@ -30,9 +30,9 @@ const (
 
 // ChunkStore stores the bytes of large saves.
 type ChunkStore interface {
-	Write(ctx context.Context, shard statemachine.ShardID, data []byte) (chunkref.Ref, error)
-	Pin(ctx context.Context, refs []chunkref.Ref) error
-	// Confirm is Pin that fails with status.DataLoss unless every chunk exists.
+	WriteHeld(ctx context.Context, shard statemachine.ShardID, data []byte, holder uint64) (chunkref.Ref, error)
+	ChangeHolds(ctx context.Context, holder uint64, held, released []chunkref.Ref) error
+	// Confirm pins refs, and fails with status.DataLoss unless every chunk exists.
 	Confirm(ctx context.Context, refs []chunkref.Ref) error
 }
 

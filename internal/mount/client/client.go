@@ -88,6 +88,7 @@ type Client struct {
 	offers         sync.Map // waiter id: *offeredLock
 	handovers      handoverSocket
 	waiterCount    atomic.Uint64
+	heldChunks     sync.Map // chunkref.Ref of each chunk that is not released yet
 	uploadSlots    chan struct{}
 	prefetchSlots  chan struct{}
 	buffers        bufferAccount

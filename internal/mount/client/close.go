@@ -96,7 +96,7 @@ func (h *Handle) saveAtClose(ctx context.Context, closer writer) error {
 		!process.MayHaveDescriptor(uint64(h.GetFileRef().Inode), h.opener, closer.process):
 		return h.saveChanges(ctx)
 	case phase == filestate.Bare && (isWriter || closer.process == h.opener):
-		return h.saveProvisionally(ctx, h.mayStayOpen(closer.process))
+		return h.saveProvisionally(ctx, closer.process)
 	case phase == filestate.Touched && isEmpty:
 		return h.saveModifyTime(ctx)
 	}
@@ -124,7 +124,9 @@ func (h *Handle) saveModifyTime(ctx context.Context) error {
 }
 
 // saveProvisionally makes a bare create or truncation durable without publishing it.
-func (h *Handle) saveProvisionally(ctx context.Context, mayStayOpen bool) error {
+func (h *Handle) saveProvisionally(ctx context.Context, closer process.Thread) error {
+	mayStayOpen := h.mayStayOpen(closer)
+	hasExclusiveName := mayStayOpen && h.client.hasExclusiveName(closer)
 	h.operation.Lock()
 	defer h.operation.Unlock()
 	if err := h.prepareOperation(ctx); err != nil {
@@ -136,8 +138,18 @@ func (h *Handle) saveProvisionally(ctx context.Context, mayStayOpen bool) error 
 	if hasWrites {
 		return h.getFailure()
 	}
-	_, err := h.submitDraft(ctx, func(request *protocol.SaveRequest) { request.Provisional, request.MayStayOpen = true, mayStayOpen })
+	_, err := h.submitDraft(ctx, func(request *protocol.SaveRequest) {
+		request.Provisional, request.MayStayOpen, request.HasExclusiveName = true, mayStayOpen, hasExclusiveName
+	})
 	return err
+}
+
+// hasExclusiveName reports whether thread acts for the creator of a never-saved O_EXCL file.
+func (c *Client) hasExclusiveName(thread process.Thread) bool {
+	return slices.ContainsFunc(c.listHandles(func(h *Handle) bool { return h.file.exclusiveCreator == h }), func(creator *Handle) bool {
+		family := process.Family{Opener: creator.opener, Inode: uint64(creator.GetFileRef().Inode), OpenTime: creator.openTime}
+		return thread == 0 || family.HasMember(thread)
+	})
 }
 
 // Release is the last close of a description. It does not block: the save and the release of the

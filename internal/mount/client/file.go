@@ -3,28 +3,20 @@ package client
 import (
 	"context"
 	"log/slog"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
-	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
-	"duplexfs.dev/duplexfs/internal/cluster/membership"
-	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/mount/filestate"
 	"duplexfs.dev/duplexfs/internal/mount/process"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
-const (
-	maxPinBatchLength      = 4096
-	maintenanceParallelism = 16
-)
+const maintenanceParallelism = 16
 
 // file is what the open handles of one inode share.
 type file struct {
@@ -130,19 +122,13 @@ func (c *Client) expireFilesAt(location model.Location) {
 
 // keepFiles keeps the gateways from reclaiming the chunks and forwarding records that handles need.
 func (c *Client) keepFiles() {
+	defer c.releaseChunks()
 	for clock.Sleep(c.ctx, c.terms.PinInterval) == nil {
 		ctx, cancel := context.WithTimeout(c.ctx, c.terms.PinInterval)
 		var calls errgroup.Group
 		calls.SetLimit(maintenanceParallelism)
 		calls.Go(func() error { return c.updateLocations(ctx) })
-		for shard, chunks := range c.listChunks() {
-			for batch := range slices.Chunk(slices.Collect(maps.Keys(chunks)), maxPinBatchLength) {
-				calls.Go(func() error {
-					_, err := membership.CallShard(ctx, c.router, shard, mountrpc.PinChunks, &protocol.PinChunksRequest{Chunks: batch})
-					return err
-				})
-			}
-		}
+		c.pinChunks(ctx, &calls, c.listChunks)
 		for _, handle := range c.listHandles(func(handle *Handle) bool { return handle.getLease() != nil }) {
 			calls.Go(func() error {
 				_, err := handle.fetchSnapshot(ctx, true)
@@ -154,22 +140,4 @@ func (c *Client) keepFiles() {
 		}
 		cancel()
 	}
-}
-
-func (c *Client) listChunks() map[statemachine.ShardID]map[chunkref.Ref]bool {
-	chunks := map[statemachine.ShardID]map[chunkref.Ref]bool{}
-	for _, handle := range c.listHandles(func(*Handle) bool { return true }) {
-		handle.file.mutex.Lock()
-		shown, _ := handle.state.Content()
-		for _, extent := range slices.Concat(handle.state.Base().Extents, shown) {
-			if ref := extent.Chunk; ref != nil && ref.Size > 0 {
-				if chunks[ref.Shard] == nil {
-					chunks[ref.Shard] = map[chunkref.Ref]bool{}
-				}
-				chunks[ref.Shard][*ref] = true
-			}
-		}
-		handle.file.mutex.Unlock()
-	}
-	return chunks
 }

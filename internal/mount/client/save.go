@@ -108,6 +108,9 @@ func (h *Handle) submitDraft(ctx context.Context, completeRequest func(*protocol
 			} else if err != nil {
 				copyDirectory = h.client.Root().Inode
 			}
+		case status.Is(err, status.DataLoss) && needsBase:
+			h.salvageWrites(ctx, request, err)
+			return nil, err
 		case err != nil:
 			return nil, err
 		default:
@@ -235,6 +238,9 @@ func (h *Handle) finishSave(request *protocol.SaveRequest, reply *protocol.FileR
 	}
 	if !h.isRotated {
 		h.client.rotations.findRotation(reply.Location).recordSave(request, &reply.Snapshot.Stat)
+	}
+	if reply.Snapshot.Stat.Inode == h.file.Ref.Inode && !request.MayStayOpen { // The name now outlasts the lease.
+		h.file.exclusiveCreator = nil
 	}
 	previousExtentCount := len(h.state.Base().Extents)
 	h.state.FinishSave(request, reply, h.listRelatives(&reply.Snapshot.Stat))

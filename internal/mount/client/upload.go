@@ -42,7 +42,7 @@ func (h *Handle) startUpload(hasSlot bool) bool {
 	if h.closeSegment(); len(uploaded.data) == chunkref.MaxSize {
 		h.streamedCount++
 	}
-	request, done := &protocol.WriteChunkRequest{Directory: h.state.Target().Location.Directory, Data: uploaded.data}, make(chan struct{})
+	request, done := &protocol.WriteChunkRequest{Directory: h.state.Target().Location.Directory, Data: uploaded.data, Holder: h.client.terms.Epoch}, make(chan struct{})
 	h.uploads = append(slices.DeleteFunc(h.uploads, isUploadDone), done)
 	go func() {
 		defer close(done)
@@ -54,6 +54,7 @@ func (h *Handle) startUpload(hasSlot bool) bool {
 		defer file.mutex.Unlock()
 		if h.recordFailure(err); err == nil {
 			uploaded.ref = *ref
+			h.client.heldChunks.Store(*ref, nil)
 		}
 		delete(file.segments, &uploaded.ref)
 		if err == nil && !uploaded.isShared && cap(uploaded.data) == chunkref.MaxSize {

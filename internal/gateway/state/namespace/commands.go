@@ -160,6 +160,7 @@ type ConflictList struct {
 type FenceOutcome struct {
 	Epoch    model.LeaseEpoch
 	HeldLock bool
+	HeldName bool
 }
 
 // Touch carries a directory's TouchTime and SuffixBound to its entry.

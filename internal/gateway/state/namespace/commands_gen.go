@@ -3,10 +3,11 @@
 package namespace
 
 import (
+	"github.com/tinylib/msgp/msgp"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/state/locks"
 	"duplexfs.dev/duplexfs/internal/platform/status"
-	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -290,14 +291,15 @@ func (z *DirectoryQuery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FenceOutcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
 		return
 	}
 	o = msgp.AppendBool(o, z.HeldLock)
+	o = msgp.AppendBool(o, z.HeldName)
 	return
 }
 
@@ -326,6 +328,14 @@ func (z *FenceOutcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HeldName, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HeldName")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -340,7 +350,7 @@ func (z *FenceOutcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FenceOutcome) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + msgp.BoolSize
+	s = 1 + z.Epoch.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -90,7 +90,7 @@ func fenceLease(txn *statemachine.Txn, request *protocol.LeaseRequest) {
 	}
 	lease.IsFenceLocal = false
 	fenceLocally(txn, lease)
-	fenceConfirmed.Send(txn, request.Epoch.Home(), &FenceOutcome{lease.Epoch, lease.HeldLock})
+	fenceConfirmed.Send(txn, request.Epoch.Home(), &FenceOutcome{lease.Epoch, lease.HeldLock, lease.HeldName})
 }
 
 // isEnding reports whether the lease's home has begun to fence it on every shard.
@@ -99,7 +99,7 @@ func (l *LeaseRecord) isEnding() bool { return l.Fenced && !l.IsFenceLocal }
 func fenceLocally(txn *statemachine.Txn, lease *LeaseRecord) {
 	entries := listProvisionalEntries(txn, lease.Epoch)
 	lease.Fenced = true
-	lease.HeldLock = lease.HeldLock || lease.HasDeadlines && slices.ContainsFunc(entries, (*Entry).isExclusiveName)
+	lease.HeldName = lease.HeldName || lease.HasDeadlines && slices.ContainsFunc(entries, (*Entry).isExclusiveName)
 	putLease(txn, lease)
 	for _, entry := range entries {
 		settleProvisional(txn, entry)
@@ -109,16 +109,16 @@ func fenceLocally(txn *statemachine.Txn, lease *LeaseRecord) {
 func confirmFence(txn *statemachine.Txn, request *FenceOutcome) {
 	lease := GetLease(txn, request.Epoch)
 	lease.ConfirmedShards++
-	lease.HeldLock = lease.HeldLock || request.HeldLock
+	lease.HeldLock, lease.HeldName = lease.HeldLock || request.HeldLock, lease.HeldName || request.HeldName
 	putLease(txn, lease)
 	if lease.ConfirmedShards == txn.ShardCount {
-		leaseRetired.Broadcast(txn, &FenceOutcome{lease.Epoch, lease.HeldLock})
+		leaseRetired.Broadcast(txn, &FenceOutcome{lease.Epoch, lease.HeldLock, lease.HeldName})
 	}
 }
 
 func retireLease(txn *statemachine.Txn, request *FenceOutcome) {
 	if lease := GetLease(txn, request.Epoch); lease.HasDeadlines {
-		lease.HeldLock = request.HeldLock
+		lease.HeldLock, lease.HeldName = request.HeldLock, request.HeldName
 		retireResults(txn, lease)
 	} else {
 		kv.DeletePrefix(txn, kv.MakeKey(tableSlot, uint64(request.Epoch)), model.SlotCount)

@@ -24,7 +24,7 @@ func recordProvisional(txn *statemachine.Txn, entry *Entry, request *protocol.Sa
 	if entry.Stat.Kind == model.KindFile && entry.Stat.Revision == request.Base {
 		entry.Provisional = &Provisional{
 			Epoch: request.ID.Epoch, Publish: true, Retained: request.Retained, Size: request.Size, Time: txn.Time,
-			Resumable: true, MayStayOpen: request.MayStayOpen, User: request.User,
+			Resumable: true, MayStayOpen: request.MayStayOpen, User: request.User, HasExclusiveName: request.HasExclusiveName,
 		}
 		PutEntry(txn, entry)
 	}
@@ -57,7 +57,7 @@ func settleProvisional(txn *statemachine.Txn, entry *Entry) {
 	switch lease := cmp.Or(findLease(txn, provisional.Epoch), &LeaseRecord{}); {
 	case !isReleased && (!lease.Fenced || lease.HasDeadlines):
 		// Other shards can have its locks, or still accept its writes. Cluster version 1 did not wait for them.
-	case provisional.MayStayOpen && lease.HeldLock:
+	case provisional.MayStayOpen && lease.HeldLock, provisional.HasExclusiveName && lease.HeldName:
 		discardProvisional(txn, LoadParent(txn, entry), entry)
 	default:
 		applyProvisional(txn, entry, lease.Host)

@@ -110,6 +110,8 @@ type Provisional struct {
 	Resumable   bool
 	MayStayOpen bool
 	User        model.User
+	// HasExclusiveName is that of the save.
+	HasExclusiveName bool
 }
 
 // Conflict records why a conflict copy exists.
@@ -185,7 +187,9 @@ type LeaseRecord struct {
 	// IsFenceLocal means that this shard has fenced the lease because its locks here expired, and
 	// that the fence of the home has not arrived.
 	IsFenceLocal bool
-	// HeldLock means that the lease held a lock or an exclusive name on this shard when it was fenced
+	// HeldLock means that the lease held a lock on this shard when it was fenced
 	// here. On its home, and once it is retired, it covers the other shards too.
 	HeldLock bool
+	// HeldName is HeldLock for the name of a never-saved O_EXCL file.
+	HeldName bool
 }

@@ -3,9 +3,10 @@
 package namespace
 
 import (
+	"github.com/tinylib/msgp/msgp"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
-	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -1093,8 +1094,8 @@ func (z *Forward) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LeaseRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -1107,6 +1108,7 @@ func (z *LeaseRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HasDeadlines)
 	o = msgp.AppendBool(o, z.IsFenceLocal)
 	o = msgp.AppendBool(o, z.HeldLock)
+	o = msgp.AppendBool(o, z.HeldName)
 	return
 }
 
@@ -1183,6 +1185,14 @@ func (z *LeaseRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HeldName, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HeldName")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1197,15 +1207,15 @@ func (z *LeaseRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LeaseRecord) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.Host) + msgp.DurationSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.Host) + msgp.DurationSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Provisional) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -1218,6 +1228,7 @@ func (z *Provisional) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Resumable)
 	o = msgp.AppendBool(o, z.MayStayOpen)
 	o = msgp.AppendUint32(o, uint32(z.User))
+	o = msgp.AppendBool(o, z.HasExclusiveName)
 	return
 }
 
@@ -1298,6 +1309,14 @@ func (z *Provisional) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasExclusiveName, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasExclusiveName")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1312,7 +1331,7 @@ func (z *Provisional) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Provisional) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
+	s = 1 + z.Epoch.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 

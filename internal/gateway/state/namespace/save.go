@@ -251,6 +251,8 @@ func saveConflictCopy(txn *statemachine.Txn, command *SaveCommand, file *resolut
 	}
 	cause := CauseConcurrentSave
 	switch {
+	case request.LacksBase:
+		cause = CauseDeletedBase
 	case request.Unfinished:
 		cause = CauseKilledWriter
 	case winner == nil && file.forward.RemovalReason == RemovalUnlinked:

@@ -1,0 +1,48 @@
+package chunkref
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+func applyHolds(t *testing.T, simulator *statemachine.Simulator, requests ...HoldRequest) {
+	for _, request := range requests {
+		_, err := ChangeHolds.Call(t.Context(), simulator, testRef.Shard, &request)
+		require.NoError(t, err)
+	}
+}
+
+func TestChunkSurvivesUntilEachHolderHasReleasedIt(t *testing.T) {
+	simulator, refs := newSimulatorWithChunk(t), []Ref{testRef}
+	first, release := HoldRequest{Holder: 1, Held: refs}, HoldRequest{Holder: 2, Released: refs}
+	applyHolds(t, simulator, first, first, HoldRequest{Holder: 2, Held: refs}, release, release)
+	require.False(t, collectChunk(t, simulator, status.OK))
+	applyHolds(t, simulator, HoldRequest{Holder: 1, Released: refs})
+	require.True(t, collectChunk(t, simulator, status.OK))
+}
+
+func TestHoldOfCrashedHolderExpires(t *testing.T) {
+	simulator := newSimulatorWithChunk(t)
+	applyHolds(t, simulator, HoldRequest{Holder: 1, Held: []Ref{testRef}})
+	for range HoldDuration / GracePeriod {
+		require.False(t, collectChunk(t, simulator, status.OK))
+	}
+	require.True(t, collectChunk(t, simulator, status.OK))
+}
+
+func TestFirstReferenceEndsOnlyEarlierHolds(t *testing.T) {
+	for _, isHeldAgain := range []bool{false, true} {
+		simulator, hold := newSimulatorWithChunk(t), HoldRequest{Holder: 1, Held: []Ref{testRef}}
+		applyHolds(t, simulator, hold)
+		simulator.Update(1, func(txn *statemachine.Txn) { Retain(txn, testRef) })
+		if isHeldAgain {
+			applyHolds(t, simulator, hold)
+		}
+		simulator.Update(1, func(txn *statemachine.Txn) { Release(txn, testRef) })
+		require.Equal(t, !isHeldAgain, collectChunk(t, simulator, status.OK))
+	}
+}

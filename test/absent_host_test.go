@@ -1,0 +1,75 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+)
+
+// waitForCollection waits until the first gateway has no chunk of size bytes.
+func (f *fixture) waitForCollection(size int) {
+	pattern := filepath.Join(f.cluster.Gateways[0].DataDirectory, "chunks-v1", "*", fmt.Sprint("*-", size))
+	isCollected := func() bool {
+		paths, _ := filepath.Glob(pattern)
+		return len(paths) == 0
+	}
+	require.Eventually(f.t, isCollected, chunkref.GracePeriod+2*conditionTimeout, pollInterval)
+}
+
+func TestLocklessWritesSurviveAnAbsenceLongerThanTheGracePeriod(t *testing.T) {
+	const baseSize = 300_000
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
+	large := generateContent(1, 9<<20)
+	created := f.hosts[0].startWrite("created", os.O_WRONLY|os.O_CREATE, large)
+	f.waitUntil(func() error {
+		paths, err := filepath.Glob(filepath.Join(f.cluster.Gateways[0].DataDirectory, "chunks-v1", "*", fmt.Sprint("*-", chunkref.MaxSize)))
+		if len(paths) < 2 {
+			return errors.Join(fmt.Errorf("%d chunks are uploaded, expected 2", len(paths)), err)
+		}
+		return nil
+	})
+	releaseExports := f.holdExports("raced")
+	base := generateContent(2, baseSize)
+	f.hosts[1].writeFile("raced", base)
+	raced := f.hosts[0].startWrite("raced", os.O_WRONLY, "edit")
+	f.expireLease(func() {
+		f.hosts[1].writeFile("raced", generateContent(3, baseSize+1))
+		f.hosts[1].writeFile("raced", "other")
+		releaseExports()
+		f.waitForCollection(baseSize + 1)
+	})
+	require.NoError(t, created.Close())
+	// The base is gone unless the host has pinned it between the open and the pause.
+	if err := raced.Close(); err != nil {
+		require.ErrorIs(t, err, syscall.EIO)
+		base = string(make([]byte, baseSize))
+	}
+	f.waitForTree(tree{"created": large, "raced": "other", "raced.conflict": "edit" + base[len("edit"):]})
+}
+
+func TestExclusiveNameFencesOnlyTheCreatorThatLostIt(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
+	f.hosts[1].runScript("for name in unrelated guarded; do printf base > $name; done")
+	unrelated := f.startSuspendedScript("(suspend; printf after) > unrelated 9> marker")
+	saved := f.startProcess(0).startWrite("saved", exclusiveCreateFlags, "before")
+	require.NoError(t, saved.Sync())
+	creator := f.startSuspendedScript(`python3 -c 'import os, sys; os.open("lock", os.O_WRONLY | os.O_CREAT | os.O_EXCL); ` +
+		`sys.exit(os.spawnlp(os.P_WAIT, "bash", "bash", "-c", "(suspend; printf stale) > guarded"))'`)
+	f.expireLease(func() {
+		f.waitUntil(func() error {
+			return f.compareBucket(tree{"unrelated": "", "marker": "", "guarded": "base", "saved": "before"})
+		})
+	})
+	require.NoError(t, unrelated.finishScript())
+	require.ErrorContains(t, creator.finishScript(), "Input/output error")
+	require.NoError(t, errors.Join(saved.WriteAll([]byte(" after")), saved.Close()))
+	f.waitForTree(tree{"saved": "before after", "unrelated": "after", "marker": "", "guarded": "base"})
+}
