@@ -57,19 +57,19 @@ func TestLocklessWritesSurviveAnAbsenceLongerThanTheGracePeriod(t *testing.T) {
 
 func TestExclusiveNameFencesOnlyTheCreatorThatLostIt(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
-	f.hosts[1].runScript("for name in unrelated guarded; do printf base > $name; done")
+	f.hosts[1].runScript("for name in unrelated guarded unwritten; do printf base > $name; done")
 	unrelated := f.startSuspendedScript("(suspend; printf after) > unrelated 9> marker")
 	saved := f.startProcess(0).startWrite("saved", exclusiveCreateFlags, "before")
 	require.NoError(t, saved.Sync())
 	creator := f.startSuspendedScript(`python3 -c 'import os, sys; os.open("lock", os.O_WRONLY | os.O_CREAT | os.O_EXCL); ` +
-		`sys.exit(os.spawnlp(os.P_WAIT, "bash", "bash", "-c", "(suspend; printf stale) > guarded"))'`)
+		`sys.exit(os.spawnlp(os.P_WAIT, "bash", "bash", "-c", "(suspend; printf stale) > guarded 9> unwritten"))'`)
 	f.expireLease(func() {
 		f.waitUntil(func() error {
-			return f.compareBucket(tree{"unrelated": "", "marker": "", "guarded": "base", "saved": "before"})
+			return f.compareBucket(tree{"unrelated": "", "marker": "", "guarded": "base", "unwritten": "base", "saved": "before"})
 		})
 	})
 	require.NoError(t, unrelated.finishScript())
 	require.ErrorContains(t, creator.finishScript(), "Input/output error")
 	require.NoError(t, errors.Join(saved.WriteAll([]byte(" after")), saved.Close()))
-	f.waitForTree(tree{"saved": "before after", "unrelated": "after", "marker": "", "guarded": "base"})
+	f.waitForTree(tree{"saved": "before after", "unrelated": "after", "marker": "", "guarded": "base", "unwritten": "base"})
 }

@@ -88,6 +88,13 @@ func (h *Handle) saveAtClose(ctx context.Context, closer writer) error {
 	h.file.mutex.Lock()
 	phase, isWriter, hasFailed, isEmpty := h.state.Phase(), h.isChangedBy(closer), h.state.Failure() != nil, h.file.Newest.Size == 0
 	h.file.mutex.Unlock()
+	// The last close would publish the truncation after the process has ended, when its ancestors are unknown.
+	if phase == filestate.Durable && closer.process == h.opener && h.client.checkLostLocks(closer.process) != nil {
+		h.file.mutex.Lock()
+		defer h.file.mutex.Unlock()
+		h.state.Fail(errLockLost)
+		return errLockLost
+	}
 	switch {
 	case hasFailed, isWriter && phase > filestate.Durable:
 		return h.saveChanges(ctx)

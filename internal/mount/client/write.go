@@ -105,12 +105,17 @@ func (h *Handle) ZeroRange(caller Caller, start, end uint64) error {
 	})
 }
 
-// changeContent runs change, which begins at offset. If it times out before it has begun, h cannot be
-// saved until a change at that offset succeeds. After any other failure, h can never be saved again.
+// changeContent runs change, which begins at offset. If it is refused or times out before it has begun, h
+// cannot be saved until a change at that offset succeeds. After any other failure, h can never be saved again.
 func (h *Handle) changeContent(caller Caller, offset uint64, change func(context.Context) error) error {
 	ctx := h.client.getContext()
-	if caller.Thread != 0 { // A refused write changes nothing, so h stays usable.
+	if caller.Thread != 0 {
 		if _, err := h.client.authorizeChange(ctx, caller.Thread); errors.Is(err, errLockLost) {
+			h.operation.Lock()
+			defer h.operation.Unlock()
+			if isDirty, _ := h.PredictClose(); isDirty && offset != AppendOffset && !slices.Contains(h.gapOffsets, offset) {
+				h.gapOffsets = append(h.gapOffsets, offset)
+			}
 			return err
 		}
 	}
