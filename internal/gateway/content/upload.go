@@ -51,7 +51,7 @@ func (s *Service) Upload(ctx context.Context, upload *Upload) (model.ObjectRef, 
 	}
 	size := upload.getSize()
 	source := findUnchangedObject(upload.Snapshot)
-	isCopy := source != nil && size <= maxCopyBytes && capabilities.ConditionalCopy
+	isCopy := upload.IsSingleCopy() && capabilities.ConditionalCopy
 	metadata, err := s.buildMetadata(ctx, upload, source, !isCopy)
 	if err != nil {
 		return model.ObjectRef{}, err
@@ -71,6 +71,11 @@ func (s *Service) Upload(ctx context.Context, upload *Upload) (model.ObjectRef, 
 	default:
 		return s.uploadInParts(ctx, upload, metadata)
 	}
+}
+
+// IsSingleCopy reports whether one CopyObject can make the upload, on a store with Capabilities.ConditionalCopy.
+func (u *Upload) IsSingleCopy() bool {
+	return findUnchangedObject(u.Snapshot) != nil && u.getSize() <= maxCopyBytes
 }
 
 func (u *Upload) getSize() uint64 {

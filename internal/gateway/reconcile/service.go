@@ -20,6 +20,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/content"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/health"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/peercopy"
 	"duplexfs.dev/duplexfs/internal/gateway/resolver"
 	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
@@ -55,8 +56,10 @@ type Service struct {
 	// terms holds the current term of each shard that the node leads.
 	terms shard.TermRegistry[term]
 
-	workers *workers
-	health  *health.Monitor
+	workers    *workers
+	store      *store
+	peerCopies *peercopy.Service
+	health     *health.Monitor
 
 	events     *eventRouter
 	nameChecks workqueue.Coalescer[model.Location]
@@ -98,7 +101,8 @@ func New(config Config, dependencies Dependencies) *Service {
 		idleScanLimiter: rate.NewLimiter(idleScanRate, 1),
 		auditedVersions: otter.Must(&otter.Options[uint64, struct{}]{MaximumSize: 100_000}),
 	}
-	s.engine.Store = newStore(dependencies.Bucket, dependencies.Content, &s.ownVersions, s.engine.GetSourceSize)
+	s.store = newStore(dependencies.Bucket, dependencies.Content, &s.ownVersions, s.engine.GetSourceSize)
+	s.engine.Store, s.peerCopies = s.store, peercopy.New(node.ID(), node.Router(), node.Mux(), dependencies.Content.Upload)
 	s.engine.ImportKeys = s.importKeys
 	s.engine.EnableAuditCache()
 	s.events = s.newEventRouter()

@@ -8,6 +8,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/content"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/peercopy"
 	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
 
@@ -16,7 +17,7 @@ const deleteBatchDelay = 10 * time.Millisecond
 // store implements engine.Store. It combines concurrent deletes into DeleteObjects requests.
 type store struct {
 	*bucket.Client
-	content     *content.Service
+	upload      peercopy.UploadFunc
 	ownVersions *ownVersions
 	// getSourceSize is engine.Engine.GetSourceSize.
 	getSourceSize func(ctx context.Context, key string) (uint64, error)
@@ -29,9 +30,21 @@ type deletion struct {
 }
 
 func newStore(client *bucket.Client, contentService *content.Service, versions *ownVersions, getSourceSize func(context.Context, string) (uint64, error)) *store {
-	s := &store{Client: client, content: contentService, ownVersions: versions, getSourceSize: getSourceSize}
+	s := &store{Client: client, upload: contentService.Upload, ownVersions: versions, getSourceSize: getSourceSize}
 	s.deletes = workqueue.NewBatcher(deleteBatchDelay, bucket.MaxDeletionCount, s.sendDeletions)
 	return s
+}
+
+// withPeerCopies returns a store that passes the copy to each key that isShared selects to peers.
+func (s store) withPeerCopies(peers *peercopy.Service, isShared func(key string) bool) *store {
+	uploadLocally := s.upload
+	s.upload = func(ctx context.Context, upload *content.Upload) (model.ObjectRef, error) {
+		if capabilities, _ := s.GetCapabilities(); capabilities.ConditionalCopy && upload.IsSingleCopy() && isShared(upload.Key) {
+			return peers.Copy(ctx, upload)
+		}
+		return uploadLocally(ctx, upload)
+	}
+	return &s
 }
 
 func (s *store) Upload(ctx context.Context, upload *content.Upload) (model.ObjectRef, error) {
@@ -40,7 +53,7 @@ func (s *store) Upload(ctx context.Context, upload *content.Upload) (model.Objec
 		size, err := s.getSourceSize(ctx, upload.Key)
 		return err == nil && size <= upload.Snapshot.Stat.Size/2
 	}
-	object, err := s.content.Upload(ctx, upload)
+	object, err := s.upload(ctx, upload)
 	if err == nil {
 		s.ownVersions.addVersion(upload.Key, object.Version)
 	}

@@ -109,7 +109,7 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 		return sources.Add(key).Wait(context.Background())
 	}
 	t.scheduler = newScheduler(ctx, exportContext, s.workers, s.config.ExportDelay, &t.engine, func(class keytable.Class) { t.marksPending[class].fire() })
-	t.engine.AdmitWrite = t.scheduler.admitWrite
+	t.engine.AdmitWrite, t.engine.Store = t.scheduler.admitWrite, s.store.withPeerCopies(s.peerCopies, t.scheduler.isInLargeMove)
 	leader.Subscribe(t.receiveEvent)
 	defer s.terms.AddTerm(leader, t)()
 

@@ -12,11 +12,15 @@ import (
 )
 
 const (
-	// walkMarkLimit is divided among the shards that a batch marks. Each gets at least minShardMarkLimit.
-	walkMarkLimit     = 8192
+	// walkMarkLimit is divided among the other shards that a batch marks. Each gets at least minShardMarkLimit.
+	walkMarkLimit     = 12288
 	minShardMarkLimit = 1024
 	walkPollInterval  = 10 * time.Millisecond
 	stalledPollCount  = 200
+	// largeEntryLimit is the batch length within a large directory, whose commands cannot run in parallel on many shards.
+	largeEntryLimit = 4096
+	// minLargeMoveCount is the number of queued moves from which a shard shares its copies with other gateways.
+	minLargeMoveCount = 2048
 )
 
 // advanceWalks stays only a little ahead of the exports, so that most marks are cleared before they
@@ -28,14 +32,24 @@ func (t *term) advanceWalks(ctx context.Context) error {
 		if err != nil || next.Directory == 0 {
 			return err
 		}
+		if position.EntryLimit = 0; next.Directory == position.Directory && len(next.MarkedShards) > 0 {
+			position.EntryLimit = largeEntryLimit
+		}
 		position.Directory = next.Directory
 		for _, shard := range next.MarkedShards {
-			limit := uint64(max(minShardMarkLimit, walkMarkLimit/len(next.MarkedShards)))
+			limit := uint64(max(minShardMarkLimit, walkMarkLimit/max(len(next.MarkedShards)-1, 1)))
 			if stuckCounts[shard], err = t.waitForMoveCapacity(ctx, statemachine.ShardID(shard), limit, stuckCounts[shard]); err != nil {
 				return err
 			}
 		}
 	}
+}
+
+// isInLargeMove reports whether the running export of key belongs to a move that has a backlog on this shard.
+func (s *scheduler) isInLargeMove(key string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.moveCount >= minLargeMoveCount && s.tasks[key].runningPool == s.workers.movePool
 }
 
 // waitForMoveCapacity waits until shard has at most limit marks of ClassMove beyond stuckCount. If

@@ -20,7 +20,11 @@ const (
 	largeExportConcurrency = 64
 	// Moves adapt to throttling, because they share the request rate of a prefix with the user's services.
 	initialMoveConcurrency = 256
-	maxMoveConcurrency     = 2048
+	maxMoveConcurrency     = 8192
+	// Beyond slowMoveConcurrency the limit grows only while no move takes slowMoveDuration, since a store can
+	// be saturated without throttling.
+	slowMoveConcurrency = 2048
+	slowMoveDuration    = 500 * time.Millisecond
 )
 
 // job is the entry of a task in the queue of pool.
@@ -68,7 +72,10 @@ func (w *workers) stopAfter(ctx context.Context) {
 }
 
 func (w *workers) recordMoveResult(startTime time.Time, err error) {
-	if err == nil {
+	if time.Since(startTime) >= slowMoveDuration {
+		w.moveLimit.DelayGrowthFrom(slowMoveConcurrency)
+	}
+	if err == nil && w.movePool.HasQueue() {
 		w.moveLimit.RecordSuccess()
 	} else if status.Is(err, status.Overloaded) {
 		w.moveLimit.RecordThrottling(startTime)

@@ -8,6 +8,8 @@ import (
 const (
 	growthInterval = 250 * time.Millisecond
 	growthDivisor  = 8
+	// initialGrowthDivisor applies until a job has been throttled.
+	initialGrowthDivisor = 2
 )
 
 // AdaptiveLimit finds the concurrency that a throttling service permits. It halves when a job is
@@ -32,7 +34,20 @@ func (a *AdaptiveLimit) RecordSuccess() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.limit < a.maximum && time.Since(a.changeTime) >= growthInterval {
-		a.setLimit(min(a.limit+max(a.limit/growthDivisor, 1), a.maximum))
+		divisor := growthDivisor
+		if a.decreaseTime.IsZero() {
+			divisor = initialGrowthDivisor
+		}
+		a.setLimit(min(a.limit+max(a.limit/divisor, 1), a.maximum))
+	}
+}
+
+// DelayGrowthFrom keeps a limit of at least threshold as it is for another growthInterval.
+func (a *AdaptiveLimit) DelayGrowthFrom(threshold int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.limit >= threshold {
+		a.changeTime = time.Now()
 	}
 }
 

@@ -115,6 +115,8 @@ type WalkPosition struct {
 	Directory model.InodeID
 	// MarkedShards lists the shards on which the command causes marks.
 	MarkedShards []uint32
+	// EntryLimit bounds the entries that the command visits. 0 means walkBatchSize.
+	EntryLimit uint16
 }
 
 // WalkInfo describes a directory whose entries are being marked under a new prefix.

@@ -1358,8 +1358,8 @@ func (z *WalkList) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WalkPosition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Directory")
@@ -1369,6 +1369,7 @@ func (z *WalkPosition) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.MarkedShards {
 		o = msgp.AppendUint32(o, z.MarkedShards[za0001])
 	}
+	o = msgp.AppendUint16(o, z.EntryLimit)
 	return
 }
 
@@ -1410,6 +1411,14 @@ func (z *WalkPosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.EntryLimit, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EntryLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1424,6 +1433,6 @@ func (z *WalkPosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WalkPosition) Msgsize() (s int) {
-	s = 1 + z.Directory.Msgsize() + msgp.ArrayHeaderSize + (len(z.MarkedShards) * (msgp.Uint32Size))
+	s = 1 + z.Directory.Msgsize() + msgp.ArrayHeaderSize + (len(z.MarkedShards) * (msgp.Uint32Size)) + msgp.Uint16Size
 	return
 }

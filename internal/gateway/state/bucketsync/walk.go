@@ -1,6 +1,7 @@
 package bucketsync
 
 import (
+	"cmp"
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -46,9 +47,10 @@ func updatePrefix(txn *statemachine.Txn, update *namespace.PrefixUpdate) {
 
 // walker holds the state of one AdvanceWalks command.
 type walker struct {
-	txn        *statemachine.Txn
-	visitCount int
-	notices    []keytable.Notice
+	txn *statemachine.Txn
+	// remainingCount is the number of entries that the command may still visit.
+	remainingCount int
+	notices        []keytable.Notice
 }
 
 func advanceWalks(txn *statemachine.Txn, position *WalkPosition) (*WalkPosition, error) {
@@ -56,8 +58,8 @@ func advanceWalks(txn *statemachine.Txn, position *WalkPosition) (*WalkPosition,
 	var walks [][]byte
 	page := &namespace.DirectoryPage{After: max(position.Directory, 1) - 1, Limit: walkBatchSize / 4}
 	namespace.ScanDirectoryTable(txn, tableWalk, page, func(id model.InodeID, value []byte) { ids, walks = append(ids, id), append(walks, value) })
-	w, next := walker{txn: txn}, &WalkPosition{}
-	for index := 0; index < len(ids) && w.visitCount < walkBatchSize; index++ {
+	w, next := walker{txn: txn, remainingCount: cmp.Or(int(position.EntryLimit), walkBatchSize)}, &WalkPosition{}
+	for index := 0; index < len(ids) && w.remainingCount > 0; index++ {
 		next.Directory = ids[index]
 		key, walk := kv.MakeKey(tableWalk, uint64(ids[index])), kv.DecodeRecord[WalkInfo](walks[index])
 		if directory, err := namespace.LoadDirectory(txn, ids[index]); err != nil || w.advanceWalk(directory, walk) {
@@ -92,8 +94,8 @@ func (w *walker) advanceWalk(directory *namespace.Directory, walk *WalkInfo) boo
 			w.notices = append(w.notices, keytable.Notice{Key: directory.GetKey(location.Name, model.KindFile), Class: keytable.ClassMove})
 		}
 		walk.Cursor = location.Name
-		w.visitCount++
-		return w.visitCount < walkBatchSize
+		w.remainingCount--
+		return w.remainingCount > 0
 	})
 	// The export of each file will soon change its entry and release its previous key.
 	kv.Prefetch(w.txn.Txn, entryKeys)
@@ -106,7 +108,7 @@ func (w *walker) advanceWalk(directory *namespace.Directory, walk *WalkInfo) boo
 	if walk.Cursor == "" {
 		namespace.QueueEmptyCheck(w.txn, directory.ID, namespace.FileSide)
 	}
-	return w.visitCount < walkBatchSize
+	return w.remainingCount > 0
 }
 
 func listWalks(view *statemachine.View, page *namespace.DirectoryPage) (*WalkList, error) {

@@ -169,9 +169,9 @@ func (r *renameRun) waitUntilVacated(root string) error {
 }
 
 // listETags returns the ETag of each object under root, by relative name.
-func (r *renameRun) listETags(root string) (map[string]string, error) {
+func (s *session) listETags(root string) (map[string]string, error) {
 	etags := map[string]string{}
-	return etags, r.objects.VisitObjects(r.ctx, bucket.ListRequest{Prefix: root}, func(object *bucket.Object) error {
+	return etags, s.objects.VisitObjects(s.ctx, bucket.ListRequest{Prefix: root}, func(object *bucket.Object) error {
 		if !strings.HasSuffix(object.Key, "/") {
 			etags[strings.Clone(strings.TrimPrefix(object.Key, root))] = strings.Clone(object.ETag)
 		}
