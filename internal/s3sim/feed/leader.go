@@ -61,17 +61,19 @@ func (s *Service) registerHandlers() {
 	})
 }
 
-func (s *Service) serveWait(ctx context.Context, _ *rpc.Conn, request *shardRequest) (*wire.Empty, error) {
+func (s *Service) serveWait(ctx context.Context, conn *rpc.Conn, request *shardRequest) (*wire.Empty, error) {
 	current, err := s.getTerm(request.Shard)
 	if err != nil {
 		return nil, err
 	}
-	if visible := current.getVisibleSignal(); visible != nil {
-		select {
-		case <-visible:
-		case <-current.leader.Context().Done():
-		case <-ctx.Done():
-		}
+	wake := current.remoteWake
+	if conn.IsLocal() {
+		wake = current.localWake
+	}
+	select {
+	case <-wake:
+	case <-current.leader.Context().Done():
+	case <-ctx.Done():
 	}
 	return nil, ctx.Err()
 }

@@ -47,12 +47,14 @@ type queue struct {
 	deliveries map[uint64]*delivery
 	// finished lists the batches without messages that are still stored.
 	finished []uint64
-	// visible is closed, and replaced, by a tick that finds a visible message.
-	visible chan struct{}
+	// Nodes wait on these unbuffered channels for a visible message: the leader's own, and the others.
+	localWake, remoteWake chan struct{}
+	// isWakeUnanswered says that no receive has followed the last wake-up.
+	isWakeUnanswered bool
 }
 
 func newQueue() *queue {
-	return &queue{deliveries: map[uint64]*delivery{}, visible: make(chan struct{})}
+	return &queue{deliveries: map[uint64]*delivery{}, localWake: make(chan struct{}), remoteWake: make(chan struct{})}
 }
 
 func (q *queue) hasVisibleLocked() bool {
@@ -89,24 +91,33 @@ func (q *queue) advance(now time.Duration, wallTime int64, faults control.FeedFa
 		}
 	}
 	if q.hasVisibleLocked() {
-		close(q.visible)
-		q.visible = make(chan struct{})
+		q.wakeNodesLocked()
 	}
 }
 
-// getVisibleSignal returns nil if a message is visible, and otherwise a channel to wait for.
-func (q *queue) getVisibleSignal() <-chan struct{} {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.hasVisibleLocked() {
-		return nil
+// wakeNodesLocked wakes one more node on each tick, so that the calls do not grow with the product
+// of nodes and shards. If that node had no consumer, the next tick wakes all.
+func (q *queue) wakeNodesLocked() {
+	wakesAll := q.isWakeUnanswered
+	q.isWakeUnanswered = true
+	for _, wake := range []chan struct{}{q.localWake, q.remoteWake} {
+		for hasWaiter := true; hasWaiter; {
+			select {
+			case wake <- struct{}{}:
+				if !wakesAll {
+					return
+				}
+			default:
+				hasWaiter = false
+			}
+		}
 	}
-	return q.visible
 }
 
 func (q *queue) receiveMessages(request *receiveRequest) *receiveResponse {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.isWakeUnanswered = false
 	response := &receiveResponse{Messages: make([]Message, 0, request.Limit)}
 	limit := min(request.Limit, cmp.Or(int(q.faults.BatchLimit), request.Limit))
 	for len(response.Messages) < limit && q.hasVisibleLocked() {

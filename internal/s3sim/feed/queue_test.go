@@ -1,7 +1,9 @@
 package feed
 
 import (
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -36,4 +38,28 @@ func TestQueueDelaysDuplicatesAndRedelivers(t *testing.T) {
 	q.applyUpdates([]Update{{Handle: messages[0].Handle, IsDelete: true}})
 	require.Equal(t, []uint64{5}, q.takeFinished())
 	require.Empty(t, receiveAt(time.Hour))
+}
+
+func TestQueueWakesOneNodeUnlessItDoesNotReceive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQueue()
+		var wokenCount atomic.Int32
+		for _, wake := range []chan struct{}{q.remoteWake, q.remoteWake, q.remoteWake, q.localWake} {
+			go func() {
+				<-wake
+				wokenCount.Add(1)
+			}()
+		}
+		countWokenAfterTick := func(batches ...*objects.EventBatch) int32 {
+			synctest.Wait()
+			q.advance(0, 0, control.FeedFaults{}, batches)
+			synctest.Wait()
+			return wokenCount.Load()
+		}
+		require.EqualValues(t, 0, countWokenAfterTick())
+		require.EqualValues(t, 1, countWokenAfterTick(&objects.EventBatch{Events: make([]objects.Event, 2)}))
+		q.receiveMessages(&receiveRequest{Limit: 1})
+		require.EqualValues(t, 2, countWokenAfterTick())
+		require.EqualValues(t, 4, countWokenAfterTick())
+	})
 }

@@ -6,7 +6,10 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
@@ -135,15 +138,20 @@ func (s *Service) ApplyUpdates(ctx context.Context, updates []Update) error {
 }
 
 // CountEvents returns the number of stored events. A deleted message counts for up to a second more.
-func (s *Service) CountEvents(ctx context.Context) (total int64, err error) {
+func (s *Service) CountEvents(ctx context.Context) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	var count atomic.Int64
+	var calls errgroup.Group
 	for id := statemachine.ShardID(1); int(id) <= s.node.ShardCount(); id++ {
-		response, err := membership.CallShard(ctx, s.node.Router(), id, countMethod, &shardRequest{id})
-		if err != nil {
-			return 0, err
-		}
-		total += response.Count
+		calls.Go(func() error {
+			response, err := membership.CallShard(ctx, s.node.Router(), id, countMethod, &shardRequest{id})
+			if err == nil {
+				count.Add(response.Count)
+			}
+			return err
+		})
 	}
-	return total, nil
+	err := calls.Wait()
+	return count.Load(), err
 }
