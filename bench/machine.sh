@@ -10,7 +10,7 @@ usage: $0 certificates TLS_ROOT MAX_MEMBERS
 Copy TLS_ROOT to every machine. INDEX counts from 0 among the machines of one role. Each FLAG goes to the
 started processes. Every role writes STATE_DIRECTORY/cluster.json. The ports are 7400 to 7402 and 9000.
 Environment: DUPLEXFS (./duplexfs), LOG_DIRECTORY (STATE_DIRECTORY), MOUNTS (34 per host), PROFILE (s3),
-DOCUMENTS (1000000), SIZE_DIVISOR (64).
+DOCUMENTS (1000000), SIZE_DIVISOR (64), METRICS (if set, mounts serve metrics on loopback from port 7501).
 TEXT
   exit 2
 }
@@ -34,7 +34,7 @@ IFS=, read -ra gateways <<<"$6"
 shift 6
 log_directory=${LOG_DIRECTORY:-$data_directory} profile=${PROFILE:-s3} documents=${DOCUMENTS:-1000000} size_divisor=${SIZE_DIVISOR:-64}
 secret_key=$(<"$tls_root/secret-key")
-# A store node keeps the bodies that it receives, so each machine uses a different one.
+# A store node keeps the bodies that it receives, so each gateway uses a different one, and each generator all.
 endpoint=http://${stores[index % ${#stores[@]}]}:9000
 mkdir -p "$data_directory" "$log_directory"
 
@@ -47,13 +47,13 @@ start_node() {
   local peers=() member
   for member in $1; do peers+=("$((${#peers[@]} + 1))=$member:7400"); done
   start_process "$role" "$role" --data-dir "$data_directory/$role" --tls-dir "$tls_root/$role-$((index + 1))" \
-    --listen :7400 --debug-listen 127.0.0.1:7401 --peers "$(join_with_commas "${peers[@]}")" "${@:2}"
+    --listen :7400 --debug-listen :7401 --peers "$(join_with_commas "${peers[@]}")" "${@:2}"
 }
 
 mounts=()
 case $role in
 store)
-  DUPLEXFS_STORE_ACCESS_KEY=bench DUPLEXFS_STORE_SECRET_KEY=$secret_key start_node "${stores[*]}" --s3-listen :9000 \
+  DUPLEXFS_STORE_ACCESS_KEY=bench DUPLEXFS_STORE_SECRET_KEY=$secret_key start_node "${stores[*]}" --s3-listen :9000 --replicas 3 \
     --region us-east-1 --bucket documents --profile "$profile" --seed-objects "$documents" --size-divisor "$size_divisor" "$@"
   ;;
 gateway)
@@ -65,25 +65,33 @@ gateway)
   ;;
 host)
   for mount_index in $(seq "${MOUNTS:-34}"); do
-    name=h$index-$mount_index
+    name=h$index-$mount_index debug_address=${METRICS:+127.0.0.1:$((7500 + mount_index))}
     mkdir -p "$data_directory/mnt/$name"
     [ -d "$data_directory/tls/$name" ] || "$duplexfs" certificate issue "$tls_root/gateway-ca" "$data_directory/tls/$name" --name "$name" >/dev/null
     start_process mounts mount "$data_directory/mnt/$name" --tls-dir "$data_directory/tls/$name" \
-      --gateways "$(join_with_commas "${gateways[@]/%/:7400}")" "$@"
-    mounts+=("{\"host\": \"$name\", \"path\": \"$data_directory/mnt/$name\", \"pid\": $!}")
+      --gateways "$(join_with_commas "${gateways[@]/%/:7400}")" --debug-listen "$debug_address" "$@"
+    mounts+=("{\"host\": \"$name\", \"path\": \"$data_directory/mnt/$name\", \"pid\": $!, \"debug_address\": \"$debug_address\"}")
   done
   ;;
 *) usage ;;
 esac
 
-echo_addresses=("${gateways[@]/%/:7402\"}")
+# format_list TEMPLATE MEMBER... repeats TEMPLATE with each MEMBER in place of @.
+format_list() {
+  local items=() member
+  for member in "${@:2}"; do items+=("${1//@/$member}"); done
+  join_with_commas "${items[@]}"
+}
+
+node_template='{"address": "@:7400", "debug_address": "@:7401"}'
 umask 077
 cat >"$data_directory/cluster.json" <<JSON
 {
   "s3_endpoint": "$endpoint", "region": "us-east-1", "bucket": "documents", "access_key": "bench", "secret_key": "$secret_key",
   "store_profile": "$profile", "base_layer": {"count": $documents, "size_divisor": $size_divisor},
-  "admin_tls_dir": "$tls_root/gateway-admin", "gateways": [{"address": "${gateways[index % ${#gateways[@]}]}:7400"}],
-  "echo_addresses": [$(join_with_commas "${echo_addresses[@]/#/\"}")],
+  "admin_tls_dir": "$tls_root/gateway-admin", "s3_endpoints": [$(format_list '"http://@:9000"' "${stores[@]}")],
+  "gateways": [$(format_list "$node_template" "${gateways[@]}")], "stores": [$(format_list "$node_template" "${stores[@]}")],
+  "echo_addresses": [$(format_list '"@:7402"' "${gateways[@]}")],
   "mounts": [$(join_with_commas "${mounts[@]}")]
 }
 JSON

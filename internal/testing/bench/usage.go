@@ -2,7 +2,12 @@ package bench
 
 import (
 	"context"
+	"iter"
+	"maps"
+	"math"
 	"os"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -11,7 +16,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
-// Usage is the resource usage of the local processes of a cluster, by kind of process: "gateway",
+// Usage is the resource usage of the processes of a cluster, by kind of process: "gateway",
 // "store", "mount" or "generator".
 type Usage struct {
 	CPUSeconds map[string]float64 `json:"cpu_seconds"`
@@ -39,45 +44,75 @@ func (u Usage) addProcesses(kind string, cpuSeconds float64, privateMiB, peakRes
 
 // UsageMeter measures Usage from the time of its creation.
 type UsageMeter struct {
-	kindByPID         map[int]string
-	initialCPUSeconds map[int]float64
+	initialSamples map[meteredProcess]processSample
+}
+
+// meteredProcess has a pid on this machine, and otherwise the address of its metrics.
+type meteredProcess struct {
+	kind         string
+	pid          int
+	debugAddress string
+}
+
+type processSample struct {
+	cpuSeconds, startTime       float64
+	privateMiB, peakResidentMiB uint64
 }
 
 // StartUsageMeter measures this process and those of info. A pid of 0 marks a process on another machine.
 func StartUsageMeter(info *devcluster.Info) *UsageMeter {
-	meter := &UsageMeter{kindByPID: map[int]string{os.Getpid(): "generator"}, initialCPUSeconds: map[int]float64{}}
+	processes := []meteredProcess{{kind: "generator", pid: os.Getpid()}}
 	for kind, nodes := range map[string][]devcluster.NodeInfo{"gateway": info.Gateways, "store": info.Stores} {
 		for _, node := range nodes {
-			meter.kindByPID[node.PID] = kind
+			processes = append(processes, meteredProcess{kind, node.PID, node.DebugAddress})
 		}
 	}
 	for _, mount := range info.Mounts {
-		meter.kindByPID[mount.PID] = "mount"
+		processes = append(processes, meteredProcess{kind: "mount", pid: mount.PID})
 	}
-	meter.visitProcesses(func(pid int, cpuSeconds float64, _ procfs.ProcStatus) { meter.initialCPUSeconds[pid] = cpuSeconds })
-	return meter
+	return &UsageMeter{sampleProcesses(slices.Values(processes))}
 }
 
-// ReadUsage omits the processes that have exited.
+// ReadUsage omits the processes that have exited. One that restarted on another machine counts from its restart.
 func (m *UsageMeter) ReadUsage() Usage {
 	usage := NewUsage()
-	m.visitProcesses(func(pid int, cpuSeconds float64, status procfs.ProcStatus) {
-		usage.addProcesses(m.kindByPID[pid], cpuSeconds-m.initialCPUSeconds[pid], status.RssAnon>>20, status.VmHWM>>20)
-	})
+	for process, sample := range sampleProcesses(maps.Keys(m.initialSamples)) {
+		if initial := m.initialSamples[process]; math.Abs(initial.startTime-sample.startTime) <= 1 {
+			sample.cpuSeconds -= initial.cpuSeconds
+		}
+		usage.addProcesses(process.kind, sample.cpuSeconds, sample.privateMiB, sample.peakResidentMiB)
+	}
 	return usage
 }
 
-func (m *UsageMeter) visitProcesses(visit func(pid int, cpuSeconds float64, status procfs.ProcStatus)) {
-	for pid := range m.kindByPID {
-		process, err := procfs.NewProc(pid)
-		if err != nil {
-			continue
-		}
-		stat, statErr := process.Stat()
-		if status, err := process.NewStatus(); err == nil && statErr == nil {
-			visit(pid, stat.CPUTime(), status)
-		}
+func sampleProcesses(processes iter.Seq[meteredProcess]) map[meteredProcess]processSample {
+	samples := map[meteredProcess]processSample{}
+	var mutex sync.Mutex
+	var readers sync.WaitGroup
+	for process := range processes {
+		readers.Go(func() {
+			if sample, exists := process.readSample(); exists {
+				mutex.Lock()
+				defer mutex.Unlock()
+				samples[process] = sample
+			}
+		})
 	}
+	readers.Wait()
+	return samples
+}
+
+func (p meteredProcess) readSample() (sample processSample, exists bool) {
+	if p.pid == 0 && p.debugAddress != "" {
+		return readRemoteProcess(p.debugAddress)
+	}
+	process, err := procfs.NewProc(p.pid)
+	if err != nil {
+		return sample, false
+	}
+	stat, statErr := process.Stat()
+	status, err := process.NewStatus()
+	return processSample{cpuSeconds: stat.CPUTime(), privateMiB: status.RssAnon >> 20, peakResidentMiB: status.VmHWM >> 20}, err == nil && statErr == nil
 }
 
 // StartRequestMeter returns a function that counts, by operation, the requests that gateways have

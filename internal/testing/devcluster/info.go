@@ -24,6 +24,9 @@ type Info struct {
 	SecretKey  string `json:"secret_key"`
 	QueueURL   string `json:"queue_url,omitempty"`
 
+	// S3Endpoints, if set, has one endpoint for each store node. The claims benchmark uses them equally.
+	S3Endpoints []string `json:"s3_endpoints,omitempty"`
+
 	StoreProfile      string        `json:"store_profile,omitempty"`
 	BaseLayer         simdata.Layer `json:"base_layer,omitzero"`
 	AdminTLSDirectory string        `json:"admin_tls_dir"`

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -22,6 +21,7 @@ type execution struct {
 	action
 	ctx        context.Context
 	source     rand.PCG
+	objects    bench.Objects
 	mount      string // With a final slash.
 	queueDelay time.Duration
 	buffer     []byte
@@ -36,6 +36,7 @@ func (g *generator) withExecution(ctx context.Context, next action, use func(*ex
 	*e = execution{generator: g, action: next, ctx: ctx, buffer: e.buffer, queueDelay: g.getElapsed() - next.offset}
 	e.source.Seed(next.random, 0)
 	e.mount = g.mounts[e.source.Uint64()%uint64(len(g.mounts))]
+	e.objects = g.clients[next.random%uint64(len(g.clients))]
 	return use(e)
 }
 
@@ -217,7 +218,7 @@ func (e *execution) overwriteDocument() error {
 
 func (e *execution) replaceDocument() error {
 	header, key := e.history.beginWrite(), e.keys.getKey(e.rank)
-	temporaryKey := path.Dir(key) + "/" + e.namePrefix + strconv.FormatUint(header.Sequence, 10) + ".tmp"
+	temporaryKey := e.makeNewKey(path.Dir(key), e.config.GeneratorIndex, uint32(header.Sequence), ".tmp")
 	if _, err := e.writeContent(fileSide, temporaryKey, header); err != nil {
 		return err
 	}
@@ -246,7 +247,7 @@ func (e *execution) createDocument(side side) error {
 	}
 	// A sampled file joins the set afterwards, so that no rename or unlink takes it meanwhile.
 	isSampled := e.sampleVisibility(side, func(probe *execution) error {
-		err := probe.checkNewFile(side.getOpposite(), file)
+		err := probe.checkNewFile(side.getOpposite(), probe.directories[file.directoryIndex], probe.describeNewFile(side, file))
 		if err == nil {
 			probe.newFiles[side].addFile(file)
 		}

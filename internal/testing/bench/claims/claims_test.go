@@ -90,3 +90,35 @@ func TestMergeCombinesGeneratorsAndDetectsLostEdits(t *testing.T) {
 	require.Contains(t, report.MissedLimits[0], "save p99_ms")
 	require.ErrorContains(t, report.Err(), "violation of P5")
 }
+
+func TestEachDirectoryAndFileIsAssignedToOneGenerator(t *testing.T) {
+	config := newTestConfig()
+	config.GeneratorIndex, config.GeneratorCount = 2, 4
+	g := &generator{config: *config, keys: newKeyspace(config), results: newResults(config), directories: []string{intakeDirectory}}
+	for rank := range 99 {
+		g.directories = append(g.directories, g.keys.getDirectory(rank))
+	}
+	for number := range uint32(1000) {
+		g.newFiles[number%3%2].addFile(newFile{directoryIndex: number % 100, number: number})
+	}
+	g.racedRanks.Store(5, true)
+
+	var total directoryCounts
+	numbers, isCounted := map[uint32]bool{}, map[string]bool{}
+	for _, part := range g.partitionExpectations([]int{5, 5000}) {
+		require.NotEmpty(t, part.Files)
+		for directory, counts := range part.Counts {
+			require.False(t, isCounted[directory])
+			isCounted[directory] = true
+			total = directoryCounts{total.NewFiles + counts.NewFiles, total.ConflictCopies + counts.ConflictCopies}
+		}
+		for _, files := range part.Files {
+			for _, file := range files {
+				numbers[file.Number] = true
+			}
+		}
+	}
+	require.Equal(t, directoryCounts{1000, 1}, total)
+	require.Len(t, numbers, 1000)
+	require.True(t, isCounted[g.keys.getDirectory(5000)])
+}

@@ -49,12 +49,14 @@ type Config struct {
 	SkipPreparation bool
 
 	// GeneratorCount processes, each with its own GeneratorIndex and mounts, share the load. They
-	// need the same Seed and StartTime. The zero StartTime is the end of the preparation.
+	// need the same Seed and StartTime. The zero StartTime is the end of the last one's preparation.
 	GeneratorIndex, GeneratorCount int
 	StartTime                      time.Time
 
 	// ConvergenceTimeout is how long a write may take to reach the other side.
 	ConvergenceTimeout time.Duration
+	// DropsLateActions makes an action that cannot start in time count as nothing, instead of as failed.
+	DropsLateActions bool
 	// DuringLoad, if set, runs beside the load. Its context ends with the schedule.
 	DuringLoad func(ctx context.Context) error
 }
@@ -73,8 +75,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("the size divisor is %d, expected 1 to %d", c.SizeDivisor, maxSizeDivisor)
 	case c.GeneratorIndex < 0 || c.GeneratorIndex >= c.GeneratorCount || c.GeneratorCount > maxGeneratorCount:
 		return fmt.Errorf("generator %d of %d is invalid, expected 0 <= index < count <= %d", c.GeneratorIndex, c.GeneratorCount, maxGeneratorCount)
-	case c.GeneratorCount > 1 && (c.Seed == 0 || c.StartTime.IsZero()):
-		return errors.New("several generators need the same --seed and --start-at")
+	case c.GeneratorCount > 1 && c.Seed == 0:
+		return errors.New("several generators need the same --seed")
 	case c.estimateActionCount() > maxActionCount:
 		return fmt.Errorf("the load and the duration give %.0f actions per generator, expected at most %d", c.estimateActionCount(), maxActionCount)
 	}

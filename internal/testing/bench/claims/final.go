@@ -17,52 +17,72 @@ import (
 // maxRetriedCheckCount bounds the checks that wait in the background for the other side.
 const maxRetriedCheckCount = 4096
 
-// directoryCounts is what one generator has added to a directory.
-type directoryCounts struct{ NewFiles, ConflictCopies int }
+// checksPerMount consecutive checks use the same mount, and mostly the same directories.
+const checksPerMount = 64
 
 // checkFinalState compares both sides with each other and with every acknowledged write.
 func (g *generator) checkFinalState(ctx context.Context) error {
 	deadline := time.Now().Add(g.config.ConvergenceTimeout)
+	checks := g.listFinalChecks(ctx)
+	g.results.FinalChecks = len(checks)
 	var retries errgroup.Group
 	retries.SetLimit(maxRetriedCheckCount)
-	checkEach := func(description string, count int, check func(e *execution, index int) error) error {
-		g.results.FinalChecks += count
-		return bench.RunParallel(ctx, description, bulkWorkerCount, count, func(_, index int) error {
-			attempt := func() error {
-				return g.withExecution(ctx, action{random: uint64(index)}, func(e *execution) error { return check(e, index) })
-			}
-			if attempt() != nil {
-				retries.Go(func() error { return g.retryCheck(ctx, deadline, attempt) })
-			}
-			return nil
-		})
-	}
+	err := bench.RunParallel(ctx, "comparing both sides", bulkWorkerCount, len(checks), func(_, index int) error {
+		attempt := func() error {
+			return g.withExecution(ctx, action{random: uint64(index / checksPerMount)}, checks[index])
+		}
+		if attempt() != nil {
+			retries.Go(func() error { return g.retryCheck(ctx, deadline, attempt) })
+		}
+		return nil
+	})
+	return errors.Join(err, retries.Wait())
+}
 
-	writtenRanks, expectedCounts := g.collectExpectations()
-	directories := slices.Sorted(maps.Keys(expectedCounts))
-	saved, uploaded := g.newFiles[fileSide].files, g.newFiles[objectSide].files
-	// A failed operation may or may not have left a file behind.
-	areCountsKnown := g.results.Problems.Err() == nil
-	return errors.Join(
-		checkEach("checking written documents", len(writtenRanks), func(e *execution, index int) error {
-			return e.compareDocument(writtenRanks[index])
-		}),
-		checkEach("checking new files", len(saved), func(e *execution, index int) error {
-			return errors.Join(e.checkNewFile(fileSide, saved[index]), e.checkNewFile(objectSide, saved[index]))
-		}),
-		// The mount reads these bytes from the bucket, and the listings below show that the keys are current.
-		checkEach("checking new objects", len(uploaded), func(e *execution, index int) error {
-			return e.checkNewFile(fileSide, uploaded[index])
-		}),
-		checkEach("comparing directories", len(directories), func(e *execution, index int) error {
-			counts, err := e.compareDirectory(directories[index])
-			if expected := expectedCounts[directories[index]]; err == nil && areCountsKnown && counts != expected {
-				return fmt.Errorf("%s has %+v, expected %+v", directories[index], counts, expected)
+// listFinalChecks returns the checks in the order of their directories, after the slowest one.
+func (g *generator) listFinalChecks(ctx context.Context) (checks []func(*execution) error) {
+	checksByDirectory := map[string][]func(*execution) error{}
+	addCheck := func(directory string, check func(*execution) error) {
+		checksByDirectory[directory] = append(checksByDirectory[directory], check)
+	}
+	var writtenRanks []int
+	for rank := range g.history.documents {
+		if g.history.documents[rank].isWritten.Load() {
+			writtenRanks = append(writtenRanks, rank)
+			addCheck(g.keys.getDirectory(rank), func(e *execution) error { return e.compareDocument(rank) })
+		}
+	}
+	expected := g.collectExpectations(ctx, writtenRanks)
+	for directory, expectedCounts := range expected.Counts {
+		addCheck(directory, func(e *execution) error {
+			counts, err := e.compareDirectory(directory)
+			if err == nil && !expected.HasProblems && counts != expectedCounts {
+				return fmt.Errorf("%s has %+v, expected %+v", directory, counts, expectedCounts)
 			}
 			return err
-		}),
-		retries.Wait(),
-	)
+		})
+	}
+	checks, checksByDirectory[intakeDirectory] = checksByDirectory[intakeDirectory], nil
+	for directory, files := range expected.Files {
+		for index, file := range files {
+			position := directory
+			if directory == intakeDirectory { // spread over the whole comparison, so that their shard does not limit its rate
+				position = g.directories[index/checksPerMount*checksPerMount*len(g.directories)/len(files)]
+			}
+			addCheck(position, func(e *execution) error {
+				err := e.checkNewFile(fileSide, directory, file)
+				// The mount reads an uploaded object from the bucket, and the listing shows that its key is current.
+				if file.Creator == fileSide {
+					err = errors.Join(err, e.checkNewFile(objectSide, directory, file))
+				}
+				return err
+			})
+		}
+	}
+	for _, directory := range slices.Sorted(maps.Keys(checksByDirectory)) {
+		checks = append(checks, checksByDirectory[directory]...)
+	}
+	return checks
 }
 
 // retryCheck records a violation if attempt, which has just failed, still fails after deadline.
@@ -75,28 +95,6 @@ func (g *generator) retryCheck(ctx context.Context, deadline time.Time, attempt 
 		g.results.Problems.AddViolation("P1, P3 or P6 in the final state", err)
 	}
 	return ctx.Err()
-}
-
-func (g *generator) collectExpectations() (writtenRanks []int, countsByDirectory map[string]directoryCounts) {
-	countsByDirectory = map[string]directoryCounts{}
-	for rank := range g.history.documents {
-		if g.history.documents[rank].isWritten.Load() {
-			directory := g.keys.getDirectory(rank)
-			counts := countsByDirectory[directory]
-			if _, wasRaced := g.racedRanks.Load(rank); wasRaced {
-				counts.ConflictCopies++
-			}
-			writtenRanks, countsByDirectory[directory] = append(writtenRanks, rank), counts
-		}
-	}
-	for side := range g.newFiles {
-		for _, file := range g.newFiles[side].files {
-			counts := countsByDirectory[g.directories[file.directoryIndex]]
-			counts.NewFiles++
-			countsByDirectory[g.directories[file.directoryIndex]] = counts
-		}
-	}
-	return writtenRanks, countsByDirectory
 }
 
 func (e *execution) compareDocument(rank int) error {
@@ -126,19 +124,20 @@ func (e *execution) compareDirectory(directory string) (counts directoryCounts, 
 		return counts, fmt.Errorf("%s: %w", directory, err)
 	}
 	for _, name := range names {
-		if strings.HasPrefix(name, e.namePrefix) {
+		if strings.HasPrefix(name, e.runPrefix) {
 			counts.NewFiles++
 		} else if strings.Contains(name, bench.ConflictMarker) {
 			header, err := e.fetchHeader(objectSide, directory+"/"+name)
 			if err != nil {
 				return counts, err
 			}
-			if header.Writer == e.history.writer {
+			if !e.history.isFromThisRun(header) {
+				continue
+			}
+			if header.Writer&racedFlag == 0 {
 				return counts, fmt.Errorf("%s/%s is a conflict copy of a write that raced with nothing", directory, name)
 			}
-			if header.Writer == e.history.writer|racedFlag {
-				counts.ConflictCopies++
-			}
+			counts.ConflictCopies++
 		}
 	}
 	return counts, nil

@@ -28,6 +28,10 @@ const (
 	runIDShift     = 24
 )
 
+func makeWriter(runID uint64, generatorIndex int) uint64 {
+	return runID<<runIDShift | uint64(generatorIndex)<<generatorShift
+}
+
 // interval places a write on a logical clock. Write A is older than write B if A.end < B.start.
 type interval struct{ start, end uint64 }
 
@@ -94,10 +98,14 @@ func (h *history) recordEdit(rank int, sequence uint64) {
 	h.edits[rank] = h.edits[rank].merge(EditRange{sequence, sequence, 1})
 }
 
+func (h *history) isFromThisRun(header simdata.Header) bool {
+	return header.Writer>>runIDShift == h.writer>>runIDShift
+}
+
 func (h *history) getInterval(rank int, header simdata.Header) interval {
 	switch {
-	case header.Writer>>runIDShift != h.writer>>runIDShift:
-		return interval{} // Written before this run.
+	case !h.isFromThisRun(header):
+		return interval{}
 	case rank%classCount == editedClass:
 		return interval{header.Sequence, header.Sequence}
 	case header.Writer != h.writer:

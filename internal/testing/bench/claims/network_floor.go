@@ -15,6 +15,8 @@ const (
 	floorLength        = 3
 	floorMessageBytes  = 128
 	floorProbeInterval = 100 * time.Millisecond
+	// maxFloorProbeCount is the number of gateways that one generator probes.
+	maxFloorProbeCount = 5
 )
 
 // probeNetworkFloor measures bare TCP round trips to the echo service at address, until ctx ends.

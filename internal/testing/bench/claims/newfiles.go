@@ -13,8 +13,18 @@ type newFile struct {
 	sequence uint32
 }
 
+const documentSuffix = ".pdf"
+
+func (g *generator) makeNewKey(directory string, generatorIndex int, number uint32, suffix string) string {
+	return directory + "/" + g.runPrefix + strconv.Itoa(generatorIndex) + "-" + strconv.Itoa(int(number)) + suffix
+}
+
 func (g *generator) getNewFileKey(file newFile) string {
-	return g.directories[file.directoryIndex] + "/" + g.namePrefix + strconv.Itoa(int(file.number)) + ".pdf"
+	return g.makeNewKey(g.directories[file.directoryIndex], g.config.GeneratorIndex, file.number, documentSuffix)
+}
+
+func (g *generator) describeNewFile(creator side, file newFile) expectedFile {
+	return expectedFile{uint16(g.config.GeneratorIndex), creator, file.number, file.sequence}
 }
 
 // fileSet holds the new files that must exist and that no action is using.

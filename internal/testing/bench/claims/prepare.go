@@ -12,7 +12,7 @@ import (
 
 const (
 	// bulkWorkerCount is the concurrency of the preparation and of the final check.
-	bulkWorkerCount = 128
+	bulkWorkerCount = 512
 	intakeKey       = intakeDirectory + "/first.pdf"
 )
 
@@ -31,7 +31,7 @@ func (g *generator) prepareDocuments(ctx context.Context) error {
 		return nil
 	}
 
-	if err := g.objects.PutObjectIfAbsent(ctx, intakeKey, simdata.NewDocument(simdata.Header{}, 0)); err != nil {
+	if err := g.clients[0].PutObjectIfAbsent(ctx, intakeKey, simdata.NewDocument(simdata.Header{}, 0)); err != nil {
 		return err
 	}
 	if err := g.waitForFile(ctx, 0, intakeKey); err != nil {
@@ -41,7 +41,7 @@ func (g *generator) prepareDocuments(ctx context.Context) error {
 		return g.listDirectories(ctx, isSparse)
 	}
 	err := bench.RunParallel(ctx, "uploading documents", bulkWorkerCount, len(ranks), func(_, index int) error {
-		return g.objects.PutObjectIfAbsent(ctx, g.keys.getKey(ranks[index]), g.keys.layer.GetDocument(g.keys.getLayerIndex(ranks[index])))
+		return g.clients[index%len(g.clients)].PutObjectIfAbsent(ctx, g.keys.getKey(ranks[index]), g.keys.layer.GetDocument(g.keys.getLayerIndex(ranks[index])))
 	})
 	if err == nil {
 		err = g.listDirectories(ctx, isSparse)

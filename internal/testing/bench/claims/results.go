@@ -52,18 +52,19 @@ type Results struct {
 
 	timelineMutex sync.Mutex
 	Timeline      []Second
+	IntervalStats [maxTimelineLength]bench.Histogram
 }
 
 // Second describes the actions that were scheduled in one second of the run.
 type Second struct {
-	Saves           int64 `json:"saves"`
-	SlowSaves       int64 `json:"slow_saves"`
-	Stats           int64 `json:"stats"`
-	SlowStats       int64 `json:"slow_stats"`
-	MaxSaveMs       int64 `json:"max_save_ms"`
-	MaxActionMs     int64 `json:"max_action_ms"`
-	MaxVisibilityMs int64 `json:"max_visibility_ms"`
-	QueuedEvents    int64 `json:"queued_events"`
+	Saves           int64    `json:"saves"`
+	SlowSaves       int64    `json:"slow_saves"`
+	Stats           int64    `json:"stats"`
+	SlowStats       int64    `json:"slow_stats"`
+	MaxSaveMs       int64    `json:"max_save_ms"`
+	MaxActionMs     int64    `json:"max_action_ms"`
+	MaxVisibilityMs [2]int64 `json:"max_visibility_ms"` // By the side that wrote.
+	QueuedEvents    int64    `json:"queued_events"`
 	// FinishedOperations counts the file operations that ended in this second instead.
 	FinishedOperations int64 `json:"finished_operations"`
 }
@@ -97,7 +98,9 @@ func (second *Second) merge(update Second) {
 	second.MaxSaveMs = max(second.MaxSaveMs, update.MaxSaveMs)
 	second.MaxActionMs = max(second.MaxActionMs, update.MaxActionMs)
 	second.FinishedOperations += update.FinishedOperations
-	second.MaxVisibilityMs = max(second.MaxVisibilityMs, update.MaxVisibilityMs)
+	for side, delay := range update.MaxVisibilityMs {
+		second.MaxVisibilityMs[side] = max(second.MaxVisibilityMs[side], delay)
+	}
 	second.QueuedEvents = max(second.QueuedEvents, update.QueuedEvents)
 }
 
@@ -115,6 +118,7 @@ func (r *Results) recordAction(kind actionKind, offset, latency time.Duration) {
 		return
 	}
 	if kind == statAction {
+		r.getIntervalStats(offset).Record(latency)
 		update.Stats, update.SlowStats = 1, countIfSlow(latency, readLimit)
 	}
 	r.updateSecond(offset, update)
@@ -132,7 +136,9 @@ func (r *Results) recordSave(offset, latency time.Duration, documentSize int) {
 
 func (r *Results) recordVisibility(writer side, offset, delay time.Duration) {
 	r.Visibility[writer].Record(delay)
-	r.updateSecond(offset, Second{MaxVisibilityMs: delay.Milliseconds()})
+	var update Second
+	update.MaxVisibilityMs[writer] = delay.Milliseconds()
+	r.updateSecond(offset, update)
 }
 
 func (r *Results) addBytes(side side, count int) { atomic.AddInt64(&r.Bytes[side], int64(count)) }
@@ -187,6 +193,9 @@ func (r *Results) addResults(part *Results) {
 	r.addEdits(part.Edits)
 	for kind := range r.Actions {
 		r.Actions[kind].Merge(&part.Actions[kind])
+	}
+	for index := range r.IntervalStats {
+		r.IntervalStats[index].Merge(&part.IntervalStats[index])
 	}
 	for index := range r.NetworkFloor {
 		r.NetworkFloor[index].Merge(&part.NetworkFloor[index])

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/progress"
 	"duplexfs.dev/duplexfs/internal/testing/bench"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
 const (
@@ -22,13 +24,15 @@ const (
 	objectWorkerCount = 1024
 	// maxQueueDelay ends an overloaded run: an action that cannot start within it counts as failed.
 	maxQueueDelay = 30 * time.Second
+	// startDelay is the time for all generators to learn that the last one is ready.
+	startDelay = 3 * time.Second
 )
 
 // generator is one process's part of a run.
 type generator struct {
 	config  Config
 	keys    keyspace
-	objects bench.Objects
+	clients []bench.Objects // One for each endpoint.
 	mounts  []string
 	// directories holds the intake directory and then the listed claims.
 	directories []string
@@ -36,8 +40,8 @@ type generator struct {
 	losesEvents bool
 
 	start time.Time
-	// namePrefix starts the name of each file that this generator creates in this run.
-	namePrefix string
+	// runPrefix starts the name of each file that any generator creates in this run.
+	runPrefix  string
 	history    *history
 	newFiles   [2]fileSet // By the side that created them.
 	racedRanks sync.Map
@@ -55,20 +59,29 @@ func Run(ctx context.Context, config Config) (*Results, error) {
 		return nil, err
 	}
 	config.Seed = cmp.Or(config.Seed, uint64(rand.Uint32()))
-	objects, err := bench.OpenObjects(ctx, config.Cluster)
-	if err != nil {
-		return nil, err
+	g := &generator{config: config, keys: newKeyspace(&config), results: newResults(&config)}
+	info, endpoints := *config.Cluster, config.Cluster.S3Endpoints
+	if len(endpoints) == 0 {
+		endpoints = []string{info.S3Endpoint}
 	}
-	defer objects.Close()
-	g := &generator{config: config, keys: newKeyspace(&config), objects: objects, results: newResults(&config)}
+	for _, info.S3Endpoint = range endpoints {
+		objects, err := bench.OpenObjects(ctx, &info)
+		if err != nil {
+			return nil, err
+		}
+		defer objects.Close()
+		g.clients = append(g.clients, objects)
+	}
 	for _, mount := range config.Cluster.Mounts {
 		g.mounts = append(g.mounts, mount.Path+"/")
 	}
 	g.recordFeedFaults(ctx)
 	g.config.ConvergenceTimeout = cmp.Or(config.ConvergenceTimeout, bench.ConvergenceLimit+g.results.FeedDelay)
+	preparationStart := time.Now()
 	if err := g.prepareDocuments(ctx); err != nil {
 		return nil, fmt.Errorf("prepare the documents: %w", err)
 	}
+	slog.Info("the documents are prepared", "duration", time.Since(preparationStart).Round(time.Millisecond))
 	if err := g.waitForStart(ctx); err != nil {
 		return nil, err
 	}
@@ -95,29 +108,42 @@ func (g *generator) recordFeedFaults(ctx context.Context) {
 
 func (g *generator) waitForStart(ctx context.Context) error {
 	startTime := cmp.Or(g.config.StartTime, time.Now())
+	if g.config.StartTime.IsZero() && g.config.GeneratorCount > 1 {
+		readyTimes, err := exchangeMessages(ctx, g, "readiness", slices.Repeat([]int64{startTime.Unix()}, g.config.GeneratorCount))
+		if err != nil {
+			return err
+		}
+		startTime = time.Unix(slices.Max(readyTimes), 0).Add(startDelay)
+	}
 	delay := time.Until(startTime)
 	if delay < -time.Second {
-		return fmt.Errorf("the preparation ended %v after --start-at", -delay)
+		return fmt.Errorf("the preparation ended %v after the start time", -delay)
 	}
 	// The start time distinguishes two runs with the same seed on one bucket.
 	runID := rand.NewPCG(g.config.Seed, uint64(startTime.UnixNano())).Uint64()>>runIDShift | 1
-	g.namePrefix = fmt.Sprintf("n%x-%d-", runID, g.config.GeneratorIndex)
+	g.runPrefix = fmt.Sprintf("n%x-", runID)
 	// At most 80% of the actions are writes, which leaves room for the variance of the arrivals.
 	maxWriteCount := int(g.config.estimateActionCount()) + 1000
-	g.history = newHistory(runID<<runIDShift|uint64(g.config.GeneratorIndex)<<generatorShift, g.config.DocumentCount, maxWriteCount)
+	g.history = newHistory(makeWriter(runID, g.config.GeneratorIndex), g.config.DocumentCount, maxWriteCount)
 	return clock.Sleep(ctx, delay)
 }
 
 func (g *generator) applyLoad(ctx context.Context) {
-	countRequests := bench.StartRequestMeter(ctx, g.config.Cluster)
-	meter := bench.StartUsageMeter(g.config.Cluster)
+	// The first generator measures the gateways and the store.
+	metered := g.config.Cluster
+	if g.config.GeneratorIndex > 0 {
+		metered = &devcluster.Info{Mounts: metered.Mounts}
+	}
+	countRequests, meter := bench.StartRequestMeter(ctx, metered), bench.StartUsageMeter(metered)
 	g.start = time.Now()
 
 	scheduleCtx, cancel := context.WithTimeout(ctx, g.config.Duration)
 	defer cancel()
 	var background, workers sync.WaitGroup
 	background.Go(func() { g.monitorBacklog(scheduleCtx) })
-	for _, address := range g.config.Cluster.EchoAddresses {
+	addresses := g.config.Cluster.EchoAddresses
+	for index := range min(len(addresses), maxFloorProbeCount) {
+		address := addresses[(g.config.GeneratorIndex*maxFloorProbeCount+index)%len(addresses)]
 		background.Go(func() { g.probeNetworkFloor(scheduleCtx, address) })
 	}
 	if g.config.DuringLoad != nil {
@@ -147,9 +173,7 @@ func (g *generator) applyLoad(ctx context.Context) {
 	}
 	workers.Wait()
 	g.results.Elapsed, g.results.Usage = max(g.getElapsed(), g.config.Duration), meter.ReadUsage()
-	if g.config.GeneratorIndex == 0 {
-		g.results.BucketRequests = countRequests()
-	}
+	g.results.BucketRequests = countRequests()
 	background.Wait()
 	g.recordFeedFaults(ctx)
 }
@@ -177,6 +201,9 @@ func (g *generator) runAction(ctx context.Context, next action) {
 
 func (e *execution) measureAction() error {
 	if e.queueDelay > maxQueueDelay {
+		if e.config.DropsLateActions {
+			return nil
+		}
 		return fmt.Errorf("overloaded: %s did not start within %v of its schedule", actionDefinitions[e.kind].name, maxQueueDelay)
 	}
 	err := e.performAction()

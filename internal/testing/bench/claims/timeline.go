@@ -1,6 +1,11 @@
 package claims
 
-import "slices"
+import (
+	"slices"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/testing/bench"
+)
 
 const maxTimelineLength = 100
 
@@ -11,13 +16,23 @@ type Timeline struct {
 	FileOperationRates []int64 `json:"file_operations_per_second"`
 	SlowestActionMs    []int64 `json:"slowest_action_ms"`
 	// SlowStatPercent and SlowSavePercent are the shares above the latency limits.
-	SlowStatPercent []int64 `json:"slow_stat_percent"`
-	SlowSavePercent []int64 `json:"slow_save_percent"`
+	SlowStatPercent []int64   `json:"slow_stat_percent"`
+	SlowSavePercent []int64   `json:"slow_save_percent"`
+	StatP99Ms       []float64 `json:"stat_p99_ms"`
+	// The lags count by the acknowledgement of the write.
+	WorstExportLagMs []int64 `json:"worst_export_lag_ms"`
+	WorstImportLagMs []int64 `json:"worst_import_lag_ms"`
 }
 
-func summarizeTimeline(seconds []Second) Timeline {
-	timeline := Timeline{IntervalSeconds: (len(seconds)-1)/maxTimelineLength + 1}
-	for interval := range slices.Chunk(seconds, timeline.IntervalSeconds) {
+func (r *Results) getIntervalSeconds() int { return (len(r.Timeline)-1)/maxTimelineLength + 1 }
+
+func (r *Results) getIntervalStats(offset time.Duration) *bench.Histogram {
+	return &r.IntervalStats[min(int(offset/time.Second), len(r.Timeline)-1)/r.getIntervalSeconds()]
+}
+
+func (r *Results) summarizeTimeline() Timeline {
+	timeline := Timeline{IntervalSeconds: r.getIntervalSeconds()}
+	for interval := range slices.Chunk(r.Timeline, timeline.IntervalSeconds) {
 		var total Second
 		for _, second := range interval {
 			total.merge(second)
@@ -26,6 +41,9 @@ func summarizeTimeline(seconds []Second) Timeline {
 		timeline.SlowestActionMs = append(timeline.SlowestActionMs, total.MaxActionMs)
 		timeline.SlowStatPercent = append(timeline.SlowStatPercent, 100*total.SlowStats/max(total.Stats, 1))
 		timeline.SlowSavePercent = append(timeline.SlowSavePercent, 100*total.SlowSaves/max(total.Saves, 1))
+		timeline.StatP99Ms = append(timeline.StatP99Ms, r.IntervalStats[len(timeline.StatP99Ms)].Summarize().P99)
+		timeline.WorstExportLagMs = append(timeline.WorstExportLagMs, total.MaxVisibilityMs[fileSide])
+		timeline.WorstImportLagMs = append(timeline.WorstImportLagMs, total.MaxVisibilityMs[objectSide])
 	}
 	return timeline
 }

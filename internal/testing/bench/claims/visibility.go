@@ -52,8 +52,9 @@ func (e *execution) checkDocument(side side, rank int, floor uint64) (simdata.He
 	return header, nil
 }
 
-func (e *execution) checkNewFile(side side, file newFile) error {
-	key, expected := e.getNewFileKey(file), simdata.Header{Writer: e.history.writer, Sequence: uint64(file.sequence)}
+func (e *execution) checkNewFile(side side, directory string, file expectedFile) error {
+	key := e.makeNewKey(directory, int(file.GeneratorIndex), file.Number, documentSuffix)
+	expected := simdata.Header{Writer: makeWriter(e.history.writer>>runIDShift, int(file.GeneratorIndex)), Sequence: uint64(file.Sequence)}
 	header, err := e.fetchHeader(side, key)
 	if err == nil && header != expected {
 		return fmt.Errorf("%s on the %s has header %+v, expected %+v", key, side, header, expected)
