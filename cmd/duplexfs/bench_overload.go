@@ -10,17 +10,18 @@ import (
 )
 
 func init() {
-	var threadCount, directoryCount int
+	var threadCount, directoryCount, coreCount int
 	command := &cobra.Command{
 		Use:     "flood",
 		Short:   "Run the claims workload while one other host creates files as fast as it can",
 		Example: "  duplexfs bench flood --hosts 40 --sparse --load 0.05",
 	}
 	addClaimsBenchmark(command, func(ctx context.Context, config claims.Config) (any, error) {
-		return scenario.RunFlood(ctx, config, threadCount, directoryCount)
+		return scenario.RunFlood(ctx, config, threadCount, directoryCount, coreCount)
 	})
 	command.Flags().IntVar(&threadCount, "threads", 256, "number of threads that create files")
 	command.Flags().IntVar(&directoryCount, "directories", 256, "number of directories that receive the files")
+	addGatewayCoresFlag(command, &coreCount)
 }
 
 func init() {
@@ -33,5 +34,9 @@ func init() {
 	addClaimsBenchmark(command, func(ctx context.Context, config claims.Config) (any, error) {
 		return scenario.RunOverload(ctx, config, coreCount)
 	})
-	command.Flags().IntVar(&coreCount, "gateway-cores", 0, "number of cores that all gateways share during the load (default: no limit)")
+	addGatewayCoresFlag(command, &coreCount)
+}
+
+func addGatewayCoresFlag(command *cobra.Command, coreCount *int) {
+	command.Flags().IntVar(coreCount, "gateway-cores", 0, "number of cores that all gateways share during the load (default: no limit)")
 }

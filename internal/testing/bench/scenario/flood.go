@@ -15,14 +15,14 @@ import (
 
 // FloodReport holds the figures of the claims workload on the other hosts, and those of the flooding host.
 type FloodReport struct {
-	*claims.Report
+	*OverloadReport
 	CreateRate    float64       `json:"flood_creates_per_second"`
 	CreateLatency bench.Latency `json:"flood_latency"`
 }
 
-// RunFlood runs the claims workload on all mounts but the first, which creates files from threadCount
+// RunFlood is RunOverload on all mounts but the first, which creates files from threadCount
 // threads as fast as it can, in directoryCount directories.
-func RunFlood(ctx context.Context, config claims.Config, threadCount, directoryCount int) (*FloodReport, error) {
+func RunFlood(ctx context.Context, config claims.Config, threadCount, directoryCount, coreCount int) (*FloodReport, error) {
 	if threadCount < 1 || directoryCount < 1 {
 		return nil, fmt.Errorf("--threads is %d and --directories is %d, expected at least 1 each", threadCount, directoryCount)
 	}
@@ -48,11 +48,11 @@ func RunFlood(ctx context.Context, config claims.Config, threadCount, directoryC
 			}
 			return err
 		}
-		results, err := claims.Run(ctx, config)
+		othersReport, err := RunOverload(ctx, config, coreCount)
 		if err != nil {
 			return nil, err
 		}
-		report := &FloodReport{results.BuildReport(), bench.ComputeRatio(createdCount.Load(), config.Duration.Seconds()), latencies.Summarize()}
+		report := &FloodReport{othersReport, bench.ComputeRatio(createdCount.Load(), config.Duration.Seconds()), latencies.Summarize()}
 		return report, bench.RunParallel(ctx, "checking both sides", bulkWorkerCount, int(createdCount.Load()), func(_, index int) error {
 			return s.waitForConvergence(func() error { return s.checkBothSides(grid.getKey(index), index) })
 		})

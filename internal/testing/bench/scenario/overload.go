@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"duplexfs.dev/duplexfs/internal/testing/bench/claims"
@@ -38,11 +39,15 @@ func RunOverload(ctx context.Context, config claims.Config, coreCount int) (*Ove
 	if coreCount == 0 {
 		gateways = nil
 	}
-	report := &OverloadReport{}
+	report, otherWork := &OverloadReport{}, config.DuringLoad
 	config.DuringLoad = func(ctx context.Context) error {
+		var group errgroup.Group
+		if otherWork != nil {
+			group.Go(func() error { return otherWork(ctx) })
+		}
 		err := setAffinity(gateways, &sharedCores)
 		report.PrivateMiBTrend = sampleMemory(ctx, config.Cluster, config.Duration/10)
-		return errors.Join(err, setAffinity(gateways, &allCores))
+		return errors.Join(err, setAffinity(gateways, &allCores), group.Wait())
 	}
 	results, err := claims.Run(ctx, config)
 	if err != nil {
