@@ -8,6 +8,7 @@
 package dirlease
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,9 @@ const (
 	trustedDuration = Duration * 9 / 10
 	// maxUnusedRoundCount is how many calls of BeginRenewals include a shard after its last use.
 	maxUnusedRoundCount = 64
+	// Beyond maxRenewalCount shards, BeginRenewals includes only those of parent directories, so that a
+	// round does not grow with the cluster. The lookup of a path's last directory adds no round trip.
+	maxRenewalCount = 48
 )
 
 // Cache is the holder's side. It is safe for concurrent use.
@@ -35,6 +39,8 @@ type Cache struct {
 	mutex      sync.RWMutex
 	shards     map[statemachine.ShardID]*shardCache
 	entryCount int
+	// childCounts has the number of cached entries of each directory that has any.
+	childCounts map[model.InodeID]int
 	// round counts the calls of BeginRenewals.
 	round uint64
 }
@@ -45,8 +51,8 @@ type shardCache struct {
 	recallCount uint64
 	stats       map[model.Location]model.Stat
 	locations   map[model.InodeID]model.Location
-	// useRound is the Cache.round in which Get last found a directory.
-	useRound atomic.Uint64
+	// useRound is the Cache.round in which Get last found a directory, and parentUseRound one with a cached child.
+	useRound, parentUseRound atomic.Uint64
 }
 
 // Ticket records the state of a lease when a lookup or a renewal is sent.
@@ -62,7 +68,8 @@ type Ticket struct {
 // NewCache returns a cache of at most capacity directories. onDropped, if not nil, is called for
 // each entry that is invalidated or evicted. It runs under the cache's lock and must not block.
 func NewCache(capacity int, onDropped func(model.Location, model.InodeID)) *Cache {
-	return &Cache{capacity: capacity, onDropped: onDropped, shards: map[statemachine.ShardID]*shardCache{}}
+	return &Cache{capacity: capacity, onDropped: onDropped, shards: map[statemachine.ShardID]*shardCache{},
+		childCounts: map[model.InodeID]int{}, round: maxUnusedRoundCount}
 }
 
 // Get returns the directory at location and the remaining time of its lease. The result is false if
@@ -78,7 +85,9 @@ func (c *Cache) Get(location model.Location) (model.Stat, time.Duration, bool) {
 	if !found {
 		return stat, 0, false
 	}
-	shard.useRound.Store(c.round)
+	if shard.useRound.Store(c.round); c.childCounts[stat.Inode] > 0 || location.Directory == model.RootDirectory {
+		shard.parentUseRound.Store(c.round)
+	}
 	remaining := shard.expiry - clock.Now()
 	return stat, remaining, remaining > 0
 }
@@ -104,6 +113,11 @@ func (c *Cache) BeginRenewals() (tickets []Ticket) {
 		if len(shard.stats) > 0 && c.round-shard.useRound.Load() <= maxUnusedRoundCount {
 			tickets = append(tickets, Ticket{Renewal: Renewal{id, shard.version}, sendTime: now})
 		}
+	}
+	if len(tickets) > maxRenewalCount {
+		return slices.DeleteFunc(tickets, func(ticket Ticket) bool {
+			return c.round-c.shards[ticket.Shard].parentUseRound.Load() > maxUnusedRoundCount
+		})
 	}
 	return tickets
 }
@@ -158,6 +172,7 @@ func (c *Cache) getShard(id statemachine.ShardID) *shardCache {
 	shard := c.shards[id]
 	if shard == nil {
 		shard = &shardCache{stats: map[model.Location]model.Stat{}, locations: map[model.InodeID]model.Location{}}
+		shard.useRound.Store(c.round)
 		c.shards[id] = shard
 	}
 	return shard
@@ -175,6 +190,7 @@ func (c *Cache) addDirectory(shard *shardCache, location model.Location, stat *m
 		}
 		shard.locations[stat.Inode] = location
 		c.entryCount++
+		c.childCounts[location.Directory]++
 	}
 	shard.stats[location] = *stat
 }
@@ -187,6 +203,9 @@ func (c *Cache) dropDirectory(shard *shardCache, directory model.InodeID) {
 	delete(shard.locations, directory)
 	delete(shard.stats, location)
 	c.entryCount--
+	if c.childCounts[location.Directory]--; c.childCounts[location.Directory] == 0 {
+		delete(c.childCounts, location.Directory)
+	}
 	if c.onDropped != nil {
 		c.onDropped(location, directory)
 	}

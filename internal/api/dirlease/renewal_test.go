@@ -1,9 +1,13 @@
 package dirlease
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 )
 
 func (f *fixture) renewWithoutLookup() (renewalCount int) {
@@ -37,4 +41,31 @@ func TestOnlyRecentlyUsedShardsAreRenewed(t *testing.T) {
 	require.Zero(t, f.renewWithoutLookup())
 	require.True(t, f.isStored())
 	require.Equal(t, 1, f.renewWithoutLookup())
+}
+
+func TestRenewalsOfLargeClusterCoverOnlyParentDirectories(t *testing.T) {
+	cache := NewCache(1000, nil)
+	useDirectory := func(parent, directory model.InodeID) {
+		location := model.Location{Directory: parent, Name: fmt.Sprint(directory)}
+		cache.FinishLookup(cache.BeginLookup(location), &Grant{Cacheable: true}, &model.Stat{Inode: directory, Kind: model.KindDirectory})
+		cache.Get(location)
+	}
+	usePaths := func(shardCount int) {
+		for range 2 {
+			for index := range shardCount {
+				year := model.MakeInodeID(statemachine.ShardID(3+index), 1, 8)
+				useDirectory(model.RootDirectory, directory.Inode)
+				useDirectory(directory.Inode, year)
+				useDirectory(year, model.MakeInodeID(2, year.Home(), 9))
+			}
+		}
+	}
+	usePaths(maxRenewalCount - 2)
+	require.Len(t, cache.BeginRenewals(), maxRenewalCount)
+	usePaths(200)
+	var shards []statemachine.ShardID
+	for _, ticket := range cache.BeginRenewals() {
+		shards = append(shards, ticket.Shard)
+	}
+	require.ElementsMatch(t, []statemachine.ShardID{model.RootDirectory.Home(), directory.Inode.Home()}, shards)
 }
