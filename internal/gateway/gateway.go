@@ -74,7 +74,7 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 	mountserver.Register(mountserver.Config{
 		Node: node, Syncer: syncer, Resolver: directories, Chunks: chunks, Content: contents, Load: meter, AuditLog: auditLog,
 		Root:          namespace.RootSettings{Attributes: config.Sync.Defaults.Directory, KeyLimit: keymap.MaxKeyBytes - len(client.GetPrefix())},
-		LeaseDuration: config.LeaseDuration, PinInterval: chunk.PinInterval,
+		LeaseDuration: config.LeaseDuration, PinInterval: chunk.PinInterval, HasLateExports: syncer.HasLateExports,
 	})
 	(&admin.Server{
 		Node: node, Bucket: client, Content: contents, Chunks: chunks, Syncer: syncer, Resolver: directories,

@@ -1,4 +1,5 @@
-// Package load owns the recent counts of mount calls by host, directory and locked file.
+// Package load owns the recent counts of mount calls by host, directory and locked file, and the
+// throttle of hosts that would starve the others.
 package load
 
 import (
@@ -87,19 +88,30 @@ func (m *Meter) RecordCall(call Call, now time.Duration) {
 
 // GetRates returns the rates from the start of the previous window until now.
 func (m *Meter) GetRates(now time.Duration) Rates {
-	rates := Rates{map[string]float64{}, map[model.InodeID]float64{}, map[model.Location]float64{}}
-	duration := Window + now%Window
+	rates := Rates{m.getHostRates(now), map[model.InodeID]float64{}, map[model.Location]float64{}}
+	m.visitWindows(now, func(window *window, duration time.Duration) {
+		window.directories.addRates(rates.Directories, duration)
+		window.locks.addRates(rates.Locks, duration)
+	})
+	return rates
+}
+
+func (m *Meter) getHostRates(now time.Duration) map[string]float64 {
+	rates := map[string]float64{}
+	m.visitWindows(now, func(window *window, duration time.Duration) { window.hosts.addRates(rates, duration) })
+	return rates
+}
+
+// visitWindows calls visit with each recent window, and the time that they cover together.
+func (m *Meter) visitWindows(now time.Duration, visit func(*window, time.Duration)) {
 	for index := range m.stripes {
 		stripe := &m.stripes[index]
 		stripe.mutex.Lock()
 		for _, window := range stripe.windows {
 			if window.index >= int64(now/Window)-1 {
-				window.hosts.addRates(rates.Hosts, duration)
-				window.directories.addRates(rates.Directories, duration)
-				window.locks.addRates(rates.Locks, duration)
+				visit(&window, Window+now%Window)
 			}
 		}
 		stripe.mutex.Unlock()
 	}
-	return rates
 }

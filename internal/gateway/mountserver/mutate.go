@@ -50,6 +50,13 @@ func (c *call) runMutation(ctx context.Context, m *mutation) (*protocol.FileRepl
 	if err := c.admitMutation(ctx, m, id); err != nil {
 		return nil, err
 	}
+	// Other hosts can be waiting for the save of a lock holder.
+	if save, isSave := m.command.(*namespace.SaveCommand); m.admission != admitAlways && (!isSave || !save.Request.Locked) {
+		defer c.throttle.EndMutation(c.identity.Name)
+		if err := c.throttle.BeginMutation(ctx, c.identity.Name); err != nil {
+			return nil, err
+		}
+	}
 	for {
 		result, err := namespace.FollowRenames(ctx, origin, location, func(statemachine.ShardID) (*namespace.Result, error) {
 			return c.proposeMutation(ctx, m)

@@ -53,6 +53,8 @@ type Config struct {
 	LeaseDuration time.Duration
 	PinInterval   time.Duration
 	Load          *load.Meter
+	// HasLateExports, if not nil, makes an export backlog throttle the busiest hosts.
+	HasLateExports func() bool
 	// AuditLog is nil without --audit-log.
 	AuditLog *auditlog.Log
 }
@@ -60,7 +62,8 @@ type Config struct {
 // Server answers mounts.
 type Server struct {
 	Config
-	terms shard.TermRegistry[term]
+	terms    shard.TermRegistry[term]
+	throttle *load.Throttle
 }
 
 // call is one request at the leader of its shard.
@@ -73,7 +76,7 @@ type call struct {
 
 // Register makes config.Node serve mounts once it runs.
 func Register(config Config) {
-	s := &Server{Config: config}
+	s := &Server{Config: config, throttle: load.NewThrottle(config.Load, config.HasLateExports)}
 	s.Node.OnLeader(s.runTerm)
 	s.Node.OnLeader(advanceRounds)
 

@@ -5,11 +5,15 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/admission"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
-const contactPollInterval = 20 * time.Millisecond
+const (
+	contactPollInterval = 20 * time.Millisecond
+	lateQueueTime       = 100 * time.Millisecond
+)
 
 // Admit waits while this node has no contact with the bucket.
 func (s *Service) Admit(ctx context.Context, shard statemachine.ShardID) error {
@@ -52,4 +56,9 @@ func (s *Service) waitAsLeader(ctx context.Context, shard statemachine.ShardID, 
 		return err
 	}
 	return waitErr
+}
+
+// HasLateExports reports whether small exports wait so long for a worker that their lag grows.
+func (s *Service) HasLateExports() bool {
+	return s.workers.backlog.GetQueueTime(admission.ClassSmall) > lateQueueTime
 }

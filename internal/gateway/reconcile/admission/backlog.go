@@ -134,10 +134,25 @@ func (c *classBacklog) getExportedCost(now time.Time) float64 {
 	return c.exportedCost * math.Exp(-float64(now.Sub(c.decayTime))/float64(drainTime))
 }
 
+func (c *classBacklog) getQueueTime() time.Duration {
+	if oldest := c.queueTimes.Front(); oldest != nil {
+		return time.Since(oldest.Value.(time.Time))
+	}
+	return 0
+}
+
+// GetQueueTime returns how long the oldest export of class has been waiting for a worker.
+func (b *Backlog) GetQueueTime(class SizeClass) time.Duration {
+	c := &b.classes[class]
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getQueueTime()
+}
+
 func (c *classBacklog) hasCapacity() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if oldest := c.queueTimes.Front(); oldest != nil && time.Since(oldest.Value.(time.Time)) > maxQueueTime {
+	if c.getQueueTime() > maxQueueTime {
 		return false
 	}
 	return c.cost < c.minCapacity || float64(c.cost) < c.getExportedCost(time.Now())
