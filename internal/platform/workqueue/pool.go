@@ -4,11 +4,19 @@ package workqueue
 
 import (
 	"math"
+	"slices"
 	"sync"
+	"time"
 )
 
 // Unlimited is the limit of a Pool that starts every job at once.
 const Unlimited = math.MaxInt
+
+const (
+	// A Pool ends the goroutines that stay idle for a whole trimInterval, except spareWorkerCount.
+	trimInterval     = 10 * time.Second
+	spareWorkerCount = 4
+)
 
 // Pool runs jobs in FIFO order. It reuses the goroutine that ran last, whose stack has already
 // grown. Its users bound the number of jobs.
@@ -24,6 +32,10 @@ type Pool[Job any] struct {
 	queue       []Job
 	idleWorkers []chan Job
 	isClosed    bool
+	// trimTimer is set while more than spareWorkerCount goroutines may be idle. The first
+	// unusedCount of idleWorkers have run no job since it started.
+	trimTimer   *time.Timer
+	unusedCount int
 }
 
 // NewPool returns a pool that calls run for up to limit jobs at a time, and keeps up to idleLimit
@@ -72,7 +84,10 @@ func (p *Pool[Job]) Close() {
 	for _, worker := range p.idleWorkers {
 		close(worker)
 	}
-	p.isClosed, p.idleWorkers, p.queue = true, nil, nil
+	if p.trimTimer != nil {
+		p.trimTimer.Stop()
+	}
+	p.isClosed, p.idleWorkers, p.unusedCount, p.queue = true, nil, 0, nil
 }
 
 // Wait returns once every goroutine of a closed pool has ended.
@@ -90,7 +105,7 @@ func (p *Pool[Job]) reserveWorker() chan Job {
 	p.runningCount++
 	if last := len(p.idleWorkers) - 1; last >= 0 {
 		worker := p.idleWorkers[last]
-		p.idleWorkers = p.idleWorkers[:last]
+		p.idleWorkers, p.unusedCount = p.idleWorkers[:last], min(p.unusedCount, last)
 		return worker
 	}
 	worker := make(chan Job, 1)
@@ -112,5 +127,23 @@ func (p *Pool[Job]) releaseWorker(worker chan Job) {
 		close(worker)
 	} else {
 		p.idleWorkers = append(p.idleWorkers, worker)
+		p.scheduleTrim()
 	}
+}
+
+func (p *Pool[Job]) scheduleTrim() {
+	if p.trimTimer == nil && len(p.idleWorkers) > spareWorkerCount {
+		p.unusedCount, p.trimTimer = len(p.idleWorkers), time.AfterFunc(trimInterval, p.trimWorkers)
+	}
+}
+
+func (p *Pool[Job]) trimWorkers() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	endedCount := max(0, p.unusedCount-spareWorkerCount)
+	for _, worker := range p.idleWorkers[:endedCount] {
+		close(worker)
+	}
+	p.idleWorkers, p.trimTimer = slices.Delete(p.idleWorkers, 0, endedCount), nil
+	p.scheduleTrim()
 }
