@@ -153,7 +153,7 @@ func destroyMinority(f *fault) error {
 
 // fillDisk restarts the node afterwards, because a full disk is a fatal storage error.
 func fillDisk(f *fault) error {
-	target := f.chooseProcess()
+	target := f.limitToRestartable(f.chooseProcess())[0]
 	if err := f.degradeDisk(target, disk.Faults{Full: true}); err != nil {
 		return err
 	}

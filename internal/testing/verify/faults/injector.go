@@ -35,7 +35,12 @@ type Config struct {
 	Interval time.Duration
 	// ClockDirectory is the value of testbuild.ClockVariable in the cluster's processes.
 	ClockDirectory string
-	Writers        Writers
+	// Writers may be nil, which omits the faults that need it.
+	Writers Writers
+	// KeepsMajorityRunning limits the faults that end one process or a minority to a fixed minority of each tier.
+	KeepsMajorityRunning bool
+	// ReportFault, if set, is called after each fault.
+	ReportFault func(history.Fault)
 }
 
 // Writers calls action while a process on a host has unsaved data.
@@ -113,6 +118,9 @@ func (i *Injector) runSequence(ctx, schedule context.Context, state *domainState
 			current.record.End = i.Recorder.Now()
 		}
 		i.Recorder.RecordFault(current.record)
+		if i.ReportFault != nil {
+			i.ReportFault(current.record)
+		}
 		if err != nil {
 			return fmt.Errorf("fault %s on %s: %w", kind.Name, current.record.Target, err)
 		}
@@ -225,6 +233,15 @@ func (f *fault) chooseProcess() *devcluster.Process {
 func (f *fault) chooseMinority() []*devcluster.Process {
 	maximum := max(1, f.getMinoritySize())
 	return f.setTargets(shuffleProcesses(f.random, f.processes)[:min(maximum, 1+f.random.IntN(2*maximum))]...)
+}
+
+// limitToRestartable returns targets, or under KeepsMajorityRunning as many damageable nodes.
+func (f *fault) limitToRestartable(targets ...*devcluster.Process) []*devcluster.Process {
+	if !f.KeepsMajorityRunning {
+		return targets
+	}
+	restartable := shuffleProcesses(f.random, f.processes[:max(1, f.getDamageableCount())])
+	return f.setTargets(restartable[:min(len(restartable), len(targets))]...)
 }
 
 func shuffleProcesses(random *rand.Rand, processes []*devcluster.Process) []*devcluster.Process {

@@ -38,6 +38,7 @@ func listKinds() []Kind {
 	addKind("kill", killMinority, Gateway, Store, Host)
 	addKind("restart", restartGracefully, Gateway, Store)
 	addKind("pause", pauseMinority, Gateway, Store, Host)
+	addKind("stutter", stutterProcess, Gateway, Host)
 	addKind("pause-lock-holder", pauseLockHolder, Host)
 	addKind("pause-lockless-writer", pauseLocklessWriter, Host)
 	addKind("power-loss", killTier, Gateway, Store)
@@ -67,6 +68,7 @@ func listKinds() []Kind {
 	addKind("duplication", duplicateFeed, Feed)
 	addKind("stall", stallFeed, Feed)
 	addKind("loss", dropEvents, Feed)
+	addKind("outage", interruptFeed, Feed)
 	return kinds
 }
 

@@ -27,13 +27,13 @@ func (f *fault) restartAfterDelay(processes ...*devcluster.Process) error {
 }
 
 func killMinority(f *fault) error {
-	targets := f.chooseMinority()
+	targets := f.limitToRestartable(f.chooseMinority()...)
 	killProcesses(targets)
 	return f.restartAfterDelay(targets...)
 }
 
 func restartGracefully(f *fault) error {
-	target := f.chooseProcess()
+	target := f.limitToRestartable(f.chooseProcess())[0]
 	target.Stop()
 	return f.restartAfterDelay(target)
 }
@@ -69,14 +69,29 @@ func pauseMinority(f *fault) error {
 	return nil
 }
 
-func pauseLockHolder(f *fault) error { return f.pauseWriter(f.Writers.RunWithLockedWrite) }
+// stutterProcess pauses one process repeatedly, for about as long as an election or a directory lease takes.
+func stutterProcess(f *fault) error {
+	target := f.chooseProcess()
+	for range 4 + f.random.IntN(8) {
+		target.Pause()
+		_ = clock.Sleep(f.schedule, drawDuration(f.random, 50*time.Millisecond, 1500*time.Millisecond))
+		target.Resume()
+		_ = clock.Sleep(f.schedule, drawDuration(f.random, 5*time.Millisecond, 500*time.Millisecond))
+	}
+	return nil
+}
 
-func pauseLocklessWriter(f *fault) error { return f.pauseWriter(f.Writers.RunWithLocklessWrite) }
+func pauseLockHolder(f *fault) error { return f.pauseWriter(Writers.RunWithLockedWrite) }
+
+func pauseLocklessWriter(f *fault) error { return f.pauseWriter(Writers.RunWithLocklessWrite) }
 
 // pauseWriter pauses a host for longer than its lease, between a write and its save.
-func (f *fault) pauseWriter(runWithWrite func(host int, action func())) error {
+func (f *fault) pauseWriter(runWithWrite func(writers Writers, host int, action func())) error {
+	if f.Writers == nil {
+		return errNotApplicable
+	}
 	target, err := f.chooseProcess(), errNotApplicable
-	runWithWrite(slices.Index(f.Cluster.Hosts, target), func() {
+	runWithWrite(f.Writers, slices.Index(f.Cluster.Hosts, target), func() {
 		f.record.Start, err = f.Recorder.Now(), nil
 		target.Pause()
 		defer target.Resume()

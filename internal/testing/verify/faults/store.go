@@ -105,12 +105,19 @@ func disconnectBucket(f *fault) error {
 	return f.setRules()
 }
 
-func (f *fault) applyFeedFaults(feed control.FeedFaults) error {
+func (f *fault) applyFeedFaults(feed control.FeedFaults) error { return f.degradeFeed(feed, 5, 40) }
+
+// interruptFeed lasts longer than a mount may serve stale data.
+func interruptFeed(f *fault) error {
+	return f.degradeFeed([]control.FeedFaults{{Stalled: true}, {LossRate: 1}}[f.random.IntN(2)], 70, 90)
+}
+
+func (f *fault) degradeFeed(feed control.FeedFaults, minimumSeconds, maximumSeconds int) error {
 	f.record.Target = fmt.Sprintf("%+v", feed)
 	if err := f.updateStoreFaults(f.ctx, func(faults *control.Faults) { faults.Feed = feed }); err != nil {
 		return err
 	}
-	f.sleepBetween(5, 40)
+	f.sleepBetween(minimumSeconds, maximumSeconds)
 	return f.updateStoreFaults(f.ctx, func(faults *control.Faults) { faults.Feed = control.FeedFaults{} })
 }
 
