@@ -143,7 +143,7 @@ func (r *run) checkCluster(ctx context.Context, info *devcluster.Info) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	record.IsStrict = r.IsStrict
+	record.IsStrict, record.MountTimeout = r.IsStrict, r.getMountTimeout()
 	r.report.summarizeChecks(record)
 	if r.report.IsSuccessful() {
 		return nil

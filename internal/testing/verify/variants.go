@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/spf13/pflag"
 )
 
 // The lengths are coprime, so that consecutive seeds cover every combination.
@@ -28,6 +30,17 @@ func (c *Config) applyVariant() string {
 		c.Cluster.MountArgs = selectBySeed(c.Seed, variantMountArgs)
 	}
 	return strings.Join(append([]string{fmt.Sprintf("--gateways=%d --idle-time=%s", c.Cluster.Gateways, c.IdleTime)}, c.Cluster.MountArgs...), " --mount-arg=")
+}
+
+// getMountTimeout returns 0 for an existing cluster.
+func (c *Config) getMountTimeout() time.Duration {
+	flags := pflag.NewFlagSet("mount", pflag.ContinueOnError)
+	flags.ParseErrorsAllowlist.UnknownFlags = true
+	timeout := flags.Duration("timeout", time.Minute, "")
+	if c.Existing != nil || flags.Parse(c.Cluster.MountArgs) != nil {
+		return 0
+	}
+	return *timeout
 }
 
 func selectBySeed[T any](seed uint64, options []T) T { return options[seed%uint64(len(options))] }

@@ -43,7 +43,8 @@ func (c *checker) findReadDefect(document *document, read *history.Operation) st
 	// written so far on its own. Appended bytes are also visible at once on their own host.
 	isUnsavedDataVisible := func(write *history.Operation) bool {
 		isGrowing := write.CreatesInPlace() || (write.Method == history.AppendRecord && read.Value != history.Empty)
-		return isGrowing && read.Side == history.File && write.Call < read.Return && read.Call < write.GetCompletion()
+		isShown := read.Value == history.Empty || read.GetHost() == write.GetHost() || write.Method == history.AppendRecord
+		return isGrowing && isShown && read.Side == history.File && write.Call < read.Return && read.Call < write.GetCompletion()
 	}
 	isIncomplete := read.Value == history.Empty || read.Content.IsTruncated
 	if isIncomplete && slices.ContainsFunc(document.mutations, isUnsavedDataVisible) {
@@ -57,7 +58,7 @@ func (c *checker) findReadDefect(document *document, read *history.Operation) st
 		if write != nil && write.Document != read.Document {
 			return fmt.Sprintf("write %d belongs to %s", id, write.Path)
 		}
-		if write != nil && !write.CreatesInPlace() && write.Method != history.AppendRecord && read.Return < write.SaveCall {
+		if write != nil && (!write.CreatesInPlace() || read.GetHost() != write.GetHost()) && write.Method != history.AppendRecord && read.Return < write.SaveCall {
 			return fmt.Sprintf("write %d was visible before its save began at %.4f", id, write.SaveCall.Seconds())
 		}
 	}

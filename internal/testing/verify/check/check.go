@@ -70,6 +70,8 @@ func CheckHistory(record *history.History) Result {
 	}
 	c.checkBucketOutages()
 	c.checkLocklessWrites()
+	c.checkInspections()
+	c.checkErrors()
 	if record.Final.Mounts != nil {
 		c.checkFinalState()
 		for _, document := range c.documents {

@@ -110,6 +110,14 @@ func (b *builder) addKilledWrite() {
 	write.IsKilled, write.Error, write.Content.Writes = true, "killed", []payload.WriteID{2}
 }
 
+// addFailure adds a write on h0 that fails during a fault, before the mount's timeout.
+func (b *builder) addFailure(faultName, target string) *history.Operation {
+	write := b.addSave(history.Create, 1, 0)
+	write.Client, write.Error = "h0/writer", "EIO"
+	b.MountTimeout, b.Faults = time.Minute, []history.Fault{{Name: faultName, Target: target, End: b.now}}
+	return write
+}
+
 func TestEachDefectViolatesItsPromise(t *testing.T) {
 	const racePath, copyPath = "race/f.dat", "race/f.conflict-x.dat"
 	for _, test := range []struct {
@@ -202,6 +210,21 @@ func TestEachDefectViolatesItsPromise(t *testing.T) {
 			save.IsHostLockless, save.Error = true, "EIO"
 			b.Faults = []history.Fault{{Name: history.LocklessPause, End: b.now}}
 		}},
+		{"another host reads a new file before its save", racePath, Atomicity, func(b *builder) {
+			b.addRead(history.File, 1).Client = "h1/reader"
+			b.addSave(history.Create, 1, 0).Call = 0
+			b.addVersion(racePath, 1)
+		}},
+		{"SQLite reads wrong bytes during a fault", "sqlite/f.db", Atomicity, func(b *builder) {
+			b.addFailure("host-pause", "h0").Content.Defect = "malformed"
+		}},
+		{"stale stat", "tree/t/f.dat", MonotonicReads, func(b *builder) {
+			b.addOperation(history.File, history.Inspect, history.Stat).Actual = "absent"
+		}},
+		{"pause fails a call on its host", racePath, "", func(b *builder) { b.addFailure("host-pause", "h1,h0") }},
+		{"pause fails a call on another host", racePath, Availability, func(b *builder) { b.addFailure("host-pause", "h1") }},
+		{"store fault fails a call before its timeout", racePath, Availability, func(b *builder) { b.addFailure("store-kill", "") }},
+		{"fault causes ENOENT", racePath, MonotonicReads, func(b *builder) { b.addFailure("host-pause", "h0").IsErrorDefinite = true }},
 		{"lost rename", racePath, Durability, func(b *builder) { b.addSave(history.Replace, 1, 0) }},
 		{"lost save", racePath, Durability, func(b *builder) { b.addSave(history.Create, 1, 0) }},
 		{"failed save without effect", racePath, "", func(b *builder) { b.addSave(history.Create, 1, 0).Error = "EIO" }},
@@ -299,14 +322,23 @@ func TestLostUpdateIsMinimizedToThreeWrites(t *testing.T) {
 }
 
 func TestOnlyFailingGatewayExplainsCopyOfTemporaryFileWithoutRace(t *testing.T) {
-	for faultName, expectedCount := range map[string]int{"gateway-kill": 1, "gateway-clock-jump": 0, "host-partition": 0} {
+	for _, test := range []struct {
+		faultName, reader string
+		age               time.Duration
+		expectedCount     int
+	}{
+		{"gateway-kill", "h1/reader", 0, 1}, {"gateway-kill", "h0/reader", 0, 0}, {"gateway-kill", "h1/reader", orderingMargin, 0},
+		{"gateway-clock-jump", "h1/reader", 0, 0}, {"host-partition", "h1/reader", 0, 0},
+	} {
 		b := newBuilder("race/d/f.dat")
 		b.addPut(1)
-		b.addRead(history.File, 1)
-		b.addSave(history.Replace, 2, 0).TemporaryDirectory = "race"
+		b.addRead(history.File, 1).Client = test.reader
+		b.now += test.age
+		save := b.addSave(history.Replace, 2, 0)
+		save.Client, save.TemporaryDirectory = "h0/writer", "race"
 		b.addVersion("race/d/f.conflict-x.dat", 2)
-		b.Faults = []history.Fault{{Name: faultName, End: b.now}}
-		require.Len(t, b.findViolations(), 1-expectedCount, faultName)
-		require.Equal(t, expectedCount, CheckHistory(&b.History).UndecidableRaces, faultName)
+		b.Faults = []history.Fault{{Name: test.faultName, End: b.now}}
+		require.Len(t, b.findViolations(), 1-test.expectedCount, "%+v", test)
+		require.Equal(t, test.expectedCount, CheckHistory(&b.History).UndecidableRaces, "%+v", test)
 	}
 }

@@ -7,6 +7,9 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/verify/history"
 )
 
+// orderingMargin is the documented age beyond which an import precedes a new file under any fault.
+const orderingMargin = 12 * time.Second
+
 // checkConflictCopies checks the other half of P6: each conflict copy holds the loser of a real
 // race, exactly once, and the loser is the one that the rule names.
 func (c *checker) checkConflictCopies() {
@@ -66,18 +69,27 @@ func hasRace(document *document, write *history.Operation) bool {
 	return false
 }
 
-// isOrderUndecidable reports whether loser is an object write or a temporary file from another
-// directory, which the gateways had to order against each other while one of them was failing.
-// They may then keep both.
+// isOrderUndecidable reports whether loser is one of an upload and a temporary file in another
+// directory whose order the system cannot know. No message links the two events unless the writer's
+// host had read the upload, and a failing gateway removes the other evidence, its clock readings.
 func (c *checker) isOrderUndecidable(document *document, loser *history.Operation) bool {
-	isUpload := func(write *history.Operation) bool {
-		return write.Side == history.Object && write.Kind == history.Write
-	}
-	return slices.ContainsFunc(document.mutations, isUpload) && slices.ContainsFunc(document.mutations, func(save *history.Operation) bool {
-		return save.TemporaryDirectory != "" && (save == loser || isUpload(loser)) && slices.ContainsFunc(c.Faults, func(fault history.Fault) bool {
+	for _, save := range document.mutations {
+		if save.TemporaryDirectory == "" || !slices.ContainsFunc(c.Faults, func(fault history.Fault) bool {
 			return fault.CanFailGateway() && fault.Overlaps(save.Call, save.Return)
-		})
-	})
+		}) {
+			continue
+		}
+		for _, upload := range document.mutations {
+			provesOrder := func(read *history.Operation) bool {
+				return read.Side == history.File && read.Value == upload.Value &&
+					(read.Return < save.Call-orderingMargin || read.Return < save.Call && read.GetHost() == save.GetHost())
+			}
+			if upload.Side == history.Object && upload.Kind == history.Write && (loser == save || loser == upload) && !slices.ContainsFunc(document.reads, provesOrder) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // isVisibleOnMount reports whether the file side certainly had mutation before the given time.

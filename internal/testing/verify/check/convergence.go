@@ -90,12 +90,28 @@ func (c *checker) hasFaultBetween(start, end time.Duration) bool {
 	return slices.ContainsFunc(c.Faults, func(fault history.Fault) bool { return fault.Overlaps(start, end) })
 }
 
-// canFaultFail reports whether a fault can explain an EIO during operation.
+// canFaultFail reports whether a fault can explain a failure of operation. Any fault that blocks calls
+// can make one reach the mount's timeout. An earlier failure needs the end of the mount or of a lock's
+// lease, or a full disk.
 func (c *checker) canFaultFail(operation *history.Operation) bool {
+	hasReachedTimeout, start := operation.Return-operation.Call >= c.MountTimeout, operation.Call-leaseDuration
+	if operation.HasOldHandles && !operation.IsHostLockless {
+		start = 0
+	}
 	return slices.ContainsFunc(c.Faults, func(fault history.Fault) bool {
-		isHarmless := strings.HasPrefix(fault.Name, "feed-") || fault.IsClockJump() ||
-			(fault.Name == history.LocklessPause && operation.IsHostLockless)
-		return !isHarmless && fault.Overlaps(operation.Call-leaseDuration, operation.Return+leaseDuration)
+		switch {
+		case strings.HasPrefix(fault.Name, "feed-"), fault.IsClockJump(), fault.Name == history.LocklessPause && operation.IsHostLockless,
+			!fault.Overlaps(start, operation.Return+leaseDuration):
+			return false
+		case hasReachedTimeout, slices.Contains([]string{"gateway-full-disk", "gateway-power-loss-all"}, fault.Name):
+			return true
+		case fault.SparesHost(operation.GetHost()):
+			return false
+		case operation.IsHostLockless:
+			return fault.Name == "host-kill"
+		default:
+			return strings.HasPrefix(fault.Name, "host-") || fault.CanFailGateway()
+		}
 	})
 }
 

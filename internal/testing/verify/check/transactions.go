@@ -20,8 +20,7 @@ func (c *checker) checkTransactions(document *document) {
 		return
 	}
 	for _, write := range document.mutations {
-		// SQLite also reports SQLITE_CORRUPT when a read fails with EIO.
-		if write.Content.Defect != "" && !c.canFaultFail(write) {
+		if write.Content.Defect != "" {
 			c.reportViolation(Atomicity, listOperations(write), "SQLite found %s corrupt", document.name)
 		}
 	}

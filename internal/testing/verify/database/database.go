@@ -53,9 +53,6 @@ func (c Connection) InsertRow(id payload.WriteID) (previous payload.WriteID, err
 // IsBusy reports whether a transaction had no effect, because another one kept its lock for too long.
 func IsBusy(err error) bool { return hasCode(err, sqlite3.SQLITE_BUSY) }
 
-// IsCorrupt reports whether SQLite read bytes that no sequence of transactions produces.
-func IsCorrupt(err error) bool { return hasCode(err, sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB) }
-
 func hasCode(err error, primaryCodes ...int) bool {
 	failure, isSQLiteError := errors.AsType[*sqlite.Error](err)
 	return isSQLiteError && slices.Contains(primaryCodes, failure.Code()&0xff)

@@ -143,6 +143,11 @@ func (a *Agent) Rmdir(path string) error {
 // Mkdir calls mkdir(2) with mode 0755.
 func (a *Agent) Mkdir(path string) error { return a.executeCall(request{Call: callMkdir, Path: path}) }
 
+// Chmod calls chmod(2).
+func (a *Agent) Chmod(path string, mode uint32) error {
+	return a.executeCall(request{Call: callChmod, Path: path, Flags: int(mode)})
+}
+
 // Stat calls lstat(2).
 func (a *Agent) Stat(path string) (unix.Stat_t, error) {
 	output, err := a.sendRequest(request{Call: callStat, Path: path})

@@ -38,6 +38,7 @@ const (
 	callRename   systemCall = "rename"
 	callUnlink   systemCall = "unlink"
 	callMkdir    systemCall = "mkdir"
+	callChmod    systemCall = "chmod"
 	callStat     systemCall = "stat"
 	callReaddir  systemCall = "readdir"
 	callMmap     systemCall = "mmap"
@@ -85,6 +86,7 @@ func ServeIfRequested() {
 
 func serveRequests() error {
 	runtime.LockOSThread() // A lock advances and saves the handles that its own thread uses.
+	unix.Umask(0o022)
 	decoder, encoder := gob.NewDecoder(os.Stdin), gob.NewEncoder(os.Stdout)
 	state := server{root: -1, mappings: map[int][]byte{}}
 	for {
@@ -150,6 +152,8 @@ func (s *server) executeRequest(input *request, output *response) (err error) {
 		err = unix.Unlinkat(s.root, input.Path, input.Flags)
 	case callMkdir:
 		err = unix.Mkdirat(s.root, input.Path, 0o755)
+	case callChmod:
+		err = unix.Fchmodat(s.root, input.Path, uint32(input.Flags), 0)
 	case callStat:
 		err = unix.Fstatat(s.root, input.Path, &output.Stat, unix.AT_SYMLINK_NOFOLLOW)
 	case callReaddir:

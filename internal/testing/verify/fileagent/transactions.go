@@ -52,10 +52,13 @@ func (s *server) insertRows(path string, ids []payload.WriteID) []Transaction {
 		group.Add(1)
 		thread.tasks <- func() {
 			defer group.Done()
-			previous, err := thread.insertRow(path, id)
-			transactions[index] = Transaction{Previous: previous, IsBusy: database.IsBusy(err), IsCorrupt: database.IsCorrupt(err)}
+			transaction := &transactions[index]
+			isCorrupt, err := database.DetectCorruption(func() (err error) {
+				transaction.Previous, err = thread.insertRow(path, id)
+				return err
+			})
 			if err != nil {
-				transactions[index].Error = err.Error()
+				transaction.Error, transaction.IsBusy, transaction.IsCorrupt = err.Error(), database.IsBusy(err), isCorrupt
 				thread.closeConnection()
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,6 +33,9 @@ const (
 	Rename Kind = "rename"
 	Mkdir  Kind = "mkdir"
 	Rmdir  Kind = "rmdir"
+	Chmod  Kind = "chmod"
+	// Inspect is a question about names or attributes that has only one correct answer.
+	Inspect Kind = "inspect"
 	// Lock spans one lock from its request to its release.
 	Lock Kind = "lock"
 )
@@ -93,6 +97,7 @@ const (
 	Put           Method = "put"       // PutObject
 	Multipart     Method = "multipart" // multipart upload
 	List          Method = "list"      // a read that only looks for the name in a directory listing
+	Stat          Method = "stat"
 	SharedLock    Method = "shared"
 	ExclusiveLock Method = "exclusive"
 )
@@ -138,12 +143,21 @@ type Operation struct {
 	Lock *Operation `json:"-"`
 	// IsKilled is set if SIGKILL ended the writer before any call that saves.
 	IsKilled bool `json:"is_killed,omitempty"`
+	// HasOldHandles is set if the client keeps handles open and unused, so that any earlier fault can have failed them.
+	HasOldHandles bool `json:"has_old_handles,omitempty"`
 	// IsHostLockless is set if no process on the host held a lock during the operation.
 	IsHostLockless bool `json:"is_host_lockless,omitempty"`
 	// Content is what a read returned, or what the handle of a killed writer held.
 	Content   payload.Content `json:"content,omitzero"`
 	VersionID string          `json:"version_id,omitempty"`
 	Error     string          `json:"error,omitempty"`
+	// IsErrorDefinite is set if the errno states a fact about the namespace, as ENOENT does.
+	IsErrorDefinite bool `json:"is_error_definite,omitempty"`
+	// HasMappingFailed is set if a Map continued as an Edit.
+	HasMappingFailed bool `json:"has_mapping_failed,omitempty"`
+	// Expected and Actual describe the answer to an Inspect.
+	Expected string `json:"expected,omitempty"`
+	Actual   string `json:"actual,omitempty"`
 }
 
 // IsAcknowledged reports whether the operation succeeded.
@@ -200,6 +214,8 @@ func (o *Operation) String() string {
 	appendField(o.SaveCall != 0, "save_call=%.4f", o.SaveCall.Seconds())
 	appendField(o.Deadline != 0, "lock_passed_on=%.4f", o.Deadline.Seconds())
 	appendField(o.VersionID != "", "version=%s", o.VersionID)
+	appendField(o.Kind == Inspect, "answer=%q", o.Actual)
+	appendField(o.HasMappingFailed, "mapping_failed=%t", true)
 	appendField(o.Error != "", "error=%q", o.Error)
 	return text
 }
@@ -228,6 +244,12 @@ func (f Fault) IsClockJump() bool { return strings.HasSuffix(f.Name, "-clock-jum
 // CanFailGateway reports whether the fault can stop, stall or disconnect a gateway.
 func (f Fault) CanFailGateway() bool {
 	return f.Name == External || (strings.HasPrefix(f.Name, "gateway-") && !f.IsClockJump())
+}
+
+// SparesHost reports whether the fault affects only other hosts.
+func (f Fault) SparesHost(host string) bool {
+	targets, _, _ := strings.Cut(f.Target, " ")
+	return strings.HasPrefix(f.Name, "host-") && !slices.Contains(strings.Split(targets, ","), host)
 }
 
 // Overlaps reports whether the fault may have been in force between start and end.
@@ -271,6 +293,8 @@ type History struct {
 	Operations []*Operation `json:"operations"`
 	Faults     []Fault      `json:"faults"`
 	// IsStrict is set if the mounts use --consistency=strict.
-	IsStrict bool  `json:"is_strict"`
-	Final    State `json:"final"`
+	IsStrict bool `json:"is_strict"`
+	// MountTimeout is the --timeout of the mounts, or 0 if it is unknown.
+	MountTimeout time.Duration `json:"mount_timeout"`
+	Final        State         `json:"final"`
 }

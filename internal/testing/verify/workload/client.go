@@ -38,15 +38,16 @@ type documentClient interface {
 
 // client is the state of a client of either side. One goroutine uses it at a time.
 type client struct {
-	name     string
-	side     history.Side
-	recorder *history.Recorder
-	random   *rand.Rand
+	name          string
+	side          history.Side
+	recorder      *history.Recorder
+	random        *rand.Rand
+	hasOldHandles bool
 }
 
 func (c *client) startOperation(kind history.Kind, target target) *history.Operation {
 	return &history.Operation{
-		Client: c.name, Side: c.side, Kind: kind, Call: c.recorder.Now(),
+		Client: c.name, Side: c.side, Kind: kind, Call: c.recorder.Now(), HasOldHandles: c.hasOldHandles,
 		Document: target.document, Path: target.path, RecordIndex: target.recordIndex,
 	}
 }

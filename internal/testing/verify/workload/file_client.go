@@ -27,6 +27,7 @@ type fileClient struct {
 // finishOperation records operation. After an error the client backs off and attaches again,
 // because the host may have been remounted.
 func (c *fileClient) finishOperation(operation *history.Operation, err error) *history.Operation {
+	operation.IsErrorDefinite = isAnyError(err, unix.ENOENT, unix.EEXIST, unix.ENOTEMPTY, unix.ENOTDIR, unix.EISDIR, unix.EINVAL, unix.EACCES, unix.EPERM, unix.ESTALE)
 	c.recorder.RecordOperation(operation, err)
 	if err != nil {
 		c.failureCount++
@@ -80,13 +81,23 @@ func (c *fileClient) removeDirectory(path string) *history.Operation {
 }
 
 func (c *fileClient) finishUnlessExpected(operation *history.Operation, err error, expectedErrors ...error) *history.Operation {
-	if slices.ContainsFunc(expectedErrors, func(expected error) bool { return errors.Is(err, expected) }) {
+	if isAnyError(err, expectedErrors...) {
 		return nil
 	}
 	return c.finishOperation(operation, err)
 }
 
-func (c *fileClient) createDirectory(path string) *history.Operation {
+func isAnyError(err error, candidates ...error) bool {
+	return slices.ContainsFunc(candidates, func(candidate error) bool { return errors.Is(err, candidate) })
+}
+
+func (c *fileClient) changeMode(path string, mode uint32) *history.Operation {
+	operation := c.startOperation(history.Chmod, newTarget(path))
+	return c.finishOperation(operation, c.agent.Chmod(path, mode))
+}
+
+// createDirectory returns nil if mkdir fails with one of expectedErrors.
+func (c *fileClient) createDirectory(path string, expectedErrors ...error) *history.Operation {
 	operation := c.startOperation(history.Mkdir, newTarget(path))
-	return c.finishOperation(operation, c.agent.Mkdir(path))
+	return c.finishUnlessExpected(operation, c.agent.Mkdir(path), expectedErrors...)
 }

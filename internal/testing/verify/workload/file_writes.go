@@ -118,7 +118,7 @@ func overwriteContent(file *fileagent.File, write *history.Operation, data []byt
 		if err := file.Truncate(int64(len(data))); err != nil || file.StoreMapped(data) == nil {
 			return err
 		}
-		write.Method = history.Edit
+		write.Method, write.HasMappingFailed = history.Edit, true
 	}
 	if err := file.WriteRange(0, data); err != nil {
 		return err

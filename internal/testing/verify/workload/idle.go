@@ -24,6 +24,7 @@ func (w *Workload) addIdleHandles(host int, name string) {
 		(*clientGroup).saveAfterChange,
 	} {
 		group := w.startGroup(host, name)
+		group.files[0].hasOldHandles, group.files[1].hasOldHandles = true, true
 		run := func(waitForNextStage func()) { runScenario(group, waitForNextStage) }
 		w.idleScenarios = append(w.idleScenarios, idleScenario{run, make(chan struct{}), make(chan struct{})})
 	}

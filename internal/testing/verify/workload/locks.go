@@ -184,6 +184,11 @@ func (c *fileClient) writeUnderLock(file *fileagent.File, document guardedDocume
 	beforeSave()
 	write.SaveCall = c.recorder.Now()
 	if isSavedByUnlock && write.Method != history.Map {
+		// A flock is not downgraded atomically.
+		if shared := document.lock; shared.Kind != fileagent.Flock && c.random.IntN(3) == 0 {
+			shared.IsShared = true
+			return c.finishOperation(write, file.Lock(shared))
+		}
 		return c.finishOperation(write, file.Unlock(document.lock))
 	}
 	return c.finishOperation(write, syncFile(dataFile, write))

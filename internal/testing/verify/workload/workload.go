@@ -86,11 +86,27 @@ var loopsByName = map[string]func(w *Workload, host int, name string){
 		w.addGroupLoop(host, name, (*clientGroup).runNextRace)
 		w.addGroupLoop(host, name, (*clientGroup).runNextRace)
 	},
-	"tree":    func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runTree) },
-	"idle":    (*Workload).addIdleHandles,
-	"listing": func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runListing) },
-	"indexed": func(w *Workload, host int, name string) { w.addFileLoop(host, name, newIndexedStep()) },
-	"killed":  func(w *Workload, host int, name string) { w.addGroupLoop(host, name, w.runKilledWriter) },
+	"tree":     func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runTree) },
+	"idle":     (*Workload).addIdleHandles,
+	"listing":  func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runListing) },
+	"indexed":  func(w *Workload, host int, name string) { w.addFileLoop(host, name, newIndexedStep()) },
+	"killed":   func(w *Workload, host int, name string) { w.addGroupLoop(host, name, w.runKilledWriter) },
+	"metadata": func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runMetadata) },
+	"contended": func(w *Workload, host int, name string) {
+		w.addFileLoop(host, name+"-0", runContendedStep)
+		w.addFileLoop(host, name+"-1", func(c *fileClient) {
+			runContendedStep(c)
+			w.runKilledLocker(host, c)
+		})
+	},
+	"imported": func(w *Workload, host int, name string) {
+		target := newTarget(fmt.Sprintf("%s/imported-%d.dat", history.Shared, host))
+		w.addFileLoop(host, name, func(c *fileClient) {
+			c.readDocument(target)
+			c.sleepUpTo(500 * time.Millisecond)
+		})
+		w.addObjectLoop(fmt.Sprint(name, "-", host), func(c *objectClient) { c.writeDocument(target, history.Put, func() { c.sleepUpTo(time.Second) }) })
+	},
 	"sqlite": func(w *Workload, host int, name string) {
 		w.addFileLoop(host, name, func(c *fileClient) { _ = c.insertRows(databaseThreadCount) })
 	},
@@ -115,6 +131,7 @@ func Start(config Config) (*Workload, error) {
 	w.lifetime, w.endLifetime = context.WithCancel(context.Background())
 	for host := range config.Mounts {
 		w.probes = append(w.probes, w.startFileClient(host, "probe"))
+		w.probes[host].hasOldHandles = true // Its database connection stays open.
 		w.addFileLoop(host, "reader", func(c *fileClient) { c.readDocument(w.drawReadTarget(c.random)) })
 		for _, name := range config.Names {
 			loopsByName[name](w, host, name)
@@ -173,7 +190,7 @@ func (w *Workload) addObjectLoop(name string, runStep func(*objectClient)) {
 }
 
 func (w *Workload) startGroup(host int, name string) *clientGroup {
-	group := &clientGroup{name: fmt.Sprint("g", w.clientCount)}
+	group := &clientGroup{name: fmt.Sprint("g", w.clientCount), host: host}
 	for index := range group.files {
 		clientName := fmt.Sprintf("%s-%s-%d", name, group.name, index)
 		group.files[index], group.objects[index] = w.startFileClient(host+index, clientName), w.newObjectClient(clientName)
@@ -192,7 +209,7 @@ func (w *Workload) createInitialFiles() error {
 	for index := range subdirectoryCount {
 		directories = append(directories, fmt.Sprint("race/d", index), fmt.Sprint("locked/d", index))
 	}
-	targets := []target{newTarget(sidecarLockPath), newTarget(indexPath), getLogTarget(0)}
+	targets := []target{newTarget(sidecarLockPath), newTarget(indexPath), contendedFile.target, getLogTarget(0)}
 	for _, document := range lockedFiles {
 		targets = append(targets, document.target)
 	}
@@ -246,7 +263,7 @@ func (w *Workload) Stop() {
 func (w *Workload) RunWithLockedWrite(host int, action func()) {
 	probe := w.probes[host]
 	_ = probe.agent.AttachMount() // The host may have been remounted. The open below records a failure.
-	probe.runCriticalSection(chooseElement(probe.random, lockedFiles...), sync.OnceFunc(action))
+	probe.runCriticalSection(chooseElement(probe.random, append([]guardedDocument{contendedFile}, lockedFiles...)...), sync.OnceFunc(action))
 }
 
 // RunWithLocklessWrite is RunWithLockedWrite for a host on which no process holds a lock.
@@ -271,7 +288,7 @@ func (w *Workload) ProbeService() error {
 		if err := probe.agent.AttachMount(); err != nil {
 			return fmt.Errorf("%s: %w", probe.name, err)
 		}
-		for _, document := range append([]guardedDocument{{lockPath: smallRangesPath, lock: fileagent.Lock{Kind: fileagent.POSIX}}}, lockedFiles...) {
+		for _, document := range append([]guardedDocument{{lockPath: smallRangesPath, lock: fileagent.Lock{Kind: fileagent.POSIX}}, contendedFile}, lockedFiles...) {
 			file, err := probe.agent.Open(document.lockPath, os.O_RDWR)
 			if err == nil {
 				document.lock.IsNonBlocking = true
@@ -312,7 +329,7 @@ func getLogTarget(number int64) target {
 
 func (w *Workload) drawReadTarget(random *rand.Rand) target {
 	return chooseElement(random, drawDocumentTarget(random, history.Register), drawDocumentTarget(random, history.Shared),
-		chooseElement(random, lockedFiles...).target, getLogTarget(w.currentLog.Load()))
+		chooseElement(random, lockedFiles...).target, contendedFile.target, getLogTarget(w.currentLog.Load()))
 }
 
 func runRegisterStep(c *fileClient) {
