@@ -1,26 +1,28 @@
 package soak
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
 )
 
 const (
-	// relativeTolerance and absoluteTolerances bound the growth from the second quarter of a run to the last.
+	// relativeTolerance and absoluteTolerances bound Trend.Growth.
 	relativeTolerance = 0.25
 	// diskBytesPerWrite covers the entry and the key record of a new file. The workload keeps adding files.
 	diskBytesPerWrite = 512
 )
 
-var absoluteTolerances = map[string]float64{memoryResource: 32, heapResource: 16, diskResource: 128, goroutineResource: 16, descriptorResource: 8}
+var absoluteTolerances = map[string]float64{memoryResource: 32, heapResource: 16, diskResource: 128, goroutineResource: 32, descriptorResource: 8}
 
 // Trend is the use of one resource by one process.
 type Trend struct {
 	Process string `json:"process"`
 	// Minimums holds the smallest sample of each eighth of the run. A fault raises the use for a while; a leak raises its minimum.
 	Minimums [periodCount]float64 `json:"minimums"`
-	// Growth is the minimum of the last quarter less that of the second. Caches fill during the first.
+	// Growth is the minimum of the last quarter less that of the second, because caches fill during the first.
+	// Goroutines are no cache, so their growth counts from the first.
 	Growth    float64 `json:"growth"`
 	Tolerance float64 `json:"tolerance"`
 }
@@ -36,6 +38,9 @@ func (p *process) computeTrend(resource string, writeCount float64) (Trend, bool
 		}
 	}
 	early := slices.Min(trend.Minimums[periodCount/4 : periodCount/2])
+	if resource == goroutineResource {
+		early = min(early, cmp.Or(trend.Minimums[0], trend.Minimums[1]))
+	}
 	trend.Growth = slices.Min(trend.Minimums[periodCount*3/4:]) - early
 	trend.Tolerance = math.Round(max(early, 0)*relativeTolerance + absoluteTolerances[resource])
 	if resource == diskResource {

@@ -70,7 +70,7 @@ func (p *process) collectSamples(ctx context.Context, duration time.Duration) {
 }
 
 func (p *process) addSample(period int, metrics map[string]float64) {
-	freeBytes, hasDisk := metrics["duplexfs_disk_free_bytes"]
+	freeBytes := metrics["duplexfs_disk_free_bytes"]
 	if startTime := metrics["process_start_time_seconds"]; p.samplesByResource == nil || startTime != p.startTime {
 		p.startTime, p.initialFreeBytes, p.samplesByResource = startTime, freeBytes, map[string]*[periodCount][]float64{}
 	}
@@ -81,7 +81,7 @@ func (p *process) addSample(period int, metrics map[string]float64) {
 	// The disk cache has its own limit, and is not counted.
 	if p.dataDirectory != "" {
 		values[diskResource] = measureDirectory(p.dataDirectory) / bytesPerMiB
-	} else if hasDisk {
+	} else if freeBytes > 0 {
 		values[diskResource] = (p.initialFreeBytes - freeBytes - metrics["duplexfs_content_disk_cache_bytes"]) / bytesPerMiB
 	}
 	for resource, value := range values {
