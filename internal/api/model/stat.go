@@ -27,7 +27,7 @@ const (
 	PermissionsOwn PermissionSource = iota
 	// PermissionsInherited are those of an ancestor, or the gateway's defaults.
 	PermissionsInherited
-	// PermissionsUnknown means that the marker has not been read yet. Only gateways see it.
+	// PermissionsUnknown means that the object or the marker has not been read yet. Only gateways see it.
 	PermissionsUnknown
 )
 

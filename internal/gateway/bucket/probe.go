@@ -36,10 +36,12 @@ type Capabilities struct {
 	// FlatKeys is false for a store that keeps directories of its own, and reports them as objects
 	// or as the common prefixes of no key.
 	FlatKeys bool
+	// UploadsRankByStart means that a multipart upload never becomes current over a write that followed its start.
+	UploadsRankByStart bool
 }
 
 // allCapabilities are those of Amazon S3, which a Client without Config.RequireProbe assumes.
-var allCapabilities = Capabilities{true, true, true, true, true, true, true}
+var allCapabilities = Capabilities{true, true, true, true, true, true, true, true}
 
 // GetCapabilities returns the result of Probe. While a required probe is outstanding or versioning is
 // suspended, it and every write also return status.Unavailable.
@@ -52,6 +54,12 @@ func (c *Client) GetCapabilities() (Capabilities, error) {
 		return *capabilities, status.Errorf(status.Unavailable, "versioning of bucket %q is suspended", c.config.Bucket)
 	}
 	return *capabilities, nil
+}
+
+// RanksUploadsByStart returns Capabilities.UploadsRankByStart, or false before the probe.
+func (c *Client) RanksUploadsByStart() bool {
+	capabilities, _ := c.GetCapabilities()
+	return capabilities.UploadsRankByStart
 }
 
 // Probe verifies that the bucket is versioned, and tests each condition on a scratch key, because
@@ -105,7 +113,9 @@ func (p *prober) findCapabilities(ctx context.Context) (found Capabilities, err 
 				"the store does not enforce If-Match and If-None-Match on PutObject, so an export could overwrite an object client's write")
 		}
 	}
-	for result, test := range map[*bool]func(context.Context) (bool, error){&found.HeadCountsTags: p.isTagCountReported, &found.FlatKeys: p.hasFlatKeys} {
+	for result, test := range map[*bool]func(context.Context) (bool, error){
+		&found.HeadCountsTags: p.isTagCountReported, &found.FlatKeys: p.hasFlatKeys, &found.UploadsRankByStart: p.ranksUploadsByStart,
+	} {
 		if *result, err = retryTest(ctx, func() (bool, error) { return test(ctx) }); err != nil {
 			return found, err
 		}
@@ -251,12 +261,33 @@ func (p *prober) copyObject(ctx context.Context, current *model.ObjectRef, condi
 	return err
 }
 
+// ranksUploadsByStart is false if the bucket policy refuses the unconditional upload that the test needs.
+func (p *prober) ranksUploadsByStart(ctx context.Context) (bool, error) {
+	var later model.ObjectRef
+	err := p.uploadObject(ctx, Condition{Unconditional: true}, func() (err error) {
+		later, err = p.replaceObject(ctx, nil)
+		return err
+	})
+	if isTransient(err) {
+		return false, err
+	}
+	current, headErr := p.client.Head(ctx, p.key, "")
+	return err == nil && headErr == nil && current.Version == later.Version, headErr
+}
+
 func (p *prober) completeUpload(ctx context.Context, _ *model.ObjectRef, condition Condition) error {
+	return p.uploadObject(ctx, condition, func() error { return nil })
+}
+
+func (p *prober) uploadObject(ctx context.Context, condition Condition, beforeCompletion func() error) error {
 	upload, err := p.client.CreateUpload(ctx, p.key, nil)
 	if err != nil {
 		return err
 	}
 	part, err := upload.PutPart(ctx, 1, []byte(rand.Text()))
+	if err == nil {
+		err = beforeCompletion()
+	}
 	if err == nil {
 		_, err = upload.Complete(ctx, []Part{part}, condition)
 	}

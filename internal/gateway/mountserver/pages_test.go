@@ -34,9 +34,16 @@ type fakeSyncer struct {
 	mountserver.Syncer
 	isStale   atomic.Bool
 	usedNames sync.Map
+	checkName atomic.Pointer[func(context.Context) error]
 }
 
-func (*fakeSyncer) CheckName(context.Context, model.Location) error                 { return nil }
+func (s *fakeSyncer) CheckName(ctx context.Context, _ model.Location) error {
+	if checkName := s.checkName.Load(); checkName != nil {
+		return (*checkName)(ctx)
+	}
+	return nil
+}
+
 func (*fakeSyncer) Admit(context.Context, statemachine.ShardID) error               { return nil }
 func (*fakeSyncer) AdmitExport(context.Context, statemachine.ShardID, uint64) error { return nil }
 func (s *fakeSyncer) NeedsCheck(model.Location) bool                                { return s.isStale.Load() }

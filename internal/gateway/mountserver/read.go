@@ -1,6 +1,7 @@
 package mountserver
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -63,6 +64,7 @@ func (c *call) findName(ctx context.Context, location model.Location, checkBucke
 }
 
 // findEntry asks the namespace first, which also authorizes the request, and then the bucket if needed.
+// An import during that check can leave the entry with placeholder permissions again, which no host may see.
 func (c *call) findEntry(ctx context.Context, location model.Location, checkBucket, needsContent bool) (*namespace.Result, error) {
 	skipsBucket := location.Directory == model.RootParent || !keymap.IsCanonical(location.Name)
 	query := &namespace.FileQuery{Origin: makeOrigin(c.identity), File: model.FileRef{Location: location}, IsStat: !needsContent}
@@ -75,14 +77,14 @@ func (c *call) findEntry(ctx context.Context, location model.Location, checkBuck
 		isDirectory := err == nil && result.Reply.Snapshot.Stat.Kind == model.KindDirectory
 		needsCheck = checkBucket || c.Syncer.NeedsCheck(location) || !isDirectory && !c.Syncer.NoteOpen(location)
 	}
-	if !needsCheck {
-		return result, err
-	}
-	if err := c.Syncer.CheckName(ctx, location); err != nil {
-		return nil, err
-	}
 	query.Origin.NamesChecked = true
-	return namespace.Lookup.Call(ctx, c.term.leader, home, query)
+	for ; needsCheck; needsCheck = err == nil && result.Reply.Snapshot.Stat.PermissionSource == model.PermissionsUnknown {
+		if err := cmp.Or(ctx.Err(), c.Syncer.CheckName(ctx, location)); err != nil {
+			return nil, err
+		}
+		result, err = namespace.Lookup.Call(ctx, c.term.leader, home, query)
+	}
+	return result, err
 }
 
 func (c *call) getFile(ctx context.Context, request *protocol.GetFileRequest) (*protocol.FileReply, error) {

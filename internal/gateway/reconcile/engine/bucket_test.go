@@ -227,6 +227,8 @@ func appendWriteActions(actions []func(), writes *[]func()) []func() {
 	return actions
 }
 
+func (*modelBucket) RanksUploadsByStart() bool { return true }
+
 func (b *modelBucket) GetTime() time.Time { return time.Unix(0, int64(b.world.now)) }
 
 func (b *modelBucket) ScanUploads(_ context.Context, visit func(key string) error) error {

@@ -29,6 +29,7 @@ type Store interface {
 	ListVersions(ctx context.Context, query bucket.VersionsRequest) (*bucket.Page, error)
 	ScanUploads(ctx context.Context, visit func(key string) error) error
 	GetTime() time.Time
+	RanksUploadsByStart() bool
 	Upload(ctx context.Context, upload *content.Upload) (model.ObjectRef, error)
 	Delete(ctx context.Context, key string, condition bucket.Condition) (model.VersionID, error)
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -174,8 +175,9 @@ func (e *Engine) headSource(ctx context.Context, entry *bucketsync.EntrySummary)
 			return nil, err
 		}
 	}
-	if entry.Sync.Source == nil {
+	source := cmp.Or(entry.Sync.Source, entry.Sync.Replaced) // The conflict copy of an object has no Source before its export.
+	if source == nil {
 		return nil, nil
 	}
-	return e.headObject(ctx, entry.Sync.Source.Key, entry.Sync.Source.Version)
+	return e.headObject(ctx, source.Key, source.Version)
 }

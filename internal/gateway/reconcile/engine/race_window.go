@@ -47,6 +47,9 @@ func (e *Engine) checkRaceWindow(ctx context.Context, state keyState, current *b
 	if index < 0 || history[index].isMarker {
 		return nil
 	}
+	if isMultipartETag(history[index].ETag) && e.Store.RanksUploadsByStart() {
+		return nil // it ranks above the export, so it began after it
+	}
 	export := history[max(findHistoryIndex(history, firstVersion), index+1)]
 	leastInterval := save.Delay + history[index].writeTime.Sub(export.writeTime) - namespace.WriteTimeResolution
 	request.RaceWindow = e.RaceWindow.getDuration(history[index].Size)

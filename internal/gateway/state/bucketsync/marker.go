@@ -44,9 +44,9 @@ func applyMarkerAttributes(txn *statemachine.Txn, marker *namespace.Metadata) {
 		if !entry.NeedsMetadata { // a stored time must not hide later changes of the entries
 			marker.Attributes.ModifyTime = max(marker.Attributes.ModifyTime, entry.Stat.Attributes.ModifyTime)
 		}
-		previous := entry.Stat
+		previous, wasRead := entry.Stat, !entry.NeedsMetadata
 		entry.ApplyMetadata(marker)
-		if current := entry.Stat.Attributes; previous.PermissionSource == model.PermissionsInherited && marker.WriteTime != 0 &&
+		if current := entry.Stat.Attributes; (wasRead || previous.PermissionSource == model.PermissionsInherited) && marker.WriteTime != 0 &&
 			current.GetPermissions() != previous.Attributes.GetPermissions() {
 			permissionsCorrected.Send(txn, previous.Inode.Home(), &namespace.Correction{
 				Directory: previous.Inode, Previous: previous.Attributes, Current: current, WriteTime: marker.WriteTime,

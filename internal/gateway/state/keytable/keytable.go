@@ -20,13 +20,14 @@ import (
 )
 
 const (
-	tableRecord     = 0x40 // length of the key's prefix, key: Record
-	tableMark       = 0x41 // class, key of each record with a Mark
-	tableMarkCount  = 0x42 // class: row count of tableMark
-	tableTombstone  = 0x43 // generation, key
-	tableGeneration = 0x44
-	tableTickCount  = 0x45 // ticks in the current generation
-	tableLastImport = 0x46 // key: the LastImport of a reclaimed record
+	tableRecord           = 0x40 // length of the key's prefix, key: Record
+	tableMark             = 0x41 // class, key of each record with a Mark
+	tableMarkCount        = 0x42 // class: row count of tableMark
+	tableTombstone        = 0x43 // generation, key
+	tableGeneration       = 0x44
+	tableTickCount        = 0x45 // ticks in the current generation
+	tableLastImport       = 0x46 // key: the LastImport of a reclaimed record
+	tableLastImportExpiry = 0x47 // LastImport.Generation, key
 )
 
 // The operations of a shard's reconcile workers.
@@ -46,6 +47,8 @@ var (
 	Tick = statemachine.NewCommand[wire.Empty, Statistics](307, "keytable.tick")
 	// ListTombstonePrefixes returns the distinct prefixes in a page of the tombstones of a generation.
 	ListTombstonePrefixes = statemachine.NewQuery[Reclamation, PrefixPage](306, "keytable.list_tombstone_prefixes")
+	// FindExpiringRows fails with status.NotFound if no Reclaim would ever delete anything.
+	FindExpiringRows = statemachine.NewQuery[wire.Empty, wire.Empty](932, "keytable.find_expiring_rows")
 	// GetStatistics returns the shard's counters.
 	GetStatistics = statemachine.NewQuery[wire.Empty, Statistics](305, "keytable.get_statistics")
 )
@@ -75,6 +78,7 @@ func Register(registry *statemachine.Registry, namespace Namespace) {
 	ListMarks.Handle(registry, listMarks)
 	ListBases.Handle(registry, listBases)
 	Reclaim.Handle(registry, reclaimTombstones)
+	FindExpiringRows.Handle(registry, findExpiringRows)
 	Tick.Handle(registry, countTick)
 	ListTombstonePrefixes.Handle(registry, listTombstonePrefixes)
 	GetStatistics.Handle(registry, getStatistics)

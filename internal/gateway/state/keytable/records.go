@@ -49,6 +49,8 @@ type LastImport struct {
 	Stamp []byte
 	// Version is not stored while it is the ID of Record.Base.
 	Version model.VersionID
+	// Generation is that in which the row of tableLastImport was written.
+	Generation uint64
 }
 
 // Mark says that the key may differ from the entry at its path.

@@ -667,14 +667,15 @@ func (z *Intent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LastImport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBytes(o, z.Stamp)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Generation)
 	return
 }
 
@@ -703,6 +704,14 @@ func (z *LastImport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -717,7 +726,7 @@ func (z *LastImport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LastImport) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Stamp) + z.Version.Msgsize()
+	s = 1 + msgp.BytesPrefixSize + len(z.Stamp) + z.Version.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -912,14 +921,15 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.LastImport == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendBytes(o, z.LastImport.Stamp)
 		o, err = z.LastImport.Version.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "LastImport", "Version")
 			return
 		}
+		o = msgp.AppendUint64(o, z.LastImport.Generation)
 	}
 	return
 }
@@ -1227,6 +1237,14 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0006--; zb0006 == 0 {
 					break
 				}
+				z.LastImport.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LastImport", "Generation")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
 				for ; zb0006 > 0; zb0006-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -1291,7 +1309,7 @@ func (z *Record) Msgsize() (s int) {
 	if z.LastImport == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.BytesPrefixSize + len(z.LastImport.Stamp) + z.LastImport.Version.Msgsize()
+		s += 1 + msgp.BytesPrefixSize + len(z.LastImport.Stamp) + z.LastImport.Version.Msgsize() + msgp.Uint64Size
 	}
 	return
 }

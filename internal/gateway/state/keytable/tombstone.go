@@ -53,12 +53,26 @@ func reclaimTombstones(txn *statemachine.Txn, request *Reclamation) (*Reclamatio
 		}
 		txn.Delete(makeTombstoneKey(expired, key))
 	}
-	if len(keys) == reclaimBatchSize {
-		return &Reclamation{Generation: generation, After: keys[len(keys)-1]}, nil
+	archived := generation - LastImportGenerationCount
+	for _, key := range listIndex(txn, makeLastImportExpiryKey(archived, ""), request.After, reclaimBatchSize) {
+		expireLastImport(txn, archived, key)
+		keys = append(keys, key)
+	}
+	if slices.Sort(keys); len(keys) >= reclaimBatchSize { // Neither index has a row left up to this key.
+		return &Reclamation{Generation: generation, After: keys[reclaimBatchSize-1]}, nil
 	}
 	txn.Delete([]byte{tableTickCount})
 	kv.SetUint64(txn, []byte{tableGeneration}, request.Generation)
 	return &Reclamation{Generation: request.Generation}, nil
+}
+
+func findExpiringRows(view *statemachine.View, _ *wire.Empty) (*wire.Empty, error) {
+	for _, table := range []byte{tableTombstone, tableLastImportExpiry} {
+		if len(listIndex(view, []byte{table}, "", 1)) > 0 {
+			return nil, nil
+		}
+	}
+	return nil, status.Errorf(status.NotFound, "the key table has no row that expires")
 }
 
 func listTombstonePrefixes(view *statemachine.View, query *Reclamation) (*PrefixPage, error) {

@@ -118,7 +118,7 @@ func (r *Record) acceptDelivery(delivery *Delivery, stamp []byte) {
 	if delivery.IsRecovery {
 		r.History.Recovered = appendBounded(r.History.Recovered, hashVersion(delivery.Version.ID), maxRecoveredCount)
 		if len(stamp) > 0 && delivery.Version.Size > 0 { // the version has its name back
-			r.LastImport = &LastImport{stamp, delivery.Version.ID}
+			r.LastImport = &LastImport{Stamp: stamp, Version: delivery.Version.ID}
 		}
 		return
 	}
