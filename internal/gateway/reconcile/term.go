@@ -245,15 +245,10 @@ func (t *term) reclaimTombstones(ctx context.Context) error {
 	return nil
 }
 
-// countTick proposes keytable.Tick only if the shard has tombstones, so that an idle shard stays idle.
+// countTick proposes keytable.Tick only if the shard has rows to reclaim, so that an idle shard stays idle.
 func (t *term) countTick(ctx context.Context) (*keytable.Statistics, error) {
-	statistics, err := keytable.GetStatistics.Call(ctx, t.leader, t.leader.Shard, &wire.Empty{})
-	for age := uint64(0); err == nil && age <= min(statistics.Generation, 2); age++ {
-		var page *keytable.PrefixPage
-		page, err = keytable.ListTombstonePrefixes.Call(ctx, t.leader, t.leader.Shard, &keytable.Reclamation{Generation: statistics.Generation - age})
-		if err == nil && len(page.Prefixes) > 0 {
-			return keytable.Tick.Call(ctx, t.leader, t.leader.Shard, &wire.Empty{})
-		}
+	if _, err := keytable.FindExpiringRows.Call(ctx, t.leader, t.leader.Shard, &wire.Empty{}); status.Is(err, status.NotFound) {
+		return &keytable.Statistics{}, nil
 	}
-	return statistics, err
+	return keytable.Tick.Call(ctx, t.leader, t.leader.Shard, &wire.Empty{})
 }

@@ -124,15 +124,17 @@ func (e *Engine) deliverVersion(ctx context.Context, state keyState, object *buc
 	prefix, _ := keymap.SplitKey(state.Name)
 	resolve := e.findDirectory
 	if object != nil {
-		request.Version, request.WriteTime = keytable.NewVersion(&object.ObjectRef), object.LastModified.UnixNano()
-		if err := e.setImportAttributes(ctx, request, object); err != nil {
-			return err
-		}
-		request.StoreTime, resolve = e.Store.GetTime().UnixNano(), e.createDirectories
+		resolve = e.createDirectories
 	}
 	var err error
 	if request.Directory, err = resolve(ctx, prefix); err != nil {
 		return err
+	}
+	if object != nil {
+		request.Version, request.WriteTime, request.StoreTime = keytable.NewVersion(&object.ObjectRef), object.LastModified.UnixNano(), e.Store.GetTime().UnixNano()
+		if err := e.setImportAttributes(ctx, request, object); err != nil {
+			return err
+		}
 	}
 	isAccepted, err := e.applyImport(ctx, state, request)
 	if err != nil {

@@ -76,6 +76,16 @@ func (e *Engine) addSubdirectory(ctx context.Context, parent model.InodeID, pref
 		return 0, err
 	}
 	subdirectory := bucketsync.Subdirectory{Parent: parent, Prefix: prefix, Attributes: &defaults.Directory, NeedsMetadata: !isFinal}
+	if !fromListing && e.LookupName != nil { // The event of the prefix's marker can be late or lost.
+		marker, err := e.headObject(ctx, prefix, "")
+		if err != nil {
+			return 0, err
+		}
+		if marker != nil && isMarker(marker) && ^marker.Metadata.FindMissingAttributes()&protocol.SetPermissions != 0 {
+			_, attributes := defaults.getAttributes(marker)
+			subdirectory.Attributes, subdirectory.HasOwnPermissions = &attributes, true
+		}
+	}
 	ids, err := e.addSubdirectories(ctx, []bucketsync.Subdirectory{subdirectory}, fromListing)
 	if err != nil {
 		return 0, err

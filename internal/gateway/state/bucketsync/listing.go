@@ -57,10 +57,14 @@ func addSubdirectory(txn *statemachine.Txn, batch *SubdirectoryBatch, subdirecto
 		namespace.PutDirectory(txn, parent)
 	}
 	attributes := *cmp.Or(subdirectory.Attributes, &batch.Attributes)
-	parent.CorrectNewEntry(txn, model.KindDirectory, &attributes)
+	source := model.PermissionsOwn
+	if !subdirectory.HasOwnPermissions {
+		source = model.PermissionsInherited
+		parent.CorrectNewEntry(txn, model.KindDirectory, &attributes)
+	}
 	attributes.ModifyTime, attributes.AccessTime = txn.Time, txn.Time
 	entry := namespace.NewDirectoryEntry(txn, parent, location.Name, attributes, isKnownAbsent)
-	entry.NeedsMetadata, entry.Stat.PermissionSource = !isKnownAbsent || subdirectory.NeedsMetadata, model.PermissionsInherited
+	entry.NeedsMetadata, entry.Stat.PermissionSource = !isKnownAbsent || subdirectory.NeedsMetadata, source
 	namespace.PutEntry(txn, entry)
 	if isKnownAbsent {
 		namespace.TouchDirectory(txn, parent, entry)

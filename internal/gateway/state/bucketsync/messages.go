@@ -30,6 +30,8 @@ type Subdirectory struct {
 	Attributes *model.Attributes
 	// NeedsMetadata says that the permissions of an ancestor are not known yet.
 	NeedsMetadata bool
+	// HasOwnPermissions says that Attributes are those of the prefix's marker.
+	HasOwnPermissions bool
 }
 
 // SubdirectoryBatch is the request of AddSubdirectories.

@@ -3,9 +3,10 @@
 package bucketsync
 
 import (
+	"github.com/tinylib/msgp/msgp"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
-	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -930,8 +931,8 @@ func (z *MetadataBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Subdirectory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Parent.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Parent")
@@ -948,6 +949,7 @@ func (z *Subdirectory) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.NeedsMetadata)
+	o = msgp.AppendBool(o, z.HasOwnPermissions)
 	return
 }
 
@@ -1003,6 +1005,14 @@ func (z *Subdirectory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasOwnPermissions, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasOwnPermissions")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1023,7 +1033,7 @@ func (z *Subdirectory) Msgsize() (s int) {
 	} else {
 		s += z.Attributes.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
