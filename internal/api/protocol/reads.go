@@ -118,14 +118,17 @@ type ReadDirectoryRequest struct {
 
 // DirectoryEntry is one entry of a listing.
 type DirectoryEntry struct {
-	Name string
-	Stat model.Stat
+	Name  string
+	Inode model.InodeID
+	Kind  model.Kind
 }
 
 // ReadDirectoryReply is one page of a listing.
 type ReadDirectoryReply struct {
 	Entries []DirectoryEntry
 	More    bool
+	// Compressed, if set, replaces the other fields.
+	Compressed []byte
 }
 
 // ReadExtentRequest asks for the bytes of a chunk or object extent of File, clipped to at most

@@ -3,11 +3,10 @@
 package protocol
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -105,12 +104,17 @@ func (z *Bytes) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DirectoryEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Name)
-	o, err = z.Stat.MarshalMsg(o)
+	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Stat")
+		err = msgp.WrapError(err, "Inode")
+		return
+	}
+	o, err = z.Kind.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Kind")
 		return
 	}
 	return
@@ -133,9 +137,17 @@ func (z *DirectoryEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Stat.UnmarshalMsg(bts)
+		bts, err = z.Inode.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Stat")
+			err = msgp.WrapError(err, "Inode")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Kind.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Kind")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -155,7 +167,7 @@ func (z *DirectoryEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DirectoryEntry) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + z.Stat.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + z.Inode.Msgsize() + z.Kind.Msgsize()
 	return
 }
 
@@ -871,20 +883,26 @@ func (z *PinChunksRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadDirectoryReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendString(o, z.Entries[za0001].Name)
-		o, err = z.Entries[za0001].Stat.MarshalMsg(o)
+		o, err = z.Entries[za0001].Inode.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Entries", za0001, "Stat")
+			err = msgp.WrapError(err, "Entries", za0001, "Inode")
+			return
+		}
+		o, err = z.Entries[za0001].Kind.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries", za0001, "Kind")
 			return
 		}
 	}
 	o = msgp.AppendBool(o, z.More)
+	o = msgp.AppendBytes(o, z.Compressed)
 	return
 }
 
@@ -924,9 +942,17 @@ func (z *ReadDirectoryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0003--; zb0003 == 0 {
 					break
 				}
-				bts, err = z.Entries[za0001].Stat.UnmarshalMsg(bts)
+				bts, err = z.Entries[za0001].Inode.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Entries", za0001, "Stat")
+					err = msgp.WrapError(err, "Entries", za0001, "Inode")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Entries[za0001].Kind.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Entries", za0001, "Kind")
 					return
 				}
 				if zb0003--; zb0003 == 0 {
@@ -952,6 +978,14 @@ func (z *ReadDirectoryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Compressed, bts, err = msgp.ReadBytesBytes(bts, z.Compressed)
+		if err != nil {
+			err = msgp.WrapError(err, "Compressed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -968,9 +1002,9 @@ func (z *ReadDirectoryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *ReadDirectoryReply) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Entries {
-		s += 1 + msgp.StringPrefixSize + len(z.Entries[za0001].Name) + z.Entries[za0001].Stat.Msgsize()
+		s += 1 + msgp.StringPrefixSize + len(z.Entries[za0001].Name) + z.Entries[za0001].Inode.Msgsize() + z.Entries[za0001].Kind.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BytesPrefixSize + len(z.Compressed)
 	return
 }
 

@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	maxPageLength = 4096
 	// truncationWait is how long after the close of a bare truncation a lookup waits for it.
 	truncationWait = 100 * time.Millisecond
 	// Extents within these limits cost less than a second request, and are sent unasked.
@@ -111,37 +110,6 @@ func trimReply(reply *protocol.FileReply, keepContent, keepExtendedAttributes bo
 	if !keepExtendedAttributes {
 		reply.ExtendedAttributes = nil
 	}
-}
-
-func (c *call) readDirectory(ctx context.Context, request *protocol.ReadDirectoryRequest) (*protocol.ReadDirectoryReply, error) {
-	query := &namespace.DirectoryQuery{Origin: makeOrigin(c.identity), Request: *request}
-	if request.Limit == 0 || request.Limit > maxPageLength {
-		query.Request.Limit = maxPageLength
-	}
-	reply, err := namespace.ReadDirectory.Call(ctx, c.term.leader, request.GetShard(), query)
-	isAuthorized := err == nil || status.Is(err, status.Unlisted)
-	if request.After == "" && (isAuthorized && request.CheckBucket || err == nil && !c.Syncer.NoteListing(request.Directory)) {
-		if err = c.Syncer.ListDirectory(ctx, request.Directory, true); err == nil && request.CheckBucket {
-			err = c.Syncer.PruneSubdirectories(ctx, request.Directory)
-		}
-		if err != nil {
-			return nil, err
-		}
-		reply, err = namespace.ReadDirectory.Call(ctx, c.term.leader, request.GetShard(), query)
-	}
-	for status.Is(err, status.Unlisted) {
-		if err := c.Syncer.PreparePage(ctx, &query.Request); err != nil {
-			return nil, err
-		}
-		reply, err = namespace.ReadDirectory.Call(ctx, c.term.leader, request.GetShard(), query)
-	}
-	if err != nil {
-		return nil, err
-	}
-	for index := range reply.Entries {
-		c.term.progress.applyProgress(&reply.Entries[index].Stat)
-	}
-	return reply, nil
 }
 
 func (c *call) awaitExport(ctx context.Context, request *protocol.GetFileRequest) (*wire.Empty, error) {

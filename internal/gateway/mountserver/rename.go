@@ -89,17 +89,17 @@ func (c *call) getDirectory(ctx context.Context, origin namespace.Origin, id mod
 
 // checkSubtreeKeys checks the length of every key that directory would have under its Prefix.
 func (c *call) checkSubtreeKeys(ctx context.Context, directory *namespace.Directory) error {
-	query := &namespace.DirectoryQuery{Request: protocol.ReadDirectoryRequest{Directory: directory.ID, Limit: maxPageLength}}
+	query := namespace.DirectoryQuery{Request: protocol.ReadDirectoryRequest{Directory: directory.ID, Limit: namespace.MaxScanLength}}
 	for more := true; more; {
-		page, err := namespace.ReadDirectory.Call(ctx, c.Node, directory.ID.Home(), query)
+		page, err := namespace.ReadDirectory(ctx, c.Node, query)
 		if err != nil {
 			return err
 		}
 		for _, entry := range page.Entries {
-			err := directory.CheckKeyLength(entry.Name, entry.Stat.Kind)
-			if err == nil && entry.Stat.Kind == model.KindDirectory {
+			err := directory.CheckKeyLength(entry.Name, entry.Kind)
+			if err == nil && entry.Kind == model.KindDirectory {
 				prefix := directory.GetKey(entry.Name, model.KindDirectory)
-				err = c.checkSubtreeKeys(ctx, &namespace.Directory{ID: entry.Stat.Inode, Prefix: prefix, KeyLimit: directory.KeyLimit})
+				err = c.checkSubtreeKeys(ctx, &namespace.Directory{ID: entry.Inode, Prefix: prefix, KeyLimit: directory.KeyLimit})
 			}
 			if err != nil {
 				return err

@@ -16,6 +16,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
+	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
 
 const retryDelay = 20 * time.Millisecond
@@ -30,6 +31,7 @@ type term struct {
 	locks       *lockKeeper
 	handovers   sync.Map // protocol.HandoverTag: *plannedHandover
 	waiters     waiterTable
+	listings    workqueue.ResultCoalescer[namespace.DirectoryQuery, sharedPage]
 	// start is a clock.Now() after the election.
 	start time.Duration
 }

@@ -132,7 +132,11 @@ func (c *Client) ReadDirectory(request *protocol.ReadDirectoryRequest) (*protoco
 		}
 	}
 	request.CheckBucket = c.config.Strict
-	return call(c.getContext(), c, mountrpc.ReadDirectory, request)
+	reply, err := call(c.getContext(), c, mountrpc.ReadDirectory, request)
+	if err != nil {
+		return nil, err
+	}
+	return reply.Decompress()
 }
 
 // ReadSymlink returns the target of the symlink that a lookup described with stat.

@@ -151,7 +151,7 @@ func (c *Client) listFromPage(directory model.InodeID, limit uint32) *protocol.R
 	pageHitCounter.Inc()
 	reply := &protocol.ReadDirectoryReply{Entries: make([]protocol.DirectoryEntry, len(page.Entries)), More: page.More}
 	for index := range page.Entries {
-		reply.Entries[index] = protocol.DirectoryEntry{Name: page.Entries[index].Name, Stat: page.Entries[index].Snapshot.Stat}
+		reply.Entries[index] = protocol.MakeDirectoryEntry(page.Entries[index].Name, &page.Entries[index].Snapshot.Stat)
 	}
 	return reply
 }

@@ -7,14 +7,10 @@ import (
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"github.com/klauspost/compress/s2"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
-	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
-
-const pageLength = 1024
 
 // listing is an open directory. Pages continue from the last name, so an entry that exists
 // throughout is listed exactly once. An offset is the index of an entry. The pages are kept until a
@@ -39,8 +35,8 @@ type listingPage struct {
 func (l *listing) rewindEntries(directory *node) {
 	l.pages, l.firstOffset, l.lastName, l.hasMore = []listingPage{{}}, 0, "", true
 	l.entries = []protocol.DirectoryEntry{
-		{Name: ".", Stat: directory.stat},
-		{Name: "..", Stat: model.Stat{Inode: directory.location.Directory, Kind: model.KindDirectory}},
+		protocol.MakeDirectoryEntry(".", &directory.stat),
+		{Name: "..", Inode: directory.location.Directory, Kind: model.KindDirectory},
 	}
 	l.entryCount = uint64(len(l.entries))
 }
@@ -51,14 +47,9 @@ func (l *listing) findPage(offset uint64) *listingPage {
 
 // compressEntries must precede a replacement of l.entries.
 func (l *listing) compressEntries() {
-	page := l.findPage(l.firstOffset)
-	if page.compressed != nil {
-		return
+	if page := l.findPage(l.firstOffset); page.compressed == nil {
+		page.compressed = slices.Clone((&protocol.ReadDirectoryReply{Entries: l.entries}).Compress().Compressed)
 	}
-	for index, entry := range l.entries {
-		l.entries[index].Stat = model.Stat{Inode: entry.Stat.Inode, Kind: entry.Stat.Kind}
-	}
-	page.compressed = slices.Clone(s2.Encode(nil, wire.Encode(&protocol.ReadDirectoryReply{Entries: l.entries})))
 }
 
 func (l *listing) appendPage(page *protocol.ReadDirectoryReply) {
@@ -79,11 +70,7 @@ func (l *listing) appendPage(page *protocol.ReadDirectoryReply) {
 func (l *listing) getEntry(offset uint64) (*protocol.DirectoryEntry, error) {
 	if offset < l.firstOffset || offset-l.firstOffset >= uint64(len(l.entries)) {
 		page := l.findPage(offset)
-		encoded, err := s2.Decode(nil, page.compressed)
-		if err != nil {
-			return nil, err
-		}
-		decoded, err := wire.Decode[protocol.ReadDirectoryReply](encoded)
+		decoded, err := (&protocol.ReadDirectoryReply{Compressed: page.compressed}).Decompress()
 		if err != nil {
 			return nil, err
 		}
@@ -128,7 +115,7 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.D
 		if err != nil {
 			return fs.convertError(err)
 		}
-		if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Mode: typeByKind[entry.Stat.Kind], Ino: uint64(entry.Stat.Inode), Off: offset + 1}) {
+		if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Mode: typeByKind[entry.Kind], Ino: uint64(entry.Inode), Off: offset + 1}) {
 			return fuse.OK
 		}
 	}
@@ -136,7 +123,7 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.D
 
 func (fs *fileSystem) readPage(id uint64, after string) (page *protocol.ReadDirectoryReply, err error) {
 	err = fs.runAtName(id, after, nil, func(last model.Location) (err error) {
-		page, err = fs.client.ReadDirectory(&protocol.ReadDirectoryRequest{Directory: last.Directory, After: last.Name, Limit: pageLength})
+		page, err = fs.client.ReadDirectory(&protocol.ReadDirectoryRequest{Directory: last.Directory, After: last.Name, Limit: protocol.MaxListedEntryCount})
 		return err
 	})
 	if errors.Is(err, errPruned) {

@@ -12,6 +12,7 @@ import (
 
 // A listing can start with a leased page, which is shorter than the pages that follow it.
 func TestListingKeepsItsOffsetsAcrossPagesOfAnyLength(t *testing.T) {
+	const pageLength = 1024
 	opened, expected := &listing{}, []string{".", ".."}
 	opened.rewindEntries(&node{})
 	for _, length := range []int{128, 1, pageLength, 0, 7} {

@@ -130,7 +130,7 @@ func (h *host) readFile(location model.Location) string {
 
 func (h *host) listDirectory(directory model.InodeID) []protocol.DirectoryEntry {
 	query := &namespace.DirectoryQuery{Request: protocol.ReadDirectoryRequest{Directory: directory, Limit: 1000}}
-	return mustCall(h.simulation, namespace.ReadDirectory.Operation, directory.Home(), query).Entries
+	return mustCall(h.simulation, namespace.ScanDirectory.Operation, directory.Home(), query).Entries
 }
 
 func getRef(file *protocol.FileReply) model.FileRef {

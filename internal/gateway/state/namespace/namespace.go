@@ -64,8 +64,8 @@ var (
 	Lookup = statemachine.NewQuery[FileQuery, Result](420, "namespace.lookup")
 	// GetFile finds an inode; StepRetry gives its next location.
 	GetFile = statemachine.NewQuery[FileQuery, Result](421, "namespace.get_file")
-	// ReadDirectory fails with status.Unlisted until the directory is listed.
-	ReadDirectory = statemachine.NewQuery[DirectoryQuery, protocol.ReadDirectoryReply](422, "namespace.read_directory")
+	// ScanDirectory fails with status.Unlisted until the directory is listed.
+	ScanDirectory = statemachine.NewQuery[DirectoryQuery, ScannedEntries](422, "namespace.scan_directory")
 	// GetDirectory returns the record of Request.Directory.
 	GetDirectory = statemachine.NewQuery[DirectoryQuery, Directory](423, "namespace.get_directory")
 	// AwaitResult waits until a mutation has left StepInProgress.
@@ -143,7 +143,7 @@ func Register(registry *statemachine.Registry) {
 
 	Lookup.Handle(registry, lookupName)
 	GetFile.Handle(registry, getFile)
-	ReadDirectory.Handle(registry, readDirectory)
+	ScanDirectory.Handle(registry, scanDirectory)
 	GetDirectory.Handle(registry, describeDirectory)
 	AwaitResult.Handle(registry, awaitResult)
 	AwaitLock.Handle(registry, awaitLock)

@@ -81,30 +81,3 @@ func describeEntry(view *statemachine.View, location *model.Location) (*Entry, e
 func describeDirectory(view *statemachine.View, query *DirectoryQuery) (*Directory, error) {
 	return openDirectory(view, &query.Origin, query.Request.Directory)
 }
-
-// readDirectory ends a page before a busy entry, so that a stream of renames cannot starve a listing.
-func readDirectory(view *statemachine.View, query *DirectoryQuery) (*protocol.ReadDirectoryReply, error) {
-	directory, err := describeDirectory(view, query)
-	if err != nil {
-		return nil, err
-	}
-	if !directory.Listed {
-		return nil, errUnlisted
-	}
-	reply := &protocol.ReadDirectoryReply{}
-	ScanEntries(view, directory.ID, query.Request.After, func(location model.Location, value []byte) bool {
-		header := kv.DecodeRecord[EntryHeader](value)
-		switch {
-		case header.State == EntryBusy && len(reply.Entries) == 0:
-			err = NewBusyError(header.Stat.Inode)
-		case header.State == EntryBusy || len(reply.Entries) == int(query.Request.Limit):
-			reply.More = true
-		case header.State == EntryLive && header.NeedsMetadata && !query.Origin.NamesChecked:
-			err = errUnlisted
-		case header.State == EntryLive:
-			reply.Entries = append(reply.Entries, protocol.DirectoryEntry{Name: location.Name, Stat: header.Stat})
-		}
-		return err == nil && !reply.More
-	})
-	return reply, err
-}

@@ -85,10 +85,10 @@ func TestConcurrentRenamesKeepOneTree(t *testing.T) {
 		reached := map[model.InodeID]model.Location{}
 		for queue := directories[:1:1]; len(queue) > 0; queue = queue[1:] {
 			for _, entry := range h.listDirectory(queue[0]) {
-				require.NotContains(t, reached, entry.Stat.Inode)
-				reached[entry.Stat.Inode] = locate(queue[0], entry.Name)
-				if entry.Stat.Kind == model.KindDirectory {
-					queue = append(queue, entry.Stat.Inode)
+				require.NotContains(t, reached, entry.Inode)
+				reached[entry.Inode] = locate(queue[0], entry.Name)
+				if entry.Kind == model.KindDirectory {
+					queue = append(queue, entry.Inode)
 				}
 			}
 		}

@@ -1,0 +1,62 @@
+package mountserver
+
+import (
+	"context"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+// scanDelayPerEntry keeps the repeated scans of a long page to about a sixth of the shard's time.
+const scanDelayPerEntry = 5 * time.Microsecond
+
+// sharedPage answers all the equal requests that arrived before its scan began. It is immutable.
+type sharedPage struct {
+	reply *protocol.ReadDirectoryReply
+	// nextScanDelay applies to the requests that arrived during the scan.
+	nextScanDelay time.Duration
+}
+
+func (c *call) readDirectory(ctx context.Context, request *protocol.ReadDirectoryRequest) (*protocol.ReadDirectoryReply, error) {
+	query := namespace.DirectoryQuery{Origin: makeOrigin(c.identity), Request: *request}
+	if request.Limit == 0 || request.Limit > protocol.MaxListedEntryCount {
+		query.Request.Limit = protocol.MaxListedEntryCount
+	}
+	reply, err := c.readSharedPage(ctx, query)
+	isAuthorized := err == nil || status.Is(err, status.Unlisted)
+	if request.After == "" && (isAuthorized && request.CheckBucket || err == nil && !c.Syncer.NoteListing(request.Directory)) {
+		if err = c.Syncer.ListDirectory(ctx, request.Directory, true); err == nil && request.CheckBucket {
+			err = c.Syncer.PruneSubdirectories(ctx, request.Directory)
+		}
+		if err != nil {
+			return nil, err
+		}
+		reply, err = c.readSharedPage(ctx, query)
+	}
+	for status.Is(err, status.Unlisted) {
+		query.Request.Limit = min(query.Request.Limit, namespace.MaxScanLength) // each entry can cost a HEAD
+		if err := c.Syncer.PreparePage(ctx, &query.Request); err != nil {
+			return nil, err
+		}
+		reply, err = c.readSharedPage(ctx, query)
+	}
+	return reply, err
+}
+
+func (c *call) readSharedPage(ctx context.Context, query namespace.DirectoryQuery) (*protocol.ReadDirectoryReply, error) {
+	key := query
+	key.Origin.Host = ""
+	page, err := c.term.listings.Do(ctx, key, func(previous sharedPage) (page sharedPage, err error) {
+		if previous.nextScanDelay > 0 && clock.Sleep(ctx, previous.nextScanDelay) != nil {
+			return page, ctx.Err()
+		}
+		if page.reply, err = namespace.ReadDirectory(ctx, c.term.leader, query); err == nil && len(page.reply.Entries) > namespace.MaxScanLength {
+			page = sharedPage{page.reply.Compress(), time.Duration(len(page.reply.Entries)) * scanDelayPerEntry}
+		}
+		return page, err
+	})
+	return page.reply, err
+}

@@ -1,0 +1,93 @@
+package namespace
+
+import (
+	"context"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple ScannedEntries
+
+const (
+	// MaxScanLength bounds the entries of one query, during which the shard applies no command.
+	MaxScanLength = 1024
+	// maxPageNameBytes ends a page of long names before its limit.
+	maxPageNameBytes = 1 << 20
+)
+
+// ScannedEntries is the response of ScanDirectory.
+type ScannedEntries struct {
+	Entries []protocol.DirectoryEntry
+	More    bool
+	// BusyIndexes selects the entries whose rename or removal can already have taken effect on another shard.
+	BusyIndexes []int
+}
+
+func scanDirectory(view *statemachine.View, query *DirectoryQuery) (*ScannedEntries, error) {
+	directory, err := describeDirectory(view, query)
+	if err != nil {
+		return nil, err
+	}
+	if !directory.Listed {
+		return nil, errUnlisted
+	}
+	scanned := &ScannedEntries{}
+	ScanEntries(view, directory.ID, query.Request.After, func(location model.Location, value []byte) bool {
+		switch header := kv.DecodeRecord[EntryHeader](value); {
+		case len(scanned.Entries) == int(query.Request.Limit):
+			scanned.More = true
+		case header.State == EntryLive && header.NeedsMetadata && !query.Origin.NamesChecked:
+			err = errUnlisted
+		case header.State != EntryHidden:
+			if header.State == EntryBusy {
+				scanned.BusyIndexes = append(scanned.BusyIndexes, len(scanned.Entries))
+			}
+			scanned.Entries = append(scanned.Entries, protocol.MakeDirectoryEntry(location.Name, &header.Stat))
+		}
+		return err == nil && !scanned.More
+	})
+	return scanned, err
+}
+
+// ReadDirectory returns a page of a listing, or status.Unlisted. It has each name in its range that exists
+// throughout the call, and none that is absent throughout. It waits for all busy entries at once, so that
+// a stream of renames delays it by one of them.
+func ReadDirectory(ctx context.Context, caller statemachine.Caller, query DirectoryQuery) (*protocol.ReadDirectoryReply, error) {
+	request, limit := &query.Request, int(query.Request.Limit)
+	page := &protocol.ReadDirectoryReply{More: true}
+	var busyIndexes []int
+	for nameBytes := 0; page.More && len(page.Entries) < limit && nameBytes < maxPageNameBytes; {
+		request.Limit = uint32(min(limit-len(page.Entries), MaxScanLength))
+		scanned, err := ScanDirectory.Call(ctx, caller, request.GetShard(), &query)
+		if status.Is(err, status.Unlisted) && len(page.Entries) > 0 {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		for _, index := range scanned.BusyIndexes {
+			busyIndexes = append(busyIndexes, len(page.Entries)+index)
+		}
+		for _, entry := range scanned.Entries {
+			request.After, nameBytes = entry.Name, nameBytes+len(entry.Name)
+		}
+		page.Entries, page.More = append(page.Entries, scanned.Entries...), scanned.More
+	}
+	lookup := &FileQuery{Origin: Origin{NamesChecked: true}, IsStat: true}
+	for _, index := range busyIndexes {
+		entry := &page.Entries[index]
+		lookup.File.Location = model.Location{Directory: request.Directory, Name: entry.Name}
+		if result, err := Lookup.Call(ctx, caller, request.GetShard(), lookup); err == nil {
+			*entry = protocol.MakeDirectoryEntry(entry.Name, &result.Reply.Snapshot.Stat)
+		} else if entry.Inode = 0; !status.Is(err, status.NotFound) {
+			return nil, err
+		}
+	}
+	page.Entries = slices.DeleteFunc(page.Entries, func(entry protocol.DirectoryEntry) bool { return entry.Inode == 0 })
+	return page, nil
+}
