@@ -26,7 +26,7 @@ func newTestConfig(t *testing.T, seed uint64, faultPatterns string) Config {
 	require.NoError(t, err)
 	return Config{
 		Seed: seed, Duration: 15 * time.Second, ThinkTime: 80 * time.Millisecond, ConvergenceTimeout: check.ConvergenceLimit,
-		OutputDirectory: t.TempDir(), Workloads: workload.ListNames(), Faults: kinds, FaultInterval: 4 * time.Second,
+		OutputDirectory: t.TempDir(), Workloads: workload.ListDefaultNames(), Faults: kinds, FaultInterval: 4 * time.Second,
 		Cluster: devcluster.Config{Binary: devclustertest.BuildBinary(t, "-tags", "failpoint"), Hosts: 2},
 	}
 }

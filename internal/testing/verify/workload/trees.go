@@ -45,19 +45,24 @@ func (g *clientGroup) runTree() {
 		if !t.hasObjectWriters {
 			nameIndex %= 2
 		}
-		oldDirectory := t.directory
-		if !t.renameDirectory(fmt.Sprintf("%s/d%d", t.root, nameIndex)) {
-			return
-		}
-		t.observeRename(oldDirectory)
-		if t.hasObjectWriters {
-			t.mutateOldPrefix(oldDirectory)
-		}
-		if !t.mutateFiles() {
+		if !t.runRenameStep(nameIndex) {
 			return
 		}
 	}
 	chooseElement(owner.random, t.removeSubdirectory, t.renameIntoEachOther, t.renameObjectPrefix, t.renameOpenFile)()
+}
+
+// runRenameStep reports whether the paths of the files are still known.
+func (t *tree) runRenameStep(nameIndex int) bool {
+	oldDirectory := t.directory
+	if !t.renameDirectory(fmt.Sprintf("%s/d%d", t.root, nameIndex)) {
+		return false
+	}
+	t.observeRename(oldDirectory)
+	if t.hasObjectWriters {
+		t.mutateOldPrefix(oldDirectory)
+	}
+	return t.mutateFiles()
 }
 
 func (t *tree) populateDirectory(fileCount int) bool {

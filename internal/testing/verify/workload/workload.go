@@ -86,12 +86,13 @@ var loopsByName = map[string]func(w *Workload, host int, name string){
 		w.addGroupLoop(host, name, (*clientGroup).runNextRace)
 		w.addGroupLoop(host, name, (*clientGroup).runNextRace)
 	},
-	"tree":     func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runTree) },
-	"idle":     (*Workload).addIdleHandles,
-	"listing":  func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runListing) },
-	"indexed":  func(w *Workload, host int, name string) { w.addFileLoop(host, name, newIndexedStep()) },
-	"killed":   func(w *Workload, host int, name string) { w.addGroupLoop(host, name, w.runKilledWriter) },
-	"metadata": func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runMetadata) },
+	"tree":        func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runTree) },
+	largeTreeName: (*Workload).addLargeTree,
+	"idle":        (*Workload).addIdleHandles,
+	"listing":     func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runListing) },
+	"indexed":     func(w *Workload, host int, name string) { w.addFileLoop(host, name, newIndexedStep()) },
+	"killed":      func(w *Workload, host int, name string) { w.addGroupLoop(host, name, w.runKilledWriter) },
+	"metadata":    func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runMetadata) },
 	"contended": func(w *Workload, host int, name string) {
 		w.addFileLoop(host, name+"-0", runContendedStep)
 		w.addFileLoop(host, name+"-1", func(c *fileClient) {
@@ -124,6 +125,11 @@ var loopsByName = map[string]func(w *Workload, host int, name string){
 
 // ListNames returns the name of every workload, sorted.
 func ListNames() []string { return slices.Sorted(maps.Keys(loopsByName)) }
+
+// ListDefaultNames omits the workload that multiplies the time of a run.
+func ListDefaultNames() []string {
+	return slices.DeleteFunc(ListNames(), func(name string) bool { return name == largeTreeName })
+}
 
 // Start starts the client processes and creates the initial files.
 func Start(config Config) (*Workload, error) {
