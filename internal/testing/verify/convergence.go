@@ -16,12 +16,13 @@ const convergencePollInterval = 250 * time.Millisecond
 // ConvergenceTimeout and finds nothing. A comparison takes seconds, so between two of them it polls
 // only the paths that differed. The history has no final state if the last one could not read it.
 func (r *run) waitForConvergence(ctx context.Context) (record *history.History, hasConverged bool) {
-	start := time.Now()
+	start, probeStart := time.Now(), r.recorder.Now()
 	limit, cancel := context.WithTimeout(ctx, r.ConvergenceTimeout)
 	defer cancel()
 	if err := r.pollCondition(ctx, limit, r.clients.ProbeService); err != nil {
 		r.report.addViolation(check.Availability, "locks or saves fail after all faults have ended: "+err.Error())
 	}
+	r.waitForPaths(ctx, limit, r.listWritesSince(probeStart))
 	for {
 		isLate := limit.Err() != nil
 		r.report.ConvergenceSeconds = max(r.report.ConvergenceSeconds, time.Since(start).Seconds())
@@ -50,6 +51,16 @@ func (r *run) waitForConvergence(ctx context.Context) (record *history.History, 
 		}
 		r.waitForPaths(ctx, limit, violations)
 	}
+}
+
+// listWritesSince presents each write after start as a difference, since its export may be pending.
+func (r *run) listWritesSince(start time.Duration) (differences []check.Violation) {
+	for _, operation := range r.recorder.GetHistory().Operations {
+		if operation.Kind == history.Write && operation.Call >= start {
+			differences = append(differences, check.Violation{Path: operation.Path, Message: operation.Path + " is not exported"})
+		}
+	}
+	return differences
 }
 
 // waitForPaths returns once the path of each violation is equal on both sides, or limit ends.

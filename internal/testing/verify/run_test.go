@@ -11,6 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 	"duplexfs.dev/duplexfs/internal/testing/verify/check"
+	_ "duplexfs.dev/duplexfs/internal/testing/verify/database/sqlitedriver"
 	"duplexfs.dev/duplexfs/internal/testing/verify/faults"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 	"duplexfs.dev/duplexfs/internal/testing/verify/workload"

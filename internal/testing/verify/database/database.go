@@ -12,9 +12,6 @@ import (
 	"path"
 	"slices"
 
-	"modernc.org/sqlite"
-	sqlite3 "modernc.org/sqlite/lib"
-
 	"duplexfs.dev/duplexfs/internal/testing/verify/payload"
 )
 
@@ -23,6 +20,18 @@ const Extension = ".db"
 
 // bodySize makes a few rows share a page.
 const bodySize = 600
+
+// Driver interprets the errors of SQLite.
+type Driver struct {
+	// IsBusy reports whether a transaction had no effect, because another one kept its lock for too long.
+	IsBusy func(error) bool
+	// DetectCorruption calls transact on a locked thread, and reports whether SQLite read bytes that no
+	// sequence of transactions produces.
+	DetectCorruption func(transact func() error) (isCorrupt bool, err error)
+}
+
+// LinkedDriver is nil unless the executable imports package sqlitedriver.
+var LinkedDriver *Driver
 
 // Connection is one SQLite connection.
 type Connection struct{ *sql.DB }
@@ -48,14 +57,6 @@ func (c Connection) InsertRow(id payload.WriteID) (previous payload.WriteID, err
 		return 0, errors.Join(err, transaction.Rollback())
 	}
 	return previous, transaction.Commit()
-}
-
-// IsBusy reports whether a transaction had no effect, because another one kept its lock for too long.
-func IsBusy(err error) bool { return hasCode(err, sqlite3.SQLITE_BUSY) }
-
-func hasCode(err error, primaryCodes ...int) bool {
-	failure, isSQLiteError := errors.AsType[*sqlite.Error](err)
-	return isSQLiteError && slices.Contains(primaryCodes, failure.Code()&0xff)
 }
 
 // Decode returns the writes of a database's rows. Of a journal it returns only the checksum.

@@ -53,12 +53,12 @@ func (s *server) insertRows(path string, ids []payload.WriteID) []Transaction {
 		thread.tasks <- func() {
 			defer group.Done()
 			transaction := &transactions[index]
-			isCorrupt, err := database.DetectCorruption(func() (err error) {
+			isCorrupt, err := database.LinkedDriver.DetectCorruption(func() (err error) {
 				transaction.Previous, err = thread.insertRow(path, id)
 				return err
 			})
 			if err != nil {
-				transaction.Error, transaction.IsBusy, transaction.IsCorrupt = err.Error(), database.IsBusy(err), isCorrupt
+				transaction.Error, transaction.IsBusy, transaction.IsCorrupt = err.Error(), database.LinkedDriver.IsBusy(err), isCorrupt
 				thread.closeConnection()
 			}
 		}

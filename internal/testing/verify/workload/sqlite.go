@@ -2,6 +2,7 @@ package workload
 
 import (
 	"errors"
+	"slices"
 
 	"duplexfs.dev/duplexfs/internal/testing/verify/database"
 	"duplexfs.dev/duplexfs/internal/testing/verify/history"
@@ -12,6 +13,14 @@ const (
 	databasePath        = string(history.Database) + "/claims" + database.Extension
 	databaseThreadCount = 4
 )
+
+// probeDatabase commits one row, if the run includes the database.
+func (w *Workload) probeDatabase(probe *fileClient) error {
+	if !slices.Contains(w.config.Names, string(history.Database)) {
+		return nil
+	}
+	return probe.insertRows(1)
+}
 
 // insertRows commits one row from each of threadCount threads. It records each transaction that can
 // have had an effect, and returns an error unless all have committed.

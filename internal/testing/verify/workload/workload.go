@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/verify/database"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 	"duplexfs.dev/duplexfs/internal/testing/verify/history"
 	"duplexfs.dev/duplexfs/internal/testing/verify/s3client"
@@ -123,8 +124,10 @@ var loopsByName = map[string]func(w *Workload, host int, name string){
 	},
 }
 
-// ListNames returns the name of every workload, sorted.
-func ListNames() []string { return slices.Sorted(maps.Keys(loopsByName)) }
+// ListNames returns the name of every workload of this executable, sorted.
+func ListNames() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(loopsByName)), func(name string) bool { return name == string(history.Database) && database.LinkedDriver == nil })
+}
 
 // ListDefaultNames omits the workload that multiplies the time of a run.
 func ListDefaultNames() []string {
@@ -239,7 +242,7 @@ func (w *Workload) createInitialFiles() error {
 			return fmt.Errorf("create initial file: %v", write)
 		}
 	}
-	return creator.insertRows(1)
+	return w.probeDatabase(creator)
 }
 
 // Run repeats the actions of all clients until ctx ends, and waits for those in progress.
@@ -308,7 +311,7 @@ func (w *Workload) ProbeService() error {
 			return fmt.Errorf("%s: %s", probe.name, write.Error)
 		}
 		// This also rolls back a transaction that a fault has interrupted.
-		if err := probe.insertRows(1); err != nil {
+		if err := w.probeDatabase(probe); err != nil {
 			return fmt.Errorf("%s: %s: %w", probe.name, databasePath, err)
 		}
 	}

@@ -1,21 +1,34 @@
-package database
+// Package sqlitedriver links SQLite into an executable, for package database.
+package sqlitedriver
 
 import (
+	"errors"
 	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 	"modernc.org/libc"
+	"modernc.org/sqlite"
 	sqlite3 "modernc.org/sqlite/lib"
+
+	"duplexfs.dev/duplexfs/internal/testing/verify/database"
 )
+
+func init() {
+	database.LinkedDriver = &database.Driver{IsBusy: func(err error) bool { return hasCode(err, sqlite3.SQLITE_BUSY) }, DetectCorruption: detectCorruption}
+}
+
+func hasCode(err error, primaryCode int) bool {
+	failure, isSQLiteError := errors.AsType[*sqlite.Error](err)
+	return isSQLiteError && failure.Code()&0xff == primaryCode
+}
 
 // failedThreads holds the id of each thread on which a pread of SQLite has failed with EIO.
 var failedThreads sync.Map
 
-// DetectCorruption calls transact, which must run on a locked thread, and reports whether SQLite read
-// bytes that no sequence of transactions produces. SQLite's unixRead also turns EIO from pread into
-// SQLITE_CORRUPT, so that code counts only if every pread of transact succeeded.
-func DetectCorruption(transact func() error) (isCorrupt bool, err error) {
+// detectCorruption counts SQLITE_CORRUPT only if no pread of transact failed with EIO, which SQLite's
+// unixRead turns into the same code.
+func detectCorruption(transact func() error) (isCorrupt bool, err error) {
 	installReadHook()
 	err = transact()
 	_, hasReadFailed := failedThreads.LoadAndDelete(unix.Gettid())

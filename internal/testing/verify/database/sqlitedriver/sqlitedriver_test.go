@@ -1,4 +1,4 @@
-package database
+package sqlitedriver
 
 import (
 	"os"
@@ -9,18 +9,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"duplexfs.dev/duplexfs/internal/testing/verify/database"
 )
 
 func TestOnlyWrongBytesCountAsCorruption(t *testing.T) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	path := filepath.Join(t.TempDir(), "test"+Extension)
+	path := filepath.Join(t.TempDir(), "test"+database.Extension)
 	insertRow := func(beforeSecondRow func()) (isCorrupt bool, err error) {
-		connection, err := Open(path)
+		connection, err := database.Open(path)
 		require.NoError(t, err)
 		defer os.Remove(path)
 		defer connection.Close()
-		return DetectCorruption(func() error {
+		return detectCorruption(func() error {
 			_, err := connection.InsertRow(1)
 			require.NoError(t, err)
 			beforeSecondRow()

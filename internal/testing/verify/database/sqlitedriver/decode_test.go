@@ -1,4 +1,4 @@
-package database
+package sqlitedriver
 
 import (
 	"os"
@@ -8,12 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/testing/verify/database"
 	"duplexfs.dev/duplexfs/internal/testing/verify/payload"
 )
 
 func TestDecodeListsRowsAndDetectsMixedRevisions(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "test"+Extension)
-	connection, err := Open(path)
+	path := filepath.Join(t.TempDir(), "test"+database.Extension)
+	connection, err := database.Open(path)
 	require.NoError(t, err)
 	defer connection.Close()
 	var revisions [][]byte
@@ -25,10 +26,10 @@ func TestDecodeListsRowsAndDetectsMixedRevisions(t *testing.T) {
 		require.NoError(t, err)
 		revisions = append(revisions, revision)
 	}
-	content := Decode(path, revisions[2])
+	content := database.Decode(path, revisions[2])
 	require.Equal(t, []payload.WriteID{1, 2, 3}, content.Writes)
 	require.Empty(t, content.Defect)
 
 	const indexPageOffset = 2 * 4096
-	require.NotEmpty(t, Decode(path, slices.Concat(revisions[2][:indexPageOffset], revisions[1][indexPageOffset:])).Defect)
+	require.NotEmpty(t, database.Decode(path, slices.Concat(revisions[2][:indexPageOffset], revisions[1][indexPageOffset:])).Defect)
 }
