@@ -32,6 +32,7 @@ func init() {
 		Example: "  duplexfs bench overload --hosts 40 --stores 1 --sparse --gateway-cores 1 --load 0.1 --duration 5m",
 	}
 	addClaimsBenchmark(command, func(ctx context.Context, config claims.Config) (any, error) {
+		config.DropsLateActions = true
 		return scenario.RunOverload(ctx, config, coreCount)
 	})
 	addGatewayCoresFlag(command, &coreCount)
