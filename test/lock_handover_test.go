@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -69,6 +70,25 @@ func (f *fixture) cutLink() (restore func()) {
 	return func() { require.NoError(f.t, f.cluster.Gateways[0].SetBlockedPeers(f.t.Context(), nil, nil)) }
 }
 
+// acquireExpiredLocks requires that the locks of hosts that were just killed are free within the default
+// lease plus 2 s. It counts polls instead of time, so the delays of a loaded machine do not count.
+func (f *fixture) acquireExpiredLocks(locks ...*fileagent.File) {
+	const maxRefusalCount = int(12 * time.Second / pollInterval)
+	refusalCount := 0
+	f.waitUntil(func() (err error) {
+		for _, lock := range locks {
+			err = errors.Join(err, lock.Lock(nonBlockingFlock))
+		}
+		if err != nil {
+			refusalCount++
+			require.ErrorIs(f.t, err, syscall.EWOULDBLOCK)
+			require.LessOrEqual(f.t, refusalCount, maxRefusalCount, "polls of %v that found a lock still held", pollInterval)
+		}
+		return err
+	})
+	f.t.Logf("the locks were free after %d polls", refusalCount)
+}
+
 func TestFailedRenameDoesNotOutliveItsLock(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{Hosts: 1, GatewayArgs: longLease})
 	holder, directories := f.addHostWithShortTimeout(), f.createLedDirectories(3)
@@ -118,9 +138,7 @@ func TestCutLinkHoldsNeitherLockNorRenameOfKilledHost(t *testing.T) {
 		host.Kill()
 	}
 	require.Error(t, <-renameResult)
-	for _, lock := range locks {
-		f.waitUntil(func() error { return lock.Lock(nonBlockingFlock) })
-	}
+	f.acquireExpiredLocks(locks...)
 	require.NoError(t, errors.Join(document.WriteAll([]byte("successor")), document.Close()))
 	restoreLink()
 	f.hosts = f.hosts[3:]
@@ -141,7 +159,7 @@ func TestLocksExpireAndRenewWhileOtherShardsAreDown(t *testing.T) {
 
 	f.cluster.Gateways[0].Kill()
 	f.cluster.Hosts[0].Kill()
-	f.waitUntil(func() error { return killed.Lock(nonBlockingFlock) })
+	f.acquireExpiredLocks(killed)
 	require.ErrorIs(t, live.Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
 }
 
