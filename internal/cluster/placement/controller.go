@@ -177,16 +177,22 @@ func (c *controller) applyObservations(topology *membership.Topology) {
 		}
 	}
 	var latencies []PeerLatency
-	newest := make([]ShardReport, len(topology.Shards))
-	for _, observed := range c.observations {
+	newest, leaders := make([]ShardReport, len(topology.Shards)), make([]membership.NodeID, len(topology.Shards))
+	for node, observed := range c.observations {
 		if observed.report == nil {
 			continue
 		}
 		latencies = append(latencies, observed.report.Latencies...)
 		for _, shard := range observed.report.Shards {
 			if int(shard.Shard) < len(newest) && shard.Term > newest[shard.Shard].Term {
-				newest[shard.Shard], topology.Shards[shard.Shard].Voters = shard, shard.Voters
+				newest[shard.Shard], leaders[shard.Shard], topology.Shards[shard.Shard].Voters = shard, node, shard.Voters
 			}
+		}
+	}
+	for shard, elected := range leaders {
+		// Another choice would cost a second leader change, and each empties the directory caches of all hosts.
+		if located := &topology.Shards[shard]; elected != 0 && !topology.IsUp(located.Leader) {
+			located.Leader = elected
 		}
 	}
 	c.slowNodes.markMembers(topology, latencies, clock.Now())

@@ -127,15 +127,28 @@ func (r *replica) scheduleElection() {
 	}
 }
 
-// getElectionDelay orders the members differently for each group, which spreads the groups of a failed node.
-func (r *replica) getElectionDelay() time.Duration {
-	rank := int(r.group)
+// getSuccessorOffset rotates the order of candidateCount successors, which spreads the groups of one
+// node. Their ids differ by the node count, so the remainder of the id would often be the same for all.
+func getSuccessorOffset(group GroupID, candidateCount int) int {
+	return int(rand.NewPCG(uint64(group), 0).Uint64() % uint64(candidateCount))
+}
+
+// getElectionRank returns the position of r among the members other than its last leader.
+func (r *replica) getElectionRank() int {
+	rank, candidateCount := 0, 1
 	for _, remote := range r.remotes {
-		if remote.ID < r.id {
+		if remote.ID == r.support.leader {
+			continue
+		}
+		if candidateCount++; remote.ID < r.id {
 			rank++
 		}
 	}
-	delay := time.Duration(1+rank%(len(r.remotes)+1))*electionStagger + r.runtime.stalls.getGracePeriod()
+	return (rank + getSuccessorOffset(r.group, candidateCount)) % candidateCount
+}
+
+func (r *replica) getElectionDelay() time.Duration {
+	delay := time.Duration(1+r.getElectionRank())*electionStagger + r.runtime.stalls.getGracePeriod()
 	// A leader whose frames have resumed after a gap is about to ask for a new promise.
 	isLeaderBack := r.support.peer != nil && r.support.peer.wasHeardRecently()
 	if isLeaderBack || r.runtime.isDiskSlow() || r.hasApplyBacklog() {

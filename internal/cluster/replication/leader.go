@@ -144,7 +144,7 @@ func (r *replica) startTransfer(remote *remoteReplica) {
 // transferToAny prefers a different successor for each group, which spreads the groups of one node.
 func (r *replica) transferToAny() {
 	for offset := range r.remotes {
-		remote := r.remotes[(int(r.group)+offset)%len(r.remotes)]
+		remote := r.remotes[(getSuccessorOffset(r.group, len(r.remotes))+offset)%len(r.remotes)]
 		if slices.Contains(r.membership.Target, remote.peer.node) && r.canLead(remote) {
 			r.startTransfer(remote)
 			return
