@@ -12,7 +12,7 @@ defect that they found, and each mistake of the checker itself.
 | Where clients run | Goroutines: POSIX locks and fencing are per process, and a fork blocks on a descriptor of a paused mount. | One child process per client, with paths relative to a descriptor of the mount, so that a dead mount cannot look like an empty directory. |
 | Clock jumps | `date -s` affects the machine. Time namespaces exclude the wall clock. A hook in product code misses libraries. | `go build -overlay` of the `time` package. |
 | When a failed write can apply | At any time: hides a rename that outlives its lock. Until it returns: stricter than the promise. | Until the grant of the first lock that certainly followed the writer's. |
-| SQLite with threads | The `sqlite3` shell has one thread. Python or a cgo driver needs packages on each machine. | `modernc.org/sqlite`, SQLite's C source translated to Go. A program with nothing else has 6 MB, and the package initializes in under 1 ms. |
+| SQLite with threads | The `sqlite3` shell has one thread. Python or a cgo driver needs packages on each machine. | `modernc.org/sqlite`, SQLite's C source translated to Go. It added 6.2 MB to the executable, and to each mount 0.5 ms of initialization, 0.4 to 0.5 MiB of private memory (of 8) and 3 MiB of shared pages. Only test builds link it now. |
 | Settings that default runs never reached | Flags: nobody passed them, and 200 seeds missed a rename that outlives its lock. | The seed selects the gateway count, a short mount timeout and an idle time. |
 | Handles that outlive reclamation | Rename at the start of the run: found nothing on `0700cb2`, probably because the final comparison showed every host the new name. | Rename again after the comparison, then wait. |
 | Read leases of a few milliseconds | Random readers never list a directory and then open its files. | The `listing` workload. In 15 s it reported 100 violations of P4 on a build that does not wait for those leases. |
@@ -56,7 +56,7 @@ Each was a report on a history that the promises permit.
 | A failed sidecar rename was not linearizable | The export of its temporary file was taken as proof that the rename happened. | Only versions of the target key count. |
 | A save was accepted during a bucket outage | A store node that was down when the outage began did not get the rule, and served the gateways. In seed 10013 the save's own `open`, which checks the bucket, took 67 ms. | At first such an outage was not checked. It now counts from when the store fault has ended and every node has the rule. |
 | The cluster never recovered (seed 11500) | The bucket outage stayed in force, probably because a timed-out request to set it applied after the one that cleared it. | Faults are cleared repeatedly at the end. |
-| SQLite found the database corrupt on a fenced host (seed 13) | SQLite turns `EIO` from `pread` into `SQLITE_CORRUPT`. Every stored version was intact. | The report counts only where no fault can cause `EIO`. |
+| SQLite found the database corrupt on a fenced host (seed 13) | SQLite turns `EIO` from `pread` into `SQLITE_CORRUPT`. Every stored version was intact. | At first the report was ignored within 10 s of most faults. See "Review of the allowances". |
 | A killed mount did not start again (seed 45) | With a timeout of 3 s it exits while the gateways are down. | The injector retries, as a service manager does. |
 | On strict mounts the database's first version was empty | SQLite unlocks a new file before it writes, and an unlock saves. | That one version may be empty. |
 | A PUT was kept twice (seed 21009) | The second path was the program's own backup, which its failed save had not removed. | That backup is not counted. |
@@ -90,6 +90,30 @@ lag. The probe now runs first, only differing paths are polled, and the passing 
 | `devcluster.RestartAll` | It waits until every node is healthy. | As strict: no fault or limit changed. |
 | `checkUnlinkedFileStaysUsable` | The writer's own host unlinks the file. | As strict. An unlink by another host must now leave a conflict copy, which the checker requires. |
 | `TestWrittenBytesSurviveTheDeletionOfTheirBase` | It opens with `O_WRONLY`, because `O_RDWR` now fetches a small base. | As strict about a lost base, but that change dropped the `O_RDWR` case. |
+| `TestUploadThatSpansAnExportKeepsBothBodies` | On a store that ranks uploads by completion, the upload has 12 MiB and the save must become a copy. | Stricter there, and unchanged on the simulated store. |
+| `TestConcurrencyLimitIsPerHost` | A call that returns shows that the server has read the blocked ones. | Stricter: the count can no longer pass on its way to a higher one. |
+| `TestImportedSubtreeNeedsNoListing` | At most one scan of a key's history. | As strict as it can be. The one scan is for a listed key's permissions. |
+| `TestHandlesMatchModel` | A handle always reads an extension, and a truncation that is older than the saved bytes is dropped. | The second follows the conflict rule. The first dropped the write over an unread extension, which `TestWriteBuildsOnlyOnAnExtensionThatWasRead` now covers. |
+| The corrections of the checker, above | | Each accepts only histories that the promises permit, except the two below. |
+
+## Review of the allowances
+
+| Allowance or gap | Problem | Now |
+|---|---|---|
+| `SQLITE_CORRUPT` within 10 s of a fault | With mixed faults that is nearly the whole run. | A hook on SQLite's `pread` records `EIO` for each thread. Any other report of corruption is a violation. |
+| A needless copy of a temporary file from another directory, during a gateway fault | It also covered PUTs whose order the gateways can prove. | Only if the writer's host had not read the PUT, and no host had 12 s earlier. No message then links the two events, so the system cannot tell and must keep both. |
+| The write of a host without locks, and a killed writer's copy, within 10 s of any fault | Skipped in most mixed runs. | Faults of the store and of other hosts explain only a call that reached the mount's timeout. |
+| Any error of a file operation | `ENOENT` for an existing file, `SIGBUS` and `EIO` without a fault all passed. | Violations. |
+| Part of a new file before its first save | Accepted on every host. | Only on the writer's. |
+| `stat`, `readdir`, absent names, modes and exclusive creation | Never compared, although they have the most caches. | The `metadata` workload. |
+| Reads more than 60 s stale | No feed fault lasted that long, and writers refreshed the shared files. | `feed-outage` and the `imported` workload. |
+| A lock with a standing queue, a killed waiter, a save by downgrade, a move of thousands of keys | Not reached. | `contended`, `locked` and `large-tree`. |
+
+## Soak
+
+20 minutes at 1,200 file operations and 75 PUTs a second, with 106 faults, on `ee98c2a`: no violation and no difference. A gateway's
+goroutines rose from 277 to 1,695 and stayed. They were idle workers: each pool kept as many as a backlog had ever needed. A pool now ends
+those that stay unused for 10 s. That run passed, because the rise came in its first quarter, so goroutines now count from the start.
 
 ## What 200 clean seeds missed
 
