@@ -42,8 +42,6 @@ type file struct {
 	handles   []*handle
 	remover   *process
 	saveTime  int
-	// saverAfterRemoval has saved to a file that has no name, and so no revisions that other handles must follow.
-	saverAfterRemoval *handle
 	// isRenamed, then a reader, and then a save make the file look like a rotated log, whose unread bytes survive its removal.
 	isRenamed, isArchived, hasUnreadBytes bool
 	// isReplacing means that a truncation is published with the pending O_APPEND writes.
@@ -72,9 +70,6 @@ type handle struct {
 	isAppending bool
 	// isLagging means that the handle has advanced over an append, and has not shown that yet. mayLag permits a delay.
 	isLagging, mayLag bool
-	// source is the handle that was opened by path, and readerCount counts it and its reopens if they are read-only.
-	source      *handle
-	readerCount int
 	// isUnknown means that the rules permit more than one content until the next advance.
 	isUnknown bool
 }
@@ -138,8 +133,8 @@ func (m *model) requireVisibleAppends(f *file) {
 
 func (m *model) openHandle(f *file, flags openFlags) *handle {
 	h := &handle{file: f, flags: flags, opener: m.caller, openTime: m.time}
-	if f.handles, h.source = append(f.handles, h), h; !h.isWritable() {
-		h.readerCount, f.isArchived = 1, f.isRenamed
+	if f.handles = append(f.handles, h); !h.isWritable() {
+		f.isArchived = f.isRenamed
 	}
 	m.resetHandle(h)
 	m.advanceHandle(h)
@@ -159,8 +154,8 @@ func (m *model) resetHandle(h *handle) {
 // advanceHandle makes h read the newest revision plus its own writes.
 func (m *model) advanceHandle(h *handle) {
 	m.requireVisibleAppends(h.file)
-	m.rejectIf(h.conflictCopy != nil)                                                  // Only a lock of its own is said to end the saves to the copy.
-	m.rejectIf(h.file.remover != nil && (h.isStale() || h.expectsEmpty && h.base > 0)) // A removed file has no newest revision.
+	m.rejectIf(h.conflictCopy != nil)                                                     // Only a lock of its own is said to end the saves to the copy.
+	m.rejectIf(h.isRemovedByOtherHost() && (h.isStale() || h.expectsEmpty && h.base > 0)) // Only the host that removed a file has its newest revision.
 	if h.written == 0 && !h.isResized {
 		m.resetHandle(h)
 	}
@@ -189,9 +184,6 @@ func (m *model) readHandle(h *handle) prediction {
 
 // beginChange precedes each change other than an O_APPEND write.
 func (m *model) beginChange(h *handle) {
-	for _, other := range h.file.handles {
-		other.isUnknown = other.isUnknown || h.file.saverAfterRemoval != nil && h.file.saverAfterRemoval != other
-	}
 	// A change of bytes that are visible, but unsaved or unexpected, both races with them and begins after them.
 	m.rejectIf(h.isUnknown || h.isLagging || h.findVisibleWriter() != nil || h.expectsEmpty && h.getBaseContent() != "")
 	m.requireVisibleAppends(h.file)
@@ -248,8 +240,6 @@ func (m *model) appendToHandle(h *handle, data string) {
 		f.isReplacing = h.isResized
 	}
 	m.rejectIf(h.conflictCopy != nil || h.isRemovedByOtherHost() || h.findVisibleWriter() != nil || h.isUnknown && !h.isAppending)
-	m.rejectIf(f.remover != nil && (h.isStale() || h.hasAppendingSibling())) // A removed file has no revision to merge into.
-	m.rejectIf(f.saverAfterRemoval != nil && f.saverAfterRemoval != h)
 	appended := revision{content: f.getNewestContent(), isResized: h.isResized, mayBeLocked: true, mayBeUnlocked: true}
 	if h.isResized {
 		m.rejectIf(h.isStale()) // The append merges, but the truncation conflicts.
@@ -327,9 +317,7 @@ func (m *model) publishRevision(saver *handle, saved revision) {
 	previousIndex, previous := len(f.revisions)-1, f.getNewestContent()
 	keepsBytes := strings.HasPrefix(saved.content, previous)
 	isAppend := keepsBytes && (previousIndex == 0 || !saved.isResized && !saved.isMapped && saved.written == makeCells(len(previous), len(saved.content)-len(previous)))
-	if f.revisions = append(f.revisions, saved); f.remover != nil {
-		f.saverAfterRemoval = saver
-	}
+	f.revisions = append(f.revisions, saved)
 	f.hasUnreadBytes = f.isArchived
 	visibleWriters := map[*handle]*handle{}
 	for _, h := range f.handles {
@@ -343,7 +331,7 @@ func (m *model) publishRevision(saver *handle, saved revision) {
 			return other.isOrDescendsFrom(h.opener) != m.caller.isOrDescendsFrom(h.opener)
 		}))
 		switch h.isCreator = false; {
-		case writer != nil && writer != saver, f.remover != nil && h != saver && (!saver.isAppending || h.opener.host != saver.opener.host) && (writer == nil || previousIndex > 0):
+		case writer != nil && writer != saver, h.isRemovedByOtherHost():
 			h.isUnknown = true
 		case h == saver, followsCaller && m.caller.isOrDescendsFrom(h.opener):
 			// An unsaved truncation ends here if the save already has its effect.

@@ -93,7 +93,7 @@ func (m *model) requestLock(h *handle, o operation) (errno string) {
 		m.rejectIf(h.isDirty()) // Does an unlock of nothing publish?
 		return ""
 	}
-	if h.conflictCopy != nil && holdsNoLock && h.file.remover == nil {
+	if h.conflictCopy != nil && holdsNoLock && !h.isRemovedByOtherHost() {
 		m.saveHandle(h)
 		h.conflictCopy = nil
 	}

@@ -92,8 +92,6 @@ func (m *model) applyOperation(o operation) prediction {
 	m.time++
 	m.thread, m.caller = o.Thread, m.threads[o.Thread]
 	h := m.caller.descriptors[o.Descriptor]
-	// FUSE does not say which of several reopened descriptors an fstat is about.
-	m.rejectIf((o.Call == "fstat" || o.Call == "load") && !h.isWritable() && h.source.readerCount > 1)
 	// Is an fstat a use of a handle that was opened under the lock?
 	m.rejectIf((o.Call == "fstat" || o.Call == "load") && h.isWritable() && slices.ContainsFunc(m.grants, func(held *grant) bool {
 		return held.thread == m.thread && held.time < h.openTime && !slices.Contains(held.used, h)
@@ -110,8 +108,6 @@ func (m *model) applyOperation(o operation) prediction {
 	case "reopen":
 		m.rejectIf(h.file.remover != nil) // A removed file has no newest revision.
 		m.caller.descriptors[o.NewID] = m.openHandle(h.file, unix.O_RDONLY)
-		m.caller.descriptors[o.NewID].source = h.source
-		h.source.readerCount++
 	case "dup":
 		m.caller.descriptors[o.NewID] = h
 	case "close":
@@ -208,8 +204,8 @@ func (m *model) removePath(path string) {
 		m.requireVisibleAppends(removed)
 		m.rejectIf(removed.hasUnreadBytes || removed.isArchived && slices.ContainsFunc(removed.handles, (*handle).isWritable))
 		removed.remover = m.caller
-		for _, h := range removed.handles { // An append need not reach another host before the removal.
-			h.isUnknown = h.isUnknown || h.isLagging && m.threads[1].host > 0
+		for _, h := range removed.handles { // A save need not reach another host before the removal.
+			h.isUnknown = h.isUnknown || h.isLagging && h.isRemovedByOtherHost()
 		}
 		delete(m.files, path)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -48,11 +49,40 @@ func (h *Handle) Refresh() error {
 }
 
 // followAppendsAt precedes the removal of the file at location, after which no gateway has its content.
-// Its handles advance over the appends that this host knows of.
+// Its handles advance over the appends that this host knows of, and it keeps a known revision that none of them has.
 func (c *Client) followAppendsAt(location model.Location) {
-	for _, handle := range c.listHandles(func(h *Handle) bool { return h.file.Ref.Location == location && h.lacksKnownAppends() }) {
-		_ = handle.Refresh() // its own next call reports that it is fenced
+	for _, handle := range c.listHandles(func(h *Handle) bool {
+		return h.file.Ref.Location == location && (h.lacksKnownAppends() || h.isOutdated())
+	}) {
+		handle.prepareRemoval()
 	}
+}
+
+// prepareRemoval ignores errors, which the next call of h reports.
+func (h *Handle) prepareRemoval() {
+	file := h.file
+	file.mutex.Lock()
+	last, newest, lacksAppends := h.state.FindLastRevision(), file.Newest, h.lacksKnownAppends()
+	file.mutex.Unlock()
+	if lacksAppends {
+		_ = h.Refresh()
+	}
+	if last == nil || last.Stat.Revision < newest.Revision {
+		if last = h.client.recent.findSnapshot(&newest); last == nil {
+			last, _ = h.fetchSnapshot(h.client.getContext(), true)
+		}
+	}
+	if last != nil {
+		file.mutex.Lock()
+		defer file.mutex.Unlock()
+		file.RecordLastRevision(last)
+	}
+}
+
+func (h *Handle) findLastRevision() *model.Snapshot {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	return h.state.FindLastRevision()
 }
 
 // lacksKnownAppends requires file.mutex.
@@ -80,7 +110,7 @@ func (h *Handle) followAppends(ctx context.Context) error {
 	return nil
 }
 
-// fetchSnapshot returns the newest revision of h's save target, or nil if that has no name. Without
+// fetchSnapshot returns the newest revision of h's save target, or nil if the host cannot get any. Without
 // needsExtents it may also return nil if that revision does not extend h.
 func (h *Handle) fetchSnapshot(ctx context.Context, needsExtents bool) (*model.Snapshot, error) {
 	file := h.file
@@ -94,7 +124,10 @@ func (h *Handle) fetchSnapshot(ctx context.Context, needsExtents bool) (*model.S
 	if h.recordReply(request, reply, err) && !reply.HasExtents && !request.Content {
 		return h.fetchSnapshot(ctx, true)
 	}
-	if reply == nil || !reply.HasExtents {
+	if reply == nil {
+		return h.findLastRevision(), nil
+	}
+	if !reply.HasExtents {
 		return nil, nil
 	}
 	return &reply.Snapshot, nil
@@ -145,6 +178,10 @@ func (h *Handle) overwritesChanges(newer *model.Snapshot) (bool, error) {
 	h.file.mutex.Lock()
 	overlaps, base := h.state.ListOverlaps(newer), *h.state.Base()
 	reader := blockReader{client: h.client, file: h.state.Target()}
+	if len(overlaps) > 0 && h.state.IsLocal() {
+		base.Extents = h.file.resolveSegments(slices.Clone(base.Extents))
+		newer = &model.Snapshot{Stat: newer.Stat, Extents: h.file.resolveSegments(slices.Clone(newer.Extents))}
+	}
 	h.file.mutex.Unlock()
 	for _, overlap := range overlaps {
 		// An export turns the holes beyond the base into zeros.
@@ -217,6 +254,8 @@ func (h *Handle) fetchAndAdvance(ctx context.Context, wasLocked bool) error {
 	if err == nil {
 		h.client.observeStat(reply.Location, reply.Snapshot.Stat)
 		err = h.advanceTo(&reply.Snapshot, wasLocked)
+	} else if last := h.findLastRevision(); last != nil && isGone(err) {
+		err = h.advanceTo(last, wasLocked)
 	}
 	if err != nil && !isGone(err) {
 		return err

@@ -60,6 +60,7 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *protocol.LockRequest)
 	if err := h.followMerge(ctx); err != nil {
 		return false, err
 	}
+	defer h.saveLocally() // also if the gateway's reply shows that this host has removed the file
 	saved, err := h.submitDraft(ctx, func(request *protocol.SaveRequest) {
 		if unlock != nil && request.File.Inode == unlock.File.Inode {
 			request.Unlock, request.GrantedWaiterID = &unlock.Lock, unlock.GrantedWaiterID
@@ -72,6 +73,16 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *protocol.LockRequest)
 	target := h.state.Target()
 	h.file.mutex.Unlock()
 	return saved.Unlock != nil, h.client.awaitExport(ctx, target)
+}
+
+// saveLocally saves h if this host has removed its file. It requires h.operation.
+func (h *Handle) saveLocally() {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	if h.state.IsLocal() && h.state.NeedsSave() && !h.isSaving && len(h.gapOffsets) == 0 {
+		h.state.SaveLocally(h.isLocked() || h.client.guards.isGuarded(h), h.listRelatives(&h.file.Newest))
+		h.forgetWriters()
+	}
 }
 
 // submitDraft returns the request that has applied, or nil. It builds another request only after a
@@ -139,7 +150,7 @@ func (h *Handle) canSaveInline(limit int) bool {
 	defer h.file.mutex.Unlock()
 	for _, write := range h.state.ListWrites() {
 		if limit -= int(write.Length); limit < 0 || h.openSegment == nil || write.Chunk != &h.openSegment.ref {
-			return !h.state.NeedsSave()
+			return !h.state.NeedsSave() || h.state.IsLocal()
 		}
 	}
 	return true
@@ -227,7 +238,7 @@ func (h *Handle) cancelSave() {
 	h.isSaving = false
 }
 
-// finishSave reports whether the gateway has a much shorter description of h's new base.
+// finishSave reports whether the gateway has a much shorter description of h's new base, or must say who removed the file.
 func (h *Handle) finishSave(request *protocol.SaveRequest, reply *protocol.FileReply) (needsExtents bool) {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
@@ -245,7 +256,7 @@ func (h *Handle) finishSave(request *protocol.SaveRequest, reply *protocol.FileR
 	previousExtentCount := len(h.state.Base().Extents)
 	h.state.FinishSave(request, reply, h.listRelatives(&reply.Snapshot.Stat))
 	if h.isSaving = false; h.state.IsDirty() {
-		return false
+		return reply.Outcome == protocol.OutcomeUnlinked && !h.state.IsLocal()
 	}
 	h.file.checkTime = clock.Now()
 	h.dropUnsavedState()

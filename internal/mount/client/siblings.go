@@ -29,7 +29,7 @@ func (h *Handle) isOwnerLocking() bool {
 
 // isClosing reports whether the last close of h has returned, but its changes are not yet saved or abandoned.
 func (h *Handle) isClosing() bool {
-	return h.referenceCount == 0 && h.state.IsDirty() && h.state.Lineage() != filestate.Unlinked
+	return h.referenceCount == 0 && h.state.IsDirty() && (!h.state.IsLocal() || h.state.NeedsSave())
 }
 
 // isBehind reports whether a save of other shows h more appends. Its own save merges it with newer revisions.
@@ -100,7 +100,7 @@ func (h *Handle) joinWriters(ctx context.Context, truncates bool) error {
 func (h *Handle) advanceToLocalSaves(ctx context.Context, wasLocked bool) error {
 	h.saveSiblings(ctx)
 	h.file.mutex.Lock()
-	isOutdated := h.isOutdated()
+	isOutdated := h.isOutdated() || h.state.IsLocal()
 	h.file.mutex.Unlock()
 	if !isOutdated {
 		return nil

@@ -223,10 +223,16 @@ func (h *Handle) closeSegment() {
 func (h *Handle) dropUnsavedState() {
 	h.client.buffers.recordSavedBytes(h, 0)
 	if h.openSegment != nil {
-		h.file.ResolveFrozenPreviews(h.file.resolveSegments)
-		delete(h.file.segments, &h.openSegment.ref)
+		if !h.state.IsLocal() { // Otherwise revisions refer to the segment until the file's last close.
+			h.file.ResolveFrozenPreviews(h.file.resolveSegments)
+			delete(h.file.segments, &h.openSegment.ref)
+		}
 		h.closeSegment()
 	}
+	h.forgetWriters()
+}
+
+func (h *Handle) forgetWriters() {
 	if h.appendTimer != nil {
 		h.appendTimer.Stop()
 	}

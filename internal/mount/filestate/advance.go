@@ -80,14 +80,6 @@ func (h *Handle) RecordExtents(snapshot *model.Snapshot) {
 	}
 }
 
-// MarkUnlinked records that this host removed h's Target.
-func (h *Handle) MarkUnlinked() {
-	h.lineage = Unlinked
-	for _, other := range h.file.handles { // Its appends will never be a revision.
-		other.StartPreview(h)
-	}
-}
-
 // replaceDraft increments counter, a field of h.generation.
 func (h *Handle) replaceDraft(replacement draft, counter *uint64) {
 	h.freezePreviews()

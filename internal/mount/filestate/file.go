@@ -20,6 +20,11 @@ type File struct {
 	// IsUnlinked means that the file had no name when a gateway last reported on it.
 	IsUnlinked bool
 
+	// isLocal means that this host has removed the file. See removed.go.
+	isLocal bool
+	// lastRevision is the newest revision that was read just before a removal, or saved after it.
+	lastRevision *model.Snapshot
+
 	handles []*Handle
 	// changeCount orders the changes of different handles.
 	changeCount uint64
@@ -36,13 +41,16 @@ func (f *File) Open(base model.Snapshot, isWritable bool, onChange func()) *Hand
 // Close removes h from its file. Its unsaved changes are never published.
 func (h *Handle) Close() {
 	h.freezePreviews()
+	if h.file.IsUnlinked && h.isAttached() {
+		h.file.RecordLastRevision(new(h.base))
+	}
 	h.condition = closed
 	h.file.handles = slices.DeleteFunc(h.file.handles, func(other *Handle) bool { return other == h })
 }
 
 // RecordStat takes a gateway's report, which may be older than an earlier one.
 func (f *File) RecordStat(location model.Location, stat *model.Stat) {
-	f.IsUnlinked = false
+	f.IsUnlinked = f.isLocal
 	if stat.Revision > f.Newest.Revision || stat.Revision == f.Newest.Revision && stat.ChangeTime >= f.Newest.ChangeTime {
 		f.Ref.Location, f.Newest = location, *stat
 	}

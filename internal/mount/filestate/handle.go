@@ -14,7 +14,7 @@ const (
 	Merged
 	// Diverged is Merged after an Advance was refused.
 	Diverged
-	// Unlinked means that this host removed the Target, so saves have no effect.
+	// Unlinked means that the Target is a conflict copy without a name.
 	Unlinked
 )
 

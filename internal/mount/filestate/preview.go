@@ -27,12 +27,7 @@ func (h *Handle) IsVisible() bool { return h.size > h.base.Stat.Size && h.isVisi
 // isVisibleIn excludes the extension of a base that has bytes: the same save may yet overwrite them.
 func (h *Handle) isVisibleIn(phase Phase) bool {
 	base := &h.base.Stat
-	return h.condition == usable && h.sharesBase() && (base.Revision == 0 || phase == Appended || phase == Extended && base.Size == 0)
-}
-
-// sharesBase reports whether each handle with the revision number of h's base has the same content.
-func (h *Handle) sharesBase() bool {
-	return h.isAttached() || h.lineage == Unlinked && h.conflictCopy == nil
+	return h.condition == usable && h.isAttached() && (base.Revision == 0 || phase == Appended || phase == Extended && base.Size == 0)
 }
 
 // IsPreviewing reports whether h shows each change of writer.
@@ -46,7 +41,7 @@ func (h *Handle) hasFrozenPreview() bool {
 
 // StartPreview shows h the unsaved bytes of writer, if they are visible and extend what h reads.
 func (h *Handle) StartPreview(writer *Handle) {
-	if h.preview == nil && h.hasBaseContent() && h.sharesBase() && h.base.Stat.Revision == writer.base.Stat.Revision && writer.IsVisible() {
+	if h.preview == nil && h.hasBaseContent() && h.isAttached() && h.base.Stat.Revision == writer.base.Stat.Revision && writer.IsVisible() {
 		h.preview = &preview{shown: &writer.draft}
 		h.advanceCounts.Extensions++
 		h.onChange()

@@ -7,17 +7,21 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 )
 
-// NeedsSave reports whether h has changes that may be published.
+// NeedsSave reports whether h has changes that may be published, and that anyone else could read.
 func (h *Handle) NeedsSave() bool {
-	return h.lineage != Unlinked && (h.condition == usable && h.IsDirty() || h.condition == interrupted && h.HasWrites())
+	return (!h.IsLocal() || len(h.file.handles) > 1) && (h.condition == usable && h.IsDirty() || h.condition == interrupted && h.HasWrites())
 }
 
-// NewSaveRequest returns nil unless NeedsSave. h must not change until FinishSave, or until the
+// NewSaveRequest returns nil unless h NeedsSave by a gateway. h must not change until FinishSave, or until the
 // request is known to have failed.
 func (h *Handle) NewSaveRequest(needsBase bool) *protocol.SaveRequest {
-	if !h.NeedsSave() {
+	if !h.NeedsSave() || h.IsLocal() {
 		return nil
 	}
+	return h.describeChanges(needsBase)
+}
+
+func (h *Handle) describeChanges(needsBase bool) *protocol.SaveRequest {
 	request := &protocol.SaveRequest{
 		File: h.Target(), Base: h.base.Stat.Revision, BaseSize: h.base.Stat.Size, Retained: h.retained, Size: h.size,
 		Writes: h.ListWrites(), ModifyTime: h.modifyTime, Append: h.phase == Appended,
@@ -42,7 +46,9 @@ func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileR
 		h.phase = Clean // the gateway also discards an empty save of a deleted object, whose later saves count
 		return
 	case reply.Outcome == protocol.OutcomeUnlinked:
-		h.MarkUnlinked()
+		if len(request.Writes) > 0 { // A truncation alone is also discarded if another host has removed the file.
+			h.MarkUnlinked()
+		}
 		return
 	}
 	saved := model.Snapshot{Stat: reply.Snapshot.Stat, Extents: h.base.Extents.Clip(0, request.Retained).Overlay(request.Writes)}

@@ -97,6 +97,9 @@ func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status 
 
 func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
 	opened, caller := fs.getDescription(input.Fh), newCaller(&input.InHeader, input.LockOwner)
+	if answerProbe(caller.Thread, opened) {
+		return fuse.OK
+	}
 	if canSave, canUnlock := opened.handle.PredictClose(); canSave || canUnlock {
 		fs.dropWriterPages(caller.Thread, func(other *node) bool { return canUnlock || opened.isSibling(other) })
 		defer fs.dropReplacedPages(opened)

@@ -33,9 +33,6 @@ type description struct {
 	watch      *changeWatch
 	isDirect   bool
 	isWritable bool
-	accessMode uint32
-	// olderDescriptors lists the descriptors of the file that the opener had before.
-	olderDescriptors []int
 }
 
 func newOpenOptions(header *fuse.InHeader, flags uint32) client.OpenOptions {
@@ -85,9 +82,8 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	}
 	target.useCount++
 	isShared := isSecondRun
-	var olderDescriptors []int
 	if target.handle != nil && input.Flags&openFlagExecute == 0 {
-		olderDescriptors, isShared = fs.inspectReopen(target, options)
+		isShared = fs.inspectReopen(target, options)
 	}
 	before := *target
 	target.lookupThread = 0
@@ -110,7 +106,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	if before.lookupThread != options.Thread && !options.Write && input.Flags&openFlagExecute == 0 {
 		watch.hasChanged.Store(true)
 	}
-	fs.addDescription(target, handle, watch, input.Flags, out).olderDescriptors = olderDescriptors
+	fs.addDescription(target, handle, watch, input.Flags, out)
 	if size := target.stat.Size; handle.AwaitsRead() {
 		out.OpenFlags &^= fuse.FOPEN_KEEP_CACHE
 	} else if out.OpenFlags == 0 && !options.Write && !isShared && size > 0 && size <= maxStoredBytes {
@@ -158,9 +154,9 @@ func (fs *fileSystem) openHandle(input *fuse.OpenIn, target *node, options clien
 }
 
 // addDescription requires fs.mutex, and that the description is counted in target.useCount.
-func (fs *fileSystem) addDescription(target *node, handle *client.Handle, watch *changeWatch, flags uint32, out *fuse.OpenOut) *description {
+func (fs *fileSystem) addDescription(target *node, handle *client.Handle, watch *changeWatch, flags uint32, out *fuse.OpenOut) {
 	writes := getAccessMask(flags)&fuse.W_OK != 0
-	added := &description{node: target, handle: handle, watch: watch, isWritable: writes, accessMode: flags & syscall.O_ACCMODE}
+	added := &description{node: target, handle: handle, watch: watch, isWritable: writes}
 	if target.handle == nil {
 		fs.bindHandle(added, flags&syscall.O_TRUNC != 0)
 		if target.isExecutable = flags&openFlagExecute != 0; target.isContended {
@@ -168,6 +164,7 @@ func (fs *fileSystem) addDescription(target *node, handle *client.Handle, watch 
 		}
 	} else if handle != target.handle {
 		fs.noteChange(target.watch)
+		watch.hasChanged.Store(true)
 	}
 	// Each direct read and write is a request, which can advance the handle. Cached O_SYNC writes are followed by one FSYNC, however large.
 	prefersDirect := writes && flags&syscall.O_DSYNC == 0 || !writes && target.hasChanged()
@@ -183,7 +180,6 @@ func (fs *fileSystem) addDescription(target *node, handle *client.Handle, watch 
 	fs.descriptionCount++
 	out.Fh, fs.descriptions[fs.descriptionCount] = fs.descriptionCount, added
 	added.isDirect, target.descriptions = isDirect, append(target.descriptions, added)
-	return added
 }
 
 func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
@@ -267,7 +263,6 @@ func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 		if target.hasPages = target.hasPages && !target.hasSecondaryPages; len(target.descriptions) > 0 {
 			fs.bindHandle(target.descriptions[0], false)
 			target.stat.Size = max(target.stat.Size, kernelSize)
-			fs.noteChange(target.watch)
 		}
 	}
 	target.dropUse()

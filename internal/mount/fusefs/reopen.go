@@ -1,12 +1,15 @@
 package fusefs
 
 import (
+	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"duplexfs.dev/duplexfs/internal/mount/client"
+	"duplexfs.dev/duplexfs/internal/mount/process"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
@@ -14,14 +17,14 @@ import (
 // private node. If the node is in use, it gets a secondary description: a handle of its own, with
 // direct I/O, whose attributes the kernel passes to the caller without keeping them.
 
-// inspectReopen returns the caller's descriptors of the open node target, and whether the open shares
+// inspectReopen reports whether an open of the open node target shares
 // its handle. That is so for a file without a name, and for a writer that reopens its own descriptor,
 // as /dev/stdout does. It requires fs.mutex, and releases it meanwhile.
-func (fs *fileSystem) inspectReopen(target *node, options client.OpenOptions) (descriptors []int, isShared bool) {
+func (fs *fileSystem) inspectReopen(target *node, options client.OpenOptions) (isShared bool) {
 	handle, isWritable := target.handle, target.isWritable
 	fs.mutex.Unlock()
 	ref := handle.GetFileRef()
-	descriptors = options.Thread.ListDescriptors(uint64(ref.Inode))
+	descriptors := options.Thread.ListDescriptors(uint64(ref.Inode))
 	if newest, err := fs.client.GetStat(ref); err == nil {
 		isShared = isWritable && options.Write && newest.Revision == handle.GetStat().Revision &&
 			(len(descriptors) > 0 || options.Thread == 0 || options.Thread.IsDescendantOf(handle.Opener()))
@@ -31,11 +34,11 @@ func (fs *fileSystem) inspectReopen(target *node, options client.OpenOptions) (d
 	isMapped := handle.Opener().HasMapping(uint64(ref.Inode))
 	fs.mutex.Lock()
 	target.isMapped, target.lookupTime = isMapped, -maxReplyDelay
-	return descriptors, isShared && target.handle == handle
+	return isShared && target.handle == handle
 }
 
-// selectHandle returns the handle that a GETATTR of the open node target is about. An fstat names
-// none, so its descriptor selects the newest description that it can belong to.
+// selectHandle returns the handle that a GETATTR of the open node target is about. An fstat names none.
+// If the mount may not inspect the caller, the newest description of its process or an ancestor is selected.
 func (fs *fileSystem) selectHandle(input *fuse.GetAttrIn, target *node) *client.Handle {
 	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 {
 		return fs.getDescription(input.Fh()).handle
@@ -49,16 +52,38 @@ func (fs *fileSystem) selectHandle(input *fuse.GetAttrIn, target *node) *client.
 	if isKnown && thread.GetInode(descriptor) != uint64(target.stat.Inode) {
 		return selected
 	}
-	ancestry, accessMode := thread.ListAncestry(), thread.GetOpenFlags(descriptor)&unix.O_ACCMODE
+	if isKnown && thread.IsCallingStat() {
+		if opened := identifyDescription(thread, descriptor); opened != nil {
+			return opened.handle
+		}
+	}
+	ancestry := thread.ListAncestry()
 	for _, opened := range slices.Backward(target.descriptions) {
-		if slices.Contains(ancestry, opened.handle.Opener()) && (!isKnown || opened.accessMode == accessMode) {
-			selected = opened.handle
-			if !slices.ContainsFunc(opened.olderDescriptors, func(older int) bool { return thread.IsDuplicate(descriptor, older) }) {
-				break
-			}
+		if slices.Contains(ancestry, opened.handle.Opener()) {
+			return opened.handle
 		}
 	}
 	return selected
+}
+
+// probes holds, for each thread of this process that is in identifyDescription, its result so far.
+var probes sync.Map // process.Thread: *description
+
+// identifyDescription returns what a descriptor of thread refers to, or nil. It closes a duplicate of the
+// descriptor, because the FLUSH of that close names the description. thread must not hold the inode's lock.
+func identifyDescription(thread process.Thread, descriptor int) *description {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	prober := process.Thread(unix.Gettid())
+	probes.Store(prober, (*description)(nil))
+	thread.CloseDuplicate(descriptor)
+	result, _ := probes.LoadAndDelete(prober)
+	return result.(*description)
+}
+
+// answerProbe reports whether a FLUSH of opened by thread belongs to identifyDescription.
+func answerProbe(thread process.Thread, opened *description) bool {
+	return probes.CompareAndSwap(thread, (*description)(nil), opened)
 }
 
 // replySecondaryAttributes answers a GETATTR unless it is about the handle of target: that of a

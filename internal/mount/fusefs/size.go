@@ -48,7 +48,9 @@ func (fs *fileSystem) bindHandle(opened *description, truncates bool) {
 	// The thread that was sent the new size may not have applied it yet, and the kernel discards the
 	// opener's own reply if its lookup began before the old size was last applied.
 	isResizePending := target.resizeTime != 0 && target.replyThread == 0 && target.replyTime-target.resizeTime < maxReplyDelay
-	if watch.hasChanged.Load() || wasReplyDiscarded || isResizePending || stat.Size != target.stat.Size && !truncates {
+	// The kernel caches no attributes of a node with a secondary description, whose lseek can be in flight.
+	isSecondary := len(target.descriptions) > 0
+	if !isSecondary && (watch.hasChanged.Load() || wasReplyDiscarded || isResizePending || stat.Size != target.stat.Size && !truncates) {
 		watch.hasChanged.Store(true)
 		fs.device.InvalidateAttributes(target.id)
 	}

@@ -25,6 +25,12 @@ func (t Thread) IsRequestingOFDLock() bool {
 	return command == unix.F_OFD_SETLK || command == unix.F_OFD_SETLKW
 }
 
+// IsCallingStat reports whether t is in a form of stat that takes a descriptor.
+func (t Thread) IsCallingStat() bool {
+	number, _ := t.getCallArgument(-1) // The number of the call precedes its arguments.
+	return number == unix.SYS_FSTAT || number == unix.SYS_NEWFSTATAT || number == unix.SYS_STATX
+}
+
 // GetCallDescriptor returns the first argument of t's system call, such as the descriptor of fstat or unix.AT_FDCWD.
 func (t Thread) GetCallDescriptor() (descriptor int, isKnown bool) { return t.getCallArgument(0) }
 

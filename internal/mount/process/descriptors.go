@@ -11,21 +11,21 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// GetOpenFlags returns the flags of one of t's descriptors, or 0 if they are unknown.
-func (t Thread) GetOpenFlags(descriptor int) uint32 {
-	return uint32(readField(fmt.Sprintf("/proc/%d/fdinfo/%d", t, descriptor), "flags"))
-}
-
 // GetInode returns the inode number of one of t's descriptors, or 0 if it is unknown.
 func (t Thread) GetInode(descriptor int) uint64 {
 	return readField(fmt.Sprintf("/proc/%d/fdinfo/%d", t, descriptor), "ino")
 }
 
-// IsDuplicate reports whether two of t's descriptors are known to share an open file description.
-func (t Thread) IsDuplicate(descriptor, other int) bool {
-	const compareFiles = 0 // KCMP_FILE
-	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(t), uintptr(t), compareFiles, uintptr(descriptor), uintptr(other), 0)
-	return descriptor == other || errno == 0 && order == 0
+// CloseDuplicate duplicates one of t's descriptors into this process, if it may trace t, and closes the duplicate.
+func (t Thread) CloseDuplicate(descriptor int) {
+	processDescriptor, err := unix.PidfdOpen(int(t.GetProcess()), 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(processDescriptor)
+	if duplicate, err := unix.PidfdGetfd(processDescriptor, descriptor, 0); err == nil {
+		_ = unix.Close(duplicate)
+	}
 }
 
 // MayHaveDescriptor is false only if neither processes nor their descendants have a descriptor of a

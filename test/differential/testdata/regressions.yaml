@@ -86,3 +86,16 @@ reader sees the appends of a handle that knows of its unlink:
 reopened file can be mapped after the first handle has grown:
   t0 open 2 a CREAT|WRONLY; t0 write 2 D 0; t0 fsync 2; t0 reopen 2 3; t0 ftruncate 2 0;
   t0 open 4 a TRUNC|WRONLY; t0 write 4 JJJJ 0; t0 close 4; t0 load 3
+lseek of a reopened file follows the close of the original:
+  t1 open 2 a CREAT|WRONLY; t0 open 3 a WRONLY; t0 write 3 hhhh 0; t0 close 3; t0 open 4 a TRUNC|WRONLY; t0 write 4 uu 0; t0 close 4;
+  t1 reopen 2 5; t1 close 2; t1 lseek 5
+fstat tells reopened descriptors apart:
+  t1 open 2 a CREAT|WRONLY; t1 write 2 aaaa 0; t1 close 2; t0 open 3 a RDONLY; t1 truncate a 3; t0 reopen 3 4; t1 truncate a 2; t0 reopen 3 5;
+  t0 dup 3 6; t0 close 3; t0 dup 5 7; t0 fstat 6; t0 fstat 4; t0 fstat 7
+handle of a removed file follows the save of its process:
+  t0 open 2 a CREAT|RDWR; t0 write 2 aa 0; t0 fsync 2; t0 open 3 a RDWR; t0 unlink a; t0 write 2 b 0; t0 close 2; t0 read 3
+lock holders of a replaced file see each other:
+  t0 open 2 a CREAT|RDWR; t0 write 2 aa 0; t0 fsync 2; t1 open 3 a RDWR; t0 open 4 b CREAT|WRONLY; t0 close 4; t0 rename b a;
+  t0 flock 2 exclusive; t0 write 2 b 0; t0 flock 2 unlock; t1 flock 3 exclusive; t1 write 3 c 1; t1 flock 3 unlock; t0 flock 2 shared; t0 read 2
+lock of a removed file shows the last save on two hosts:
+  t0 open 2 a CREAT|RDWR; t0 write 2 aa 0; t0 fsync 2; t1 open 3 a WRONLY; t1 write 3 b 0; t1 close 3; t0 unlink a; t0 flock 2 shared; t0 read 2
