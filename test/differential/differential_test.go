@@ -36,7 +36,11 @@ func startCluster(t *testing.T) *devcluster.Cluster {
 	return devclustertest.Start(t, devcluster.Config{Hosts: 2, Stores: 1, GatewayArgs: []string{"--lease=1m"}})
 }
 
-func TestMountDiffersFromLocalFileSystemOnlyAsDocumented(t *testing.T) {
+func TestMountDiffersFromLocalFileSystemOnlyAsDocumented(t *testing.T) { runRandomPrograms(t, false) }
+
+func TestUnrestrictedProgramsKeepTheInvariants(t *testing.T) { runRandomPrograms(t, true) }
+
+func runRandomPrograms(t *testing.T, isUnrestricted bool) {
 	cluster := startCluster(t)
 	var startedCount, callCount, differenceCount atomic.Uint64
 	t.Cleanup(func() {
@@ -48,7 +52,7 @@ func TestMountDiffersFromLocalFileSystemOnlyAsDocumented(t *testing.T) {
 			executor := startRunner(t)
 			for count := startedCount.Add(1); count <= *seedCount; count = startedCount.Add(1) {
 				seed := *firstSeed + count - 1
-				generated := generateProgram(seed)
+				generated := generateProgram(seed, isUnrestricted)
 				if report := executor.compareRuns(cluster, generated, appendTimeout); report != "" {
 					shrinkProgram(generated, func(candidate program) bool {
 						shorterReport := executor.compareRuns(cluster, candidate, shrinkTimeout)
@@ -60,7 +64,7 @@ func TestMountDiffersFromLocalFileSystemOnlyAsDocumented(t *testing.T) {
 					t.Fatalf("seed %d, %d hosts, cells of %d bytes:\n%s", seed, generated.hostCount, generated.cellBytes, report)
 				}
 				for _, passed := range generated.predictSteps() {
-					if callCount.Add(1); passed.mount != passed.local {
+					if callCount.Add(1); passed.mount != passed.local && !isUnrestricted {
 						differenceCount.Add(1)
 					}
 				}
@@ -79,8 +83,15 @@ func (r *runner) compareRuns(cluster *devcluster.Cluster, p program, lagTimeout 
 	localDirectory, err := os.MkdirTemp("", "duplexfs-differential-")
 	require.NoError(r.t, err)
 	defer os.RemoveAll(localDirectory)
+	checkResults := describeMismatch
+	if p.isUnrestricted {
+		expectedLocal, expectedMount = nil, nil
+	}
 	localResults := r.runSteps(steps, expectedLocal, p.cellBytes, []string{localDirectory}, 0)
-	require.Empty(r.t, describeMismatch(steps, expectedLocal, localResults), "the model is wrong about the local file system")
+	if p.isUnrestricted {
+		checkResults = func(steps []step, _, results []string) string { return checkInvariants(steps, localResults, results) }
+	}
+	require.Empty(r.t, checkResults(steps, expectedLocal, localResults), "the oracle is wrong about the local file system")
 
 	mountDirectory, err := os.MkdirTemp(cluster.Hosts[0].MountPath, "")
 	require.NoError(r.t, err)
@@ -88,7 +99,7 @@ func (r *runner) compareRuns(cluster *devcluster.Cluster, p program, lagTimeout 
 	for _, host := range cluster.Hosts[:p.hostCount] {
 		directories = append(directories, filepath.Join(host.MountPath, filepath.Base(mountDirectory)))
 	}
-	return describeMismatch(steps, expectedMount, r.runSteps(steps, expectedMount, p.cellBytes, directories, lagTimeout))
+	return checkResults(steps, expectedMount, r.runSteps(steps, expectedMount, p.cellBytes, directories, lagTimeout))
 }
 
 func describeMismatch(steps []step, expected, results []string) string {
@@ -96,9 +107,13 @@ func describeMismatch(steps []step, expected, results []string) string {
 	if results[last] == expected[last] {
 		return ""
 	}
+	return formatResults(steps, results) + fmt.Sprintf("expected %q; the local file system returns %q", expected[last], steps[last].local)
+}
+
+func formatResults(steps []step, results []string) string {
 	var report strings.Builder
 	for index, result := range results {
 		fmt.Fprintf(&report, "%v = %q\n", steps[index].operation, result)
 	}
-	return report.String() + fmt.Sprintf("expected %q; the local file system returns %q", expected[last], steps[last].local)
+	return report.String()
 }

@@ -76,8 +76,8 @@ func (m *model) requestLock(h *handle, o operation) (errno string) {
 				requested.guarded = append(requested.guarded, held.guarded...)
 			}
 		case max(held.mode, o.Mode) == exclusive:
-			m.rejectIf(isHolder && o.Call == "flock")    // flock(2) may drop the old lock when a conversion fails.
-			m.rejectIf(isWeakening && o.Call != "getlk") // Does a downgrade that fails save?
+			m.isInvalid = m.isInvalid || isHolder && o.Call == "flock" // flock(2) may drop the old lock when a conversion fails.
+			m.rejectIf(isWeakening && o.Call != "getlk")               // Does a downgrade that fails save?
 			return "EAGAIN"
 		}
 	}

@@ -43,6 +43,8 @@ type model struct {
 	caller       *process
 	// isUnspecified means that the rules permit more than one outcome of the program.
 	isUnspecified bool
+	// isInvalid means that a call cannot be made, or that not even the local file system has one outcome.
+	isInvalid bool
 }
 
 func newModel(hostCount int) *model {

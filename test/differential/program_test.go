@@ -17,7 +17,9 @@ type program struct {
 	cellBytes int
 	// isIdentical means that no result may differ from that of the local file system.
 	isIdentical bool
-	operations  []operation
+	// isUnrestricted admits calls with several permitted results. Only checkInvariants can judge those.
+	isUnrestricted bool
+	operations     []operation
 }
 
 // step is an operation and the model's predictions of its result.
@@ -31,9 +33,10 @@ type step struct {
 // unless each call is valid and has exactly one permitted result.
 func (p program) predictSteps() (steps []step) {
 	state := newModel(p.hostCount)
+	isRejected := func() bool { return state.isInvalid || state.isUnspecified && !p.isUnrestricted }
 	addSteps := func(operations ...operation) {
 		for _, next := range operations {
-			if state.isUnspecified = state.isUnspecified || !state.isValid(next); state.isUnspecified {
+			if state.isInvalid = state.isInvalid || !state.isValid(next); isRejected() {
 				return
 			}
 			host := state.threads[next.Thread].host
@@ -55,7 +58,7 @@ func (p program) predictSteps() (steps []step) {
 		}
 		addSteps(operation{Call: "list", Thread: thread}, operation{Call: "list-copies", Thread: thread})
 	}
-	if state.isUnspecified {
+	if isRejected() {
 		return nil
 	}
 	return steps
@@ -72,9 +75,10 @@ func wrapInOpen(access operation) []operation {
 func pickOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
 // generateProgram draws from a random subset of the calls and paths, so that rare combinations occur.
-func generateProgram(seed uint64) program {
+func generateProgram(seed uint64, isUnrestricted bool) program {
 	random := rand.New(rand.NewPCG(seed, 0))
-	result := program{hostCount: pickOne(random, 1, 1, 2), cellBytes: pickOne(random, 1, 1, 1000, 4096, 50000), isIdentical: seed%2 == 0}
+	result := program{hostCount: pickOne(random, 1, 1, 2), cellBytes: pickOne(random, 1, 1, 1000, 4096, 50000)}
+	result.isIdentical, result.isUnrestricted = seed%2 == 0, isUnrestricted
 	calls := strings.Fields("open open open close close read read read write write write write read-file write-file")
 	for _, group := range []string{
 		"fork exit", "fork kill", "thread", "dup", "reopen", "load store", "ftruncate", "truncate", "fsync fsync", "fstat lseek stat",

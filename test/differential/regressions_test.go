@@ -17,7 +17,7 @@ func TestShrunkProgramsPass(t *testing.T) {
 	require.NoError(t, yaml.Unmarshal(document, &textByName))
 	for name, text := range textByName {
 		t.Run(name, func(t *testing.T) {
-			parsed := program{hostCount: 1, cellBytes: 1000}
+			parsed := program{hostCount: 1, cellBytes: 1000, isUnrestricted: strings.HasPrefix(name, "unrestricted")}
 			if strings.HasSuffix(name, "on two hosts") {
 				parsed.hostCount = 2
 			}

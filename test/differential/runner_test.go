@@ -86,8 +86,8 @@ func (a *agentThread) endProcess(call string) string {
 	return a.parent.executeCall(operation{Call: "wait", NewID: a.processID}, 0)
 }
 
-// runSteps returns the results up to the first one that is not expected. directories holds the working
-// directory on each host. A result that may lag is polled for lagTimeout.
+// runSteps returns the results up to the first one that is not expected, or all if expected is nil. directories
+// holds the working directory on each host. A result that may lag is polled for lagTimeout.
 func (r *runner) runSteps(steps []step, expected []string, cellBytes int, directories []string, lagTimeout time.Duration) (results []string) {
 	threads := map[int]*agentThread{}
 	// The processes t0 and t1 have the negative ids of their hosts' observers beside them.
@@ -122,7 +122,7 @@ func (r *runner) runSteps(steps []step, expected []string, cellBytes int, direct
 				result = thread.executeCall(next.operation, cellBytes)
 			}
 		}
-		if results = append(results, result); result != expected[index] {
+		if results = append(results, result); expected != nil && result != expected[index] {
 			break
 		}
 	}

@@ -140,7 +140,9 @@ func (h *Handle) recordReply(request *protocol.GetFileRequest, reply *protocol.F
 	defer file.mutex.Unlock()
 	isOriginal := request.File.Inode == file.Ref.Inode
 	if err != nil {
-		if h.writeLease.isOrPrecedes(model.LeaseEpoch(status.GetDetail(err))) && request.File.Inode == h.state.Target().Inode {
+		if isRemover := h.writeLease.isOrPrecedes(model.LeaseEpoch(status.GetDetail(err))); isRemover && isOriginal {
+			file.MarkLocal()
+		} else if isRemover && request.File.Inode == h.state.Target().Inode {
 			h.state.MarkUnlinked()
 		}
 		file.IsUnlinked, file.checkTime = file.IsUnlinked || isOriginal, clock.Now()
@@ -250,12 +252,16 @@ func (h *Handle) advanceToNewest(ctx context.Context, wasLocked bool) error {
 }
 
 func (h *Handle) fetchAndAdvance(ctx context.Context, wasLocked bool) error {
-	reply, err := call(ctx, h.client, mountrpc.GetFile, &protocol.GetFileRequest{File: h.GetFileRef(), Content: true, CheckBucket: h.client.config.Strict})
+	request := &protocol.GetFileRequest{File: h.GetFileRef(), Content: true, CheckBucket: h.client.config.Strict}
+	reply, err := call(ctx, h.client, mountrpc.GetFile, request)
 	if err == nil {
 		h.client.observeStat(reply.Location, reply.Snapshot.Stat)
 		err = h.advanceTo(&reply.Snapshot, wasLocked)
-	} else if last := h.findLastRevision(); last != nil && isGone(err) {
-		err = h.advanceTo(last, wasLocked)
+	} else if isGone(err) {
+		h.recordReply(request, nil, err)
+		if last := h.findLastRevision(); last != nil {
+			err = h.advanceTo(last, wasLocked)
+		}
 	}
 	if err != nil && !isGone(err) {
 		return err

@@ -188,6 +188,11 @@ func (c *Client) RemoveEntry(thread process.Thread, request *protocol.RemoveRequ
 		return 0, err
 	}
 	c.recordRemoval(reply.Snapshot.Stat.Inode)
+	if file := c.findFile(reply.Snapshot.Stat.Inode); file != nil && reply.Snapshot.Stat.ExtraLinkCount == 0 && !request.KeepsOwnSaves {
+		file.mutex.Lock()
+		file.MarkLocal()
+		file.mutex.Unlock()
+	}
 	c.expireFilesAt(request.Location)
 	return reply.Snapshot.Stat.ChangeTime, c.awaitNames(reply.Snapshot.Stat.Kind, request.Location)
 }

@@ -60,6 +60,9 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *protocol.LockRequest)
 	if err := h.followMerge(ctx); err != nil {
 		return false, err
 	}
+	h.file.mutex.Lock()
+	h.state.DropOvertakenTruncation()
+	h.file.mutex.Unlock()
 	defer h.saveLocally() // also if the gateway's reply shows that this host has removed the file
 	saved, err := h.submitDraft(ctx, func(request *protocol.SaveRequest) {
 		if unlock != nil && request.File.Inode == unlock.File.Inode {

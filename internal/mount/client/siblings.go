@@ -100,7 +100,7 @@ func (h *Handle) joinWriters(ctx context.Context, truncates bool) error {
 func (h *Handle) advanceToLocalSaves(ctx context.Context, wasLocked bool) error {
 	h.saveSiblings(ctx)
 	h.file.mutex.Lock()
-	isOutdated := h.isOutdated() || h.state.IsLocal()
+	isOutdated := h.isOutdated() || h.state.IsLocal() || h.state.IsConflicted() && !wasLocked
 	h.file.mutex.Unlock()
 	if !isOutdated {
 		return nil

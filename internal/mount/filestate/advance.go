@@ -1,6 +1,10 @@
 package filestate
 
-import "duplexfs.dev/duplexfs/internal/api/model"
+import (
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+)
 
 // IsAt reports whether an Advance to revision would have no effect.
 func (h *Handle) IsAt(revision model.Revision) bool {
@@ -61,8 +65,21 @@ func (h *Handle) Advance(newer *model.Snapshot, options AdvanceOptions) {
 	case newer.Stat.ImportRevision > base.Revision && (options.WasLocked || !h.hasBaseContent()):
 	case options.HidesChanges, h.HasWrites() && h.isTruncated():
 	default:
+		rebased := h.rebaseOnto(*newer)
+		rebased.isOvertaken = h.isTruncated() && (h.isOvertaken || hasWritesAfter(newer.Extents.Clip(h.retained, newer.Stat.Size), base.Revision))
 		h.lineage = Exact
-		h.replaceDraft(h.rebaseOnto(*newer), &h.advanceCounts.Replacements)
+		h.replaceDraft(rebased, &h.advanceCounts.Replacements)
+	}
+}
+
+func hasWritesAfter(extents model.Extents, revision model.Revision) bool {
+	return slices.ContainsFunc(extents, func(saved model.Extent) bool { return saved.Revision > revision })
+}
+
+// DropOvertakenTruncation precedes a save. A truncation alone never beats written bytes, even after an advance over them.
+func (h *Handle) DropOvertakenTruncation() {
+	if h.isOvertaken {
+		h.replaceDraft(newDraft(h.base), &h.advanceCounts.Replacements)
 	}
 }
 

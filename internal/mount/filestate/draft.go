@@ -50,6 +50,8 @@ type draft struct {
 	isTimeExplicit bool
 	// retained is how many bytes of the base survive truncation.
 	retained uint64
+	// isOvertaken means that the only change is a truncation, and that it would remove bytes that were saved after it.
+	isOvertaken bool
 	// deferredMask selects the deferredAttributes that the next save sets.
 	deferredMask       protocol.AttributeMask
 	deferredAttributes model.Attributes

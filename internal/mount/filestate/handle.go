@@ -131,7 +131,7 @@ func (h *Handle) beginChange(next Phase, modifyTime int64) {
 		}
 	}
 	h.file.changeCount++
-	h.changeIndex, h.modifyTime, h.isTimeExplicit = h.file.changeCount, modifyTime, false
+	h.changeIndex, h.modifyTime, h.isTimeExplicit, h.isOvertaken = h.file.changeCount, modifyTime, false, false
 }
 
 // AdvanceModifyTime records that h is still being written. It reports false if a program has set the time.

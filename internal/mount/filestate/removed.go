@@ -1,8 +1,6 @@
 package filestate
 
 import (
-	"slices"
-
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 )
@@ -35,7 +33,7 @@ func (f *File) RecordLastRevision(snapshot *model.Snapshot) {
 }
 
 // FindLastRevision returns a copy of the newest revision of the file that the host has. It returns nil if there is
-// none, or if h belongs to a conflict copy with a name.
+// none, or if h belongs to a conflict copy and could only make another.
 func (h *Handle) FindLastRevision() *model.Snapshot {
 	last := h.file.lastRevision
 	for _, other := range h.file.handles {
@@ -43,7 +41,7 @@ func (h *Handle) FindLastRevision() *model.Snapshot {
 			last = &other.base
 		}
 	}
-	if last == nil || h.conflictCopy != nil && !h.IsLocal() {
+	if last == nil || h.conflictCopy != nil && !h.file.isLocal {
 		return nil
 	}
 	return new(*last)
@@ -66,7 +64,7 @@ func (h *Handle) SaveLocally(isLocked bool, relatives []*Handle) {
 		h.Advance(last, AdvanceOptions{})
 	}
 	if canPublish && last.Stat.Revision > h.base.Stat.Revision {
-		canPublish = h.HasWrites() && !slices.ContainsFunc(last.Extents, func(saved model.Extent) bool { return saved.Revision > h.base.Stat.Revision })
+		canPublish = h.HasWrites() && !hasWritesAfter(last.Extents, h.base.Stat.Revision)
 	}
 	if !h.IsDirty() {
 		return

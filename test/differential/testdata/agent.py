@@ -36,6 +36,8 @@ def read_content(descriptor):
 def access_mapping(descriptor, offset, data):
     """Stores and syncs data, or returns the content if data is empty. The mmap module would close a duplicate."""
     size = os.fstat(descriptor).st_size
+    if data and offset + len(data) > size:  # The store would raise SIGBUS.
+        raise OSError(errno.ERANGE, "store")
     if size == 0:
         return b""
     address = libc.mmap(None, size, mmap.PROT_READ | (mmap.PROT_WRITE if data else 0), mmap.MAP_SHARED, descriptor, 0)

@@ -1,0 +1,146 @@
+package differential
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// These invariants hold under every reading of the rules, so they need no notion of a revision, a save or a
+// lock, and nothing of the model:
+//
+//  1. Errors and listings are those of the local file system.
+//  2. A read returns whole cells that were written to that file, at that offset.
+//  3. A thread reads what it has written through the same open, at least until the next lock call or another thread's use.
+//  4. A written cell ends up in its file or a conflict copy, unless a later call could have replaced it.
+
+// writtenCell is one cell of a successful write. The offset of an append is unknown.
+type writtenCell struct {
+	letter           byte
+	offset, thread   int
+	writer           *openFile
+	isLive, isRecent bool
+}
+
+type openFile struct {
+	cells      *[]*writtenCell
+	isAppender bool
+}
+
+func (c *writtenCell) isIn(content string) bool {
+	return c.offset < len(content) && content[c.offset] == c.letter || c.writer.isAppender && strings.IndexByte(content, c.letter) >= 0
+}
+
+// invariantChecker identifies a file by the address of its list of cells.
+type invariantChecker struct {
+	files       map[string]*[]*writtenCell
+	descriptors map[int]*openFile
+	allCells    []*writtenCell
+	lastReads   map[*[]*writtenCell]string
+}
+
+var errnoPattern = regexp.MustCompile(`^E(NOENT|EXIST|AGAIN|IO|STALE|INVAL|ACCES|NODEV|NOLCK)$|^no result|Error`)
+
+// checkInvariants describes the first violation in results, if any. steps ends by reading every file and conflict copy.
+func checkInvariants(steps []step, localResults, results []string) string {
+	checker := &invariantChecker{files: map[string]*[]*writtenCell{}, descriptors: map[int]*openFile{}, lastReads: map[*[]*writtenCell]string{}}
+	for index, result := range results {
+		call, local, violation := steps[index].operation, localResults[index], ""
+		dependsOnContent := slices.Contains(strings.Fields("read load store stat fstat lseek list-copies"), call.Call)
+		if result != local && (!dependsOnContent || errnoPattern.MatchString(result) || errnoPattern.MatchString(local)) {
+			violation = fmt.Sprintf("the local file system returns %q", local)
+		} else if !errnoPattern.MatchString(result) && result != "ERANGE" {
+			violation = checker.checkCall(call, result)
+		}
+		if violation != "" {
+			return formatResults(steps, results[:index+1]) + violation
+		}
+	}
+	return ""
+}
+
+func (c *invariantChecker) checkCall(o operation, result string) (violation string) {
+	const endOfFile = 1 << 30
+	opened := c.descriptors[o.Descriptor]
+	for _, cell := range c.allCells {
+		cell.isRecent = cell.isRecent && (cell.writer != opened || cell.thread == o.Thread)
+	}
+	switch o.Call {
+	case "open":
+		if c.files[o.Path] == nil {
+			c.files[o.Path] = new([]*writtenCell)
+		}
+		if c.descriptors[o.NewID] = (&openFile{c.files[o.Path], o.Flags&unix.O_APPEND != 0}); o.Flags&unix.O_TRUNC != 0 {
+			replaceCells(*c.files[o.Path], 0, endOfFile)
+		}
+	case "dup":
+		c.descriptors[o.NewID] = opened
+	case "reopen":
+		c.descriptors[o.NewID] = &openFile{cells: opened.cells}
+	case "write", "store":
+		if !opened.isAppender {
+			replaceCells(*opened.cells, o.Offset, o.Offset+len(o.Data))
+		}
+		for index := range len(o.Data) {
+			cell := &writtenCell{o.Data[index], o.Offset + index, o.Thread, opened, true, true}
+			*opened.cells, c.allCells = append(*opened.cells, cell), append(c.allCells, cell)
+		}
+	case "ftruncate":
+		replaceCells(*opened.cells, o.Length, endOfFile)
+	case "truncate":
+		replaceCells(*c.files[o.Path], o.Length, endOfFile)
+	case "rename":
+		moved := c.files[o.Path]
+		delete(c.files, o.Path)
+		c.files[o.NewPath] = moved
+	case "unlink":
+		delete(c.files, o.Path)
+	case "flock", "setlk", "ofd-setlk":
+		for _, cell := range c.allCells {
+			cell.isRecent = false
+		}
+	case "read", "load":
+		c.lastReads[opened.cells] = result
+		return checkRead(opened, o.Thread, result)
+	case "list-copies":
+		return c.checkSurvival(strings.Split(strings.Trim(result, "[]"), "]["))
+	}
+	return ""
+}
+
+func replaceCells(cells []*writtenCell, start, end int) {
+	for _, cell := range cells {
+		cell.isLive = cell.isLive && !cell.writer.isAppender && (cell.offset < start || cell.offset >= end)
+	}
+}
+
+func checkRead(opened *openFile, thread int, content string) (violation string) {
+	for offset, letter := range []byte(content) {
+		isSource := func(cell *writtenCell) bool {
+			return cell.letter == letter && (cell.offset == offset || cell.writer.isAppender)
+		}
+		if letter != '_' && !slices.ContainsFunc(*opened.cells, isSource) {
+			return fmt.Sprintf("no call wrote %c at offset %d", letter, offset)
+		}
+	}
+	for _, cell := range *opened.cells {
+		if cell.isLive && cell.isRecent && cell.writer == opened && cell.thread == thread && !cell.isIn(content) {
+			return fmt.Sprintf("the thread's own %c is missing", cell.letter)
+		}
+	}
+	return ""
+}
+
+func (c *invariantChecker) checkSurvival(copies []string) (violation string) {
+	for path, cells := range c.files {
+		for _, cell := range *cells {
+			if cell.isLive && !cell.isIn(c.lastReads[cells]) && !slices.ContainsFunc(copies, cell.isIn) {
+				return fmt.Sprintf("the %c at offset %d of %s is lost", cell.letter, cell.offset, path)
+			}
+		}
+	}
+	return ""
+}
