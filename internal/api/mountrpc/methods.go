@@ -28,7 +28,7 @@ var (
 var (
 	// Lookup reports an absent name as Found == false, so that the reply still renews the directory lease.
 	Lookup = rpc.NewMethod[protocol.LookupRequest, protocol.LookupReply](410, "mount.lookup")
-	// LookupFile is Lookup without a directory lease, for the next request of a system call.
+	// LookupFile is Lookup for a known system call, with what its next request needs.
 	LookupFile = rpc.NewMethod[protocol.FileLookupRequest, protocol.FileLookupReply](771, "mount.lookup_file")
 	// GetFile follows renames, and fails with status.NotFound if the inode has no name. If a file
 	// program removed it, the Detail is the epoch of its lease, for several Lease.PinInterval.

@@ -7,11 +7,20 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 func (c *call) createEntry(ctx context.Context, request *protocol.CreateRequest) (*protocol.FileReply, error) {
 	if err := cmp.Or(c.checkLocation(request.Location), checkCreate(request)); err != nil {
 		return nil, err
+	}
+	// The host may have skipped the lookup of an O_EXCL create, which heals lost events and covers a stale feed.
+	if request.Kind == model.KindFile && !request.Resumable {
+		switch _, err := c.findName(ctx, request.Location, false); status.GetCode(err) {
+		case status.Unavailable, status.Overloaded, status.NotLeader, status.Internal:
+			return nil, err
+		default: // Only the command can give a final answer, because the request may be a repetition.
+		}
 	}
 	command := &namespace.CreateCommand{Request: *request}
 	c.restrictAttributes(&command.Request.Attributes)

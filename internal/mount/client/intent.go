@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+	"hash/maphash"
 	"os"
 	"path"
 	"path/filepath"
@@ -15,6 +17,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/mount/process"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
@@ -39,6 +42,8 @@ type LookupOptions struct {
 	// IsRevalidation means that the kernel has an entry for the name. Without one, an open with O_CREAT
 	// locks the directory exclusively during the lookup.
 	IsRevalidation bool
+	// MayCreate means that the caller evidently may add a name to the directory.
+	MayCreate bool
 	// Cached is the revision of which the kernel has pages under the name, or zero.
 	Cached protocol.FileRevision
 }
@@ -76,15 +81,19 @@ func peekPathCall(thread process.Thread, assumedPath string) pathCall {
 }
 
 // intentTable holds one intent per thread. It is direct-mapped: a collision costs one call.
-type intentTable [intentSlotCount]atomic.Pointer[intent]
+type intentTable struct {
+	slots [intentSlotCount]atomic.Pointer[intent]
+	// skippedNames holds hashes of locations. A program that polls for a lock file must not cause a commit each time.
+	skippedNames [intentSlotCount]atomic.Uint64
+}
 
 func (t *intentTable) putIntent(added *intent) {
 	added.expiry = clock.Now() + intentLifetime
-	t[added.thread%intentSlotCount].Store(added)
+	t.slots[added.thread%intentSlotCount].Store(added)
 }
 
 func (t *intentTable) takeIntent(thread process.Thread) *intent {
-	if taken := t[thread%intentSlotCount].Swap(nil); taken != nil && taken.thread == thread && clock.Now() < taken.expiry {
+	if taken := t.slots[thread%intentSlotCount].Swap(nil); taken != nil && taken.thread == thread && clock.Now() < taken.expiry {
 		return taken
 	}
 	return nil
@@ -126,6 +135,9 @@ func (c *Client) LookupForCaller(location model.Location, options LookupOptions)
 	isForThisLookup := current != nil && !current.isForOpen && current.systemCall == systemCall && current.user == options.User &&
 		current.request.Location.Name == location.Name && current.request.Shard == location.Directory.Home()
 	if !isForThisLookup {
+		if c.canSkipLookup(location, options, systemCall) {
+			return model.Stat{}, nil, cmp.Or(c.awaitSaves(c.getContext(), location), errNotFound)
+		}
 		current = c.startIntent(location, options, systemCall)
 		isForThisLookup = current != nil && current.request.Location == location
 	}
@@ -149,6 +161,19 @@ func (c *Client) LookupForCaller(location model.Location, options LookupOptions)
 		c.intents.putIntent(current)
 	}
 	return stat, content, err
+}
+
+// canSkipLookup reports whether the kernel's next request, if location is absent, is an exclusive create, which
+// fails by itself if it is not. That create needs a reading of the shard's clock.
+func (c *Client) canSkipLookup(location model.Location, options LookupOptions, systemCall pathCall) bool {
+	_, flags, isOpen := systemCall.ParseOpen()
+	if !isOpen || flags&(os.O_CREATE|os.O_EXCL|unix.O_PATH|unix.O_DIRECTORY) != os.O_CREATE|os.O_EXCL ||
+		!options.MayCreate || options.IsRevalidation || path.Base(systemCall.path) != location.Name {
+		return false
+	}
+	hash := maphash.Comparable(locationSeed, location)
+	return c.intents.skippedNames[hash%intentSlotCount].Swap(hash) != hash &&
+		c.clocks.convertTime(0, []statemachine.ShardID{location.Directory.Home()})[0].Term != 0 && options.Thread.IsAtLastComponent()
 }
 
 func (c *Client) canLookupLocally(location model.Location) bool {

@@ -32,7 +32,9 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	thread := getThread(header)
 	fs.mutex.Lock()
 	_, isRetry := fs.retries[thread]
-	known := fs.entries[model.Location{Directory: fs.nodes[header.NodeId].stat.Inode, Name: name}]
+	parent, caller := &fs.nodes[header.NodeId].stat, fs.getCaller(header)
+	mayCreate := caller.Uid == 0 || isEvidentlyPermitted(caller, parent.Attributes, fuse.W_OK)
+	known := fs.entries[model.Location{Directory: parent.Inode, Name: name}]
 	cached := known.getCachedRevision()
 	fs.mutex.Unlock()
 	isRetry = isRetry || thread == 0 // callers outside the PID namespace cannot be told apart
@@ -43,6 +45,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 		location = current
 		stat, content, err = fs.client.LookupForCaller(location, client.LookupOptions{
 			Thread: thread, User: model.MakeUser(header.Uid), NeedsContent: isRetry, IsRevalidation: known != nil, Cached: cached,
+			MayCreate: mayCreate && !fs.client.IsReadOnly(),
 		})
 		return err
 	})

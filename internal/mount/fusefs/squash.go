@@ -35,6 +35,11 @@ func isPermitted(caller fuse.Owner, attributes model.Attributes, mask uint32) bo
 	return mode&mask == mask
 }
 
+// isEvidentlyPermitted is isPermitted for any supplementary groups of caller.
+func isEvidentlyPermitted(caller fuse.Owner, attributes model.Attributes, mask uint32) bool {
+	return isPermitted(caller, attributes, mask) && isPermitted(fuse.Owner{Uid: caller.Uid, Gid: attributes.GID}, attributes, mask)
+}
+
 func (fs *fileSystem) checkSquashedAccess(header *fuse.InHeader, id uint64, mask uint32) fuse.Status {
 	if fs.isSquashed(header) && !isPermitted(anonymousOwner, fs.copyNode(id).stat.Attributes, mask) {
 		return fuse.EACCES

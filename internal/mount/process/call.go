@@ -2,8 +2,10 @@ package process
 
 import (
 	"bytes"
+	"regexp"
 	"runtime"
 	"strconv"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -39,19 +41,10 @@ func (t Thread) PeekCall() (call Call) {
 		return call
 	}
 	var line [128]byte
-	path := append(strconv.AppendUint(append(make([]byte, 0, 32), "/proc/"...), uint64(t), 10), "/syscall\x00"...)
-	descriptor, _, errno := unix.RawSyscall(unix.SYS_OPENAT, 0, uintptr(unsafe.Pointer(&path[0])), unix.O_RDONLY|unix.O_CLOEXEC)
-	if errno != 0 {
-		return call
-	}
-	readLine := func() {
-		_, _, _ = unix.RawSyscall6(unix.SYS_PREAD64, descriptor, uintptr(unsafe.Pointer(&line)), uintptr(len(line)), 0, 0, 0)
-	}
-	if readLine(); bytes.HasPrefix(line[:], []byte("running")) { // This thread has preempted t.
+	if t.readCallFile(line[:]); bytes.HasPrefix(line[:], []byte("running")) { // This thread has preempted t.
 		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
-		readLine()
+		t.readCallFile(line[:])
 	}
-	_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, descriptor, 0, 0)
 	rest := line[:]
 	for index := range call {
 		var field []byte
@@ -62,6 +55,62 @@ func (t Thread) PeekCall() (call Call) {
 		}
 	}
 	return call
+}
+
+// callFiles is a direct-mapped cache of open /proc/TID/syscall files. An entry is 0, or a thread id
+// above a descriptor. A reader takes the entry out while it uses the descriptor.
+var callFiles [127]atomic.Uint64
+
+// readCallFile leaves line unchanged if t has ended or may not be traced.
+func (t Thread) readCallFile(line []byte) {
+	slot := &callFiles[int(t)%len(callFiles)]
+	readEntry := func(entry uint64) (isRead bool) {
+		if Thread(entry>>32) == t { // The read fails if the id now belongs to another thread.
+			if isRead = readRaw(uint32(entry), line); isRead {
+				entry = slot.Swap(entry)
+			}
+		}
+		if entry != 0 {
+			closeRaw(uint32(entry))
+		}
+		return isRead
+	}
+	if readEntry(slot.Swap(0)) {
+		return
+	}
+	if descriptor, isOpen := t.openRaw("syscall"); isOpen {
+		readEntry(uint64(t)<<32 | uint64(descriptor))
+	}
+}
+
+func (t Thread) openRaw(name string) (descriptor uint32, isOpen bool) {
+	path := []byte("/proc/" + strconv.Itoa(int(t)) + "/" + name + "\x00")
+	result, _, errno := unix.RawSyscall(unix.SYS_OPENAT, 0, uintptr(unsafe.Pointer(&path[0])), unix.O_RDONLY|unix.O_CLOEXEC)
+	return uint32(result), errno == 0
+}
+
+func readRaw(descriptor uint32, content []byte) (isRead bool) {
+	_, _, errno := unix.RawSyscall6(unix.SYS_PREAD64, uintptr(descriptor), uintptr(unsafe.Pointer(&content[0])), uintptr(len(content)), 0, 0, 0)
+	return errno == 0
+}
+
+func closeRaw(descriptor uint32) {
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, uintptr(descriptor), 0, 0)
+}
+
+// lastLookupFrames matches the call of fuse_lookup by fuse_atomic_open.
+var lastLookupFrames = regexp.MustCompile(`\] fuse_lookup\b.*\n.*\] fuse_atomic_open\b`)
+
+// IsAtLastComponent reports whether the lookup for which t waits is known to be that of the last name of an
+// open. The path cannot prove that, because a symlink can put the same name earlier.
+func (t Thread) IsAtLastComponent() bool {
+	descriptor, isOpen := t.openRaw("stack")
+	if !isOpen {
+		return false
+	}
+	defer closeRaw(descriptor)
+	var frames [512]byte
+	return readRaw(descriptor, frames[:]) && lastLookupFrames.Match(frames[:])
 }
 
 // ParseOpen returns the arguments of open and openat.

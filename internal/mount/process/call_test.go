@@ -43,3 +43,13 @@ func BenchmarkPeekCall(b *testing.B) {
 		thread.PeekCall()
 	}
 }
+
+func TestPeekCallKeepsABoundedNumberOfDescriptors(t *testing.T) {
+	countDescriptors := func() int { return len(Thread(os.Getpid()).listDirectory("fd", 0)) }
+	initialCount := countDescriptors()
+	for range 3 * len(callFiles) {
+		thread, _ := startBlockedOpen(t)
+		require.False(t, thread.IsAtLastComponent())
+	}
+	require.Less(t, countDescriptors(), initialCount+2*len(callFiles))
+}
