@@ -84,3 +84,12 @@ func TestLogrotateLosesNoLine(t *testing.T) {
 	require.NoError(t, appenders.Wait())
 	require.ElementsMatch(t, expected, strings.Fields(rotator.runScript("zcat -f app*")))
 }
+
+func TestWriteAfterTruncationOfFileThatAnotherHostRemovedIsKept(t *testing.T) {
+	f := useSharedCluster(t)
+	f.hosts[0].writeFile("doc", "base")
+	file := f.hosts[0].openFile("doc", os.O_WRONLY|os.O_TRUNC)
+	require.NoError(t, f.hosts[1].Unlink("doc"))
+	require.NoError(t, errors.Join(file.Sync(), file.WriteAll([]byte("kept")), file.Close()))
+	f.waitForTree(tree{"doc.conflict": "kept"})
+}

@@ -129,6 +129,10 @@ func serveMount(ctx context.Context, host *client.Client, directory string, opti
 	if err != nil {
 		return err
 	}
+	if err := host.GetLockRegistry().Open(directory); err != nil {
+		slog.Warn("a restart of this mount will not fence the programs that held locks", "error", err)
+	}
+	defer host.GetLockRegistry().Close()
 	if err = redirectLog(); err == nil && options.notifiesParent {
 		err = fstab.NotifyParent()
 	}

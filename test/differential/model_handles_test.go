@@ -293,7 +293,8 @@ func (m *model) saveHandle(h *handle) {
 		saved.content = h.applyWrites(f.getNewestContent())
 		m.publishRevision(h, saved)
 	default:
-		m.rejectIf(h.written == 0 && intervening.written == 0) // Two truncations leave nothing to keep.
+		m.rejectIf(f.remover != nil && h.mayBeLocked && m.threads[1].host > 0) // A removed file can have no conflict copy.
+		m.rejectIf(h.written == 0 && intervening.written == 0)                 // Two truncations leave nothing to keep.
 		m.saveToCopy(h)
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/mount/process"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
@@ -84,6 +85,7 @@ type Client struct {
 	lease          atomic.Pointer[lease]
 	clocks         shardClocks
 	pendingCloses  sync.Map // *Handle: the sequence of the last grant before a close that left it unsaved
+	lockRegistry   process.LockRegistry
 	renewalRequest chan struct{}
 	offers         sync.Map // waiter id: *offeredLock
 	handovers      handoverSocket

@@ -112,6 +112,7 @@ func (h *Handle) recordCreation(isExclusive bool) error {
 		h.state.Fail(errLockLost)
 	} else if isExclusive {
 		h.file.exclusiveCreator = h
+		h.file.updateRegistry()
 	}
 	h.file.mutex.Unlock()
 	switch {
@@ -130,6 +131,7 @@ func (c *Client) recordRemoval(inode model.InodeID) {
 		file.mutex.Lock()
 		defer file.mutex.Unlock()
 		file.exclusiveCreator = nil
+		file.updateRegistry()
 	}
 }
 
@@ -144,7 +146,7 @@ func (c *Client) checkLostLocks(thread process.Thread) error {
 	c.mutex.Lock()
 	lost := slices.Clone(c.lostLocks)
 	c.mutex.Unlock()
-	if slices.ContainsFunc(lost, func(lock lostLock) bool { return lock.family.HasMember(thread) }) {
+	if slices.ContainsFunc(lost, func(lock lostLock) bool { return lock.family.HasMember(thread) }) || c.lockRegistry.HasLostLock(thread) {
 		return errLockLost
 	}
 	return nil

@@ -95,7 +95,8 @@ type Handle struct {
 	state          *filestate.Handle
 	referenceCount int
 	// lostLease is the expired lease under which the handle held a lock.
-	lostLease *lease
+	lostLease    *lease
+	registration process.Registration
 	// isSaving means that a request from state.NewSaveRequest may still apply.
 	isSaving bool
 	writers  []writer
@@ -219,6 +220,7 @@ func (c *Client) removeHandle(handle *Handle) {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
 	handle.state.Close()
+	handle.setRegistered(false)
 	handle.dropUnsavedState()
 	c.guards.removeHandle(handle)
 	c.pendingCloses.Delete(handle)

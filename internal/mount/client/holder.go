@@ -80,6 +80,7 @@ func (f *file) findHolder(owner Owner, isFlock bool) *lockHolder {
 }
 
 func (f *file) dropIdleHolders() {
+	f.updateRegistry()
 	f.holders = slices.DeleteFunc(f.holders, func(holder *lockHolder) bool {
 		return len(holder.ranges) == 0 && !holder.isUncertain && holder.requestCount == 0
 	})

@@ -255,6 +255,7 @@ func (h *Handle) finishSave(request *protocol.SaveRequest, reply *protocol.FileR
 	}
 	if reply.Snapshot.Stat.Inode == h.file.Ref.Inode && !request.MayStayOpen { // The name now outlasts the lease.
 		h.file.exclusiveCreator = nil
+		h.file.updateRegistry()
 	}
 	previousExtentCount := len(h.state.Base().Extents)
 	h.state.FinishSave(request, reply, h.listRelatives(&reply.Snapshot.Stat))

@@ -1,5 +1,7 @@
 package client
 
+import "slices"
+
 const (
 	// A write-back counts as one write if it exceeds maxComparedBytes or changes more than maxChangedRunCount runs.
 	maxComparedBytes   = 64 << 10
@@ -7,14 +9,16 @@ const (
 )
 
 // WriteBack takes whole pages of a shared mapping. Under a lock it writes only the bytes that differ,
-// so that the save merges with other holders' records in the same page.
+// so that the save merges with other holders' records in the same page. It does the same beside another dirty
+// handle, whose truncation the unchanged bytes must not undo.
 func (h *Handle) WriteBack(pages []byte, offset uint64) error {
 	defer h.finishWriteBack()
 	h.file.mutex.Lock()
-	isLocked := h.isLocked() || h.client.guards.isGuarded(h)
+	isCompared := h.isLocked() || h.client.guards.isGuarded(h) ||
+		slices.ContainsFunc(h.file.handles, func(other *Handle) bool { return other != h && other.state.IsDirty() })
 	h.file.mutex.Unlock()
 	runs := [][2]int{{0, len(pages)}}
-	if isLocked && len(pages) <= maxComparedBytes {
+	if isCompared && len(pages) <= maxComparedBytes {
 		current := make([]byte, len(pages))
 		if byteCount, _ := h.ReadAt(current, offset); byteCount == len(pages) {
 			if changed := listChangedRuns(current, pages); len(changed) <= maxChangedRunCount {

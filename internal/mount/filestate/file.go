@@ -24,6 +24,8 @@ type File struct {
 	isLocal bool
 	// lastRevision is the newest revision that was read just before a removal, or saved after it.
 	lastRevision *model.Snapshot
+	// unlockedRevision is the newest revision that this host has saved without a lock.
+	unlockedRevision model.Revision
 
 	handles []*Handle
 	// changeCount orders the changes of different handles.

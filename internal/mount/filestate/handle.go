@@ -115,6 +115,7 @@ func (h *Handle) Write(write model.Extent, isAppend bool, modifyTime int64) {
 
 // Resize is O_TRUNC and ftruncate.
 func (h *Handle) Resize(size uint64, modifyTime int64) {
+	h.DropOvertakenTruncation()
 	h.restoreEmptyDraft(size)
 	h.beginChange(h.getPhaseAfterResize(size), modifyTime)
 	h.setSize(size)

@@ -60,7 +60,7 @@ func (f *File) GetKeptExtents() model.Extents {
 func (h *Handle) SaveLocally(isLocked bool, relatives []*Handle) {
 	file, last := h.file, h.FindLastRevision()
 	canPublish := last != nil && h.conflictCopy == nil && h.condition == usable
-	if canPublish && !h.isTruncated() && (h.phase == Appended || isLocked && len(h.ListOverlaps(last)) == 0) {
+	if canPublish && !h.isTruncated() && (h.phase == Appended || isLocked && file.unlockedRevision <= h.base.Stat.Revision && len(h.ListOverlaps(last)) == 0) {
 		h.Advance(last, AdvanceOptions{})
 	}
 	if canPublish && last.Stat.Revision > h.base.Stat.Revision {
@@ -76,7 +76,7 @@ func (h *Handle) SaveLocally(isLocked bool, relatives []*Handle) {
 	} else if h.IsOverwriting() || last.Stat.Revision > h.base.Stat.Revision {
 		stat.AppendBase = stat.Revision
 	}
-	reply.Snapshot.Stat = stat
+	request.Locked, reply.Snapshot.Stat = isLocked, stat
 	if h.FinishSave(request, reply, relatives); canPublish {
 		h.replaceBaseExtents(coalesceExtents(h.base.Extents))
 		file.lastRevision = new(h.base)

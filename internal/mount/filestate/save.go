@@ -58,7 +58,9 @@ func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileR
 		}
 	}
 	if saved.Stat.Inode == h.file.Ref.Inode {
-		h.file.RecordStat(reply.Location, &saved.Stat)
+		if h.file.RecordStat(reply.Location, &saved.Stat); !request.Locked {
+			h.file.unlockedRevision = saved.Stat.Revision
+		}
 	} else {
 		h.conflictCopy = &model.FileRef{Location: reply.Location, Inode: saved.Stat.Inode}
 	}

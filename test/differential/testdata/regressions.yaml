@@ -101,3 +101,8 @@ lock of a removed file shows the last save on two hosts:
   t0 open 2 a CREAT|RDWR; t0 write 2 aa 0; t0 fsync 2; t1 open 3 a WRONLY; t1 write 3 b 0; t1 close 3; t0 unlink a; t0 flock 2 shared; t0 read 2
 unrestricted truncation before a lock does not remove a later save:
   t0 open 2 a CREAT|WRONLY; t0 write 2 l 0; t0 close 2; t1 open 3 a RDWR|TRUNC; t0 open 4 a TRUNC|WRONLY; t0 write 4 DDD 0; t0 close 4; t1 flock 3 shared
+unrestricted extension after a lock does not zero a later save:
+  t0 open 2 a CREAT|WRONLY; t0 write 2 l 0; t0 close 2; t1 open 3 a RDWR|TRUNC; t0 open 4 a TRUNC|WRONLY; t0 write 4 DDD 0; t0 close 4;
+  t1 flock 3 shared; t1 ftruncate 3 5
+unrestricted mapped store does not undo a truncation:
+  t0 open 2 a CREAT|WRONLY; t0 open 3 a RDWR|SYNC; t0 write 3 zzz 5; t0 ftruncate 2 2; t0 store 3 ff 0
