@@ -15,6 +15,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
 
 const (
@@ -26,7 +28,8 @@ const (
 	backlogBatchCount = 4
 	backlogQueueTime  = 200 * time.Millisecond
 	maxReceiverCount  = 256
-	// maxHandlerCount bounds the batches in progress.
+	// maxHandlerCount bounds the batches in progress. The bound falls to minHandlerCount while their imports time out.
+	minHandlerCount = 8
 	maxHandlerCount = 512
 	// longPollTime also bounds how long a poll on a dead connection hides new events.
 	longPollTime = 5 * time.Second
@@ -50,6 +53,9 @@ type queueConsumer struct {
 	goroutines    sync.WaitGroup
 	receiverCount atomic.Int32
 	handlerSlots  *semaphore.Weighted
+	// handlerLimit sets handlerWeight, the share of handlerSlots that one batch takes.
+	handlerLimit  *workqueue.AdaptiveLimit
+	handlerWeight atomic.Int64
 	// slowUntil is the clock.Now() up to which slowVisibilityTimeout applies.
 	slowUntil atomic.Int64
 	errorLog  rate.Sometimes
@@ -80,6 +86,9 @@ func (c *Client) SetQueuePaused(isPaused bool) { c.isQueuePaused.Store(isPaused)
 func (q *queueConsumer) run(ctx context.Context) {
 	q.errorLog.Interval = 10 * time.Second
 	q.handlerSlots = semaphore.NewWeighted(maxHandlerCount)
+	q.handlerLimit = workqueue.NewAdaptiveLimit(maxHandlerCount, maxHandlerCount, func(limit int) {
+		q.handlerWeight.Store(int64(maxHandlerCount / max(limit, minHandlerCount)))
+	})
 	q.startReceiver(ctx)
 	q.goroutines.Wait()
 }
@@ -128,12 +137,13 @@ func (q *queueConsumer) receiveBatches(ctx context.Context) {
 
 // dispatchBatch receives a batch once a handler is free, and starts to handle it.
 func (q *queueConsumer) dispatchBatch(ctx context.Context) (messageBatch, error) {
-	if err := q.handlerSlots.Acquire(ctx, 1); err != nil {
+	weight := q.handlerWeight.Load()
+	if err := q.handlerSlots.Acquire(ctx, weight); err != nil {
 		return messageBatch{}, err
 	}
 	batch, err := q.receiveBatch(ctx)
 	q.goroutines.Go(func() {
-		defer q.handlerSlots.Release(1)
+		defer q.handlerSlots.Release(weight)
 		if err := cmp.Or(err, q.handleBatch(ctx, &batch)); err != nil && ctx.Err() == nil {
 			q.errorLog.Do(func() { slog.Warn("the change feed failed; retrying", "error", err) })
 		}
@@ -146,7 +156,9 @@ func (q *queueConsumer) dispatchBatch(ctx context.Context) (messageBatch, error)
 func (q *queueConsumer) handleBatch(ctx context.Context, batch *messageBatch) error {
 	extendVisibility := func() { q.slowUntil.Store(int64(clock.Now() + slowVisibilityTimeout)) }
 	defer time.AfterFunc(visibilityTimeout/2, extendVisibility).Stop()
+	startTime := time.Now()
 	results := q.handle(ctx, batch.events)
+	q.adaptHandlerLimit(startTime, results)
 	receipts := make([]receiptEntry, 0, len(batch.messages))
 	for index, message := range batch.messages {
 		if err := cmp.Or(results[:message.eventCount]...); err == nil {
@@ -160,6 +172,21 @@ func (q *queueConsumer) handleBatch(ctx context.Context, batch *messageBatch) er
 		return nil
 	}
 	return q.deleteBatch(ctx, receipts)
+}
+
+// adaptHandlerLimit leaves an overload in the queue. Otherwise receiving each event many times would take the CPU of the imports.
+func (q *queueConsumer) adaptHandlerLimit(startTime time.Time, results []error) {
+	pendingCount := 0
+	for _, err := range results {
+		if status.Is(err, status.Pending) {
+			pendingCount++
+		}
+	}
+	if pendingCount > maxBatchMessages/2 {
+		q.handlerLimit.RecordThrottling(startTime)
+	} else if pendingCount == 0 {
+		q.handlerLimit.RecordSuccess()
+	}
 }
 
 // The message attributes whose difference is the time in the queue, in milliseconds on the clock of SQS.

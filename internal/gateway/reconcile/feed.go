@@ -101,6 +101,9 @@ func (s *Service) finishEvent(event *bucket.Event, result HintResult) error {
 	if result.Code == status.OK {
 		eventCount.Inc()
 	}
+	if result.Code == status.Pending { // makes the consumer of the queue take fewer events
+		return status.Errorf(status.Pending, "synchronize key %q: %s", event.Key, result.Cause)
+	}
 	return result.makeError(event.Key)
 }
 

@@ -49,8 +49,13 @@ func newWorkers() *workers {
 	newPool := func(limit int) *workqueue.Pool[job] {
 		return workqueue.NewPool(limit, limit, func(j job) { j.scheduler.runTask(j.task, j.pool) })
 	}
+	var importGate workqueue.Gate
+	importPool := workqueue.NewPool(importConcurrency, importConcurrency, func(j job) {
+		importGate.AwaitTurn(1)
+		j.scheduler.runTask(j.task, j.pool)
+	})
 	w := &workers{
-		interactivePool: newPool(interactiveConcurrency), importPool: newPool(importConcurrency), movePool: newPool(maxMoveConcurrency),
+		interactivePool: newPool(interactiveConcurrency), importPool: importPool, movePool: newPool(maxMoveConcurrency),
 		exportPools: [...]*workqueue.Pool[job]{newPool(smallExportConcurrency), newPool(largeExportConcurrency), newPool(largeExportConcurrency)},
 		backlog:     admission.NewBacklog(),
 		lastWrites:  otter.Must(&otter.Options[string, bucketWrite]{MaximumSize: 10_000}),

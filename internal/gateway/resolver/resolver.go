@@ -3,6 +3,7 @@ package resolver
 
 import (
 	"context"
+	"sync"
 
 	"duplexfs.dev/duplexfs/internal/api/dirlease"
 	"duplexfs.dev/duplexfs/internal/api/keymap"
@@ -20,9 +21,10 @@ const cacheCapacity = 250_000
 
 // Resolver is safe for concurrent use.
 type Resolver struct {
-	node  *shard.Node
-	cache *dirlease.Cache
-	terms shard.TermRegistry[term]
+	node     *shard.Node
+	cache    *dirlease.Cache
+	terms    shard.TermRegistry[term]
+	renewals sync.Map // statemachine.ShardID: chan struct{}
 }
 
 // New registers a Resolver with node, which must not be running yet.
@@ -56,7 +58,22 @@ func (r *Resolver) Resolve(ctx context.Context, prefix string) (directory model.
 
 // LookupName returns the entry at location, or the zero Stat. A directory usually comes from the cache.
 func (r *Resolver) LookupName(ctx context.Context, location model.Location) (model.Stat, error) {
-	if stat, _, isTrusted := r.cache.Get(location); isTrusted {
+	stat, _, isTrusted := r.cache.Get(location)
+	if !isTrusted && stat.Inode != 0 {
+		// One lookup renews the shard's lease for all callers that find it expired.
+		shard, renewed := location.Directory.Home(), make(chan struct{})
+		if running, exists := r.renewals.LoadOrStore(shard, renewed); exists {
+			select {
+			case <-running.(chan struct{}):
+			case <-ctx.Done():
+			}
+			stat, _, isTrusted = r.cache.Get(location)
+		} else {
+			defer close(renewed)
+			defer r.renewals.Delete(shard)
+		}
+	}
+	if isTrusted {
 		return stat, nil
 	}
 	ticket := r.cache.BeginLookup(location)
