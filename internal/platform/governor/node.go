@@ -1,6 +1,7 @@
 package governor
 
 import (
+	"log/slog"
 	"math"
 	"sync"
 	"time"
@@ -22,6 +23,9 @@ func StartForNode() (stop func()) {
 	g := newGovernor(minNodeProcessorCount, math.MaxInt)
 	if g == nil {
 		return func() {}
+	}
+	if err := setMonitorSlack(); err != nil {
+		slog.Debug("cannot set the timer slack of the runtime's monitor thread", "error", err)
 	}
 	var sampler sync.WaitGroup
 	stopped := make(chan struct{})
