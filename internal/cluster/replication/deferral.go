@@ -9,10 +9,11 @@ import (
 )
 
 // A commit needs only a quorum. A leader sends an entry at once to as many followers as that takes.
-// The others receive entries in batches, which share one frame, one sync and one reply. A failed
-// follower delays a commit by at most deferralInterval.
+// The others receive entries at the next tick. The ticks of all nodes are aligned, so those batches share
+// their syncs. A failed follower delays a commit by at most commitTimeout.
 const (
-	deferralInterval = 12 * time.Millisecond
+	// commitTimeout is the age at which an uncommitted entry is sent to every follower.
+	commitTimeout = 12 * time.Millisecond
 	// latencyClass is the difference in latency that changes the order of two followers.
 	latencyClass = 25 * time.Millisecond
 )
@@ -55,9 +56,7 @@ func (r *replica) sendInOrder(remote *remoteReplica, message *raftpb.Message) {
 		p.deferMessage(r.group, message)
 		return
 	}
-	if remote.deferredBatch > p.sentBatchCount {
-		p.sendDeferred()
-	}
+	remote.sendDeferred()
 	p.sendMessage(r.group, message)
 }
 
@@ -65,16 +64,41 @@ func (p *peer) deferMessage(group GroupID, message *raftpb.Message) {
 	if p.deferred = appendMessage(p.deferred, group, message); len(p.deferred) >= flushFrameBytes {
 		p.sendDeferred()
 	}
-	if runtime := p.runtime; !runtime.hasDeferralTimer {
-		runtime.hasDeferralTimer = true
-		time.AfterFunc(deferralInterval, func() { runtime.postEvent(runtime.sendDeferred) })
+	p.runtime.startDeferralTimer(commitTimeout)
+}
+
+func (rt *Runtime) startDeferralTimer(delay time.Duration) {
+	if !rt.hasDeferralTimer {
+		rt.hasDeferralTimer = true
+		time.AfterFunc(delay, func() { rt.postEvent(rt.sendOverdueEntries) })
 	}
 }
 
-func (rt *Runtime) sendDeferred() {
+// sendOverdueEntries ends the deferral for each group that has not committed an entry within commitTimeout.
+func (rt *Runtime) sendOverdueEntries() {
 	rt.hasDeferralTimer = false
-	for _, peer := range rt.peers {
-		peer.sendDeferred()
+	var delays []time.Duration
+	for _, r := range rt.getReplicas() {
+		if r.leadership == nil || len(r.leadership.proposed) == 0 {
+			continue
+		}
+		if remaining := r.leadership.proposed[0][0].appendTime + commitTimeout - rt.now; remaining > 0 {
+			delays = append(delays, remaining)
+			continue
+		}
+		for _, remote := range r.remotes {
+			remote.sendDeferred()
+		}
+	}
+	if len(delays) > 0 {
+		rt.startDeferralTimer(slices.Min(delays))
+	}
+}
+
+// sendDeferred sends the peer's deferred batch if that has a message for r.
+func (r *remoteReplica) sendDeferred() {
+	if r.deferredBatch > r.peer.sentBatchCount {
+		r.peer.sendDeferred()
 	}
 }
 

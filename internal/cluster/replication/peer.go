@@ -82,6 +82,7 @@ func (p *peer) requireContact(interval time.Duration) {
 
 func (p *peer) tick() {
 	runtime := p.runtime
+	p.sendDeferred()
 	p.saveWitnesses()
 	p.latency.finishTick(runtime.now)
 	if p.outbound != nil && runtime.now-max(p.dialTime, p.grant.Load().expiry-leaderLeaseDuration) > echoTimeout {

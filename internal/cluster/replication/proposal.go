@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"sync"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -25,6 +26,8 @@ type Proposal struct {
 	result   any
 	err      error
 	done     chan struct{}
+	// appendTime is set for the first proposal of each entry.
+	appendTime time.Duration
 }
 
 // proposalQueue holds the proposals of a replica until the next round of the loop.
@@ -138,6 +141,7 @@ func (r *replica) proposeEntry(proposals []*Proposal, byteCount int) error {
 	entryCount.Inc()
 	r.runtime.countCommands(len(proposals))
 	r.allowDeferral(proposals)
+	proposals[0].appendTime = r.runtime.now
 	current.proposed = append(current.proposed, proposals)
 	r.markReady()
 	return nil
