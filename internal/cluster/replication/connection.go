@@ -30,7 +30,7 @@ type nonblockingWriter interface {
 	TryWrite(data []byte) bool
 }
 
-// connection is a stream to a peer. After the hellos it carries frames from the dialer, or one snapshot.
+// connection is a stream to a peer. After the hellos it carries frames, or one snapshot from the dialer.
 type connection struct {
 	stream net.Conn
 	reader *bufio.Reader

@@ -113,24 +113,29 @@ func (p *peer) startDial() {
 	sent := p.makeHello(false)
 	rt.goroutines.Go(func() {
 		c, err := rt.dialPeer(p, sent, func(c *connection) {
-			c.frames, c.spare = make(chan []byte, maxQueuedFrames), make(chan []byte, maxSpareBuffers)
+			rt.startFrameWriter(c)
 			p.outbound, p.isDialing, p.dialTime = c, false, rt.now
 			p.openFrame()
-			rt.goroutines.Go(c.writeFrames)
 		})
 		if err != nil {
 			slog.Debug("cannot connect to a replication peer", "peer", p.node, "error", err.Error())
 			rt.postEvent(func() { p.isDialing, p.dialTime = false, rt.now })
 			return
 		}
-		// The peer sends nothing more, so this read returns when the connection ends.
-		_, _ = c.reader.ReadByte()
-		rt.postEvent(func() {
-			if p.outbound == c {
-				p.closeOutbound()
-			}
-		})
+		logConnectionEnd(p.node, rt.readFrames(p, c))
 	})
+}
+
+// startFrameWriter runs on the loop, after this node's hello has been written to c.
+func (rt *Runtime) startFrameWriter(c *connection) {
+	c.frames, c.spare = make(chan []byte, maxQueuedFrames), make(chan []byte, maxSpareBuffers)
+	rt.goroutines.Go(c.writeFrames)
+}
+
+func logConnectionEnd(node NodeID, err error) {
+	if err != nil {
+		slog.Debug("a replication connection ended", "peer", node, "error", err.Error())
+	}
 }
 
 // ServePeer serves a stream that the authenticated node from has opened with Config.Dial. It
@@ -138,9 +143,7 @@ func (p *peer) startDial() {
 func (rt *Runtime) ServePeer(from NodeID, stream net.Conn) {
 	c := newConnection(rt.ctx, stream)
 	defer c.close()
-	if err := rt.serveConnection(from, c); err != nil {
-		slog.Debug("a replication connection ended", "peer", from, "error", err.Error())
-	}
+	logConnectionEnd(from, rt.serveConnection(from, c))
 }
 
 func (rt *Runtime) serveConnection(from NodeID, c *connection) error {
@@ -174,10 +177,12 @@ func (rt *Runtime) serveConnection(from NodeID, c *connection) error {
 	if received.IsSnapshot {
 		return rt.receiveSnapshot(c)
 	}
+	rt.postEvent(func() { rt.startFrameWriter(c) })
 	return rt.readFrames(sender, c)
 }
 
 func (rt *Runtime) readFrames(sender *peer, c *connection) error {
+	defer rt.postEvent(func() { sender.closeConnection(c) })
 	for {
 		body, err := c.readBlock(maxFrameBytes)
 		if err != nil {

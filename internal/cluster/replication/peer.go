@@ -39,6 +39,7 @@ type peer struct {
 	lastSampleTime time.Duration
 	latency        latencyMeter
 
+	// Frames arrive on either connection. See selectConnection.
 	inbound, outbound *connection
 	isDialing         bool
 	// dialTime is the end of the last connection attempt.
@@ -86,7 +87,7 @@ func (p *peer) tick() {
 	p.saveWitnesses()
 	p.latency.finishTick(runtime.now)
 	if p.outbound != nil && runtime.now-max(p.dialTime, p.grant.Load().expiry-leaderLeaseDuration) > echoTimeout {
-		p.closeOutbound()
+		p.closeSelected()
 	}
 	if p.needsReplies = p.pingInterval > 0; p.needsReplies {
 		if p.sentSequence != runtime.writer.durableSequence {
@@ -106,7 +107,7 @@ func (p *peer) openFrame() bool {
 		return false
 	}
 	if p.frame == nil {
-		p.frame = p.outbound.getBuffer()
+		p.frame = p.selectConnection().getBuffer()
 		p.runtime.pendingPeers = append(p.runtime.pendingPeers, p)
 	}
 	return true
@@ -144,14 +145,15 @@ func (p *peer) flushFrame() {
 	}
 	header.encodeInto(p.frame)
 	frameCount.Inc()
-	if !p.outbound.sendFrame(p.frame) {
-		p.closeOutbound()
+	if !p.selectConnection().sendFrame(p.frame) {
+		p.closeSelected()
 	}
 	p.frame = nil
 }
 
 func (p *peer) receiveFrame(source *connection, header frameHeader, messages []groupMessage) {
-	if p.inbound != source {
+	// A frame that was overtaken when the peer changed connections counts as lost.
+	if source != p.inbound && source != p.outbound || header.sendTime < p.echo {
 		return
 	}
 	runtime := p.runtime
@@ -170,6 +172,31 @@ func (p *peer) receiveFrame(source *connection, header frameHeader, messages []g
 	}
 	for _, each := range messages {
 		runtime.receiveMessage(p, each.group, each.message)
+	}
+}
+
+// selectConnection prefers the connection that the node with the lower id has dialed. With both
+// directions on one connection, TCP's acknowledgements need no packets of their own.
+func (p *peer) selectConnection() *connection {
+	if p.node < p.runtime.config.NodeID && p.inbound != nil && p.inbound.frames != nil {
+		return p.inbound
+	}
+	return p.outbound
+}
+
+// closeSelected closes every connection that selectConnection can return.
+func (p *peer) closeSelected() {
+	p.closeConnection(p.selectConnection())
+	p.closeOutbound()
+}
+
+// closeConnection does nothing if c has been replaced.
+func (p *peer) closeConnection(c *connection) {
+	switch c {
+	case p.inbound:
+		p.closeInbound()
+	case p.outbound:
+		p.closeOutbound()
 	}
 }
 
