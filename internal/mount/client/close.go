@@ -169,10 +169,13 @@ func (h *Handle) Release(description Description) (isLast bool) {
 	file.mutex.Lock()
 	for _, holder := range file.holders {
 		if holder.handle == h && holder.description == description {
-			holder.isReleasing = true
+			for _, held := range holder.ranges {
+				held.Value.grant.isClosed.Store(true)
+			}
 			for thread, sequence := range holder.listWeakened(model.Lock{End: model.LockEnd}) {
 				guarded = append(guarded, c.guards.listGuarded(thread, sequence)...)
 			}
+			holder.isReleasing, holder.guardedAtClose = true, guarded
 			unlocks = append(unlocks, model.Lock{Owner: uint64(holder.owner), Flock: holder.isFlock, End: model.LockEnd})
 		}
 	}

@@ -17,6 +17,8 @@ type grant struct {
 	// rangeCount is guarded by the mutex of the locked file.
 	rangeCount int
 	element    *list.Element
+	// isClosed means that a last close has ended the lock for its program, and the unlock has not applied yet.
+	isClosed atomic.Bool
 }
 
 // guardTable records which handles each thread has used while it held a lock, since a lock on one
@@ -69,9 +71,12 @@ func (t *guardTable) findNewGrant(thread process.Thread, handle *Handle) *grant 
 		return nil
 	}
 	newest := guards.grants.Back().Value.(*grant)
+	for newest.isClosed.Load() && newest.element.Prev() != nil {
+		newest = newest.element.Prev().Value.(*grant)
+	}
 	if newest.lease.isFenced() {
 		delete(t.threads, thread)
-	} else if guards.handles[handle] < newest.sequence {
+	} else if !newest.isClosed.Load() && guards.handles[handle] < newest.sequence {
 		return newest
 	}
 	return nil

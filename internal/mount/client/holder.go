@@ -23,6 +23,8 @@ type lockHolder struct {
 	isUncertain  bool
 	isReleasing  bool
 	requestCount int
+	// guardedAtClose lists the handles that the locks guarded when isReleasing was set.
+	guardedAtClose []*Handle
 	// grantedWaiterID is protocol.LockRequest.GrantedWaiterID.
 	grantedWaiterID uint64
 	// finalUnlock is closed, and then nil, once a final unlock has applied. The owner's requests wait for that.

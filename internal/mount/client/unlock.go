@@ -19,6 +19,11 @@ func (h *Handle) saveGuardedHandles(ctx context.Context, holder *lockHolder, wea
 		guarded = append(guarded, h.client.guards.listGuarded(thread, sequence)...)
 		closed = append(closed, h.client.listPendingCloses(sequence)...)
 	}
+	h.file.mutex.Lock()
+	if holder.isReleasing { // The program has gone on since its close, and its later writes may be unfinished.
+		guarded = slices.DeleteFunc(guarded, func(other *Handle) bool { return !slices.Contains(holder.guardedAtClose, other) })
+	}
+	h.file.mutex.Unlock()
 	for index, other := range slices.Concat(guarded, closed) {
 		other.file.mutex.Lock()
 		hasChanges := len(other.writers) > 0 || other.isClosing()

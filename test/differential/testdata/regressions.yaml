@@ -106,3 +106,6 @@ unrestricted extension after a lock does not zero a later save:
   t1 flock 3 shared; t1 ftruncate 3 5
 unrestricted mapped store does not undo a truncation:
   t0 open 2 a CREAT|WRONLY; t0 open 3 a RDWR|SYNC; t0 write 3 zzz 5; t0 ftruncate 2 2; t0 store 3 ff 0
+release of two locks does not publish the first write of a handle on two hosts:
+  t1 open 2 a CREAT|WRONLY; t1 write 2 w 0; t1 close 2; t1 open 3 b CREAT|RDWR; t1 fsync 3; t1 open 4 a WRONLY;
+  t1 ofd-setlk 3 shared 1 5; t1 flock 3 exclusive; t1 close 3; t1 write 4 y 0; t0 open 5 a RDONLY; t0 read 5
