@@ -83,10 +83,16 @@ func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, locat
 			entry.Stat.PermissionSource = model.PermissionsInherited
 		}
 	}
-	object := request.Version.MakeRef(request.Key)
+	object, sync := request.Version.MakeRef(request.Key), namespace.EntrySync{HasUnreadPredecessor: hasUnreadPredecessor}
+	if isRead := request.Mode != keytable.ImportListed && request.Mode != keytable.ImportTrusted; isRead && !inheritsPermissions(request) {
+		sync.HasStatedPermissions = request.Missing&protocol.SetPermissions == 0 && !request.NeedsMetadata
+	} else if isRead && wasVisible && entry.NeedsMetadata {
+		sync.InheritingImportCount = entry.Sync.InheritingImportCount + 1
+	}
 	entry.AddImportedRevision(txn, object)
 	entry.Change++
-	entry.Stat.Attributes, entry.Sync = attributes, namespace.EntrySync{Source: object, HasUnreadPredecessor: hasUnreadPredecessor}
+	sync.Source = object
+	entry.Stat.Attributes, entry.Sync = attributes, sync
 	isUnchecked := (request.NeedsMetadata || request.Mode == keytable.ImportAnnounced && !directory.Listed) && (!wasVisible || entry.NeedsMetadata)
 	entry.NeedsMetadata = request.Mode == keytable.ImportListed || request.Mode == keytable.ImportTrusted || isUnchecked || hasUnreadPredecessor
 	if request.Mode == keytable.ImportListed {

@@ -6,6 +6,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
@@ -147,8 +148,13 @@ func getCheckpoint(view *statemachine.View, query *ImportCheckpoint) (*ImportChe
 func setMetadata(txn *statemachine.Txn, batch *MetadataBatch) (*wire.Empty, error) {
 	for _, metadata := range batch.Entries {
 		entry := namespace.LoadReferencedEntry(txn, metadata.File)
-		if entry == nil || !entry.NeedsMetadata || entry.Stat.Revision != metadata.Revision {
+		if entry == nil || !entry.NeedsMetadata || uint64(entry.Stat.Revision-metadata.Revision) > entry.Sync.InheritingImportCount {
 			continue
+		}
+		if entry.Stat.Revision != metadata.Revision {
+			if metadata.Missing |= ^protocol.SetPermissions; metadata.Kind != entry.Stat.Kind {
+				continue
+			}
 		}
 		if metadata.Kind != 0 {
 			entry.Stat.Kind = metadata.Kind

@@ -33,6 +33,11 @@ type EntrySync struct {
 	HasUnreadPredecessor bool
 	// ImportedSource is the Source that HasUnreadPredecessor refers to, once a directory move has copied it.
 	ImportedSource *model.ObjectRef
+	// The next two keep a stream of imports from starving the first stat of an entry that NeedsMetadata.
+	// InheritingImportCount counts the latest imports that stated no permission, and so changed none.
+	InheritingImportCount uint64
+	// HasStatedPermissions means that the last import stated them all.
+	HasStatedPermissions bool
 }
 
 // FormerFile is what a name keeps of the file that a program has unlinked or renamed away.

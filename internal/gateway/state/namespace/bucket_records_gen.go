@@ -3,9 +3,10 @@
 package namespace
 
 import (
+	"github.com/tinylib/msgp/msgp"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
-	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -374,8 +375,8 @@ func (z *DirectorySync) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.Host)
 	if z.Source == nil {
 		o = msgp.AppendNil(o)
@@ -413,6 +414,8 @@ func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.InheritingImportCount)
+	o = msgp.AppendBool(o, z.HasStatedPermissions)
 	return
 }
 
@@ -534,6 +537,22 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.InheritingImportCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "InheritingImportCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasStatedPermissions, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasStatedPermissions")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -566,6 +585,7 @@ func (z *EntrySync) Msgsize() (s int) {
 	} else {
 		s += z.ImportedSource.Msgsize()
 	}
+	s += msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -45,6 +45,8 @@ func inheritObjectMetadata(txn *statemachine.Txn, entry *Entry) {
 	}
 	if former := TakeFormerFile(txn, entry.location); former != nil {
 		entry.Sync.Replaced = &former.Object
+	} else if write := entry.Superseded; write != nil && write.Object != nil { // The name has been vacant for minutes.
+		entry.Sync.Replaced = write.Object
 	}
 }
 

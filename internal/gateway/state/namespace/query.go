@@ -49,7 +49,7 @@ func lookupName(view *statemachine.View, query *FileQuery) (*Result, error) {
 	if entry.NeedsMetadata && !query.Origin.NamesChecked {
 		return nil, errUnlisted
 	}
-	if entry.NeedsMetadata {
+	if entry.NeedsMetadata && !entry.Sync.HasStatedPermissions {
 		entry.Stat.PermissionSource = model.PermissionsUnknown
 	}
 	view.Scope = statemachine.Scope(entry.location.Directory)
