@@ -11,7 +11,7 @@ import (
 )
 
 // scanDelayPerEntry keeps the repeated scans of a long page to about a sixth of the shard's time.
-const scanDelayPerEntry = 5 * time.Microsecond
+const scanDelayPerEntry = 8 * time.Microsecond
 
 // sharedPage answers all the equal requests that arrived before its scan began. It is immutable.
 type sharedPage struct {

@@ -60,9 +60,12 @@ type overlay struct {
 	writes    []sortedWrite
 	byteCount int64
 
-	// tree holds a prefix of writes. Only a scan extends it, so a follower rarely pays for it.
-	treeMutex sync.Mutex
-	tree      *btree.BTreeG[sortedWrite]
+	// tree holds those of the first indexedCount writes whose first byte, which names a table, a scan has covered.
+	// Only a scan extends it, so a follower rarely pays for it.
+	treeMutex    sync.Mutex
+	tree         *btree.BTreeG[sortedWrite]
+	indexedCount int
+	isIndexed    [256]bool
 }
 
 func newOverlay(expectedCount int) *overlay {
@@ -93,19 +96,42 @@ func (o *overlay) listSorted() []sortedWrite {
 	return sorted
 }
 
-func (o *overlay) getTree() *btree.BTreeG[sortedWrite] {
+// getTree returns a tree with every write from start to end. It stays as it is until the next set.
+func (o *overlay) getTree(start, end []byte) *btree.BTreeG[sortedWrite] {
+	first, last := 0, len(o.isIndexed)-1
+	if len(start) > 0 {
+		first = int(start[0])
+	}
+	if len(end) > 0 {
+		last = int(end[0])
+	}
 	o.treeMutex.Lock()
 	defer o.treeMutex.Unlock()
-	for _, write := range o.writes[o.tree.Len():] {
-		o.tree.ReplaceOrInsert(write)
+	if slices.Contains(o.isIndexed[first:last+1], false) {
+		var isAdded [256]bool
+		for table := first; table <= last; table++ {
+			isAdded[table], o.isIndexed[table] = !o.isIndexed[table], true
+		}
+		o.tree = o.tree.Clone() // concurrent scans keep the original
+		o.indexWrites(o.writes[:o.indexedCount], &isAdded)
 	}
+	o.indexWrites(o.writes[o.indexedCount:], &o.isIndexed)
+	o.indexedCount = len(o.writes)
 	return o.tree
+}
+
+func (o *overlay) indexWrites(writes []sortedWrite, isSelected *[256]bool) {
+	for _, write := range writes {
+		if isSelected[write.high>>56] {
+			o.tree.ReplaceOrInsert(write)
+		}
+	}
 }
 
 // scanRange calls scanBelow, which scans the same range of the next older layer, and merges its
 // pairs with the overlay. Like scanBelow, it returns false if visit has stopped the scan.
 func (o *overlay) scanRange(start, end []byte, visit visitor, scanBelow func(visitor) bool) bool {
-	cursor := overlayCursor{tree: o.getTree(), end: end}
+	cursor := overlayCursor{tree: o.getTree(start, end), end: end}
 	cursor.fillPage(string(start))
 	if len(cursor.page) == 0 {
 		return scanBelow(visit)

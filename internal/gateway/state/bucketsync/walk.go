@@ -86,7 +86,7 @@ func (w *walker) advanceWalk(directory *namespace.Directory, walk *WalkInfo) boo
 	var entryKeys [][]byte
 	var previousKeys []string
 	namespace.ScanEntries(w.txn, directory.ID, walk.Cursor, func(location model.Location, value []byte) bool {
-		if kv.DecodeRecord[namespace.EntryHeader](value).Stat.Kind == model.KindDirectory {
+		if namespace.DecodeEntryHeader(value).Stat.Kind == model.KindDirectory {
 			updates = append(updates, namespace.MakePrefixUpdate(directory, namespace.DecodeEntry(location, value)))
 		} else {
 			entryKeys = append(entryKeys, namespace.MakeEntryKey(location))

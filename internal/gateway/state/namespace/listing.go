@@ -1,8 +1,11 @@
 package namespace
 
 import (
+	"cmp"
 	"context"
 	"slices"
+
+	"github.com/tinylib/msgp/msgp"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
@@ -29,6 +32,18 @@ type ScannedEntries struct {
 	BusyIndexes []int
 }
 
+// DecodeEntryHeader decodes a value from ScanEntries. Unlike the generated method, it does not parse the later fields.
+func DecodeEntryHeader(value []byte) (header EntryHeader) {
+	_, rest, lengthErr := msgp.ReadArrayHeaderBytes(value)
+	rest, statErr := header.Stat.UnmarshalMsg(rest)
+	rest, stateErr := header.State.UnmarshalMsg(rest)
+	var err error
+	if header.NeedsMetadata, _, err = msgp.ReadBoolBytes(rest); cmp.Or(lengthErr, statErr, stateErr, err) != nil {
+		return *kv.DecodeRecord[EntryHeader](value)
+	}
+	return header
+}
+
 func scanDirectory(view *statemachine.View, query *DirectoryQuery) (*ScannedEntries, error) {
 	directory, err := describeDirectory(view, query)
 	if err != nil {
@@ -39,7 +54,7 @@ func scanDirectory(view *statemachine.View, query *DirectoryQuery) (*ScannedEntr
 	}
 	scanned := &ScannedEntries{}
 	ScanEntries(view, directory.ID, query.Request.After, func(location model.Location, value []byte) bool {
-		switch header := kv.DecodeRecord[EntryHeader](value); {
+		switch header := DecodeEntryHeader(value); {
 		case len(scanned.Entries) == int(query.Request.Limit):
 			scanned.More = true
 		case header.State == EntryLive && header.NeedsMetadata && !query.Origin.NamesChecked:

@@ -1,0 +1,28 @@
+package state
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestConcurrentFirstScansOfTablesSeeEveryWrite(t *testing.T) {
+	const tableCount, rowCount = 16, 200
+	writes := newOverlay(0)
+	for index := range tableCount * rowCount {
+		writes.set([]byte{byte(index % tableCount), byte(index / tableCount)}, []byte{1}, presenceUnknown)
+	}
+	var scans sync.WaitGroup
+	for table := range byte(tableCount) {
+		scans.Go(func() {
+			var visitCount byte
+			writes.scanRange([]byte{table}, []byte{table + 1}, func(key, _ []byte) bool {
+				visitCount++
+				return assert.Equal(t, []byte{table, visitCount - 1}, key)
+			}, func(visitor) bool { return true })
+			assert.EqualValues(t, rowCount, visitCount)
+		})
+	}
+	scans.Wait()
+}
