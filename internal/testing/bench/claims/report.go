@@ -34,6 +34,7 @@ type Report struct {
 	Stat          bench.Latency            `json:"stat"`
 	CachedRead    bench.Latency            `json:"cached_read"`
 	Read          bench.Latency            `json:"read"`
+	StartDelay    bench.Latency            `json:"start_delay"`
 	CacheHitRate  float64                  `json:"cache_hit_rate,omitempty"`
 	NetworkFloor  map[string]bench.Latency `json:"network_floor,omitempty"`
 	MountToBucket bench.Latency            `json:"mount_to_bucket"`
@@ -75,7 +76,7 @@ func (r *Results) BuildReport() *Report {
 		Parameters: r.Parameters, Mounts: r.MountCount, PreparedDocuments: r.PreparedDocuments,
 		Save: r.Save.Summarize(), Stat: r.Actions[statAction].Summarize(), CachedRead: r.CachedRead.Summarize(),
 		MountToBucket: r.Visibility[fileSide].Summarize(), BucketToMount: r.Visibility[objectSide].Summarize(),
-		Read: r.Actions[readAction].Summarize(), NetworkFloor: map[string]bench.Latency{},
+		Read: r.Actions[readAction].Summarize(), StartDelay: r.StartDelay.Summarize(), NetworkFloor: map[string]bench.Latency{},
 		FinalCheckSeconds: bench.ComputeRatio(r.FinalCheckTime, time.Second),
 		FeedDelayMs:       r.FeedDelay.Milliseconds(),
 		VisibilityTrendMs: computeTrend(r.Timeline, func(second Second) int64 { return slices.Max(second.MaxVisibilityMs[:]) }),

@@ -43,6 +43,7 @@ type Results struct {
 	Problems         bench.Problems
 	Actions          [actionKindCount]bench.Histogram
 	Save, CachedRead bench.Histogram
+	StartDelay       bench.Histogram
 	Visibility       [2]bench.Histogram           // By the side that wrote.
 	NetworkFloor     [floorLength]bench.Histogram // By the number of round trips, less 1.
 	Bytes            [2]int64                     // Read and written, by side.
@@ -188,6 +189,7 @@ func (r *Results) addResults(part *Results) {
 	r.FinalCheckTime = max(r.FinalCheckTime, part.FinalCheckTime)
 	r.Problems.Merge(&part.Problems)
 	r.Save.Merge(&part.Save)
+	r.StartDelay.Merge(&part.StartDelay)
 	r.CachedRead.Merge(&part.CachedRead)
 	r.Usage.Merge(part.Usage)
 	r.addEdits(part.Edits)

@@ -206,6 +206,9 @@ func (e *execution) measureAction() error {
 		}
 		return fmt.Errorf("overloaded: %s did not start within %v of its schedule", actionDefinitions[e.kind].name, maxQueueDelay)
 	}
+	if e.kind == statAction {
+		e.results.StartDelay.Record(e.queueDelay)
+	}
 	err := e.performAction()
 	if err == nil {
 		e.results.recordAction(e.kind, e.offset, e.getElapsed()-e.offset)
