@@ -13,13 +13,13 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/progress"
+	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 	"duplexfs.dev/duplexfs/internal/testing/bench"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
 const (
 	// Each kind of action has its own queue and workers, so that a contended lock delays no stat.
-	queueCapacity     = 1 << 16
 	fileWorkerCount   = 256
 	objectWorkerCount = 1024
 	// maxQueueDelay ends an overloaded run: an action that cannot start within it counts as failed.
@@ -139,7 +139,7 @@ func (g *generator) applyLoad(ctx context.Context) {
 
 	scheduleCtx, cancel := context.WithTimeout(ctx, g.config.Duration)
 	defer cancel()
-	var background, workers sync.WaitGroup
+	var background, actions sync.WaitGroup
 	background.Go(func() { g.monitorBacklog(scheduleCtx) })
 	addresses := g.config.Cluster.EchoAddresses
 	for index := range min(len(addresses), maxFloorProbeCount) {
@@ -149,16 +149,17 @@ func (g *generator) applyLoad(ctx context.Context) {
 	if g.config.DuringLoad != nil {
 		background.Go(func() { g.results.Problems.AddFailure(g.config.DuringLoad(scheduleCtx)) })
 	}
-	var queues [actionKindCount]chan action
+	var pools [actionKindCount]*workqueue.Pool[action]
 	for kind, definition := range actionDefinitions {
-		queues[kind] = make(chan action, queueCapacity)
 		workerCount := fileWorkerCount
 		if definition.putShare > 0 {
 			workerCount = objectWorkerCount
 		}
-		for range workerCount {
-			workers.Go(func() { g.serveQueue(ctx, queues[kind]) })
-		}
+		pools[kind] = workqueue.NewPool(workerCount, workerCount, func(next action) {
+			defer actions.Done()
+			g.serveAction(ctx, next)
+		})
+		defer pools[kind].Close()
 	}
 
 	for next := range generateSchedule(&g.config) {
@@ -166,27 +167,23 @@ func (g *generator) applyLoad(ctx context.Context) {
 		if ctx.Err() != nil {
 			break
 		}
-		queues[next.kind] <- next
+		actions.Add(1)
+		pools[next.kind].Submit(next)
 	}
-	for _, queue := range queues {
-		close(queue)
-	}
-	workers.Wait()
+	actions.Wait()
 	g.results.Elapsed, g.results.Usage = max(g.getElapsed(), g.config.Duration), meter.ReadUsage()
 	g.results.BucketRequests = countRequests()
 	background.Wait()
 	g.recordFeedFaults(ctx)
 }
 
-func (g *generator) serveQueue(ctx context.Context, queue <-chan action) {
-	for next := range queue {
-		if next.kind != editAction {
-			g.runAction(ctx, next)
-			continue
-		}
-		for isAdmitted := g.editQueues.admitEdit(next); isAdmitted; next, isAdmitted = g.editQueues.finishEdit(next.rank) {
-			g.runAction(ctx, next)
-		}
+func (g *generator) serveAction(ctx context.Context, next action) {
+	if next.kind != editAction {
+		g.runAction(ctx, next)
+		return
+	}
+	for isAdmitted := g.editQueues.admitEdit(next); isAdmitted; next, isAdmitted = g.editQueues.finishEdit(next.rank) {
+		g.runAction(ctx, next)
 	}
 }
 
