@@ -13,8 +13,10 @@ const (
 	// A round waits for more requests once a node gets minDelayedRate of them per second. The wait
 	// grows with the rate, up to its maximum at maxDelayedRate. See journal/store-cpu.md.
 	minDelayedRate = 300
-	maxDelayedRate = 1500
+	maxDelayedRate = 1000
 	rateWindow     = 100 * time.Millisecond
+	// A round starts after quietInterval without a request, because its clients may all be waiting for it.
+	quietInterval = 6 * time.Millisecond
 
 	// A round that reaches either limit starts at once.
 	roundBytes = 2 << 20
@@ -98,13 +100,26 @@ func (i *intake[Request]) takeRounds(ctx context.Context) iter.Seq[[]Request] {
 	}
 }
 
-func (i *intake[Request]) takeRound(delay time.Duration) (round []Request) {
-	if delay > 0 {
+// waitForRequests returns after delay, or once the round is full or has stopped growing.
+func (i *intake[Request]) waitForRequests(delay time.Duration) {
+	for previousCount := 1; delay > 0; delay -= quietInterval {
 		select {
 		case <-i.full:
-		case <-time.After(delay):
+			return
+		case <-time.After(min(delay, quietInterval)):
 		}
+		i.mutex.Lock()
+		count := len(i.requests)
+		i.mutex.Unlock()
+		if count == previousCount {
+			return
+		}
+		previousCount = count
 	}
+}
+
+func (i *intake[Request]) takeRound(delay time.Duration) (round []Request) {
+	i.waitForRequests(delay)
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if len(i.full) > 0 {

@@ -18,7 +18,7 @@ import (
 // the pack, and then sends one batch to each shard. So the bytes pass through neither the Raft log
 // nor the database, and the requests share every message and fdatasync.
 const (
-	maxWriteDelay = 25 * time.Millisecond
+	maxWriteDelay = 60 * time.Millisecond
 
 	// minPackBytes is the size below which a file costs more than bodies inside the commands.
 	minPackBytes = 48 << 10

@@ -188,13 +188,13 @@ func (s *Signature) checkTime(now time.Time) error {
 }
 
 func (s *Signature) appendCanonicalRequest(buffer []byte, request *http.Request, query url.Values) ([]byte, error) {
-	buffer = appendStrings(buffer, request.Method, "\n", httpbinding.EscapePath(request.URL.Path, false), "\n")
+	buffer = appendStrings(buffer, request.Method, "\n", escapeText(request.URL.Path, false), "\n")
 
 	parameters := make([][2]string, 0, 16)
 	for name, values := range query {
 		for _, value := range values {
 			if name != "X-Amz-Signature" {
-				parameters = append(parameters, [2]string{httpbinding.EscapePath(name, true), httpbinding.EscapePath(value, true)})
+				parameters = append(parameters, [2]string{escapeText(name, true), escapeText(value, true)})
 			}
 		}
 	}
@@ -205,6 +205,17 @@ func (s *Signature) appendCanonicalRequest(buffer []byte, request *http.Request,
 
 	buffer, err := s.appendCanonicalHeaders(append(buffer, '\n'), request)
 	return appendStrings(buffer, "\n", s.signedHeaders, "\n", s.payloadHash), err
+}
+
+// escapeText is httpbinding.EscapePath without its allocations for a text that needs no escape.
+func escapeText(text string, escapesSlash bool) string {
+	for _, octet := range []byte(text) {
+		isPlain := 'a' <= octet|0x20 && octet|0x20 <= 'z' || '-' <= octet && octet <= '9' || octet == '_'
+		if !isPlain || octet == '/' && escapesSlash {
+			return httpbinding.EscapePath(text, escapesSlash)
+		}
+	}
+	return text
 }
 
 func (s *Signature) appendCanonicalHeaders(buffer []byte, request *http.Request) ([]byte, error) {
