@@ -1,38 +1,68 @@
 package chunk
 
 import (
-	"sync"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
-
-	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 )
 
 const (
 	// minDirectBytes is the size from which direct I/O saves CPU; see journal/chunks.md.
-	minDirectBytes  = 512 << 10
+	minDirectBytes  = 128 << 10
 	directAlignment = 4096
+	// A node has at most transferCount writes of transferBytes in the disk's queue, because each sync
+	// of the Raft log waits behind them.
+	transferBytes = 512 << 10
+	transferCount = 2
 )
 
-var alignedBuffers = sync.Pool{New: func() any {
-	buffer := make([]byte, chunkref.MaxSize+directAlignment)
-	return new(buffer[-uintptr(unsafe.Pointer(&buffer[0]))%directAlignment:])
-}}
+// transferBuffers holds the aligned buffers that no write is using.
+type transferBuffers chan []byte
 
-// writeDirect writes the whole blocks of data to the empty file with O_DIRECT, and returns the
-// remaining bytes: all of them on a file system without direct I/O.
-func writeDirect(file vfs.File, data []byte) ([]byte, error) {
-	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT); err != nil {
-		return data, nil
+func newTransferBuffers() transferBuffers {
+	buffers := make(transferBuffers, transferCount)
+	for range transferCount {
+		buffer := make([]byte, transferBytes+directAlignment)
+		buffers <- buffer[-uintptr(unsafe.Pointer(&buffer[0]))%directAlignment:][:transferBytes]
 	}
-	buffer := alignedBuffers.Get().(*[]byte)
-	defer alignedBuffers.Put(buffer)
-	byteCount := copy(*buffer, data[:len(data)/directAlignment*directAlignment])
-	if _, err := file.Write((*buffer)[:byteCount]); err != nil {
-		return nil, err
+	return buffers
+}
+
+// enableDirectIO reports false on a file system without direct I/O.
+func enableDirectIO(file vfs.File) bool {
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	return err == nil
+}
+
+// writeDirect writes data, trailer and zeros up to the end of a block.
+func (b transferBuffers) writeDirect(file vfs.File, data, trailer []byte) (err error) {
+	for len(trailer) > 0 && err == nil {
+		buffer := <-b
+		dataCount := copy(buffer, data)
+		byteCount := dataCount + copy(buffer[dataCount:], trailer)
+		data, trailer = data[dataCount:], trailer[byteCount-dataCount:]
+		paddedCount := (byteCount + directAlignment - 1) / directAlignment * directAlignment
+		clear(buffer[byteCount:paddedCount])
+		_, err = file.Write(buffer[:paddedCount])
+		b <- buffer
 	}
-	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, 0)
-	return data[byteCount:], err
+	return err
+}
+
+// writeCached writes data through the page cache, at the pace of writeDirect. The caller syncs file.
+func (b transferBuffers) writeCached(file vfs.File, data, trailer []byte) (err error) {
+	for ; len(data) > transferBytes && err == nil; data = data[transferBytes:] {
+		if _, err = file.Write(data[:transferBytes]); err == nil && file.Fd() != vfs.InvalidFd {
+			buffer := <-b
+			err = unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+			b <- buffer
+		}
+	}
+	for _, segment := range [][]byte{data, trailer} {
+		if err == nil {
+			_, err = file.Write(segment)
+		}
+	}
+	return err
 }

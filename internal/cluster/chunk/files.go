@@ -32,17 +32,18 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // fileStore holds this node's copies, one file each, named SHARD/ID-SIZE.
 //
-// A file is the data followed by one CRC-32C for each block. Each checksum also covers the chunk's
+// A file is the data followed by one CRC-32C for each block, and up to 4 KiB of padding. Each checksum also covers the chunk's
 // id and the block's index. A file gets its name only after it is durable, so it is never torn.
 type fileStore struct {
 	fs             vfs.FS
 	root           string
+	buffers        transferBuffers
 	temporaryCount atomic.Uint64
 	hasDirectory   [membership.MaxShardCount + 1]atomic.Bool
 }
 
 func openFileStore(fileSystem vfs.FS, dataDirectory string) (*fileStore, error) {
-	f := &fileStore{fs: fileSystem, root: filepath.Join(dataDirectory, directoryName)}
+	f := &fileStore{fs: fileSystem, root: filepath.Join(dataDirectory, directoryName), buffers: newTransferBuffers()}
 	if err := f.fs.RemoveAll(f.getTemporaryDirectory()); err != nil {
 		return nil, err
 	}
@@ -105,13 +106,10 @@ func (f *fileStore) writeFile(path string, data, checksums []byte, bypassCache b
 	if err != nil {
 		return err
 	}
-	if bypassCache {
-		data, err = writeDirect(file, data)
-	}
-	for _, segment := range [][]byte{data, checksums} {
-		if err == nil && len(segment) > 0 {
-			_, err = file.Write(segment)
-		}
+	if bypassCache && enableDirectIO(file) {
+		err = f.buffers.writeDirect(file, data, checksums)
+	} else {
+		err = f.buffers.writeCached(file, data, checksums)
 	}
 	if err == nil && !failpoint.IsDisabled(failpoint.Fsync) {
 		err = file.SyncData()
