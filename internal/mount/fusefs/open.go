@@ -158,6 +158,7 @@ func (fs *fileSystem) addDescription(target *node, handle *client.Handle, watch 
 	writes := getAccessMask(flags)&fuse.W_OK != 0
 	added := &description{node: target, handle: handle, watch: watch, isWritable: writes}
 	if target.handle == nil {
+		target.hasPages = target.hasPages && !writes // Each lock that the opener takes on any file would have to drop them.
 		fs.bindHandle(added, flags&syscall.O_TRUNC != 0)
 		if target.isExecutable = flags&openFlagExecute != 0; target.isContended {
 			fs.setEntry(target.location, target)
@@ -226,8 +227,7 @@ func (fs *fileSystem) createOrOpen(input *fuse.CreateIn, location model.Location
 		}
 		stat, err := fs.client.LookupName(location)
 		if err == nil {
-			asMember, mask := fuse.Owner{Uid: caller.Uid, Gid: stat.Attributes.GID}, getAccessMask(input.Flags)
-			if stat.Kind != model.KindFile || !isPermitted(caller, stat.Attributes, mask) || !isPermitted(asMember, stat.Attributes, mask) {
+			if stat.Kind != model.KindFile || !isEvidentlyPermitted(caller, stat.Attributes, getAccessMask(input.Flags)) {
 				return nil, nil
 			}
 			handle, err = fs.client.OpenFile(model.FileRef{Location: location, Inode: stat.Inode}, &stat, options)
