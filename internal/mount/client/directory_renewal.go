@@ -20,7 +20,8 @@ const (
 )
 
 // directoryRenewals renews all directory leases in rounds of one call per gateway. The first lookup
-// after an idle period starts a round, and the rounds stop after an interval without a lookup.
+// after an idle period starts a round, and the rounds stop after an interval without a lookup. Later rounds
+// skip near gateways, where the lookups that a lapsed lease causes cost less than the renewals.
 type directoryRenewals struct {
 	mutex             sync.Mutex
 	isRunning, isUsed bool
@@ -54,10 +55,12 @@ func (c *Client) findLeasedDirectory(location model.Location) (model.Stat, bool)
 // startRenewalRound requires directoryRenewals.mutex.
 func (c *Client) startRenewalRound() {
 	r := &c.directoryRenewals
-	ticketsByNode := map[membership.NodeID][]dirlease.Ticket{}
+	ticketsByNode, now := map[membership.NodeID][]dirlease.Ticket{}, clock.Now()
 	for _, ticket := range c.directories.BeginRenewals() {
 		node := c.router.GetLeader(ticket.Shard)
-		ticketsByNode[node] = append(ticketsByNode[node], ticket)
+		if !r.isRunning || !c.roundTrip.isNear(node, now) {
+			ticketsByNode[node] = append(ticketsByNode[node], ticket)
+		}
 	}
 	r.isRunning, r.isUsed, r.replies = true, false, map[statemachine.ShardID]chan struct{}{}
 	ctx, cancel := context.WithCancel(c.ctx)
@@ -79,7 +82,7 @@ func (c *Client) finishRenewalRound() (hasNextRound bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.cancelRound()
-	if r.isRunning = false; r.isUsed {
+	if r.isRunning = r.isUsed; r.isRunning {
 		c.startRenewalRound()
 	}
 	return r.isRunning
