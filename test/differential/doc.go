@@ -7,6 +7,8 @@
 // Half of the programs have no such prediction. The model shares no code with the mount. A call whose
 // result the rules leave open is not generated.
 //
+// A second test does generate those calls, and checks invariants that hold under every reading of the rules.
+//
 // A failure prints its seed and a shrunk program. To run more seeds, or one:
 //
 //	go test ./test/differential -seed-count 5000

@@ -16,6 +16,7 @@ import (
 //  2. A read returns whole cells that were written to that file, at that offset.
 //  3. A thread reads what it has written through the same open, at least until the next lock call or another thread's use.
 //  4. A written cell ends up in its file or a conflict copy, unless a later call could have replaced it.
+//     In a program with locks, a truncation can take effect as late as the next write through its open.
 
 // writtenCell is one cell of a successful write. The offset of an append is unknown.
 type writtenCell struct {
@@ -28,6 +29,8 @@ type writtenCell struct {
 type openFile struct {
 	cells      *[]*writtenCell
 	isAppender bool
+	// truncatedSize is the least size that was set since the last write.
+	truncatedSize int
 }
 
 func (c *writtenCell) isIn(content string) bool {
@@ -39,6 +42,7 @@ type invariantChecker struct {
 	files       map[string]*[]*writtenCell
 	descriptors map[int]*openFile
 	allCells    []*writtenCell
+	hasLocked   bool
 	lastReads   map[*[]*writtenCell]string
 }
 
@@ -73,7 +77,8 @@ func (c *invariantChecker) checkCall(o operation, result string) (violation stri
 		if c.files[o.Path] == nil {
 			c.files[o.Path] = new([]*writtenCell)
 		}
-		if c.descriptors[o.NewID] = (&openFile{c.files[o.Path], o.Flags&unix.O_APPEND != 0}); o.Flags&unix.O_TRUNC != 0 {
+		if c.descriptors[o.NewID] = (&openFile{c.files[o.Path], o.Flags&unix.O_APPEND != 0, endOfFile}); o.Flags&unix.O_TRUNC != 0 {
+			c.descriptors[o.NewID].truncatedSize = 0
 			replaceCells(*c.files[o.Path], 0, endOfFile)
 		}
 	case "dup":
@@ -81,7 +86,10 @@ func (c *invariantChecker) checkCall(o operation, result string) (violation stri
 	case "reopen":
 		c.descriptors[o.NewID] = &openFile{cells: opened.cells}
 	case "write", "store":
-		if !opened.isAppender {
+		if c.hasLocked && opened.truncatedSize < endOfFile {
+			replaceCells(*opened.cells, opened.truncatedSize, endOfFile)
+		}
+		if opened.truncatedSize = endOfFile; !opened.isAppender {
 			replaceCells(*opened.cells, o.Offset, o.Offset+len(o.Data))
 		}
 		for index := range len(o.Data) {
@@ -89,6 +97,7 @@ func (c *invariantChecker) checkCall(o operation, result string) (violation stri
 			*opened.cells, c.allCells = append(*opened.cells, cell), append(c.allCells, cell)
 		}
 	case "ftruncate":
+		opened.truncatedSize = min(opened.truncatedSize, o.Length)
 		replaceCells(*opened.cells, o.Length, endOfFile)
 	case "truncate":
 		replaceCells(*c.files[o.Path], o.Length, endOfFile)
@@ -99,6 +108,7 @@ func (c *invariantChecker) checkCall(o operation, result string) (violation stri
 	case "unlink":
 		delete(c.files, o.Path)
 	case "flock", "setlk", "ofd-setlk":
+		c.hasLocked = true
 		for _, cell := range c.allCells {
 			cell.isRecent = false
 		}
