@@ -19,16 +19,25 @@ The first version failed its test when a client wrote a marker with permissions 
 cache kept the directory's earlier permissions for up to a second. Deferring every key of a new prefix would cost the claims workload a
 HEAD per new claim. Instead the marker's import corrects the entries that were imported after it was written, among the first 4,096 of each directory.
 
+That left a new prefix as open as its parent until the marker's event arrived. The import that creates a directory now sends a HEAD for its marker first.
+The claims workload does not show that cost: 1.49 HEADs and lists per PUT before and 1.44 after (one run each at 0.02x, with different seeds). Reading the marker at the
+first lookup instead would put a bucket request into a `stat`. A marker over an existing directory is a `chmod` that applies with its import. Until then a new key is
+as open as the directory that the mount shows. Closing that interval would cost a HEAD for each ancestor of each new key.
+
 ## Permissions that no gateway has read
 
 A PUT over a private object that was only listed, or not even that, got the directory's permissions. Reading each listed object would cost a HEAD per key
 at import. Instead the entry notes that it has older versions, and its first `stat` reads them, newest first. A key with one version costs nothing: the version listing
 shows that, and a first lookup gets it from the request that used to ask only for a directory of that name. The first lookup of a directory costs one more listing.
 
+A PUT during those reads voided their result, and the lookup then served the placeholder `0644`. It now repeats its check. That alone would starve the first `stat`
+of a key that is written faster than 32 versions can be read, so the result stays valid across imports that state no permission.
+
 ## Object metadata
 
 A rule for temporary files covered one way to replace a file. Now a name that loses its file remembers that file's version, among the
 forwarding records, and the next file at the name takes it. That costs one record per unlink or rename of an exported file, and no commit.
+Those records last minutes. After that, the record of the vacant name supplies its last object write.
 
 Merging the metadata of a moved file and of its new name can exceed 10 tags or 2 KB. So the name wins, unless only the file has any.
 Finding that out costs a second HEAD when an already exported file is renamed over a plain one.

@@ -46,6 +46,9 @@ The open now gets a handle of its own with direct I/O. `fstat` gets that handle'
 reply failed: `mmap` then raised `SIGBUS` past the first handle's size, and `lseek` uses the kernel's size too. Those replies are kept, and the first handle's
 next read restores its size. A cached read that overlapped such a call still saw the other size, so a reader whose open had no lookup now uses direct I/O too.
 
+An `fstat` does not name its descriptor. Guessing it from access modes and older descriptor numbers failed once descriptors were duplicated and closed. If a node has several
+handles, the mount now takes a duplicate of the caller's descriptor with `pidfd_getfd` and closes it: the FLUSH of that close names the description.
+
 ## Write buffers
 
 Each file could hold 256 KiB outside the budget. Uploading the current writer's segment whenever the mount is over budget would turn each small write

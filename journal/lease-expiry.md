@@ -32,6 +32,33 @@ A never-saved name cannot stay when its host dies, because it has no object.
 
 An `O_EXCL` name is removed, and its creator counts as a holder that lost a lock, even if nobody took the name: another host may
 have acted on its absence. That also fails a paused `cp` to a new file, with an error. Other processes of the host continue.
+The first version fenced more than that: a creator whose file was already saved, and so had lost nothing, and the pending truncation of every process on
+the host. A name now discards only the truncations of its creator's descendants. The test for that found the opposite error too. A descendant's write
+was refused, and its last close published the truncation after the process had ended, when its ancestors could no longer be found.
+
+## Chunks of an absent host
+
+A pin lasts 80 s, so a longer pause lost all uploaded bytes of a lockless writer. A gateway cannot tell a pause from a crash, so some limit remains.
+
+| Option | Result |
+|---|---|
+| Keep a copy on the host's disk | Not built. It doubles the writes of large files, and a host has no data directory. |
+| At an expiry, keep every chunk that exists | Not built. It covers bases too, but each crashed host would keep 80 s of the whole cluster's writes for days. |
+| **A stored hold from the upload or the first pin until the host's release** | A crash leaves only the chunks of that host's open files, for 72 hours. |
+
+The hold travels in the command that creates the chunk, and ends with its first reference, so an ordinary large save has no new commit. The 72 hours are
+a count of grace periods in the record, so neither a leader change nor a wall clock shortens them. The base of an edit is held from the first pin, at most 20 s
+after the open. Holding it at the open would cost a commit for each edit of an unexported file. If it is gone, the written bytes alone become the conflict copy.
+
+## A restart of the mount
+
+The service restarts a dead mount within 2 s. A lock holder then went on writing by path, without its lock.
+
+| Option | Result |
+|---|---|
+| Fence every process with a descriptor of the dead mount | Not built. A supervisor's log would block all its services. |
+| List each file that was locked since its open | Built first. It fenced every process with that file open, and the checker's probe stayed fenced for good. |
+| **List the handles that hold a lock now, with their opener** | A store to a shared mapping at each grant and unlock, and no system call. The next mount reads `/proc` once. |
 
 ## Truncations that were durable and not published
 

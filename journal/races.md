@@ -42,9 +42,16 @@ judges none of its files, and a vacant name expires. Nine programs lost a PUT in
 | The export lists the key's versions | Rejected. It costs a request per moved file, and only wall clocks order a version against a stamp. |
 | The key's record keeps the stamp of its last import, and a file's first export to the key compares the two | Built. Only a race costs a request, one HEAD. |
 
-When a tombstone is reclaimed, its stamp and version move to a table without expiry, since a file of any age can still arrive.
-That table has a row for each distinct key that an object client wrote and a file program removed or moved. A row is useless once a
-lifecycle rule has expired its version, but finding that out costs a request per row, which was not built. The table of vacant names remains:
+When a tombstone is reclaimed, its stamp and version move to another table, since an older file can still arrive. That table has a row for each
+distinct key that an object client wrote and a file program removed or moved, and at first it had no expiry.
+
+| Option | Result |
+|---|---|
+| Delete a row once its version has expired | Not built. It is exact, but costs requests per row, and frees nothing without a lifecycle rule. |
+| Keep only the newest expired stamp, and list the key's versions for older files | Not built. A delete marker does not name its author, so objects that a client deleted would return as copies. |
+| **Delete a row after 30 days of generations** | It narrows the rule: a PUT that a program removed a month ago does not return when an even older file takes its name. |
+
+The table of vacant names remains:
 it makes the copy within the rename, and serves the stale reader.
 
 Only a rename over a recent import on another shard, or over a newly discovered object, reads clocks. Other renames have no new step.
@@ -77,11 +84,24 @@ earlier release made none in any row. Single runs.
 | After 2.5 s | 42 |
 | After 3 s or 4 s | 0 |
 
-Event times have milliseconds and would remove the copies after 2 s, but need the export's own event to be stored. That was not built.
+What Amazon S3 offers to rule a race out:
+
+| Evidence | Use |
+|---|---|
+| An equal ETag, or the export's id in the user metadata | Used. |
+| A multipart upload ranks by its start, so one above the export began after it | Used, if the probe finds that the store ranks so. These objects had the longest windows: 102 s for 100 MiB. It assumes that only such an upload has an ETag with a part count. |
+| `LastModified`, in whole seconds | Used for the window. For a single PUT it is not known to be the start. |
+| Event times, in milliseconds | They would remove the copies after 2 s, but need the export's own event to be stored. Not built. |
+| The event's `sequencer` | It orders commits, as the version listing does. |
+| The client's `If-Match`, or its earlier GET | Neither appears in a version or an event. |
+
+So a single PUT at once, with other bytes and without the metadata, looks exactly like a slow one that began before the save, and must leave a copy.
+A service avoids those copies by passing on the user metadata that it read.
 
 `bench claims --sparse --load 0.02 --duration 30s --documents 30000 --store-profile s3`, with about 2,000 saves, made 1 conflict copy
 before and 1 after the change. Its schedule has 1 deliberate race, so none was needless. That workload never PUTs a document soon
-after its save, so it shows only that the rules cost nothing elsewhere: 1.675 and 1.661 HEADs and lists per PUT.
+after its save, so it shows only that the rules cost nothing elsewhere: 1.675 and 1.661 HEADs and lists per PUT. The benchmark counts a copy of
+any other write as a violation, and two later runs of that command with 40 mounts had none.
 
 ## Late writes
 
@@ -100,6 +120,23 @@ seed 19 without the mechanism. It also found needless copies in the first versio
 
 No client of S3 can keep a late write from becoming current when its condition holds again. The oracle therefore checks that it is
 repaired, and no longer that object readers never see it.
+
+### Why a late PUT cannot be revoked
+
+S3 checks a request's signature and expiry when it starts. After that, the only documented obstacle to a PutObject is its own condition on the key's
+current ETag or absence. There is no condition on a version id, and no call names a request in flight. Suppose that a PUT with
+`If-None-Match: *` times out, its repetition succeeds, and an object client reads a later save. That client then deletes the key, which the gateway can
+neither delay nor refuse. The key is now in the state in which the first PUT had to succeed, so it can. A client's PUT of the earlier bytes does the same for `If-Match`.
+
+| Option | Why not |
+|---|---|
+| Export nothing more until the outcome is known | A request that never arrived has no outcome, so the key would never converge. |
+| Make each later ETag unique | It covers only the gateway's own writes, and not absence. |
+| Copy from a staging version, and delete that to revoke | Three requests per export, and a copy that has started can have read its source. |
+| Export everything as a multipart upload, and abort it to revoke | The only request with a revocable id. It triples the writes, from about $1,300 to $3,900 a day at 1x, and ETags stop being MD5 digests. Large files work so already. Deletes remain. |
+
+Amazon documents a 409 for a conditional write during which a conflicting operation occurs. If that holds for every intervening write, the case cannot arise there.
+We could not test it, so the simulated store assumes that it does not.
 
 ## Also found
 

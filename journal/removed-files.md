@@ -15,6 +15,14 @@ read a file that it renamed, and its unlink keeps the rest. Without the conditio
 The first version skipped that copy if the removing host had saved last, which lost lines whenever it also appended. Now its own saves advance
 its read position, unless they come from an appender that is unrelated to the renaming process. Such an appender is treated like another host.
 
+A truncation alone is discarded too, whoever removed the file. The mount took that reply for its own removal, and silently dropped the handle's later writes. It now asks who removed it.
+
+## Handles of a removed file
+
+They no longer advanced, so two lock holders of an unlinked file did not see each other's writes. Keeping the inode on the gateways would need a record of each open
+file, and a commit for each save of a temporary file. The host that removed the file now makes its revisions in memory, through the same state machine, and only while
+it has two handles. Before a removal it fetches a revision that it knows of and lacks. What another host saved and this one has not seen is gone with the name.
+
 ## The modification time
 
 | Option | Result |
