@@ -31,6 +31,9 @@ func (f retryingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 	if err != nil {
 		return nil, err
 	}
+	if file.isBlob || strings.HasSuffix(path, ".sst") {
+		return newBufferedFile(file), nil
+	}
 	return file, nil
 }
 

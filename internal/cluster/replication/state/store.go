@@ -29,6 +29,8 @@ const (
 	keyPrefixBytes  = 5
 
 	memtableBytes = 32 << 20
+	// sublevelCount flushes share one compaction, which rewrites the whole base level. A read visits each of them.
+	sublevelCount = 5
 	// largeValueBytes is the size from which a value is stored outside the sorted tables, where
 	// compactions do not rewrite it, and bypasses the read cache.
 	largeValueBytes = 2048
@@ -112,7 +114,7 @@ func (s *Store) buildOptions() *pebble.Options {
 		CacheSize:                   config.CacheBytes - config.CacheBytes/4 + 2*memtableBytes,
 		MemTableSize:                memtableBytes,
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       2 * sublevelCount,
 		L0StopWritesThreshold:       64,
 		LBaseMaxBytes:               256 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
