@@ -34,7 +34,7 @@ const (
 type applyTask struct {
 	kind        taskKind
 	term, index uint64
-	// An entry has encoded commands, or the proposals of this leader, or the next replicaRecord.
+	// An entry has encoded commands, with their proposals on the leader, or the next replicaRecord.
 	commands  []byte
 	proposals []*Proposal
 	record    []byte
@@ -101,7 +101,7 @@ func (r *replica) dispatchEntry(entry *raftpb.Entry) {
 		task.record = wire.Encode(r.getRecord())
 	case isOwnEntry && len(entry.Data) > 0:
 		task.proposals, current.proposed[0] = current.proposed[0], nil
-		current.proposed = current.proposed[1:]
+		task.commands, current.proposed = entry.Data, current.proposed[1:]
 	default:
 		task.commands = entry.Data
 	}
@@ -191,9 +191,9 @@ func (a *applier) applyEntry(task *applyTask, txn kv.Txn, metadata *state.Metada
 	machine := r.runtime.config.StateMachine
 	position := Position{r.group, task.term, task.index}
 	if writes, found := a.writeSets.takeWrites(position); found && task.proposals == nil {
-		state.ApplyWrites(txn, writes)
+		state.ApplyWrites(txn, writes, task.commands)
 		writeSetCount.Inc()
-	} else {
+	} else if task.proposals == nil {
 		for command := range splitCommands(task.commands) {
 			machine.Apply(txn, position, command)
 		}
@@ -202,7 +202,7 @@ func (a *applier) applyEntry(task *applyTask, txn kv.Txn, metadata *state.Metada
 		proposal.result = machine.Apply(txn, position, proposal.command)
 	}
 	if task.proposals != nil {
-		r.workCount.Add(uint64(a.writeSets.recordWrites(position, txn)))
+		r.workCount.Add(uint64(a.writeSets.recordWrites(position, txn, task.commands)))
 	}
 	metadata.Index, metadata.Term = task.index, task.term
 	if task.record != nil {

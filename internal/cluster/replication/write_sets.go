@@ -29,19 +29,26 @@ const (
 
 // writeSetQueue passes write sets between the applier and the loop. It is safe for concurrent use.
 type writeSetQueue struct {
+	// buffer belongs to the applier.
+	buffer []byte
+
 	mutex         sync.Mutex
 	unsent        []byte
 	received      [][]byte
 	receivedBytes int
 }
 
-func (q *writeSetQueue) recordWrites(position Position, txn kv.Txn) (writeCount int) {
-	writeCount, byteCount := state.MeasureWrites(txn)
+func (q *writeSetQueue) recordWrites(position Position, txn kv.Txn, entry []byte) (writeCount int) {
+	writes := state.AppendWrites(q.buffer[:0], txn, entry)
+	if cap(writes) <= flushFrameBytes {
+		q.buffer = writes
+	}
+	writeCount, byteCount := state.CountWrites(txn), len(writes)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if byteCount <= writeCount*maxBytesPerWrite && len(q.unsent)+byteCount <= maxUnsentBytes {
 		q.unsent = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(q.unsent, position.Index), position.Term)
-		q.unsent = state.AppendWrites(binary.LittleEndian.AppendUint32(q.unsent, uint32(byteCount)), txn)
+		q.unsent = append(binary.LittleEndian.AppendUint32(q.unsent, uint32(byteCount)), writes...)
 	}
 	return writeCount
 }

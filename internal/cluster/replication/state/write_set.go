@@ -3,49 +3,104 @@ package state
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 )
 
-// A write set is a sequence of: key length u32 | value length u32 | presence before the write u8 | key | value.
-const writeHeaderBytes = 9
+// A write set is a sequence of: key length u32 | literal length u32 | flags u8 | key | literal | optional span.
+// The flags are the presence before the write, and flagHasSpan. The value is the literal with the span inserted.
+// A span refers to the log entry, which already has the bytes of a save: literal offset u32 | entry offset u32 | length u32.
+const (
+	writeHeaderBytes = 9
+	flagHasSpan      = 0x80
+	spanBytes        = 12
 
-// MeasureWrites returns the number of writes of a running Partition.Update, and the size of their write set.
-func MeasureWrites(txn kv.Txn) (writeCount, byteCount int) {
-	log := txn.(*transaction).undoLog
-	for _, undo := range log {
-		byteCount += writeHeaderBytes + len(undo.write.key) + len(undo.write.value)
+	minSpanValueBytes = 1024
+	spanBlockBytes    = 64
+	// maxSpanSearchBytes bounds the cost of a value that is not in the entry.
+	maxSpanSearchBytes = 128 << 10
+)
+
+type span struct{ valueOffset, entryOffset, length int }
+
+// findSpan returns the blocks around the middle of value that are also in entry, or a span of length 0.
+func findSpan(value, entry []byte, searchOffset int) span {
+	if len(value) < minSpanValueBytes {
+		return span{}
 	}
-	return len(log), byteCount
+	start := len(value) / 2
+	index := bytes.Index(entry[searchOffset:min(len(entry), searchOffset+maxSpanSearchBytes)], value[start:][:spanBlockBytes])
+	if index < 0 {
+		return span{}
+	}
+	end, shift := start, searchOffset+index-start
+	isShared := func(offset int) bool {
+		return min(offset, offset+shift) >= 0 && offset+spanBlockBytes <= len(value) &&
+			bytes.HasPrefix(entry[offset+shift:], value[offset:][:spanBlockBytes])
+	}
+	for isShared(start - spanBlockBytes) {
+		start -= spanBlockBytes
+	}
+	for isShared(end) {
+		end += spanBlockBytes
+	}
+	return span{start, start + shift, end - start}
 }
 
-// AppendWrites appends the write set of a running Partition.Update to encoded.
-func AppendWrites(encoded []byte, txn kv.Txn) []byte {
-	for _, undo := range txn.(*transaction).undoLog {
-		write, before := undo.write, presenceLikely
-		if undo.isNew {
-			before = write.below
-		} else if undo.previous == nil {
-			before = presenceAbsent
-		}
-		encoded = binary.LittleEndian.AppendUint32(encoded, uint32(len(write.key)))
-		encoded = binary.LittleEndian.AppendUint32(encoded, uint32(len(write.value)))
-		encoded = append(append(append(encoded, byte(before)), write.key...), write.value...)
+func appendUint32s(encoded []byte, values ...int) []byte {
+	for _, value := range values {
+		encoded = binary.LittleEndian.AppendUint32(encoded, uint32(value))
 	}
 	return encoded
 }
 
-// ApplyWrites repeats the update that AppendWrites has encoded, on a partition whose content equals
-// that of the other one before it. It does not retain encoded.
-func ApplyWrites(txn kv.Txn, encoded []byte) {
-	for active := txn.(*transaction).active; len(encoded) > 0; {
-		keyEnd := writeHeaderBytes + binary.LittleEndian.Uint32(encoded)
-		valueEnd := keyEnd + binary.LittleEndian.Uint32(encoded[4:])
-		var value []byte
-		if valueEnd > keyEnd {
-			value = bytes.Clone(encoded[keyEnd:valueEnd])
+// CountWrites returns the number of writes of a running Partition.Update.
+func CountWrites(txn kv.Txn) int { return len(txn.(*transaction).undoLog) }
+
+// AppendWrites appends the write set of a running Partition.Update, which applies entry, to encoded.
+func AppendWrites(encoded []byte, txn kv.Txn, entry []byte) []byte {
+	log, searchOffset := txn.(*transaction).undoLog, 0
+	isEncoded := make(map[*pendingWrite]bool, len(log))
+	for _, undo := range log {
+		write, flags := undo.write, presenceLikely
+		if isEncoded[write] {
+			continue
 		}
-		active.set(encoded[writeHeaderBytes:keyEnd], value, presence(encoded[writeHeaderBytes-1])).write.isCopied = true
-		encoded = encoded[valueEnd:]
+		isEncoded[write] = true
+		if undo.isNew {
+			flags = write.below
+		} else if undo.previous == nil {
+			flags = presenceAbsent
+		}
+		shared := findSpan(write.value, entry, searchOffset)
+		if shared.length > 0 {
+			flags, searchOffset = flags|flagHasSpan, shared.entryOffset+shared.length
+		}
+		encoded = append(append(appendUint32s(encoded, len(write.key), len(write.value)-shared.length), byte(flags)), write.key...)
+		encoded = append(append(encoded, write.value[:shared.valueOffset]...), write.value[shared.valueOffset+shared.length:]...)
+		if shared.length > 0 {
+			encoded = appendUint32s(encoded, shared.valueOffset, shared.entryOffset, shared.length)
+		}
+	}
+	return encoded
+}
+
+// ApplyWrites repeats the update that AppendWrites has encoded for entry, on a partition whose content equals
+// that of the other one before it. It retains neither encoded nor entry.
+func ApplyWrites(txn kv.Txn, encoded, entry []byte) {
+	readUint32 := func(offset int) uint32 { return binary.LittleEndian.Uint32(encoded[offset:]) }
+	for active := txn.(*transaction).active; len(encoded) > 0; {
+		keyEnd := writeHeaderBytes + readUint32(0)
+		literalEnd := keyEnd + readUint32(4)
+		flags, key, literal := presence(encoded[writeHeaderBytes-1]), encoded[writeHeaderBytes:keyEnd], encoded[keyEnd:literalEnd]
+		var value []byte
+		if encoded = encoded[literalEnd:]; flags&flagHasSpan != 0 {
+			value = slices.Concat(literal[:readUint32(0)], entry[readUint32(4):][:readUint32(8)], literal[readUint32(0):])
+			encoded = encoded[spanBytes:]
+		} else if len(literal) > 0 {
+			value = bytes.Clone(literal)
+		}
+		active.set(key, value, flags&^flagHasSpan).write.isCopied = true
 	}
 }

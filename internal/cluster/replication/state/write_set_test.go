@@ -35,10 +35,10 @@ func TestFollowerThatCopiesSomeWriteSetsAgreesWithModel(t *testing.T) {
 				var writes []byte
 				leader.Update(func(txn kv.Txn, _ *Metadata) {
 					runCommand(txn, nil)
-					writes = AppendWrites(nil, txn)
+					writes = AppendWrites(nil, txn, nil)
 				})
 				if isReceived {
-					runCommand = func(txn kv.Txn, _ *Metadata) { ApplyWrites(txn, writes) }
+					runCommand = func(txn kv.Txn, _ *Metadata) { ApplyWrites(txn, writes, nil) }
 				}
 				follower.Update(runCommand)
 			},
