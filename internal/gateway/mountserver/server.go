@@ -122,11 +122,10 @@ func Register(config Config) {
 func handleAtLeader[Request, Response any](s *Server, method rpc.Method[Request, Response], serve func(*call, context.Context, *Request) (*Response, error)) {
 	duration := callSeconds.WithLabelValues(method.Name)
 	rpc.Handle(s.Node.Mux(), method, allowedRoles, func(ctx context.Context, conn *rpc.Conn, request *Request) (*Response, error) {
-		if method.ID != mountrpc.RenewLease.ID && method.ID != mountrpc.TraceFiles.ID { // these keep leases and locks alive
-			s.calls.beginCall()
-			defer s.calls.endCall()
-		}
-		term, err := s.getTerm(any(request).(protocol.Routed).GetShard())
+		shardID := any(request).(protocol.Routed).GetShard()
+		s.calls.beginCall(method.ID, conn.Identity().Name, shardID)
+		defer s.calls.endCall()
+		term, err := s.getTerm(shardID)
 		if err != nil {
 			return nil, err
 		}
