@@ -52,6 +52,9 @@ func (d *dialer) dial(ctx context.Context) (*connection, error) {
 	}
 	stream := plain
 	socket, err := plain.(*net.TCPConn).SyscallConn()
+	if err == nil { // Otherwise the kernel goes on sending a write after its timeout, or after the gateway's crash.
+		err = plain.(*net.TCPConn).SetLinger(0)
+	}
 	if err == nil && d.proxy != nil {
 		stream, err = d.openTunnel(ctx, stream)
 	}
