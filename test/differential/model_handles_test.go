@@ -338,8 +338,9 @@ func (m *model) publishRevision(saver *handle, saved revision) {
 			// An unsaved truncation ends here if the save already has its effect.
 			m.rejectIf(h != saver && h.isResized && (saved.content != f.localContent || saver.isAppending))
 			isUnknown := saver.isAppending && (h.isUnknown || h.base != previousIndex || h != saver && f.isReplacing)
+			mayLag := saver.isAppending && h.mayLag // Pending appends need not be merged yet.
 			m.resetHandle(h)
-			h.isUnknown = isUnknown
+			h.isUnknown, h.mayLag = isUnknown, mayLag
 		case h.written != 0 || h.isResized || h.conflictCopy != nil || h.base != previousIndex:
 		case isAppend:
 			h.base, h.content, h.retainedSize = h.base+1, saved.content, len(saved.content)

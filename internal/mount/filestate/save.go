@@ -90,7 +90,7 @@ func (h *Handle) followSave(saver *Handle, request *protocol.SaveRequest, saved 
 	case !isRelative, !h.isWritable, h.HasWrites(), !h.isAttached(), saved.Stat.Revision <= h.base.Stat.Revision,
 		saved.Stat.ImportRevision > h.base.Stat.Revision && !h.hasBaseContent():
 		h.onChange()
-	case h.hasBaseContent(), h.changeIndex < saver.changeIndex && h.isTruncationObsolete(saver, saved):
+	case h.hasBaseContent(), h.isOvertaken, h.changeIndex < saver.changeIndex && h.isTruncationObsolete(saver, saved):
 		h.replaceDraft(newDraft(*saved), &h.advanceCounts.Replacements)
 	default:
 		// h has a truncation that saver did not see. It does not remove bytes that were written later.

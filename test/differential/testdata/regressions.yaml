@@ -109,3 +109,6 @@ unrestricted mapped store does not undo a truncation:
 release of two locks does not publish the first write of a handle on two hosts:
   t1 open 2 a CREAT|WRONLY; t1 write 2 w 0; t1 close 2; t1 open 3 b CREAT|RDWR; t1 fsync 3; t1 open 4 a WRONLY;
   t1 ofd-setlk 3 shared 1 5; t1 flock 3 exclusive; t1 close 3; t1 write 4 y 0; t0 open 5 a RDONLY; t0 read 5
+unrestricted truncation before a lock ends at the save of its process:
+  t0 open 2 a CREAT|RDWR; t0 write 2 yy 0; t0 fsync 2; t0 open 3 a RDWR|TRUNC; t1 open 4 a TRUNC|WRONLY; t1 write 4 EE 0; t1 close 4;
+  t0 setlk 3 exclusive 0 0; t0 write 2 P 1
