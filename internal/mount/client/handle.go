@@ -296,13 +296,17 @@ func (h *Handle) getLease() *lease {
 // checkUsable fails if h is fenced or has lost written bytes.
 func (h *Handle) checkUsable(ctx context.Context) error {
 	h.file.mutex.Lock()
-	held, failure := h.getLease(), h.state.Failure()
+	held, failure, isLocked, inode := h.getLease(), h.state.Failure(), h.isLocked(), h.file.Ref.Inode
 	h.file.mutex.Unlock()
 	if failure != nil || held == nil {
 		return failure
 	}
+	err := h.client.awaitTrust(ctx, held)
+	if err == nil && isLocked {
+		err = h.client.awaitLockTrust(ctx, held.getActive(), inode)
+	}
 	// The wait can end with an expiry that fails h, although the host continues under a new lease.
-	return cmp.Or(h.client.awaitTrust(ctx, held), h.getFailure())
+	return cmp.Or(err, h.getFailure())
 }
 
 func (h *Handle) getFailure() error {

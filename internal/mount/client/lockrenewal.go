@@ -13,6 +13,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/failpoint"
 )
 
 const (
@@ -77,6 +78,26 @@ func (t *lockTable) getDeadline(leaseDuration time.Duration) time.Duration {
 		return math.MaxInt64
 	}
 	return t.oldestRenewal + discountDrift(leaseDuration)
+}
+
+// mayHaveExpired reports whether the shard of inode can have freed its locks.
+func (t *lockTable) mayHaveExpired(inode model.InodeID, leaseDuration time.Duration) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	locked := t.files[inode]
+	return locked != nil && clock.Now() >= locked.renewalTime+discountDrift(leaseDuration)
+}
+
+// awaitLockTrust waits until the locks of held on inode are known to be in force, or fails. A renewal of
+// the lease does not show that, because each shard expires locks by itself.
+func (c *Client) awaitLockTrust(ctx context.Context, held *lease, inode model.InodeID) error {
+	err := c.awaitLease(ctx, held, func() bool {
+		return held.isFenced() || !held.locks.mayHaveExpired(inode, c.terms.Duration) || failpoint.IsDisabled(failpoint.Fencing)
+	})
+	if err == nil && held.isFenced() {
+		return errFenced
+	}
+	return err
 }
 
 // keepLocks renews the locks of the current lease.
