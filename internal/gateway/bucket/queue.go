@@ -158,7 +158,7 @@ func (q *queueConsumer) handleBatch(ctx context.Context, batch *messageBatch) er
 	defer time.AfterFunc(visibilityTimeout/2, extendVisibility).Stop()
 	startTime := time.Now()
 	results := q.handle(ctx, batch.events)
-	q.adaptHandlerLimit(startTime, results)
+	q.adaptHandlerLimit(startTime, batch.events, results)
 	receipts := make([]receiptEntry, 0, len(batch.messages))
 	for index, message := range batch.messages {
 		if err := cmp.Or(results[:message.eventCount]...); err == nil {
@@ -175,16 +175,16 @@ func (q *queueConsumer) handleBatch(ctx context.Context, batch *messageBatch) er
 }
 
 // adaptHandlerLimit leaves an overload in the queue. Otherwise receiving each event many times would take the CPU of the imports.
-func (q *queueConsumer) adaptHandlerLimit(startTime time.Time, results []error) {
-	pendingCount := 0
-	for _, err := range results {
+func (q *queueConsumer) adaptHandlerLimit(startTime time.Time, events []Event, results []error) {
+	pendingKeys := map[string]bool{}
+	for index, err := range results {
 		if status.Is(err, status.Pending) {
-			pendingCount++
+			pendingKeys[events[index].Key] = true
 		}
 	}
-	if pendingCount > maxBatchMessages/2 {
+	if len(pendingKeys) > maxBatchMessages/2 {
 		q.handlerLimit.RecordThrottling(startTime)
-	} else if pendingCount == 0 {
+	} else if len(pendingKeys) <= 1 {
 		q.handlerLimit.RecordSuccess()
 	}
 }

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -11,11 +12,15 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
 
-func TestOnlyTimedOutImportsLowerTheHandlerLimit(t *testing.T) {
+func TestOnlyTimedOutImportsOfManyKeysLowerTheHandlerLimit(t *testing.T) {
 	limit := 0
 	consumer := &queueConsumer{handlerLimit: workqueue.NewAdaptiveLimit(maxHandlerCount, maxHandlerCount, func(next int) { limit = next })}
-	finishBatch := func(code status.Code, count int) {
-		consumer.adaptHandlerLimit(time.Now(), slices.Repeat([]error{status.Errorf(code, "not imported")}, count))
+	finishBatch := func(code status.Code, keyCount int) {
+		events := make([]Event, maxBatchMessages)
+		for index := range events {
+			events[index].Key = strconv.Itoa(index % keyCount)
+		}
+		consumer.adaptHandlerLimit(time.Now(), events, slices.Repeat([]error{status.Errorf(code, "not imported")}, len(events)))
 	}
 	finishBatch(status.Unavailable, maxBatchMessages)
 	finishBatch(status.Pending, 1)
