@@ -44,6 +44,7 @@ defect that they found, and each mistake of the checker itself.
 | P6 | The same, 2 to 7 s after a gateway restarted | seeds 20005, 20031 and 21057 | The comparison gave up after any change of a shard's leader. |
 | P7 | A save was accepted 8 to 11 s into a bucket outage | seeds 20038 and 21074 | A gateway did not count its own pause as time without contact. |
 | P4 | On strict mounts, a GET returned an older version than an `open` had | seed 103 with `--strict` | The `open` stopped waiting for the export when a rename replaced its file. |
+| P4, P5 | After a pause, a read under a lock returned a revision that later holders had replaced | seed 42534; `TestReadUnderLockThatItsShardExpiredFails` | The file's shard had expired the lock, but the lease's home still renewed the lease. Only mutations checked the lock's own deadline. |
 
 ## Mistakes of the checker
 
@@ -114,6 +115,19 @@ lag. The probe now runs first, only differing paths are polled, and the passing 
 20 minutes at 1,200 file operations and 75 PUTs a second, with 106 faults, on `ee98c2a`: no violation and no difference. A gateway's
 goroutines rose from 277 to 1,695 and stayed. They were idle workers: each pool kept as many as a backlog had ever needed. A pool now ends
 those that stay unused for 10 s. That run passed, because the rise came in its first quarter, so goroutines now count from the start.
+
+The same load for 30 minutes with 166 faults, on `27125f1`, with caches of 32 MiB, on a shared machine: no violation, and no difference
+among 146,615 files. 200 operations failed; the ten that were logged were on hosts that a pause had fenced. Minimum of each eighth of the run:
+
+| Resource | Gateway | Mount |
+|---|---|---|
+| Goroutines | 161, 172, 184, 174, 161, 217, 189, 191 | 32, 31, 33, 34, 37, 36, 39, 40 |
+| File descriptors | 53, 69, 72, 72, 68, 70, 78, 78 | 19, 21, 20, 21, 22, 22, 22, 22 |
+| Go heap, MiB | 91, 80, 75, 80, 106, 90, 103, 114 | 10, 26, 39, 50, 51, 53, 55, 56 |
+| Resident, MiB | 245, 394, 388, 392, 451, 422, 469, 489 | 65, 89, 104, 120, 121, 123, 128, 129 |
+| Disk, MiB | 24, 104, 125, 135, 141, 149, 155, 163 | |
+
+All are within the tolerances. A gateway's resident memory had not levelled off, so a slow leak is not ruled out.
 
 ## What 200 clean seeds missed
 
