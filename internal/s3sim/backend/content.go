@@ -191,7 +191,8 @@ func SliceExtents(extents []objects.Extent, offset, length int64) (slice []objec
 func (b *Backend) ReadContent(ctx context.Context, writer io.Writer, version *objects.Version, offset, length int64) error {
 	content := version.Content
 	if generated := content.Generated; generated != nil {
-		content.Inline = simdata.NewBaseDocument(generated.Index, generated.Fingerprint, int(version.Summary.Size))
+		_, err := writer.Write(simdata.NewBaseRange(generated.Index, generated.Fingerprint, int(version.Summary.Size), int(offset), int(length)))
+		return err
 	}
 	if len(content.Extents) == 0 {
 		_, err := writer.Write(content.Inline[offset : offset+length])

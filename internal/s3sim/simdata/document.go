@@ -69,8 +69,9 @@ func VerifyDocument(document []byte) (Header, error) {
 }
 
 // FillRandom overwrites buffer with the SplitMix64 stream of seed.
-func FillRandom(buffer []byte, seed uint64) {
-	state := mixBits(seed)
+func FillRandom(buffer []byte, seed uint64) { fillFromState(buffer, mixBits(seed)) }
+
+func fillFromState(buffer []byte, state uint64) {
 	for ; len(buffer) >= 8; buffer = buffer[8:] {
 		binary.LittleEndian.PutUint64(buffer, mixBits(state))
 		state += splitMixIncrement

@@ -114,3 +114,14 @@ func NewBaseDocument(index int, fingerprint uint64, size int) []byte {
 	SealDocument(document, Header{Sequence: uint64(index)})
 	return document
 }
+
+// NewBaseRange returns length bytes of NewBaseDocument from offset. Only the header needs the whole document.
+func NewBaseRange(index int, fingerprint uint64, size, offset, length int) []byte {
+	if offset < HeaderSize {
+		return NewBaseDocument(index, fingerprint, size)[offset : offset+length]
+	}
+	wordCount, skippedCount := (offset-HeaderSize)/8, (offset-HeaderSize)%8
+	buffer := make([]byte, skippedCount+length)
+	fillFromState(buffer, mixBits(fingerprint)+uint64(wordCount)*splitMixIncrement)
+	return buffer[skippedCount:]
+}
