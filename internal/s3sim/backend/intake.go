@@ -16,7 +16,7 @@ const (
 	maxDelayedRate = 1000
 	rateWindow     = 100 * time.Millisecond
 	// A round starts after quietInterval without a request, because its clients may all be waiting for it.
-	quietInterval = 6 * time.Millisecond
+	quietInterval = 10 * time.Millisecond
 
 	// A round that reaches either limit starts at once.
 	roundBytes = 2 << 20
@@ -119,6 +119,9 @@ func (i *intake[Request]) waitForRequests(delay time.Duration) {
 }
 
 func (i *intake[Request]) takeRound(delay time.Duration) (round []Request) {
+	if delay > quietInterval { // From here a pause in the arrivals limits the wait.
+		delay = i.maxDelay
+	}
 	i.waitForRequests(delay)
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
