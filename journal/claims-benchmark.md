@@ -48,8 +48,8 @@ some names only after waiting for others. It now looks every name up first and r
 ## The generator's own cost
 
 It uses 160 to 220 µs of CPU per file operation. Two thirds of that is in the kernel: path walks, FUSE requests and the
-wake-ups that they cause, which any application pays. The S3 client is 19% and the Go scheduler 18%. Go's timers add up to
-1 ms to each latency, because latency counts from the scheduled start. Each kind of action has its own workers, so that
+wake-ups that they cause, which any application pays. The S3 client is 19% and the Go scheduler 18%.
+Each kind of action has its own workers, so that
 waiters for the hottest lock cannot occupy them all. On separate machines that lock saturated and its waiters took all edit
 workers, so at most 16 edits of one document now run at once and the others wait in its queue.
 
@@ -58,3 +58,32 @@ workers, so at most 16 edits of one document now run at once and the others wait
 A relay process in front of each gateway delays both directions. The kernel here has no `netem`, which also needs root. A delay inside `rpc` would charge its CPU to the
 measured processes. The relay sleeps in the kernel, because a Go timer in an idle process can be 1 ms late. At `b7ba3c4`, `bench round-trips` gave 2.2 / 5.6 for `stat`,
 14.3 for a locked edit and 6.8 for a contended cycle, close to the counts from separate machines.
+
+## Starting actions on time
+
+The guess was that Go's timers cause much of the 1.7 ms median of a `stat`. They do not: `start_delay` has a median of 0.12 ms at 0.2x and 0.35 ms at 0.012x.
+Single runs at 0.2x with 100 mounts on a busy 32-core VM, with the gateways' CPU as the control:
+
+| Generator | Start delay p50, ms | CPU per file operation, µs | Relative to the gateways |
+|---|---|---|---|
+| A dispatcher and a channel per kind of action | 0.12, 0.12 | 193, 178 | 0.42, 0.42 |
+| Each worker gets its action early and sleeps in the kernel; `entersyscallblock` before each call | 0.13 | 195 | 0.43 |
+| The same, and one processor kept busy so that `sysmon` backs off | 0.13 | 191 | 0.42 |
+| `entersyscallblock` alone, with 4 processors | 0.18 | 174 | 0.38, but p99 of the delay 36 ms |
+| The same with 2 processors | 1,368 | 183 | overloaded |
+| `workqueue.Pool`, which reuses the warmest goroutine (kept, as less code) | 0.11 | 190 | 0.40 |
+
+Half the generator's CPU is out of reach: 42% is the kernel's side of the file calls that the workload prescribes, and 17% is the S3 client.
+
+## The final comparison
+
+It took longer than the load. Every generator listed nearly every directory, and read each new file through a random mount, with 128 workers.
+Now each directory belongs to one generator, which gets the others' expectations through the bucket; 64 neighbouring checks share a mount; and there are 512 workers.
+The three were not measured apart. It still reads every new key. On separate machines at 1x, single runs:
+
+| | Before | After |
+|---|---|---|
+| Final comparison | 46 s after 40 s of load | 23.5 s after 50 s |
+| Preparation of a million documents | 85 s allowed, with the machines' start | 13 s |
+
+That is 33,000 checks per second. Each new key costs a lookup, a GET and a later HEAD.

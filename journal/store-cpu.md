@@ -57,3 +57,26 @@ unchanged. `chattr +T` on the parent of the cluster's directory lets ext4 place 
 
 The profile is flat: system calls about 25 to 40%, allocation about 10%, signatures 3 to 7%, MD5 5%, and the state machine 5 to 12%.
 The disk is the next limit: 1x writes 500 MB/s for three replicas, or 300 GB in 10 minutes.
+
+## The attempt to halve it
+
+At 0.2x three nodes use 3.6 to 4 cores for 9,500 requests per second. Single runs with 100 mounts on a busy 32-core VM, with the gateways' CPU in the same run as the control:
+
+| | CPU per file operation, µs | Relative to the gateways |
+|---|---|---|
+| Rounds of up to 25 ms | 313, 297 | 0.69, 0.70 |
+| 2 processors per node | 308 | 0.68 |
+| One shard instead of 3 (not kept: tests would lose their listings and feeds across shards) | 281 | 0.62 |
+| Rounds of up to 60 ms that end when arrivals pause, and signatures without needless escaping (kept) | 277, 281, 294 | 0.62 each |
+| 1 processor per node: saturated, and a PUT takes 3 s | 184 | 0.41 |
+
+The last row is what perfect batching without wake-ups would give, and it is still above half. No part of the rest is large: HTTP and S3 handling 40%
+(of it 6% `writev`, 5% parsing, 5% signatures), chunk files 7%, calls between nodes 13%, Raft and state 11%, the scheduler 14%. An own `epoll` loop with a tick could
+gain about 10% by this profile, and was not built. The price of the longer rounds is a PUT of 40 to 55 ms instead of 20. A rename of 60,000 files did not suffer:
+9,800 and 9,900 files/s before, 11,700 and 13,000 after.
+
+With 12 nodes at 6,000 PUT/s each node was too low on the ramp for long rounds. Full rounds from 370 writes/s, ending at the same wall time on all nodes, cut the store's CPU by 16%,
+Raft frames by 28% and log syncs by 41%. One further pair on an overloaded machine showed no gain from the common end, so only the length was kept. Calls between nodes fell by just 4%:
+a node has fewer reads in 2 ms than there are shards.
+
+The feed woke every node that had a consumer on each tick of each shard. It now wakes one, its own first: with 12 nodes, 3,820 wake-ups led to 3,890 receives.
