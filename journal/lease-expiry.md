@@ -84,3 +84,6 @@ child of its adopter, and one overwrote the new holder's save. `/proc` does not 
 
 The marker is the soft `RLIMIT_LOCKS`, which another process can set, survives `execve` and `setsid`, and has no effect. The session rule
 remains for an orphan that is older than the first lock, or whose adopter has the same marker.
+
+The first version walked the caller's ancestry once for each process of the host. On a loaded host with 700 processes an unrelated write got `EIO`,
+probably from the inspection's timeout of 1 s. The ancestry is now read once, and other processes only for the descendant of an orphan.

@@ -30,14 +30,19 @@ type Family struct {
 // HasMember reports whether t belongs to f. It is true if /proc cannot rule that out.
 func (f Family) HasMember(t Thread) bool {
 	return inspectWithTimeout(func() bool {
+		origin := f.traceLineage(t)
 		for _, root := range []Thread{f.Opener, f.Locker} {
-			if root != 0 && root.IsRunning() && f.mayDescend(t, root) && root.mayHaveDescriptor(f.Inode) {
+			if root != 0 && root.IsRunning() && origin.mayInclude(root) && root.mayHaveDescriptor(f.Inode) {
 				return true
 			}
 		}
 		// An ancestor can have inherited the descriptor from an opener that has closed it or exited.
-		return f.mayDescend(t, f.Opener) && slices.ContainsFunc(listProcesses(), func(ancestor Thread) bool {
-			return f.mayDescend(t, ancestor) && f.mayDescend(ancestor, f.Opener) && ancestor.mayHaveDescriptor(f.Inode)
+		candidates := origin.ancestry
+		if len(origin.orphans) > 0 {
+			candidates = listProcesses()
+		}
+		return origin.mayInclude(f.Opener) && slices.ContainsFunc(candidates, func(ancestor Thread) bool {
+			return origin.mayInclude(ancestor) && f.traceLineage(ancestor).mayInclude(f.Opener) && ancestor.mayHaveDescriptor(f.Inode)
 		})
 	})
 }
@@ -77,22 +82,28 @@ func inspectWithTimeout(inspect func() bool) bool {
 	}
 }
 
-// mayDescend reports whether t is ancestor or can descend from it. The kernel forgets an orphan's parent, so an orphan
-// counts if it started after the open, in the control group of ancestor.
-func (f Family) mayDescend(t, ancestor Thread) bool {
-	for count := 0; t > 1 && count < maxAncestorCount; count++ {
-		if t.IsSameProcess(ancestor) {
-			return true
-		}
-		parent, session := t.readRelative("PPid"), t.readRelative("NSsid")
+// lineage is a process and its current ancestors, and those of them that may have had another parent.
+type lineage struct{ ancestry, orphans []Thread }
+
+// traceLineage counts only the orphans that started after the open.
+func (f Family) traceLineage(t Thread) lineage {
+	traced := lineage{ancestry: t.ListAncestry()}
+	for index := 1; index < len(traced.ancestry); index++ {
+		child, parent := traced.ancestry[index-1], traced.ancestry[index]
+		session := child.readRelative("NSsid")
 		// A child leaves the session of its parent only to lead a new one.
-		isOrphan := t.hasForeignMarker(parent) || session != parent.readRelative("NSsid") && (parent == 1 || !t.IsSameProcess(session))
-		if isOrphan && t.GetProcess().readStartTime()+clockTick >= f.OpenTime && t.mayShareControlGroup(ancestor) {
-			return true
+		hasForeignSession := session != parent.readRelative("NSsid") && (parent == 1 || child != session)
+		if (hasForeignSession || child.hasForeignMarker(parent)) && child.readStartTime()+clockTick >= f.OpenTime {
+			traced.orphans = append(traced.orphans, child)
 		}
-		t = parent
 	}
-	return t == ancestor
+	return traced
+}
+
+// mayInclude reports whether ancestor is in l, or is in the control group of an orphan, whose parent the kernel forgets.
+func (l lineage) mayInclude(ancestor Thread) bool {
+	return slices.Contains(l.ancestry, ancestor.GetProcess()) ||
+		slices.ContainsFunc(l.orphans, func(orphan Thread) bool { return orphan.mayShareControlGroup(ancestor) })
 }
 
 // readRelative returns the process that a field of /proc/PID/status names.

@@ -39,13 +39,13 @@ func TestOrphanOfSubreaperMayDescendFromMarkedProcess(t *testing.T) {
 	for _, program := range []string{"sleep 600", "setsid sleep 600"} {
 		orphan := runInHolder("echo $(" + program + " >/dev/null & echo $!)")
 		require.False(t, orphan.IsDescendantOf(holder), program)
-		require.True(t, Family{}.mayDescend(orphan, holder), program)
+		require.True(t, Family{}.traceLineage(orphan).mayInclude(holder), program)
 	}
 
 	sibling, runInSibling := startShell(t)
 	child := runInSibling("sleep 600 >/dev/null & echo $!")
-	require.False(t, Family{}.mayDescend(child, holder))
+	require.False(t, Family{}.traceLineage(child).mayInclude(holder))
 	sibling.MarkTree()
 	require.Equal(t, sibling, child.getMarker())
-	require.False(t, Family{}.mayDescend(child, holder))
+	require.False(t, Family{}.traceLineage(child).mayInclude(holder))
 }

@@ -108,7 +108,7 @@ func (r *LockRegistry) findLostDescriptors() {
 	if delete(indexesByInode, 0); len(indexesByInode) > 0 {
 		for _, dead := range listDetachedDescriptors() {
 			for _, index := range indexesByInode[dead.family.Inode] {
-				if dead.family.OpenTime = r.slots[index].openTime; dead.family.mayDescend(dead.family.Opener, r.slots[index].opener) {
+				if dead.family.OpenTime = r.slots[index].openTime; dead.family.traceLineage(dead.family.Opener).mayInclude(r.slots[index].opener) {
 					r.lost, isLost[index] = append(r.lost, dead), true
 				}
 			}
@@ -177,7 +177,7 @@ func (r *LockRegistry) HasLostLock(t Thread) bool {
 		r.lost = lost
 		r.hasLost.Store(len(lost) > 0)
 		r.mutex.Unlock()
-		return slices.ContainsFunc(lost, func(d lostDescriptor) bool { return d.family.mayDescend(t, d.family.Opener) })
+		return slices.ContainsFunc(lost, func(d lostDescriptor) bool { return d.family.traceLineage(t).mayInclude(d.family.Opener) })
 	})
 }
 
