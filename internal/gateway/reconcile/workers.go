@@ -24,7 +24,7 @@ const (
 	// Beyond slowMoveConcurrency the limit grows only while no move takes slowMoveDuration, since a store can
 	// be saturated without throttling.
 	slowMoveConcurrency = 2048
-	slowMoveDuration    = 500 * time.Millisecond
+	slowMoveDuration    = 250 * time.Millisecond
 )
 
 // job is the entry of a task in the queue of pool.

@@ -13,7 +13,7 @@ const (
 )
 
 // AdaptiveLimit finds the concurrency that a throttling service permits. It halves when a job is
-// throttled, and grows by 1/growthDivisor in each growthInterval in which jobs succeed.
+// throttled, and grows by a fraction in each growthInterval in which jobs succeed.
 type AdaptiveLimit struct {
 	maximum    int
 	applyLimit func(int)
