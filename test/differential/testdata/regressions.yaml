@@ -112,3 +112,6 @@ release of two locks does not publish the first write of a handle on two hosts:
 unrestricted truncation before a lock ends at the save of its process:
   t0 open 2 a CREAT|RDWR; t0 write 2 yy 0; t0 fsync 2; t0 open 3 a RDWR|TRUNC; t1 open 4 a TRUNC|WRONLY; t1 write 4 EE 0; t1 close 4;
   t0 setlk 3 exclusive 0 0; t0 write 2 P 1
+temporary file at the former name of a rotated log leaves no copy:
+  t0 open 2 b APPEND|CREAT|WRONLY; t0 write 2 C 0; t0 fsync 2; t1 rename b a; t1 open 3 a RDONLY; t1 rename a d/c;
+  t1 open 4 a CREAT|WRONLY; t1 unlink a; t1 write 4 uuu 1

@@ -21,7 +21,7 @@ func removeName(txn *statemachine.Txn, command *RemoveCommand) (*Result, error) 
 	case !entry.IsDirectory():
 		preserveUnreadAppends(txn, directory, entry, command)
 		remover := request.ID.Epoch
-		if request.KeepsOwnSaves {
+		if rotated := request.Rotated; request.KeepsOwnSaves && rotated != nil && rotated.Inode == entry.Stat.Inode {
 			remover = 0
 		}
 		unlinkEntry(txn, directory, entry, remover)
