@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -51,8 +53,9 @@ type applier struct {
 	queuedBytes  atomic.Int64
 	appliedIndex atomic.Uint64
 	writeSets    writeSetQueue
-	// needsWakeup belongs to the loop.
-	needsWakeup bool
+	// heldTasks and tickIndex belong to the loop. tickIndex is dispatchedIndex at the previous tick.
+	heldTasks []applyTask
+	tickIndex uint64
 
 	mutex sync.Mutex
 	tasks []applyTask
@@ -78,8 +81,10 @@ func (r *replica) dispatchCommitted(request *raftpb.Message) {
 	if r.leadership == nil {
 		r.log.evictThrough(r.dispatchedIndex)
 	}
-	if r.leadership != nil || queuedBytes >= followerWakeBytes {
+	if r.leadership != nil || queuedBytes >= maxApplyQueueBytes/2 {
 		r.applier.wakeIfQueued()
+	} else if queuedBytes >= followerWakeBytes {
+		r.applier.releaseTasks(r.applier.writeSets.lastReceivedIndex)
 	}
 }
 
@@ -114,17 +119,31 @@ func (r *replica) dispatchEntry(entry *raftpb.Entry) {
 
 func (a *applier) enqueue(task applyTask) {
 	a.queuedBytes.Add(task.byteCount)
-	a.needsWakeup = true
-	a.mutex.Lock()
-	a.tasks = append(a.tasks, task)
-	a.mutex.Unlock()
+	a.heldTasks = append(a.heldTasks, task)
 }
 
-func (a *applier) wakeIfQueued() {
-	if a.needsWakeup {
-		a.needsWakeup = false
-		sendWakeup(a.wake)
+func (a *applier) wakeIfQueued() { a.releaseTasks(math.MaxUint64) }
+
+// tick lets an entry wait one tick for its write set, which can follow the commit index.
+func (a *applier) tick() {
+	a.releaseTasks(max(a.tickIndex, a.writeSets.lastReceivedIndex))
+	a.tickIndex = a.replica.dispatchedIndex
+}
+
+// releaseTasks starts the held tasks through the entry at lastIndex.
+func (a *applier) releaseTasks(lastIndex uint64) {
+	count := 0
+	for count < len(a.heldTasks) && a.heldTasks[count].index <= lastIndex {
+		count++
 	}
+	if count == 0 {
+		return
+	}
+	a.mutex.Lock()
+	a.tasks = append(a.tasks, a.heldTasks[:count]...)
+	a.mutex.Unlock()
+	a.heldTasks = slices.Delete(a.heldTasks, 0, count)
+	sendWakeup(a.wake)
 }
 
 func (a *applier) run() {

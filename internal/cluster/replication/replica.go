@@ -210,5 +210,5 @@ func (r *replica) tick() {
 	}
 	r.notifyFormerMembers()
 	r.log.expirePrefetched(r.runtime.now)
-	r.applier.wakeIfQueued()
+	r.applier.tick()
 }

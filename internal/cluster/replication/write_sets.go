@@ -29,8 +29,9 @@ const (
 
 // writeSetQueue passes write sets between the applier and the loop. It is safe for concurrent use.
 type writeSetQueue struct {
-	// buffer belongs to the applier.
-	buffer []byte
+	// buffer belongs to the applier, and lastReceivedIndex to the loop.
+	buffer            []byte
+	lastReceivedIndex uint64
 
 	mutex         sync.Mutex
 	unsent        []byte
@@ -73,6 +74,9 @@ func (r *replica) sendWriteSets() {
 }
 
 func (q *writeSetQueue) addBatch(batch []byte) {
+	for rest := batch; len(rest) > 0; rest = rest[writeSetHeaderBytes+binary.LittleEndian.Uint32(rest[16:]):] {
+		q.lastReceivedIndex = binary.LittleEndian.Uint64(rest)
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(batch) > 0 && q.receivedBytes < maxReceivedBytes {
