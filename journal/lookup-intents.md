@@ -24,7 +24,8 @@ used if the same thread, in the same call, next asks for that directory and name
 | It names the path, if the host has a lease on every ancestor, so the gateway resolves nothing | 2 in the benchmark |
 | The target of a rename is looked up with its source | 1 |
 
-Reading the call costs 10 µs of CPU for each lookup that goes to a gateway (`BenchmarkPeekCall`, loaded machine). A mount that is not root, or cannot
+Reading the call costs 10 µs of CPU for each lookup that goes to a gateway (`BenchmarkPeekCall`, loaded machine). In an idle mount the path costs far more, so it is read
+only for a rename or a gateway that is more than 0.6 ms away ([mount-cpu.md](mount-cpu.md)). A mount that is not root, or cannot
 see its caller, makes the earlier calls. The kernel locks the directory during a lookup, so the gateway gives that check 250 ms and otherwise
 leaves it to the OPEN.
 
@@ -41,17 +42,30 @@ The fractions are processing time. The figures include [path resolution](path-re
 | Rename | 5.4 / 8.7 | 3.3 / 4.5 |
 | Unlink | 4.4 / 7.6 | 3.3 / 4.5 |
 
-## `tar x` and `echo >> log`: 3 times faster is missed
+## The lookup before an exclusive create
 
-`bench operations --entries 400` at 1 ms, in the same runs. Two more clusters shared the machine with bb49b4f than with b7ba3c4.
+The kernel looks a name up before it creates it. Under `O_EXCL` the create fails by itself if the name exists, so the mount can answer `ENOENT` unasked.
+The path cannot justify that: through a symlink, the same name can be an earlier component. `/proc/TID/stack` can, because only the last component is looked up
+from `fuse_atomic_open`. Without those frames the mount asks the gateway.
 
-| Per second | b7ba3c4 | bb49b4f | Round trips |
-|---|---|---|---|
-| `echo >> log` | 114 to 127 | 133 to 158 | 4, now 3 |
-| `tar x` | 90 to 99 | 80 to 89 | 5, unchanged |
+- The gateway now does for such a create what the lookup did: it heals a lost event, and checks the bucket if the feed is stale.
+- A repeated attempt on one name is looked up, so that polling for a lock file causes no commits.
+- A caller that may lack write permission is looked up too, and gets `EEXIST` rather than `EACCES`.
 
-The contract is the limit. Each `close` must be on a majority of disks (2 round trips). An append must first check the bucket (1 and a HEAD). A created
-name must be exclusive on all hosts before `open` returns (2). Even commits of 1 round trip would give at most a factor of 2.5.
+With a 10 ms round trip `tar x` went from 15.9 to 19.0 files/s (one run each, loaded machine), which is one round trip per file.
 
-`tar` could skip its lookup of each new name, for a fifth of its round trips, if the mount answered `ENOENT` unasked under `O_EXCL`. That was not built:
-through a symlink outside the mount the same name can be an earlier component of the path, and the answer would then be wrong.
+## `tar x`, `rm -r` and `echo >> log`: 3 times faster is missed
+
+`bench operations --entries 600` of cee550a on the mounts of each commit's `dev --hosts 4 --stores 1 --round-trip 1ms`. A quiet 32-core machine, three alternating runs:
+
+| Per second | b7ba3c4 | cee550a | Ratio of medians | Round trips per entry | Floor |
+|---|---|---|---|---|---|
+| `ls -l` | 575, 581, 613 | 15,393, 16,808, 16,381 | 28 | | |
+| `du` | 538, 531, 539 | 4,522, 4,670, 4,766 | 8.7 | | |
+| `rm -r` | 150, 152, 154 | 205, 205, 215 | 1.3 | 3, now 2 | 1.5 |
+| `echo >> log` | 121, 130, 131 | 156, 158, 170 | 1.2 | 4, now 3 | 2.5 |
+| `tar x` | 94, 95, 99 | 112, 106, 117 | 1.2 | 5, now 4 | 3 |
+
+The contract is the limit. Each `close` and `unlink` must be on a majority of disks, and a created name must be exclusive on all hosts before `open` returns.
+An append must first check the bucket (1 round trip and a HEAD). A commit takes 2 round trips, and would take 1.5 if the replicas answered the host, as they do for
+a [contended lock](lock-handover.md). That was not extended: it costs a call to each replica per mutation, and the floors allow ratios of only 2, 1.6 and 1.7.

@@ -45,6 +45,51 @@ request and one call per `stat`, so two wake-ups.
 | Answering the `stat` calls of `ls -l` from the listing | Exact only under a lease. See [path-resolution.md](path-resolution.md). |
 | Read leases on files | See [read-leases.md](read-leases.md). |
 
+## A regression: the runtime's monitor thread
+
+With 400 mounts at 0.2x, an operation cost 380 µs at 0700cb2 and 650 µs at ee98c2a. A system-wide profile (`perf record -a -g`) showed what Go's own
+cannot: `sysmon`, the runtime's monitor thread, took 11%, and waking it 4% more. It sleeps in an idle process until one of two things happens.
+
+- An ordinary system call wakes it. [Lookup intents](lookup-intents.md) had added four to each lookup.
+- A timer expires. The poller's timeout is in whole milliseconds, and the monitor polls every 20 µs until the timer has run.
+
+Each row adds to the one above. Forty mounts of each variant shared one run of `bench claims --hosts 200 --sparse --load 0.1 --duration 12s` on a loaded machine.
+Differences below about 4% are within the noise of this method.
+
+| Variant | CPU per operation, µs | Context switches | Cost |
+|---|---|---|---|
+| ee98c2a | 592 | 11.8 | |
+| Raw calls on `/proc`, no path for a near gateway, and no goroutine for an intent that is awaited at once | 464 | 7.6 | A second round trip in a new directory, if a gateway has answered within 0.6 ms |
+| The probe timer of a connection stops at its last reply | 452 | 6.8 | Two timer allocations per call |
+| Periodic work runs from timer descriptors (`clock.Repeat`) | 432 | 5.8 | Four descriptors |
+| The governor samples every 16th request; no `errors.Is` in the loop | 414 | 5.8 | |
+| `/proc/TID/syscall` stays open (another run) | 444 to 434 | | Up to 127 descriptors |
+| Leases at near gateways are renewed only after an idle period (three other runs) | 7%, 2% and 5% less | | A lapsed lease costs a lookup |
+
+The path cannot be read with a raw call. `process_vm_readv` waits for the caller's memory lock, which another of its threads can hold
+while it waits for the mount. With a 1 ms round trip a mount therefore still makes about 9 switches and uses about 600 µs.
+
+On a quiet 32-core machine, three alternating runs with 400 mounts at 0.2x: 458 (contention on the machine's host), 369 and 368 µs at 0700cb2, and 429, 420 and 408 µs
+after the first four changes (a5179d4).
+
+### Why not 200 µs
+
+At 0.2x a mount serves 15 actions a second. Each makes about 5 FUSE requests, of which 3.1 are lookups, and the mount sleeps about 9 times for them and for its calls.
+System calls and page faults are half of the profile, so the kernel alone takes about 200 µs per operation. Waking other processes on idle virtual CPUs is
+16 points of that. No function in user space exceeds 1.3%. The cost is per wake-up on cold caches: 8 mounts that shared the load of 200 used 259 µs.
+
+| Redesign | Change of CPU against the unchanged mounts of the same run |
+|---|---|
+| Lookups, opens, reads and writes run on the goroutine that reads `/dev/fuse`. It blocks other callers, so it only bounds the gain. | 0, -9% and -2%. With one processor a request already stays on one thread. |
+| Polling `/dev/fuse` for 100 µs after a reply | +12% |
+| Each mount pinned to one core | +15% |
+| A heap in huge pages | -1%, for 4 MiB more |
+| Profile-guided optimization | +1%, +3% and +1% |
+| No intents at all with a near gateway | -1%, -2% and -10%, but a second call for each uncached read and each open for writing |
+| No path in a directory whose last lookup found a file, at 1 ms | -7% and +2%, but a round trip more in a directory that also has subdirectories |
+
+None was kept. Fewer requests would need directory entries that stay in the kernel for longer than the 1 s for which a paused host may delay a rename.
+
 ## Memory and idle cost
 
 The kernel forgets nodes only under memory pressure, so above 24,576 the mount asks it to. After `du` of 110,000 entries a mount had
