@@ -114,7 +114,6 @@ func Register(config Config) {
 	rpc.Handle(s.Node.Mux(), mountrpc.WatchSave, allowedRoles, s.watchSave)
 	rpc.Handle(s.Node.Mux(), mountrpc.WriteChunk, allowedRoles, s.writeChunk)
 	rpc.Handle(s.Node.Mux(), mountrpc.PinChunks, allowedRoles, s.pinChunks)
-	s.Node.Mux().ServeInline(mountrpc.Lookup.ID, mountrpc.LookupFile.ID, mountrpc.GetFile.ID, mountrpc.ReleasePage.ID, mountrpc.RenewDirectories.ID)
 	s.Node.Mux().LimitHostConcurrency(mountrpc.ReadDirectory.ID, maxListingsPerHost)
 	s.Node.Mux().LimitHostConcurrency(mountrpc.LeasePage.ID, maxReadsPerHost)
 	s.Node.Mux().LimitHostConcurrency(mountrpc.ReadExtent.ID, maxReadsPerHost)

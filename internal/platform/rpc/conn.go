@@ -37,7 +37,6 @@ type Conn struct {
 	socket    *socket // nil for an in-process connection
 	tls       *tls.Conn
 	writer    frameWriter
-	readLoop  readLoopState
 	done      chan struct{}
 	suspected chan struct{}
 	// sendLimit is the peer's limit on the size of this end's messages.

@@ -11,7 +11,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
-	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
 
 const methodIDLimit = 1024
@@ -25,23 +24,19 @@ var requestCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 type Mux struct {
 	handlers  [methodIDLimit]atomic.Pointer[handler]
 	partition atomic.Pointer[Partition]
-	inline    inlineSlot
 }
 
 type handler struct {
 	name            string
 	roles           pki.Role
 	hostConcurrency atomic.Int32 // 0 is unlimited
-	runsInline      atomic.Bool
 	requestCount    prometheus.Counter
 	newRequest      func() wire.Message
 	serve           func(context.Context, *Conn, wire.Message) (wire.Message, error)
 }
 
 // NewMux returns a Mux without handlers.
-func NewMux() *Mux {
-	return &Mux{inline: inlineSlot{readLoops: workqueue.NewPool(workqueue.Unlimited, maxIdleWorkers, (*Conn).resumeReadLoop)}}
-}
+func NewMux() *Mux { return &Mux{} }
 
 // Handle registers serve for peers that have one of roles. Calls run concurrently. The context ends
 // when the caller cancels or the connection closes. A nil response stands for the zero Response.

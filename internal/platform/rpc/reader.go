@@ -54,59 +54,25 @@ func (r *frameReader) readAvailable() error {
 	}
 }
 
-// readLoopState belongs to the goroutine that runs the read loop.
-type readLoopState struct {
-	frameReader
-	lastPong        time.Time
-	unreportedBytes int
-	// inlineRequest is served once the input that arrived with it has been dispatched.
-	inlineRequest *servedRequest
-}
-
-// errInlineRequest interrupts reading, because the socket admits one reader at a time.
-var errInlineRequest = errors.New("a request waits for the read loop")
-
-// runReadLoop returns when the connection is closed.
 func (c *Conn) runReadLoop() {
-	c.readLoop.frameReader = frameReader{source: c.tls, maxBytes: c.limits.messageBytes, dispatch: c.dispatchFrame}
-	if err := c.consumeInput(); err == nil || c.handleReadResult(err) { // TLS may have read ahead during the handshake
-		c.resumeReadLoop()
+	reader := frameReader{source: c.tls, maxBytes: c.limits.messageBytes, dispatch: c.dispatchFrame}
+	var lastPong time.Time
+	unreportedBytes := 0
+	err := reader.readAvailable() // TLS may have read ahead during the handshake
+	if err == nil {
+		err = c.socket.readUntilError(func() error {
+			if !c.dropsFrame(false) {
+				c.silentTicks.Store(0)
+			}
+			// On a slow link the peer's pings queue behind its bulk data, so progress is reported unasked.
+			if unreportedBytes += len(c.socket.input); unreportedBytes > 32<<10 && time.Since(lastPong) > probeInterval {
+				unreportedBytes, lastPong = 0, time.Now()
+				c.sendControl(kindPong, 0)
+			}
+			return reader.readAvailable()
+		})
 	}
-	<-c.done
-}
-
-// resumeReadLoop returns when the connection is closed, or another goroutine has taken over.
-func (c *Conn) resumeReadLoop() {
-	for ownsReadLoop := true; ownsReadLoop; {
-		ownsReadLoop = c.handleReadResult(c.socket.readUntilError(c.consumeInput))
-	}
-}
-
-func (c *Conn) handleReadResult(err error) (ownsReadLoop bool) {
-	request := c.readLoop.inlineRequest
-	if c.readLoop.inlineRequest = nil; errors.Is(err, errInlineRequest) {
-		return c.mux.inline.serveRequest(request)
-	}
-	if c.closeWithCause(err); request != nil {
-		handlers.Submit(request)
-	}
-	return false
-}
-
-func (c *Conn) consumeInput() error {
-	loop := &c.readLoop
-	if !c.dropsFrame(false) {
-		c.silentTicks.Store(0)
-	}
-	// On a slow link the peer's pings queue behind its bulk data, so progress is reported unasked.
-	if loop.unreportedBytes += len(c.socket.input); loop.unreportedBytes > 32<<10 && time.Since(loop.lastPong) > probeInterval {
-		loop.unreportedBytes, loop.lastPong = 0, time.Now()
-		c.sendControl(kindPong, 0)
-	}
-	if err := loop.readAvailable(); err != nil || loop.inlineRequest == nil {
-		return err
-	}
-	return errInlineRequest
+	c.closeWithCause(err)
 }
 
 func (c *Conn) dispatchFrame(header frameHeader, payload []byte) error {

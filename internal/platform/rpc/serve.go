@@ -43,11 +43,7 @@ func (c *Conn) admitRequest(header frameHeader, payload []byte) error {
 	request.ctx, request.cancel = context.WithCancel(context.Background())
 	c.served[header.callID] = request
 	c.mutex.Unlock()
-	if handler, err := c.mux.getHandler(header.method, c.identity.Role); err == nil && handler.runsInline.Load() && c.readLoop.inlineRequest == nil {
-		c.readLoop.inlineRequest = request
-	} else {
-		handlers.Submit(request)
-	}
+	handlers.Submit(request)
 	return nil
 }
 
