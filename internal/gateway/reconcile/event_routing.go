@@ -14,8 +14,11 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
 
-// eventInterval is the time between the calls of a busy gateway to another; see journal/sync-batching.md.
-const eventInterval = 200 * time.Millisecond
+// The time between the calls of a busy gateway to another grows with the number of gateways; see journal/sync-batching.md.
+const (
+	eventIntervalPerNode = 20 * time.Millisecond
+	maxEventInterval     = 200 * time.Millisecond
+)
 
 // submitEvents answers status.NotLeader for each key whose shard the node does not lead.
 var submitEvents = rpc.NewMethod[EventBatch, HintReply](831, "reconcile.submit_events")
@@ -54,13 +57,13 @@ func (s *Service) newEventRouter() *eventRouter {
 	return router
 }
 
-func (r *eventRouter) getNodeBatcher(node membership.NodeID) *hintBatcher {
+func (r *eventRouter) getNodeBatcher(node membership.NodeID) (batcher *hintBatcher, interval time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.nodeBatchers[node] == nil {
 		r.nodeBatchers[node] = newHintBatcher(node, r.sendToNode)
 	}
-	return r.nodeBatchers[node]
+	return r.nodeBatchers[node], min(time.Duration(len(r.nodeBatchers))*eventIntervalPerNode, maxEventInterval)
 }
 
 // routeHints returns the result for each of keys.
@@ -70,7 +73,8 @@ func (r *eventRouter) routeHints(ctx context.Context, keys []engine.KeyHints) []
 	}
 	futures, results := make([]workqueue.Future[HintResult], len(keys)), make([]HintResult, len(keys))
 	for index, key := range keys {
-		futures[index] = r.getNodeBatcher(r.getLeader(getShard(index))).AddPaced(key, eventInterval)
+		batcher, interval := r.getNodeBatcher(r.getLeader(getShard(index)))
+		futures[index] = batcher.AddPaced(key, interval)
 	}
 	for index, key := range keys {
 		if result, err := futures[index].Wait(ctx); err != nil || result.Code == status.NotLeader {
