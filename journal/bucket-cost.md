@@ -36,3 +36,6 @@ Four times the three runs at 0.25x in `sync-batching.md`. They last 10 s and hav
 
 So a short run meets the target, and the steady state, at about $2,270, misses it by 3%. Much of the distance from the earlier $3,400
 is no gain: that figure extrapolated $970 of listings from 0.2x, although the scan does not grow with the load. `--trust-events` saves up to $360 more.
+
+One run of 50 s at 1x on separate machines, on 4 independent sets, cost $2,470 without SQS: writes $1,358, HEAD $630, listings $380 and GET $102.
+An export delay of 500 ms instead of 250 would save about 85 writes a second, or $37 (computed for one set), so it was not changed.

@@ -38,6 +38,20 @@ and `--scan-rate=1`, three alternating runs. The CPU of each change alone was no
 The first run before was starved of CPU by other tenants, which makes larger batches too. The gain is 6% at the median, for 0.1 s of
 export lag and 0.2 s of import lag. The goal is missed: imports that cost nothing would not reach it.
 
+## Lag against CPU
+
+The two intervals are the cause of the higher lag since `0700cb2`. Three clusters of 3 gateways ran side by side at 0.06x with the `local` profile, once, on a loaded machine:
+
+| Events | Transitions | Gateway CPU (µs) | Import lag p50 / p99 (ms) | Export lag p50 / p99 (ms) |
+|---|---|---|---|---|
+| 200 ms | 100 ms | 687 | 191 / 336 | 369 / 477 |
+| not paced | 100 ms | 693 | 119 / 208 | 365 / 487 |
+| not paced | not paced | 738 | 74 / 123 | 309 / 426 |
+
+With 7 gateways, 50 ms and 25 ms cost 10% more CPU than 200 ms and 100 ms. The limit of 1 s is met and the CPU target is not, so transitions stay paced.
+The calls for events grow with the square of the cluster, so their interval is now 20 ms per gateway, up to 200 ms. With 3 gateways that
+changed the import lag from 186 / 350 ms to 137 / 224 ms, at 771 and 773 µs.
+
 ## One flat directory
 
 The same machine, `bench hot-spot --kind directory --hosts 4 --stores 1 --store-profile s3 --sparse --documents 10000 --load 0.01
