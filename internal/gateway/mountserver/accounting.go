@@ -13,9 +13,6 @@ import (
 
 // recordLoad counts a request of a mount that concerns a directory, for `duplexfs top`.
 func (s *Server) recordLoad(identity pki.Identity, request any) {
-	if identity.Role == pki.RoleNode { // Its few lookups would make the throttle slow all hosts in its favour.
-		return
-	}
 	call := load.Call{Host: identity.Name}
 	switch request := request.(type) {
 	case *protocol.LookupRequest:
