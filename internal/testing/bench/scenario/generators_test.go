@@ -13,7 +13,15 @@ import (
 	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
 	"duplexfs.dev/duplexfs/internal/testing/bench"
 	"duplexfs.dev/duplexfs/internal/testing/bench/claims"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
+
+func startSeededCluster(t *testing.T) *devcluster.Info {
+	t.Parallel()
+	config := devcluster.Config{Hosts: 2, Gateways: 1, Stores: 1, BaseLayer: simdata.Layer{Count: 1000, SizeDivisor: 64}}
+	return &devclustertest.Start(t, config).Info
+}
 
 func runGenerators(t *testing.T, config claims.Config) *claims.Report {
 	config.GeneratorCount, config.Seed = 2, uint64(time.Now().Unix())
@@ -38,13 +46,13 @@ func runGenerators(t *testing.T, config claims.Config) *claims.Report {
 }
 
 func TestGeneratorsShareTheFinalComparison(t *testing.T) {
-	report := runGenerators(t, claims.Config{Cluster: startCluster(t), FileLoad: 0.005, ObjectLoad: 0.005})
+	report := runGenerators(t, claims.Config{Cluster: startSeededCluster(t), FileLoad: 0.005, ObjectLoad: 0.005})
 	require.NoError(t, report.Err())
 	require.Greater(t, int64(report.FinalChecks), report.Actions["put_new"].Count)
 }
 
 func TestSharedFinalComparisonFindsEveryWrongObject(t *testing.T) {
-	info := startCluster(t)
+	info := startSeededCluster(t)
 	objects, err := bench.OpenObjects(t.Context(), info)
 	require.NoError(t, err)
 	defer objects.Close()
