@@ -82,6 +82,9 @@ func (r *replica) matchWatch(watch *entryWatch, entry *raftpb.Entry) bool {
 	stored := &StoredEntry{Position: Position{r.group, entry.GetTerm(), entry.GetIndex()}, Replica: r.id, tag: watch.tag}
 	if current := r.leadership; current != nil && current.term == stored.Term && !current.isChangingMembership {
 		r.preparePreview(stored)
+		for _, remote := range r.remotes { // The fastest followers make the majority.
+			remote.sendDeferred()
+		}
 	}
 	r.runtime.runWhenDurable(func() { watch.stored <- stored })
 	return true

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"slices"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/cluster/replication"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
@@ -56,11 +57,32 @@ func (t *readLeaseTable) addPreviewed(command previewedCommand) bool {
 	for _, scope := range command.scopes {
 		expiry = max(expiry, new(t.scopes[scope]).getExpiry())
 	}
-	if expiry > clock.Now() {
+	now := clock.Now()
+	if expiry > now {
 		return false
+	}
+	t.sweepScopesLocked(now)
+	for _, scope := range command.scopes { // A lease would delay the next command of this kind, and all that wait for it.
+		t.scopes[scope] = leasedScope{cooldownEnd: now + leaseCooldown}
 	}
 	t.previewed.Store(new(append(t.listPreviewed(0), command)))
 	return true
+}
+
+// grantPreviewLease leases scope as it is after the unapplied changes. It must not run concurrently with their application.
+func (t *readLeaseTable) grantPreviewLease(scope statemachine.Scope, expiry time.Duration, unapplied []statemachine.Scope) ReadLease {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now, changeCount := clock.Now(), 0
+	if scope == 0 || expiry <= now {
+		return ReadLease{}
+	}
+	for _, changed := range unapplied {
+		if changed == scope {
+			changeCount++
+		}
+	}
+	return t.addLeaseLocked(scope, now, expiry-now, changeCount)
 }
 
 // AwaitStored returns once this node has stored an uncommitted command of shard that contains tag.
@@ -70,22 +92,33 @@ func (n *Node) AwaitStored(ctx context.Context, shard statemachine.ShardID, tag 
 
 // PreviewCommand calls inspect with the response of a stored command, and with the state after it. It reports
 // whether the caller may reveal them, on condition that a majority of stored.Voters stores the same entry.
-func (l *Leader) PreviewCommand(ctx context.Context, stored *replication.StoredEntry, inspect func(*statemachine.View, wire.Message)) (mayReveal bool) {
+// If so, it tries to lease the View.Scope that inspect sets until leaseExpiry, which is on clock.Now.
+func (l *Leader) PreviewCommand(
+	ctx context.Context, stored *replication.StoredEntry, leaseExpiry time.Duration, inspect func(*statemachine.View, wire.Message),
+) (lease ReadLease, mayReveal bool) {
 	if stored.Done == nil || stored.Term != l.Term {
-		return false
+		return lease, false
 	}
+	// The next leader waits for statemachine.MaxReadLease, from no earlier than the start of readState.
+	canLease := leaseExpiry <= clock.Now()+statemachine.MaxReadLease && l.canGrantLease()
 	_ = l.readState(ctx, func(view *statemachine.View) {
 		defer func() { _ = recover() }() // The applier reports a defective command.
 		overlay, last := kv.NewOverlay(view.Reader), &applyResult{}
+		var changed []statemachine.Scope
 		isReached := stored.ReplayUnapplied(view.Reader, func(position replication.Position, command []byte) {
 			last = (*stateMachine)(l.node).runEncodedCommand(overlay, position, command)
+			changed = append(changed, last.txn.ChangedScopes...)
 		})
-		if isReached && last.err == nil {
-			inspect(l.node.newView(overlay, l.Shard), last.response)
-			mayReveal = l.readLeases.addPreviewed(previewedCommand{last.txn.ChangedScopes, stored.Done})
+		if !isReached || last.err != nil {
+			return
+		}
+		after := l.node.newView(overlay, l.Shard)
+		inspect(after, last.response)
+		if mayReveal = l.readLeases.addPreviewed(previewedCommand{last.txn.ChangedScopes, stored.Done}); mayReveal && canLease {
+			lease = l.readLeases.grantPreviewLease(after.Scope, leaseExpiry, changed)
 		}
 	})
-	return mayReveal
+	return lease, mayReveal
 }
 
 // readAfterPreviews is Read that includes the commands previewed before the call. It can run read twice.

@@ -46,10 +46,13 @@ func checkUncommittedPreview(t *testing.T, node *shard.Node, leader *shard.Leade
 		_, _ = storePayload.Call(ctx, leader, 1, &statemachine.Envelope{Sequence: changedScope, Payload: tag})
 	}()
 	stored, err := node.AwaitStored(ctx, 1, tag)
-	if err != nil || !leader.PreviewCommand(ctx, stored, func(view *statemachine.View, response wire.Message) {
+	if err != nil {
+		return false
+	}
+	if _, mayReveal := leader.PreviewCommand(ctx, stored, 0, func(view *statemachine.View, response wire.Message) {
 		require.Equal(t, tag, response.(*statemachine.Envelope).Payload)
 		require.Equal(t, tag, view.Get(makePayloadKey(changedScope)))
-	}) {
+	}); !mayReveal {
 		return false
 	}
 	require.Len(t, stored.Voters, 3)

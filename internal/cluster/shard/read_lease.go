@@ -23,7 +23,7 @@ import (
 // to other shards, and the answers of queries. See journal/path-resolution.md.
 
 const (
-	// leaseCooldown is how long a scope gets no lease after one has delayed a command.
+	// leaseCooldown is how long a scope gets no lease after one has delayed a command, or after a preview of its change.
 	leaseCooldown = time.Second
 	minSweepCount = 64
 )
@@ -48,12 +48,16 @@ type ReadLease struct {
 type leaseExpiry struct {
 	id   uint64
 	time time.Duration
+	// previewedChangeCount is the number of unapplied changes of the scope that the lease's holder already has.
+	previewedChangeCount int
 }
 
 type leasedScope struct {
 	leases []leaseExpiry
 	// revealTime is 0, or when the last change that outdated a lease may be revealed.
 	revealTime time.Duration
+	// cooldownEnd is when grantLease accepts the scope again.
+	cooldownEnd time.Duration
 }
 
 func (s *leasedScope) getExpiry() time.Duration {
@@ -64,8 +68,17 @@ func (s *leasedScope) getExpiry() time.Duration {
 	return expiry
 }
 
-func (s *leasedScope) isInCooldown(now, cooldown time.Duration) bool {
-	return s.revealTime != 0 && now < s.revealTime+cooldown
+// countChange returns when the next change of the scope may be revealed.
+func (s *leasedScope) countChange() time.Duration {
+	revealTime := s.revealTime
+	for index := range s.leases {
+		if lease := &s.leases[index]; lease.previewedChangeCount > 0 {
+			lease.previewedChangeCount--
+		} else {
+			revealTime = max(revealTime, lease.time)
+		}
+	}
+	return revealTime
 }
 
 // readLeaseTable holds the read leases of one term. Its times are on clock.Now.
@@ -89,20 +102,27 @@ func newReadLeaseTable(previousExpiry time.Duration) *readLeaseTable {
 }
 
 // grantLease must not run concurrently with the application of a command.
-func (t *readLeaseTable) grantLease(scope statemachine.Scope, now, duration, cooldown time.Duration) ReadLease {
+func (t *readLeaseTable) grantLease(scope statemachine.Scope, now, duration time.Duration) ReadLease {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.sweepScopesLocked(now); now < max(t.previousExpiry, t.scopes[scope].cooldownEnd) || len(t.listPreviewed(scope)) > 0 {
+		return ReadLease{}
+	}
+	return t.addLeaseLocked(scope, now, duration, 0)
+}
+
+func (t *readLeaseTable) sweepScopesLocked(now time.Duration) {
 	if len(t.scopes) >= t.sweepCount {
 		maps.DeleteFunc(t.scopes, func(_ statemachine.Scope, state leasedScope) bool {
-			return state.getExpiry() <= now && !state.isInCooldown(now, leaseCooldown)
+			return max(state.getExpiry(), state.cooldownEnd) <= now
 		})
 		t.sweepCount = minSweepCount + 2*len(t.scopes)
 	}
+}
+
+func (t *readLeaseTable) addLeaseLocked(scope statemachine.Scope, now, duration time.Duration, previewedChangeCount int) ReadLease {
 	state := t.scopes[scope]
-	if now < t.previousExpiry || state.isInCooldown(now, cooldown) || len(t.listPreviewed(scope)) > 0 {
-		return ReadLease{}
-	}
-	granted := leaseExpiry{rand.Uint64() | 1, now + min(duration, statemachine.MaxReadLease)}
+	granted := leaseExpiry{rand.Uint64() | 1, now + min(duration, statemachine.MaxReadLease), previewedChangeCount}
 	state.leases = append(slices.DeleteFunc(state.leases, func(lease leaseExpiry) bool { return lease.time <= now }), granted)
 	t.scopes[scope] = state
 	readLeaseCount.Inc()
@@ -125,14 +145,14 @@ func (t *readLeaseTable) recordChanges(changed []statemachine.Scope) {
 	var revealTime time.Duration
 	for _, scope := range changed {
 		state := t.scopes[scope]
-		revealTime = max(revealTime, state.getExpiry())
+		revealTime = max(revealTime, state.countChange())
 	}
 	if revealTime == 0 {
 		return
 	}
 	if delay := revealTime - clock.Now(); delay > 0 {
 		for _, scope := range changed { // a rename appears in both of its directories at once
-			t.scopes[scope] = leasedScope{revealTime: revealTime}
+			t.scopes[scope] = leasedScope{t.scopes[scope].leases, revealTime, revealTime + leaseCooldown}
 		}
 		t.revealTime.Store(max(t.revealTime.Load(), int64(revealTime)))
 		readLeaseDelaySeconds.Observe(delay.Seconds())
@@ -170,26 +190,21 @@ func (l *Leader) AwaitReadLeases(ctx context.Context) error { return l.readLease
 
 // ReadWithLease is Read that leases the View.Scope that read sets: nobody learns of a change of it for
 // duration, at most statemachine.MaxReadLease. If no lease is granted, the caller must discard what it has read.
-func (l *Leader) ReadWithLease(ctx context.Context, duration time.Duration, read func(*statemachine.View)) (ReadLease, error) {
-	return l.leaseScope(ctx, duration, leaseCooldown, read)
-}
-
-// ReadWithUrgentLease is ReadWithLease without a cooldown, for a scope whose next writer benefits from the lease.
-func (l *Leader) ReadWithUrgentLease(ctx context.Context, duration time.Duration, read func(*statemachine.View)) (ReadLease, error) {
-	return l.leaseScope(ctx, duration, 0, read)
-}
-
-func (l *Leader) leaseScope(ctx context.Context, duration, cooldown time.Duration, read func(*statemachine.View)) (lease ReadLease, err error) {
-	// A lease must not hide a command for longer than statemachine.MaxCommitDelay.
-	if l.barrier.findUnfinished(clock.Now()+statemachine.MaxReadLease-statemachine.MaxCommitDelay) != nil {
+func (l *Leader) ReadWithLease(ctx context.Context, duration time.Duration, read func(*statemachine.View)) (lease ReadLease, err error) {
+	if !l.canGrantLease() {
 		return lease, nil
 	}
 	err = l.readState(ctx, func(view *statemachine.View) {
 		if read(view); view.Scope != 0 {
-			lease = l.readLeases.grantLease(view.Scope, clock.Now(), duration, cooldown)
+			lease = l.readLeases.grantLease(view.Scope, clock.Now(), duration)
 		}
 	})
 	return lease, err
+}
+
+// canGrantLease reports false if a lease could hide a command for longer than statemachine.MaxCommitDelay.
+func (l *Leader) canGrantLease() bool {
+	return l.barrier.findUnfinished(clock.Now()+statemachine.MaxReadLease-statemachine.MaxCommitDelay) == nil
 }
 
 // ReleaseReadLease ends a lease that its holder no longer uses.

@@ -44,12 +44,8 @@ func (c *call) saveFile(ctx context.Context, request *protocol.SaveRequest) (*pr
 		c.restrictAttributes(&base.Stat.Attributes)
 		command.Request.BaseSnapshot = &base
 	}
-	planned := c.beginHandover(request)
-	reply, err := c.runMutation(ctx, &mutation{operation: namespace.Save.ID, command: command, fileSize: request.Size})
-	if err == nil && planned != nil && reply.Outcome == protocol.OutcomeApplied {
-		go c.offerLock(planned) // ends within shortcutTimeout
-	}
-	return reply, err
+	c.beginHandover(request)
+	return c.runMutation(ctx, &mutation{operation: namespace.Save.ID, command: command, fileSize: request.Size})
 }
 
 func (c *call) setAttributes(ctx context.Context, request *protocol.SetAttributesRequest) (*protocol.FileReply, error) {

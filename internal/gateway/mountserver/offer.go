@@ -8,6 +8,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/replication"
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
@@ -21,9 +22,9 @@ const shortcutTimeout = time.Second
 
 // plannedHandover is the leader's state of a protocol.HandoverPlan.
 type plannedHandover struct {
-	tag protocol.HandoverTag
 	// holder describes the lock and its file.
-	holder *namespace.LockCommand
+	holder       *namespace.LockCommand
+	holderPrefix string
 	// expiry is on clock.Now. The holder sends no secret after it.
 	expiry time.Duration
 
@@ -32,20 +33,20 @@ type plannedHandover struct {
 	isEnded bool
 }
 
-// beginHandover precedes the proposal of a save. It returns nil if that has no plan.
-func (c *call) beginHandover(request *protocol.SaveRequest) *plannedHandover {
+// beginHandover precedes the proposal of a save.
+func (c *call) beginHandover(request *protocol.SaveRequest) {
 	plan, plans := request.Handover, &c.term.handovers
 	if plan == nil {
-		return nil
+		return
 	}
 	c.endHandover(plan.Replaced)
 	duration := min(plan.Duration, shortcutTimeout) * 10 / 9
 	planned := &plannedHandover{
-		tag: plan.Tag, holder: c.newLockCommand(&protocol.LockRequest{ID: request.ID, File: request.File, Lock: plan.Lock}), expiry: clock.Now() + duration,
+		holder:       c.newLockCommand(&protocol.LockRequest{ID: request.ID, File: request.File, Lock: plan.Lock}),
+		holderPrefix: c.identity.Prefix, expiry: clock.Now() + duration,
 	}
 	plans.Store(plan.Tag, planned)
-	time.AfterFunc(duration, func() { plans.CompareAndDelete(planned.tag, planned) })
-	return planned
+	time.AfterFunc(duration, func() { plans.CompareAndDelete(plan.Tag, planned) })
 }
 
 // endHandover lets the file change again, because the holder has sent its secret or never will.
@@ -57,31 +58,6 @@ func (c *call) endHandover(tag protocol.HandoverTag) {
 		planned.isEnded = true
 		c.term.leader.ReleaseReadLease(planned.lease)
 	}
-}
-
-// offerLock sends the next waiter a revision that stays the newest for as long as the holder can send its secret.
-func (c *call) offerLock(planned *plannedHandover) {
-	ctx, cancel := context.WithTimeout(c.term.leader.Context(), shortcutTimeout)
-	defer cancel()
-	handover := c.readHandoverWithLease(ctx, planned)
-	if waiter := c.term.waiters.findWaiter(handover); waiter != nil && waiter.address != "" && strings.HasPrefix(c.identity.Prefix, waiter.conn.Identity().Prefix) {
-		c.inlineContent(ctx, &handover.Grant.Snapshot)
-		_, _ = mountrpc.OfferLock.Call(ctx, waiter.conn, &protocol.LockOffer{WaiterID: handover.WaiterID, Tag: planned.tag, Grant: handover.Grant})
-	}
-}
-
-func (c *call) readHandoverWithLease(ctx context.Context, planned *plannedHandover) (handover *namespace.Handover) {
-	planned.mutex.Lock()
-	defer planned.mutex.Unlock()
-	if remaining := planned.expiry - clock.Now(); !planned.isEnded && remaining > 0 && remaining <= statemachine.MaxReadLease {
-		planned.lease, _ = c.term.leader.ReadWithUrgentLease(ctx, remaining, func(view *statemachine.View) {
-			handover = namespace.FindHandover(view, planned.holder)
-		})
-	}
-	if planned.lease.ID == 0 {
-		return &namespace.Handover{}
-	}
-	return handover
 }
 
 func (s *Server) watchSave(ctx context.Context, conn *rpc.Conn, request *protocol.WatchRequest) (*protocol.StoredSave, error) {
@@ -98,25 +74,46 @@ func (s *Server) watchSave(ctx context.Context, conn *rpc.Conn, request *protoco
 	reply := &protocol.StoredSave{Replica: stored.Replica, Term: stored.Term, Index: stored.Index}
 	if term, _ := s.getTerm(request.Shard); term != nil {
 		if planned, exists := term.handovers.Load(tag); exists {
-			mayReveal := term.leader.PreviewCommand(ctx, stored, func(view *statemachine.View, response wire.Message) {
-				term.describePreview(reply, namespace.FindHandover(view, planned.(*plannedHandover).holder), response)
-			})
-			// The audit log must have a save before it is acknowledged.
-			if reply.Voters = stored.Voters; !mayReveal || s.AuditLog != nil {
-				reply.Result = nil
-			}
+			reply.Voters = stored.Voters
+			s.previewSave(ctx, term, planned.(*plannedHandover), tag, stored, reply)
 		}
 	}
 	return reply, nil
 }
 
-func (t *term) describePreview(reply *protocol.StoredSave, handover *namespace.Handover, response wire.Message) {
-	result, _ := response.(*namespace.Result)
-	if result != nil && result.Step == namespace.StepDone && result.GetError() == nil && result.Reply.Outcome == protocol.OutcomeApplied {
-		reply.Result = &result.Reply
+// previewSave completes the leader's reply. It also offers the next waiter the revision of the save, which
+// stays the newest for as long as the holder can send its secret. The holder sends none unless the save commits.
+func (s *Server) previewSave(
+	ctx context.Context, term *term, planned *plannedHandover, tag protocol.HandoverTag, stored *replication.StoredEntry, reply *protocol.StoredSave,
+) {
+	planned.mutex.Lock()
+	defer planned.mutex.Unlock()
+	if planned.isEnded || planned.lease.ID != 0 {
+		return
 	}
-	reply.SuccessorID = handover.WaiterID
-	if waiter := t.waiters.findWaiter(handover); waiter != nil {
-		reply.SuccessorAddress = waiter.address
+	var saved *protocol.FileReply
+	var handover *namespace.Handover
+	lease, mayReveal := term.leader.PreviewCommand(ctx, stored, planned.expiry, func(view *statemachine.View, response wire.Message) {
+		result, _ := response.(*namespace.Result)
+		if result != nil && result.Step == namespace.StepDone && result.GetError() == nil && result.Reply.Outcome == protocol.OutcomeApplied {
+			saved, handover = &result.Reply, namespace.FindHandover(view, planned.holder)
+		}
+	})
+	if mayReveal && s.AuditLog == nil { // The audit log must have a save before it is acknowledged.
+		reply.Result = saved
 	}
+	if planned.lease = lease; lease.ID == 0 {
+		return
+	}
+	if waiter := term.waiters.findWaiter(handover); waiter != nil && waiter.address != "" && strings.HasPrefix(planned.holderPrefix, waiter.conn.Identity().Prefix) {
+		reply.SuccessorID, reply.SuccessorAddress = handover.WaiterID, waiter.address
+		go s.offerLock(term.leader.Context(), waiter.conn, &protocol.LockOffer{WaiterID: handover.WaiterID, Tag: tag, Grant: handover.Grant})
+	}
+}
+
+func (s *Server) offerLock(ctx context.Context, waiter *rpc.Conn, offer *protocol.LockOffer) {
+	ctx, cancel := context.WithTimeout(ctx, shortcutTimeout)
+	defer cancel()
+	s.inlineContent(ctx, &offer.Grant.Snapshot)
+	_, _ = mountrpc.OfferLock.Call(ctx, waiter, offer)
 }

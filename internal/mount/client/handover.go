@@ -55,8 +55,8 @@ func (h *Handle) planHandover(request *protocol.SaveRequest) *handover {
 			planned.plan.Replaced, holder.isContended = previous.plan.Tag, false
 		} else {
 			planned.plan.Replaced = holder.receivedTag // This save can overtake the previous holder's unlock.
-			mean, upperBound := h.client.roundTrip.getEstimate()
-			planned.plan.Duration = min(2*upperBound+unlockAllowance, mean+statemachine.MaxReadLease*2/3)
+			_, upperBound := h.client.roundTrip.getEstimate()
+			planned.plan.Duration = min(2*upperBound+unlockAllowance, statemachine.MaxReadLease*9/10)
 		}
 		rand.Read(planned.secret[:])
 		planned.plan.Tag, planned.deadline = planned.secret.ComputeTag(), clock.Now()+planned.plan.Duration

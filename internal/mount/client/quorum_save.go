@@ -55,6 +55,9 @@ func (c *Client) sendWatchedSave(ctx context.Context, held *lease, request proto
 	for reports := []*protocol.StoredSave{}; ; {
 		select {
 		case <-answered:
+			if err != nil || reply.Outcome != protocol.OutcomeApplied { // The offer has a revision that may not exist.
+				planned.leaderReport.Store(nil)
+			}
 			return reply, err
 		case report := <-received:
 			if reports = append(reports, report); len(report.Voters) > 0 {
