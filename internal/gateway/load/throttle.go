@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"math"
 	"runtime"
 	"sync"
 	"time"
@@ -20,8 +19,8 @@ const (
 	maxUnpacedCount = 8
 	// minRate is the lowest limit, in mutations per second of one host at one gateway.
 	minRate = 200
-	// Hosts whose call rates all differ by less than peerFactor are equally busy, and have no limit.
-	peerFactor = 4
+	// There is no limit unless one host has peerFactor times the mean call rate of the others.
+	peerFactor = 10
 
 	controlInterval = 100 * time.Millisecond
 	decreaseFactor  = 0.85
@@ -148,14 +147,14 @@ func (t *Throttle) controlLimit() {
 }
 
 // computeFloor returns the lowest useful limit. Below a quarter of the calls of all other hosts,
-// the busiest one is not the cause of congestion. Without a less busy host the floor is infinite.
+// the busiest one is not the cause of congestion. Without much less busy hosts the floor is infinite.
 func (t *Throttle) computeFloor() float64 {
 	rates := t.meter.getHostRates(clock.Now())
-	lowest, highest, total := math.Inf(1), 0.0, 0.0
+	highest, total := 0.0, 0.0
 	for _, hostRate := range rates {
-		lowest, highest, total = min(lowest, hostRate), max(highest, hostRate), total+hostRate
+		highest, total = max(highest, hostRate), total+hostRate
 	}
-	if highest <= peerFactor*lowest {
+	if highest*float64(len(rates)-1) <= peerFactor*(total-highest) {
 		return float64(rate.Inf)
 	}
 	return max(minRate, (total-highest)/4)

@@ -46,8 +46,8 @@ func TestCongestionDelaysOnlyTheHostWithManyMutations(t *testing.T) {
 	require.Greater(t, throttle.limit, rate.Limit(minRate))
 }
 
-func TestNoHostIsLimitedWithoutALessBusyOne(t *testing.T) {
-	for _, callCounts := range [][]int{{}, {1000}, {1000, 500, 700}} {
+func TestNoHostIsLimitedAmongSimilarlyBusyOnes(t *testing.T) {
+	for _, callCounts := range [][]int{{}, {1000}, {1000, 500, 700, 1}} {
 		require.EqualValues(t, rate.Inf, newManualThrottle(callCounts...).computeFloor())
 	}
 }
