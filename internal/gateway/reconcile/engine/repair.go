@@ -124,6 +124,7 @@ func (r *Repair) findDifferences(ctx context.Context, query *bucket.VersionsRequ
 			}
 			request.After = base.Key
 		}
+		deleted = slices.DeleteFunc(deleted, func(key KeyHints) bool { return r.Engine.isBeingDeleted(ctx, key.Key) })
 		if len(reply.Bases) < request.Limit {
 			for _, key := range slices.Sorted(maps.Keys(differences)) {
 				deleted = append(deleted, forceKey(key))
@@ -134,6 +135,13 @@ func (r *Repair) findDifferences(ctx context.Context, query *bucket.VersionsRequ
 			return nil, err
 		}
 	}
+}
+
+// isBeingDeleted reports whether the gateway's own delete explains the absence of key. An import would
+// wait for the outcome of that delete, which after a failover takes bucket.WriteLifetime.
+func (e *Engine) isBeingDeleted(ctx context.Context, key string) bool {
+	reply, err := e.getRecord(ctx, key)
+	return err == nil && reply.Record.Intent != nil && reply.Record.Intent.IsDelete()
 }
 
 func (r *Repair) repairSubdirectories(ctx context.Context, parent string, prefixes []string) error {
