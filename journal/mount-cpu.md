@@ -70,7 +70,8 @@ The path cannot be read with a raw call. `process_vm_readv` waits for the caller
 while it waits for the mount. With a 1 ms round trip a mount therefore still makes about 9 switches and uses about 600 µs.
 
 On a quiet 32-core machine, three alternating runs with 400 mounts at 0.2x: 458 (contention on the machine's host), 369 and 368 µs at 0700cb2, and 429, 420 and 408 µs
-after the first four changes (a5179d4).
+after the first four changes (a5179d4). A later comparison gave 450 (contention), 387 and 378 µs against 409, 399 and 403 µs at a4aab79. So about 5% of a regression
+remains, which is what reading the caller's system call costs.
 
 ### Why not 200 µs
 
