@@ -29,7 +29,9 @@ No sample was among the events that the paused gateway held. Those wait 2 s long
 Raft frames carry an echo from which each node computes the round trip to each peer's loop, pauses included. The controller takes the median over a node's
 peers. Probes by the controller alone were rejected, because it can be the slow node itself.
 
-A gateway that stopped for 400 ms in every 800 was named and led nothing after 4.5 and 9.2 s (3 idle gateways, loaded machine). Delay with packet loss was not run.
+A gateway that stopped for 400 ms in every 800 was named and led nothing after 4.5 and 9.2 s (3 idle gateways, loaded machine).
+With `--fault delay` (10 gateways, 0.05x, loaded machine, one run) it was named after 4 s, and after 7 s under 1% of the `stat` calls and saves were slow. The slowest action,
+1.8 s, fell before it was named, which probably explains the 2.3 s on separate machines. There a tenth of the saves stayed slow afterwards. That was not reproduced.
 
 At peak load a machine that lost a third of its CPU to its hypervisor was marked and cleared every 6 to 12 s. Each relapse now quadruples the recovery delay.
 At most a fifth of the nodes are marked, so that overload cannot move from node to node.
@@ -43,5 +45,20 @@ A silent connection closes after 4 s instead of 8 s, and a dial restarts after 2
 
 With `--fault outage` at load 0.03 on a loaded machine, the slowest action took 5.0, 5.3 and 6.0 s, the 3 s of the outage included.
 
-## What remains
-The export lag of single saves reached 14 s after a pause and 31 s after an outage. The likely cause is that a new leader waits out a bucket write whose outcome it does not know.
+On a quiet machine, `--fault outage --hosts 200 --load 0.3 --document-sets 2 --store-profile s3` at `35e87cc` gave 8.7 and 29 s, so the target of 8 s is missed.
+The probable cause of the second: a listing that checks the bucket imported each absent key, and so waited 25 s for a delete of the previous leader.
+`TestListingDoesNotWaitForDeleteWithUnknownOutcome` reproduces that. It is fixed, and the benchmark was not repeated.
+At 1x on separate machines (`f27e6cc`, 80 to 90% busy before the fault) nothing finished for 8 s, and under 30% of the load for 12 s more. That is not diagnosed.
+Every replica runs up to 20 s of commands again, and all caches are cold. More frequent checkpoints were not tried.
+
+## Saves of 5 s with 7 and 9 gateways
+The checker kills any minority of the gateways. In those two seeds that was 3 of the 5 replicas of some shards, for 3.0 and 4.2 s, and the longest saves took 4.7 and 5.1 s.
+No timing can serve a shard without its majority. With 9 gateways and `--replicas 9`, three kills of 4 gave a longest save of 1.7 s (one seed, loaded machine).
+
+## Where the shards of a failed gateway go
+The order of candidates came from the shard id modulo the replica count. With 5, 10 or 20 gateways that is equal for all shards of one node, so one follower won them all, and
+the planner moved most of them again 3 s later. The order is now hashed, and the planner keeps an elected leader. Both were found by reading, and their gain was not measured.
+
+## Export lag of 25 to 32 s
+A key whose write was in flight waits 25 s for its outcome, and each further leader change loses a few seconds of that wait. Repeating the write at once was rejected: if a client then
+deletes the key or restores its old bytes, the delayed original passes its condition, and object readers go back in time. Imports of such a key wait too.
