@@ -54,6 +54,7 @@ Every replica runs up to 20 s of commands again, and all caches are cold. More f
 ## Saves of 5 s with 7 and 9 gateways
 The checker kills any minority of the gateways. In those two seeds that was 3 of the 5 replicas of some shards, for 3.0 and 4.2 s, and the longest saves took 4.7 and 5.1 s.
 No timing can serve a shard without its majority. With 9 gateways and `--replicas 9`, three kills of 4 gave a longest save of 1.7 s (one seed, loaded machine).
+The kill of one gateway of 7, and of 9, gave a slowest action of 0.78 s (`bench failover --hosts 48 --load 0.05 --round-trip 2700us`, one run each, loaded machine).
 
 ## Where the shards of a failed gateway go
 The order of candidates came from the shard id modulo the replica count. With 5, 10 or 20 gateways that is equal for all shards of one node, so one follower won them all, and
