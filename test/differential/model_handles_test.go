@@ -28,6 +28,8 @@ type revision struct {
 	content   string
 	written   cells
 	isResized bool
+	// replacesTruncation means that the content was made from a revision before the previous one.
+	replacesTruncation bool
 	// isMapped means that the kernel has written whole pages.
 	isMapped bool
 	// mayBeLocked and mayBeUnlocked are both true if the rules do not say whether a lock holder wrote.
@@ -287,6 +289,7 @@ func (m *model) saveHandle(h *handle) {
 		m.rejectIf(h.written == 0) // Only writes are said to be kept.
 		m.saveToCopy(h)
 	case h.base == len(f.revisions)-1, h.written != 0 && intervening.written == 0: // A truncation alone never beats written bytes.
+		saved.replacesTruncation = h.base < len(f.revisions)-1 && f.getNewestContent() != ""
 		m.publishRevision(h, saved)
 	case h.written&intervening.written == 0 && h.mayBeLocked && intervening.mayBeLocked:
 		m.rejectIf(h.mayBeUnlocked || h.isResized || h.isMapped || intervening.mayBeUnlocked)
@@ -317,7 +320,8 @@ func (m *model) publishRevision(saver *handle, saved revision) {
 	f, writers := saver.file, saver.writers
 	previousIndex, previous := len(f.revisions)-1, f.getNewestContent()
 	keepsBytes := strings.HasPrefix(saved.content, previous)
-	isAppend := keepsBytes && (previousIndex == 0 || !saved.isResized && !saved.isMapped && saved.written == makeCells(len(previous), len(saved.content)-len(previous)))
+	isAppend := keepsBytes && (previousIndex == 0 || !saved.isResized && !saved.isMapped && !saved.replacesTruncation &&
+		saved.written == makeCells(len(previous), len(saved.content)-len(previous)))
 	f.revisions = append(f.revisions, saved)
 	f.hasUnreadBytes = f.isArchived
 	visibleWriters := map[*handle]*handle{}
