@@ -71,7 +71,9 @@ func (m *model) requestLock(h *handle, o operation) (errno string) {
 		case held.file != h.file || held.owner.isFlock != requested.owner.isFlock || held.cells&requested.cells == 0 || o.Mode == unlocked:
 		case held.owner == requested.owner:
 			// Which thread holds a lock that two have taken?
-			m.rejectIf(held.thread != m.thread && slices.ContainsFunc(held.guarded, (*handle).isDirty))
+			m.rejectIf(held.thread != m.thread && slices.ContainsFunc(m.grants, func(other *grant) bool {
+				return (other == held || other.thread == m.thread) && slices.ContainsFunc(other.guarded, (*handle).isDirty)
+			}))
 			if held.thread == m.thread {
 				requested.guarded = append(requested.guarded, held.guarded...)
 			}

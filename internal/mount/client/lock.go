@@ -267,7 +267,7 @@ func (h *Handle) advanceProcessHandles(holder *lockHolder, granted *grant, reply
 	for _, other := range h.file.handles {
 		switch {
 		case other == h || other.opener != locker || locker == 0 && !other.state.IsWritable():
-		case !other.state.IsAt(h.file.Newest.Revision):
+		case !other.state.IsAt(h.file.Newest.Revision), other.isBehindSibling():
 			outdated, wasLockedByHandle[other] = append(outdated, other), wasLocked || other.isLockedExcept(holder)
 		case other.state.IsWritable():
 			current = append(current, other)

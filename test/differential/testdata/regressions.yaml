@@ -115,3 +115,5 @@ unrestricted truncation before a lock ends at the save of its process:
 temporary file at the former name of a rotated log leaves no copy:
   t0 open 2 b APPEND|CREAT|WRONLY; t0 write 2 C 0; t0 fsync 2; t1 rename b a; t1 open 3 a RDONLY; t1 rename a d/c;
   t1 open 4 a CREAT|WRONLY; t1 unlink a; t1 write 4 uuu 1
+POSIX lock of an appender advances its process over those appends:
+  t0 open 2 a CREAT|RDONLY; t0 open 3 a APPEND|WRONLY; t0 write 3 ll 0; t0 setlk 3 exclusive 0 0; t0 open 4 a TRUNC|WRONLY; t0 close 4; t0 read 2
