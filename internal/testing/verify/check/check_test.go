@@ -224,6 +224,11 @@ func TestEachDefectViolatesItsPromise(t *testing.T) {
 		{"pause fails a call on its host", racePath, "", func(b *builder) { b.addFailure("host-pause", "h1,h0") }},
 		{"pause fails a call on another host", racePath, Availability, func(b *builder) { b.addFailure("host-pause", "h1") }},
 		{"store fault fails a call before its timeout", racePath, Availability, func(b *builder) { b.addFailure("store-kill", "") }},
+		{"idle client finds its mount killed long ago", racePath, "", func(b *builder) {
+			b.now = time.Minute
+			b.addFailure("host-kill", "h0").IsDisconnected = true
+			b.Faults[0].End = time.Second
+		}},
 		{"fault causes ENOENT", racePath, MonotonicReads, func(b *builder) { b.addFailure("host-pause", "h0").IsErrorDefinite = true }},
 		{"lost rename", racePath, Durability, func(b *builder) { b.addSave(history.Replace, 1, 0) }},
 		{"lost save", racePath, Durability, func(b *builder) { b.addSave(history.Create, 1, 0) }},

@@ -100,15 +100,15 @@ func (c *checker) canFaultFail(operation *history.Operation) bool {
 	}
 	return slices.ContainsFunc(c.Faults, func(fault history.Fault) bool {
 		switch {
+		case operation.IsDisconnected && fault.KillsMount(operation.GetHost()):
+			return fault.Start < operation.Return // A client keeps its descriptor of the root until a call fails.
 		case strings.HasPrefix(fault.Name, "feed-"), fault.IsClockJump(), fault.Name == history.LocklessPause && operation.IsHostLockless,
 			!fault.Overlaps(start, operation.Return+leaseDuration):
 			return false
-		case hasReachedTimeout, slices.Contains([]string{"gateway-full-disk", "gateway-power-loss-all"}, fault.Name):
+		case hasReachedTimeout, fault.Name == "gateway-full-disk", fault.KillsMount(operation.GetHost()):
 			return true
-		case fault.SparesHost(operation.GetHost()):
+		case fault.SparesHost(operation.GetHost()), operation.IsHostLockless:
 			return false
-		case operation.IsHostLockless:
-			return fault.Name == "host-kill"
 		default:
 			return strings.HasPrefix(fault.Name, "host-") || fault.CanFailGateway()
 		}

@@ -153,6 +153,8 @@ type Operation struct {
 	Error     string          `json:"error,omitempty"`
 	// IsErrorDefinite is set if the errno states a fact about the namespace, as ENOENT does.
 	IsErrorDefinite bool `json:"is_error_definite,omitempty"`
+	// IsDisconnected is set if the errno says that the mount process behind a descriptor has ended.
+	IsDisconnected bool `json:"is_disconnected,omitempty"`
 	// HasMappingFailed is set if a Map continued as an Edit.
 	HasMappingFailed bool `json:"has_mapping_failed,omitempty"`
 	// Expected and Actual describe the answer to an Inspect.
@@ -250,6 +252,11 @@ func (f Fault) CanFailGateway() bool {
 func (f Fault) SparesHost(host string) bool {
 	targets, _, _ := strings.Cut(f.Target, " ")
 	return strings.HasPrefix(f.Name, "host-") && !slices.Contains(strings.Split(targets, ","), host)
+}
+
+// KillsMount reports whether the fault ends the mount process of host.
+func (f Fault) KillsMount(host string) bool {
+	return f.Name == "gateway-power-loss-all" || f.Name == "host-kill" && !f.SparesHost(host)
 }
 
 // Overlaps reports whether the fault may have been in force between start and end.
