@@ -15,8 +15,11 @@ client's I/O. With both passing, the seventh Connectathon lock test failed with 
 
 The generator adds a call only if the program, with all its descriptors closed afterwards, still has one permitted outcome. Each
 `rejectIf` in the model is a case that the rules leave open. Several were added after a failure, so the model was fitted to the mount
-in what it omits: a downgrade that fails, `truncate` by path over the process's own unsaved writes, and a rotated log. Two are limits
-of the product, listed in `docs/compatibility.md`: saves to a removed file, and `fstat` of one of several reopened descriptors.
+in what it omits: a downgrade that fails, `truncate` by path over the process's own unsaved writes, and a rotated log.
+
+So a second oracle shares nothing with the model or the mount. It runs the programs that the model rejects, and checks four invariants that hold under every
+reading of the rules (`invariants_test.go`). The main one is that a written cell survives unless a later call could have replaced it. Two were relaxed after
+a failure: another thread's use can take a handle out of its conflict copy, and under locks a truncation can take effect with its handle's next write.
 
 The agent is Python, because Go cannot fork without `exec`. A cell of 1 to 50,000 bytes stands for one character, so that a result is
 readable and still crosses pages and the inline limit. Calls run one at a time, so only work that continues after a call can race.
@@ -37,9 +40,22 @@ With all runners stopping at their first failure, 12 of the first 50 seeds faile
 | Calls overtook a last close | RELEASE is asynchronous, and only lookups of the closed file waited for it. |
 | Conflict copies of a program with itself | Merged saves, and saves at the unlock of another file, advanced no handle of the process. |
 
-Each batch of new seeds found rarer cases, and the last one was not clean. Of seeds 10,000 to 12,999, three failed on e3e00e1. Two were
-gaps in the model. The third, 12959, is an open race: `lseek` on a descriptor that was reopened through `/proc`, just after the close
-of the original, can return the original's size.
+A second round, with the second oracle and with removed and reopened files admitted:
+
+| Effect | Cause |
+|---|---|
+| A save lost, with no conflict copy | A truncation from before a lock was applied to the revision that the lock advanced to, and published alone. It took three fixes: at a save, a resize and a sibling's save. |
+| Unfinished writes published | The unlock after a last close saved handles that the program had begun to write since. |
+| A wrong `lseek` of a reopened file (seed 12959) | The release of the first descriptor made the kernel discard the reply. |
+| A size that no call had set | A page write-back undid the truncation of another handle. |
+| A conflict copy of an unlinked temporary file | It had the former name of a rotated log. |
+| A reader missed its process's appends at a POSIX lock | They were unsaved in the locking handle itself. |
+
+Three more failures were cases that the rules leave open, and the model now omits or permits them. Such a change also changes the programs of some seeds.
+
+Each batch of new seeds still finds rarer cases. On 1f9cb47, seeds 50,000 to 50,899 passed against the model: 87,473 calls, 1,922 with a predicted difference.
+Against the invariants, 2,500 seeds from 21,000 had passed shortly before (267,781 calls), and of those 900 one failed. Seed 50070 is open: a handle sees the unsaved bytes
+of a never-saved file, their writer loses a race to a third handle, and the first then stores to a mapping. Its content keeps only the stored pages.
 
 ## Other stores
 
