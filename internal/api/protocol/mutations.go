@@ -68,7 +68,7 @@ type SaveRequest struct {
 	// AdvancesTime says that no program set ModifyTime. It is then raised above the file's if necessary.
 	AdvancesTime bool
 	User         model.User
-	// GrantedWaiterID is the LockRequest.GrantedWaiterID of Unlock.
+	// GrantedWaiterID is the LockRequest.GrantedWaiterID of Unlock, or of the lock of Handover.
 	GrantedWaiterID uint64
 	// OpenTime, if set, does not follow the return of the handle's open. The first save of imported content needs it.
 	OpenTime *model.ShardTime

@@ -32,8 +32,9 @@ var shortcutCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 
 // handover is the holder's state of a protocol.HandoverPlan.
 type handover struct {
-	plan   protocol.HandoverPlan
-	secret protocol.HandoverSecret
+	plan            protocol.HandoverPlan
+	secret          protocol.HandoverSecret
+	grantedWaiterID uint64
 	// deadline is on clock.Now.
 	deadline     time.Duration
 	leaderReport atomic.Pointer[protocol.StoredSave]
@@ -56,8 +57,9 @@ func (h *Handle) planHandover(request *protocol.SaveRequest) *handover {
 		} else {
 			planned.plan.Replaced = holder.receivedTag // This save can overtake the previous holder's unlock.
 			_, upperBound := h.client.roundTrip.getEstimate()
-			planned.plan.Duration = min(2*upperBound+unlockAllowance, statemachine.MaxReadLease*9/10)
+			planned.plan.Duration = min(3*upperBound+unlockAllowance, statemachine.MaxReadLease*9/10)
 		}
+		planned.grantedWaiterID = holder.grantedWaiterID
 		rand.Read(planned.secret[:])
 		planned.plan.Tag, planned.deadline = planned.secret.ComputeTag(), clock.Now()+planned.plan.Duration
 		holder.handover = planned

@@ -37,7 +37,7 @@ func (c *Client) sendWatchedSave(ctx context.Context, held *lease, request proto
 	var reply *protocol.FileReply
 	var err error
 	answered, sendTime := make(chan struct{}), clock.Now()
-	request.Writes, request.Handover = slices.Clone(request.Writes), &planned.plan
+	request.Writes, request.Handover, request.GrantedWaiterID = slices.Clone(request.Writes), &planned.plan, planned.grantedWaiterID
 	watch := &protocol.WatchRequest{Shard: request.GetShard(), Secret: planned.secret}
 	go func() { // These calls can outlast the function, but not ctx.
 		defer close(answered)

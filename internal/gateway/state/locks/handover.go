@@ -25,14 +25,17 @@ func (s *Set) FindSuccessorOf(owner model.Lock) (epoch model.LeaseEpoch, waiterI
 	return successor.lock.Epoch, successor.id, exists && hasSameOwner(*held, owner)
 }
 
-// CompleteHandover gives the lock to the waiter that its owner has seen granted, if that is still queued.
-func (s *Set) CompleteHandover(owner model.Lock, grantedWaiterID uint64) {
-	if held, successor, exists := s.findSuccessor(owner.Flock); exists && successor.id == grantedWaiterID && hasSameOwner(successor.lock, owner) {
-		held.Mode = model.LockNone
-		s.setRange(*held)
-		s.setRange(successor.lock)
-		s.Waiters = s.getHead().removeWaiter(s.getHead().findWaiter(owner.Epoch, grantedWaiterID))
+// CompleteHandover gives the lock to the waiter that its owner has seen granted, and reports whether that was still queued.
+func (s *Set) CompleteHandover(owner model.Lock, grantedWaiterID uint64) bool {
+	held, successor, exists := s.findSuccessor(owner.Flock)
+	if !exists || successor.id != grantedWaiterID || !hasSameOwner(successor.lock, owner) {
+		return false
 	}
+	held.Mode = model.LockNone
+	s.setRange(*held)
+	s.setRange(successor.lock)
+	s.Waiters = s.getHead().removeWaiter(s.getHead().findWaiter(owner.Epoch, grantedWaiterID))
+	return true
 }
 
 // MayHoldLock reports whether a program under epoch can have been told that it has a lock.

@@ -70,6 +70,16 @@ func weakenLock(txn *statemachine.Txn, inode model.InodeID, request model.Lock, 
 	}
 }
 
+// completeHandover makes the sender of a save that has overtaken the previous holder's unlock the holder,
+// so that it can pass the lock on.
+func completeHandover(txn *statemachine.Txn, request *protocol.SaveRequest) {
+	owner := request.Handover.Lock
+	owner.Epoch = request.ID.Epoch
+	if lockSet := locks.Load(txn, request.File.Inode); lockSet != nil && lockSet.CompleteHandover(owner, request.GrantedWaiterID) {
+		commitLocks(txn, lockSet)
+	}
+}
+
 func awaitLock(view *statemachine.View, command *LockCommand) (*Result, error) {
 	request := &command.Request
 	if err := CheckLease(view, request.ID.Epoch, command.Origin.Host); err != nil {

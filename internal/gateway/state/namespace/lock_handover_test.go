@@ -182,7 +182,7 @@ func (m *handoverModel) receiveEarlyGrant(index int) error {
 	return nil
 }
 
-func (m *handoverModel) saveEdit(index int, unlocks bool) error {
+func (m *handoverModel) saveEdit(index int, unlocks, plansHandover bool) error {
 	l := &m.lockers[index]
 	if l.phase != phaseHolding {
 		return nil
@@ -192,6 +192,8 @@ func (m *handoverModel) saveEdit(index int, unlocks bool) error {
 	request := h.newSave(m.file, 0, "y")
 	if request.ID, request.Base, l.phase = unlock.ID, l.revision, phaseSaved; unlocks {
 		request.Unlock, request.GrantedWaiterID, l.phase = &unlock.Lock, l.grantedWaiterID, phaseIdle
+	} else if plansHandover {
+		request.Handover, request.GrantedWaiterID = &protocol.HandoverPlan{Lock: model.Lock{Flock: true}}, l.grantedWaiterID
 	}
 	switch reply, err := h.trySave(request); {
 	case l.isExpired != status.Is(err, status.Fenced):
@@ -247,12 +249,13 @@ func (m *handoverModel) moveFile(index int) error {
 var (
 	progressSteps = []func(*handoverModel, int) error{
 		func(m *handoverModel, index int) error { return m.requestLock(index, true) },
-		func(m *handoverModel, index int) error { return m.saveEdit(index, false) },
+		func(m *handoverModel, index int) error { return m.saveEdit(index, false, false) },
 		(*handoverModel).awaitGrant, (*handoverModel).sendUnlock, (*handoverModel).commitUnlock,
 	}
 	optionalSteps = []func(*handoverModel, int) error{
 		func(m *handoverModel, index int) error { return m.requestLock(index, false) },
-		func(m *handoverModel, index int) error { return m.saveEdit(index, true) },
+		func(m *handoverModel, index int) error { return m.saveEdit(index, true, false) },
+		func(m *handoverModel, index int) error { return m.saveEdit(index, false, true) },
 		(*handoverModel).planEarlyGrant, (*handoverModel).receiveEarlyGrant, (*handoverModel).cancelRequest,
 		(*handoverModel).offerLock, (*handoverModel).expireHost, (*handoverModel).moveFile,
 	}
@@ -324,13 +327,17 @@ func (m *handoverModel) exploreFrom(state handoverState, visited map[handoverSta
 	return nil
 }
 
-func exploreHandovers(t *testing.T, rules handoverRules) error {
+func newHandoverModel(t *testing.T, rules handoverRules) *handoverModel {
 	s := newSimulation(t)
 	m := &handoverModel{handoverRules: rules, simulation: *s, hosts: [3]*host{s.addHost("h0"), s.addHost("h1"), s.addHost("h2")}, location: scan}
 	m.file, m.target = m.hosts[0].createFile(scan, "x"), locate(m.hosts[0].createRemoteDirectory(), "moved")
 	sequence := m.hosts[0].sequence
 	m.lockers = [3]locker{{remainingLockCount: 2, sequence: sequence}, {remainingLockCount: 1, sequence: sequence}, {remainingLockCount: 1, sequence: sequence}}
-	visited := map[handoverState]bool{}
+	return m
+}
+
+func exploreHandovers(t *testing.T, rules handoverRules) error {
+	m, visited := newHandoverModel(t, rules), map[handoverState]bool{}
 	state, _ := m.getState()
 	err := m.exploreFrom(state, visited)
 	t.Logf("visited %d states", len(visited))
@@ -344,6 +351,14 @@ func TestP5HoldsInEveryInterleavingOfEarlyGrants(t *testing.T) {
 func TestEarlyGrantsNeedEachRuleOfTheHosts(t *testing.T) {
 	require.ErrorIs(t, exploreHandovers(t, handoverRules{omitsGrantedWaiterID: true}), errStuckLock)
 	require.Contains(t, []error{errTwoHolders, errLostUpdate}, exploreHandovers(t, handoverRules{locksBeforeUnlockApplies: true}))
+}
+
+func TestSaveThatOvertakesTheUnlockStillOffersTheLock(t *testing.T) {
+	m := newHandoverModel(t, handoverRules{})
+	require.NoError(t, errors.Join(m.requestLock(0, true), m.requestLock(1, true), m.requestLock(2, true)))
+	require.NoError(t, errors.Join(m.saveEdit(0, false, true), m.offerLock(0), m.sendUnlock(0)))
+	require.NoError(t, errors.Join(m.receiveEarlyGrant(1), m.saveEdit(1, false, true), m.offerLock(1)))
+	require.Equal(t, m.hosts[2].epoch, m.lockers[1].offer.epoch)
 }
 
 func BenchmarkHandover(b *testing.B) {

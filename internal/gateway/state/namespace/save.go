@@ -80,6 +80,8 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 	}
 	if request.Unlock != nil {
 		weakenLock(txn, request.File.Inode, *request.Unlock, request.GrantedWaiterID)
+	} else if request.Handover != nil {
+		completeHandover(txn, request)
 	}
 	if outcome == protocol.OutcomeConflict {
 		file.directory = LoadParent(txn, entry)
