@@ -33,3 +33,13 @@ which do not count them. The lag now uses one sample per key and the median, and
 A receiver used to retire after any batch of fewer than 10 messages. The size of a batch cannot tell a backlog from low load, the queue's
 length needs a further permission and request, and the age of an event includes the delay inside S3. The time that a message spent
 in the queue comes with it, on one clock. 200 ms of that, or 8 messages, now add a receiver.
+
+## Lost events healed late under load
+
+`bench bad-feed` at 15,000 PUT/s for 10 minutes on 10 gateways (`836a3ec`) had five violations in its final comparison, which looks up 25,000 new
+names a second. Three names were imported 62 to 71 s after their first lookup. The intake directory, with 633,000 keys, still lacked 199.
+
+| Cause, from the code and those times | Change |
+|---|---|
+| The queue was bounded by its length, which assumed fast checks. A check began after 40 s, behind up to 30,000 others. | The measured duration of checks now decides when they start and when a lookup must check for itself. 1,024 run at a time, not 256. |
+| A directory was compared one page after another, and each page waited for its imports. | The key table divides it into ranges of 8 pages, and 32 are compared at a time. That costs about an eighth more listings there. |

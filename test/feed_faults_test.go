@@ -3,11 +3,13 @@ package test
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
@@ -68,6 +70,46 @@ func TestListingHealsALostEventWithoutTheScan(t *testing.T) {
 		}
 		return failure
 	})
+}
+
+func TestListingHealsLostEventsInEveryRangeOfALargeDirectory(t *testing.T) {
+	const keyCount, basePageLength = 17_000, 1001
+	f := startMinimalCluster(t, "--scan-rate=1")
+	require.NoError(t, f.hosts[0].Mkdir("intake"))
+	expected := map[string]bool{}
+	compareListing := func() error {
+		entries, err := f.hosts[0].ReadDirectory("intake")
+		listed := map[string]bool{}
+		for _, entry := range entries {
+			listed[entry.Name] = true
+		}
+		if err == nil && !maps.Equal(expected, listed) {
+			return fmt.Errorf("the %d listed names differ from the %d expected ones", len(listed), len(expected))
+		}
+		return err
+	}
+	var uploads errgroup.Group
+	uploads.SetLimit(128)
+	for index := range keyCount {
+		name := fmt.Sprintf("%05d", index)
+		expected[name] = true
+		uploads.Go(func() error { f.putObject("intake/"+name, "old"); return nil })
+	}
+	require.NoError(t, uploads.Wait())
+	f.waitForQueuedEvents(0)
+	f.waitUntil(compareListing)
+
+	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
+	for index := range keyCount {
+		if name := fmt.Sprintf("%05d", index); (index+1)%basePageLength <= 1 || index == keyCount-1 {
+			f.deleteObject("intake/" + name)
+			f.putObject("intake/"+name+"-new", "new")
+			delete(expected, name)
+			expected[name+"-new"] = true
+		}
+	}
+	f.setStoreFaults(control.Faults{})
+	f.waitUntil(compareListing)
 }
 
 func TestLateEventsOfOwnExportsCostNoRequest(t *testing.T) {

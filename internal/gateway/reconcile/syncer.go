@@ -34,7 +34,7 @@ func (s *Service) ListDirectory(ctx context.Context, directory model.InodeID, re
 		return err
 	}
 	return s.refreshes.Do(ctx, directory, func() error {
-		return s.compareDirectory(ctx, directory, &engine.Repair{Engine: s.engine, ImportKeys: s.importKeys})
+		return s.compareDirectory(ctx, directory, &engine.Repair{Engine: s.engine, ImportKeys: s.importKeys, RangeConcurrency: rangeConcurrency})
 	})
 }
 

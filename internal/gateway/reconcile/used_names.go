@@ -15,11 +15,16 @@ import (
 const (
 	// usedNameDelay is the time from the use of a name to its check. All uses meanwhile share it.
 	usedNameDelay = 40 * time.Second
-	// Above earlyUsedNameCount names are checked before they are due. maxUsedNameCount is small
-	// enough for a full queue to drain within the rest of 60 s.
+	// Above earlyUsedNameCount names are checked before they are due.
 	earlyUsedNameCount  = 30_000
 	maxUsedNameCount    = 40_000
-	usedNameConcurrency = 256
+	usedNameConcurrency = 1024
+	// maxDrainTime bounds the queue by the measured duration of checks. They start early enough to
+	// be on time even if they become slowdownFactor times slower.
+	maxDrainTime   = 10 * time.Second
+	slowdownFactor = 5
+	// rangeConcurrency is the number of key ranges of one large directory that are compared at a time.
+	rangeConcurrency = 32
 	// maxComparedDirectoryCount bounds the check of one listing, since every directory of a tree that
 	// is being moved can lack keys.
 	maxComparedDirectoryCount = 256
@@ -34,6 +39,8 @@ type usedNames struct {
 	mutex   sync.Mutex
 	members map[model.Location]struct{}
 	queue   []usedName
+	// checkDuration is a moving average.
+	checkDuration time.Duration
 }
 
 type usedName struct {
@@ -74,7 +81,7 @@ func (s *Service) recordCheck(location model.Location, check func() error) error
 func (n *usedNames) addName(location model.Location) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if _, isQueued := n.members[location]; isQueued || len(n.queue) >= maxUsedNameCount {
+	if _, isQueued := n.members[location]; isQueued || len(n.queue) >= maxUsedNameCount || n.getDrainTime() > maxDrainTime {
 		return isQueued
 	}
 	if n.members == nil {
@@ -88,12 +95,23 @@ func (n *usedNames) addName(location model.Location) bool {
 func (n *usedNames) takeDueName() (location model.Location, isDue bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if len(n.queue) == 0 || n.queue[0].dueTime > clock.Now() && len(n.queue) <= earlyUsedNameCount {
+	if len(n.queue) == 0 || n.queue[0].dueTime > clock.Now()+slowdownFactor*n.getDrainTime() && len(n.queue) <= earlyUsedNameCount {
 		return location, false
 	}
 	location, n.queue = n.queue[0].location, n.queue[1:]
 	delete(n.members, location)
 	return location, true
+}
+
+// getDrainTime requires n.mutex.
+func (n *usedNames) getDrainTime() time.Duration {
+	return n.checkDuration * time.Duration(len(n.queue)/usedNameConcurrency)
+}
+
+func (n *usedNames) recordDuration(duration time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.checkDuration += (duration - n.checkDuration) / usedNameConcurrency
 }
 
 func (s *Service) checkUsedNames(ctx context.Context) {
@@ -120,12 +138,13 @@ func (s *Service) checkUsedNames(ctx context.Context) {
 }
 
 func (s *Service) checkUsedName(ctx context.Context, location model.Location) error {
+	defer func(startTime time.Duration) { s.usedNames.recordDuration(clock.Now() - startTime) }(clock.Now())
 	if location.Name != "" {
 		return s.engine.CheckName(ctx, location)
 	}
 	// The scan rate does not apply, because the listings of hosts bound these requests.
 	repair := &engine.Repair{
-		Engine: s.engine, ImportKeys: s.importScannedKeys, NeedsAudit: s.needsAudit,
+		Engine: s.engine, ImportKeys: s.importScannedKeys, NeedsAudit: s.needsAudit, RangeConcurrency: rangeConcurrency,
 		Throttle: func(_ context.Context, itemCount int) error {
 			scannedVersionCount.Add(float64(itemCount))
 			return nil

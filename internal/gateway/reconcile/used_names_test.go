@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,4 +21,20 @@ func TestFullQueueOfUsedNamesRefusesAndDrainsEarly(t *testing.T) {
 	_, isDue := service.usedNames.takeDueName()
 	require.True(t, isDue)
 	require.True(t, service.NoteOpen(excess))
+}
+
+func TestSlowChecksShortenTheQueueOfUsedNames(t *testing.T) {
+	var names usedNames
+	for index := range model.InodeID(10 * usedNameConcurrency) {
+		require.True(t, names.addName(model.Location{Directory: index}))
+	}
+	_, isDue := names.takeDueName()
+	require.False(t, isDue)
+
+	for range usedNameConcurrency {
+		names.recordDuration(2 * time.Second)
+	}
+	require.False(t, names.addName(model.Location{Name: "excess"}))
+	_, isDue = names.takeDueName()
+	require.True(t, isDue)
 }

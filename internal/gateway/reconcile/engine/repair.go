@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
@@ -15,6 +17,7 @@ import (
 const (
 	basePageLength       = 1001
 	auditedHistoryLength = 1000
+	rangePageCount       = 8
 )
 
 // Repair compares directories of the bucket with the key table, and imports the differences.
@@ -26,15 +29,55 @@ type Repair struct {
 	Throttle func(ctx context.Context, itemCount int) error
 	// NeedsAudit, if not nil, selects among the noncurrent versions that the gateway can have shadowed.
 	NeedsAudit func(key string, version model.VersionID) bool
+	// RangeConcurrency, if not 0, divides a prefix of several pages into ranges, and compares that many at a time.
+	RangeConcurrency int
 }
 
 // ComparePrefix repairs the keys and the subdirectories directly under prefix.
 func (r *Repair) ComparePrefix(ctx context.Context, prefix string) error {
+	return r.compareRange(ctx, bucket.VersionsRequest{Prefix: prefix, Delimiter: "/"}, "", r.RangeConcurrency > 0)
+}
+
+// compareRanges divides the keys from query onwards by those of the key table.
+func (r *Repair) compareRanges(ctx context.Context, query bucket.VersionsRequest) error {
+	ranges, ctx := errgroup.WithContext(ctx)
+	ranges.SetLimit(r.RangeConcurrency)
+	request := keytable.RangeQuery{Prefix: query.Prefix, After: query.KeyMarker, Limit: basePageLength}
+	for pageCount := 1; ; pageCount++ {
+		bases, err := r.listBases(ctx, &request)
+		if err == nil && len(bases) < request.Limit {
+			err = r.compareRange(ctx, query, "", false)
+		}
+		if len(bases) < request.Limit {
+			return cmp.Or(ranges.Wait(), err)
+		}
+		if request.After = bases[len(bases)-1].Key; pageCount%rangePageCount == 0 {
+			start, lastKey := query, request.After
+			ranges.Go(func() error { return r.compareRange(ctx, start, lastKey, false) })
+			query.KeyMarker, query.VersionMarker = lastKey, ""
+		}
+	}
+}
+
+func (r *Repair) listBases(ctx context.Context, request *keytable.RangeQuery) ([]keytable.KeyVersion, error) {
+	caller := r.Engine.Caller
+	reply, err := keytable.ListBases.Call(ctx, caller, model.GetPrefixShard(request.Prefix, caller.ShardCount()), request)
+	if err != nil {
+		return nil, err
+	}
+	return reply.Bases, nil
+}
+
+// compareRange repairs the pages from query until one passes lastKey, or all if that is "".
+func (r *Repair) compareRange(ctx context.Context, query bucket.VersionsRequest, lastKey string, mayDivide bool) error {
 	var suspects suspectFinder
-	for query := (bucket.VersionsRequest{Prefix: prefix, Delimiter: "/"}); ; {
+	for lastKey == "" || query.KeyMarker <= lastKey {
 		page, err := r.Engine.Store.ListVersions(ctx, query)
 		if err != nil {
 			return err
+		}
+		if mayDivide && page.IsTruncated {
+			return r.compareRanges(ctx, query)
 		}
 		keys, err := r.findDifferences(ctx, &query, page)
 		if err != nil {
@@ -51,7 +94,7 @@ func (r *Repair) ComparePrefix(ctx context.Context, prefix string) error {
 				return err
 			}
 		}
-		if err := r.repairSubdirectories(ctx, prefix, page.Prefixes); err != nil || !page.IsTruncated {
+		if err := r.repairSubdirectories(ctx, query.Prefix, page.Prefixes); err != nil || !page.IsTruncated {
 			return err
 		}
 		query.KeyMarker, query.VersionMarker = page.NextKeyMarker, ""
@@ -60,6 +103,7 @@ func (r *Repair) ComparePrefix(ctx context.Context, prefix string) error {
 			query.VersionMarker = page.NextVersionMarker
 		}
 	}
+	return nil
 }
 
 // CompareRemovedPrefixes repairs each prefix that has tombstones on shard and no directory. The scan
@@ -105,18 +149,17 @@ func (r *Repair) findDifferences(ctx context.Context, query *bucket.VersionsRequ
 			differences[version.Key] = version.Version
 		}
 	}
-	caller := r.Engine.Caller
 	request := keytable.RangeQuery{Prefix: query.Prefix, After: query.KeyMarker, Limit: basePageLength}
 	if page.IsTruncated {
 		request.Last = page.NextKeyMarker
 	}
 	for {
-		reply, err := keytable.ListBases.Call(ctx, caller, model.GetPrefixShard(query.Prefix, caller.ShardCount()), &request)
+		bases, err := r.listBases(ctx, &request)
 		if err != nil {
 			return nil, err
 		}
 		var deleted []KeyHints
-		for _, base := range reply.Bases {
+		for _, base := range bases {
 			if version, isListed := differences[base.Key]; !isListed {
 				deleted = append(deleted, forceKey(base.Key))
 			} else if version == base.Version {
@@ -125,7 +168,7 @@ func (r *Repair) findDifferences(ctx context.Context, query *bucket.VersionsRequ
 			request.After = base.Key
 		}
 		deleted = slices.DeleteFunc(deleted, func(key KeyHints) bool { return r.Engine.isBeingDeleted(ctx, key.Key) })
-		if len(reply.Bases) < request.Limit {
+		if len(bases) < request.Limit {
 			for _, key := range slices.Sorted(maps.Keys(differences)) {
 				deleted = append(deleted, forceKey(key))
 			}
