@@ -45,6 +45,7 @@ defect that they found, and each mistake of the checker itself.
 | P7 | A save was accepted 8 to 11 s into a bucket outage | seeds 20038 and 21074 | A gateway did not count its own pause as time without contact. |
 | P4 | On strict mounts, a GET returned an older version than an `open` had | seed 103 with `--strict` | The `open` stopped waiting for the export when a rename replaced its file. |
 | P4, P5 | After a pause, a read under a lock returned a revision that later holders had replaced | seed 42534; `TestReadUnderLockThatItsShardExpiredFails` | The file's shard had expired the lock, but the lease's home still renewed the lease. Only mutations checked the lock's own deadline. |
+| availability | `rename` or `stat` of a directory that another host had moved to a new parent failed with `ESTALE` | `du` during a run; `TestHostsTakeTurnsToMoveOneDirectory` | The kernel moves its entry only if it gets the mount's rename lock without waiting. The mount now prunes the old entry first. **Not fixed** where an open directory, a working directory or a cached absent name pins it: 50 of 100 such lookups failed beside a loop of renames. That needs a second node id for one directory. |
 
 ## Mistakes of the checker
 
@@ -61,6 +62,7 @@ Each was a report on a history that the promises permit.
 | A killed mount did not start again (seed 45) | With a timeout of 3 s it exits while the gateways are down. | The injector retries, as a service manager does. |
 | On strict mounts the database's first version was empty | SQLite unlocks a new file before it writes, and an unlock saves. | That one version may be empty. |
 | A PUT was kept twice (seed 21009) | The second path was the program's own backup, which its failed save had not removed. | That backup is not counted. |
+| `ENOTCONN` without a fault (seeds 40208 and 48803) | The mount had been killed over 10 s earlier, and a client that had been waiting still had its descriptor of the root. | Any earlier kill of that mount explains this errno. |
 
 Ten runs hung in the fault injector, which waited for every thread of a paused mount to stop. A thread inside a kernel notification
 cannot stop while the request that it waits for is unanswered.

@@ -51,6 +51,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	})
 	if stat.Kind == model.KindDirectory {
 		fs.followReplacedDirectory(location, &stat)
+		fs.pruneMovedDirectory(location, stat.Inode)
 	}
 
 	fs.mutex.Lock()

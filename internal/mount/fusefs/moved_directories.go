@@ -1,0 +1,39 @@
+package fusefs
+
+import (
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+)
+
+// pruneMovedDirectory precedes the reply to a lookup that found directory at location. If the kernel has
+// it under another parent, it must move that entry. It fails with ESTALE instead while any rename between
+// directories is in progress on the mount, even the caller's own. So an unused entry is dropped first.
+func (fs *fileSystem) pruneMovedDirectory(location model.Location, directory model.InodeID) {
+	var ids []uint64
+	fs.mutex.Lock()
+	if moved := fs.nodes[fs.getNodeID(directory)]; moved != nil && moved.location.Directory != location.Directory {
+		ids = fs.listSubtree(moved)
+	}
+	fs.mutex.Unlock()
+	for batch := range slices.Chunk(ids, prunedNodeCount) {
+		_ = fs.device.PruneNodes(batch) // The kernel then tries the move.
+	}
+}
+
+// listSubtree returns the ids of root and of the nodes below it, each before its parent, which it keeps in use.
+func (t *nodeTable) listSubtree(root *node) (ids []uint64) {
+	childrenByID := map[uint64][]uint64{}
+	for id, child := range t.nodes {
+		if child != root { // Outdated locations can form a cycle.
+			parent := t.getNodeID(child.location.Directory)
+			childrenByID[parent] = append(childrenByID[parent], id)
+		}
+	}
+	ids = []uint64{root.id}
+	for index := 0; index < len(ids); index++ {
+		ids = append(ids, childrenByID[ids[index]]...)
+	}
+	slices.Reverse(ids)
+	return ids
+}
