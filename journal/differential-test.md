@@ -54,8 +54,9 @@ A second round, with the second oracle and with removed and reopened files admit
 Three more failures were cases that the rules leave open, and the model now omits or permits them. Such a change also changes the programs of some seeds.
 
 Each batch of new seeds still finds rarer cases. On 1f9cb47, seeds 50,000 to 50,899 passed against the model: 87,473 calls, 1,922 with a predicted difference.
-Against the invariants, 2,500 seeds from 21,000 had passed shortly before (267,781 calls), and of those 900 one failed. Seed 50070 is open: a handle sees the unsaved bytes
-of a never-saved file, their writer loses a race to a third handle, and the first then stores to a mapping. Its content keeps only the stored pages.
+Against the invariants, 2,500 seeds from 21,000 had passed shortly before (267,781 calls), and of those 900 one failed. In seed 50070 a handle sees the unsaved bytes
+of a never-saved file, their writer loses a race to a third handle, and the first then stores to a mapping. Its content kept only the stored pages.
+The handle now takes the bytes that it has seen as its base, under its old revision number, so its save becomes a whole conflict copy.
 
 ## Other stores
 

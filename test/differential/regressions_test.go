@@ -21,6 +21,9 @@ func TestShrunkProgramsPass(t *testing.T) {
 			if strings.HasSuffix(name, "on two hosts") {
 				parsed.hostCount = 2
 			}
+			if strings.HasSuffix(name, "with large cells") {
+				parsed.cellBytes = 50_000
+			}
 			for call := range strings.SplitSeq(text, ";") {
 				next, err := parseOperation(call)
 				require.NoError(t, err, call)

@@ -141,7 +141,7 @@ func (h *Handle) changeContent(caller Caller, offset uint64, change func(context
 		return err
 	}
 	if err == nil {
-		h.recordWriter(changer)
+		h.recordWriter(changer, offset == AppendOffset)
 		err = change(ctx)
 	}
 	h.file.mutex.Lock()
@@ -154,9 +154,12 @@ func (h *Handle) changeContent(caller Caller, offset uint64, change func(context
 	return err
 }
 
-func (h *Handle) recordWriter(changer writer) {
+func (h *Handle) recordWriter(changer writer, isAppend bool) {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
+	if !isAppend { // An append merges with the newest revision instead.
+		h.state.AdoptConflictedPreview()
+	}
 	h.state.EndPreview()
 	if h.state.Phase() <= filestate.Durable { // Like O_TRUNC, a truncation to 0 does not make its process a writer of later bytes.
 		h.writers = nil

@@ -12,6 +12,8 @@ type preview struct {
 	shown *draft
 	// isObserved means that the handle's user knows of the bytes, so its writes do not race with them.
 	isObserved bool
+	// isConflictCopy means that the writer has lost a race, and that shown is its conflict copy.
+	isConflictCopy bool
 }
 
 func (h *Handle) getShownDraft() *draft {
@@ -68,6 +70,25 @@ func (h *Handle) PrepareChange(offset uint64) (needsSave bool) {
 func (h *Handle) EndPreview() {
 	if h.preview != nil {
 		h.replaceDraft(h.draft, &h.advanceCounts.Replacements)
+	}
+}
+
+// AdoptConflictedPreview precedes a change. If h's user has observed bytes that have become a conflict copy,
+// they become h's base. That keeps its revision number, so h's save loses the same race.
+func (h *Handle) AdoptConflictedPreview() {
+	if h.preview != nil && h.preview.isObserved && h.preview.isConflictCopy {
+		base := model.Snapshot{Stat: h.base.Stat, Extents: h.preview.shown.extents}
+		base.Stat.Size = h.preview.shown.size
+		h.draft, h.preview, h.lineage = newDraft(base), nil, Diverged
+	}
+}
+
+// freezeConflictedPreviews is freezePreviews after a save of h has become conflictCopy.
+func (h *Handle) freezeConflictedPreviews(conflictCopy *model.Snapshot) {
+	for _, other := range h.file.handles {
+		if other.IsPreviewing(h) {
+			other.preview.shown, other.preview.isConflictCopy = new(newDraft(*conflictCopy)), true
+		}
 	}
 }
 

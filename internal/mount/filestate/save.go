@@ -73,6 +73,8 @@ func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileR
 				other.followSave(h, request, &saved, slices.Contains(relatives, other))
 			}
 		}
+	} else if h.IsConflicted() && !request.Unfinished {
+		h.freezeConflictedPreviews(&saved)
 	}
 	h.freezePreviews()
 	if h.draft = newDraft(saved); h.condition == interrupted {

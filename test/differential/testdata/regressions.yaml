@@ -117,3 +117,6 @@ temporary file at the former name of a rotated log leaves no copy:
   t1 open 4 a CREAT|WRONLY; t1 unlink a; t1 write 4 uuu 1
 POSIX lock of an appender advances its process over those appends:
   t0 open 2 a CREAT|RDONLY; t0 open 3 a APPEND|WRONLY; t0 write 3 ll 0; t0 setlk 3 exclusive 0 0; t0 open 4 a TRUNC|WRONLY; t0 close 4; t0 read 2
+unrestricted mapped store keeps the previewed bytes of a conflicting writer with large cells:
+  t0 open 2 a CREAT|WRONLY; t1 open 3 a RDWR; t0 write 2 A 5; t0 open 4 a TRUNC|WRONLY; t0 write 4 RRRRRRR 0; t0 close 4;
+  t1 store 3 aa 3; t1 load 3
