@@ -31,7 +31,10 @@ at import. Instead the entry notes that it has older versions, and its first `st
 shows that, and a first lookup gets it from the request that used to ask only for a directory of that name. The first lookup of a directory costs one more listing.
 
 A PUT during those reads voided their result, and the lookup then served the placeholder `0644`. It now repeats its check. That alone would starve the first `stat`
-of a key that is written faster than 32 versions can be read, so the result stays valid across imports that state no permission.
+of a key that is written faster than its versions can be read, so the result stays valid across imports that state no permission.
+
+The search first stopped after 32 versions, which widened an older private mode. Failing closed there would lock users out of every key with 34 plain versions,
+and without a limit the first `stat` of a long history would always time out. It now reads up to 4,096 versions, in batches that double up to 32, and then fails closed.
 
 ## Object metadata
 

@@ -45,6 +45,17 @@ func TestPutKeepsPermissionsThatNoGatewayHasRead(t *testing.T) {
 	f.requirePermissions(expected)
 }
 
+func TestLongUnreadHistoryKeepsPermissions(t *testing.T) {
+	f := startClusterWithUnlistedDirectory(t)
+	f.putObjectWithUserMetadata("unused/private", "first", map[string]string{"file-owner": "1001", "file-group": "2000", "file-permissions": "0100600"})
+	for range 70 {
+		f.putObject("unused/private", "later")
+		f.putObject("unused/plain", "later")
+	}
+	f.hosts = []*process{f.startProcess(0)}
+	f.requirePermissions(map[string]string{"unused/private": "1001:2000 600", "unused/plain": "0:0 644"})
+}
+
 // startClusterWithUnlistedDirectory uses a bucket with a key, because in an empty one every directory is listed.
 func startClusterWithUnlistedDirectory(t *testing.T) *fixture {
 	skipOnExternalStore(t)

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -13,8 +14,11 @@ import (
 // An object write without permissions keeps those of the file that it replaces. If no gateway has
 // read that file's, they are in the version history.
 
-// maxPredecessorCount bounds the HEAD requests for the first stat of one key.
-const maxPredecessorCount = 32
+const (
+	// maxPredecessorCount bounds the HEAD requests for the first stat of one key, which has a timeout.
+	maxPredecessorCount    = 4096
+	predecessorConcurrency = 32
+)
 
 // isFirstVersion reports whether page proves that its version at index replaced no object.
 func isFirstVersion(page *bucket.Page, index int) bool {
@@ -41,26 +45,54 @@ func (e *Engine) probeName(ctx context.Context, parent model.InodeID, key string
 }
 
 // inheritFromPredecessors takes the permissions that object lacks from the versions that it has replaced.
+// Those that only a version beyond maxPredecessorCount could supply fail closed: owner 0, group 0 and mode 0.
 func (e *Engine) inheritFromPredecessors(ctx context.Context, metadata *namespace.Metadata, object *model.ObjectRef) error {
 	missing := metadata.Missing & protocol.SetPermissions
 	if missing == 0 {
 		return nil
 	}
 	versions, err := e.listPredecessors(ctx, object)
-	for ; err == nil && missing != 0 && len(versions) > 0; versions = versions[1:] {
-		var predecessor *bucket.Object
-		if predecessor, err = e.headObject(ctx, object.Key, versions[0]); predecessor == nil {
+	if err != nil {
+		return err
+	}
+	// Each batch is about twice as long as the last, so a recent version with permissions costs few requests.
+	for start, end := 0, 0; end < len(versions); start = end {
+		if start == maxPredecessorCount {
+			slog.Warn("object has too many versions without permissions, so its mode is restricted", "key", object.Key, "version_count", start)
+			missing.Copy(&metadata.Attributes, &model.Attributes{})
+			break
+		}
+		end = min(2*start+1, start+predecessorConcurrency, len(versions), maxPredecessorCount)
+		predecessors := make([]*bucket.Object, end-start)
+		if err := e.runConcurrently(ctx, len(predecessors), predecessorConcurrency, func(ctx context.Context, index int) (err error) {
+			predecessors[index], err = e.headObject(ctx, object.Key, versions[start+index])
+			return err
+		}); err != nil {
+			return err
+		}
+		if missing = e.copyPermissions(metadata, missing, predecessors); missing == 0 {
+			break
+		}
+	}
+	return nil
+}
+
+// copyPermissions takes each attribute in missing from the first of predecessors that stores it, skipping
+// nil elements. It returns the attributes that an older version can still supply.
+func (e *Engine) copyPermissions(metadata *namespace.Metadata, missing protocol.AttributeMask, predecessors []*bucket.Object) protocol.AttributeMask {
+	for _, predecessor := range predecessors {
+		if predecessor == nil {
 			continue
 		}
 		kind, attributes := e.Defaults.getAttributes(predecessor)
 		if kind != metadata.Kind {
-			break
+			return 0
 		}
 		stored := missing &^ predecessor.Metadata.FindMissingAttributes()
 		stored.Copy(&metadata.Attributes, &attributes)
 		missing &^= stored
 	}
-	return err
+	return missing
 }
 
 // listPredecessors returns the versions between object and the next older delete marker, newest first.
@@ -75,7 +107,7 @@ func (e *Engine) listPredecessors(ctx context.Context, object *model.ObjectRef) 
 		default:
 			versions = append(versions, version.Version)
 		}
-		return len(versions) < maxPredecessorCount
+		return len(versions) <= maxPredecessorCount
 	})
 	return versions, err
 }
