@@ -62,7 +62,7 @@ Each was a report on a history that the promises permit.
 | A killed mount did not start again (seed 45) | With a timeout of 3 s it exits while the gateways are down. | The injector retries, as a service manager does. |
 | On strict mounts the database's first version was empty | SQLite unlocks a new file before it writes, and an unlock saves. | That one version may be empty. |
 | A PUT was kept twice (seed 21009) | The second path was the program's own backup, which its failed save had not removed. | That backup is not counted. |
-| `ENOTCONN` without a fault (seeds 40208 and 48803) | The mount had been killed over 10 s earlier, and a client that had been waiting still had its descriptor of the root. | Any earlier kill of that mount explains this errno. |
+| `ENOTCONN` without a fault (seeds 40208, 40209 and 48803) | The mount had been killed over 10 s earlier, and a client that had been waiting still had its descriptor of the root. | Any earlier kill of that mount explains this errno. |
 
 Ten runs hung in the fault injector, which waited for every thread of a paused mount to stop. A thread inside a kernel notification
 cannot stop while the request that it waits for is unanswered.
@@ -97,6 +97,9 @@ lag. The probe now runs first, only differing paths are polled, and the passing 
 | `TestConcurrencyLimitIsPerHost` | A call that returns shows that the server has read the blocked ones. | Stricter: the count can no longer pass on its way to a higher one. |
 | `TestImportedSubtreeNeedsNoListing` | At most one scan of a key's history. | As strict as it can be. The one scan is for a listed key's permissions. |
 | `TestHandlesMatchModel` | A handle always reads an extension, and a truncation that is older than the saved bytes is dropped. | The second follows the conflict rule. The first dropped the write over an unread extension, which `TestWriteBuildsOnlyOnAnExtensionThatWasRead` now covers. |
+| The invariants of the differential test | Another thread's use ends a thread's view of its own writes, and a truncation can apply with the next write. | Both need an advance of the handle, so they now hold only after a lock call that follows its open. |
+| The model of the differential test | Three cases are omitted or may lag. | The rules leave them open, and the invariants still cover the omitted programs. |
+| `acquireExpiredLocks`, and the model of lock handovers | A bound of 12 s, and one more kind of step. | Stricter. |
 | The corrections of the checker, above | | Each accepts only histories that the promises permit, except the two below. |
 
 ## Review of the allowances
@@ -129,7 +132,12 @@ among 146,615 files. 200 operations failed; the ten that were logged were on hos
 | Resident, MiB | 245, 394, 388, 392, 451, 422, 469, 489 | 65, 89, 104, 120, 121, 123, 128, 129 |
 | Disk, MiB | 24, 104, 125, 135, 141, 149, 155, 163 | |
 
-All are within the tolerances. A gateway's resident memory had not levelled off, so a slow leak is not ruled out.
+All are within the tolerances. A gateway's resident memory had not levelled off.
+
+A third run of 30 minutes, on `d4d23ab` with 155 faults, had no violation and no difference either. Its gateway was flat from the second eighth:
+354 to 463 MiB resident, 88 to 116 MiB of heap, and 173 to 250 goroutines. Heap profiles 10 minutes apart showed no growing allocation.
+Other work overloaded the machine during that run, and 13,595 operations failed. The logged ones were actions that started over 30 s
+late, and calls on fenced hosts.
 
 ## What 200 clean seeds missed
 

@@ -14,9 +14,10 @@ import (
 //
 //  1. Errors and listings are those of the local file system.
 //  2. A read returns whole cells that were written to that file, at that offset.
-//  3. A thread reads what it has written through the same open, at least until the next lock call or another thread's use.
+//  3. A thread reads what it has written through the same open, at least until the next lock call. If one
+//     has followed the open, another thread's use also ends that.
 //  4. A written cell ends up in its file or a conflict copy, unless a later call could have replaced it.
-//     In a program with locks, a truncation can take effect as late as the next write through its open.
+//     If a lock call has followed its open, a truncation can take effect as late as the next write through that.
 
 // writtenCell is one cell of a successful write. The offset of an append is unknown.
 type writtenCell struct {
@@ -31,6 +32,8 @@ type openFile struct {
 	isAppender bool
 	// truncatedSize is the least size that was set since the last write.
 	truncatedSize int
+	// mayAdvance is set once a lock call has followed the open.
+	mayAdvance bool
 }
 
 func (c *writtenCell) isIn(content string) bool {
@@ -42,7 +45,6 @@ type invariantChecker struct {
 	files       map[string]*[]*writtenCell
 	descriptors map[int]*openFile
 	allCells    []*writtenCell
-	hasLocked   bool
 	lastReads   map[*[]*writtenCell]string
 }
 
@@ -70,14 +72,14 @@ func (c *invariantChecker) checkCall(o operation, result string) (violation stri
 	const endOfFile = 1 << 30
 	opened := c.descriptors[o.Descriptor]
 	for _, cell := range c.allCells {
-		cell.isRecent = cell.isRecent && (cell.writer != opened || cell.thread == o.Thread)
+		cell.isRecent = cell.isRecent && (cell.writer != opened || cell.thread == o.Thread || !opened.mayAdvance)
 	}
 	switch o.Call {
 	case "open":
 		if c.files[o.Path] == nil {
 			c.files[o.Path] = new([]*writtenCell)
 		}
-		if c.descriptors[o.NewID] = (&openFile{c.files[o.Path], o.Flags&unix.O_APPEND != 0, endOfFile}); o.Flags&unix.O_TRUNC != 0 {
+		if c.descriptors[o.NewID] = (&openFile{c.files[o.Path], o.Flags&unix.O_APPEND != 0, endOfFile, false}); o.Flags&unix.O_TRUNC != 0 {
 			c.descriptors[o.NewID].truncatedSize = 0
 			replaceCells(*c.files[o.Path], 0, endOfFile)
 		}
@@ -86,7 +88,7 @@ func (c *invariantChecker) checkCall(o operation, result string) (violation stri
 	case "reopen":
 		c.descriptors[o.NewID] = &openFile{cells: opened.cells}
 	case "write", "store":
-		if c.hasLocked && opened.truncatedSize < endOfFile {
+		if opened.mayAdvance && opened.truncatedSize < endOfFile {
 			replaceCells(*opened.cells, opened.truncatedSize, endOfFile)
 		}
 		if opened.truncatedSize = endOfFile; !opened.isAppender {
@@ -108,7 +110,9 @@ func (c *invariantChecker) checkCall(o operation, result string) (violation stri
 	case "unlink":
 		delete(c.files, o.Path)
 	case "flock", "setlk", "ofd-setlk":
-		c.hasLocked = true
+		for _, other := range c.descriptors {
+			other.mayAdvance = true
+		}
 		for _, cell := range c.allCells {
 			cell.isRecent = false
 		}
