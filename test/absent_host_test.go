@@ -40,19 +40,27 @@ func TestLocklessWritesSurviveAnAbsenceLongerThanTheGracePeriod(t *testing.T) {
 	base := generateContent(2, baseSize)
 	f.hosts[1].writeFile("raced", base)
 	raced := f.hosts[0].startWrite("raced", os.O_WRONLY, "edit")
+	synced := f.hosts[0].startWrite("raced-synced", os.O_WRONLY|os.O_CREATE, base)
+	require.NoError(t, errors.Join(synced.Sync(), synced.WriteAll([]byte("edit"))))
 	f.expireLease(func() {
+		f.hosts[1].writeFile("raced-synced", "other")
 		f.hosts[1].writeFile("raced", generateContent(3, baseSize+1))
 		f.hosts[1].writeFile("raced", "other")
 		releaseExports()
 		f.waitForCollection(baseSize + 1)
 	})
 	require.NoError(t, created.Close())
-	// The base is gone unless the host has pinned it between the open and the pause.
-	if err := raced.Close(); err != nil {
+	require.NoError(t, raced.Close())
+	// A base that the handle has saved itself is gone, unless the host has pinned it between the save and the pause.
+	syncedBase := base
+	if err := synced.Close(); err != nil {
 		require.ErrorIs(t, err, syscall.EIO)
-		base = string(make([]byte, baseSize))
+		syncedBase = string(make([]byte, baseSize))
 	}
-	f.waitForTree(tree{"created": large, "raced": "other", "raced.conflict": "edit" + base[len("edit"):]})
+	f.waitForTree(tree{
+		"created": large, "raced": "other", "raced.conflict": "edit" + base[len("edit"):],
+		"raced-synced": "other", "raced-synced.conflict": syncedBase + "edit",
+	})
 }
 
 func TestExclusiveNameFencesOnlyTheCreatorThatLostIt(t *testing.T) {

@@ -32,6 +32,8 @@ type FileLookupRequest struct {
 	Prefix *string
 	// Lease is that of a LookupRequest, if Location.Directory is known. Only then can the entry be a directory.
 	Lease dirlease.Version
+	// Holder is that of a GetFileRequest.
+	Holder model.LeaseEpoch
 }
 
 // FileLookupReply is the answer to a FileLookupRequest.

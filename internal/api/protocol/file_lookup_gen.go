@@ -80,8 +80,8 @@ func (z *FileLookupReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FileLookupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o, err = z.Location.MarshalMsg(o)
 	if err != nil {
@@ -116,6 +116,11 @@ func (z *FileLookupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Lease.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lease")
+		return
+	}
+	o, err = z.Holder.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Holder")
 		return
 	}
 	return
@@ -243,6 +248,14 @@ func (z *FileLookupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Holder.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holder")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -263,7 +276,7 @@ func (z *FileLookupRequest) Msgsize() (s int) {
 	} else {
 		s += msgp.StringPrefixSize + len(*z.Prefix)
 	}
-	s += z.Lease.Msgsize()
+	s += z.Lease.Msgsize() + z.Holder.Msgsize()
 	return
 }
 

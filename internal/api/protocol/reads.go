@@ -61,6 +61,8 @@ type GetFileRequest struct {
 	CheckBucket        bool
 	Content            bool
 	ExtendedAttributes bool
+	// Holder, unless 0, reserves holds on the reply's chunks. The host must name them in a PinChunksRequest.
+	Holder model.LeaseEpoch
 }
 
 // Outcome says what a call did.

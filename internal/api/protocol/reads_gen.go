@@ -345,8 +345,8 @@ func (z *FileReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GetFileRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -355,6 +355,11 @@ func (z *GetFileRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.CheckBucket)
 	o = msgp.AppendBool(o, z.Content)
 	o = msgp.AppendBool(o, z.ExtendedAttributes)
+	o, err = z.Holder.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Holder")
+		return
+	}
 	return
 }
 
@@ -399,6 +404,14 @@ func (z *GetFileRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Holder.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holder")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -413,7 +426,7 @@ func (z *GetFileRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GetFileRequest) Msgsize() (s int) {
-	s = 1 + z.File.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.File.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Holder.Msgsize()
 	return
 }
 

@@ -3,6 +3,7 @@ package mountserver
 import (
 	"context"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 )
@@ -25,4 +26,22 @@ func (s *Server) confirmForeignChunks(ctx context.Context, save *protocol.SaveRe
 		return nil
 	}
 	return s.Chunks.Confirm(ctx, foreign)
+}
+
+// reserveHolds keeps the chunks of base if holder becomes absent before its next pin. The reply to the
+// open does not wait for it. Holder 0 reserves nothing.
+func (s *Server) reserveHolds(holder model.LeaseEpoch, base model.Extents) {
+	if holder == 0 {
+		return
+	}
+	var refs []chunkref.Ref
+	for index := range base {
+		if chunk := base[index].Chunk; chunk != nil {
+			refs = append(refs, *chunk)
+		}
+	}
+	if len(refs) > 0 {
+		// The call has its own timeout. After a failure, the host's next pin still holds the chunks.
+		go func() { _ = s.Chunks.ReserveHolds(context.Background(), uint64(holder), refs) }()
+	}
 }

@@ -48,5 +48,6 @@ func (c *call) lookupFile(ctx context.Context, request *protocol.FileLookupReque
 	if isChecked == request.IsWriter && request.NeedsBytes && found != request.Cached {
 		c.inlineContent(ctx, &entry.Snapshot)
 	}
+	c.reserveHolds(request.Holder, entry.Snapshot.Extents)
 	return &protocol.FileLookupReply{Directory: lookup.Location.Directory, Entry: *entry, IsChecked: isChecked}, nil
 }

@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"math"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,6 +14,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
 // The gateways keep each chunk that a host has written or pinned until it releases the chunk, so that a
@@ -19,29 +22,41 @@ import (
 
 const maxPinBatchLength = 4096
 
-// pinChunks adds to calls the requests that pin the chunks of listUsed, and release the others.
-func (c *Client) pinChunks(ctx context.Context, calls *errgroup.Group, listUsed func() []chunkref.Ref) {
+// recordReservations follows the reply to a request with holder, for which the gateway has reserved holds on the
+// chunks of base. Their release is delayed, so that it follows both the reservation and the creation of the handle.
+func (c *Client) recordReservations(holder model.LeaseEpoch, base model.Extents) {
+	for index := range base {
+		if ref := base[index].Chunk; ref != nil && holder != 0 {
+			c.heldChunks.Store(*ref, clock.Now()+c.terms.PinInterval/4)
+		}
+	}
+}
+
+// pinChunks adds to calls the requests that pin the chunks of listUsed, and release the others whose release time is not after now.
+func (c *Client) pinChunks(ctx context.Context, calls *errgroup.Group, now time.Duration, listUsed func() []chunkref.Ref) {
 	// A new chunk is in its handle before it is in c.heldChunks, so this order releases none too early.
-	isUsed := map[chunkref.Ref]bool{}
-	for ref := range c.heldChunks.Range {
-		isUsed[ref.(chunkref.Ref)] = false
+	isUsed, releaseTimes := map[chunkref.Ref]bool{}, map[chunkref.Ref]time.Duration{}
+	for key, value := range c.heldChunks.Range {
+		if ref, releaseTime := key.(chunkref.Ref), value.(time.Duration); releaseTime <= now {
+			isUsed[ref], releaseTimes[ref] = false, releaseTime
+		}
 	}
 	for _, ref := range listUsed() {
 		isUsed[ref] = true
 	}
 	refsByShard := map[statemachine.ShardID][]chunkref.Ref{}
 	for ref := range isUsed {
-		c.heldChunks.Store(ref, nil)
+		c.heldChunks.LoadOrStore(ref, time.Duration(0))
 		refsByShard[ref.Shard] = append(refsByShard[ref.Shard], ref)
 	}
 	for shard, refs := range refsByShard {
 		for batch := range slices.Chunk(refs, maxPinBatchLength) {
-			calls.Go(func() error { return c.sendPins(ctx, shard, batch, isUsed) })
+			calls.Go(func() error { return c.sendPins(ctx, shard, batch, isUsed, releaseTimes) })
 		}
 	}
 }
 
-func (c *Client) sendPins(ctx context.Context, shard statemachine.ShardID, refs []chunkref.Ref, isUsed map[chunkref.Ref]bool) error {
+func (c *Client) sendPins(ctx context.Context, shard statemachine.ShardID, refs []chunkref.Ref, isUsed map[chunkref.Ref]bool, releaseTimes map[chunkref.Ref]time.Duration) error {
 	request := &protocol.PinChunksRequest{Holder: c.terms.Epoch}
 	for _, ref := range refs {
 		if isUsed[ref] {
@@ -54,7 +69,7 @@ func (c *Client) sendPins(ctx context.Context, shard statemachine.ShardID, refs 
 		return err
 	}
 	for _, ref := range request.Released {
-		c.heldChunks.Delete(ref)
+		c.heldChunks.CompareAndDelete(ref, releaseTimes[ref]) // A newer reservation needs another release.
 	}
 	return nil
 }
@@ -65,7 +80,7 @@ func (c *Client) releaseChunks() {
 	defer cancel()
 	var calls errgroup.Group
 	calls.SetLimit(maintenanceParallelism)
-	c.pinChunks(ctx, &calls, func() []chunkref.Ref { return nil })
+	c.pinChunks(ctx, &calls, math.MaxInt64, func() []chunkref.Ref { return nil })
 	_ = calls.Wait()
 }
 

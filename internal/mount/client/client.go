@@ -90,7 +90,7 @@ type Client struct {
 	offers         sync.Map // waiter id: *offeredLock
 	handovers      handoverSocket
 	waiterCount    atomic.Uint64
-	heldChunks     sync.Map // chunkref.Ref of each chunk that is not released yet
+	heldChunks     sync.Map // chunkref.Ref of each unreleased chunk to its earliest release time, on clock.Now
 	uploadSlots    chan struct{}
 	prefetchSlots  chan struct{}
 	buffers        bufferAccount

@@ -128,7 +128,7 @@ func (c *Client) keepFiles() {
 		var calls errgroup.Group
 		calls.SetLimit(maintenanceParallelism)
 		calls.Go(func() error { return c.updateLocations(ctx) })
-		c.pinChunks(ctx, &calls, c.listChunks)
+		c.pinChunks(ctx, &calls, clock.Now(), c.listChunks)
 		for _, handle := range c.listHandles(func(handle *Handle) bool { return handle.getLease() != nil }) {
 			calls.Go(func() error {
 				_, err := handle.fetchSnapshot(ctx, true)

@@ -132,8 +132,13 @@ func (c *Client) OpenFile(ref model.FileRef, lookedUp *model.Stat, options OpenO
 		snapshot = c.recent.findSnapshot(lookedUp)
 	}
 	if snapshot == nil {
-		reply, err := call(ctx, c, mountrpc.GetFile, &protocol.GetFileRequest{File: ref, Content: true, CheckBucket: options.Write || c.config.Strict})
+		request := &protocol.GetFileRequest{File: ref, Content: true, CheckBucket: options.Write || c.config.Strict}
+		if options.Write && !options.Truncate {
+			request.Holder = c.terms.Epoch
+		}
+		reply, err := call(ctx, c, mountrpc.GetFile, request)
 		if err == nil {
+			c.recordReservations(request.Holder, reply.Snapshot.Extents)
 			ref.Location, snapshot = reply.Location, &reply.Snapshot
 		} else if snapshot = options.Fallback; snapshot == nil || !isGone(err) {
 			return nil, err

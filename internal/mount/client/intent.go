@@ -220,6 +220,7 @@ func (c *Client) sendIntent(started *intent) error {
 	reply, err := call(ctx, c, mountrpc.LookupFile, &started.request)
 	if err == nil {
 		started.reply = *reply
+		c.recordReservations(started.request.Holder, reply.Entry.Snapshot.Extents)
 		finishLookup(&reply.Entry)
 	}
 	return err
@@ -233,6 +234,9 @@ func (c *Client) predictFileLookup(location model.Location, options LookupOption
 	if _, flags, isOpen := systemCall.ParseOpen(); isOpen && flags&(os.O_EXCL|unix.O_PATH|unix.O_DIRECTORY) == 0 &&
 		(flags&os.O_CREATE == 0 || isLast && options.IsRevalidation) {
 		request.IsWriter, request.NeedsBytes = flags&(os.O_WRONLY|os.O_RDWR) != 0, flags&(os.O_WRONLY|os.O_TRUNC) == 0
+		if request.IsWriter && flags&os.O_TRUNC == 0 {
+			request.Holder = c.terms.Epoch
+		}
 	}
 	switch {
 	case name == "" || name == "." || name == "..": // the kernel does not look these up

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
@@ -54,7 +55,7 @@ func (h *Handle) startUpload(hasSlot bool) bool {
 		defer file.mutex.Unlock()
 		if h.recordFailure(err); err == nil {
 			uploaded.ref = *ref
-			h.client.heldChunks.Store(*ref, nil)
+			h.client.heldChunks.Store(*ref, time.Duration(0))
 		}
 		delete(file.segments, &uploaded.ref)
 		if err == nil && !uploaded.isShared && cap(uploaded.data) == chunkref.MaxSize {
