@@ -47,8 +47,18 @@ A pin lasts 80 s, so a longer pause lost all uploaded bytes of a lockless writer
 | **A stored hold from the upload or the first pin until the host's release** | A crash leaves only the chunks of that host's open files, for 72 hours. |
 
 The hold travels in the command that creates the chunk, and ends with its first reference, so an ordinary large save has no new commit. The 72 hours are
-a count of grace periods in the record, so neither a leader change nor a wall clock shortens them. The base of an edit is held from the first pin, at most 20 s
-after the open. Holding it at the open would cost a commit for each edit of an unexported file. If it is gone, the written bytes alone become the conflict copy.
+a count of grace periods in the record, so neither a leader change nor a wall clock shortens them.
+
+The base of an edit was held only from the first pin, up to 20 s after the open.
+
+| Option | Result |
+|---|---|
+| Hold it at the open | Not built. It costs a commit for each edit of a large unexported file. |
+| Pin sooner | Not built. The absence can begin with the reply to the open. |
+| **The gateway reserves the hold in the leader's memory, and commits it after 40 s unless the host has named the chunk** | One background call, only for a base with chunks. A leader change in those 40 s ends the reservation. |
+
+A base that a handle gets later, from its own `fsync` or an advance, still waits for the next pin. Reserving at each save would keep all that a crashed
+host had saved in its last 25 s for 72 hours. If a base is gone, the written bytes alone become the conflict copy.
 
 ## A restart of the mount
 
