@@ -176,3 +176,13 @@ operations. At the earlier rate, 200 seeds would pass by chance about one time i
 | 21001, 21002 | A strict open stopped waiting for its export when the file was replaced. | It then waits for the name. |
 | 21054 | A SQLite database stayed locked after lock calls had timed out. | An unlock continues in the background, and an acquisition is undone. |
 | 26188 | A host's clock jumped back 32 hours, so TLS refused a reconnection. Its queued `flock` failed with `EACCES`, and by inference the lock was then granted to nobody. | A refusal that depends on a clock is retried. |
+
+At `c07ada0`, 318 runs from seed 41000 made 6,761,980 operations under 4,940 faults. Ten failed.
+
+| Seeds | Finding | Fix |
+|---|---|---|
+| 41025, 41067, 41092, 42057, 42066, 43053, 43062 | The checker recorded the failed `open` of a lock file with a duration of 0. In each case the client's previous operation had ended more than a mount timeout earlier. | The record starts before the call. |
+| 41092 | A bucket outage was also in force for 140 s without a record, while the injector waited for a fault of another domain. | That wait is recorded as a partition. |
+| 43052 | A write rightly failed under a lock that had expired over 20 s earlier, during a strict save. | Faults count from the request of the lock. |
+| 42096 | `ESTALE` from `stat` of a moved directory. | The pruning above, which that build lacked. Its remaining cases can still fail a run. |
+| 42006 | P6, in a race with a slow PUT. | |

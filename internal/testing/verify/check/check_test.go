@@ -229,6 +229,11 @@ func TestEachDefectViolatesItsPromise(t *testing.T) {
 			b.addFailure("host-kill", "h0").IsDisconnected = true
 			b.Faults[0].End = time.Second
 		}},
+		{"write fails under a lock that expired long ago", racePath, "", func(b *builder) {
+			b.now = time.Minute
+			b.addFailure("host-pause", "h0").Lock = &history.Operation{}
+			b.Faults[0].End = time.Second
+		}},
 		{"fault causes ENOENT", racePath, MonotonicReads, func(b *builder) { b.addFailure("host-pause", "h0").IsErrorDefinite = true }},
 		{"lost rename", racePath, Durability, func(b *builder) { b.addSave(history.Replace, 1, 0) }},
 		{"lost save", racePath, Durability, func(b *builder) { b.addSave(history.Create, 1, 0) }},

@@ -97,6 +97,8 @@ func (c *checker) canFaultFail(operation *history.Operation) bool {
 	hasReachedTimeout, start := operation.Return-operation.Call >= c.MountTimeout, operation.Call-leaseDuration
 	if operation.HasOldHandles && !operation.IsHostLockless {
 		start = 0
+	} else if operation.Lock != nil {
+		start = operation.Lock.Call - leaseDuration
 	}
 	return slices.ContainsFunc(c.Faults, func(fault history.Fault) bool {
 		switch {

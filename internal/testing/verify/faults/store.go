@@ -8,6 +8,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/verify/history"
 )
 
 const (
@@ -98,6 +99,10 @@ func withBlockedService(service control.Service) func(*fault) error {
 func disconnectBucket(f *fault) error {
 	if err := f.setRulesOnEveryNode(newGatewayRule(control.Blackhole, control.S3, f.Cluster.Gateways)); err != nil {
 		return err
+	}
+	// Most store nodes have had the rule during that wait, which lasts as long as the faults of other domains.
+	if now := f.Recorder.Now(); now-f.record.Start > storeRejoinTime {
+		f.Recorder.RecordFault(history.Fault{Name: "bucket-partition", Target: joinNames(f.Cluster.Gateways), Start: f.record.Start, End: now})
 	}
 	f.record.Start = f.Recorder.Now()
 	f.sleepBetween(10, 14)

@@ -78,9 +78,7 @@ func (g *clientGroup) lockAfterRename(flags int, waitForNextStage func()) {
 	}
 	var handles [2]*fileagent.File
 	for index := range handles {
-		var err error
-		if handles[index], err = holder.agent.Open(document.path, flags); err != nil {
-			holder.finishOperation(holder.startOperation(history.Lock, document.target), err)
+		if handles[index] = holder.openOrRecordFailure(history.Lock, document.target, document.path, flags); handles[index] == nil {
 			return
 		}
 	}

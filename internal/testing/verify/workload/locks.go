@@ -82,9 +82,7 @@ func newIndexedStep() func(*fileClient) {
 	return func(c *fileClient) {
 		record := newLockedRecord(indexedDataPath, c.random.IntN(recordCount), chooseElement(c.random, fileagent.POSIX, fileagent.OFD))
 		if dataFile == nil {
-			var err error
-			if dataFile, err = c.agent.Open(record.path, unix.O_RDWR); err != nil {
-				c.finishOperation(c.startOperation(history.Read, record.target), err)
+			if dataFile = c.openOrRecordFailure(history.Read, record.target, record.path, unix.O_RDWR); dataFile == nil {
 				return
 			}
 		}
@@ -100,12 +98,19 @@ func newIndexedStep() func(*fileClient) {
 // runCriticalSection locks, reads and, under an exclusive lock, saves once or twice. It calls
 // beforeSave while it holds the lock and unsaved data.
 func (c *fileClient) runCriticalSection(document guardedDocument, beforeSave func()) {
-	file, err := c.agent.Open(document.lockPath, unix.O_RDWR)
-	if err != nil {
-		c.finishOperation(c.startOperation(history.Lock, document.target), err)
-		return
+	if file := c.openOrRecordFailure(history.Lock, document.target, document.lockPath, unix.O_RDWR); file != nil {
+		c.lockAndClose(file, document, beforeSave)
 	}
-	c.lockAndClose(file, document, beforeSave)
+}
+
+// openOrRecordFailure returns nil if the open fails, and records that as an operation of kind on target.
+func (c *fileClient) openOrRecordFailure(kind history.Kind, target target, path string, flags int) *fileagent.File {
+	operation := c.startOperation(kind, target)
+	file, err := c.agent.Open(path, flags)
+	if err != nil {
+		c.finishOperation(operation, err)
+	}
+	return file
 }
 
 // lockAndClose is runCriticalSection on a lock file that is already open.
