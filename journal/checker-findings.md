@@ -185,4 +185,4 @@ At `c07ada0`, 318 runs from seed 41000 made 6,761,980 operations under 4,940 fau
 | 41092 | A bucket outage was also in force for 140 s without a record, while the injector waited for a fault of another domain. | That wait is recorded as a partition. |
 | 43052 | A write rightly failed under a lock that had expired over 20 s earlier, during a strict save. | Faults count from the request of the lock. |
 | 42096 | `ESTALE` from `stat` of a moved directory. | The pruning above, which that build lacked. Its remaining cases can still fail a run. |
-| 42006 | P6, in a race with a slow PUT. | |
+| 42006 | P6: a save that raced with a slow PUT is only a noncurrent version. The store's clock jumped 6 s between the two, and the event was lost. | **Not fixed**; see [races.md](races.md). |

@@ -145,3 +145,14 @@ We could not test it, so the simulated store assumes that it does not.
   together with the locked, hidden entry. A lock now keeps its directory.
 - An upload that outlasted the tombstone of an unlink was lost. Each generation now lists the uploads in progress and renews their
   tombstones. Comparing the event's time with the marker's was rejected, because the event can be lost.
+
+## Open: a step of the store's clock
+
+Seed 42006 lost a save to a PUT that had begun before it. A store node's clock jumped ahead by 6 s between the export and the PUT, so their times put
+the PUT outside the window. The leader's boot clock would have overruled that, but the event was lost, and the import came after the window.
+
+| Option, none built | Cost |
+|---|---|
+| Keep the save whenever only the store's clock rules the race out | A conflict copy for each later overwrite of any saved file, however much later. |
+| Watch the `Date` headers for steps, and widen the window around one | It misses a step on a store node that the gateway does not talk to. |
+| HEAD each export once after the window, and trust the store's times only for PUTs after that | About 3,400 requests/s at 1x, or $118 a day, and one more transition per save. The window of a large PUT is longer than any fixed delay. |

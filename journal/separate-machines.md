@@ -54,7 +54,6 @@ goroutines rose from about 500 to between 1,200 and 1,900 after faults, and did 
 - A store node writes bodies to a shard that it leads, so clients must be spread over all store nodes.
 - Ten minutes at 15,000 PUT/s need about 300 GB in the store.
 - A store node has about 23 GB free. Give the store `--replicas 3`: with the default of 5, 14 nodes filled after 6 minutes at 15,000 PUT/s, which spoiled a bad-feed run.
-- Start the load at least 85 s after the machines, for the preparation.
 - The final comparison causes checks for lost events 40 s later. A run that follows at once pays for them: the one at 0.5x below sent 68,000 listings instead of about 3,000.
 
 ## The claims workload during the work on round trips
@@ -85,3 +84,27 @@ The final comparison took 46 s after 40 s of load, and 397 s after 6 minutes on 
 
 `verify --cluster --seed 27001` for 130 s at `b523906`, on 5 gateways and 3 store nodes: power loss of one gateway, of all five, and of a store node;
 partitions of a minority, of the gateways from the bucket, one-way, and of the host. 106,043 operations and 33,525 writes had no violation.
+
+## 1x and 4x after the work on CPU
+
+`docs/performance.md` has the runs of `c07ada0`. Two earlier ones used 10 gateways with 5 replicas, 12 store nodes and 12 hosts, at 1x on 4 sets:
+
+| Commit | Floor p50 / p99, ms | `stat` | Save | Result |
+|---|---|---|---|---|
+| `219fc3e`, 50 s | 4.0 / 20 | 8.0 / 69 | 15 / 72 | No failed operation. Edit p99 1.9 s. 30 gateway cores. $2,470 a day without SQS. |
+| `f27e6cc`, 170 s with six faults | 6.0 / 50 | 35 / 24,000 | 34 / 29,000 | Edits queued before the first fault, and 20,039 timed out. No violation. |
+
+**The lock bounds 1x, also on independent sets.** Each set's most popular document needs 48 cycles a second, which is 21 ms each. A cycle is two loaded round
+trips and a sync, estimated at 15 to 21 ms ([lock-handover.md](lock-handover.md)). Short runs therefore pass or fail with the machines, and the long one failed.
+14 gateways and 16 hosts did not lower the floor. Each of 10 gateways moved about 20,000 packets and 45 MB a second each way, for which its tunnel used 1.5 to 1.9 cores.
+
+**4x.** With 16 sets the floor was 7.4 ms and edits fell behind at once. 64 sets, which the benchmark does not allow, were meant to show the next limit. After about 50 s, one of the
+40 gateways had spent 13 times more time in saves than the next, and had nearly all the admission waits. It also had the most imports, so it probably led the
+intake directory; another had an export lag of 24 s. No machine was under 18% idle. The run was ended before its report. It needs a directory that spans shards.
+
+**Runs in sequence disturb each other.** The final comparison uses every new name, and the checks for lost events follow up to 40 s later. At 0.25x they
+took the gateways to 20 to 23 cores, and `stat` p99 was 81 to 115 ms, against 17 ms in a first run of `31b7413`. The higher concurrency of those
+checks ([stale-feed.md](stale-feed.md)) may have added to that; the two causes were not separated. Leave 60 s between runs.
+
+**Renames.** The tree used 0.99 ms of gateway CPU and 0.82 ms of store CPU per file. The flat directory moved 14,400 files/s, no more than on one machine and below the
+estimate in [directory-move.md](directory-move.md), so sending its copies through other gateways has shown no gain of its own.
