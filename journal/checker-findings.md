@@ -183,6 +183,6 @@ At `c07ada0`, 318 runs from seed 41000 made 6,761,980 operations under 4,940 fau
 |---|---|---|
 | 41025, 41067, 41092, 42057, 42066, 43053, 43062 | The checker recorded the failed `open` of a lock file with a duration of 0. In each case the client's previous operation had ended more than a mount timeout earlier. | The record starts before the call. |
 | 41092 | A bucket outage was also in force for 140 s without a record, while the injector waited for a fault of another domain. | That wait is recorded as a partition. |
-| 43052 | A write rightly failed under a lock that had expired over 20 s earlier, during a strict save. | Faults count from the request of the lock. |
+| 43052 | A write rightly failed under a lock that had expired over 20 s earlier, during a strict save. In a second run a `flock` did so after a strict `open`. | Faults count from the open of the handle. |
 | 42096 | `ESTALE` from `stat` of a moved directory. | The pruning above, which that build lacked. Its remaining cases can still fail a run. |
 | 42006 | P6: a save that raced with a slow PUT is only a noncurrent version. The store's clock jumped 6 s between the two, and the event was lost. | **Not fixed**; see [races.md](races.md). |

@@ -229,9 +229,9 @@ func TestEachDefectViolatesItsPromise(t *testing.T) {
 			b.addFailure("host-kill", "h0").IsDisconnected = true
 			b.Faults[0].End = time.Second
 		}},
-		{"write fails under a lock that expired long ago", racePath, "", func(b *builder) {
+		{"write fails through a handle that was fenced long ago", racePath, "", func(b *builder) {
 			b.now = time.Minute
-			b.addFailure("host-pause", "h0").Lock = &history.Operation{}
+			b.addFailure("host-pause", "h0").OpenCall = time.Millisecond
 			b.Faults[0].End = time.Second
 		}},
 		{"fault causes ENOENT", racePath, MonotonicReads, func(b *builder) { b.addFailure("host-pause", "h0").IsErrorDefinite = true }},

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -94,11 +95,9 @@ func (c *checker) hasFaultBetween(start, end time.Duration) bool {
 // can make one reach the mount's timeout. An earlier failure needs the end of the mount or of a lock's
 // lease, or a full disk.
 func (c *checker) canFaultFail(operation *history.Operation) bool {
-	hasReachedTimeout, start := operation.Return-operation.Call >= c.MountTimeout, operation.Call-leaseDuration
+	hasReachedTimeout, start := operation.Return-operation.Call >= c.MountTimeout, cmp.Or(operation.OpenCall, operation.Call)-leaseDuration
 	if operation.HasOldHandles && !operation.IsHostLockless {
 		start = 0
-	} else if operation.Lock != nil {
-		start = operation.Lock.Call - leaseDuration
 	}
 	return slices.ContainsFunc(c.Faults, func(fault history.Fault) bool {
 		switch {

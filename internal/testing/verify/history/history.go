@@ -145,6 +145,8 @@ type Operation struct {
 	IsKilled bool `json:"is_killed,omitempty"`
 	// HasOldHandles is set if the client keeps handles open and unused, so that any earlier fault can have failed them.
 	HasOldHandles bool `json:"has_old_handles,omitempty"`
+	// OpenCall is when the open of a critical section began, for each operation in it.
+	OpenCall time.Duration `json:"open_call,omitempty"`
 	// IsHostLockless is set if no process on the host held a lock during the operation.
 	IsHostLockless bool `json:"is_host_lockless,omitempty"`
 	// Content is what a read returned, or what the handle of a killed writer held.

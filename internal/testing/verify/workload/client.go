@@ -43,11 +43,12 @@ type client struct {
 	recorder      *history.Recorder
 	random        *rand.Rand
 	hasOldHandles bool
+	openCall      time.Duration
 }
 
 func (c *client) startOperation(kind history.Kind, target target) *history.Operation {
 	return &history.Operation{
-		Client: c.name, Side: c.side, Kind: kind, Call: c.recorder.Now(), HasOldHandles: c.hasOldHandles,
+		Client: c.name, Side: c.side, Kind: kind, Call: c.recorder.Now(), HasOldHandles: c.hasOldHandles, OpenCall: c.openCall,
 		Document: target.document, Path: target.path, RecordIndex: target.recordIndex,
 	}
 }

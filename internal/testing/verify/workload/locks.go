@@ -98,6 +98,8 @@ func newIndexedStep() func(*fileClient) {
 // runCriticalSection locks, reads and, under an exclusive lock, saves once or twice. It calls
 // beforeSave while it holds the lock and unsaved data.
 func (c *fileClient) runCriticalSection(document guardedDocument, beforeSave func()) {
+	c.openCall = c.recorder.Now()
+	defer func() { c.openCall = 0 }()
 	if file := c.openOrRecordFailure(history.Lock, document.target, document.lockPath, unix.O_RDWR); file != nil {
 		c.lockAndClose(file, document, beforeSave)
 	}
