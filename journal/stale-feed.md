@@ -43,3 +43,5 @@ names a second. Three names were imported 62 to 71 s after their first lookup. T
 |---|---|
 | The queue was bounded by its length, which assumed fast checks. A check began after 40 s, behind up to 30,000 others. | The measured duration of checks now decides when they start and when a lookup must check for itself. 1,024 run at a time, not 256. |
 | A directory was compared one page after another, and each page waited for its imports. | The key table divides it into ranges of 8 pages, and 32 are compared at a time. That costs about an eighth more listings there. |
+
+The same command and seed at `c07ada0`, on new machines, had no violation. That is one run, and the two changes were not measured apart.

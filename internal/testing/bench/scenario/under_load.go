@@ -54,7 +54,7 @@ func RunBadFeed(ctx context.Context, config claims.Config, maxDelay, outage time
 		report.MaxQueuedEvents = max(report.MaxQueuedEvents, second.QueuedEvents)
 	}
 	if outage > 0 {
-		normalLength := int64((report.PutRate + report.SaveRate) * (maxDelay + time.Second).Seconds())
+		normalLength := int64((report.PutRate + report.SaveRate) * float64(config.GeneratorCount) * (maxDelay + time.Second).Seconds())
 		report.DrainSeconds = slices.IndexFunc(results.Timeline[outage/time.Second:], func(second claims.Second) bool { return second.QueuedEvents <= normalLength })
 	}
 	return report, nil
