@@ -4,7 +4,7 @@ The figures are in `docs/performance.md`.
 
 ## Claims: 0.2x instead of 1x
 
-1x on 32 cores allows 533 µs of CPU per file operation for everything. The system needs 1,470 at 0.2x. Tail latency passes
+1x on 32 cores allows 533 µs of CPU per file operation for everything. The system needs 1,340 at 0.2x. Tail latency passes
 its limit at about 20 busy cores. A system-wide `perf` profile at 0.15x, close to the baseline, as shares of each kind of process
 (they overlap):
 
@@ -48,16 +48,19 @@ exports/s, 680 to 1,370 creates/s (baseline 1,530), 2,300 to 2,500 entries/s for
 
 A comparison of `b523906` with `0700cb2` was discarded for the same reason. Both commits had failed operations, and `b523906` had more.
 
-## Mount CPU and import lag have regressed
+A comparison of `c07ada0` with the baseline at 0.25x, which also ran 0.35x and unshrunk sizes, was void: the CPUs waited 59 to 269 s in each round.
+Whether `c07ada0` holds more than 0.2x is therefore unknown.
 
-Three alternating runs of `bench claims --hosts 400 --sparse --load 0.2 --duration 15s`:
+## What has regressed since `0700cb2`
 
-| | `0700cb2` | `9481d2b` |
-|---|---|---|
-| Mount CPU per file operation, µs | 445, 378, 380 | 663, 645, 650 |
-| Gateway CPU per file operation, µs | 553, 518, 514 | 487, 485, 496 |
-| Bucket to mount p50, ms | 58, 54, 57 | 129, 135, 118 |
-| Bucket to mount p99, ms | 89, 79, 82 | 291, 287, 260 |
+Three alternating runs of `bench claims --hosts 400 --sparse --load 0.2 --duration 15s` and `bench small-files --files 8000`.
+Two runs of `0700cb2` are void, because the CPUs waited 17 and 25 s for their host. In the other four they waited 1 to 6 s.
 
-The first pair was noisy. An earlier comparison at `03e203c`, which has the fixes for file programs, gave 435 and 572 µs for mounts.
-Neither regression has been bisected.
+| | `0700cb2`, one run | `c07ada0` | Cause |
+|---|---|---|---|
+| Mount CPU per file operation, µs | 401 | 424, 420, 414 | Reading the caller's system call. It was 650 at `9481d2b` ([mount-cpu.md](mount-cpu.md)). |
+| Bucket to mount p99, ms | 81 | 190, 177, 196 | Paced batches, which save gateway CPU ([sync-batching.md](sync-batching.md)). It was 287 at `9481d2b`. |
+| Mount to bucket p99, ms | 334 | 455, 457, 463 | The same pacing. |
+| Creates with `fsync` per second | 5,062 | 4,442, 4,429, 4,649 | Not bisected. `a5179d4` still had 4,867 to 5,172 ([small-files.md](small-files.md)). |
+| Repeated reads per second | 51,408 | 45,009, 44,213, 45,230 | Not bisected. |
+| Renames per second | 11,344 | 11,141, 10,285, 10,400 | Possibly noise: `0700cb2` has ranged from 11,234 to 12,196, and `a4aab79` from 10,568 to 11,775. |
