@@ -85,6 +85,8 @@ type SaveRequest struct {
 type LastRead struct {
 	Exists      bool
 	ImportIndex uint64
+	// Shard is the shard whose log ImportIndex refers to.
+	Shard uint32
 }
 
 // AttributeMask selects fields of model.Attributes.

@@ -3,10 +3,9 @@
 package bucketsync
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler

@@ -159,6 +159,8 @@ type Notice struct {
 	Released model.VersionID
 	// IsPlaceholder says that the entry is a new empty file, which programs often remove or fill soon.
 	IsPlaceholder bool
+	// IsUnlinked says that an unlink or rmdir released the version, and not a rename.
+	IsUnlinked bool
 }
 
 // NoticeBatch is the payload of the message that carries notices.

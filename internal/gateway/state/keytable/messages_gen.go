@@ -948,8 +948,8 @@ func (z MarkQuery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Notice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint8(o, uint8(z.Class))
 	o, err = z.Directory.MarshalMsg(o)
@@ -963,6 +963,7 @@ func (z *Notice) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsPlaceholder)
+	o = msgp.AppendBool(o, z.IsUnlinked)
 	return
 }
 
@@ -1019,6 +1020,14 @@ func (z *Notice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUnlinked, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUnlinked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1033,7 +1042,7 @@ func (z *Notice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Notice) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.Uint8Size + z.Directory.Msgsize() + z.Released.Msgsize() + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.Uint8Size + z.Directory.Msgsize() + z.Released.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -41,6 +41,8 @@ type Record struct {
 	Save *ExportedSave
 	// LastImport is nil if this record has had no import. tableLastImport can have that of an earlier one.
 	LastImport *LastImport
+	// IsUnlinked means that an unlink or rmdir released Base.
+	IsUnlinked bool
 }
 
 // LastImport is the last object write of a key. It outlives exports, and the deletes of the gateway.
@@ -125,6 +127,8 @@ type Deletion struct {
 	Replaced uint64
 	// IsInferred means that an object client can have created the marker instead.
 	IsInferred bool
+	// Generation is that of the delete, or of the last upload of the key that was seen in progress.
+	Generation uint64
 }
 
 // AbandonedWrite is a write that the key no longer waits for.
@@ -132,6 +136,8 @@ type AbandonedWrite struct {
 	Nonce uint64
 	// DeletedETag is the condition of a delete. It is empty for other writes.
 	DeletedETag string
+	// Size is that of the body. It is nil for a delete, and in a record of cluster version 2.
+	Size *uint64
 }
 
 // ExportedSave says when a save happened, so that an object write that can have begun before it is recognized.
@@ -145,4 +151,6 @@ type ExportedSave struct {
 	Uptime int64
 	// Nonce is that of the export of Base.
 	Nonce uint64
+	// ConfirmedAge is a time after the outcome of the export at which the gateway saw that it was still current.
+	ConfirmedAge time.Duration
 }

@@ -7,12 +7,17 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z AbandonedWrite) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *AbandonedWrite) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Nonce)
 	o = msgp.AppendString(o, z.DeletedETag)
+	if z.Size == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendUint64(o, *z.Size)
+	}
 	return
 }
 
@@ -41,6 +46,25 @@ func (z *AbandonedWrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Size = nil
+		} else {
+			if z.Size == nil {
+				z.Size = new(uint64)
+			}
+			*z.Size, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Size")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -54,8 +78,13 @@ func (z *AbandonedWrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z AbandonedWrite) Msgsize() (s int) {
+func (z *AbandonedWrite) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.DeletedETag)
+	if z.Size == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Uint64Size
+	}
 	return
 }
 
@@ -88,13 +117,14 @@ func (z Class) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Deletion) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Marker)
 	o = msgp.AppendUint64(o, z.Replaced)
 	o = msgp.AppendBool(o, z.IsInferred)
+	o = msgp.AppendUint64(o, z.Generation)
 	return
 }
 
@@ -131,6 +161,14 @@ func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -144,8 +182,8 @@ func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Deletion) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+func (z *Deletion) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -265,8 +303,8 @@ func (z *Delivery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExportedSave) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.FirstVersion.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "FirstVersion")
@@ -276,6 +314,7 @@ func (z *ExportedSave) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendInt64(o, z.Uptime)
 	o = msgp.AppendUint64(o, z.Nonce)
+	o = msgp.AppendDuration(o, z.ConfirmedAge)
 	return
 }
 
@@ -328,6 +367,14 @@ func (z *ExportedSave) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ConfirmedAge, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ConfirmedAge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -342,7 +389,7 @@ func (z *ExportedSave) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExportedSave) Msgsize() (s int) {
-	s = 1 + z.FirstVersion.Msgsize() + msgp.DurationSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size
+	s = 1 + z.FirstVersion.Msgsize() + msgp.DurationSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.DurationSize
 	return
 }
 
@@ -367,11 +414,11 @@ func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Deletions)))
 	for za0003 := range z.Deletions {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.Deletions[za0003].Marker)
-		o = msgp.AppendUint64(o, z.Deletions[za0003].Replaced)
-		o = msgp.AppendBool(o, z.Deletions[za0003].IsInferred)
+		o, err = z.Deletions[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Deletions", za0003)
+			return
+		}
 	}
 	return
 }
@@ -455,44 +502,10 @@ func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Deletions = make([]Deletion, zb0004)
 		}
 		for za0003 := range z.Deletions {
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Deletions[za0003].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Deletions", za0003)
 				return
-			}
-			for zb0005 > 0 {
-				z.Deletions[za0003].Marker, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Deletions", za0003, "Marker")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				z.Deletions[za0003].Replaced, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Deletions", za0003, "Replaced")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				z.Deletions[za0003].IsInferred, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Deletions", za0003, "IsInferred")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				for ; zb0005 > 0; zb0005-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -512,7 +525,10 @@ func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *History) Msgsize() (s int) {
-	s = 1 + z.Inode.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Superseded) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Recovered) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Deletions) * (28 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize))
+	s = 1 + z.Inode.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Superseded) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Recovered) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0003 := range z.Deletions {
+		s += z.Deletions[za0003].Msgsize()
+	}
 	return
 }
 
@@ -839,8 +855,8 @@ func (z *Mark) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Base.ID.MarshalMsg(o)
@@ -891,10 +907,11 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Abandoned)))
 	for za0001 := range z.Abandoned {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, z.Abandoned[za0001].Nonce)
-		o = msgp.AppendString(o, z.Abandoned[za0001].DeletedETag)
+		o, err = z.Abandoned[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Abandoned", za0001)
+			return
+		}
 	}
 	if z.Late == nil {
 		o = msgp.AppendNil(o)
@@ -931,6 +948,7 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendUint64(o, z.LastImport.Generation)
 	}
+	o = msgp.AppendBool(o, z.IsUnlinked)
 	return
 }
 
@@ -1097,36 +1115,10 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Abandoned = make([]AbandonedWrite, zb0003)
 		}
 		for za0001 := range z.Abandoned {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Abandoned[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Abandoned", za0001)
 				return
-			}
-			for zb0004 > 0 {
-				z.Abandoned[za0001].Nonce, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Abandoned", za0001, "Nonce")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.Abandoned[za0001].DeletedETag, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Abandoned", za0001, "DeletedETag")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1142,19 +1134,19 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Late == nil {
 				z.Late = new(Version)
 			}
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Late")
 				return
 			}
-			for zb0005 > 0 {
+			for zb0004 > 0 {
 				bts, err = z.Late.ID.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Late", "ID")
 					return
 				}
-				if zb0005--; zb0005 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
 				z.Late.ETag, bts, err = msgp.ReadStringBytes(bts)
@@ -1162,7 +1154,7 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Late", "ETag")
 					return
 				}
-				if zb0005--; zb0005 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
 				z.Late.Size, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1170,10 +1162,10 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Late", "Size")
 					return
 				}
-				if zb0005--; zb0005 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
-				for ; zb0005 > 0; zb0005-- {
+				for ; zb0004 > 0; zb0004-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1214,19 +1206,19 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.LastImport == nil {
 				z.LastImport = new(LastImport)
 			}
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "LastImport")
 				return
 			}
-			for zb0006 > 0 {
+			for zb0005 > 0 {
 				z.LastImport.Stamp, bts, err = msgp.ReadBytesBytes(bts, z.LastImport.Stamp)
 				if err != nil {
 					err = msgp.WrapError(err, "LastImport", "Stamp")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
 				bts, err = z.LastImport.Version.UnmarshalMsg(bts)
@@ -1234,7 +1226,7 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "LastImport", "Version")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
 				z.LastImport.Generation, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1242,10 +1234,10 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "LastImport", "Generation")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
-				for ; zb0006 > 0; zb0006-- {
+				for ; zb0005 > 0; zb0005-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1253,6 +1245,14 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsUnlinked, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUnlinked")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1294,7 +1294,7 @@ func (z *Record) Msgsize() (s int) {
 	}
 	s += msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Abandoned {
-		s += 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Abandoned[za0001].DeletedETag)
+		s += z.Abandoned[za0001].Msgsize()
 	}
 	if z.Late == nil {
 		s += msgp.NilSize
@@ -1311,6 +1311,7 @@ func (z *Record) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.BytesPrefixSize + len(z.LastImport.Stamp) + z.LastImport.Version.Msgsize() + msgp.Uint64Size
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -3,11 +3,10 @@
 package namespace
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/state/locks"
 	"duplexfs.dev/duplexfs/internal/platform/status"
+	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler

@@ -67,6 +67,8 @@ type Entry struct {
 	Superseded *ObjectWrite
 	// HasSeparateExtents means that the stored record lacks its long list of extents, which LoadEntry adds.
 	HasSeparateExtents bool
+	// FirstStamp is the stamp of the first import of the content of an object write.
+	FirstStamp *Stamp
 
 	location model.Location
 	// stored is that of the record in the state, or zero.

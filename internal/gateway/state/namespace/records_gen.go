@@ -3,10 +3,9 @@
 package namespace
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -314,8 +313,8 @@ func (z *Displacement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o, err = z.Stat.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stat")
@@ -439,6 +438,15 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.HasSeparateExtents)
+	if z.FirstStamp == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.FirstStamp.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstStamp")
+			return
+		}
+	}
 	return
 }
 
@@ -783,6 +791,25 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.FirstStamp = nil
+		} else {
+			if z.FirstStamp == nil {
+				z.FirstStamp = new(Stamp)
+			}
+			bts, err = z.FirstStamp.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FirstStamp")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -840,6 +867,11 @@ func (z *Entry) Msgsize() (s int) {
 		s += z.Superseded.Msgsize()
 	}
 	s += msgp.BoolSize
+	if z.FirstStamp == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.FirstStamp.Msgsize()
+	}
 	return
 }
 
