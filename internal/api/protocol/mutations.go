@@ -79,14 +79,18 @@ type SaveRequest struct {
 	HasExclusiveName bool
 	// LacksBase says that the save is Unfinished because chunks of BaseSnapshot are gone.
 	LacksBase bool
+	// SurvivesRemoval makes the writes a conflict copy even if this host has removed File.
+	SurvivesRemoval bool
+	// Withdraw publishes nothing. It cancels the Provisional truncation of revision Base under the lease of ID.
+	Withdraw bool
+	// IgnoresForwarding follows status.Stale. It keeps the conflict copy in File.Location.Directory if File was renamed.
+	IgnoresForwarding bool
 }
 
 // LastRead describes what the calling process last read under the name that it changes.
 type LastRead struct {
 	Exists      bool
 	ImportIndex uint64
-	// Shard is the shard whose log ImportIndex refers to.
-	Shard uint32
 }
 
 // AttributeMask selects fields of model.Attributes.
@@ -129,7 +133,7 @@ type RemoveRequest struct {
 	// since is kept as a conflict copy.
 	Rotated *ReadPosition
 	User    model.User
-	// KeepsOwnSaves makes the host's own later saves conflict copies, like those of other hosts.
+	// KeepsOwnSaves is the SaveRequest.SurvivesRemoval of cluster version 2, for all later saves of the host.
 	KeepsOwnSaves bool
 }
 

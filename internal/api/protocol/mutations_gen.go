@@ -297,11 +297,10 @@ func (z *EarlierImport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z LastRead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendBool(o, z.Exists)
 	o = msgp.AppendUint64(o, z.ImportIndex)
-	o = msgp.AppendUint32(o, z.Shard)
 	return
 }
 
@@ -330,14 +329,6 @@ func (z *LastRead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Shard, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Shard")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -352,7 +343,7 @@ func (z *LastRead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z LastRead) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint32Size
+	s = 1 + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -781,11 +772,10 @@ func (z *RenameRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.NoReplace)
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendBool(o, z.LastRead.Exists)
 	o = msgp.AppendUint64(o, z.LastRead.ImportIndex)
-	o = msgp.AppendUint32(o, z.LastRead.Shard)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.EarlierImport.Inode.MarshalMsg(o)
@@ -862,14 +852,6 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0002--; zb0002 == 0 {
 				break
 			}
-			z.LastRead.Shard, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "LastRead", "Shard")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
 			for ; zb0002 > 0; zb0002-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
@@ -941,15 +923,15 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenameRequest) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.Source.Msgsize() + z.Target.Msgsize() + msgp.BoolSize + 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint32Size + 1 + z.EarlierImport.Inode.Msgsize() + msgp.Uint64Size + msgp.Uint32Size
+	s = 1 + z.ID.Msgsize() + z.Source.Msgsize() + z.Target.Msgsize() + msgp.BoolSize + 1 + msgp.BoolSize + msgp.Uint64Size + 1 + z.EarlierImport.Inode.Msgsize() + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 27
-	o = append(o, 0xdc, 0x0, 0x1b)
+	// array header, size 30
+	o = append(o, 0xdc, 0x0, 0x1e)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1009,11 +991,10 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Unfinished)
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendBool(o, z.LastRead.Exists)
 	o = msgp.AppendUint64(o, z.LastRead.ImportIndex)
-	o = msgp.AppendUint32(o, z.LastRead.Shard)
 	o = msgp.AppendBool(o, z.AdvancesTime)
 	o = msgp.AppendUint32(o, uint32(z.User))
 	o = msgp.AppendUint64(o, z.GrantedWaiterID)
@@ -1037,6 +1018,9 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.HasExclusiveName)
 	o = msgp.AppendBool(o, z.LacksBase)
+	o = msgp.AppendBool(o, z.SurvivesRemoval)
+	o = msgp.AppendBool(o, z.Withdraw)
+	o = msgp.AppendBool(o, z.IgnoresForwarding)
 	return
 }
 
@@ -1250,14 +1234,6 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0003--; zb0003 == 0 {
 				break
 			}
-			z.LastRead.Shard, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "LastRead", "Shard")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
 			for ; zb0003 > 0; zb0003-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
@@ -1351,6 +1327,30 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SurvivesRemoval, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SurvivesRemoval")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Withdraw, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Withdraw")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IgnoresForwarding, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IgnoresForwarding")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1376,7 +1376,7 @@ func (z *SaveRequest) Msgsize() (s int) {
 	} else {
 		s += z.BaseSnapshot.Msgsize()
 	}
-	s += msgp.Uint8Size + z.Attributes.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Resume.Msgsize() + msgp.BoolSize + 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size
+	s += msgp.Uint8Size + z.Attributes.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Resume.Msgsize() + msgp.BoolSize + 1 + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size
 	if z.OpenTime == nil {
 		s += msgp.NilSize
 	} else {
@@ -1387,7 +1387,7 @@ func (z *SaveRequest) Msgsize() (s int) {
 	} else {
 		s += z.Handover.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

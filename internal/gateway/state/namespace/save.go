@@ -27,11 +27,18 @@ const CauseKilledWriter = "killed-writer"
 func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 	request := &command.Request
 	file, err := resolveFile(txn, &command.Origin, request.File)
+	if request.IgnoresForwarding && file.getRedirect() != nil {
+		file.forward = Forward{RemovalReason: RemovalDeleted}
+	}
 	if redirect := file.getRedirect(); err != nil || redirect != nil {
 		return redirect, err
 	}
 	if err := checkChunks(txn, request.Writes); err != nil {
 		return nil, err
+	}
+	if request.Withdraw {
+		withdrawProvisional(txn, file.entry, request)
+		return newResult(protocol.OutcomeUnlinked, nil), nil
 	}
 	if file.entry == nil && !request.Abandon {
 		if resumed, isResumed := resumeEntry(txn, request.File, request.ID.Epoch); isResumed {
@@ -61,10 +68,7 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 		recordProvisional(txn, entry, request)
 		outcome = protocol.OutcomeApplied
 	case request.Unfinished && entry != nil:
-		if entry.Provisional != nil && entry.Provisional.Epoch == request.ID.Epoch { // The copy has the truncation.
-			entry.Provisional = nil
-			PutEntry(txn, entry)
-		}
+		withdrawProvisional(txn, entry, request) // The copy has the truncation.
 		entry, err = saveConflictCopy(txn, command, &file)
 	case outcome == protocol.OutcomeConflict && entry != nil && entry.isOnlyTruncatedSince(request.Base):
 		if outcome, err = protocol.OutcomeApplied, includeBase(txn, request); err == nil {
@@ -89,6 +93,14 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 	return newChangeResult(outcome, file.directory, entry), nil
 }
 
+// withdrawProvisional keeps the end of the lease of request from truncating entry, which may be nil.
+func withdrawProvisional(txn *statemachine.Txn, entry *Entry, request *protocol.SaveRequest) {
+	if entry != nil && entry.Provisional != nil && entry.Provisional.Epoch == request.ID.Epoch && (!request.Withdraw || entry.Stat.Revision == request.Base) {
+		entry.Provisional = nil
+		PutEntry(txn, entry)
+	}
+}
+
 func isEmptySave(request *protocol.SaveRequest) bool {
 	return len(request.Writes) == 0 && request.Retained == request.BaseSize && request.Size == request.BaseSize
 }
@@ -98,7 +110,7 @@ func classifySave(txn *statemachine.Txn, file *resolution, request *protocol.Sav
 	entry := file.entry
 	switch {
 	case entry == nil && isEmptySave(request), file.forward.RemovalReason == RemovalUnlinked &&
-		(file.forward.Remover == request.ID.Epoch || len(request.Writes) == 0 || txn.ClusterVersion == 1):
+		(file.forward.Remover == request.ID.Epoch && !request.SurvivesRemoval || len(request.Writes) == 0 || txn.ClusterVersion == 1):
 		return protocol.OutcomeUnlinked
 	case entry == nil, request.Unfinished:
 		return protocol.OutcomeConflict
@@ -230,17 +242,34 @@ func findDisplacedBase(txn *statemachine.Txn, command *SaveCommand, file *resolu
 	if file.entry != nil {
 		displaced = file.entry.Displaced
 	}
-	if displaced == nil || displaced.Revision != command.Request.Base {
+	// Unfinished content must not replace the confirmed save in that copy.
+	if displaced == nil || displaced.Revision != command.Request.Base || command.Request.Unfinished && txn.ClusterVersion >= 3 {
 		return resolution{}, false
 	}
 	found, err := resolveFile(txn, &command.Origin, displaced.Copy)
 	return found, err == nil && found.entry != nil && found.entry.Stat.Revision == 1
 }
 
+// restrictCopyMode returns mode without setuid and setgid, and without the group and other permissions that
+// winner, which may be nil, lacks.
+func restrictCopyMode(txn *statemachine.Txn, mode uint32, winner *Entry) uint32 {
+	const privilegeBits, sharingBits = 0o6000, 0o077
+	if txn.ClusterVersion < 3 {
+		return mode
+	}
+	if winner != nil {
+		mode &^= sharingBits &^ winner.Stat.Attributes.Mode
+	}
+	return mode &^ privilegeBits
+}
+
 // saveConflictCopy stores the base and the writes of a save under another name than that of file.
 func saveConflictCopy(txn *statemachine.Txn, command *SaveCommand, file *resolution) (*Entry, error) {
 	request, winner := &command.Request, file.entry
 	if existing, found := findDisplacedBase(txn, command, file); found {
+		attributes := existing.entry.Stat.Attributes
+		request.Mask.Copy(&attributes, &request.Attributes)
+		request.Mask, request.Attributes.Mode = request.Mask|protocol.SetMode, restrictCopyMode(txn, attributes.Mode, winner)
 		return existing.entry, publishSave(txn, command, &existing, false)
 	}
 	base := request.BaseSnapshot
@@ -273,5 +302,9 @@ func saveConflictCopy(txn *statemachine.Txn, command *SaveCommand, file *resolut
 	content := model.Snapshot{Stat: model.Stat{Kind: model.KindFile, Attributes: base.Stat.Attributes, Size: request.Size}, Extents: request.Writes}
 	request.Mask.Copy(&content.Stat.Attributes, &request.Attributes)
 	content.Stat.Attributes.ModifyTime = request.ModifyTime
+	content.Stat.Attributes.Mode = restrictCopyMode(txn, content.Stat.Attributes.Mode, winner)
+	if winner != nil && winner.Stat.ImportRevision <= request.Base && txn.ClusterVersion >= 3 { // Only a chown can have changed these.
+		((protocol.SetUID | protocol.SetGID) &^ request.Mask).Copy(&content.Stat.Attributes, &winner.Stat.Attributes)
+	}
 	return createConflictCopy(txn, directory, request.File.Location.Name, &content, Author{command.Origin.Host, request.User}, cause), nil
 }
