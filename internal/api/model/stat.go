@@ -60,6 +60,8 @@ type Stat struct {
 	ExtraLinkCount uint8
 	// ImportIndex identifies the last object write of the name, and is greater for a later one.
 	ImportIndex uint64
+	// CreationRevision is the revision at which a create reused the inode for a file that older handles must not reach, or 0.
+	CreationRevision Revision
 }
 
 // Snapshot is one revision with its content.

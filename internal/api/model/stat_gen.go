@@ -259,8 +259,8 @@ func (z *Snapshot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Stat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
@@ -293,6 +293,11 @@ func (z *Stat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.PermissionSource))
 	o = msgp.AppendUint8(o, z.ExtraLinkCount)
 	o = msgp.AppendUint64(o, z.ImportIndex)
+	o, err = z.CreationRevision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "CreationRevision")
+		return
+	}
 	return
 }
 
@@ -409,6 +414,14 @@ func (z *Stat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.CreationRevision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CreationRevision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -423,6 +436,6 @@ func (z *Stat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Stat) Msgsize() (s int) {
-	s = 1 + z.Inode.Msgsize() + msgp.Uint8Size + z.Attributes.Msgsize() + msgp.Int64Size + msgp.Uint64Size + z.Revision.Msgsize() + z.AppendBase.Msgsize() + z.ImportRevision.Msgsize() + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size
+	s = 1 + z.Inode.Msgsize() + msgp.Uint8Size + z.Attributes.Msgsize() + msgp.Int64Size + msgp.Uint64Size + z.Revision.Msgsize() + z.AppendBase.Msgsize() + z.ImportRevision.Msgsize() + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + z.CreationRevision.Msgsize()
 	return
 }

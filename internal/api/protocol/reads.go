@@ -101,6 +101,9 @@ type FileReply struct {
 	IsEarlyGrant bool
 	// Page answers RemovalWithPage.Page. It is never stored.
 	Page *Page
+	// IsNameLost qualifies a lock with OutcomeUnlinked: the inode no longer reserves its name, and the
+	// shard has no record that a file program removed it.
+	IsNameLost bool
 }
 
 // Clocked is a reply with a reading of a shard leader's clock, from which a host computes deadlines.

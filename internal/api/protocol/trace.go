@@ -36,4 +36,6 @@ type FileTrace struct {
 	IsUndecided bool
 	// IsAbsent means that the shard has neither locks of the inode nor its entry at the given location.
 	IsAbsent bool
+	// IsUnlinked means that a file program has removed the last name of the inode.
+	IsUnlinked bool
 }

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *FileTrace) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Directory")
@@ -20,6 +20,7 @@ func (z *FileTrace) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsUndecided)
 	o = msgp.AppendBool(o, z.IsAbsent)
+	o = msgp.AppendBool(o, z.IsUnlinked)
 	return
 }
 
@@ -56,6 +57,14 @@ func (z *FileTrace) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUnlinked, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUnlinked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -70,7 +79,7 @@ func (z *FileTrace) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FileTrace) Msgsize() (s int) {
-	s = 1 + z.Directory.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Directory.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -81,15 +90,11 @@ func (z *TraceReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Traces)))
 	for za0001 := range z.Traces {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Traces[za0001].Directory.MarshalMsg(o)
+		o, err = z.Traces[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Traces", za0001, "Directory")
+			err = msgp.WrapError(err, "Traces", za0001)
 			return
 		}
-		o = msgp.AppendBool(o, z.Traces[za0001].IsUndecided)
-		o = msgp.AppendBool(o, z.Traces[za0001].IsAbsent)
 	}
 	return
 }
@@ -115,44 +120,10 @@ func (z *TraceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Traces = make([]FileTrace, zb0002)
 		}
 		for za0001 := range z.Traces {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Traces[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Traces", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				bts, err = z.Traces[za0001].Directory.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Traces", za0001, "Directory")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Traces[za0001].IsUndecided, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Traces", za0001, "IsUndecided")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Traces[za0001].IsAbsent, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Traces", za0001, "IsAbsent")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -174,7 +145,7 @@ func (z *TraceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *TraceReply) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Traces {
-		s += 1 + z.Traces[za0001].Directory.Msgsize() + msgp.BoolSize + msgp.BoolSize
+		s += z.Traces[za0001].Msgsize()
 	}
 	return
 }

@@ -69,6 +69,8 @@ type Entry struct {
 	HasSeparateExtents bool
 	// FirstStamp is the stamp of the first import of the content of an object write.
 	FirstStamp *Stamp
+	// WasLocked means that a host has requested a lock through this name, and can do so again through an open handle.
+	WasLocked bool
 
 	location model.Location
 	// stored is that of the record in the state, or zero.
