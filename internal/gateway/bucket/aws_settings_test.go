@@ -44,7 +44,7 @@ func TestFIPSEndpointIsResolved(t *testing.T) {
 }
 
 func TestServiceEndpointIsReachedWithCABundleThroughProxy(t *testing.T) {
-	server := httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.Header().Set("ETag", `"1"`) }))
 	defer server.Close()
 	var tunnelCount atomic.Int32
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -86,6 +86,7 @@ func TestExpiredCredentialsAreReloadedAndHeadIsRetried(t *testing.T) {
 			writeError(writer, http.StatusBadRequest, "ExpiredToken", "")
 			return
 		}
+		writer.Header().Set("ETag", `"1"`)
 		writer.Header().Set("Content-Type", "application/pdf")
 		fmt.Fprint(writer, "<ListVersionsResult><IsTruncated>false</IsTruncated></ListVersionsResult>")
 	})

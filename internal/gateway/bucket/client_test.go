@@ -72,7 +72,10 @@ func TestResolveAmazonEndpoint(t *testing.T) {
 
 func TestCredentialChainReadsProfile(t *testing.T) {
 	headers := make(chan http.Header, 1)
-	_, server := openMockClient(t, func(_ http.ResponseWriter, request *http.Request) { headers <- request.Header })
+	_, server := openMockClient(t, func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("ETag", `"1"`)
+		headers <- request.Header
+	})
 	path := writeTestFile(t, "[profile gateway]\nregion = eu-west-3\naws_access_key_id = PROFILEKEY\naws_secret_access_key = s\naws_session_token = session\n")
 	for name, value := range map[string]string{
 		"AWS_CONFIG_FILE": path, "AWS_SHARED_CREDENTIALS_FILE": path + ".absent", "AWS_PROFILE": "gateway", "AWS_EC2_METADATA_DISABLED": "true",
@@ -110,6 +113,9 @@ func TestWriteErrorsAreClassifiedAndNotRetried(t *testing.T) {
 		{200, "PreconditionFailed", "", status.Stale, false},
 		{200, "", "", status.Unavailable, true},
 		{504, "", "", status.Unavailable, true},
+		{404, "", "", status.Unavailable, true},
+		{302, "", "", status.Unavailable, true},
+		{307, "TemporaryRedirect", "", status.Unavailable, false},
 	} {
 		var requestCount atomic.Int32
 		client, _ := openMockClient(t, func(writer http.ResponseWriter, _ *http.Request) {
@@ -184,6 +190,7 @@ func TestSignatureExpiresRelativeToIssueTimeOnTheStoresClock(t *testing.T) {
 
 func TestHeadRecoversFromClockSkew(t *testing.T) {
 	client, _ := openMockClient(t, func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("ETag", `"1"`)
 		writer.Header().Set("Date", "Tue, 01 May 2001 12:00:00 GMT")
 		if request.Header.Get("X-Amz-Date")[:8] != "20010501" {
 			writer.WriteHeader(http.StatusForbidden)

@@ -33,7 +33,7 @@ func (c *Client) findFirstKey(ctx context.Context, prefix string) (key string, i
 
 // rejectDirectory returns status.NotFound if object is one of the store's own directories.
 func (c *Client) rejectDirectory(ctx context.Context, object *Object) error {
-	if object.Size > 0 || object.Version != "null" {
+	if object.Size > 0 || object.Version != NullVersion {
 		return nil
 	}
 	if capabilities, _ := c.GetCapabilities(); capabilities.FlatKeys {

@@ -19,7 +19,7 @@ import (
 //	DataLoss          the version that was to be read or copied no longer exists
 //	Archived          the object must be restored first
 //	Overloaded        the store throttled the request
-//	Unavailable       no answer, a server error or an expired signature
+//	Unavailable       no answer from the store itself, a server error, a redirect or an expired signature
 //	PermissionDenied  the store rejected the credentials or the policy forbids the call
 //	Unsupported       the store cannot do the operation safely
 //	InvalidArgument   any other refusal
@@ -30,8 +30,12 @@ type Error struct {
 	ServiceCode string
 
 	isOutcomeUnknown bool
-	status           status.Error
-	cause            error
+	// isWriteRefused means that the store refused a request that can create a version.
+	isWriteRefused bool
+	// isFromProxy means that the response lacks the marks of an S3 error, so it says nothing about the key.
+	isFromProxy bool
+	status      status.Error
+	cause       error
 }
 
 func (e *Error) Error() string { return e.status.Message }
@@ -45,10 +49,33 @@ func (e *Error) Unwrap() []error {
 }
 
 // IsOutcomeUnknown reports whether the write that returned err may have created a version, or may
-// still do so within WriteLifetime. After any other error it has not and never will.
+// still do so within WriteLifetime. After any other error it never will; but see IsWriteRefused.
 func IsOutcomeUnknown(err error) bool {
 	failure, ok := errors.AsType[*Error](err)
 	return ok && failure.isOutcomeUnknown
+}
+
+// IsWriteRefused reports whether err is the store's refusal of a write that was sent. A load balancer
+// can have sent that write twice, so the first request can still have created a version.
+func IsWriteRefused(err error) bool {
+	failure, ok := errors.AsType[*Error](err)
+	return ok && failure.isWriteRefused
+}
+
+// IsWriteConflict reports whether the store refused a write because another write to its key was in progress.
+func IsWriteConflict(err error) bool {
+	failure, ok := errors.AsType[*Error](err)
+	return ok && failure.isWriteRefused && (failure.HTTPStatus == http.StatusConflict || failure.ServiceCode == "ConditionalRequestConflict")
+}
+
+// NewRefusalError returns the error of a write that was sent and refused.
+func NewRefusalError(code status.Code, message string) error {
+	return &Error{isWriteRefused: true, status: status.Error{Code: code, Message: message}}
+}
+
+func isFromProxy(err error) bool {
+	failure, ok := errors.AsType[*Error](err)
+	return ok && failure.isFromProxy
 }
 
 // NewTimeoutError returns the error of a write that was sent and not answered.
@@ -92,17 +119,30 @@ func decodeResponseError(request *request, response *response) *Error {
 		document.Code = gjson.GetBytes(response.body, "__type").String()
 		document.Message = gjson.GetBytes(response.body, "message").String()
 	}
+	// The response to HEAD has no body that could hold a code.
+	isFromStore := document.Code != "" || request.operation == headObject && response.header.Get("X-Amz-Request-Id") != ""
+	if !isFromStore && (response.httpStatus == http.StatusNotFound || response.httpStatus == http.StatusMethodNotAllowed || isRedirect(response.httpStatus)) {
+		failure := newTransportError(request, true, fmt.Errorf("HTTP %d without an S3 error code or request id", response.httpStatus))
+		failure.HTTPStatus, failure.isFromProxy = response.httpStatus, true
+		return failure
+	}
 	return newServiceError(request, response.httpStatus, document)
+}
+
+func isRedirect(httpStatus int) bool {
+	return httpStatus >= http.StatusMultipleChoices && httpStatus < http.StatusBadRequest
 }
 
 func newServiceError(request *request, httpStatus int, document errorDocument) *Error {
 	code := classifyServiceError(request, httpStatus, document)
 	message := fmt.Sprintf("%s %q: HTTP %d %s %s", request.operation.name, request.subject, httpStatus, document.Code, document.Message)
 	isRefusal := httpStatus >= http.StatusMultipleChoices && httpStatus < http.StatusInternalServerError
+	isOutcomeUnknown := code == status.Unavailable && !isRefusal && request.operation.createsVersion
 	return &Error{
 		HTTPStatus:       httpStatus,
 		ServiceCode:      document.Code,
-		isOutcomeUnknown: code == status.Unavailable && !isRefusal && request.operation.createsVersion,
+		isOutcomeUnknown: isOutcomeUnknown,
+		isWriteRefused:   !isOutcomeUnknown && request.operation.createsVersion,
 		status:           status.Error{Code: code, Message: strings.TrimSpace(message)},
 	}
 }
@@ -124,7 +164,7 @@ func classifyServiceError(request *request, httpStatus int, document errorDocume
 		return status.Archived
 	case "SlowDown":
 		return status.Overloaded
-	case "NoSuchBucket", "NoSuchUpload":
+	case "NoSuchBucket", "NoSuchUpload", "PermanentRedirect": // the last means a wrong --region
 		return status.InvalidArgument
 	case "RequestTimeout", "RequestTimeTooSkewed", "BadDigest", "IncompleteBody":
 		return status.Unavailable
@@ -155,7 +195,7 @@ func classifyServiceError(request *request, httpStatus int, document errorDocume
 	case http.StatusNotImplemented:
 		return status.Unsupported
 	}
-	if httpStatus >= http.StatusMultipleChoices && httpStatus < http.StatusInternalServerError {
+	if httpStatus >= http.StatusBadRequest && httpStatus < http.StatusInternalServerError {
 		return status.InvalidArgument
 	}
 	return status.Unavailable

@@ -83,7 +83,7 @@ func (u *MultipartUpload) CopyPart(ctx context.Context, number int, source *mode
 	}
 	var result struct{ ETag string }
 	if _, err := u.client.store.sendForXML(ctx, request, &result); err != nil {
-		return Part{}, err
+		return Part{}, u.client.classifyCopyError(ctx, source, err)
 	}
 	return Part{number, result.ETag, length}, nil
 }

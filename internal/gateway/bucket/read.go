@@ -2,22 +2,24 @@ package bucket
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 // Head describes a version of key, or the current one if version is empty. It returns
-// status.NotFound for an absent key or a delete marker. A version that the gateway may list but not
-// read has Object.Refusal.
+// status.NotFound for an absent key or a delete marker, and for an absent version only if a listing
+// agrees. A version that the gateway may list but not read has Object.Refusal.
 func (c *Client) Head(ctx context.Context, key string, version model.VersionID) (*Object, error) {
 	object, err := c.sendHead(ctx, key, version)
-	if !isRefused(err) {
+	if !needsListing(err, version) {
 		return object, err
 	}
-	// The refusal has no body. If it concerns every request, such as expired credentials, the
-	// listing names the cause or repairs it.
+	// The failure has no body. If it concerns every request, such as expired credentials or a missing
+	// bucket, the listing names the cause or repairs it. It also decides for a store without request ids.
 	var listed *Version
 	err = c.ScanHistory(ctx, key, func(candidate *Version) bool {
 		if version == "" || candidate.Version == version {
@@ -28,14 +30,23 @@ func (c *Client) Head(ctx context.Context, key string, version model.VersionID) 
 	if err != nil {
 		return nil, err
 	}
-	if object, err = c.sendHead(ctx, key, version); !isRefused(err) {
+	if object, err = c.sendHead(ctx, key, version); !needsListing(err, version) {
 		return object, err
 	}
 	if listed == nil || listed.IsDeleteMarker {
 		return nil, status.Errorf(status.NotFound, "key %q has no object with version %q", key, version)
 	}
+	if !isRefused(err) {
+		return nil, status.Errorf(status.Unavailable, "version %q of key %q is listed, but: %v", listed.Version, key, err)
+	}
 	listed.Refusal = err
 	return &listed.Object, nil
+}
+
+// needsListing reports whether the error of a HEAD of version leaves open whether that version exists.
+func needsListing(err error, version model.VersionID) bool {
+	failure, ok := errors.AsType[*Error](err)
+	return isRefused(err) || ok && (failure.isFromProxy || version != "" && failure.HTTPStatus == http.StatusNotFound)
 }
 
 func (c *Client) sendHead(ctx context.Context, key string, version model.VersionID) (*Object, error) {
@@ -48,6 +59,9 @@ func (c *Client) sendHead(ctx context.Context, key string, version model.Version
 	object := decodeObject(key, response.header)
 	if err := c.rejectDirectory(ctx, object); err != nil {
 		return nil, err
+	}
+	if object.ETag == "" && response.header.Get("X-Amz-Request-Id") == "" {
+		return nil, newTransportError(request, true, errors.New("response has no ETag or request id"))
 	}
 	return object, nil
 }
@@ -76,8 +90,7 @@ func (c *Client) ReadRange(ctx context.Context, source *model.ObjectRef, offset 
 	if offset != 0 || uint64(len(destination)) != source.Size {
 		request.addHeader("range", formatRange(offset, uint64(len(destination))))
 	}
-	// The version "null" is overwritten in place while versioning is suspended.
-	if (source.Version == "" || source.Version == "null") && source.ETag != "" {
+	if isOverwritable(source) {
 		request.addHeader("if-match", source.ETag)
 	}
 	request.destination = destination

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
 	"strings"
@@ -41,8 +42,13 @@ func (c *Client) ScanUploads(ctx context.Context, visit func(key string) error) 
 				return err
 			}
 		}
-		if keyMarker, uploadMarker = decodeKey(page.NextKeyMarker), page.NextUploadIDMarker; !page.IsTruncated || keyMarker == "" {
+		if !page.IsTruncated {
 			return nil
 		}
+		nextKeyMarker := decodeKey(page.NextKeyMarker)
+		if nextKeyMarker == "" || nextKeyMarker == keyMarker && page.NextUploadIDMarker == uploadMarker {
+			return newTransportError(request, true, errors.New("truncated page has no new marker"))
+		}
+		keyMarker, uploadMarker = nextKeyMarker, page.NextUploadIDMarker
 	}
 }

@@ -123,7 +123,7 @@ func (c *Client) Copy(ctx context.Context, key string, source *model.ObjectRef, 
 	var result struct{ ETag string }
 	response, err := c.store.sendForXML(ctx, request, &result)
 	if err != nil {
-		return model.ObjectRef{}, err
+		return model.ObjectRef{}, c.classifyCopyError(ctx, source, err)
 	}
 	return makeWrittenRef(request, response, result.ETag, source.Size)
 }
@@ -134,6 +134,9 @@ func (c *Client) addCopySource(request *request, source *model.ObjectRef, length
 		value = appendEscaped(append(value, "?versionId="...), string(source.Version), false)
 	}
 	request.addHeader("x-amz-copy-source", string(value))
+	if isOverwritable(source) {
+		request.addHeader("x-amz-copy-source-if-match", source.ETag)
+	}
 	request.extraTimeout = time.Duration(length) * (time.Second / minCopyBytesPerSecond)
 }
 

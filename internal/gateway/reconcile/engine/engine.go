@@ -163,6 +163,11 @@ func (e *Engine) advanceRecord(ctx context.Context, state keyState, transition k
 
 // headObject returns nil for a version that does not exist.
 func (e *Engine) headObject(ctx context.Context, key string, version model.VersionID) (*bucket.Object, error) {
+	return e.headListedObject(ctx, key, version)
+}
+
+// headListedObject is headObject for a caller that handles bucket.Object.Refusal, or needs no metadata.
+func (e *Engine) headListedObject(ctx context.Context, key string, version model.VersionID) (*bucket.Object, error) {
 	object, err := e.Store.Head(ctx, key, version)
 	if status.Is(err, status.NotFound) {
 		return nil, nil

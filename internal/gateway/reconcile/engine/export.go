@@ -79,7 +79,7 @@ func (e *Engine) ExportKey(ctx context.Context, key *Key) error {
 			}
 		}
 		if status.Is(err, status.DataLoss) {
-			return e.salvageSource(ctx, source, err)
+			return e.salvageSource(ctx, key.Name, source, err)
 		}
 		return err
 	})

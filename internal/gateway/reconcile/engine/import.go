@@ -105,6 +105,9 @@ func (e *Engine) importCurrent(ctx context.Context, state keyState, current *buc
 // importChange makes object, which is nil for a delete, the base of its key.
 func (e *Engine) importChange(ctx context.Context, state keyState, object *bucket.Object, request *keytable.Import) (err error) {
 	if object == nil {
+		if err := e.confirmDelete(ctx, state); err != nil {
+			return err
+		}
 		if request.IsRacing, err = e.canBeLateDelete(ctx, state); err != nil {
 			return err
 		}

@@ -2,33 +2,52 @@ package engine
 
 import (
 	"context"
+	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
-// salvageSource follows an export of source that failed with exportErr, a status.DataLoss. If a client
-// has deleted a version that holds some of its bytes, it keeps the others and returns errChanged.
-func (e *Engine) salvageSource(ctx context.Context, source *namespace.ExportSource, exportErr error) error {
-	request, isChecked := &namespace.DeletedVersions{File: source.File}, map[model.ObjectRef]bool{}
-	for _, extent := range source.Snapshot.Extents {
-		if extent.Object == nil || isChecked[*extent.Object] {
-			continue
-		}
-		isChecked[*extent.Object] = true
-		object, err := e.headObject(ctx, extent.Object.Key, extent.Object.Version)
+// salvageSource follows an export of source to key that failed with exportErr, a status.DataLoss. If a
+// client has deleted a version that holds some of its bytes, it keeps the others and returns errChanged.
+func (e *Engine) salvageSource(ctx context.Context, key string, source *namespace.ExportSource, exportErr error) error {
+	reply, err := e.getRecord(ctx, key)
+	if err != nil {
+		return err
+	}
+	if record := &reply.Record; record.History != nil && record.History.Inode == source.File.Inode && !record.Released && !source.Sync.RefersTo(key, record.Base.ID) {
+		return exportErr // the entry has not received the result of its last export, whose version is intact
+	}
+	request := &namespace.DeletedVersions{File: source.File}
+	for _, object := range listReferencedVersions(source) {
+		found, err := e.headListedObject(ctx, object.Key, object.Version)
 		if err != nil {
 			return err
 		}
-		if object == nil || object.ETag != extent.Object.ETag {
-			request.Objects = append(request.Objects, *extent.Object)
+		if found == nil || !bucket.IsSameVersion(&found.ObjectRef, &object) {
+			request.Objects = append(request.Objects, object)
 		}
 	}
-	if len(request.Objects) == 0 {
+	if !slices.ContainsFunc(source.Snapshot.Extents, request.HasExtent) {
 		return exportErr // a missing chunk can return with its node
 	}
 	if _, err := namespace.SalvageFile.Call(ctx, e.Caller, source.File.Location.Directory.Home(), request); err != nil {
 		return err
 	}
 	return errChanged
+}
+
+// listReferencedVersions returns the distinct versions of the extents of source and of its Sync.Source.
+func listReferencedVersions(source *namespace.ExportSource) (objects []model.ObjectRef) {
+	addObject := func(object *model.ObjectRef) {
+		if object != nil && !slices.Contains(objects, *object) {
+			objects = append(objects, *object)
+		}
+	}
+	addObject(source.Sync.Source)
+	for _, extent := range source.Snapshot.Extents {
+		addObject(extent.Object)
+	}
+	return objects
 }
