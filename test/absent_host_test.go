@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
 // waitForCollection waits until the first gateway has no chunk of size bytes.
@@ -51,15 +51,63 @@ func TestLocklessWritesSurviveAnAbsenceLongerThanTheGracePeriod(t *testing.T) {
 	})
 	require.NoError(t, created.Close())
 	require.NoError(t, raced.Close())
-	// A base that the handle has saved itself is gone, unless the host has pinned it between the save and the pause.
-	syncedBase := base
-	if err := synced.Close(); err != nil {
-		require.ErrorIs(t, err, syscall.EIO)
-		syncedBase = string(make([]byte, baseSize))
-	}
+	require.NoError(t, synced.Close())
 	f.waitForTree(tree{
 		"created": large, "raced": "other", "raced.conflict": "edit" + base[len("edit"):],
-		"raced-synced": "other", "raced-synced.conflict": syncedBase + "edit",
+		"raced-synced": "other", "raced-synced.conflict": base + "edit",
+	})
+}
+
+// startEditOfUnexportedBase returns a handle of host 0 with an unsaved edit of base, which it gets from host 1 by advance.
+func (f *fixture) startEditOfUnexportedBase(name, base string, advance func(*fileagent.File)) *fileagent.File {
+	f.hosts[1].writeFile(name, "x")
+	file := f.hosts[0].openFile(name, os.O_RDWR)
+	appender := f.hosts[1].startWrite(name, os.O_WRONLY|os.O_APPEND, base[1:])
+	require.NoError(f.t, appender.Close())
+	advance(file)
+	require.NoError(f.t, file.WriteRange(0, []byte("edit")))
+	return file
+}
+
+func TestAbsentHostKeepsEachBase(t *testing.T) {
+	const baseSize = 300_000
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
+	releaseExports := f.holdExports("")
+	base := "x" + generateContent(1, baseSize)
+	f.hosts[1].writeFile("copied", base)
+	rival := f.hosts[1].startWrite("copied", os.O_WRONLY, "rival")
+	edits := []*fileagent.File{
+		f.hosts[0].startWrite("copied", os.O_WRONLY, "edit"),
+		f.startEditOfUnexportedBase("locked", base, func(file *fileagent.File) {
+			require.NoError(t, errors.Join(file.Lock(fileagent.Lock{}), file.Unlock(fileagent.Lock{})))
+		}),
+		f.startEditOfUnexportedBase("extended", base, func(file *fileagent.File) {
+			f.waitUntil(func() error {
+				data, err := file.ReadToEnd(0)
+				return errors.Join(err, compareContent(base, data))
+			})
+		}),
+	}
+	f.expireLease(func() {
+		for _, name := range []string{"copied", "locked", "extended"} {
+			f.hosts[1].writeFile(name, "other")
+		}
+		require.NoError(t, rival.Close()) // Its conflict copy refers to the base again.
+		releaseExports()
+		f.runTool("drain")
+		// This chunk's grace period begins after those of the bases.
+		f.hosts[1].writeFile("unheld", generateContent(3, baseSize+3))
+		f.hosts[1].writeFile("unheld", "other")
+		f.waitForCollection(baseSize + 3)
+	})
+	for _, edit := range edits {
+		require.NoError(t, edit.Close())
+	}
+	edited := "edit" + base[len("edit"):]
+	f.hosts[1].runScript("rm $(grep -l ^rival copied.conflict-*)")
+	f.waitForTree(tree{
+		"copied": "other", "locked": "other", "extended": "other", "unheld": "other",
+		"copied.conflict": edited, "locked.conflict": edited, "extended.conflict": edited,
 	})
 }
 

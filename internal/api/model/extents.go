@@ -3,6 +3,8 @@ package model
 import (
 	"math"
 	"sort"
+
+	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 )
 
 // End returns the offset after the last byte.
@@ -50,4 +52,15 @@ func (list Extents) CountInlineBytes() int {
 		byteCount += len(list[index].Data)
 	}
 	return byteCount
+}
+
+// ListChunks returns the distinct chunks of list, in its order.
+func (list Extents) ListChunks() (refs []chunkref.Ref) {
+	isListed := map[chunkref.Ref]bool{}
+	for index := range list {
+		if ref := list[index].Chunk; ref != nil && !isListed[*ref] {
+			isListed[*ref], refs = true, append(refs, *ref)
+		}
+	}
+	return refs
 }

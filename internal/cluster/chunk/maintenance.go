@@ -83,7 +83,7 @@ func (s *Store) runPass(ctx context.Context) (inventoryTime time.Duration, failu
 	s.abandoned.Store(&abandoned)
 	storedBytes.Set(float64(result.ByteCount))
 	missingChunks.Set(float64(result.MissingCount))
-	return inventoryTime, errors.Join(failures, s.commitDueReservations(ctx), s.collectGarbage(ctx))
+	return inventoryTime, errors.Join(failures, s.collectGarbage(ctx))
 }
 
 func (s *Store) takeInventory(shardID statemachine.ShardID, isHolder bool) (*inventory, error) {

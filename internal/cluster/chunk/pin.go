@@ -73,9 +73,6 @@ func (s *Store) restartGracePeriods(request *chunkref.HoldRequest) (leader *shar
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, ref := range named {
-		delete(s.reservations, reservationKey{request.Holder, ref})
-	}
 	if idle := s.idle[leader.Shard]; idle != nil {
 		for _, ref := range refs {
 			delete(idle.idleTimes, ref)

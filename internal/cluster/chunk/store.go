@@ -50,7 +50,6 @@ var (
 	findMissingMethod = rpc.NewMethod[findMissingRequest, chunkref.RefList](152, "chunk.find_missing")
 	pinMethod         = rpc.NewMethod[chunkref.HoldRequest, wire.Empty](153, "chunk.pin")
 	confirmMethod     = rpc.NewMethod[chunkref.HoldRequest, wire.Empty](154, "chunk.confirm")
-	reserveMethod     = rpc.NewMethod[chunkref.HoldRequest, wire.Empty](933, "chunk.reserve_holds")
 )
 
 type refSet map[chunkref.Ref]bool
@@ -80,8 +79,7 @@ type Store struct {
 	mutex sync.Mutex
 	idle  map[statemachine.ShardID]*idleChunks
 	// collecting holds the chunks for which a pin comes too late, because chunkref.Collect is in flight.
-	collecting   refSet
-	reservations map[reservationKey]reservation
+	collecting refSet
 }
 
 // Open registers the store's handlers with node, whose registry must have chunkref.Register.
@@ -99,7 +97,6 @@ func Open(node *shard.Node) (*Store, error) {
 		diskWrites:   semaphore.NewWeighted(maxDiskWriteCount),
 		healthChecks: semaphore.NewWeighted(1),
 		idle:         map[statemachine.ShardID]*idleChunks{},
-		reservations: map[reservationKey]reservation{},
 	}
 	s.status.Store(&Status{})
 	s.abandoned.Store(&refSet{})
@@ -108,7 +105,6 @@ func Open(node *shard.Node) (*Store, error) {
 	rpc.Handle(node.Mux(), findMissingMethod, pki.RoleNode, s.serveFindMissing)
 	rpc.Handle(node.Mux(), pinMethod, pki.RoleNode, s.servePin)
 	rpc.Handle(node.Mux(), confirmMethod, pki.RoleNode, s.serveConfirm)
-	rpc.Handle(node.Mux(), reserveMethod, pki.RoleNode, s.serveReserve)
 	node.AddDrainCheck(s.countFiles)
 	node.AddHealthCheck(s.checkCopies)
 	return s, nil

@@ -10,7 +10,7 @@ import (
 )
 
 // A pin lives in the leader's memory and lasts one grace period. A hold is stored, and keeps a chunk
-// while its user cannot pin it. It ends with its release, or when the chunk gets its first reference.
+// while its user cannot pin it. It ends with its release, or after HoldDuration without a pin.
 
 const (
 	// GracePeriod is how long an unreferenced chunk outlasts its last pin.
@@ -54,6 +54,8 @@ func (r *HoldRequest) visitChanges(reader kv.Reader, visit func(id ID, changed *
 		switch holderIndex, isHeld := slices.Index(stored.Holders, r.Holder), index < len(r.Held); {
 		case isHeld && holderIndex < 0 && len(stored.Holders) < maxHolderCount:
 			stored.Holders, stored.MissedPeriodCount = append(stored.Holders, r.Holder), 0
+		case isHeld && stored.MissedPeriodCount > 0:
+			stored.MissedPeriodCount = 0
 		case !isHeld && holderIndex >= 0:
 			stored.Holders = slices.Delete(stored.Holders, holderIndex, holderIndex+1)
 		default:

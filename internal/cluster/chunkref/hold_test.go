@@ -34,15 +34,22 @@ func TestHoldOfCrashedHolderExpires(t *testing.T) {
 	require.True(t, collectChunk(t, simulator, status.OK))
 }
 
-func TestFirstReferenceEndsOnlyEarlierHolds(t *testing.T) {
-	for _, isHeldAgain := range []bool{false, true} {
-		simulator, hold := newSimulatorWithChunk(t), HoldRequest{Holder: 1, Held: []Ref{testRef}}
-		applyHolds(t, simulator, hold)
-		simulator.Update(1, func(txn *statemachine.Txn) { Retain(txn, testRef) })
-		if isHeldAgain {
-			applyHolds(t, simulator, hold)
+func TestHoldOutlastsReferences(t *testing.T) {
+	simulator := newSimulatorWithChunk(t)
+	applyHolds(t, simulator, HoldRequest{Holder: 1, Held: []Ref{testRef}})
+	simulator.Update(1, func(txn *statemachine.Txn) { Retain(txn, testRef) })
+	simulator.Update(1, func(txn *statemachine.Txn) { Release(txn, testRef) })
+	require.False(t, collectChunk(t, simulator, status.OK))
+	applyHolds(t, simulator, HoldRequest{Holder: 1, Released: []Ref{testRef}})
+	require.True(t, collectChunk(t, simulator, status.OK))
+}
+
+func TestPinRestartsHoldDuration(t *testing.T) {
+	simulator := newSimulatorWithChunk(t)
+	for range 2 {
+		applyHolds(t, simulator, HoldRequest{Holder: 1, Held: []Ref{testRef}})
+		for range HoldDuration / GracePeriod {
+			require.False(t, collectChunk(t, simulator, status.OK))
 		}
-		simulator.Update(1, func(txn *statemachine.Txn) { Release(txn, testRef) })
-		require.Equal(t, !isHeldAgain, collectChunk(t, simulator, status.OK))
 	}
 }

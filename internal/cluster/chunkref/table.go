@@ -115,9 +115,6 @@ func makeRecordKey(id ID) []byte { return append(kv.MakeKey(tableRecords), id[:]
 func addReferences(txn *statemachine.Txn, id ID, delta int64) {
 	key := makeRecordKey(id)
 	if stored := kv.GetRecord[record](txn, key); stored != nil {
-		if stored.ReferenceCount == 0 && delta > 0 { // spares the writer's release a command
-			stored.Holders = nil
-		}
 		stored.ReferenceCount += delta
 		kv.SetRecord(txn, key, stored)
 	}

@@ -28,20 +28,10 @@ func (s *Server) confirmForeignChunks(ctx context.Context, save *protocol.SaveRe
 	return s.Chunks.Confirm(ctx, foreign)
 }
 
-// reserveHolds keeps the chunks of base if holder becomes absent before its next pin. The reply to the
-// open does not wait for it. Holder 0 reserves nothing.
-func (s *Server) reserveHolds(holder model.LeaseEpoch, base model.Extents) {
+// holdChunks keeps the chunks of base for holder, which can be absent from the reply onwards. Holder 0 holds nothing.
+func (s *Server) holdChunks(ctx context.Context, holder model.LeaseEpoch, base model.Extents) error {
 	if holder == 0 {
-		return
+		return nil
 	}
-	var refs []chunkref.Ref
-	for index := range base {
-		if chunk := base[index].Chunk; chunk != nil {
-			refs = append(refs, *chunk)
-		}
-	}
-	if len(refs) > 0 {
-		// The call has its own timeout. After a failure, the host's next pin still holds the chunks.
-		go func() { _ = s.Chunks.ReserveHolds(context.Background(), uint64(holder), refs) }()
-	}
+	return s.Chunks.ChangeHolds(ctx, uint64(holder), base.ListChunks(), nil)
 }

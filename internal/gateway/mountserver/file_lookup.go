@@ -48,6 +48,8 @@ func (c *call) lookupFile(ctx context.Context, request *protocol.FileLookupReque
 	if isChecked == request.IsWriter && request.NeedsBytes && found != request.Cached {
 		c.inlineContent(ctx, &entry.Snapshot)
 	}
-	c.reserveHolds(request.Holder, entry.Snapshot.Extents)
+	if err := c.holdChunks(ctx, request.Holder, entry.Snapshot.Extents); err != nil {
+		return nil, err
+	}
 	return &protocol.FileLookupReply{Directory: lookup.Location.Directory, Entry: *entry, IsChecked: isChecked}, nil
 }

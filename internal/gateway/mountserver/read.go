@@ -99,8 +99,7 @@ func (c *call) getFile(ctx context.Context, request *protocol.GetFileRequest) (*
 	}
 	c.term.progress.applyProgress(&result.Reply.Snapshot.Stat)
 	trimReply(&result.Reply, request.Content, request.ExtendedAttributes)
-	c.reserveHolds(request.Holder, result.Reply.Snapshot.Extents)
-	return &result.Reply, nil
+	return &result.Reply, c.holdChunks(ctx, request.Holder, result.Reply.Snapshot.Extents)
 }
 
 func trimReply(reply *protocol.FileReply, keepContent, keepExtendedAttributes bool) {

@@ -32,7 +32,6 @@ const (
 type ChunkStore interface {
 	WriteHeld(ctx context.Context, shard statemachine.ShardID, data []byte, holder uint64) (chunkref.Ref, error)
 	ChangeHolds(ctx context.Context, holder uint64, held, released []chunkref.Ref) error
-	ReserveHolds(ctx context.Context, holder uint64, refs []chunkref.Ref) error
 	// Confirm pins refs, and fails with status.DataLoss unless every chunk exists.
 	Confirm(ctx context.Context, refs []chunkref.Ref) error
 }

@@ -116,9 +116,14 @@ func (h *Handle) fetchSnapshot(ctx context.Context, needsExtents bool) (*model.S
 	file := h.file
 	file.mutex.Lock()
 	request := &protocol.GetFileRequest{File: h.state.Target(), Content: needsExtents || h.state.CanExtendTo(&file.Newest)}
+	if slices.ContainsFunc(file.handles, func(handle *Handle) bool { return handle.state.IsWritable() }) {
+		request.Holder = h.client.terms.Epoch
+	}
 	file.mutex.Unlock()
 	reply, err := call(ctx, h.client, mountrpc.GetFile, request)
-	if err != nil && !isGone(err) {
+	if err == nil {
+		h.client.recordHolds(ctx, request.Holder, reply.Snapshot.Extents)
+	} else if !isGone(err) {
 		return nil, err
 	}
 	if h.recordReply(request, reply, err) && !reply.HasExtents && !request.Content {

@@ -22,14 +22,49 @@ import (
 
 const maxPinBatchLength = 4096
 
-// recordReservations follows the reply to a request with holder, for which the gateway has reserved holds on the
-// chunks of base. Their release is delayed, so that it follows both the reservation and the creation of the handle.
-func (c *Client) recordReservations(holder model.LeaseEpoch, base model.Extents) {
-	for index := range base {
-		if ref := base[index].Chunk; ref != nil && holder != 0 {
-			c.heldChunks.Store(*ref, clock.Now()+c.terms.PinInterval/4)
+// recordHolds follows the reply to a request with holder, for which the gateway has stored holds on the
+// chunks of base. Their release is delayed, so that it follows the creation of the handle.
+func (c *Client) recordHolds(ctx context.Context, holder model.LeaseEpoch, base model.Extents) {
+	if holder == 0 {
+		return
+	}
+	var overtaken []chunkref.Ref
+	for _, ref := range base.ListChunks() {
+		c.heldChunks.Store(ref, clock.Now()+c.terms.PinInterval/4)
+		if done, wasReleased := c.chunkReleases.Load(ref); wasReleased { // That release can have applied after the hold.
+			<-done.(<-chan struct{})
+			overtaken = append(overtaken, ref)
 		}
 	}
+	c.holdChunks(ctx, overtaken)
+}
+
+// holdBases follows an unlock. The reply to a lock request stores no hold, since an absence under the lock fences the handles.
+func (c *Client) holdBases(ctx context.Context, f *file) {
+	var refs []chunkref.Ref
+	f.mutex.Lock()
+	for _, handle := range f.handles {
+		if handle.state.IsWritable() && handle.referenceCount > 0 {
+			refs = append(refs, handle.state.Base().Extents.ListChunks()...)
+		}
+	}
+	f.mutex.Unlock()
+	c.holdChunks(ctx, slices.DeleteFunc(refs, func(ref chunkref.Ref) bool {
+		_, isHeld := c.heldChunks.Load(ref)
+		return isHeld
+	}))
+}
+
+// holdChunks stores holds on refs now. After a failure, the next pin does.
+func (c *Client) holdChunks(ctx context.Context, refs []chunkref.Ref) {
+	if len(refs) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.terms.PinInterval)
+	defer cancel()
+	var calls errgroup.Group
+	c.pinChunks(ctx, &calls, math.MinInt64, func() []chunkref.Ref { return refs })
+	_ = calls.Wait()
 }
 
 // pinChunks adds to calls the requests that pin the chunks of listUsed, and release the others whose release time is not after now.
@@ -57,11 +92,18 @@ func (c *Client) pinChunks(ctx context.Context, calls *errgroup.Group, now time.
 }
 
 func (c *Client) sendPins(ctx context.Context, shard statemachine.ShardID, refs []chunkref.Ref, isUsed map[chunkref.Ref]bool, releaseTimes map[chunkref.Ref]time.Duration) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	request := &protocol.PinChunksRequest{Holder: c.terms.Epoch}
 	for _, ref := range refs {
 		if isUsed[ref] {
 			request.Chunks = append(request.Chunks, ref)
-		} else {
+			continue
+		}
+		// recordHolds does these two steps in the opposite order, so one of the two sees the other.
+		c.chunkReleases.Store(ref, ctx.Done())
+		time.AfterFunc(c.terms.PinInterval, func() { c.chunkReleases.CompareAndDelete(ref, ctx.Done()) })
+		if releaseTime, _ := c.heldChunks.Load(ref); releaseTime == releaseTimes[ref] {
 			request.Released = append(request.Released, ref)
 		}
 	}
@@ -69,7 +111,7 @@ func (c *Client) sendPins(ctx context.Context, shard statemachine.ShardID, refs 
 		return err
 	}
 	for _, ref := range request.Released {
-		c.heldChunks.CompareAndDelete(ref, releaseTimes[ref]) // A newer reservation needs another release.
+		c.heldChunks.CompareAndDelete(ref, releaseTimes[ref]) // A newer hold needs another release.
 	}
 	return nil
 }

@@ -138,7 +138,7 @@ func (c *Client) OpenFile(ref model.FileRef, lookedUp *model.Stat, options OpenO
 		}
 		reply, err := call(ctx, c, mountrpc.GetFile, request)
 		if err == nil {
-			c.recordReservations(request.Holder, reply.Snapshot.Extents)
+			c.recordHolds(ctx, request.Holder, reply.Snapshot.Extents)
 			ref.Location, snapshot = reply.Location, &reply.Snapshot
 		} else if snapshot = options.Fallback; snapshot == nil || !isGone(err) {
 			return nil, err

@@ -220,7 +220,7 @@ func (c *Client) sendIntent(started *intent) error {
 	reply, err := call(ctx, c, mountrpc.LookupFile, &started.request)
 	if err == nil {
 		started.reply = *reply
-		c.recordReservations(started.request.Holder, reply.Entry.Snapshot.Extents)
+		c.recordHolds(ctx, started.request.Holder, reply.Entry.Snapshot.Extents)
 		finishLookup(&reply.Entry)
 	}
 	return err

@@ -62,6 +62,7 @@ func (h *Handle) unlockRange(ctx context.Context, lock model.Lock) error {
 	request := &protocol.LockRequest{File: file.Ref, Lock: lock, GrantedWaiterID: holder.grantedWaiterID}
 	holder.requestCount++
 	file.mutex.Unlock()
+	defer h.client.holdBases(ctx, file)
 	defer file.endLockRequest(holder)
 	guardedErr := h.saveGuardedHandles(ctx, holder, weakened)
 	if isOutcomeUnknown(guardedErr) {
