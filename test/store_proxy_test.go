@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -46,6 +47,26 @@ func startProxiedCluster(t *testing.T, gatewayArguments ...string) (*fixture, *s
 func (p *storeProxy) setHandler(handler http.HandlerFunc) { p.handler.Store(&handler) }
 
 func (p *storeProxy) resetHandler() { p.setHandler(p.store.ServeHTTP) }
+
+// waitForRequests waits until count more requests have satisfied isMatch.
+func (p *storeProxy) waitForRequests(f *fixture, count int64, isMatch func(*http.Request) bool) {
+	f.t.Helper()
+	var matchCount atomic.Int64
+	previous := *p.handler.Load()
+	defer p.setHandler(previous)
+	p.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+		previous(writer, request)
+		if isMatch(request) {
+			matchCount.Add(1)
+		}
+	})
+	f.waitUntil(func() error {
+		if actual := matchCount.Load(); actual < count {
+			return fmt.Errorf("the proxy has answered %d matching requests, expected %d", actual, count)
+		}
+		return nil
+	})
+}
 
 // restartFirstGateway also clears that gateway's caches, and starts its scan from the beginning.
 func (f *fixture) restartFirstGateway() {
