@@ -151,6 +151,7 @@ func (h *Handle) finishLockRequest(holder *lockHolder, request *protocol.LockReq
 	if reply.Outcome == protocol.OutcomeApplied {
 		file.recordStat(reply.Location, &reply.Snapshot.Stat)
 	}
+	file.IsUnlinked = file.IsUnlinked || reply.Outcome == protocol.OutcomeUnlinked
 	return granted, nil
 }
 

@@ -96,14 +96,17 @@ type Device struct {
 	active  activeRequests
 	// notifications is read-locked by each blocking notification, which needs the loop to keep running.
 	notifications sync.RWMutex
+	// unreadableByte is a mapping without access, for RaiseSize.
+	unreadableByte []byte
 }
 
 func newDevice(directory string, file *os.File, emulatesOldKernel bool) (*Device, error) {
-	conn, err := file.SyscallConn()
+	conn, connErr := file.SyscallConn()
+	unreadableByte, mapErr := unix.Mmap(-1, 0, 1, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	return &Device{
-		directory: directory, file: file, emulatesOldKernel: emulatesOldKernel, conn: conn,
+		directory: directory, file: file, emulatesOldKernel: emulatesOldKernel, conn: conn, unreadableByte: unreadableByte,
 		active: activeRequests{startTimes: map[*fuse.InHeader]time.Time{}},
-	}, err
+	}, errors.Join(connErr, mapErr)
 }
 
 // HasCapability reports whether the kernel offers a fuse.CAP_ bit.

@@ -24,20 +24,30 @@ func (d *Device) InvalidateAttributes(node uint64) {
 }
 
 // InvalidatePages writes back the dirty pages of node and drops every page. It waits for node's
-// READ and WRITE requests.
-func (d *Device) InvalidatePages(node uint64) {
-	for d.active.hasStalled(func(header *fuse.InHeader) bool {
-		return header.NodeId == node && (header.Opcode == opcodeRead || header.Opcode == opcodeWrite)
-	}) {
+// cached READ and WRITE requests.
+func (d *Device) InvalidatePages(node uint64) { d.InvalidateRange(node, 0, 0) }
+
+// InvalidateRange is InvalidatePages for the pages of length bytes at offset. A length of 0 has no end.
+func (d *Device) InvalidateRange(node, offset, length uint64) {
+	for d.active.hasStalled(func(header *fuse.InHeader) bool { return header.NodeId == node && locksPages(header) }) {
 		time.Sleep(stallPollInterval)
 	}
-	_ = d.sendNotification(fuse.NOTIFY_INVAL_INODE, viewBytes(&fuse.NotifyInvalInodeOut{Ino: node}), nil)
+	_ = d.sendNotification(fuse.NOTIFY_INVAL_INODE, viewBytes(&fuse.NotifyInvalInodeOut{Ino: node, Off: int64(offset), Length: int64(length)}), nil)
 }
 
-// RaiseSize sets the kernel's size of node, if that is smaller, by storing the file's last byte. It
-// waits for a READ of that byte.
-func (d *Device) RaiseSize(node, size uint64, lastByte byte) {
-	_ = d.sendNotification(fuse.NOTIFY_STORE_CACHE, viewBytes(&fuse.NotifyStoreOut{Nodeid: node, Offset: size - 1, Size: 1}), []byte{lastByte})
+// locksPages reports whether a request is a cached READ or WRITE. Only direct ones name their lock owner.
+func locksPages(header *fuse.InHeader) bool {
+	return header.Opcode == opcodeRead && (*fuse.ReadIn)(unsafe.Pointer(header)).ReadFlags&fuse.READ_LOCKOWNER == 0 ||
+		header.Opcode == opcodeWrite && (*fuse.WriteIn)(unsafe.Pointer(header)).WriteFlags&fuse.WRITE_LOCKOWNER == 0
+}
+
+// RaiseSize sets the kernel's size of node, if that is smaller. It then waits for a READ of the last page.
+//
+// The only notification that changes the size is a store, here of the last byte. Its source is unreadable,
+// so the kernel sets the size and then fails with EFAULT: a real byte could overwrite a program's store.
+func (d *Device) RaiseSize(node, size uint64) {
+	message := encodeNotification(fuse.NOTIFY_STORE_CACHE, viewBytes(&fuse.NotifyStoreOut{Nodeid: node, Offset: size - 1, Size: 1}), []byte{0})
+	_ = d.sendMessage(message[:len(message)-1], d.unreadableByte)
 }
 
 // StorePages puts the whole content of an unused node in the page cache. fill produces its
@@ -94,13 +104,16 @@ func (d *Device) PruneNodes(nodes []uint64) error {
 }
 
 // sendNotification may block in the kernel.
-func (d *Device) sendNotification(code int32, body, payload []byte) (writeErr error) {
+func (d *Device) sendNotification(code int32, body, payload []byte) error {
+	return d.sendMessage(encodeNotification(code, body, payload))
+}
+
+func (d *Device) sendMessage(parts ...[]byte) (writeErr error) {
 	if !d.notifications.TryRLock() {
 		return os.ErrClosed
 	}
 	defer d.notifications.RUnlock()
-	message := encodeNotification(code, body, payload)
-	if err := d.conn.Control(func(descriptor uintptr) { _, writeErr = unix.Write(int(descriptor), message) }); err != nil {
+	if err := d.conn.Control(func(descriptor uintptr) { _, writeErr = unix.Writev(int(descriptor), parts) }); err != nil {
 		return err
 	}
 	return writeErr

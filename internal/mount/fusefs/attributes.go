@@ -52,6 +52,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 	switch {
 	case stat.Kind == model.KindDirectory:
 		stat, err = fs.getDirectoryStat(&target)
+	case recordSizeProbe(&input.InHeader):
 	case target.handle != nil:
 		handle := fs.selectHandle(input, &target)
 		if err = refreshHandle(input, handle); err == nil && fs.replySecondaryAttributes(input, &target, handle, out) {
@@ -59,9 +60,9 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 		}
 		// The lseek of a direct description reads no page, and needs the kernel to keep this reply.
 		if input.Flags()&fuse.FUSE_GETATTR_FH == 0 || !fs.getDescription(input.Fh()).isDirect {
-			fs.dropSecondaryPages(&target)
+			fs.dropSecondaryPages(&input.InHeader)
 		}
-		fs.announceGrowth(&target)
+		fs.announceNode(&input.InHeader, (*node).lacksGrowth) // The reply itself lowers the size.
 	case clock.Now()-target.replyTime > fileAttributeTimeout:
 		stat, err = fs.client.GetStat(target.getRef())
 	}
@@ -116,8 +117,20 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fus
 	}
 	if err == nil {
 		fs.replyAttributes(&input.InHeader, &stat, out)
+		if input.Valid&fuse.FATTR_SIZE != 0 {
+			fs.recordTruncation(input.NodeId, out.Size)
+		}
 	}
 	return fs.convertError(err)
+}
+
+// recordTruncation notes that the kernel takes size from the reply to a SETATTR, which it never discards.
+func (fs *fileSystem) recordTruncation(id, size uint64) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	target := fs.nodes[id]
+	target.kernelSize = sizeBounds{size, size}
+	target.copies.recordZeros(size, math.MaxUint64)
 }
 
 func newAttributeRequest(input *fuse.SetAttrIn, current *model.Stat) *protocol.SetAttributesRequest {

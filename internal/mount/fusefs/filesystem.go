@@ -12,6 +12,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -33,6 +34,9 @@ type fileSystem struct {
 	client       *client.Client
 	device       *fusedev.Device
 	errorLogging rate.Sometimes
+	// copiedBytes is the size of the pageCopies of all nodes.
+	copiedBytes      atomic.Int64
+	isDroppingCopies atomic.Bool
 
 	mutex sync.Mutex
 	nodeTable

@@ -9,6 +9,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/mount/client"
+	"duplexfs.dev/duplexfs/internal/mount/filestate"
 )
 
 func newCaller(header *fuse.InHeader, lockOwner uint64) client.Caller {
@@ -16,33 +17,59 @@ func newCaller(header *fuse.InHeader, lockOwner uint64) client.Caller {
 }
 
 func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	opened := fs.getDescription(input.Fh)
-	handle := opened.handle
-	isDirect := input.ReadFlags&fuse.READ_LOCKOWNER != 0 // only direct reads name their lock owner
-	if !isDirect {
-		handle = fs.recordPages(opened)
+	read := fs.readPages
+	if input.ReadFlags&fuse.READ_LOCKOWNER != 0 { // only direct reads name their lock owner
+		read = fs.readDirectly
 	}
-	err := handle.Use(getThread(&input.InHeader))
-	if err == nil && isDirect {
-		err = handle.PrepareRead(input.Offset + uint64(input.Size))
-	}
-	if err != nil {
-		return nil, fs.convertError(err)
-	}
-	byteCount, err := handle.ReadAt(buffer[:input.Size], input.Offset)
+	byteCount, err := read(input, buffer[:input.Size])
 	return fuse.ReadResultData(buffer[:byteCount]), fs.convertError(err)
+}
+
+func (fs *fileSystem) readDirectly(input *fuse.ReadIn, buffer []byte) (int, error) {
+	handle := fs.getDescription(input.Fh).handle
+	defer fs.announceNode(&input.InHeader, (*node).lacksAdvance)
+	if err := handle.Use(getThread(&input.InHeader)); err != nil {
+		return 0, err
+	}
+	if err := handle.PrepareRead(input.Offset + uint64(input.Size)); err != nil {
+		return 0, err
+	}
+	return handle.ReadAt(buffer, input.Offset)
+}
+
+func (fs *fileSystem) readPages(input *fuse.ReadIn, buffer []byte) (int, error) {
+	opened := fs.getDescription(input.Fh)
+	handle, copies := fs.recordPages(opened)
+	replacementCount := handle.GetAdvanceCounts().Replacements
+	if err := handle.Use(getThread(&input.InHeader)); err != nil {
+		return 0, err
+	}
+	if opened.isWritable && handle.GetAdvanceCounts().Replacements != replacementCount {
+		fs.raiseSizeDuringRead(opened.node, handle)
+	}
+	byteCount, err := handle.ReadAt(buffer, input.Offset)
+	if err == nil && copies != nil {
+		clear(buffer[byteCount:])
+		copies.recordBytes(buffer, input.Offset)
+		fs.limitPageCopies()
+	}
+	return byteCount, err
 }
 
 func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	opened := fs.getDescription(input.Fh)
 	caller, offset := newCaller(&input.InHeader, 0), input.Offset
+	if input.WriteFlags&fuse.WRITE_CACHE != 0 {
+		previous := fs.getPageCopies(opened).exchangeBytes(data, offset, opened.handle.ReadAt)
+		return uint32(len(data)), fs.convertError(opened.handle.WriteBack(data, previous, offset))
+	}
 	if input.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
 		caller.Owner = client.Owner(input.LockOwner)
+		defer fs.finishDirectWrite(input, opened, opened.handle.GetAdvanceCounts())
 	} else {
-		fs.recordPages(opened)
-	}
-	if input.WriteFlags&fuse.WRITE_CACHE != 0 {
-		return uint32(len(data)), fs.convertError(opened.handle.WriteBack(data, offset))
+		_, copies := fs.recordPages(opened)
+		copies.recordBytes(data, offset)
+		fs.limitPageCopies()
 	}
 	if input.Flags&syscall.O_APPEND != 0 {
 		offset = client.AppendOffset
@@ -53,6 +80,8 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 	}
 	if err == nil {
 		err = opened.handle.WriteAt(caller, data, offset)
+	}
+	if err == nil {
 		fs.recordKernelSize(opened, input.Offset+uint64(len(data)))
 	}
 	if err == nil && opened.isDirect && input.Flags&syscall.O_DSYNC != 0 {
@@ -61,11 +90,27 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 	return uint32(len(data)), fs.convertError(err)
 }
 
+// finishDirectWrite precedes the reply to a direct WRITE. counts is the handle's value before it.
+func (fs *fileSystem) finishDirectWrite(input *fuse.WriteIn, opened *description, counts filestate.AdvanceCounts) {
+	end := input.Offset + uint64(input.Size)
+	if opened.handle.GetAdvanceCounts() != counts {
+		fs.announceNode(&input.InHeader, (*node).lacksAdvance)
+		fs.mutex.Lock()
+		opened.node.kernelSize.includeSize(end) // The kernel applies the write afterwards.
+		fs.mutex.Unlock()
+	}
+	// The kernel has dropped these pages before the request, but a mapping can have read them again.
+	if fs.getPageCopies(opened).hasOverlap(input.Offset, end) {
+		fs.device.InvalidateRange(input.NodeId, input.Offset, uint64(input.Size))
+	}
+}
+
 // recordKernelSize notes that the kernel extends the node of opened to size by itself.
 func (fs *fileSystem) recordKernelSize(opened *description, size uint64) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	opened.node.stat.Size = max(opened.node.stat.Size, size)
+	opened.node.kernelSize.raiseTo(size)
 }
 
 // Fallocate reserves nothing, because a bucket has no limit.
@@ -77,13 +122,16 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse
 	switch input.Mode &^ unix.FALLOC_FL_KEEP_SIZE {
 	case 0:
 	case unix.FALLOC_FL_PUNCH_HOLE, unix.FALLOC_FL_ZERO_RANGE:
-		err = handle.ZeroRange(caller, input.Offset, end)
+		if err = handle.ZeroRange(caller, input.Offset, end); err == nil {
+			fs.getPageCopies(opened).recordZeros(input.Offset, end)
+		}
 	default:
 		return fuse.ENOTSUP
 	}
 	if err == nil && input.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
-		err = handle.ExtendTo(caller, end)
-		fs.recordKernelSize(opened, end)
+		if err = handle.ExtendTo(caller, end); err == nil {
+			fs.recordKernelSize(opened, end)
+		}
 	}
 	return fs.convertError(err)
 }
@@ -91,7 +139,7 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse
 func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
 	opened, thread := fs.getDescription(input.Fh), getThread(&input.InHeader)
 	fs.dropWriterPages(thread, opened.isSibling)
-	defer fs.dropReplacedPages(opened)
+	defer fs.announceAdvances(opened, thread)
 	return fs.convertError(opened.handle.Sync(thread))
 }
 
@@ -102,7 +150,7 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 	}
 	if canSave, canUnlock := opened.handle.PredictClose(); canSave || canUnlock {
 		fs.dropWriterPages(caller.Thread, func(other *node) bool { return canUnlock || opened.isSibling(other) })
-		defer fs.dropReplacedPages(opened)
+		defer fs.announceAdvances(opened, caller.Thread)
 	}
 	return fs.convertError(opened.handle.Flush(caller))
 }
@@ -141,10 +189,10 @@ func (fs *fileSystem) setLock(input *fuse.LkIn, interrupt <-chan struct{}) fuse.
 	fs.dropWriterPages(thread, isAnyNode)
 	err := opened.handle.SetLock(lock, client.LockOptions{Thread: thread, Description: client.Description(input.Fh), Interrupt: interrupt})
 	if err == nil && lock.Mode != model.LockNone {
-		fs.expireWriterAttributes(opened.node)
+		fs.expireAttributes(opened)
 		fs.dropWriterPages(thread, isAnyNode)
 	}
-	fs.dropReplacedPages(opened)
+	fs.announceAdvances(opened, thread)
 	if code := fs.convertError(err); code != fuse.Status(syscall.ENOSPC) {
 		return code
 	}

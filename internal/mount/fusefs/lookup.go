@@ -141,6 +141,7 @@ func (n *node) recordReply(thread process.Thread) {
 		thread = 0
 	}
 	n.replyTime, n.replyThread = now, thread
+	n.kernelSize.includeSize(n.stat.Size)
 }
 
 func (n *node) getFileTimeout() time.Duration {

@@ -33,6 +33,8 @@ type node struct {
 	invalidationTime time.Duration
 	// resizeTime is when a reply first carried the current size, or 0.
 	resizeTime time.Duration
+	// kernelSize bounds the size that the kernel has, whichever replies it has discarded.
+	kernelSize sizeBounds
 
 	// useCount counts a file's descriptions, including opens in progress, and the changes of a
 	// directory that this host has in flight.
@@ -57,6 +59,10 @@ type node struct {
 	isContended bool
 	// hasPages means that the kernel may have pages: those of stat's content if the node is not writable.
 	hasPages bool
+	// fillCount counts the requests that have filled pages.
+	fillCount uint64
+	// copies is nil until the open node has a writable description.
+	copies *pageCopies
 	// replacementCount is that of handle's AdvanceCounts when the pages were last dropped.
 	replacementCount uint64
 
@@ -103,7 +109,7 @@ func (t *nodeTable) removeEntry(target *node) {
 
 // addNode requires fs.mutex.
 func (fs *fileSystem) addNode(location model.Location, stat *model.Stat) *node {
-	added := &node{id: fs.getNodeID(stat.Inode), location: location, stat: *stat}
+	added := &node{id: fs.getNodeID(stat.Inode), location: location, stat: *stat, kernelSize: sizeBounds{stat.Size, stat.Size}}
 	if stat.Kind != model.KindDirectory {
 		fs.fileNodeCount++
 		added.id = fileNodeBit | fs.fileNodeCount

@@ -106,7 +106,21 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	if before.lookupThread != options.Thread && !options.Write && input.Flags&openFlagExecute == 0 {
 		watch.hasChanged.Store(true)
 	}
+	if target.handle == nil {
+		target.narrowKernelSize()
+		if stat := handle.GetStat(); target.kernelSize.upper > stat.Size && !options.Truncate && !isRetry {
+			handle.Release(0)
+			if target.dropUse(); target.useCount == 0 { // A retry without a lookup gets this node again.
+				fs.updateFileStat(target, &stat, options.Thread)
+				fs.device.InvalidateAttributes(target.id)
+			}
+			return fs.requestRetry(options.Thread)
+		}
+	}
 	fs.addDescription(target, handle, watch, input.Flags, out)
+	if size := target.stat.Size; target.handle == handle && size > target.kernelSize.lower {
+		fs.announceContent(target, options.Thread, isAnyNode)
+	}
 	if size := target.stat.Size; handle.AwaitsRead() {
 		out.OpenFlags &^= fuse.FOPEN_KEEP_CACHE
 	} else if out.OpenFlags == 0 && !options.Write && !isShared && size > 0 && size <= maxStoredBytes {
@@ -157,6 +171,9 @@ func (fs *fileSystem) openHandle(input *fuse.OpenIn, target *node, options clien
 func (fs *fileSystem) addDescription(target *node, handle *client.Handle, watch *changeWatch, flags uint32, out *fuse.OpenOut) {
 	writes := getAccessMask(flags)&fuse.W_OK != 0
 	added := &description{node: target, handle: handle, watch: watch, isWritable: writes}
+	if writes && target.copies == nil {
+		target.copies = newPageCopies(&fs.copiedBytes)
+	}
 	if target.handle == nil {
 		target.hasPages = target.hasPages && !writes // Each lock that the opener takes on any file would have to drop them.
 		fs.bindHandle(added, flags&syscall.O_TRUNC != 0)
@@ -264,6 +281,10 @@ func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 			fs.bindHandle(target.descriptions[0], false)
 			target.stat.Size = max(target.stat.Size, kernelSize)
 		}
+	}
+	if len(target.descriptions) == 0 { // The next writer's open drops the pages.
+		target.copies.discardAfter(func() {})
+		target.copies = nil
 	}
 	target.dropUse()
 }

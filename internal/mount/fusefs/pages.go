@@ -3,14 +3,16 @@ package fusefs
 import (
 	"slices"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/mount/client"
 	"duplexfs.dev/duplexfs/internal/mount/process"
 )
 
 // A lock or a save can advance or save other handles than its own. The functions here keep the
-// kernel's pages and attributes of those handles coherent. They wait for locked pages, so no READ,
-// WRITE or SETATTR request may call them.
+// kernel's pages and attributes of those handles coherent. They wait for locked pages, so no cached
+// READ or WRITE and no SETATTR may call them.
 
 // openNodes indexes the nodes that have a handle. It is guarded by fileSystem.mutex.
 type openNodes struct {
@@ -42,21 +44,39 @@ func (o *openNodes) removeNode(removed *node) {
 }
 
 // recordPages notes that the kernel is about to cache a page through opened, and returns the handle that fills it.
-func (fs *fileSystem) recordPages(opened *description) *client.Handle {
+func (fs *fileSystem) recordPages(opened *description) (*client.Handle, *pageCopies) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	target := opened.node
+	target.fillCount++
 	if target.hasPages = true; target.isWritable {
 		fs.open.pageCachers[target] = struct{}{}
 	}
 	if target.isExecutable || target.isMapped && !opened.isWritable {
-		return target.handle
+		return target.handle, target.copies
 	}
 	target.hasSecondaryPages = target.hasSecondaryPages || opened.handle != target.handle
-	return opened.handle
+	return opened.handle, target.copies
 }
 
-func isAnyNode(*node) bool { return true }
+// getPageCopies returns those of the node of opened.
+func (fs *fileSystem) getPageCopies(opened *description) *pageCopies {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return opened.node.copies
+}
+
+// dropPages writes back and drops the pages of target. Its result and its use of fs.mutex are those of notifyOpenNode.
+func (fs *fileSystem) dropPages(target *node, handle *client.Handle) (isOpen bool) {
+	copies, fillCount := target.copies, target.fillCount
+	isOpen = fs.notifyOpenNode(target, handle, func(id uint64) {
+		copies.discardAfter(func() { fs.device.InvalidatePages(id) })
+	})
+	if isOpen && target.fillCount == fillCount {
+		delete(fs.open.pageCachers, target)
+	}
+	return isOpen
+}
 
 // isSibling requires fs.mutex.
 func (d *description) isSibling(other *node) bool {
@@ -77,43 +97,42 @@ func (fs *fileSystem) dropWriterPages(thread process.Thread, isSelected func(*no
 	for cacher, handle := range handleByNode {
 		if opener := handle.Opener(); thread.IsDescendantOf(opener) || !opener.IsRunning() {
 			fs.mutex.Lock()
-			fs.notifyOpenNode(cacher, handle, fs.device.InvalidatePages)
+			fs.dropPages(cacher, handle)
 			fs.mutex.Unlock()
 		}
 	}
 }
 
-// expireWriterAttributes makes the next fstat of each writable node, other than locked, a request.
-func (fs *fileSystem) expireWriterAttributes(locked *node) {
+// expireAttributes makes the next fstat a request for each writable node, and for each node of the file that
+// locked has locked. The previous holder can have removed that file, or changed its attributes.
+func (fs *fileSystem) expireAttributes(locked *description) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	for cacher := range fs.open.attributeCachers {
-		if cacher != locked {
+		if cacher != locked.node {
 			fs.noteChange(cacher.watch)
 			delete(fs.open.attributeCachers, cacher)
 		}
 	}
+	for _, target := range fs.open.byInode[locked.node.stat.Inode] {
+		if !target.hasChanged() {
+			fs.device.InvalidateAttributes(target.id)
+		}
+	}
 }
 
-// dropReplacedPages drops the pages of each handle of opened's file that has advanced to other bytes.
-func (fs *fileSystem) dropReplacedPages(opened *description) {
+// announceAdvances tells the kernel of each handle of opened's file that has advanced, during a request of thread.
+func (fs *fileSystem) announceAdvances(opened *description, thread process.Thread) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	for _, target := range slices.Clone(fs.open.byInode[opened.node.stat.Inode]) {
-		handle := target.handle
-		if handle == nil {
-			continue
-		}
-		if count := handle.GetAdvanceCounts().Replacements; count != target.replacementCount {
-			kernelSize := target.stat.Size
-			// dropWriterPages can discard any reply about a writable node with pages, so announceGrowth must raise its size.
-			// replySecondaryAttributes needs the kernel's size too.
-			if target.stat = handle.GetStat(); kernelSize > target.stat.Size || target.isWritable && target.hasPages || len(target.descriptions) > 1 {
-				target.stat.Size = kernelSize
-			}
-			if fs.notifyOpenNode(target, handle, fs.device.InvalidatePages) {
-				target.replacementCount = count
-			}
-		}
+		fs.announceContent(target, thread, (*node).lacksAdvance)
 	}
+}
+
+// announceNode is announceContent for a caller without fs.mutex.
+func (fs *fileSystem) announceNode(header *fuse.InHeader, isNeeded func(*node) bool) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	fs.announceContent(fs.nodes[header.NodeId], getThread(header), isNeeded)
 }

@@ -102,22 +102,22 @@ func (fs *fileSystem) replySecondaryAttributes(input *fuse.GetAttrIn, target *no
 	if isAnswered {
 		// The kernel must keep the size for lseek, and a larger one for mmap. The next cached read restores it.
 		isKept := hasHandle || handle != target.handle && described.stat.Size >= target.stat.Size
+		fs.mutex.Lock()
+		defer fs.mutex.Unlock()
 		if described.fillAttributes(&out.Attr); !isKept {
-			fs.mutex.Lock()
-			defer fs.mutex.Unlock()
 			return fs.notifyOpenNode(fs.nodes[target.id], target.handle, fs.device.InvalidateAttributes)
 		}
+		fs.nodes[target.id].kernelSize.includeSize(described.stat.Size)
 	}
 	return isAnswered
 }
 
 // dropSecondaryPages precedes each cached read of a node that has had a secondary description.
-func (fs *fileSystem) dropSecondaryPages(target *node) {
-	if target.hasSecondaryPages {
-		defer fs.announceSize(target) // A short page lowers the kernel's size.
-		fs.mutex.Lock()
-		defer fs.mutex.Unlock()
-		fs.nodes[target.id].hasSecondaryPages = false
-		fs.notifyOpenNode(fs.nodes[target.id], target.handle, fs.device.InvalidatePages)
+func (fs *fileSystem) dropSecondaryPages(header *fuse.InHeader) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if target := fs.nodes[header.NodeId]; target.hasSecondaryPages {
+		target.hasSecondaryPages = false
+		fs.announceContent(target, getThread(header), isAnyNode) // A short page lowers the kernel's size.
 	}
 }

@@ -1,0 +1,114 @@
+package test
+
+import "testing"
+
+func TestPageDirtiedDuringLockWaitKeepsTheHoldersRecord(t *testing.T) {
+	useSharedCluster(t).runPython(`
+write_file(remote + "table", b"0:old   1:old   ")
+holder, descriptor = os.open(remote + "table", os.O_RDWR), os.open(local + "table", os.O_RDWR)
+mapping = mmap.mmap(descriptor, 16)
+fcntl.lockf(holder, fcntl.LOCK_EX, 8, 8)
+fcntl.lockf(descriptor, fcntl.LOCK_EX, 8, 0)
+waiter = threading.Thread(target=fcntl.lockf, args=(descriptor, fcntl.LOCK_EX, 8, 8))
+waiter.start()
+for _ in range(50):  # The last stores follow the write-back with which the request begins.
+    mapping[:8] = b"0:local "
+    time.sleep(0.01)
+os.pwrite(holder, b"1:remote", 8)
+fcntl.lockf(holder, fcntl.LOCK_UN, 8, 8)
+waiter.join()
+require_equal(mapping[:], b"0:local 1:remote")
+mapping.flush()
+require_equal(read_file(remote + "table"), b"0:local 1:remote")`)
+}
+
+func TestMsyncOfOnePageKeepsAMergedRecordInAnother(t *testing.T) {
+	useSharedCluster(t).runPython(`
+PAGE = mmap.PAGESIZE
+write_file(remote + "table", b"." * 2 * PAGE)
+other, descriptor = os.open(remote + "table", os.O_RDWR), os.open(local + "table", os.O_RDWR)
+mapping = mmap.mmap(descriptor, 2 * PAGE)
+for offset in (0, PAGE):
+    fcntl.lockf(descriptor, fcntl.LOCK_EX, 5, offset)
+mapping[:5] = mapping[PAGE:PAGE + 5] = b"local"
+fcntl.lockf(other, fcntl.LOCK_EX, 6, PAGE + 5)
+os.pwrite(other, b"remote", PAGE + 5)
+os.close(other)
+mapping.flush(0, PAGE)
+mapping.flush(PAGE, PAGE)
+require_equal(os.listdir(remote), ["table"])
+require_equal(read_file(remote + "table").replace(b".", b""), b"locallocalremote")`)
+}
+
+func TestMappedHeaderKeepsAnotherHostsAppend(t *testing.T) {
+	useSharedCluster(t).runPython(`
+write_file(remote + "queue", b"header")
+descriptor = os.open(local + "queue", os.O_RDWR)
+mapping = mmap.mmap(descriptor, 6)
+require_equal(mapping[:], b"header")
+write_file(remote + "queue", b" item", os.O_APPEND)
+while not os.pread(descriptor, 5, 6):
+    pass
+mapping[:1] = b"H"
+os.stat(local + "queue")
+mapping.flush()
+require_equal(read_file(remote + "queue"), b"Header item")`)
+}
+
+func TestWriteBackKeepsWritesToTheSamePage(t *testing.T) {
+	useSharedCluster(t).runPython(`
+def store_counter():
+    while not is_finished[0]:
+        mapping[0] = mapping[0] % 200 + 1
+
+write_file(local + "table", bytes(2000))
+descriptor = os.open(local + "table", os.O_RDWR)
+mapping, is_finished = mmap.mmap(descriptor, 2000), mmap.mmap(-1, 1)
+counter = start_process(store_counter)
+try:
+    for offset in range(1, 2000):
+        os.pwrite(descriptor, b"w", offset)
+        require_equal(mapping[offset], ord("w"))
+finally:
+    is_finished[0] = 1
+join_processes([counter])
+mapping.flush()
+require_equal(read_file(remote + "table")[1:], b"w" * 1999)`)
+}
+
+func TestMappedStoreRestoresAByteThatAnotherCallChanged(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]string{
+		"write":      `os.pwrite(descriptor, b"...", 3)`,
+		"truncation": `os.ftruncate(descriptor, 3); os.ftruncate(descriptor, 6)`,
+		"hole":       `assert ctypes.CDLL(None).fallocate(descriptor, 3, ctypes.c_long(3), ctypes.c_long(3)) == 0`,
+	} {
+		for _, flags := range []string{"0", "os.O_DSYNC"} {
+			t.Run(name+" with "+flags, func(t *testing.T) {
+				useSharedCluster(t).runPython(`
+import ctypes
+write_file(local + "table", b"record")
+descriptor = os.open(local + "table", os.O_RDWR | ` + flags + `)
+mapping = mmap.mmap(descriptor, 6)
+require_equal(mapping[:], b"record")
+` + change + `
+mapping[:] = b"Record"
+mapping.flush()
+require_equal(read_file(remote + "table"), b"Record")`)
+			})
+		}
+	}
+}
+
+func TestMappingLargerThanThePageCopiesIsSaved(t *testing.T) {
+	useSharedCluster(t).runPython(`
+SIZE = 80 << 20
+descriptor = os.open(local + "image", os.O_RDWR | os.O_CREAT)
+os.ftruncate(descriptor, SIZE)
+mapping, expected = mmap.mmap(descriptor, SIZE), bytearray(SIZE)
+for value in (b"first", b"\0\0end"):
+    for offset in range(0, SIZE, 1 << 19):
+        mapping[offset:offset + 5] = expected[offset:offset + 5] = value
+mapping.flush()
+assert read_file(remote + "image") == expected`)
+}
