@@ -48,6 +48,18 @@ func TestSaveToFileThatItsOwnHostRemovedIsDiscarded(t *testing.T) {
 	f.waitForTree(tree{"replaced": "other"})
 }
 
+func TestSaveAfterRemovalOfItsConflictCopyMakesAnother(t *testing.T) {
+	f := useSharedCluster(t)
+	f.importObject("log", "0")
+	log := f.hosts[0].openFile("log", appendFlags)
+	f.putObject("log", "object")
+	f.waitForTree(tree{"log": "object"})
+	require.NoError(t, errors.Join(log.WriteAll([]byte("1")), log.Sync()))
+	f.hosts[0].runScript("rm log.conflict*")
+	require.NoError(t, errors.Join(log.WriteAll([]byte("2")), log.Sync(), log.WriteAll([]byte("3")), log.Close()))
+	require.Equal(t, "23", f.hosts[1].runScript("cat log.conflict*"))
+}
+
 func TestLogRotationKeepsLinesAppendedAtEachStep(t *testing.T) {
 	f := useSharedCluster(t)
 	log := f.hosts[0].openFile("log", appendFlags)

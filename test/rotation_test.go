@@ -19,6 +19,17 @@ func TestLogRotationKeepsLinesOfItsOwnHost(t *testing.T) {
 	require.Equal(t, "0 1 2 3 4 5", f.hosts[1].runScript("cat * | sort | xargs"))
 }
 
+func TestLogRotationKeepsLinesOfAppenderThatOpenedAnEmptyLog(t *testing.T) {
+	f := useSharedCluster(t)
+	log := f.hosts[0].openFile("log", appendFlags)
+	f.hosts[1].runScript("echo 0 >> log")
+	f.hosts[0].runScript("mv log rotated; cat rotated > archive")
+	require.NoError(t, errors.Join(log.WriteAll([]byte("1\n")), log.Sync()))
+	f.hosts[0].runScript("rm rotated")
+	require.NoError(t, errors.Join(log.WriteAll([]byte("2\n")), log.Sync(), log.Close()))
+	require.Equal(t, "0 1 2", f.hosts[1].runScript("cat * | sort | xargs"))
+}
+
 func TestLogRotationKeepsLinesOfAnotherHostWhenItsOwnHostSavedLast(t *testing.T) {
 	f := useSharedCluster(t)
 	f.hosts[0].runScript("echo 0 > log")

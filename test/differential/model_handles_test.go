@@ -28,6 +28,8 @@ type revision struct {
 	content   string
 	written   cells
 	isResized bool
+	// isUnordered means that a change was not a write at the end.
+	isUnordered bool
 	// replacesTruncation means that the content was made from a revision before the previous one.
 	replacesTruncation bool
 	// isMapped means that the kernel has written whole pages.
@@ -72,6 +74,8 @@ type handle struct {
 	isAppending bool
 	// isLagging means that the handle has advanced over an append, and has not shown that yet. mayLag permits a delay.
 	isLagging, mayLag bool
+	// isRotated means that an unrelated process on its host has renamed the file under this appender.
+	isRotated bool
 	// isUnknown means that the rules permit more than one content until the next advance.
 	isUnknown bool
 }
@@ -165,6 +169,7 @@ func (m *model) advanceHandle(h *handle) {
 		// The handle must advance, but it must not drop a change that raced with its own.
 		m.rejectIf(h.isResized || newer.isResized || newer.written&h.written != 0)
 		h.content, h.retainedSize = h.applyWrites(newer.content), len(newer.content)
+		h.isUnordered = h.written != makeCells(h.retainedSize, len(h.content)-h.retainedSize) // The writes are repeated in the order of their offsets.
 		h.base++
 	}
 	h.advanceTime = m.time
@@ -184,10 +189,10 @@ func (m *model) readHandle(h *handle) prediction {
 	return result
 }
 
-// beginChange precedes each change other than an O_APPEND write.
-func (m *model) beginChange(h *handle) {
+// beginChange precedes each change at offset, other than an O_APPEND write.
+func (m *model) beginChange(h *handle, offset int) {
 	// A change of bytes that are visible, but unsaved or unexpected, both races with them and begins after them.
-	m.rejectIf(h.isUnknown || h.isLagging || h.findVisibleWriter() != nil || h.expectsEmpty && h.getBaseContent() != "")
+	m.rejectIf(h.isUnknown || h.isLagging || h.findVisibleWriter() != nil || h.expectsEmpty && offset < len(h.getBaseContent()))
 	m.requireVisibleAppends(h.file)
 	for _, other := range h.file.handles { // A change comes after the appends that its handle sees.
 		m.rejectIf(other.isAppending && (other == h || h.isStale()))
@@ -196,7 +201,7 @@ func (m *model) beginChange(h *handle) {
 }
 
 func (m *model) resizeHandle(h *handle, size int) {
-	m.beginChange(h)
+	m.beginChange(h, size)
 	// A truncation by path may come after the unsaved bytes of its own process or an ancestor, or race with them.
 	m.rejectIf(h.openTime == m.time && h.hasSibling(func(other *handle) bool {
 		return other.isDirty() && other.content != "" && m.caller.isOrDescendsFrom(other.opener) && other.getBaseContent() == ""
@@ -207,7 +212,7 @@ func (m *model) resizeHandle(h *handle, size int) {
 		m.rejectIf(h.written != 0 && !slices.Contains(h.writers, m.caller)) // Has the caller written?
 		return
 	}
-	h.content, h.retainedSize, h.isResized = resizeContent(h.content, size), min(h.retainedSize, size), true
+	h.content, h.retainedSize, h.isResized, h.isUnordered = resizeContent(h.content, size), min(h.retainedSize, size), true, true
 	m.rejectIf(h.written != 0 && h.written&makeCells(0, size) == 0 || h.content == h.getBaseContent()) // Do undone changes count?
 	h.written &= makeCells(0, size)
 	h.writers = append(h.writers, m.caller)
@@ -222,7 +227,8 @@ func (m *model) writeHandle(h *handle, offset int, data string) {
 	if h.flags&unix.O_APPEND != 0 {
 		m.appendToHandle(h, data)
 	} else {
-		m.beginChange(h)
+		m.beginChange(h, offset)
+		h.isUnordered = h.isUnordered || offset != len(h.content)
 		h.file.localContent, h.content = overwriteContent(h.file.localContent, offset, data), overwriteContent(h.content, offset, data)
 		h.written |= makeCells(offset, len(data))
 		h.mayBeLocked = h.mayBeLocked || m.mayHoldLock(h)
@@ -254,8 +260,9 @@ func (m *model) appendToHandle(h *handle, data string) {
 	m.publishRevision(h, appended)
 }
 
+// isRemovedByOtherHost also covers a log rotation, which has the same effect.
 func (h *handle) isRemovedByOtherHost() bool {
-	return h.file.remover != nil && h.file.remover.host != h.opener.host
+	return h.file.remover != nil && (h.file.remover.host != h.opener.host || h.isRotated)
 }
 
 // saveHandle publishes the changes of h, merges them, or keeps them as a conflict copy.
@@ -341,10 +348,11 @@ func (m *model) publishRevision(saver *handle, saved revision) {
 		case h == saver, followsCaller && m.caller.isOrDescendsFrom(h.opener):
 			// An unsaved truncation ends here if the save already has its effect.
 			m.rejectIf(h != saver && h.isResized && (saved.content != f.localContent || saver.isAppending))
+			expectsEmpty := h.expectsEmpty && saved.content == "" || h != saver && (h.expectsEmpty || h.isResized && h.retainedSize == 0)
 			isUnknown := saver.isAppending && (h.isUnknown || h.base != previousIndex || h != saver && f.isReplacing)
 			mayLag := saver.isAppending && h.mayLag // Pending appends need not be merged yet.
 			m.resetHandle(h)
-			h.isUnknown, h.mayLag = isUnknown, mayLag
+			h.isUnknown, h.mayLag, h.expectsEmpty = isUnknown, mayLag, expectsEmpty
 		case h.written != 0 || h.isResized || h.conflictCopy != nil || h.base != previousIndex:
 		case isAppend:
 			h.base, h.content, h.retainedSize = h.base+1, saved.content, len(saved.content)

@@ -133,6 +133,7 @@ func (m *model) applyOperation(o operation) prediction {
 		m.resizeHandle(h, o.Length)
 	case "fsync":
 		m.rejectIf(h.isStale() && m.findNewGrant(h) != nil) // Is an fsync a use?
+		m.saveVisibleWriters(h)
 		m.saveHandle(h)
 	case "flock", "setlk", "ofd-setlk", "getlk":
 		return predictSame(m.requestLock(h, o))
@@ -169,6 +170,7 @@ func (m *model) openPath(o operation) (errno string) {
 	m.caller.descriptors[o.NewID], h.isCreator, h.expectsEmpty = h, isNew, isNew
 	if o.Flags&unix.O_TRUNC != 0 {
 		m.resizeHandle(h, 0)
+		m.recordUse(h)
 		h.writers = nil // O_TRUNC is not a write.
 	}
 	return ""
@@ -194,6 +196,11 @@ func (m *model) applyToPath(o operation) prediction {
 	case "unlink":
 		m.removePath(o.Path)
 	case "rename":
+		m.saveBeforeRename(target, m.files[o.NewPath] != nil)
+		for _, h := range target.handles {
+			isRelated := m.caller.isOrDescendsFrom(h.opener) || h.opener.isOrDescendsFrom(m.caller) && m.hasProcess(func(other *process) bool { return other == h.opener })
+			h.isRotated = h.isRotated || h.isWritable() && h.flags&unix.O_APPEND != 0 && h.opener.host == m.caller.host && !isRelated
+		}
 		delete(m.files, o.Path)
 		m.removePath(o.NewPath)
 		m.files[o.NewPath], target.isRenamed = target, true
@@ -201,12 +208,36 @@ func (m *model) applyToPath(o operation) prediction {
 	return prediction{}
 }
 
+// saveVisibleWriters saves the unsaved bytes of other handles that h can read.
+func (m *model) saveVisibleWriters(h *handle) {
+	if writer := h.findVisibleWriter(); writer != nil {
+		// Which bytes does h read, and which handles follow a save that their process has not asked for?
+		m.rejectIf(h.isUnknown || h.isDirty() || writer.hasSibling(func(other *handle) bool { return other != h && other.isWritable() }))
+		m.rejectIf(h.isWritable() && (!writer.opener.isOrDescendsFrom(h.opener) || !m.caller.isOrDescendsFrom(h.opener)))
+		m.saveHandle(writer)
+	}
+	m.rejectIf(h.hasAppendingSibling() && h.file.isReplacing || h.isUnknown && h.hasSibling((*handle).isDirty))
+}
+
+// saveBeforeRename saves what the caller has written to f, and a never-saved f that replaces a file.
+func (m *model) saveBeforeRename(f *file, hasTarget bool) {
+	for _, h := range f.handles {
+		isWriter := slices.Contains(h.writers, m.caller)
+		if isWriter && (h.written != 0 || h.isResized && h.content != "") || hasTarget && len(f.revisions) == 1 && h.isDirty() {
+			m.rejectIf(!isWriter && h.opener.host != m.caller.host) // Another host cannot save it.
+			m.rejectIf(h.hasSibling((*handle).isDirty))             // The order of the saves is open.
+			m.saveHandle(h)
+		}
+	}
+}
+
 func (m *model) removePath(path string) {
 	if removed := m.files[path]; removed != nil {
 		m.requireVisibleAppends(removed)
 		m.rejectIf(removed.hasUnreadBytes || removed.isArchived && slices.ContainsFunc(removed.handles, (*handle).isWritable))
 		removed.remover = m.caller
-		for _, h := range removed.handles { // A save need not reach another host before the removal.
+		m.rejectIf(slices.ContainsFunc(removed.handles, func(h *handle) bool { return h.isRotated && h.isAppending })) // Do these appends precede the removal?
+		for _, h := range removed.handles {                                                                            // A save need not reach another host before the removal.
 			h.isUnknown = h.isUnknown || h.isLagging && h.isRemovedByOtherHost()
 		}
 		delete(m.files, path)
@@ -233,7 +264,7 @@ func (m *model) closeDescriptor(descriptor int) {
 	m.rejectIf(isUnlocking && h.isDirty()) // An unlock publishes, but this close does not.
 }
 
-// endProcess turns what a killed process has overwritten into conflict copies.
+// endProcess turns what a killed process has changed other than by appending into conflict copies.
 func (m *model) endProcess(isKilled bool) {
 	descriptors := slices.Sorted(maps.Keys(m.caller.descriptors))
 	for _, descriptor := range descriptors {
@@ -245,7 +276,7 @@ func (m *model) endProcess(isKilled bool) {
 			continue
 		}
 		m.rejectIf(h.isAppending && h.file.isReplacing || h.isDirty() && h.conflictCopy != nil)
-		if h.isTruncated() || h.written&makeCells(0, len(h.getBaseContent())) != 0 {
+		if h.isTruncated() || h.written&makeCells(0, len(h.getBaseContent())) != 0 || h.base > 0 && h.isUnordered {
 			m.rejectIf(h.written == 0) // Does a truncation alone overwrite bytes?
 			if slices.Contains(h.writers, m.caller) {
 				m.rejectIf(h.file.remover != nil) // The previous revision has no name to keep.

@@ -41,7 +41,7 @@ func (h *Handle) Flush(caller Caller) error {
 	ctx, closer := c.getContext(), writer{caller.Thread.GetProcess(), caller.Owner}
 	file.mutex.Lock()
 	isHolder, isDirty := file.findHolder(caller.Owner, false) != nil, h.state.IsDirty()
-	isOverwriting := h.state.IsOverwriting()
+	isRewriting := h.state.IsRewriting()
 	if isDirty { // Release would be too late for a cached read that follows at once.
 		h.notifyWriters()
 	}
@@ -49,7 +49,7 @@ func (h *Handle) Flush(caller Caller) error {
 	c.forgetLostLocks(func(lost lostLock) bool {
 		return lost.handle == h && lost.holder != nil && lost.holder.owner == caller.Owner
 	})
-	if isHolder || isOverwriting {
+	if isHolder || isRewriting {
 		h.interruptIfKilled(caller.Thread, closer, isHolder)
 	}
 	if isDirty {

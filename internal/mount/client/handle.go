@@ -108,8 +108,6 @@ type Handle struct {
 	readAhead     readAhead
 	// awaitsRead means that the opener has read an earlier object under the name, and not yet the base.
 	awaitsRead bool
-	// isRotated means that an unrelated process has renamed the file under this appender.
-	isRotated bool
 	// hasMappedStores means that the unsaved changes include stores to a shared mapping.
 	hasMappedStores bool
 }
@@ -148,7 +146,7 @@ func (c *Client) OpenFile(ref model.FileRef, lookedUp *model.Stat, options OpenO
 		return nil, err
 	}
 	handle := c.addHandle(ref, snapshot, held, openSequence, options)
-	if err := handle.joinWriters(ctx, options.Truncate); err != nil {
+	if err := handle.joinWriters(ctx, options); err != nil {
 		handle.Release(0)
 		return nil, err
 	}

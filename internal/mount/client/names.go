@@ -8,6 +8,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/mount/filestate"
 	"duplexfs.dev/duplexfs/internal/mount/process"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
@@ -188,7 +189,7 @@ func (c *Client) RemoveEntry(thread process.Thread, request *protocol.RemoveRequ
 		return 0, err
 	}
 	c.recordRemoval(reply.Snapshot.Stat.Inode)
-	if file := c.findFile(reply.Snapshot.Stat.Inode); file != nil && reply.Snapshot.Stat.ExtraLinkCount == 0 && !request.KeepsOwnSaves {
+	if file := c.findFile(reply.Snapshot.Stat.Inode); file != nil && reply.Snapshot.Stat.ExtraLinkCount == 0 {
 		file.mutex.Lock()
 		file.MarkLocal()
 		file.mutex.Unlock()
@@ -199,6 +200,10 @@ func (c *Client) RemoveEntry(thread process.Thread, request *protocol.RemoveRequ
 
 // RenameEntry moves an entry. It returns the time of the change on the gateway's clock.
 func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequest) (changeTime int64, err error) {
+	if err := c.saveBeforeRename(thread, request); err != nil {
+		return 0, err
+	}
+	startTime := clock.Now()
 	request.LastRead = c.reads.getLastRead(thread.GetProcess(), request.Target)
 	request.EarlierImport = c.sightings.findEarlierImport(request.Source, request.Target)
 	c.followAppendsAt(request.Target)
@@ -207,10 +212,37 @@ func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequ
 		return 0, err
 	}
 	stat := reply.Snapshot.Stat
-	c.rotations.recordRename(model.FileRef{Location: reply.Location, Inode: stat.Inode}, c.markRotatedAppenders(thread, stat.Inode))
+	c.markRotatedAppenders(thread, stat.Inode, 0)
+	c.rotations.recordRename(model.FileRef{Location: reply.Location, Inode: stat.Inode}, startTime)
 	c.expireFilesAt(request.Target)
 	c.observeStat(reply.Location, stat)
 	return stat.ChangeTime, c.awaitNames(stat.Kind, reply.Location, request.Source)
+}
+
+// saveBeforeRename saves what the process of thread has written to the source of request. It also saves a
+// never-saved source that would replace a file, because the target would otherwise have no object.
+func (c *Client) saveBeforeRename(thread process.Thread, request *protocol.RenameRequest) error {
+	for _, changed := range c.listHandles(func(h *Handle) bool {
+		return h.file.Ref.Location == request.Source && !h.file.IsUnlinked && h.state.IsDirty()
+	}) {
+		renamer := writer{thread.GetProcess(), noOwner}
+		changed.file.mutex.Lock()
+		needsSave := changed.state.NeedsSave() && changed.state.Phase() > filestate.Durable && changed.isChangedBy(renamer)
+		isNeverSaved := changed.file.IsNeverSaved()
+		changed.file.mutex.Unlock()
+		if !needsSave && isNeverSaved && !request.NoReplace {
+			_, err := c.LookupName(request.Target)
+			if needsSave = err == nil; !needsSave && !isGone(err) {
+				return err
+			}
+		}
+		if needsSave {
+			if err := changed.Sync(thread); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // SetAttributes changes attributes and returns the result as LookupName does.

@@ -29,8 +29,8 @@ type rotations struct {
 type rotation struct {
 	file     model.FileRef
 	lastRead atomic.Pointer[timedPosition]
-	// hasAppenders means that the rename has marked a handle as rotated.
-	hasAppenders bool
+	// startTime precedes the rename, on clock.Now.
+	startTime time.Duration
 }
 
 type timedPosition struct {
@@ -39,23 +39,22 @@ type timedPosition struct {
 	time time.Duration
 }
 
-// markRotatedAppenders follows a rename by thread, and reports whether it has marked a handle.
-func (c *Client) markRotatedAppenders(thread process.Thread, inode model.InodeID) (hasMarked bool) {
+// markRotatedAppenders follows a rename or a read by thread. It skips the handles that were opened before minOpenTime.
+func (c *Client) markRotatedAppenders(thread process.Thread, inode model.InodeID, minOpenTime time.Duration) {
 	file := c.findFile(inode)
 	if file == nil {
-		return false
+		return
 	}
-	for _, appender := range file.listHandles(func(handle *Handle) bool { return handle.isAppender && handle.state.Size() > 0 }) {
+	for _, appender := range file.listHandles(func(handle *Handle) bool { return handle.isAppender && handle.openTime >= minOpenTime }) {
 		if !thread.IsDescendantOf(appender.opener) && !appender.opener.IsDescendantOf(thread) {
 			file.mutex.Lock()
-			appender.isRotated, hasMarked = true, true
+			appender.state.MarkRotated()
 			file.mutex.Unlock()
 		}
 	}
-	return hasMarked
 }
 
-func (r *rotations) recordRename(file model.FileRef, hasAppenders bool) {
+func (r *rotations) recordRename(file model.FileRef, startTime time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.byLocation == nil {
@@ -64,7 +63,7 @@ func (r *rotations) recordRename(file model.FileRef, hasAppenders bool) {
 	if oldest := r.ring[r.nextIndex]; oldest != nil && r.byLocation[oldest.file.Location] == oldest {
 		delete(r.byLocation, oldest.file.Location)
 	}
-	renamed := &rotation{file: file, hasAppenders: hasAppenders}
+	renamed := &rotation{file: file, startTime: startTime}
 	r.byLocation[file.Location], r.ring[r.nextIndex] = renamed, renamed
 	r.nextIndex = (r.nextIndex + 1) % rotationCount
 }
@@ -100,9 +99,9 @@ func (c *Client) describeRotation(request *protocol.RemoveRequest) {
 		return
 	}
 	if file := c.findFile(r.file.Inode); file != nil { // A timer must not save the program's own lines beyond the position.
-		for _, appender := range file.listHandles(func(handle *Handle) bool { return handle.appendTimer != nil && !handle.isRotated }) {
+		for _, appender := range file.listHandles(func(handle *Handle) bool { return handle.appendTimer != nil && !handle.state.IsRotated() }) {
 			_ = appender.Save() // its own fsync or close reports the error
 		}
 	}
-	request.Rotated, request.KeepsOwnSaves = &r.lastRead.Load().ReadPosition, r.hasAppenders
+	request.Rotated = &r.lastRead.Load().ReadPosition
 }

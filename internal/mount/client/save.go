@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/mount/filestate"
 	"duplexfs.dev/duplexfs/internal/mount/process"
@@ -19,6 +20,8 @@ const (
 	// A handle whose base has grown beyond these limits asks for the gateway's shorter description.
 	maxBaseInlineBytes = 4 * model.MaxInlineBytes
 	maxBaseExtentCount = 1024
+	// After its directory has vanished more than maxRestoreCount times, a conflict copy goes to the root.
+	maxRestoreCount = 8
 )
 
 var errLeaseReplaced = errors.New("the save was refused under a lease that has a successor")
@@ -26,11 +29,15 @@ var errLeaseReplaced = errors.New("the save was refused under a lease that has a
 // Save publishes the unsaved changes atomically on behalf of the opener.
 func (h *Handle) Save() error { return h.Sync(h.opener) }
 
-// Sync is the fsync of thread, which publishes the unsaved changes atomically.
-func (h *Handle) Sync(thread process.Thread) error {
+// Sync is the fsync of thread, which publishes the unsaved changes atomically. It also saves the bytes
+// of other handles that h can read.
+func (h *Handle) Sync(thread process.Thread) (err error) {
 	h.awaitClosedHandles(h.client.getContext())
 	h.recordSaver(thread)
-	return h.saveChanges(h.client.getContext())
+	for _, writer := range h.listVisibleWriters() {
+		err = cmp.Or(err, writer.saveChanges(h.client.getContext()))
+	}
+	return cmp.Or(h.saveChanges(h.client.getContext()), err)
 }
 
 func (h *Handle) saveChanges(ctx context.Context) error {
@@ -63,6 +70,9 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *protocol.LockRequest)
 	h.file.mutex.Lock()
 	h.state.DropOvertakenTruncation()
 	h.file.mutex.Unlock()
+	if err := h.withdrawTruncation(ctx); err != nil {
+		return false, err
+	}
 	defer h.saveLocally() // also if the gateway's reply shows that this host has removed the file
 	saved, err := h.submitDraft(ctx, func(request *protocol.SaveRequest) {
 		if unlock != nil && request.File.Inode == unlock.File.Inode {
@@ -76,6 +86,23 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *protocol.LockRequest)
 	target := h.state.Target()
 	h.file.mutex.Unlock()
 	return saved.Unlock != nil, h.client.awaitExport(ctx, target)
+}
+
+// withdrawTruncation keeps the end of the lease from publishing what a killed writer has truncated. It requires h.operation.
+func (h *Handle) withdrawTruncation(ctx context.Context) error {
+	h.file.mutex.Lock()
+	request := h.state.NewWithdrawal()
+	h.file.mutex.Unlock()
+	if request == nil {
+		return nil
+	}
+	if _, err := mutate(ctx, h.client, h.writeLease.getActive(), mountrpc.Save, request, &request.ID); err != nil {
+		return err
+	}
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	h.state.FinishWithdrawal()
+	return nil
 }
 
 // saveLocally saves h if this host has removed its file. It requires h.operation.
@@ -93,14 +120,14 @@ func (h *Handle) saveLocally() {
 func (h *Handle) submitDraft(ctx context.Context, completeRequest func(*protocol.SaveRequest)) (*protocol.SaveRequest, error) {
 	inlineLimit, needsBase := h.client.buffers.getInlineLimit(), false
 	var copyDirectory model.InodeID // replaces a directory that is gone
-	for {
+	for restoreCount := 0; ; {
 		request, err := h.prepareSave(ctx, inlineLimit, needsBase)
 		if request == nil { // a handle that has just failed has no request either
 			return nil, cmp.Or(err, h.getFailure())
 		}
 		completeRequest(request)
 		if copyDirectory != 0 {
-			request.File.Location.Directory, request.Unlock = copyDirectory, nil
+			request.File.Location.Directory, request.Unlock, request.IgnoresForwarding = copyDirectory, nil, true
 		}
 		if copyDirectory == h.client.Root().Inode { // the lost directories no longer protect the content
 			request.Mask, request.Attributes.Mode = request.Mask|protocol.SetMode, 0o600
@@ -119,7 +146,7 @@ func (h *Handle) submitDraft(ctx context.Context, completeRequest func(*protocol
 		case status.Is(err, status.Stale) && copyDirectory != h.client.Root().Inode && ctx.Err() == nil:
 			if copyDirectory, err = h.client.restoreDirectory(ctx, h.writeLease.getActive(), request.File.Location.Directory); isOutcomeUnknown(err) {
 				return nil, err
-			} else if err != nil {
+			} else if restoreCount++; err != nil || restoreCount > maxRestoreCount {
 				copyDirectory = h.client.Root().Inode
 			}
 		case status.Is(err, status.DataLoss) && needsBase:
@@ -250,7 +277,7 @@ func (h *Handle) finishSave(request *protocol.SaveRequest, reply *protocol.FileR
 			request.Writes[index].Data = slices.Clone(request.Writes[index].Data) // frees the overwritten bytes of the segment
 		}
 	}
-	if !h.isRotated {
+	if !h.state.IsRotated() {
 		h.client.rotations.findRotation(reply.Location).recordSave(request, &reply.Snapshot.Stat)
 	}
 	if reply.Snapshot.Stat.Inode == h.file.Ref.Inode && !request.MayStayOpen { // The name now outlasts the lease.

@@ -46,6 +46,17 @@ func (h *Handle) saveSiblings(ctx context.Context) {
 	}
 }
 
+// listVisibleWriters returns the other handles with unsaved bytes that h can read.
+func (h *Handle) listVisibleWriters() []*Handle {
+	h.file.mutex.Lock()
+	h.previewWriters()
+	isConflicted := h.state.IsConflicted()
+	h.file.mutex.Unlock()
+	return h.file.listHandles(func(other *Handle) bool {
+		return other != h && !isConflicted && (h.state.IsPreviewing(other.state) || other.isUnsavedAppender())
+	})
+}
+
 // mergeAppends adds to stat the O_APPEND writes of the handles that are outdated, which only a save can place.
 func (c *Client) mergeAppends(stat model.Stat) model.Stat {
 	if file := c.findFile(stat.Inode); file != nil {
@@ -79,15 +90,22 @@ func (h *Handle) PrepareRead(end uint64) error {
 }
 
 // joinWriters shows a new handle the unsaved bytes that are visible on this host, or truncates it after them.
-func (h *Handle) joinWriters(ctx context.Context, truncates bool) error {
+func (h *Handle) joinWriters(ctx context.Context, options OpenOptions) error {
 	h.awaitClosedHandles(ctx)
+	if r := h.rotation; r != nil { // The open of an appender can end after the rename that it overlaps.
+		h.client.markRotatedAppenders(h.opener, r.file.Inode, r.startTime)
+	}
 	if err := h.advanceToLocalSaves(ctx, false); err != nil {
 		return err
 	}
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	if truncates {
+	if options.Truncate {
 		h.state.Resize(0, time.Now().UnixNano())
+		if held := h.client.guards.findNewGrant(options.Thread, h); held != nil { // The unlock saves it, as after ftruncate.
+			h.client.guards.recordUse(held, h)
+			h.writers = []writer{{process: h.opener}}
+		}
 	} else {
 		h.previewWriters()
 		h.state.ObservePreview(MaxFileSize)

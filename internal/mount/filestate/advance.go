@@ -22,21 +22,32 @@ func (h *Handle) ExtendTo(newer *model.Snapshot) {
 	if !h.CanExtendTo(&newer.Stat) {
 		return
 	}
-	emptyDraft := h.emptyDraft
-	if h.phase != Clean {
-		emptyDraft = new(h.draft)
-	}
-	h.replaceDraft(newDraft(*newer), &h.advanceCounts.Extensions)
+	h.replaceEmptyDraft(newer, &h.advanceCounts.Extensions)
+	h.hasForeignExtension = h.emptyDraft != nil
+}
+
+// replaceEmptyDraft is replaceDraft that keeps a create or a truncation to 0 for restoreEmptyDraft.
+func (h *Handle) replaceEmptyDraft(newer *model.Snapshot, counter *uint64) {
+	emptyDraft := h.findEmptyDraft()
+	h.replaceDraft(newDraft(*newer), counter)
 	h.emptyDraft = emptyDraft
 }
 
+// findEmptyDraft requires that h has no writes. It returns nil if its user does not expect an empty file.
+func (h *Handle) findEmptyDraft() *draft {
+	if h.phase != Clean && h.retained == 0 {
+		return new(h.draft)
+	}
+	return h.emptyDraft
+}
+
 // restoreEmptyDraft precedes a change at offset. A program that has created or truncated the file, and
-// has not read what was appended since, races with those bytes and must not be mixed with them.
+// has not read what was saved since, races with those bytes and must not be mixed with them.
 func (h *Handle) restoreEmptyDraft(offset uint64) {
 	if h.emptyDraft != nil && offset < h.size {
 		h.replaceDraft(*h.emptyDraft, &h.advanceCounts.Replacements)
 	}
-	h.emptyDraft = nil
+	h.emptyDraft, h.hasForeignExtension = nil, false
 }
 
 // AdvanceOptions describes the circumstances of an Advance.
@@ -86,7 +97,11 @@ func (h *Handle) DropOvertakenTruncation() {
 // FollowMerge moves a writable handle without changes to newer, into which a save of its process was merged.
 func (h *Handle) FollowMerge(newer *model.Snapshot) {
 	if h.isWritable && h.hasBaseContent() && h.isAttached() && newer.Stat.Inode == h.file.Ref.Inode {
+		emptyDraft := h.findEmptyDraft()
 		h.Advance(newer, AdvanceOptions{})
+		if h.phase == Clean {
+			h.emptyDraft = emptyDraft
+		}
 	}
 }
 

@@ -52,6 +52,8 @@ type draft struct {
 	retained uint64
 	// isOvertaken means that the only change is a truncation, and that it would remove bytes that were saved after it.
 	isOvertaken bool
+	// hasProvisionalSave means that the gateway may publish a truncation of the base when the lease ends.
+	hasProvisionalSave bool
 	// deferredMask selects the deferredAttributes that the next save sets.
 	deferredMask       protocol.AttributeMask
 	deferredAttributes model.Attributes

@@ -20,8 +20,12 @@ type File struct {
 	// IsUnlinked means that the file had no name when a gateway last reported on it.
 	IsUnlinked bool
 
+	// createdRevision is the revision before the first save. It is not 0 if the create has reused the inode of a deleted object.
+	createdRevision model.Revision
 	// isLocal means that this host has removed the file. See removed.go.
 	isLocal bool
+	// hasLocalRevisions means that SaveLocally has published a revision, which no gateway can store.
+	hasLocalRevisions bool
 	// lastRevision is the newest revision that was read just before a removal, or saved after it.
 	lastRevision *model.Snapshot
 	// unlockedRevision is the newest revision that this host has saved without a lock.
@@ -58,6 +62,9 @@ func (f *File) RecordStat(location model.Location, stat *model.Stat) {
 	}
 }
 
+// IsNeverSaved reports whether f has no save since its creation.
+func (f *File) IsNeverSaved() bool { return f.Newest.Revision == f.createdRevision }
+
 // FindSnapshot returns a copy of revision if that is the base of a handle, and otherwise nil.
 func (f *File) FindSnapshot(revision model.Revision) *model.Snapshot {
 	for _, handle := range f.handles {
@@ -68,11 +75,18 @@ func (f *File) FindSnapshot(revision model.Revision) *model.Snapshot {
 	return nil
 }
 
+const permissionMask = protocol.SetMode | protocol.SetUID | protocol.SetGID
+
 // ApplyAttributes keeps a later save from undoing request.
 func (f *File) ApplyAttributes(request *protocol.SetAttributesRequest) {
 	request.Mask.Copy(&f.Newest.Attributes, &request.Attributes)
 	for _, handle := range f.handles {
-		request.Mask.Copy(&handle.deferredAttributes, &request.Attributes)
+		if handle.conflictCopy == nil {
+			request.Mask.Copy(&handle.deferredAttributes, &request.Attributes)
+			(request.Mask & permissionMask).Copy(&handle.base.Stat.Attributes, &request.Attributes) // for a conflict copy
+		} else if request.Mask&protocol.SetMode != 0 {
+			handle.revokedCopyMode |= ^request.Attributes.Mode
+		}
 		if request.Mask&protocol.SetModifyTime != 0 {
 			handle.modifyTime, handle.isTimeExplicit = request.Attributes.ModifyTime, true
 		}

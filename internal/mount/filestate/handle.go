@@ -39,10 +39,16 @@ type Handle struct {
 	failure error
 	// conflictCopy receives the saves after a conflict.
 	conflictCopy *model.FileRef
+	// revokedCopyMode has the mode bits that the next save removes from conflictCopy, after a chmod of the file.
+	revokedCopyMode uint32
 	// Invariant: preview is nil unless hasBaseContent.
 	preview *preview
-	// emptyDraft is the create or truncation that an extension has replaced, until h reads that extension.
+	// emptyDraft is the create or truncation that the save of another handle has replaced, until h reads that save.
 	emptyDraft *draft
+	// hasForeignExtension means that emptyDraft precedes bytes that may come from another process.
+	hasForeignExtension bool
+	// isRotated means that an unrelated process has renamed the file under this appender.
+	isRotated bool
 
 	file       *File
 	isWritable bool
@@ -101,7 +107,12 @@ func (h *Handle) Stat() model.Stat {
 }
 
 // MarkCreated records that the open of h created the file.
-func (h *Handle) MarkCreated() { h.phase = Bare }
+func (h *Handle) MarkCreated() { h.phase, h.file.createdRevision = Bare, h.base.Stat.Revision }
+
+// IsRewriting reports whether h has changed a saved file other than by appending, so that it is incomplete until the save.
+func (h *Handle) IsRewriting() bool {
+	return (h.IsConflicted() || h.base.Stat.Revision != h.file.createdRevision) && (h.isTruncated() || h.phase == Resized || h.phase == Modified)
+}
 
 // Write replaces the bytes that write covers. With isAppend, its offset is the handle's size.
 func (h *Handle) Write(write model.Extent, isAppend bool, modifyTime int64) {
@@ -116,6 +127,9 @@ func (h *Handle) Write(write model.Extent, isAppend bool, modifyTime int64) {
 // Resize is O_TRUNC and ftruncate.
 func (h *Handle) Resize(size uint64, modifyTime int64) {
 	h.DropOvertakenTruncation()
+	if size == 0 && !h.hasForeignExtension { // This mixes nothing, and follows the saves of its own process.
+		h.emptyDraft = nil
+	}
 	h.restoreEmptyDraft(size)
 	h.beginChange(h.getPhaseAfterResize(size), modifyTime)
 	h.setSize(size)
@@ -144,10 +158,10 @@ func (h *Handle) AdvanceModifyTime(modifyTime int64) bool {
 	return !h.isTimeExplicit
 }
 
-// Interrupt records that a signal killed a process that was changing h. If h IsOverwriting, its next
+// Interrupt records that a signal killed a process that was changing h. If h IsRewriting, its next
 // save becomes a conflict copy, and a truncation alone is not published.
 func (h *Handle) Interrupt() {
-	if h.condition == usable && h.IsOverwriting() && h.phase != Durable {
+	if h.condition == usable && h.IsRewriting() && h.phase != Durable {
 		h.condition = interrupted
 	}
 }

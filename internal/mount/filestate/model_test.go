@@ -52,6 +52,8 @@ type modelHandle struct {
 	base                             []byte
 	changes                          []change
 	isConflicted, isKilled, isFailed bool
+	// isOvertaken means that the only change is a truncation, and that a lock has advanced it over newer bytes.
+	isOvertaken bool
 	// previewed is the handle whose unsaved content is shown, and frozen that content once it is hidden.
 	previewed *modelHandle
 	frozen    []byte
@@ -77,6 +79,16 @@ func (m *modelHandle) hasOnlyAppends() bool {
 
 func (m *modelHandle) isOverwriting() bool {
 	return slices.ContainsFunc(m.changes, func(next change) bool { return !next.isAppend && next.offset < len(m.base) })
+}
+
+// isRewriting reports whether a saved file has a change other than a write at its end.
+func (m *modelHandle) isRewriting() bool {
+	for index, next := range m.changes {
+		if next.data == nil || !next.isAppend && next.offset != len(applyChanges(m.base, m.changes[:index])) {
+			return m.revision > 0
+		}
+	}
+	return false
 }
 
 func (m *modelHandle) isTruncating() bool {
@@ -152,6 +164,7 @@ func (h *host) moveToNewest(handle *modelHandle, changes ...change) {
 	for _, next := range changes {
 		handle.addChange(next)
 	}
+	handle.isOvertaken = false
 	handle.isConflicted, handle.isKilled = false, handle.isKilled && len(handle.changes) > 0
 }
 
@@ -175,7 +188,7 @@ func (h *host) Open(t *rapid.T) {
 }
 
 func (h *host) applyChange(writer *modelHandle, next change) {
-	writer.previewed, writer.frozen = nil, nil
+	writer.previewed, writer.frozen, writer.isOvertaken = nil, nil, false
 	before := writer.getContent()
 	if writer.addChange(next); !writer.canShowChanges() {
 		h.freezePreviews(writer, before)
@@ -198,6 +211,9 @@ func (h *host) Write(t *rapid.T) {
 
 func (h *host) Truncate(t *rapid.T) {
 	writer := h.drawHandle(t, true)
+	if writer.isOvertaken { // The new truncation replaces the old one, also that of a killed process.
+		writer.changes, writer.isKilled = nil, false
+	}
 	writer.actual.Resize(0, 0)
 	h.applyChange(writer, change{step: h.step})
 }
@@ -216,6 +232,9 @@ func (h *host) Save(t *rapid.T) {
 	case canPublish && saver.revision == h.stat.Revision:
 		h.addRevision(content, !saver.isOverwriting())
 		saver.actual.FinishSave(request, &protocol.FileReply{Outcome: protocol.OutcomeApplied, Snapshot: *h.getSnapshot()}, h.followSave(saver))
+		for _, other := range h.handles {
+			other.actual.ObservePreview(other.actual.Size()) // as in Refresh
+		}
 	case canPublish && request.Append && saver.revision >= h.stat.ImportRevision:
 		h.addRevision(applyChanges(h.content, saver.changes), true)
 		saver.actual.FinishSave(request, &protocol.FileReply{Outcome: protocol.OutcomeMerged, Snapshot: *h.getSnapshot()}, nil)
@@ -226,6 +245,7 @@ func (h *host) Save(t *rapid.T) {
 		saver.actual.FinishSave(request, &protocol.FileReply{Outcome: protocol.OutcomeConflict, Snapshot: model.Snapshot{Stat: stat}}, nil)
 		h.freezePreviews(saver, content)
 		saver.revision, saver.base, saver.changes, saver.isConflicted, saver.isKilled = 1, content, nil, true, false
+		saver.isOvertaken = false
 		return
 	}
 	h.moveToNewest(saver)
@@ -247,6 +267,8 @@ func (h *host) followSave(saver *modelHandle) (relatives []*Handle) {
 		case !other.isTruncating():
 			h.moveToNewest(other)
 		case other.revision < h.stat.ImportRevision:
+		case other.isOvertaken:
+			h.moveToNewest(other)
 		case other.changes[0].step > saver.changes[len(saver.changes)-1].step:
 			h.moveToNewest(other, other.changes...)
 		case saver.isTruncating() || len(saver.base) == 0 || other.revision < saver.revision,
@@ -286,8 +308,10 @@ func (h *host) Lock(t *rapid.T) {
 	case options.HidesChanges, locker.hasWrites() && locker.isTruncating():
 	default:
 		h.moveToNewest(locker, locker.pinChanges()...)
-		if content := locker.getContent(); len(h.content) == 0 && len(content) > 0 && !locker.hasOnlyAppends() && !slices.Contains(content, 0) {
-			locker.changes = []change{{step: h.step, data: content}} // An advance repeats the writes in the order of their offsets.
+		locker.isOvertaken = locker.isTruncating()
+		content, size := locker.getContent(), len(h.content)
+		if len(content) > size && !locker.isOverwriting() && !locker.hasOnlyAppends() && !slices.Contains(content[size:], 0) {
+			locker.changes = []change{{step: h.step, offset: size, data: content[size:]}} // An advance repeats the writes in the order of their offsets.
 		}
 		require.True(t, !locker.hasWrites() || bytes.HasPrefix(locker.getContent(), h.content), "the handle hides bytes that it has not seen")
 	}
@@ -321,7 +345,7 @@ func (h *host) End(t *rapid.T) {
 	switch rapid.SampledFrom([]string{"kill", "close", "fail"}).Draw(t, "kind") {
 	case "kill":
 		ended.actual.Interrupt()
-		ended.isKilled = ended.isKilled || ended.isOverwriting()
+		ended.isKilled = ended.isKilled || ended.isRewriting()
 		return
 	case "close":
 		ended.actual.Close()

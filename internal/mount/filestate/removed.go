@@ -11,18 +11,34 @@ import (
 // MarkLocal records that this host has removed the last name of f.
 func (f *File) MarkLocal() { f.isLocal, f.IsUnlinked = true, true }
 
+// MarkRotated records that h appends to a log that an unrelated process has renamed.
+func (h *Handle) MarkRotated() { h.isRotated = true }
+
+// IsRotated reports whether MarkRotated was called.
+func (h *Handle) IsRotated() bool { return h.isRotated }
+
+// survivesRemoval reports whether the saves of h need a conflict copy after this host has removed their Target.
+// They end on the host only if it has removed the file that h opened, other than by a log rotation.
+func (h *Handle) survivesRemoval() bool {
+	return h.isRotated || h.conflictCopy != nil && !h.file.isLocal
+}
+
+func (h *Handle) sharesLocalRevisions() bool {
+	return h.file.isLocal && !h.isRotated
+}
+
 // MarkUnlinked records that this host removed h's Target.
 func (h *Handle) MarkUnlinked() {
 	if h.conflictCopy == nil {
 		h.file.MarkLocal()
-	} else {
+	} else if !h.survivesRemoval() {
 		h.lineage = Unlinked
 	}
 }
 
 // IsLocal reports whether h is saved by SaveLocally.
 func (h *Handle) IsLocal() bool {
-	return h.lineage == Unlinked || h.file.isLocal && h.conflictCopy == nil
+	return h.lineage == Unlinked || h.sharesLocalRevisions() && h.conflictCopy == nil
 }
 
 // RecordLastRevision keeps snapshot for the time after a removal.
@@ -33,7 +49,7 @@ func (f *File) RecordLastRevision(snapshot *model.Snapshot) {
 }
 
 // FindLastRevision returns a copy of the newest revision of the file that the host has. It returns nil if there is
-// none, or if h belongs to a conflict copy and could only make another.
+// none, or if h could only make another conflict copy from it, or could not send it to a gateway.
 func (h *Handle) FindLastRevision() *model.Snapshot {
 	last := h.file.lastRevision
 	for _, other := range h.file.handles {
@@ -41,7 +57,7 @@ func (h *Handle) FindLastRevision() *model.Snapshot {
 			last = &other.base
 		}
 	}
-	if last == nil || h.conflictCopy != nil && !h.file.isLocal {
+	if last == nil || (h.conflictCopy != nil || h.file.hasLocalRevisions) && !h.sharesLocalRevisions() {
 		return nil
 	}
 	return new(*last)
@@ -79,7 +95,7 @@ func (h *Handle) SaveLocally(isLocked bool, relatives []*Handle) {
 	request.Locked, reply.Snapshot.Stat = isLocked, stat
 	if h.FinishSave(request, reply, relatives); canPublish {
 		h.replaceBaseExtents(coalesceExtents(h.base.Extents))
-		file.lastRevision = new(h.base)
+		file.lastRevision, file.hasLocalRevisions = new(h.base), true
 	} else {
 		h.conflictCopy, h.lineage = new(file.Ref), Unlinked
 	}

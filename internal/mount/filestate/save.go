@@ -26,6 +26,10 @@ func (h *Handle) describeChanges(needsBase bool) *protocol.SaveRequest {
 		File: h.Target(), Base: h.base.Stat.Revision, BaseSize: h.base.Stat.Size, Retained: h.retained, Size: h.size,
 		Writes: h.ListWrites(), ModifyTime: h.modifyTime, Append: h.phase == Appended,
 		Mask: h.deferredMask, Attributes: h.deferredAttributes, AdvancesTime: !h.isTimeExplicit, Unfinished: h.condition == interrupted,
+		SurvivesRemoval: h.survivesRemoval(),
+	}
+	if mode := h.base.Stat.Attributes.Mode; h.conflictCopy != nil && mode&h.revokedCopyMode != 0 {
+		request.Mask, request.Attributes.Mode = request.Mask|protocol.SetMode, mode&^h.revokedCopyMode
 	}
 	if needsBase {
 		request.BaseSnapshot = &model.Snapshot{Stat: h.base.Stat, Extents: h.base.Extents.Clip(0, h.retained)}
@@ -33,12 +37,24 @@ func (h *Handle) describeChanges(needsBase bool) *protocol.SaveRequest {
 	return request
 }
 
+// NewWithdrawal returns the request that cancels the provisional truncation of a killed writer, or nil.
+// A save of written bytes has that effect too.
+func (h *Handle) NewWithdrawal() *protocol.SaveRequest {
+	if h.condition != interrupted || !h.hasProvisionalSave || h.HasWrites() {
+		return nil
+	}
+	return &protocol.SaveRequest{File: h.Target(), Base: h.base.Stat.Revision, Withdraw: true}
+}
+
+// FinishWithdrawal records that the request from NewWithdrawal has applied.
+func (h *Handle) FinishWithdrawal() { h.hasProvisionalSave = false }
+
 // FinishSave makes the saved content h's base. relatives lists the handles that were opened by the
 // saving process or by one of its ancestors, and have no save in flight.
 func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileReply, relatives []*Handle) {
 	switch {
 	case request.Provisional:
-		if h.phase == Bare {
+		if h.hasProvisionalSave = true; h.phase == Bare {
 			h.phase = Durable
 		}
 		return
@@ -69,7 +85,7 @@ func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileR
 	}
 	if h.isAttached() {
 		for _, other := range h.file.handles {
-			if other != h {
+			if other != h && (!h.IsLocal() || other.sharesLocalRevisions()) {
 				other.followSave(h, request, &saved, slices.Contains(relatives, other))
 			}
 		}
@@ -77,7 +93,7 @@ func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileR
 		h.freezeConflictedPreviews(&saved)
 	}
 	h.freezePreviews()
-	if h.draft = newDraft(saved); h.condition == interrupted {
+	if h.draft, h.revokedCopyMode = newDraft(saved), 0; h.condition == interrupted {
 		h.condition = usable
 	}
 }
@@ -85,15 +101,21 @@ func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileR
 // followSave advances h, if it should, to the revision that saver has published with request.
 func (h *Handle) followSave(saver *Handle, request *protocol.SaveRequest, saved *model.Snapshot, isRelative bool) {
 	switch {
-	case h.IsPreviewing(saver) && (h.preview.isObserved || !h.isWritable || isRelative):
+	case h.IsPreviewing(saver) && (h.preview.isObserved || !h.isWritable):
 		h.replaceDraft(newDraft(*saved), &h.advanceCounts.Extensions)
+	case h.IsPreviewing(saver) && isRelative:
+		h.replaceEmptyDraft(saved, &h.advanceCounts.Extensions)
 	case h.IsPreviewing(saver):
 		h.EndPreview()
 	case !isRelative, !h.isWritable, h.HasWrites(), !h.isAttached(), saved.Stat.Revision <= h.base.Stat.Revision,
 		saved.Stat.ImportRevision > h.base.Stat.Revision && !h.hasBaseContent():
 		h.onChange()
 	case h.hasBaseContent(), h.isOvertaken, h.changeIndex < saver.changeIndex && h.isTruncationObsolete(saver, saved):
-		h.replaceDraft(newDraft(*saved), &h.advanceCounts.Replacements)
+		if len(request.Writes) > 0 || h.emptyDraft != nil {
+			h.replaceEmptyDraft(saved, &h.advanceCounts.Replacements)
+		} else {
+			h.replaceDraft(newDraft(*saved), &h.advanceCounts.Replacements)
+		}
 	default:
 		// h has a truncation that saver did not see. It does not remove bytes that were written later.
 		rebased := h.rebaseOnto(*saved)

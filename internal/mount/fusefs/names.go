@@ -149,6 +149,9 @@ func (fs *fileSystem) renameEntry(input *fuse.RenameIn, source, target model.Loc
 	defer fs.beginDirectoryChange(moved)()
 	defer fs.beginDirectoryChange(fs.entries[target])()
 	fs.mutex.Unlock()
+	if moved != nil { // The save before the rename must include mapped stores.
+		fs.dropWriterPages(getThread(&input.InHeader), func(other *node) bool { return other.stat.Inode == moved.stat.Inode })
+	}
 	changeTime, err := fs.client.RenameEntry(getThread(&input.InHeader), &protocol.RenameRequest{Source: source, Target: target, NoReplace: input.Flags != 0, User: model.MakeUser(input.Uid)})
 	if err != nil {
 		return err
