@@ -24,7 +24,8 @@ type storeProxy struct {
 
 // startProxiedCluster returns a cluster of one gateway, whose S3 requests pass through the proxy.
 func startProxiedCluster(t *testing.T, gatewayArguments ...string) (*fixture, *storeProxy) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: slices.Concat(gatewayArguments, longLease)})
+	// The first process has no feed, because the queue would give events to its last receive after it has ended.
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append([]string{"--queue-url="}, longLease...)})
 	f.runTool("sync", f.directory)
 	target, err := url.Parse(f.cluster.Info.S3Endpoint)
 	require.NoError(t, err)
@@ -39,7 +40,7 @@ func startProxiedCluster(t *testing.T, gatewayArguments ...string) (*fixture, *s
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { (*proxy.handler.Load())(writer, request) }))
 	t.Cleanup(server.Close)
 	gateway := f.cluster.Gateways[0]
-	gateway.Args = append(gateway.Args, "--s3-endpoint", server.URL)
+	gateway.Args = slices.Concat(gateway.Args, []string{"--s3-endpoint", server.URL, "--queue-url", f.cluster.Info.QueueURL}, gatewayArguments)
 	f.restartFirstGateway()
 	return f, proxy
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 )
 
@@ -39,7 +40,7 @@ func (o *ownVersions) isEcho(key string, hints engine.Hints) bool {
 		hash := hashKeyVersion(key, version)
 		_, isCurrent := o.current[hash]
 		_, isPrevious := o.previous[hash]
-		return !isCurrent && !isPrevious
+		return !isCurrent && !isPrevious || version == bucket.NullVersion
 	}
 	return !slices.ContainsFunc(created, isForeign) && !slices.ContainsFunc(markers, isForeign)
 }

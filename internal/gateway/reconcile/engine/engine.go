@@ -87,10 +87,19 @@ type Key struct {
 	// SettleTime is when the key stops waiting for a write with an unknown outcome. It starts as the
 	// beginning of the term plus bucket.WriteLifetime.
 	SettleTime time.Duration
+	// refusedNonce is that of the last intent whose write the store refused.
+	refusedNonce uint64
+	// auditDeadline, if not 0, is when audits stop waiting for metadata that the store withholds.
+	auditDeadline time.Duration
 }
 
 // ErrWritePending means that the key waits for the outcome of a write, so nothing else may happen to it.
 var ErrWritePending = status.Errorf(status.Unavailable, "the outcome of a write to the bucket is not known yet")
+
+// refusalError is the bucket.Object.Refusal of a version whose metadata a procedure needs.
+type refusalError struct{ error }
+
+func (e refusalError) Unwrap() error { return e.error }
 
 // errChanged means that a concurrent command invalidated a step.
 var errChanged = status.Errorf(status.Stale, "the key or its directory changed during reconciliation")
@@ -161,9 +170,13 @@ func (e *Engine) advanceRecord(ctx context.Context, state keyState, transition k
 	return err
 }
 
-// headObject returns nil for a version that does not exist.
+// headObject returns nil for a version that does not exist. It fails if the store withholds the metadata.
 func (e *Engine) headObject(ctx context.Context, key string, version model.VersionID) (*bucket.Object, error) {
-	return e.headListedObject(ctx, key, version)
+	object, err := e.headListedObject(ctx, key, version)
+	if object != nil && object.Refusal != nil {
+		return nil, refusalError{object.Refusal}
+	}
+	return object, err
 }
 
 // headListedObject is headObject for a caller that handles bucket.Object.Refusal, or needs no metadata.
@@ -180,6 +193,14 @@ func getVersionID(object *bucket.Object) model.VersionID {
 		return ""
 	}
 	return object.Version
+}
+
+// isVersion reports whether object is version. An absent object, which is nil, equals a version without an id.
+func isVersion(object *bucket.Object, version *model.ObjectRef) bool {
+	if object == nil {
+		return version.Version == ""
+	}
+	return bucket.IsSameVersion(&object.ObjectRef, version)
 }
 
 func (e *Engine) limitConcurrency(limit int) int {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -206,10 +207,30 @@ func (e *Engine) writeKey(ctx context.Context, state keyState, source *namespace
 		unknownOutcomeCount.Inc()
 		return writeErr
 	}
+	if bucket.IsWriteRefused(writeErr) {
+		return e.finishRefusedWrite(ctx, state, writeErr)
+	}
 	if err := e.finishWrite(ctx, state, &keytable.Outcome{Applied: writeErr == nil, Version: version}); err != nil {
 		return err
 	}
 	return writeErr
+}
+
+// finishRefusedWrite searches the history for a write that failed with refusal, since a load balancer
+// can have repeated a request that took effect. It returns refusal unless it finds a new object version.
+func (e *Engine) finishRefusedWrite(ctx context.Context, state keyState, refusal error) error {
+	intent := state.Record.Intent
+	if !bucket.IsWriteConflict(refusal) || intent.IsDelete() { // otherwise the first request can still be in progress
+		state.refusedNonce = intent.Nonce
+	}
+	outcome, err := e.findOutcome(ctx, state)
+	if err != nil {
+		return status.Errorf(status.GetCode(cmp.Or(IgnoreStale(refusal), err)), "%v; then: %v", refusal, err)
+	}
+	if err := e.finishWrite(ctx, state, outcome); err != nil || outcome.Version.Exists() {
+		return err
+	}
+	return refusal
 }
 
 func (e *Engine) finishWrite(ctx context.Context, state keyState, outcome *keytable.Outcome) error {

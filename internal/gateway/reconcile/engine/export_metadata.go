@@ -2,12 +2,15 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/errgroup"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 const (
@@ -40,8 +43,11 @@ func (e *Engine) getExportMetadata(ctx context.Context, key string, version mode
 		}
 	}
 	object, err := e.headObject(ctx, key, version)
+	if refusal, isRefusal := errors.AsType[refusalError](err); isRefusal && status.Is(refusal, status.InvalidArgument) {
+		return exportMetadata{}, nil // the version is encrypted with a customer's key, which the gateway never uses
+	}
 	id, replaced := parseExportMetadata(object)
-	if object != nil && e.exportMetadata != nil {
+	if object != nil && version != bucket.NullVersion && e.exportMetadata != nil {
 		e.exportMetadata.Set(versionKey{key, version}, exportMetadata{id, replaced})
 	}
 	return exportMetadata{id, replaced}, err

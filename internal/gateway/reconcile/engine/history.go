@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +17,9 @@ import (
 
 // waitRecordInterval is how much of the wait for an unknown outcome a leader change can lose.
 const waitRecordInterval = 3 * time.Second
+
+// auditRefusalTimeout is how long an audit waits for metadata that the store withholds. Then it keeps the suspect.
+const auditRefusalTimeout = 45 * time.Second
 
 // historyItem is a version or a delete marker in the history of a key.
 type historyItem struct {
@@ -57,21 +61,37 @@ func (e *Engine) resolveIntent(ctx context.Context, state keyState) error {
 	if record.Intent.IsDelete() && !isSettled {
 		return ErrWritePending // a delete marker has no metadata that could identify it earlier
 	}
-	history, err := e.readHistory(ctx, state.Name, record.GetCurrent().ID)
+	outcome, err := e.findOutcome(ctx, state)
 	if err != nil {
 		return err
 	}
-	outcome := &keytable.Outcome{}
-	if record.Intent.IsDelete() {
-		outcome.CandidateMarkers = findDeleteMarkers(history, record.GetCurrent().ETag)
-	} else if outcome.Version, err = e.findExport(ctx, state.Name, history, record.Intent.ID, record.Intent.Size); err != nil {
-		return err
-	}
-	if outcome.Applied = outcome.Version.Exists() || len(outcome.CandidateMarkers) > 0; !outcome.Applied && !isSettled {
+	if !outcome.Applied && !isSettled {
 		return ErrWritePending
 	}
-	outcome.IsAbandoned = !outcome.Version.Exists()
 	return e.finishWrite(ctx, state, outcome)
+}
+
+// findOutcome returns what the version history shows of the intent of state.
+func (e *Engine) findOutcome(ctx context.Context, state keyState) (*keytable.Outcome, error) {
+	intent, known := state.Record.Intent, state.Record.GetCurrent()
+	history, err := e.readHistory(ctx, state.Name, known.ID)
+	if err != nil {
+		return nil, err
+	}
+	outcome := &keytable.Outcome{}
+	if intent.IsDelete() {
+		outcome.CandidateMarkers = findDeleteMarkers(history, known.ETag)
+	} else {
+		candidates := slices.DeleteFunc(history, func(item historyItem) bool {
+			return item.Size != intent.Size || item.ID == known.ID && item.ID != bucket.NullVersion
+		})
+		if outcome.Version, err = e.findExport(ctx, state.Name, candidates, intent.ID); err != nil {
+			return nil, err
+		}
+	}
+	outcome.Applied = outcome.Version.Exists() || len(outcome.CandidateMarkers) > 0
+	outcome.IsAbandoned = !outcome.Version.Exists() && state.refusedNonce != intent.Nonce
+	return outcome, nil
 }
 
 // findDeleteMarkers returns the markers that a delete with the condition etag can have created. If an
@@ -92,21 +112,6 @@ func findDeleteMarkers(history []historyItem, etag string) (markers []model.Vers
 }
 
 func isMultipartETag(etag string) bool { return strings.Contains(etag, "-") }
-
-// findExport returns the oldest version in history with the export id. Any newer one is an object
-// client's copy of it.
-func (e *Engine) findExport(ctx context.Context, key string, history []historyItem, id string, size uint64) (keytable.Version, error) {
-	for _, item := range slices.Backward(history) {
-		if item.isMarker || item.Size != size {
-			continue
-		}
-		object, err := e.headObject(ctx, key, item.ID)
-		if found, _ := parseExportMetadata(object); err != nil || found == id {
-			return item.Version, err
-		}
-	}
-	return keytable.Version{}, nil
-}
 
 // auditVersions recovers each of announced that lies directly below a gateway write which did not
 // mean to replace it. S3 permits that if the ETags are equal or the version is a multipart upload.
@@ -134,7 +139,10 @@ func (e *Engine) auditVersions(ctx context.Context, state keyState, announced []
 			continue
 		}
 		var isShadowed bool
-		if isShadowed, err = e.isShadowedBy(ctx, state, above, suspect.Version); isShadowed && err == nil {
+		if isShadowed, err = e.isShadowedBy(ctx, state, above, suspect.Version); e.isRefusalOverdue(state.Key, err) {
+			isShadowed, err = true, nil
+		}
+		if isShadowed && err == nil {
 			mode := keytable.ImportShadowed
 			if deletion := state.Record.History.FindBurial(above.ID, suspect.ID); deletion != nil && index == 1 && !deletion.IsInferred {
 				mode = keytable.ImportRestored
@@ -142,7 +150,19 @@ func (e *Engine) auditVersions(ctx context.Context, state keyState, announced []
 			err = e.recoverVersion(ctx, state.Key, suspect.ID, mode)
 		}
 	}
+	if err == nil {
+		state.auditDeadline = 0
+	}
 	return err
+}
+
+// isRefusalOverdue reports whether err is a refusalError, and the audits of key have met one for auditRefusalTimeout.
+func (e *Engine) isRefusalOverdue(key *Key, err error) bool {
+	if _, isRefusal := errors.AsType[refusalError](err); !isRefusal {
+		return false
+	}
+	key.auditDeadline = cmp.Or(key.auditDeadline, e.Clock.Now()+auditRefusalTimeout)
+	return e.Clock.Now() >= key.auditDeadline
 }
 
 func (e *Engine) isShadowedBy(ctx context.Context, state keyState, above historyItem, suspect keytable.Version) (bool, error) {
@@ -159,22 +179,12 @@ func (e *Engine) isShadowedBy(ctx context.Context, state keyState, above history
 	return e.isOriginalExport(ctx, state.Name, above.Version, export)
 }
 
-// isOriginalExport is false if version has the metadata export only because an object client copied it.
-func (e *Engine) isOriginalExport(ctx context.Context, key string, version keytable.Version, export exportMetadata) (bool, error) {
-	history, err := e.readHistory(ctx, key, export.replaced)
-	if err != nil {
-		return false, err
-	}
-	original, err := e.findExport(ctx, key, history, export.id, version.Size)
-	return original.ID == version.ID, err
-}
-
 func (e *Engine) recoverVersion(ctx context.Context, key *Key, version model.VersionID, mode keytable.ImportMode) error {
 	state, err := e.readSettledState(ctx, key)
 	if err != nil {
 		return err
 	}
-	object, err := e.headObject(ctx, key.Name, version)
+	object, err := e.headListedObject(ctx, key.Name, version)
 	if object == nil {
 		return err
 	}

@@ -39,7 +39,7 @@ func appendMissing(list, additions []model.VersionID) []model.VersionID {
 }
 
 func (h *Hints) areKnownTo(record *keytable.Record) bool {
-	isUnknown := func(version model.VersionID) bool { return !record.Knows(version) }
+	isUnknown := func(version model.VersionID) bool { return version == bucket.NullVersion || !record.Knows(version) }
 	return !h.IsForced && !h.HasOtherEvent && !slices.ContainsFunc(h.Created, isUnknown) && !slices.ContainsFunc(h.Markers, isUnknown)
 }
 
@@ -70,10 +70,14 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 				return e.deliverVersion(ctx, state, object, &keytable.Import{Mode: keytable.ImportTrusted})
 			}
 		}
-		current, err := e.headObject(ctx, key.Name, "")
+		current, err := e.headListedObject(ctx, key.Name, "")
+		isChanged := !isVersion(current, state.Record.GetCurrent().MakeRef(key.Name))
+		if err == nil && !isChanged {
+			isChanged, err = e.hasNewPermissions(ctx, state, current)
+		}
 		switch {
 		case err != nil:
-		case getVersionID(current) != state.Record.GetCurrent().ID:
+		case isChanged:
 			request := &keytable.Import{Mode: keytable.ImportAnnounced, MayHavePredecessor: getVersionID(current) != hints.FirstVersion}
 			if hints.IsForced {
 				request.Mode = keytable.ImportCurrent
@@ -163,7 +167,7 @@ func (e *Engine) applyImport(ctx context.Context, state keyState, request *keyta
 		return last != nil && len(last.Stamp) == 0, nil
 	}
 	if !request.Mode.IsRecovery() {
-		return answered.Record.Base.ID == request.Version.ID, nil
+		return answered.Record.Base == request.Version, nil
 	}
 	return answered.Record.Knows(request.Version.ID), nil
 }

@@ -16,21 +16,17 @@ import (
 
 // identifyLateWrite returns nil unless object, which may be nil, is an abandoned write of the gateway.
 func (e *Engine) identifyLateWrite(ctx context.Context, state keyState, object *bucket.Object) (*keytable.LateWrite, error) {
-	if len(state.Record.Abandoned) == 0 {
-		return nil, nil
+	for _, write := range state.Record.Abandoned {
+		if write.DeletedETag != "" {
+			continue
+		}
+		if isOwn, err := e.IsOwnWrite(ctx, object, write.Nonce, write.Size); err != nil {
+			return nil, err
+		} else if isOwn {
+			return &keytable.LateWrite{Nonce: write.Nonce, Version: keytable.NewVersion(&object.ObjectRef)}, nil
+		}
 	}
-	id, replaced := parseExportMetadata(object)
-	index := slices.IndexFunc(state.Record.Abandoned, func(write keytable.AbandonedWrite) bool {
-		return write.DeletedETag == "" && formatExportID(state.Name, write.Nonce) == id
-	})
-	if index < 0 {
-		return nil, nil
-	}
-	version := keytable.NewVersion(&object.ObjectRef)
-	if isOriginal, err := e.isOriginalExport(ctx, state.Name, version, exportMetadata{id, replaced}); err != nil || !isOriginal {
-		return nil, err
-	}
-	return &keytable.LateWrite{Nonce: state.Record.Abandoned[index].Nonce, Version: version}, nil
+	return nil, nil
 }
 
 // adoptLateWrite records that late is current. If it hides a change that is not imported yet, that
@@ -40,7 +36,7 @@ func (e *Engine) adoptLateWrite(ctx context.Context, state keyState, late *keyta
 	if err != nil {
 		return err
 	}
-	if id := getVersionID(hidden); id == state.Record.GetCurrent().ID {
+	if isVersion(hidden, state.Record.GetCurrent().MakeRef(state.Name)) {
 		return e.advanceRecord(ctx, state, keytable.Transition{LateWrite: late})
 	}
 	if err := e.importChange(ctx, state, hidden, &keytable.Import{}); err != nil {
@@ -93,12 +89,12 @@ func (e *Engine) canBeLateDelete(ctx context.Context, state keyState) (bool, err
 			return false, err
 		}
 	}
-	return slices.Contains(state.Record.Abandoned, keytable.AbandonedWrite{DeletedETag: deleted.ETag}), err
+	return state.Record.HasAbandonedDelete(deleted.ETag), err
 }
 
 // examineVersion returns a version of the key, or nil, and whether it is an abandoned write.
 func (e *Engine) examineVersion(ctx context.Context, state keyState, version model.VersionID) (object *bucket.Object, isLate bool, err error) {
-	if object, err = e.headObject(ctx, state.Name, version); err != nil {
+	if object, err = e.headListedObject(ctx, state.Name, version); err != nil {
 		return nil, false, err
 	}
 	late, err := e.identifyLateWrite(ctx, state, object)

@@ -75,11 +75,11 @@ func (e *Engine) fillEntry(ctx context.Context, location model.Location) error {
 // checkFile waits for the key's worker only if there is something to import, so that a long export
 // or an unknown outcome does not delay an open.
 func (e *Engine) checkFile(ctx context.Context, key string, entry *bucketsync.EntrySummary) error {
-	current, err := e.headObject(ctx, key, "")
+	current, err := e.headListedObject(ctx, key, "")
 	if err != nil {
 		return err
 	}
-	if entry.Sync.RefersTo(key, getVersionID(current)) {
+	if source := entry.Sync.Source; source != nil && source.Key == key && isVersion(current, source) {
 		if !entry.NeedsMetadata {
 			return nil
 		}
@@ -89,10 +89,15 @@ func (e *Engine) checkFile(ctx context.Context, key string, entry *bucketsync.En
 	if err != nil {
 		return err
 	}
-	intent := reply.Record.Intent
-	id, _ := parseExportMetadata(current)
-	isOwnWrite := intent != nil && intent.ID == id && intent.IsDelete() == (current == nil)
-	if !isOwnWrite && reply.Record.Base.ID != getVersionID(current) {
+	isKnown := isVersion(current, reply.Record.Base.MakeRef(key))
+	if intent := reply.Record.Intent; !isKnown && intent != nil && intent.IsDelete() {
+		isKnown = current == nil
+	} else if !isKnown && intent != nil && current != nil && current.Refusal == nil {
+		if isKnown, err = e.IsOwnWrite(ctx, current, intent.Nonce, &intent.Size); err != nil {
+			return err
+		}
+	}
+	if !isKnown {
 		if err := e.ImportKeys(ctx, []KeyHints{forceKey(key)}); err != nil || !entry.NeedsMetadata {
 			return err
 		}
@@ -165,7 +170,7 @@ func (e *Engine) headSource(ctx context.Context, entry *bucketsync.EntrySummary)
 			return nil, IgnoreStale(err)
 		}
 		if !directory.Listed {
-			marker, err := e.headObject(ctx, directory.Prefix, "")
+			marker, err := e.headListedObject(ctx, directory.Prefix, "")
 			if marker != nil { // a chmod must replace the marker, and so needs its version
 				err = e.ImportKeys(ctx, []KeyHints{forceKey(marker.Key)})
 			}
@@ -179,5 +184,5 @@ func (e *Engine) headSource(ctx context.Context, entry *bucketsync.EntrySummary)
 	if source == nil {
 		return nil, nil
 	}
-	return e.headObject(ctx, source.Key, source.Version)
+	return e.headListedObject(ctx, source.Key, source.Version)
 }

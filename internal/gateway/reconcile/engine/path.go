@@ -77,7 +77,7 @@ func (e *Engine) addSubdirectory(ctx context.Context, parent model.InodeID, pref
 	}
 	subdirectory := bucketsync.Subdirectory{Parent: parent, Prefix: prefix, Attributes: &defaults.Directory, NeedsMetadata: !isFinal}
 	if !fromListing && e.LookupName != nil { // The event of the prefix's marker can be late or lost.
-		marker, err := e.headObject(ctx, prefix, "")
+		marker, err := e.headListedObject(ctx, prefix, "")
 		if err != nil {
 			return 0, err
 		}

@@ -65,7 +65,7 @@ func (e *Engine) inheritFromPredecessors(ctx context.Context, metadata *namespac
 		end = min(2*start+1, start+predecessorConcurrency, len(versions), maxPredecessorCount)
 		predecessors := make([]*bucket.Object, end-start)
 		if err := e.runConcurrently(ctx, len(predecessors), predecessorConcurrency, func(ctx context.Context, index int) (err error) {
-			predecessors[index], err = e.headObject(ctx, object.Key, versions[start+index])
+			predecessors[index], err = e.headListedObject(ctx, object.Key, versions[start+index])
 			return err
 		}); err != nil {
 			return err

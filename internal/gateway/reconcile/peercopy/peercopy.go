@@ -102,7 +102,7 @@ func (s *Service) Copy(ctx context.Context, upload *content.Upload) (model.Objec
 	case result.Code == status.OK:
 		return result.Object, nil
 	case result.isFinal():
-		return model.ObjectRef{}, &status.Error{Code: result.Code, Message: result.Cause}
+		return model.ObjectRef{}, bucket.NewRefusalError(result.Code, result.Cause)
 	}
 	return s.upload(ctx, upload)
 }

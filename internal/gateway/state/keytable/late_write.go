@@ -27,16 +27,21 @@ func (r *Record) abandonWrite(intent *Intent) {
 		write = AbandonedWrite{DeletedETag: r.GetCurrent().ETag}
 		r.exemptCurrentFromAudit()
 	}
-	if !slices.Contains(r.Abandoned, write) {
+	if !r.HasAbandonedDelete(write.DeletedETag) {
 		r.Abandoned = appendBounded(r.Abandoned, write, maxAbandonedCount)
 	}
+}
+
+// HasAbandonedDelete reports whether a delete with the condition etag can still take effect.
+func (r *Record) HasAbandonedDelete(etag string) bool {
+	return etag != "" && slices.ContainsFunc(r.Abandoned, func(write AbandonedWrite) bool { return write.DeletedETag == etag })
 }
 
 // attributeMarkerDelete takes the first removal of a directory marker for the abandoned delete, so the
 // namespace restores it once. All markers have one ETag, and an object client must be able to delete one.
 func (r *Record) attributeMarkerDelete(request *Import) {
 	if request.IsRacing && request.Directory != 0 && !request.Version.Exists() && r.Base.Size == 0 && strings.HasSuffix(request.Key, "/") {
-		r.Abandoned = slices.DeleteFunc(r.Abandoned, func(write AbandonedWrite) bool { return write == AbandonedWrite{DeletedETag: r.Base.ETag} })
+		r.Abandoned = slices.DeleteFunc(r.Abandoned, func(write AbandonedWrite) bool { return write.DeletedETag == r.Base.ETag })
 	}
 }
 
@@ -49,7 +54,7 @@ func (r *Record) exemptCurrentFromAudit() {
 
 // adoptLateWrite marks the key, so that the next export replaces write with the namespace's state.
 func adoptLateWrite(txn *statemachine.Txn, key string, record *Record, write *LateWrite) {
-	record.Abandoned = slices.DeleteFunc(record.Abandoned, func(other AbandonedWrite) bool { return other == AbandonedWrite{Nonce: write.Nonce} })
+	record.Abandoned = slices.DeleteFunc(record.Abandoned, func(other AbandonedWrite) bool { return other.DeletedETag == "" && other.Nonce == write.Nonce })
 	record.exemptCurrentFromAudit()
 	record.setLate(&write.Version)
 	record.Sequence++

@@ -1,0 +1,62 @@
+package engine
+
+import (
+	"context"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+)
+
+// Object clients copy the metadata of the versions that they read, so an export id alone does not
+// identify a write of the gateway. That is the oldest version with the id.
+
+// IsOwnWrite reports whether object, which may be nil, is the version that the export with nonce created.
+// size is that of the export, or nil if it is unknown.
+func (e *Engine) IsOwnWrite(ctx context.Context, object *bucket.Object, nonce uint64, size *uint64) (bool, error) {
+	if object == nil || size != nil && object.Size != *size {
+		return false, nil
+	}
+	if object.Refusal != nil {
+		return false, refusalError{object.Refusal}
+	}
+	id, replaced := parseExportMetadata(object)
+	if id != formatExportID(object.Key, nonce) {
+		return false, nil
+	}
+	return e.isOriginalExport(ctx, object.Key, keytable.NewVersion(&object.ObjectRef), exportMetadata{id, replaced})
+}
+
+// isOriginalExport is false if version has the metadata export only because an object client copied it.
+func (e *Engine) isOriginalExport(ctx context.Context, key string, version keytable.Version, export exportMetadata) (bool, error) {
+	history, err := e.readHistory(ctx, key, version.ID, export.replaced)
+	if err != nil {
+		return false, err
+	}
+	index := findHistoryIndex(history, version.ID)
+	if index < 0 {
+		return false, nil
+	}
+	for _, older := range history[index+1:] {
+		if older.isMarker || older.ID == export.replaced && older.ID != bucket.NullVersion {
+			continue
+		}
+		if other, err := e.getExportMetadata(ctx, key, older.ID); err != nil || other.id == export.id {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// findExport returns the oldest version in history with the export id, or the zero Version.
+func (e *Engine) findExport(ctx context.Context, key string, history []historyItem, id string) (keytable.Version, error) {
+	for _, item := range slices.Backward(history) {
+		if item.isMarker {
+			continue
+		}
+		if export, err := e.getExportMetadata(ctx, key, item.ID); err != nil || export.id == id {
+			return item.Version, err
+		}
+	}
+	return keytable.Version{}, nil
+}
