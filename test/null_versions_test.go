@@ -57,7 +57,8 @@ func TestCopyFromAnOverwrittenNullVersionMixesNoBytes(t *testing.T) {
 		f.putObject("small", "old")
 	})
 	f.waitForOutput(f.hosts[0], "ls", "large\nsmall")
-	file := f.hosts[0].startWrite("large", os.O_WRONLY, "edit")
+	file := f.hosts[0].openFile("large", os.O_WRONLY)
+	require.NoError(t, file.WriteRange(size, []byte("edit")))
 	f.applyToGateways(control.Rule{Action: control.Throttle, Operations: []string{"CopyObject", "CreateMultipartUpload"}})
 	f.hosts[0].runScript("mv large large-moved; mv small small-moved")
 	require.NoError(t, file.Close())
@@ -66,5 +67,5 @@ func TestCopyFromAnOverwrittenNullVersionMixesNoBytes(t *testing.T) {
 		f.putObject("small", "new")
 	})
 	f.setStoreFaults(control.Faults{})
-	f.waitForTree(tree{"large": replacement, "large-moved.conflict": "edit", "small": "new", "small-moved.conflict": ""})
+	f.waitForTree(tree{"large": replacement, "large-moved.conflict": strings.Repeat("\x00", size) + "edit", "small": "new", "small-moved.conflict": ""})
 }

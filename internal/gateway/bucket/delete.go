@@ -54,9 +54,21 @@ func (c *Client) Delete(ctx context.Context, key string, condition Condition) (m
 	request.addCondition(condition)
 	response, err := c.store.send(ctx, request)
 	if err != nil {
-		return "", err
+		return c.retryUnreadableDelete(ctx, key, condition, err)
 	}
 	return getVersionID(response.header), nil
+}
+
+// retryUnreadableDelete follows a delete that failed with deleteErr. Amazon S3 refuses a condition on an
+// object that the caller may not read, so such an object is deleted as on a store without that condition.
+func (c *Client) retryUnreadableDelete(ctx context.Context, key string, condition Condition, deleteErr error) (model.VersionID, error) {
+	if condition.Unconditional || !status.Is(deleteErr, status.PermissionDenied) {
+		return "", deleteErr
+	}
+	if current, err := c.Head(ctx, key, ""); err != nil || current.Refusal == nil {
+		return "", deleteErr
+	}
+	return c.deleteAndVerify(ctx, key, condition)
 }
 
 // deleteAndVerify is the equivalent of a conditional delete on a store that ignores the condition.
@@ -86,6 +98,8 @@ func (c *Client) deleteAndVerify(ctx context.Context, key string, condition Cond
 	if err == nil && hasShadowedVersion {
 		if err = c.removeVersion(ctx, key, marker); err == nil {
 			return "", stale
+		} else if isRefused(err) {
+			return marker, nil // the audit of the hidden version's event restores it
 		}
 	}
 	if err != nil {
@@ -136,6 +150,14 @@ func (c *Client) DeleteObjects(ctx context.Context, deletions []Deletion, issued
 	}
 	var group errgroup.Group
 	group.SetLimit(singleDeleteConcurrency)
+	for index, deletion := range deletions {
+		if result := &results[index]; result.Err != nil {
+			group.Go(func() error {
+				result.Marker, result.Err = c.retryUnreadableDelete(ctx, deletion.Key, Condition{deletion.ETag, deletion.ETag == "", issuedAt}, result.Err)
+				return nil
+			})
+		}
+	}
 	for _, index := range singleIndexes {
 		group.Go(func() error {
 			deletion := deletions[index]

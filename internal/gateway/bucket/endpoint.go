@@ -43,6 +43,8 @@ type endpoint struct {
 	serverTime  atomic.Pointer[timeSample]
 	lastContact atomic.Int64
 	hedgeLimit  *rate.Limiter
+	// countsMetadataPrefix is set once the store has refused metadata that Amazon S3 accepts. MinIO counts userPrefix in each name.
+	countsMetadataPrefix atomic.Bool
 }
 
 // timeSample relates the server's clock to clock.Now(). Signatures use the server's clock, so that a
@@ -104,6 +106,14 @@ func (e *endpoint) sendForXML(ctx context.Context, request *request, result any)
 func (e *endpoint) sendOnce(ctx context.Context, request *request, timeout time.Duration) (*response, error) {
 	start := clock.Now()
 	response, failure := e.exchange(ctx, request, start, timeout)
+	if failure != nil && failure.ServiceCode == "SignatureDoesNotMatch" && request.hasTwoCanonicalForms() {
+		alternative := *request
+		alternative.collapsesAllSpaces = true
+		response, failure = e.exchange(ctx, &alternative, clock.Now(), timeout)
+	}
+	if failure != nil && failure.ServiceCode == "MetadataTooLarge" {
+		e.countsMetadataPrefix.Store(true)
+	}
 	end := clock.Now()
 	request.operation.duration.Observe((end - start).Seconds())
 	if failure == nil {

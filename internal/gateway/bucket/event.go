@@ -38,6 +38,8 @@ type Event struct {
 	Time time.Time
 	// Sequencer orders the events of one key, if the store provides it.
 	Sequencer string
+	// IsAmbiguous means that Key is one of two readings of the message, so the bucket need not have it.
+	IsAmbiguous bool
 }
 
 const maxVersionIDBytes = 1024
@@ -64,9 +66,10 @@ func (c *Client) appendEvents(events []Event, message string) ([]Event, error) {
 		detail := root.Get("detail")
 		event := decodeEventObject(detail.Get("object"), root.Get("time").Str)
 		event.Kind = classifyEventBridgeType(root.Get("detail-type").Str, detail.Get("deletion-type").Str)
-		events = c.appendIfServed(events, detail.Get("bucket.name").Str, event)
-		// Whether EventBridge form-encodes keys is not documented, and a spare hint is harmless.
-		if decoded, err := url.QueryUnescape(event.Key); err == nil && decoded != event.Key {
+		// Whether EventBridge form-encodes keys is not documented.
+		decoded, err := url.QueryUnescape(event.Key)
+		event.IsAmbiguous = err == nil && decoded != event.Key
+		if events = c.appendIfServed(events, detail.Get("bucket.name").Str, event); event.IsAmbiguous {
 			event.Key = decoded
 			events = c.appendIfServed(events, detail.Get("bucket.name").Str, event)
 		}

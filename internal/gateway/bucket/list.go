@@ -69,15 +69,33 @@ func (c *Client) listObjects(ctx context.Context, query ListRequest) (*Page, err
 	return c.fetchPage(ctx, request)
 }
 
-// ListVersions calls ListObjectVersions. A page can end inside a key.
+// ListVersions calls ListObjectVersions. A page can end inside a key, except the empty one, which is the
+// marker of Config.Prefix: as a KeyMarker it would restart the listing.
 func (c *Client) ListVersions(ctx context.Context, query VersionsRequest) (*Page, error) {
+	first, err := c.listVersions(ctx, query, query.KeyMarker != "" || query.VersionMarker != "")
+	if err != nil || !first.IsTruncated || first.NextKeyMarker != "" {
+		return first, err
+	}
+	query.VersionMarker = ""
+	page, err := c.listVersions(ctx, query, true)
+	if err == nil {
+		page.Versions = append(first.Versions, page.Versions...)
+	}
+	return page, err
+}
+
+func (c *Client) listVersions(ctx context.Context, query VersionsRequest, hasMarker bool) (*Page, error) {
 	request := c.newListRequest(listObjectVersions, query.Prefix, query.Delimiter, query.Limit)
 	request.addSubresource("versions")
-	if query.KeyMarker != "" || query.VersionMarker != "" {
+	if hasMarker {
 		request.addQuery("key-marker", c.config.Prefix+query.KeyMarker)
 		request.addQuery("version-id-marker", string(query.VersionMarker))
 	}
-	return c.fetchPage(ctx, request)
+	page, err := c.fetchPage(ctx, request)
+	if err == nil && hasMarker && page.IsTruncated && page.NextKeyMarker == query.KeyMarker && page.NextVersionMarker == query.VersionMarker {
+		return nil, newTransportError(request, true, errors.New("truncated page has the marker of its request"))
+	}
+	return page, err
 }
 
 // ScanHistory visits the versions and delete markers of key, newest first, until visit returns false.
@@ -85,7 +103,7 @@ func (c *Client) ScanHistory(ctx context.Context, key string, visit func(*Versio
 	// The first page is small because it also holds the keys that have key as a prefix.
 	query := VersionsRequest{Prefix: key, Limit: 16}
 	for {
-		page, err := c.ListVersions(ctx, query)
+		page, err := c.listVersions(ctx, query, query.KeyMarker != "" || query.VersionMarker != "")
 		if err != nil {
 			return err
 		}

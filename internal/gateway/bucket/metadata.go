@@ -88,11 +88,27 @@ func (m *Metadata) SetUser(name, value string) {
 }
 
 // RemoveColdStorageClass selects the default storage class in place of one that bills each version
-// for a minimum duration, or needs a restore before each read.
+// for a minimum duration.
 func (m *Metadata) RemoveColdStorageClass() {
 	switch m.Headers[storageClassHeader] {
-	case "STANDARD_IA", "ONEZONE_IA", "GLACIER_IR", "GLACIER", "DEEP_ARCHIVE":
+	case "STANDARD_IA", "ONEZONE_IA", "GLACIER_IR":
 		delete(m.Headers, storageClassHeader)
+	}
+}
+
+// RemoveArchiveStorageClass selects the default storage class in place of one that needs a restore
+// before each read. A new version does not share the restored copy of its source.
+func (m *Metadata) RemoveArchiveStorageClass() {
+	switch m.Headers[storageClassHeader] {
+	case "GLACIER", "DEEP_ARCHIVE":
+		delete(m.Headers, storageClassHeader)
+	}
+}
+
+// RemoveContentDescriptions removes the items in which rclone and s3cmd store the digest and the mtime of the bytes.
+func (m *Metadata) RemoveContentDescriptions() {
+	for _, name := range []string{"md5chksum", "mtime", "s3cmd-attrs"} {
+		delete(m.User, name)
 	}
 }
 
@@ -119,7 +135,7 @@ func (m *Metadata) SetAttributes(kind model.Kind, attributes model.Attributes) {
 	for _, item := range items {
 		m.SetUser(item.name, item.value)
 	}
-	if m.isUserMetadataTooLarge() {
+	if m.isUserMetadataTooLarge(0) {
 		for _, item := range items {
 			delete(m.User, item.name)
 		}
@@ -175,16 +191,21 @@ func parseTime(text string, fallback int64) int64 {
 	return fallback
 }
 
-func (r *request) addMetadata(metadata *Metadata) {
+// addMetadata leaves out tags that are too long for a header; see PutLongTags.
+func (c *Client) addMetadata(r *request, metadata *Metadata) {
 	if metadata == nil {
 		return
 	}
-	metadata = metadata.encodeOverflow()
+	prefixLength := 0
+	if c.store.countsMetadataPrefix.Load() {
+		prefixLength = len(userPrefix)
+	}
+	metadata = metadata.encodeOverflow(prefixLength)
 	if metadata.ContentType != "" {
 		r.addHeader("content-type", metadata.ContentType)
 	}
-	if metadata.Tags != "" {
-		r.addHeader("x-amz-tagging", metadata.Tags)
+	if tags, fits := formatTagHeader(metadata.Tags); tags != "" && fits {
+		r.addHeader("x-amz-tagging", tags)
 	}
 	for name, value := range metadata.Headers {
 		r.addHeader(name, value)

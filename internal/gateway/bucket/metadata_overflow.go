@@ -15,17 +15,19 @@ const (
 	directiveSeparator = ", "
 )
 
-func (m *Metadata) isUserMetadataTooLarge() bool {
+// isUserMetadataTooLarge counts prefixLength bytes in addition to each name.
+func (m *Metadata) isUserMetadataTooLarge(prefixLength int) bool {
 	byteCount := 0
 	for name, value := range m.User {
-		byteCount += len(name) + len(value)
+		byteCount += prefixLength + len(name) + len(value)
 	}
 	return byteCount > maxUserMetadataBytes
 }
 
 // encodeOverflow returns m if its user metadata fits, and otherwise a copy with the gateway's items in Cache-Control.
-func (m *Metadata) encodeOverflow() *Metadata {
-	if !m.isUserMetadataTooLarge() {
+// The copy lacks the file attributes if they still do not fit.
+func (m *Metadata) encodeOverflow(prefixLength int) *Metadata {
+	if !m.isUserMetadataTooLarge(prefixLength) {
 		return m
 	}
 	encoded := *m
@@ -37,6 +39,9 @@ func (m *Metadata) encodeOverflow() *Metadata {
 			directives := encoded.Headers[cacheControlHeader] + directiveSeparator + name + "=" + url.QueryEscape(value)
 			encoded.Headers[cacheControlHeader] = strings.TrimPrefix(directives, directiveSeparator)
 		}
+	}
+	if encoded.isUserMetadataTooLarge(prefixLength) {
+		maps.DeleteFunc(encoded.User, func(name, _ string) bool { return IsAttributeName(name) })
 	}
 	return &encoded
 }

@@ -39,7 +39,7 @@ type Part struct {
 func (c *Client) CreateUpload(ctx context.Context, key string, metadata *Metadata) (*MultipartUpload, error) {
 	request := c.newRequest(createUpload, key)
 	request.addSubresource("uploads")
-	request.addMetadata(metadata)
+	c.addMetadata(request, metadata)
 	request.addEncryption(c.config.Encryption)
 	var result struct {
 		UploadID string `xml:"UploadId"`

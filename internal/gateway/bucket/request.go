@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -53,6 +54,7 @@ var (
 	getBucketVersioning = newRetriedOperation("GetBucketVersioning", http.MethodGet, status.InvalidArgument)
 	listObjects         = newRetriedOperation("ListObjectsV2", http.MethodGet, status.InvalidArgument)
 	listObjectVersions  = newRetriedOperation("ListObjectVersions", http.MethodGet, status.InvalidArgument)
+	putObjectTagging    = newRetriedOperation("PutObjectTagging", http.MethodPut, status.NotFound)
 	deleteVersion       = newRetriedOperation("DeleteObjectVersion", http.MethodDelete, status.NotFound)
 	createUpload        = newRetriedOperation("CreateMultipartUpload", http.MethodPost, status.InvalidArgument)
 	uploadPart          = newRetriedOperation("UploadPart", http.MethodPut, status.InvalidArgument)
@@ -85,6 +87,8 @@ type request struct {
 	issuedAt time.Duration
 	// extraTimeout is the time that the server may need beyond the transfer.
 	extraTimeout time.Duration
+	// collapsesAllSpaces selects the canonical form of header values that MinIO signs.
+	collapsesAllSpaces bool
 }
 
 // addQuery adds a parameter unless value is empty.
@@ -98,6 +102,13 @@ func (r *request) addQuery(name, value string) {
 func (r *request) addSubresource(name string) { r.query = append(r.query, field{name, ""}) }
 
 func (r *request) addHeader(name, value string) { r.headers = append(r.headers, field{name, value}) }
+
+// hasTwoCanonicalForms reports whether collapsesAllSpaces changes the signature.
+func (r *request) hasTwoCanonicalForms() bool {
+	return slices.ContainsFunc(r.headers, func(header field) bool {
+		return collapseSpaces(header.value, true) != collapseSpaces(header.value, false)
+	})
+}
 
 func (r *request) countBodyBytes() int {
 	byteCount := 0

@@ -94,7 +94,7 @@ func (s *signer) appendHead(buffer []byte, request *request, credentials aws.Cre
 	buffer = appendEscaped(appendStrings(buffer[:0], method, "\n"), request.path, true)
 	buffer = append(appendQuery(append(buffer, '\n'), query), '\n')
 	for _, header := range headers {
-		buffer = appendStrings(buffer, header.name, ":", collapseSpaces(header.value), "\n")
+		buffer = appendStrings(buffer, header.name, ":", collapseSpaces(header.value, request.collapsesAllSpaces), "\n")
 	}
 	buffer = appendStrings(buffer, "\n", signedHeaders, "\n", payloadHash)
 	canonicalHash := sha256.Sum256(buffer)
@@ -161,8 +161,13 @@ func appendEscaped(buffer []byte, text string, keepSlashes bool) []byte {
 	return buffer
 }
 
-func collapseSpaces(value string) string {
-	value = strings.TrimSpace(value)
+// collapseSpaces returns the canonical form of a header value. Stores differ in whether tabs and Unicode
+// spaces count as spaces; collapsesAll says that they do.
+func collapseSpaces(value string, collapsesAll bool) string {
+	if collapsesAll {
+		return strings.Join(strings.Fields(value), " ")
+	}
+	value = strings.Trim(value, " \t")
 	for strings.Contains(value, "  ") {
 		value = strings.ReplaceAll(value, "  ", " ")
 	}

@@ -85,7 +85,7 @@ func (c *Client) Put(ctx context.Context, key string, metadata *Metadata, condit
 	request.body = body
 	request.addChecksum("x-amz-checksum-crc32c", crc32.New(castagnoliTable))
 	request.addHeader("x-amz-sdk-checksum-algorithm", "CRC32C")
-	request.addMetadata(metadata)
+	c.addMetadata(request, metadata)
 	request.addEncryption(c.config.Encryption)
 	request.addCondition(condition)
 	response, err := c.store.send(ctx, request)
@@ -116,7 +116,7 @@ func (c *Client) Copy(ctx context.Context, key string, source *model.ObjectRef, 
 		if metadata.ReplacesTags {
 			request.addHeader("x-amz-tagging-directive", "REPLACE")
 		}
-		request.addMetadata(metadata)
+		c.addMetadata(request, metadata)
 	}
 	request.addEncryption(c.config.Encryption)
 	request.addCondition(condition)

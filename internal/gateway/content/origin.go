@@ -14,7 +14,7 @@ import (
 func (s *Service) selectOrigin(ctx context.Context, upload *Upload, own *model.ObjectRef, needsTags bool) (origin *bucket.Object, isReplaced bool, err error) {
 	var replaced *bucket.Object
 	if !upload.KeepAttributes {
-		if replaced, err = s.readMetadata(ctx, upload.Replaced, true); err != nil || hasClientMetadata(replaced) {
+		if replaced, err = s.readReplacedMetadata(ctx, upload); err != nil || hasClientMetadata(replaced) {
 			return replaced, true, err
 		}
 	}
@@ -23,6 +23,20 @@ func (s *Service) selectOrigin(ctx context.Context, upload *Upload, own *model.O
 		return replaced, true, err
 	}
 	return origin, false, err
+}
+
+// readReplacedMetadata is readMetadata for upload.Replaced. Once the name is vacant in the bucket too, a
+// version that the gateway may not read no longer blocks it, and passes on only its tags, if those are readable.
+func (s *Service) readReplacedMetadata(ctx context.Context, upload *Upload) (*bucket.Object, error) {
+	object, err := s.readMetadata(ctx, upload.Replaced, true)
+	if object == nil || object.Refusal == nil || upload.Replaced.Key != upload.Key || upload.Condition.ETag != "" {
+		return object, err
+	}
+	object.Metadata.Tags, err = s.bucket.GetTags(ctx, object.Key, object.Version)
+	if status.Is(err, status.PermissionDenied) || status.Is(err, status.InvalidArgument) {
+		return nil, nil
+	}
+	return object, err
 }
 
 // readMetadata returns nil if version is nil or no longer exists.

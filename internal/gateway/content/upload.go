@@ -44,7 +44,7 @@ type Upload struct {
 
 // Upload creates at most one version, by PUT, server-side copy or multipart upload. Its errors are
 // those of package bucket, of ReadExtent and of Confirm.
-func (s *Service) Upload(ctx context.Context, upload *Upload) (model.ObjectRef, error) {
+func (s *Service) Upload(ctx context.Context, upload *Upload) (written model.ObjectRef, err error) {
 	capabilities, err := s.bucket.GetCapabilities()
 	if err != nil {
 		return model.ObjectRef{}, err
@@ -56,6 +56,11 @@ func (s *Service) Upload(ctx context.Context, upload *Upload) (model.ObjectRef, 
 	if err != nil {
 		return model.ObjectRef{}, err
 	}
+	defer func() {
+		if err == nil {
+			s.bucket.PutLongTags(ctx, &written, metadata)
+		}
+	}()
 	switch {
 	case isCopy:
 		condition, err := upload.renewCondition(ctx)
@@ -118,6 +123,9 @@ func (s *Service) buildMetadata(ctx context.Context, upload *Upload, source *mod
 	if origin != nil {
 		metadata = &origin.Metadata
 		metadata.ReplacesTags = isReplaced
+		if hasSameBytes := upload.getSize() == origin.Size && (origin.Size == 0 || source != nil && source.ETag == origin.ETag); !hasSameBytes {
+			metadata.RemoveContentDescriptions()
+		}
 		// A guessed type follows the name, so that "x.tmp" renamed to "x.pdf" becomes a PDF.
 		if metadata.HasAttributes() && metadata.ContentType == bucket.GuessContentType(origin.Key) &&
 			bucket.GuessContentType(upload.Key) != bucket.DefaultContentType {
@@ -127,7 +135,7 @@ func (s *Service) buildMetadata(ctx context.Context, upload *Upload, source *mod
 	if metadata.ContentType == "" {
 		metadata.ContentType = bucket.GuessContentType(upload.Key)
 	}
-	if source == nil || isReplaced {
+	if metadata.RemoveArchiveStorageClass(); source == nil || isReplaced {
 		metadata.RemoveColdStorageClass()
 	}
 	for name, value := range upload.UserMetadata {

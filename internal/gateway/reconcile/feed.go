@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
@@ -29,6 +31,8 @@ const (
 	maxTrustedEventAge = generationInterval / 2
 	// maxCauseBytes bounds the text of a failure, which can quote a response of the store.
 	maxCauseBytes = 2048
+
+	ambiguityCheckConcurrency = 16
 )
 
 func newHintResult(err error) HintResult {
@@ -76,11 +80,17 @@ func (s *Service) makeHints(event *bucket.Event) engine.Hints {
 // handleEvents is the bucket.EventHandler.
 func (s *Service) handleEvents(ctx context.Context, events []bucket.Event) []error {
 	keys := make([]engine.KeyHints, 0, len(events))
+	var checks errgroup.Group
+	checks.SetLimit(ambiguityCheckConcurrency)
 	for index := range events {
 		if event := &events[index]; !engine.IsReserved(event.Key) {
 			keys = append(keys, engine.KeyHints{Key: event.Key, Hints: s.makeHints(event)})
+			if key := &keys[len(keys)-1]; event.IsAmbiguous && len(key.Hints.Created) > 0 {
+				checks.Go(func() error { return s.verifyHints(ctx, key) })
+			}
 		}
 	}
+	_ = checks.Wait()
 	results, errs := s.events.routeHints(ctx, keys), make([]error, len(events))
 	for index := range events {
 		if event := &events[index]; engine.IsReserved(event.Key) {
@@ -90,6 +100,18 @@ func (s *Service) handleEvents(ctx context.Context, events []bucket.Event) []err
 		}
 	}
 	return errs
+}
+
+// verifyHints clears the hints of key unless the bucket has the version that they announce, because they
+// can create a name with no further request. If the bucket does not answer, they become a forced check.
+func (s *Service) verifyHints(ctx context.Context, key *engine.KeyHints) error {
+	_, err := s.bucket.Head(ctx, key.Key, key.Hints.Created[0])
+	if status.Is(err, status.NotFound) {
+		key.Hints = engine.Hints{}
+	} else if err != nil {
+		key.Hints.IsForced = true
+	}
+	return err
 }
 
 func (s *Service) finishEvent(event *bucket.Event, result HintResult) error {

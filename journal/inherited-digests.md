@@ -1,0 +1,8 @@
+# rclone skipped an edited file, or called it corrupt
+
+- **Case:** connectors/10. **Found by** the independent test of the connectors.
+- **Symptom:** after a file edit, `rclone sync` left its mirror stale, and `rclone copy` reported different digests.
+- **Cause:** the new version inherited the items that describe the old bytes.
+- **Fix:** `md5chksum`, `mtime` and `s3cmd-attrs` are inherited only with the same ETag.
+- **Cost:** none.
+- **Tests:** `TestDigestOfOldBytesIsNotInherited`.
