@@ -51,6 +51,10 @@ type OpenOptions struct {
 	Append bool
 	// Fallback, if not nil, is opened if the file has lost its name since it was looked up.
 	Fallback *model.Snapshot
+	// Prepared, if not nil, is opened instead of the newest revision.
+	Prepared *PreparedOpen
+	// CheckAccess, if not nil, can refuse the revision that OpenFile reaches, before anything is truncated.
+	CheckAccess func(model.Attributes) error
 	// OnChange is called when the result of GetStat or Refresh changes other than by the handle's
 	// own write. It runs under a mutex and must not block.
 	OnChange func()
@@ -124,19 +128,16 @@ func (c *Client) OpenFile(ref model.FileRef, lookedUp *model.Stat, options OpenO
 			return nil, err
 		}
 	}
-	if lookedUp != nil && options.Write {
+	if options.Prepared != nil {
+		snapshot, openSequence = options.Prepared.snapshot, options.Prepared.sequence
+	} else if lookedUp != nil && options.Write {
 		snapshot = c.takeCheckedSnapshot(options.Thread, lookedUp)
 	} else if lookedUp != nil {
 		snapshot = c.recent.findSnapshot(lookedUp)
 	}
 	if snapshot == nil {
-		request := &protocol.GetFileRequest{File: ref, Content: true, CheckBucket: options.Write || c.config.Strict}
-		if options.Write && !options.Truncate {
-			request.Holder = c.terms.Epoch
-		}
-		reply, err := call(ctx, c, mountrpc.GetFile, request)
+		reply, err := c.fetchForOpen(ctx, ref, options)
 		if err == nil {
-			c.recordHolds(ctx, request.Holder, reply.Snapshot.Extents)
 			ref.Location, snapshot = reply.Location, &reply.Snapshot
 		} else if snapshot = options.Fallback; snapshot == nil || !isGone(err) {
 			return nil, err
@@ -146,7 +147,19 @@ func (c *Client) OpenFile(ref model.FileRef, lookedUp *model.Stat, options OpenO
 		return nil, err
 	}
 	handle := c.addHandle(ref, snapshot, held, openSequence, options)
-	if err := handle.joinWriters(ctx, options); err != nil {
+	checkAccess := func() error {
+		if options.CheckAccess == nil {
+			return nil
+		}
+		return options.CheckAccess(handle.GetStat().Attributes)
+	}
+	if err = checkAccess(); err == nil {
+		err = handle.joinWriters(ctx, options)
+	}
+	if err == nil && !options.Truncate { // joinWriters can have reached a newer revision.
+		err = checkAccess()
+	}
+	if err != nil {
 		handle.Release(0)
 		return nil, err
 	}

@@ -95,8 +95,10 @@ func (h *Handle) joinWriters(ctx context.Context, options OpenOptions) error {
 	if r := h.rotation; r != nil { // The open of an appender can end after the rename that it overlaps.
 		h.client.markRotatedAppenders(h.opener, r.file.Inode, r.startTime)
 	}
-	if err := h.advanceToLocalSaves(ctx, false); err != nil {
-		return err
+	if options.Prepared == nil {
+		if err := h.advanceToLocalSaves(ctx, false); err != nil {
+			return err
+		}
 	}
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()

@@ -12,6 +12,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/mount/client"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 const preferredTransferBytes = 128 << 10
@@ -63,7 +64,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 			fs.dropSecondaryPages(&input.InHeader)
 		}
 		fs.announceNode(&input.InHeader, (*node).lacksGrowth) // The reply itself lowers the size.
-	case clock.Now()-target.replyTime > fileAttributeTimeout:
+	case clock.Now()-target.replyTime > fileAttributeTimeout && target.getPreparedOpen(getThread(&input.InHeader)) == nil:
 		stat, err = fs.client.GetStat(target.getRef())
 	}
 	code := fs.convertError(err)
@@ -107,13 +108,19 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fus
 		return code
 	}
 	target := fs.copyNode(input.NodeId)
-	stat, request := target.stat, newAttributeRequest(input, &target.stat)
+	stat, request, followsLookup := target.stat, newAttributeRequest(input, &target.stat), target.followsLookup()
 	var err error
 	if size, isSet := input.GetSize(); isSet {
 		stat, err = fs.truncateFile(input, &target, size)
 	}
-	if err == nil && (request.Mask != 0 || input.Valid&fuse.FATTR_SIZE == 0) {
+	switch {
+	case err != nil || request.Mask == 0 && input.Valid&fuse.FATTR_SIZE != 0:
+	default:
 		stat, err = fs.setAttributes(&input.InHeader, request)
+	}
+	if followsLookup && fs.convertError(err) == fuse.ENOENT { // The change counts as made just before the file lost its name.
+		stat, err = target.stat, nil
+		request.Mask.Copy(&stat.Attributes, &request.Attributes)
 	}
 	if err == nil {
 		fs.replyAttributes(&input.InHeader, &stat, out)
@@ -180,12 +187,20 @@ func (fs *fileSystem) setAttributes(header *fuse.InHeader, request *protocol.Set
 	request.User = model.MakeUser(header.Uid)
 	fs.mutex.Lock()
 	target := fs.nodes[header.NodeId]
-	if request.File = target.getRef(); target.handle != nil {
-		request.File = target.handle.GetFileRef()
-	}
+	request.File = target.getRef()
 	defer fs.beginDirectoryChange(target)()
 	fs.mutex.Unlock()
-	return fs.client.SetAttributes(getThread(header), request)
+	for {
+		stat, err := fs.client.SetAttributes(getThread(header), request)
+		if !status.Is(err, status.Stale) { // A gateway does not follow a directory to another shard.
+			return stat, err
+		}
+		moved, locateErr := fs.client.LocateFile(request.File)
+		if locateErr != nil || moved == request.File {
+			return stat, err
+		}
+		request.File = moved
+	}
 }
 
 // truncateFile is ftruncate, which is published with the handle's next save, or truncate, which is

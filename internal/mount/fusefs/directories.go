@@ -89,7 +89,6 @@ func (fs *fileSystem) followDirectory(id uint64, creator *fuse.InHeader) error {
 	fs.client.DropDirectory(lost.getRef())
 	isPruned, err := fs.client.IsPruned(lost.getRef())
 	if !isPruned {
-		go fs.expireEntry(lost.location)
 		return err
 	}
 	location, stat, err := fs.findSuccessor(&lost, creator)

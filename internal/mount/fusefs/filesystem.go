@@ -3,8 +3,8 @@
 //
 // The kernel keeps a file's size and pages per node, and each handle reads its own snapshot, so a
 // node has at most one handle. An open that finds its node in use fails with ESTALE, and the
-// kernel's one retry gets a new node with the same inode number. A file's name is looked up at each
-// use. A directory's entry and attributes stay in the kernel for the rest of its lease.
+// kernel's one retry gets a new node with the same inode number. Each name is looked up at each
+// use. A directory's attributes stay in the kernel for the rest of its lease.
 package fusefs
 
 import (
@@ -40,9 +40,9 @@ type fileSystem struct {
 
 	mutex sync.Mutex
 	nodeTable
-	open openNodes
-	// retries holds the threads whose open was refused with ESTALE.
-	retries          map[process.Thread]time.Duration
+	open             openNodes
+	retries          map[process.Thread]retry
+	directoryLookups directoryLookups
 	descriptions     map[uint64]*description
 	listings         map[uint64]*listing
 	descriptionCount uint64
@@ -56,7 +56,7 @@ func Serve(ctx context.Context, device *fusedev.Device, host *client.Client, log
 		device:        device,
 		errorLogging:  rate.Sometimes{First: 10, Interval: time.Second},
 		open:          newOpenNodes(),
-		retries:       map[process.Thread]time.Duration{},
+		retries:       map[process.Thread]retry{},
 		descriptions:  map[uint64]*description{},
 		listings:      map[uint64]*listing{},
 	}
@@ -114,6 +114,12 @@ func (fs *fileSystem) convertError(err error) fuse.Status {
 	}
 	if errors.Is(err, client.ErrInterrupted) {
 		return fuse.EINTR
+	}
+	if errors.Is(err, errAccessDenied) {
+		return fuse.EACCES
+	}
+	if errors.Is(err, errNotOwner) {
+		return fuse.EPERM
 	}
 	code := status.GetCode(err)
 	errno, isKnown := errnoByCode[code]

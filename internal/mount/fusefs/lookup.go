@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"duplexfs.dev/duplexfs/internal/api/dirlease"
 	"duplexfs.dev/duplexfs/internal/api/keymap"
@@ -31,13 +32,12 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	}
 	thread := getThread(header)
 	fs.mutex.Lock()
-	_, isRetry := fs.retries[thread]
+	retried, isRetry := fs.findRetry(thread)
 	parent, caller := &fs.nodes[header.NodeId].stat, fs.getCaller(header)
 	mayCreate := caller.Uid == 0 || isEvidentlyPermitted(caller, parent.Attributes, fuse.W_OK)
 	known := fs.entries[model.Location{Directory: parent.Inode, Name: name}]
 	cached := known.getCachedRevision()
 	fs.mutex.Unlock()
-	isRetry = isRetry || thread == 0 // callers outside the PID namespace cannot be told apart
 	var location model.Location
 	var stat model.Stat
 	var content *model.Snapshot
@@ -53,22 +53,72 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 		fs.followReplacedDirectory(location, &stat)
 		fs.pruneMovedDirectory(location, stat.Inode)
 	}
+	var prepared *client.PreparedOpen
+	if retried != nil && !retried.Truncate && content != nil && stat.Kind == model.KindFile {
+		if prepared = fs.client.PrepareOpen(location, content, *retried); prepared != nil {
+			stat = prepared.GetStat()
+		}
+	}
+	isForOpen := stat.Kind == model.KindFile && isInOpen(thread)
 
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	switch code := fs.convertError(err); {
+	code, found := fs.convertError(err), model.FileRef{}
+	if stat.Kind == model.KindDirectory {
+		found = model.FileRef{Location: location, Inode: stat.Inode}
+	}
+	switch {
 	case code == fuse.ENOENT && len(name) > keymap.MaxNameBytes:
 		return fuse.Status(syscall.ENAMETOOLONG)
 	case !code.Ok():
-		delete(fs.retries, thread)
+		fs.recordFailedLookup(thread, location, isRetry)
 		return code
 	case stat.Kind == model.KindDirectory && fs.getNodeID(stat.Inode) == fuse.FUSE_ROOT_ID:
 		return fuse.Status(syscall.ELOOP) // another host moved the mounted subdirectory below a former child
+	case stat.Kind == model.KindDirectory && fs.isMovedDuringRename(thread, found):
+		fs.recordFailedLookup(thread, location, true)
+		return statusStale
 	}
+	fs.directoryLookups.setDirectory(thread, found)
 	selected := fs.selectNode(location, &stat, thread, isRetry)
 	selected.fallback, selected.lookupThread, selected.lookupTime = content, thread, clock.Now()
+	selected.prepared, selected.isLookupForOpen = prepared, isForOpen
 	fs.fillEntry(out, selected, thread)
 	return fuse.OK
+}
+
+// recordFailedLookup precedes an error for location. If the kernel has an entry there, it drops that and repeats the
+// lookup. After ENOENT an open with O_CREAT goes on too. It requires fs.mutex.
+func (fs *fileSystem) recordFailedLookup(thread process.Thread, location model.Location, isRetry bool) {
+	if isRetry {
+		fs.expectRetry(thread)
+	}
+	known := fs.entries[location]
+	if known == nil || known.isDetached || fs.directoryLookups.getDirectory(thread).Location == location {
+		fs.directoryLookups.setDirectory(thread, model.FileRef{})
+	}
+	if known != nil {
+		known.isDetached = true
+	}
+}
+
+// isInOpen reports whether thread, which waits for a lookup, is known to be in an open that leads to OPEN.
+func isInOpen(thread process.Thread) bool {
+	_, flags, isOpen := thread.PeekCall().ParseOpen()
+	return isOpen && flags&(unix.O_PATH|unix.O_DIRECTORY|unix.O_EXCL) == 0
+}
+
+// followsLookup reports whether a request for the file n is probably part of a system call that has just found it by name.
+func (n *node) followsLookup() bool {
+	return n.stat.Kind != model.KindDirectory && clock.Now()-n.lookupTime < maxReplyDelay
+}
+
+// getPreparedOpen returns the revision that the latest lookup has chosen for the open of thread, or nil.
+func (n *node) getPreparedOpen(thread process.Thread) *client.PreparedOpen {
+	if n.lookupThread != thread || clock.Now()-n.lookupTime > maxReplyDelay {
+		return nil
+	}
+	return n.prepared
 }
 
 // getCachedRevision returns the revision of the kernel's pages, or zero. n may be nil.
@@ -142,6 +192,7 @@ func (n *node) recordReply(thread process.Thread) {
 	}
 	n.replyTime, n.replyThread = now, thread
 	n.kernelSize.includeSize(n.stat.Size)
+	n.recordPermissions(n.stat.Attributes)
 }
 
 func (n *node) getFileTimeout() time.Duration {
@@ -151,16 +202,15 @@ func (n *node) getFileTimeout() time.Duration {
 	return fileAttributeTimeout
 }
 
-// fillEntry requires fs.mutex.
+// fillEntry sets no entry timeout: the expiry of an entry would have to wait for the calls in its directory. It
+// requires fs.mutex.
 func (fs *fileSystem) fillEntry(out *fuse.EntryOut, target *node, thread process.Thread) {
 	target.lookupCount++
 	target.recordReply(thread)
 	fs.recency.MoveToFront(target.element)
 	timeout := target.getFileTimeout()
 	if target.stat.Kind == model.KindDirectory {
-		if timeout = fs.applyDirectoryLease(target); fs.isEntryCacheable(target) {
-			out.SetEntryTimeout(min(timeout, fs.device.GetMaxEntryTimeout()))
-		}
+		timeout = fs.applyDirectoryLease(target)
 	}
 	out.NodeId = target.id
 	out.SetAttrTimeout(timeout)
@@ -175,6 +225,7 @@ func (fs *fileSystem) applyDirectoryLease(directory *node) time.Duration {
 		return 0
 	}
 	directory.stat = stat
+	directory.recordPermissions(stat.Attributes)
 	return remaining
 }
 
@@ -186,23 +237,17 @@ func (fs *fileSystem) RecallDirectory(directory model.InodeID) {
 		recalled = *found
 	}
 	fs.mutex.Unlock()
-	age := clock.Now() - recalled.replyTime
-	if recalled.id == 0 || age > dirlease.Duration {
+	if recalled.id == 0 || clock.Now()-recalled.replyTime > dirlease.Duration {
 		return
 	}
-	if recalled.useCount == 0 { // this host's own change holds the kernel lock that ExpireEntry needs
-		time.Sleep(typicalReplyDelay - age)
-		fs.expireEntry(recalled.location)
+	if recalled.useCount == 0 { // The kernel cannot be told of a node before it has applied the first reply.
+		time.Sleep(typicalReplyDelay - (clock.Now() - recalled.addTime))
 	}
 	fs.device.InvalidateAttributes(recalled.id)
 }
 
-func (fs *fileSystem) expireEntry(location model.Location) {
-	fs.device.ExpireEntry(fs.getNodeID(location.Directory), location.Name)
-}
-
-// beginDirectoryChange tells recalls that this host is changing target, if that is a directory. It
-// requires fs.mutex. The returned function, which does not, catches up on those recalls.
+// beginDirectoryChange tells recalls that this host is changing target, if that is a directory, so the kernel has
+// that node. It requires fs.mutex, and the returned function does not.
 func (fs *fileSystem) beginDirectoryChange(target *node) (endChange func()) {
 	if target == nil || target.stat.Kind != model.KindDirectory {
 		return func() {}
@@ -212,6 +257,5 @@ func (fs *fileSystem) beginDirectoryChange(target *node) (endChange func()) {
 		fs.mutex.Lock()
 		defer fs.mutex.Unlock()
 		target.useCount--
-		go fs.expireEntry(target.location) // ends once the kernel has the reply
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/mount/client"
 	"duplexfs.dev/duplexfs/internal/mount/process"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
 const (
@@ -26,6 +27,13 @@ type node struct {
 	stat        model.Stat
 	lookupCount uint64
 	element     *list.Element
+	// addTime is on clock.Now.
+	addTime time.Duration
+	// isDetached means that a lookup of location has failed since the kernel was given the node, so it has no entry there.
+	isDetached bool
+	// firstPermissions are those of the first reply, and hasPermissionChange means that a later one had others.
+	firstPermissions    permissions
+	hasPermissionChange bool
 	// replyTime is when stat was last sent to the kernel, on clock.Now, and replyThread to whom.
 	replyTime   time.Duration
 	replyThread process.Thread
@@ -53,6 +61,10 @@ type node struct {
 	// lookupThread made the latest lookup, at lookupTime on clock.Now, and has not opened the node since.
 	lookupThread process.Thread
 	lookupTime   time.Duration
+	// isLookupForOpen means that the system call of that lookup is known to be an open that sends OPEN.
+	isLookupForOpen bool
+	// prepared is the revision that the lookup of a retried open has presented, or nil.
+	prepared *client.PreparedOpen
 	// fallback is the content that the lookup of a retried open found. That open cannot be retried again.
 	fallback *model.Snapshot
 	// isContended means that several processes open the file at once, so each lookup gets a new node.
@@ -72,7 +84,11 @@ type node struct {
 	boundDirectories []model.InodeID
 }
 
+// getRef prefers the location of the handle, which follows other hosts' renames.
 func (n *node) getRef() model.FileRef {
+	if n.handle != nil {
+		return n.handle.GetFileRef()
+	}
 	return model.FileRef{Location: n.location, Inode: n.stat.Inode}
 }
 
@@ -88,7 +104,7 @@ type nodeTable struct {
 }
 
 func (t *nodeTable) addRoot(location model.Location, stat *model.Stat) {
-	root := &node{id: fuse.FUSE_ROOT_ID, location: location, stat: *stat}
+	root := &node{id: fuse.FUSE_ROOT_ID, location: location, stat: *stat, hasPermissionChange: true}
 	t.nodes, t.entries = map[uint64]*node{root.id: root}, map[model.Location]*node{}
 	t.bindNode(root)
 }
@@ -98,7 +114,7 @@ func (t *nodeTable) setEntry(location model.Location, target *node) {
 		t.removeEntry(target)
 		target.location = location
 	}
-	t.entries[target.location] = target
+	t.entries[target.location], target.isDetached = target, false
 }
 
 func (t *nodeTable) removeEntry(target *node) {
@@ -110,6 +126,7 @@ func (t *nodeTable) removeEntry(target *node) {
 // addNode requires fs.mutex.
 func (fs *fileSystem) addNode(location model.Location, stat *model.Stat) *node {
 	added := &node{id: fs.getNodeID(stat.Inode), location: location, stat: *stat, kernelSize: sizeBounds{stat.Size, stat.Size}}
+	added.addTime, added.firstPermissions = clock.Now(), getPermissions(stat.Attributes)
 	if stat.Kind != model.KindDirectory {
 		fs.fileNodeCount++
 		added.id = fileNodeBit | fs.fileNodeCount

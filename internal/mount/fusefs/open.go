@@ -1,17 +1,15 @@
 package fusefs
 
 import (
-	"maps"
+	"errors"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/mount/client"
 	"duplexfs.dev/duplexfs/internal/mount/filestate"
-	"duplexfs.dev/duplexfs/internal/mount/process"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/failpoint"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -22,8 +20,6 @@ const (
 	// openFlagExecute is the kernel's FMODE_EXEC.
 	openFlagExecute = 0x20
 	maxStoredBytes  = 128 << 10
-	// retryLifetime bounds the record of a retry that failed without another request.
-	retryLifetime = 10 * time.Minute
 )
 
 // description is an open file description.
@@ -53,14 +49,6 @@ func getAccessMask(flags uint32) (mask uint32) {
 	return mask
 }
 
-// requestRetry makes the kernel repeat thread's open, with a private node. It requires fs.mutex.
-func (fs *fileSystem) requestRetry(thread process.Thread) fuse.Status {
-	now := clock.Now()
-	maps.DeleteFunc(fs.retries, func(_ process.Thread, requestTime time.Duration) bool { return now-requestTime > retryLifetime })
-	fs.retries[thread] = now
-	return statusStale
-}
-
 func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	header, id := &input.InHeader, input.NodeId
 	if code := fs.checkSquashedAccess(header, id, getAccessMask(input.Flags)); !code.Ok() {
@@ -72,13 +60,12 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	target := fs.nodes[id]
-	_, isRetry := fs.retries[options.Thread]
-	isRetry = isRetry || options.Thread == 0
+	_, isRetry := fs.findRetry(options.Thread)
 	delete(fs.retries, options.Thread)
 	// Running programs take no locks, so they share a handle. That keeps /proc/self/exe valid.
 	isSecondRun := target.handle != nil && target.isExecutable && input.Flags&openFlagExecute != 0
 	if target.useCount > 0 && !isRetry && !isSecondRun {
-		return fs.requestRetry(options.Thread)
+		return fs.requestRetry(options)
 	}
 	target.useCount++
 	isShared := isSecondRun
@@ -90,15 +77,17 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	if isShared {
 		before.handle.Retain()
 	}
-	options.Fallback, target.fallback = target.fallback, nil
+	options.Fallback, options.Prepared = target.fallback, before.getPreparedOpen(options.Thread)
+	target.fallback, target.prepared = nil, nil
 
 	fs.mutex.Unlock()
 	handle, err := fs.openHandle(input, &before, options, isShared)
 	fs.mutex.Lock()
 
 	if code := fs.convertError(err); !code.Ok() {
-		if target.dropUse(); code == fuse.ENOENT && !isRetry {
-			return fs.requestRetry(options.Thread) // the name may have another file by now
+		// The name may have another file by now, or the kernel may know of credentials that the mount does not.
+		if target.dropUse(); (code == fuse.ENOENT || errors.Is(err, errAccessDenied)) && !isRetry {
+			return fs.requestRetry(options)
 		}
 		return code
 	}
@@ -114,7 +103,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 				fs.updateFileStat(target, &stat, options.Thread)
 				fs.device.InvalidateAttributes(target.id)
 			}
-			return fs.requestRetry(options.Thread)
+			return fs.requestRetry(options)
 		}
 	}
 	fs.addDescription(target, handle, watch, input.Flags, out)
@@ -144,18 +133,19 @@ func (fs *fileSystem) storeContent(id uint64, handle *client.Handle, size int) b
 }
 
 func (fs *fileSystem) openHandle(input *fuse.OpenIn, target *node, options client.OpenOptions, isShared bool) (handle *client.Handle, err error) {
+	options.CheckAccess = func(attributes model.Attributes) error { return fs.checkOpenAccess(input, target, attributes) }
 	if handle = target.handle; !isShared {
 		if options.Truncate {
 			fs.client.SaveAncestorHandles(target.stat.Inode, options.Thread)
 		}
 		var lookedUp *model.Stat
-		if target.lookupThread == options.Thread && clock.Now()-target.lookupTime < typicalReplyDelay {
+		if target.lookupThread == options.Thread && target.isLookupForOpen && clock.Now()-target.lookupTime < typicalReplyDelay {
 			lookedUp = &target.stat
 		}
 		if handle, err = fs.client.OpenFile(target.getRef(), lookedUp, options); err != nil {
 			return nil, err
 		}
-	} else if options.Truncate {
+	} else if err = options.CheckAccess(handle.GetStat().Attributes); err == nil && options.Truncate {
 		err = handle.SetSize(newCaller(&input.InHeader, 0), 0)
 	}
 	if err == nil && input.Mode&fuse.OPEN_KILL_SUIDGID != 0 {
@@ -217,12 +207,13 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
+	_, isRetry := fs.findRetry(options.Thread)
 	delete(fs.retries, options.Thread)
+	if errors.Is(err, errAccessDenied) && !isRetry || err == nil && handle == nil {
+		return fs.requestRetry(options)
+	}
 	if err != nil {
 		return fs.convertError(err)
-	}
-	if handle == nil {
-		return fs.requestRetry(options.Thread)
 	}
 	created := fs.addNode(location, new(handle.GetStat()))
 	created.useCount = 1
@@ -234,9 +225,11 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 }
 
 // createOrOpen opens the file if another host has just created it. The kernel checks no permission
-// after a CREATE, so the handle is nil if the open is not evidently permitted.
+// after a CREATE, so the mount does. The handle is nil if the name is not a regular file.
 func (fs *fileSystem) createOrOpen(input *fuse.CreateIn, location model.Location, options client.OpenOptions) (*client.Handle, error) {
-	caller := fs.getCaller(&input.InHeader)
+	options.CheckAccess = func(attributes model.Attributes) error {
+		return fs.checkAccess(&input.InHeader, attributes, getAccessMask(input.Flags))
+	}
 	for {
 		handle, err := fs.client.CreateFile(location, fs.newAttributes(&input.InHeader, model.KindFile, input.Mode), options)
 		if !status.Is(err, status.AlreadyExists) || input.Flags&syscall.O_EXCL != 0 {
@@ -244,7 +237,7 @@ func (fs *fileSystem) createOrOpen(input *fuse.CreateIn, location model.Location
 		}
 		stat, err := fs.client.LookupName(location)
 		if err == nil {
-			if stat.Kind != model.KindFile || !isEvidentlyPermitted(caller, stat.Attributes, getAccessMask(input.Flags)) {
+			if stat.Kind != model.KindFile {
 				return nil, nil
 			}
 			handle, err = fs.client.OpenFile(model.FileRef{Location: location, Inode: stat.Inode}, &stat, options)

@@ -10,7 +10,6 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/mount/client"
 	"duplexfs.dev/duplexfs/internal/mount/process"
-	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
 // An open through a bind-mounted file or /proc/self/fd has no lookup, so it cannot be sent to a
@@ -91,8 +90,7 @@ func answerProbe(thread process.Thread, opened *description) bool {
 func (fs *fileSystem) replySecondaryAttributes(input *fuse.GetAttrIn, target *node, handle *client.Handle, out *fuse.AttrOut) (isAnswered bool) {
 	described, hasHandle := node{stat: handle.GetStat()}, input.Flags()&fuse.FUSE_GETATTR_FH != 0
 	isAnswered = handle != target.handle
-	followsLookup := clock.Now()-target.lookupTime < maxReplyDelay
-	if !hasHandle && !followsLookup && described.stat.Revision < handle.GetNewestRevision() {
+	if !hasHandle && !target.followsLookup() && described.stat.Revision < handle.GetNewestRevision() {
 		if descriptor, _ := getThread(&input.InHeader).GetCallDescriptor(); descriptor == unix.AT_FDCWD {
 			if newest, err := fs.client.GetStat(handle.GetFileRef()); err == nil {
 				described.stat, isAnswered = newest, true
@@ -104,6 +102,7 @@ func (fs *fileSystem) replySecondaryAttributes(input *fuse.GetAttrIn, target *no
 		isKept := hasHandle || handle != target.handle && described.stat.Size >= target.stat.Size
 		fs.mutex.Lock()
 		defer fs.mutex.Unlock()
+		fs.nodes[target.id].recordPermissions(described.stat.Attributes)
 		if described.fillAttributes(&out.Attr); !isKept {
 			return fs.notifyOpenNode(fs.nodes[target.id], target.handle, fs.device.InvalidateAttributes)
 		}

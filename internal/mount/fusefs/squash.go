@@ -47,12 +47,6 @@ func (fs *fileSystem) checkSquashedAccess(header *fuse.InHeader, id uint64, mask
 	return fuse.OK
 }
 
-// isEntryCacheable is false where a cached entry would let root skip the check in Lookup. It requires fs.mutex.
-func (fs *fileSystem) isEntryCacheable(directory *node) bool {
-	return !fs.client.IsRootSquashed() ||
-		isPermitted(anonymousOwner, fs.nodes[fs.getNodeID(directory.location.Directory)].stat.Attributes, fuse.X_OK)
-}
-
 // checkSquashedEntryChange covers the creation, removal and replacement of name.
 func (fs *fileSystem) checkSquashedEntryChange(header *fuse.InHeader, parent uint64, name string) fuse.Status {
 	if code := fs.checkSquashedAccess(header, parent, fuse.W_OK|fuse.X_OK); !code.Ok() || !fs.isSquashed(header) {
@@ -73,12 +67,10 @@ func (fs *fileSystem) checkSquashedChange(input *fuse.SetAttrIn) fuse.Status {
 	}
 	current, valid := fs.copyNode(input.NodeId).stat.Attributes, input.Valid
 	isOwner := current.UID == anonymousOwner.Uid
-	setsTime := valid&(fuse.FATTR_MTIME|fuse.FATTR_MTIME_NOW) == fuse.FATTR_MTIME || valid&(fuse.FATTR_ATIME|fuse.FATTR_ATIME_NOW) == fuse.FATTR_ATIME
 	uid, setsUID := input.GetUID()
 	gid, setsGID := input.GetGID()
 	switch {
-	case setsUID && uid != current.UID, setsGID && gid != current.GID && gid != anonymousOwner.Gid,
-		!isOwner && (setsTime || setsUID || setsGID || valid&fuse.FATTR_MODE != 0):
+	case setsUID && uid != current.UID, setsGID && gid != current.GID && gid != anonymousOwner.Gid, !isOwner && needsOwnership(input):
 		return fuse.EPERM
 	case valid&fuse.FATTR_FH == 0 && (valid&fuse.FATTR_SIZE != 0 || !isOwner):
 		return fs.checkSquashedAccess(&input.InHeader, input.NodeId, fuse.W_OK)

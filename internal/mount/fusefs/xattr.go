@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -13,13 +14,24 @@ import (
 // userNamespace is the only supported one. ENOTSUP for the others also makes ls stop asking for them.
 const userNamespace = "user."
 
+// getExtendedAttributes reads the file that now has the name, if another host has replaced it since the lookup.
 func (fs *fileSystem) getExtendedAttributes(id uint64) ([]model.ExtendedAttribute, fuse.Status) {
 	target := fs.copyNode(id)
-	if !target.stat.HasExtendedAttributes {
-		return nil, fuse.OK
+	ref, stat, followsLookup := target.getRef(), target.stat, target.followsLookup()
+	for stat.HasExtendedAttributes {
+		attributes, err := fs.client.GetExtendedAttributes(ref)
+		if code := fs.convertError(err); code != fuse.ENOENT || !followsLookup {
+			return attributes, code
+		}
+		if stat, err = fs.client.LookupName(target.location); err != nil || stat.Inode == ref.Inode {
+			return nil, cmp.Or(fs.convertError(err), fuse.ENOENT)
+		}
+		if getPermissions(stat.Attributes) != getPermissions(target.stat.Attributes) {
+			return nil, statusStale // The kernel has to check those.
+		}
+		ref = model.FileRef{Location: target.location, Inode: stat.Inode}
 	}
-	attributes, err := fs.client.GetExtendedAttributes(target.getRef())
-	return attributes, fs.convertError(err)
+	return nil, fuse.OK
 }
 
 func copyValue(target, value []byte) (uint32, fuse.Status) {
@@ -78,12 +90,16 @@ func (fs *fileSystem) changeExtendedAttribute(header *fuse.InHeader, change *pro
 	if code := fs.checkSquashedAccess(header, header.NodeId, fuse.W_OK); !code.Ok() {
 		return code
 	}
+	followsLookup := new(fs.copyNode(header.NodeId)).followsLookup()
 	stat, err := fs.setAttributes(header, &protocol.SetAttributesRequest{Extended: change})
 	code := fs.convertError(err)
 	switch code {
 	case fuse.OK:
 		fs.replyAttributes(header, &stat, &fuse.AttrOut{})
 	case fuse.ENOENT:
+		if followsLookup && !change.Remove && !change.MustReplace { // It counts as set just before the file lost its name.
+			return fuse.OK
+		}
 		return fuse.ENODATA
 	case fuse.Status(unix.EFBIG):
 		return fuse.Status(unix.ENOSPC)

@@ -1,0 +1,76 @@
+package fusefs
+
+import (
+	"errors"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+)
+
+// The kernel checks a call against the owner and mode that it has cached for the node, which can be older than
+// the revision that the call reaches. Unless the node has only ever had that revision's, the mount checks again.
+
+var (
+	errAccessDenied = errors.New("the permissions of the opened revision deny the access")
+	errNotOwner     = errors.New("the caller does not own the file")
+)
+
+type permissions struct{ mode, uid, gid uint32 }
+
+func getPermissions(attributes model.Attributes) permissions {
+	return permissions{attributes.Mode, attributes.UID, attributes.GID}
+}
+
+// recordPermissions notes that the kernel is sent attributes.
+func (n *node) recordPermissions(attributes model.Attributes) {
+	n.hasPermissionChange = n.hasPermissionChange || getPermissions(attributes) != n.firstPermissions
+}
+
+// isCheckedByKernel reports whether the kernel can only have had the permissions of attributes for n.
+func (n *node) isCheckedByKernel(attributes model.Attributes) bool {
+	return !n.hasPermissionChange && getPermissions(attributes) == n.firstPermissions
+}
+
+// mayAccess is the kernel's permission check of a regular file for the caller of header.
+func (fs *fileSystem) mayAccess(header *fuse.InHeader, attributes model.Attributes, mask uint32) bool {
+	caller, thread := fs.getCaller(header), getThread(header)
+	if fs.isSquashed(header) {
+		return isPermitted(caller, attributes, mask)
+	}
+	if caller.Uid == 0 || isEvidentlyPermitted(caller, attributes, mask) {
+		return true
+	}
+	if thread.IsInGroup(attributes.GID) {
+		caller.Gid = attributes.GID
+	}
+	return isPermitted(caller, attributes, mask) || thread.IsCapable(unix.CAP_DAC_OVERRIDE, attributes.UID, attributes.GID) ||
+		mask == fuse.R_OK && thread.IsCapable(unix.CAP_DAC_READ_SEARCH, attributes.UID, attributes.GID)
+}
+
+// checkOpenAccess fails with errAccessDenied unless the open of target may reach a revision with attributes.
+func (fs *fileSystem) checkOpenAccess(input *fuse.OpenIn, target *node, attributes model.Attributes) error {
+	mask := getAccessMask(input.Flags)
+	if input.Flags&openFlagExecute != 0 {
+		mask = fuse.X_OK
+	}
+	if target.isCheckedByKernel(attributes) {
+		return nil
+	}
+	return fs.checkAccess(&input.InHeader, attributes, mask)
+}
+
+func (fs *fileSystem) checkAccess(header *fuse.InHeader, attributes model.Attributes, mask uint32) error {
+	if !fs.mayAccess(header, attributes, mask) {
+		return errAccessDenied
+	}
+	return nil
+}
+
+// needsOwnership reports whether only the file's owner may make the change.
+func needsOwnership(input *fuse.SetAttrIn) bool {
+	valid := input.Valid
+	setsTime := valid&(fuse.FATTR_MTIME|fuse.FATTR_MTIME_NOW) == fuse.FATTR_MTIME || valid&(fuse.FATTR_ATIME|fuse.FATTR_ATIME_NOW) == fuse.FATTR_ATIME
+	return setsTime || valid&(fuse.FATTR_MODE|fuse.FATTR_UID|fuse.FATTR_GID) != 0
+}

@@ -1,0 +1,112 @@
+package test
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
+)
+
+// userPrelude defines call_as_user, which returns the errno of a call by uid 1001, or 0. Its paths start at local.
+const userPrelude = `
+def call_as_user(function, groups=()):
+    process_id = os.fork()
+    if process_id == 0:
+        os.chdir(local)
+        os.setgroups(groups)
+        os.setgid(1001)
+        os.setuid(1001)
+        try:
+            function()
+            os._exit(0)
+        except OSError as error:
+            os._exit(error.errno)
+    return os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1])
+`
+
+func TestCapabilitiesReplaceOwnership(t *testing.T) {
+	skipUnlessRoot(t)
+	useSharedCluster(t).hosts[0].runScript(`chmod 777 .
+		setpriv --reuid 1001 --regid 1001 --clear-groups --inh-caps +chown,+fowner,+dac_override --ambient-caps +chown,+fowner,+dac_override \
+			sh -ec 'echo content > file; chown 1002:1002 file; chmod 600 file; chown 1003 file; echo more >> file'
+		test "$(stat -c %u:%a file)" = 1003:600`)
+}
+
+func TestOpenWithoutLookupChecksTheNewestMode(t *testing.T) {
+	skipUnlessRoot(t)
+	useSharedCluster(t).runPython(userPrelude + `
+write_file(remote + "document", b"public")
+os.chmod(remote + "document", 0o666)
+descriptor = os.open(local + "document", os.O_RDONLY)
+os.chown(remote + "document", 0, 5000)
+os.chmod(remote + "document", 0o660)
+write_file(remote + "document", b"private content")
+for delay in (0, 1.1):  # The kernel first has cached attributes, and then discards the new ones.
+    time.sleep(delay)
+    for flags in (os.O_RDONLY, os.O_WRONLY, os.O_WRONLY | os.O_TRUNC):
+        require_equal(call_as_user(lambda: os.open(f"/dev/fd/{descriptor}", flags)), errno.EACCES)
+require_equal(call_as_user(lambda: os.open(f"/dev/fd/{descriptor}", os.O_RDWR), [5000]), 0)
+require_equal(read_file(remote + "document"), b"private content")`)
+}
+
+func TestOpenChecksTheModeOfTheObjectThatItImports(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: append([]string{"--scan-rate=1"}, longLease...)})
+	flagsByName := map[string]string{"read": "os.O_RDWR | os.O_CREAT", "truncated": "os.O_WRONLY | os.O_CREAT | os.O_TRUNC"}
+	for name := range flagsByName {
+		f.hosts[1].runScript("umask 0; echo -n public > " + name)
+		f.waitForObject(name, "public")
+	}
+	f.waitForQueuedEvents(0)
+	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
+	for name, flags := range flagsByName {
+		f.putObjectWithUserMetadata(name, "private", map[string]string{"file-owner": "0", "file-group": "0", "file-permissions": "0100600"})
+		f.runPython(userPrelude + `require_equal(call_as_user(lambda: os.open("` + name + `", ` + flags + `)), errno.EACCES)`)
+		f.hosts[1].requireContent(name, "private")
+	}
+}
+
+func TestSquashedLookupSurvivesTheEvictionOfASecondNodeOfItsDirectory(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startMinimalCluster(t)
+	host, err := f.cluster.AddRestrictedHost(t.Context(), pki.Identity{RootSquash: true})
+	require.NoError(t, err)
+	f.hosts[0].runScript("chmod 777 .")
+	pruneDirectory := func(key string) {
+		f.deleteObject(key)
+		f.waitUntil(func() error { return f.compareMounts(tree{}) })
+	}
+	enterDirectory := func() *fileagent.Agent {
+		agent, err := fileagent.Start(filepath.Join(host.MountPath, f.directory, "inbox"))
+		require.NoError(t, err)
+		t.Cleanup(agent.Stop)
+		return agent
+	}
+	f.importObject("inbox/first", "scan")
+	daemon := enterDirectory()
+	pruneDirectory("inbox/first")
+	f.waitUntil(func() error { return f.startProcessOnMount(host.MountPath).Mkdir("inbox") })
+	job := enterDirectory()
+	f.waitForObject("inbox/", "")
+	pruneDirectory("inbox/")
+	f.importObject("inbox/claim/scan", "scan")
+	for _, agent := range []*fileagent.Agent{daemon, job} {
+		f.waitUntil(func() error {
+			_, err := agent.ReadDirectory("claim")
+			return err
+		})
+	}
+	require.NoError(t, job.Kill())
+	f.hosts[0].runScript("mount -i -o remount,nosuid,nodev " + host.MountPath) // evicts the unused entries
+	for range 10 {                                                             // The kernel sends FORGET asynchronously.
+		_, err = daemon.Stat("claim/scan")
+		require.NoError(t, err)
+		time.Sleep(pollInterval)
+	}
+}
