@@ -1,0 +1,113 @@
+package test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+)
+
+func TestKnownBugEditLosesTheBytesOfADeletedBase(t *testing.T) {
+	f, _ := startProxiedCluster(t)
+	f.importObject("doc", "0123456789")
+	file := f.hosts[0].startWrite("doc", os.O_WRONLY, "new")
+	versionID := *f.headObject("doc").VersionId
+	f.applyToGateways(control.Rule{Action: control.Throttle, Operations: []string{"GetObject"}})
+	require.NoError(t, file.Close())
+	f.deleteVersionPermanently("doc", versionID)
+	f.setStoreFaults(control.Faults{})
+
+	f.waitForOutput(f.hosts[0], "ls | grep -c conflict", "1")
+	f.runTool("sync", f.directory)
+	devclustertest.ExpectViolation(t, "K2", f.compareBucket(tree{"doc.conflict": "new3456789"}))
+	f.waitForTree(tree{"doc.conflict": "new"})
+}
+
+func TestKnownBugLateExportShowsAnOlderWrite(t *testing.T) {
+	f, _ := startProxiedCluster(t)
+	f.applyToGateways(control.Rule{Action: control.Hold, Operations: []string{"PutObject"}, KeyPrefix: f.bucket.Prefix + "doc"})
+	f.hosts[0].writeFile("doc", "first")
+	f.waitForHeldRequests(true)
+	second := generateContent(1, 9<<20) // It is a multipart upload, which the store does not hold.
+	f.hosts[0].writeFile("doc", second)
+	f.waitForObject("doc", second)
+	require.NoError(t, f.hosts[0].Unlink("doc"))
+	f.waitForTree(tree{})
+	f.setStoreFaults(control.Faults{})
+	f.waitForHeldRequests(false)
+
+	var violation error
+	for start := time.Now(); violation == nil && time.Since(start) < conditionTimeout; time.Sleep(pollInterval) {
+		if bodies := f.readAllVersions()["doc"]; bodies[len(bodies)-1] != second {
+			violation = fmt.Errorf("the version %q became current after a later save and its delete", abbreviateContent(bodies[len(bodies)-1]))
+		}
+	}
+	devclustertest.ExpectViolation(t, "K8", violation)
+	f.waitForTree(tree{})
+}
+
+// The proxy applies MinIO's rule: while the object out exists, no listing has a key below out/.
+func TestKnownBugObjectHidesItsPrefixOnMinIO(t *testing.T) {
+	f, proxy := startProxiedCluster(t, "--queue-url=")
+	hiddenPattern := regexp.MustCompile(`<(Contents|Version|CommonPrefixes)><(Key|Prefix)>[^<]*out(/|%2F).*?</(Contents|Version|CommonPrefixes)>`)
+	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+		if !request.URL.Query().Has("prefix") {
+			proxy.store.ServeHTTP(writer, request)
+			return
+		}
+		listing := httptest.NewRecorder()
+		proxy.store.ServeHTTP(listing, request)
+		writer.WriteHeader(listing.Code)
+		_, _ = io.WriteString(writer, hiddenPattern.ReplaceAllString(listing.Body.String(), ""))
+	})
+	f.putObject("out", "object")
+	f.putObject("out/x", "hidden")
+	f.runTool("sync", f.directory)
+	var violation error
+	if f.hosts[0].runScript("find . -name x") == "" {
+		violation = errors.New("the mount does not list out/x")
+	}
+	devclustertest.ExpectViolation(t, "K22", violation)
+}
+
+// The proxy applies MinIO's rule: If-Match passes on a deleted key.
+func TestKnownBugSaveOverridesADeleteOnMinIO(t *testing.T) {
+	f, proxy := startProxiedCluster(t, "--queue-url=")
+	var isDeleted atomic.Bool
+	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+		isPut := request.Method == http.MethodPut && request.Header.Get("If-Match") != "" && request.Header.Get("X-Amz-Copy-Source") == ""
+		if isPut && isRequestTo(request, http.MethodPut, "doc") && !isDeleted.Swap(true) {
+			_, _ = f.bucket.DeleteObject(t.Context(), "doc")
+		}
+		key := strings.TrimPrefix(request.URL.Path, "/"+*f.bucket.Bucket+"/")
+		if _, err := f.bucket.SDK.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: f.bucket.Bucket, Key: &key}); !isPut || err == nil {
+			proxy.store.ServeHTTP(writer, request)
+			return
+		}
+		body, _ := io.ReadAll(request.Body)
+		if output, err := f.bucket.SDK.PutObject(t.Context(), &s3.PutObjectInput{Bucket: f.bucket.Bucket, Key: &key, Body: bytes.NewReader(body)}); err == nil {
+			writer.Header().Set("ETag", *output.ETag)
+			writer.Header().Set("X-Amz-Version-Id", *output.VersionId)
+		}
+	})
+	f.restartFirstGateway()
+	f.importObject("doc", "object")
+	f.hosts[0].writeFile("doc", "file")
+	f.runTool("sync", f.directory)
+	require.True(t, isDeleted.Load())
+	devclustertest.ExpectViolation(t, "K22", f.compareBucket(tree{"doc.conflict": "file"}))
+}
