@@ -27,8 +27,10 @@ type file struct {
 	checkTime time.Duration
 	// locateTime is when Ref last was the file's location, on clock.Now. See updateLocations.
 	locateTime time.Duration
-	handles    []*Handle
-	holders    []*lockHolder
+	// wasUnlinked means that a gateway has reported the removal of the last name by a file program.
+	wasUnlinked bool
+	handles     []*Handle
+	holders     []*lockHolder
 	// exclusiveCreator has created the file with O_EXCL. It is nil once the name no longer depends on the lease.
 	exclusiveCreator *Handle
 	// segments holds the written bytes that are not in a chunk yet, by their placeholder reference.

@@ -25,6 +25,22 @@ func (c *Client) isLocated(open *file) bool {
 	return clock.Now()-open.locateTime < discountDrift(protocol.PinsPerGeneration*c.terms.PinInterval)
 }
 
+var errNameLost = errors.New("the file has lost its name without an unlink, so its lock would exclude no user of that name: open it again")
+
+// checkNamelessGrant returns the error of a lock that reply, which has protocol.OutcomeUnlinked, has granted to holder.
+// The caller undoes the grant.
+func (h *Handle) checkNamelessGrant(holder *lockHolder, reply *protocol.FileReply) error {
+	if !h.client.isLocated(h.file) {
+		return errLocationLost
+	}
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	if reply.IsNameLost && !h.file.wasUnlinked && len(holder.ranges) == 0 {
+		return errNameLost
+	}
+	return nil
+}
+
 // updateLocations makes one call per shard, and one for each file that has moved.
 func (c *Client) updateLocations(ctx context.Context) error {
 	sendTime := clock.Now()
@@ -43,6 +59,11 @@ func (c *Client) updateLocations(ctx context.Context) error {
 	for index, open := range files {
 		calls.Go(func() error {
 			traced, isFound, locateTime := traces[index], false, sendTime
+			if traced.isUnlinked {
+				open.mutex.Lock()
+				open.wasUnlinked = true
+				open.mutex.Unlock()
+			}
 			if traced.err != nil || len(traced.leftShards) > 0 || !c.isLocated(open) {
 				reply, err := call(ctx, c, mountrpc.GetFile, &protocol.GetFileRequest{File: traced.start})
 				if isFound = err == nil; isFound {

@@ -20,9 +20,9 @@ type trace struct {
 	leftShards []statemachine.ShardID
 	// isUndecided means that one of the moves can still fail.
 	isUndecided bool
-	// isAbsent is that of the last protocol.FileMove.
-	isAbsent bool
-	err      error
+	// isAbsent and isUnlinked are those of the last protocol.FileTrace.
+	isAbsent, isUnlinked bool
+	err                  error
 }
 
 func newTrace(start model.FileRef) *trace { return &trace{start: start, file: start} }
@@ -57,7 +57,7 @@ func (c *Client) advanceTraces(ctx context.Context, epoch model.LeaseEpoch, shar
 			continue
 		}
 		move := reply.Traces[index]
-		if current.isAbsent = move.IsAbsent; move.Directory == 0 {
+		if current.isAbsent, current.isUnlinked = move.IsAbsent, move.IsUnlinked; move.Directory == 0 {
 			continue
 		}
 		current.file.Location.Directory, current.leftShards = move.Directory, append(current.leftShards, shard)

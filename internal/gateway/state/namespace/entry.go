@@ -156,7 +156,10 @@ func unlinkEntry(txn *statemachine.Txn, directory *Directory, entry *Entry, remo
 // DropDeletedEntry destroys an inode whose object was deleted. A later save to it makes a conflict copy.
 func DropDeletedEntry(txn *statemachine.Txn, entry *Entry) {
 	setExtents(txn, entry, nil)
-	if locks.Load(txn, entry.Stat.Inode) != nil || entry.isSuspended() {
+	if entry.WasLocked && entry.State != EntryHidden {
+		scheduleReclamation(txn, entry)
+	}
+	if locks.Load(txn, entry.Stat.Inode) != nil || entry.isSuspended() || entry.WasLocked {
 		entry.State, entry.Conflict, entry.Provisional = EntryHidden, nil, nil
 		PutEntry(txn, entry)
 		return

@@ -35,22 +35,23 @@ func FindFile(ctx context.Context, caller statemachine.Caller, query *FileQuery)
 // TraceFile returns where an inode and its locks have gone, as far as this shard knows. It finds a
 // locked inode under any name.
 func TraceFile(reader kv.Reader, file model.FileRef) protocol.FileTrace {
+	forward, _ := getForward(reader, file.Inode)
+	isUnlinked := forward.RemovalReason == RemovalUnlinked
 	switch lockSet := locks.LoadRecord(reader, file.Inode); {
 	case lockSet == nil:
 	case lockSet.Destination != 0:
 		return protocol.FileTrace{Directory: lockSet.Destination, IsUndecided: true}
 	case lockSet.File != file:
-		return protocol.FileTrace{Directory: lockSet.File.Location.Directory}
+		return protocol.FileTrace{Directory: lockSet.File.Location.Directory, IsUnlinked: isUnlinked}
 	default:
-		return protocol.FileTrace{}
+		return protocol.FileTrace{IsUnlinked: isUnlinked}
 	}
 	header := kv.GetRecord[EntryHeader](reader, MakeEntryKey(file.Location))
 	isHere := header != nil && header.Stat.Inode == file.Inode
 	if isHere && header.State != EntryBusy {
 		return protocol.FileTrace{}
 	}
-	forward, _ := getForward(reader, file.Inode)
-	return protocol.FileTrace{Directory: forward.Location.Directory, IsUndecided: isHere, IsAbsent: !isHere}
+	return protocol.FileTrace{Directory: forward.Location.Directory, IsUndecided: isHere, IsAbsent: !isHere, IsUnlinked: isUnlinked}
 }
 
 // dropRemovalRecord precedes a rename, so that forwardRename finds only removals that followed it.

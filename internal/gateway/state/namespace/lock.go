@@ -39,15 +39,39 @@ func resolveLocks(reader kv.Reader, command *LockCommand) (*locks.Set, *Result, 
 	if _, err := openDirectory(reader, &command.Origin, lockSet.File.Location.Directory); status.Is(err, status.PermissionDenied) {
 		return nil, nil, err
 	}
-	return lockSet, newResult(protocol.OutcomeUnlinked, nil), nil
+	result := newResult(protocol.OutcomeUnlinked, nil)
+	result.Reply.IsNameLost = file.forward.RemovalReason != RemovalUnlinked && LoadReferencedEntry(reader, ref) == nil
+	return lockSet, result, nil
+}
+
+// recordLockedName makes the inode of file keep its name for a while after a removal that no program asks for.
+func recordLockedName(txn *statemachine.Txn, file model.FileRef) {
+	if entry := getEntryRecord(txn, file.Location); entry.IsVisible() && entry.Stat.Inode == file.Inode && !entry.WasLocked && txn.ClusterVersion >= 3 {
+		entry.WasLocked = true
+		PutEntry(txn, entry)
+	}
+}
+
+// resolveRelease is resolveLocks for an unlock or a cancellation of a file that has left the caller's prefix. The
+// result reveals nothing of the file.
+func resolveRelease(reader kv.Reader, command *LockCommand) (*locks.Set, *Result, error) {
+	lockSet, result, err := resolveLocks(reader, &LockCommand{Request: command.Request})
+	if lockSet != nil {
+		result = newResult(protocol.OutcomeUnlinked, nil)
+		result.Reply.IsNameLost = true
+	}
+	return lockSet, result, err
 }
 
 func setLock(txn *statemachine.Txn, command *LockCommand) (*Result, error) {
+	request := &command.Request
 	lockSet, granted, err := resolveLocks(txn, command)
+	if status.Is(err, status.PermissionDenied) && (request.Lock.Mode == model.LockNone || request.Cancel) && txn.ClusterVersion >= 3 {
+		lockSet, granted, err = resolveRelease(txn, command)
+	}
 	if lockSet == nil {
 		return granted, err
 	}
-	request := &command.Request
 	isQueued, err := lockSet.ApplyRequest(txn, request)
 	if err != nil {
 		return nil, err
@@ -59,6 +83,7 @@ func setLock(txn *statemachine.Txn, command *LockCommand) (*Result, error) {
 	}
 	if commitLocks(txn, lockSet); request.Lock.Mode != model.LockNone {
 		recordLockActivity(txn, request.ID.Epoch)
+		recordLockedName(txn, request.File)
 	}
 	return result, nil
 }

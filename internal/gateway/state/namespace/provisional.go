@@ -95,11 +95,16 @@ func discardProvisional(txn *statemachine.Txn, directory *Directory, entry *Entr
 func (e *Entry) isSuspended() bool { return e != nil && e.State == EntryHidden && e.Unsaved }
 
 func suspendEntry(txn *statemachine.Txn, directory *Directory, entry *Entry) {
-	reclaimSuspendedEntries(txn)
+	scheduleReclamation(txn, entry)
 	onEntryUnlinked(txn, directory, entry)
 	entry.State, entry.Conflict, entry.Provisional, entry.Sync = EntryHidden, nil, nil, EntrySync{}
 	PutEntry(txn, entry)
 	TouchDirectory(txn, directory, entry)
+}
+
+// scheduleReclamation precedes the hiding of an entry that is kept for suspensionLifetime.
+func scheduleReclamation(txn *statemachine.Txn, entry *Entry) {
+	reclaimSuspendedEntries(txn)
 	kv.SetRecord(txn, kv.MakeKey(tableSuspended, uint64(txn.Time), uint64(entry.Stat.Inode)), &entry.location)
 }
 
@@ -125,8 +130,8 @@ func reclaimSuspendedEntries(txn *statemachine.Txn) {
 		return len(keys) < reclaimBatchSize
 	})
 	for _, key := range keys {
-		if entry := LoadEntry(txn, *kv.GetRecord[model.Location](txn, []byte(key))); entry.isSuspended() {
-			entry.Unsaved = false
+		if entry := LoadEntry(txn, *kv.GetRecord[model.Location](txn, []byte(key))); entry != nil && entry.State == EntryHidden && (entry.Unsaved || entry.WasLocked) {
+			entry.Unsaved, entry.WasLocked = false, false
 			DropDeletedEntry(txn, entry)
 		}
 		txn.Delete([]byte(key))
