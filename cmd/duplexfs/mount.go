@@ -15,6 +15,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/mount/fstab"
 	"duplexfs.dev/duplexfs/internal/mount/fusedev"
 	"duplexfs.dev/duplexfs/internal/mount/fusefs"
+	"duplexfs.dev/duplexfs/internal/mount/process"
 	"duplexfs.dev/duplexfs/internal/platform/config"
 	"duplexfs.dev/duplexfs/internal/platform/debugserver"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
@@ -88,6 +89,9 @@ func runMount(ctx context.Context, directory string, options *mountFlags) error 
 	if err := options.validate(); err != nil {
 		return err
 	}
+	if err := process.CheckNamespace(); err != nil {
+		return err
+	}
 	credentials, err := pki.LoadCredentials(options.tlsDirectory)
 	if err != nil {
 		return err
@@ -113,10 +117,10 @@ func runMount(ctx context.Context, directory string, options *mountFlags) error 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go enrollment.RunRenewal(ctx, router)
-	return serveMount(ctx, host, directory, options)
+	return serveMount(ctx, host, directory, process.Host{Name: credentials.Identity().Name, GetAuthorityPEM: credentials.AuthorityPEM}, options)
 }
 
-func serveMount(ctx context.Context, host *client.Client, directory string, options *mountFlags) (err error) {
+func serveMount(ctx context.Context, host *client.Client, directory string, identity process.Host, options *mountFlags) (err error) {
 	redirectLog := func() error { return nil }
 	if options.logPath != "" {
 		if redirectLog, err = fstab.OpenLog(options.logPath); err != nil {
@@ -129,10 +133,11 @@ func serveMount(ctx context.Context, host *client.Client, directory string, opti
 	if err != nil {
 		return err
 	}
-	if err := host.GetLockRegistry().Open(directory); err != nil {
-		slog.Warn("a restart of this mount will not fence the programs that held locks", "error", err)
+	closeRegistry, err := host.OpenLockRegistry(identity, device.GetNumber())
+	defer closeRegistry()
+	if err != nil {
+		slog.Warn("later and concurrent mounts of this host will not fence the programs that lose a lock here", "error", err)
 	}
-	defer host.GetLockRegistry().Close()
 	if err = redirectLog(); err == nil && options.notifiesParent {
 		err = fstab.NotifyParent()
 	}

@@ -179,6 +179,9 @@ type FrontEnd interface {
 	RecallDirectory(model.InodeID)
 	// DescribeDirectory returns the last known state of a directory below Root.
 	DescribeDirectory(model.InodeID) (location model.Location, attributes model.Attributes, isKnown bool)
+	// ListOtherHandles returns at least the handles of inode that thread has a descriptor of, besides the
+	// descriptor of its current lock request. isComplete is false if the mount may not inspect them all.
+	ListOtherHandles(thread process.Thread, inode model.InodeID) (handles []*Handle, isComplete bool)
 }
 
 // SetFrontEnd installs frontEnd. A Client also works without one.

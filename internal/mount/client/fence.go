@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 
@@ -27,8 +28,9 @@ var (
 type lostLock struct {
 	handle *Handle
 	// holder is nil for a name.
-	holder *lockHolder
-	family process.Family
+	holder       *lockHolder
+	family       process.Family
+	registration process.Registration
 }
 
 // getActive returns the lease that the handles of l use now.
@@ -54,7 +56,7 @@ func (l *lease) isOrPrecedes(epoch model.LeaseEpoch) bool {
 
 // noteFencing ends held if err says that it has expired.
 func (c *Client) noteFencing(held *lease, err error) {
-	if !status.Is(err, status.Fenced) {
+	if !status.Is(err, status.Fenced) || errors.Is(err, errLockLost) {
 		return
 	}
 	c.mutex.Lock()
@@ -77,8 +79,8 @@ func (c *Client) recordLosses(file *file, expired *lease) {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
 	addLoss := func(handle *Handle, holder *lockHolder, locker process.Thread) {
-		family := process.Family{Opener: handle.opener, Locker: locker, Inode: uint64(file.Ref.Inode), OpenTime: handle.openTime}
-		c.lostLocks = append(c.lostLocks, lostLock{handle, holder, family})
+		family := handle.getFamily(locker)
+		c.lostLocks = append(c.lostLocks, lostLock{handle, holder, family, c.lockRegistry.Add(family, true)})
 	}
 	for _, holder := range file.holders {
 		if holder.lease != expired || len(holder.ranges) == 0 {
@@ -90,6 +92,7 @@ func (c *Client) recordLosses(file *file, expired *lease) {
 			holder.handle.lostLease = expired
 			holder.handle.notifyChange()
 		}
+		holder.setRegistered(false)
 	}
 	file.holders = slices.DeleteFunc(file.holders, func(holder *lockHolder) bool { return holder.lease.isFenced() })
 	if creator := file.exclusiveCreator; creator != nil {
@@ -97,6 +100,7 @@ func (c *Client) recordLosses(file *file, expired *lease) {
 		if creator.state.Fail(errLockLost); creator.referenceCount > 0 {
 			addLoss(creator, nil, 0)
 		}
+		creator.setRegistered(false)
 	}
 }
 
@@ -138,18 +142,37 @@ func (c *Client) recordRemoval(inode model.InodeID) {
 func (c *Client) forgetLostLocks(isClosed func(lostLock) bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.lostLocks = slices.DeleteFunc(c.lostLocks, isClosed)
+	c.lostLocks = slices.DeleteFunc(c.lostLocks, func(lost lostLock) bool {
+		if !isClosed(lost) {
+			return false
+		}
+		c.lockRegistry.Remove(lost.registration)
+		return true
+	})
 }
 
-// checkLostLocks fails if thread acts for the holder of a lost lock.
+// checkLostLocks fails if thread acts for the holder of a lost lock, on any mount of the host.
 func (c *Client) checkLostLocks(thread process.Thread) error {
 	c.mutex.Lock()
 	lost := slices.Clone(c.lostLocks)
 	c.mutex.Unlock()
-	if slices.ContainsFunc(lost, func(lock lostLock) bool { return lock.family.HasMember(thread) }) || c.lockRegistry.HasLostLock(thread) {
+	if slices.ContainsFunc(lost, func(lock lostLock) bool { return lock.family.HasMember(thread) }) {
 		return errLockLost
 	}
-	return nil
+	return c.awaitPeerLocks(c.getContext(), thread)
+}
+
+// listChangers returns the processes for which a save of h acts.
+func (h *Handle) listChangers() (changers []process.Thread) {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	for _, changer := range h.writers {
+		changers = append(changers, changer.process)
+	}
+	if len(changers) == 0 {
+		return []process.Thread{h.opener}
+	}
+	return changers
 }
 
 // authorizeSave returns the lease under which request may be sent. It fails if a process that made
@@ -157,21 +180,20 @@ func (c *Client) checkLostLocks(thread process.Thread) error {
 func (h *Handle) authorizeSave(ctx context.Context, request *protocol.SaveRequest) (*lease, error) {
 	err := h.checkUsable(ctx)
 	held := h.writeLease.getActive()
-	h.file.mutex.Lock()
-	writers := slices.Clone(h.writers)
-	h.file.mutex.Unlock()
-	if len(writers) == 0 {
-		writers = []writer{{process: h.opener}}
-	}
-	if err != nil || !slices.ContainsFunc(writers, func(changer writer) bool { return h.client.checkLostLocks(changer.process) != nil }) {
+	if err != nil || !slices.ContainsFunc(h.listChangers(), func(changer process.Thread) bool { return h.client.checkLostLocks(changer) != nil }) {
 		return held, err
 	}
+	h.failFencedSave(request)
+	return held, errLockLost
+}
+
+// failFencedSave follows the refusal of request with errLockLost.
+func (h *Handle) failFencedSave(request *protocol.SaveRequest) {
 	if !request.Append {
 		h.file.mutex.Lock()
 		defer h.file.mutex.Unlock()
 		h.state.Fail(errLockLost)
 	}
-	return held, errLockLost
 }
 
 // replaceLease acquires the successor of expired.
@@ -184,6 +206,7 @@ func (c *Client) replaceLease(ctx context.Context, expired *lease) error {
 		return err
 	}
 	expired.successor.Store(c.lease.Load())
+	c.publishLockDeadline(c.lease.Load())
 	for _, handle := range neverSaved {
 		handle.resumeFile(expired)
 	}

@@ -35,6 +35,9 @@ type lockHolder struct {
 	handover *handover
 	// receivedTag is that of the last handover that gave the owner a lock.
 	receivedTag protocol.HandoverTag
+	// registration is the slot of registeredFamily in the lock registry.
+	registration     process.Registration
+	registeredFamily process.Family
 }
 
 type grantedMode struct {

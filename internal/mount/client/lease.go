@@ -30,14 +30,17 @@ var (
 // lease is one epoch and its request slots.
 type lease struct {
 	epoch model.LeaseEpoch
-	// trustedUntil is on clock.Now. Invariant: the gateway does not expire the lease before it.
+	// trustedUntil is on clock.Now. Until then the host sends mutations, which a shard refuses once it has fenced the lease.
 	trustedUntil atomic.Int64
+	// renewedUntil is on clock.Now. Invariant: the home of the lease does not expire it before that time.
+	renewedUntil atomic.Int64
 	isExpired    atomic.Bool
 	// heldLock means that the host held a lock when the lease expired. It is final before successor is set.
 	heldLock   atomic.Bool
 	successor  atomic.Pointer[lease]
 	slotTokens chan struct{}
 	locks      lockTable
+	waiters    waiterSlots
 
 	mutex sync.Mutex
 	// changed is closed and replaced after a renewal, and once a successor is installed.
@@ -57,6 +60,12 @@ func (l *lease) isTrusted() bool {
 
 func (l *lease) extendTrust(sendTime, duration time.Duration) {
 	l.trustedUntil.Store(int64(sendTime + duration*9/10))
+}
+
+// recordRenewal follows an answer of the home of l.
+func (l *lease) recordRenewal(sendTime, duration time.Duration) {
+	l.extendTrust(sendTime, duration)
+	l.renewedUntil.Store(l.trustedUntil.Load())
 }
 
 func (l *lease) watchChange() <-chan struct{} {
@@ -153,8 +162,8 @@ func (c *Client) acquireLease(ctx context.Context) (*protocol.Lease, error) {
 	if err != nil {
 		return nil, err
 	}
-	acquired := &lease{epoch: terms.Epoch, slotTokens: make(chan struct{}, model.SlotCount), changed: make(chan struct{})}
-	acquired.extendTrust(sendTime, terms.Duration)
+	acquired := &lease{epoch: terms.Epoch, slotTokens: make(chan struct{}, model.SlotCount), changed: make(chan struct{}), waiters: newWaiterSlots()}
+	acquired.recordRenewal(sendTime, terms.Duration)
 	c.lease.Store(acquired)
 	return terms, nil
 }
@@ -189,7 +198,8 @@ func (c *Client) renewLease() (err error) {
 	if !current.isExpired.Load() {
 		sendTime := clock.Now()
 		if _, err = call(ctx, c, mountrpc.RenewLease, &protocol.LeaseRequest{Epoch: current.epoch}); err == nil {
-			current.extendTrust(sendTime, c.terms.Duration)
+			current.recordRenewal(sendTime, c.terms.Duration)
+			c.publishLockDeadline(current)
 		} else if isOutcomeUnknown(err) {
 			c.confirmLeaseElsewhere(current)
 		}

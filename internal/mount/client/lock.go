@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -109,11 +110,11 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 	}
 	if err == nil {
 		held.locks.recordGrant(request.File.Inode)
-		if reply.Outcome == protocol.OutcomeUnlinked && !h.client.isLocated(file) {
-			err = errLocationLost
+		if h.client.publishLockDeadline(held); reply.Outcome == protocol.OutcomeUnlinked {
+			err = h.checkNamelessGrant(holder, reply)
 		}
 	}
-	granted, err := h.finishLockRequest(holder, request, options.Thread, reply, err)
+	granted, err := h.finishLockRequest(holder, request, options, reply, err)
 	if held.canRetry(err) {
 		return h.changeLock(lock, options)
 	}
@@ -126,7 +127,7 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 	return h.advanceProcessHandles(holder, granted, reply, wasLocked)
 }
 
-func (h *Handle) finishLockRequest(holder *lockHolder, request *protocol.LockRequest, thread process.Thread, reply *protocol.FileReply, err error) (*grant, error) {
+func (h *Handle) finishLockRequest(holder *lockHolder, request *protocol.LockRequest, options LockOptions, reply *protocol.FileReply, err error) (*grant, error) {
 	file := h.file
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
@@ -139,7 +140,9 @@ func (h *Handle) finishLockRequest(holder *lockHolder, request *protocol.LockReq
 	case holder.lease.isFenced():
 		return nil, errFenced // noteFencing may have run already
 	}
-	granted := h.client.guards.addGrant(thread, holder.lease)
+	// Another thread of the owner can have used and closed another description during the request.
+	holder.handle, holder.description, holder.isReleasing = h, options.Description, false
+	granted := h.client.guards.addGrant(options.Thread, holder.lease)
 	if reply.IsEarlyGrant {
 		holder.grantedWaiterID = request.WaiterID
 	}
@@ -165,9 +168,14 @@ func (c *Client) requestLock(ctx context.Context, held *lease, request *protocol
 	if status.Is(err, status.WouldBlock) && request.Lock.Flock && clock.Sleep(ctx, releaseDelay) == nil {
 		reply, err = mutate(ctx, c, held, mountrpc.SetLock, request, &request.ID)
 	}
+	var admitted <-chan struct{}
 	for err == nil && reply.Outcome == protocol.OutcomeQueued {
-		request.File.Location = reply.Location
-		reply, err = c.awaitLock(request, interrupt)
+		if request.File.Location = reply.Location; admitted == nil {
+			var leaveQueue func()
+			admitted, leaveQueue = held.waiters.enqueueWaiter()
+			defer leaveQueue()
+		}
+		reply, err = c.awaitLockInTurn(held, request, admitted, interrupt)
 		c.noteFencing(held, err)
 		if status.Is(err, status.WouldBlock) { // Another thread of the owner has undone the grant.
 			reply, err = mutate(c.getContext(), c, held, mountrpc.SetLock, request, &request.ID)
@@ -261,14 +269,14 @@ func (h *Handle) advanceAfterGrant(granted *grant, reply *protocol.FileReply, wa
 // advanceProcessHandles advances the other handles that the process has on h's file, because a POSIX
 // lock covers them all. FUSE does not tell it from an OFD lock, which covers only h.
 func (h *Handle) advanceProcessHandles(holder *lockHolder, granted *grant, reply *protocol.FileReply, wasLocked bool) error {
-	locker := granted.thread.GetProcess()
 	var outdated, current []*Handle
+	processHandles := h.listProcessHandles(granted.thread)
 	wasLockedByHandle := map[*Handle]bool{}
 	h.file.mutex.Lock()
-	for _, other := range h.file.handles {
+	for _, other := range processHandles {
 		switch {
-		case other == h || other.opener != locker || locker == 0 && !other.state.IsWritable():
-		case !other.state.IsAt(h.file.Newest.Revision), other.isBehindSibling():
+		case other.referenceCount == 0 && !other.isClosing():
+		case other.needsAdvance():
 			outdated, wasLockedByHandle[other] = append(outdated, other), wasLocked || other.isLockedExcept(holder)
 		case other.state.IsWritable():
 			current = append(current, other)
@@ -288,6 +296,28 @@ func (h *Handle) advanceProcessHandles(holder *lockHolder, granted *grant, reply
 		}
 	}
 	return nil
+}
+
+// needsAdvance requires file.mutex.
+func (h *Handle) needsAdvance() bool {
+	return !h.state.IsAt(h.file.Newest.Revision) || h.isBehindSibling()
+}
+
+// listProcessHandles returns the other handles of h's file that are writable or need an advance, and that the
+// process of thread has opened, inherited or received.
+func (h *Handle) listProcessHandles(thread process.Thread) []*Handle {
+	locker := thread.GetProcess()
+	candidates := h.file.listHandles(func(other *Handle) bool { return other != h && (other.state.IsWritable() || other.needsAdvance()) })
+	isForeign := func(other *Handle) bool { return other.opener != locker }
+	frontEnd := h.client.frontEnd.Load()
+	if frontEnd == nil || !slices.ContainsFunc(candidates, isForeign) {
+		return slices.DeleteFunc(candidates, isForeign)
+	}
+	identified, isComplete := (*frontEnd).ListOtherHandles(thread, h.GetFileRef().Inode)
+	return slices.DeleteFunc(candidates, func(other *Handle) bool {
+		mayBeInherited := !isComplete && (thread.IsDescendantOf(other.opener) || !other.opener.IsRunning())
+		return isForeign(other) && !mayBeInherited && !slices.Contains(identified, other)
+	})
 }
 
 func (h *Handle) advanceToGranted(ctx context.Context, reply *protocol.FileReply, wasLocked bool) error {

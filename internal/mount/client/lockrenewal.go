@@ -74,6 +74,10 @@ func (t *lockTable) includeRenewalLocked(locked *lockedFile) {
 func (t *lockTable) getDeadline(leaseDuration time.Duration) time.Duration {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	return t.getDeadlineLocked(leaseDuration)
+}
+
+func (t *lockTable) getDeadlineLocked(leaseDuration time.Duration) time.Duration {
 	if t.oldestRenewal == 0 {
 		return math.MaxInt64
 	}
@@ -94,9 +98,29 @@ func (c *Client) awaitLockTrust(ctx context.Context, held *lease, inode model.In
 	err := c.awaitLease(ctx, held, func() bool {
 		return held.isFenced() || !held.locks.mayHaveExpired(inode, c.terms.Duration) || failpoint.IsDisabled(failpoint.Fencing)
 	})
+	if err == nil && !held.isFenced() && int64(clock.Now()) >= held.renewedUntil.Load() && !failpoint.IsDisabled(failpoint.Fencing) {
+		err = c.confirmLeaseAtFile(ctx, held, inode)
+	}
 	if err == nil && held.isFenced() {
 		return errFenced
 	}
+	return err
+}
+
+// confirmLeaseAtFile asks the shard of inode whether held is in force now. The home of held can expire it at any
+// time after renewedUntil, whatever other shards have confirmed before.
+func (c *Client) confirmLeaseAtFile(ctx context.Context, held *lease, inode model.InodeID) error {
+	request := &protocol.TraceRequest{Epoch: held.epoch}
+	held.locks.mutex.Lock()
+	if locked := held.locks.files[inode]; locked != nil {
+		request.Shard = locked.ref.Location.Directory.Home()
+	}
+	held.locks.mutex.Unlock()
+	if request.Shard == 0 {
+		return nil
+	}
+	_, err := call(ctx, c, mountrpc.TraceFiles, request)
+	c.noteFencing(held, err)
 	return err
 }
 
@@ -112,6 +136,7 @@ func (c *Client) keepLocks() {
 
 func (c *Client) renewLocks(held *lease) {
 	defer held.signalChange()
+	defer c.publishLockDeadline(held)
 	sendTime := clock.Now()
 	traces := c.updateLockTable(held, nil, sendTime)
 	if len(traces) == 0 {

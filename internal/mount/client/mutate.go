@@ -89,7 +89,7 @@ func sendMutation[Request any](ctx context.Context, c *Client, held *lease,
 	deadline := callDeadline
 	setDeadlines := func() {
 		if needsTrust {
-			deadline = min(callDeadline, c.getChangeDeadline(held))
+			deadline = min(callDeadline, c.getChangeDeadline(held), c.getPeerDeadline(ctx))
 		}
 		id.Deadlines = c.clocks.convertTime(deadline, shards)
 	}
@@ -135,5 +135,5 @@ func (c *Client) awaitChangeTrust(ctx context.Context, held *lease) error {
 	if held.isFenced() {
 		return errFenced
 	}
-	return nil
+	return c.awaitPeerLocks(ctx, getCallers(ctx)...)
 }

@@ -85,6 +85,7 @@ func (b *buffer) recycle() { b.pool.Put(b) }
 // Device is a mounted FUSE connection.
 type Device struct {
 	directory string
+	number    uint64
 	file      *os.File
 	conn      syscall.RawConn
 	server    *fuse.ProtocolServer
@@ -104,7 +105,7 @@ func newDevice(directory string, file *os.File, emulatesOldKernel bool) (*Device
 	conn, connErr := file.SyscallConn()
 	unreadableByte, mapErr := unix.Mmap(-1, 0, 1, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	return &Device{
-		directory: directory, file: file, emulatesOldKernel: emulatesOldKernel, conn: conn, unreadableByte: unreadableByte,
+		directory: directory, number: readDeviceNumber(directory), file: file, emulatesOldKernel: emulatesOldKernel, conn: conn, unreadableByte: unreadableByte,
 		active: activeRequests{startTimes: map[*fuse.InHeader]time.Time{}},
 	}, errors.Join(connErr, mapErr)
 }
@@ -189,7 +190,10 @@ func (d *Device) answerRequest(request *buffer) {
 	header, startTime := viewRequest[fuse.InHeader](request), time.Now()
 	d.active.addRequest(header, startTime)
 	defer d.active.removeRequest(header)
-	byteCount, code := d.server.HandleRequest([][]byte{request.bytes}, [][]byte{reply.bytes})
+	byteCount, code := 0, checkCaller(request)
+	if code.Ok() {
+		byteCount, code = d.server.HandleRequest([][]byte{request.bytes}, [][]byte{reply.bytes})
+	}
 	if !code.Ok() {
 		byteCount = copy(reply.bytes, viewBytes(&fuse.OutHeader{Length: outHeaderBytes, Status: -int32(code), Unique: header.Unique}))
 	}

@@ -34,20 +34,31 @@ func (t Thread) IsCallingStat() bool {
 // GetCallDescriptor returns the first argument of t's system call, such as the descriptor of fstat or unix.AT_FDCWD.
 func (t Thread) GetCallDescriptor() (descriptor int, isKnown bool) { return t.getCallArgument(0) }
 
-// getCallArgument returns a C int argument of the system call in which t is blocked. It is unknown
-// if this process may not trace t. The read waits for a lock that execve holds after its point of no return.
+// getCallArgument returns a C int argument of the result of awaitCall.
 func (t Thread) getCallArgument(index int) (argument int, isKnown bool) {
+	call, isKnown := t.awaitCall()
+	return int(int32(call[1+index])), isKnown
+}
+
+// awaitCall returns the system call in which t is blocked. It is unknown if this process may not
+// trace t. The read waits for a lock that execve holds after its point of no return.
+func (t Thread) awaitCall() (call Call, isKnown bool) {
 	for range maxBlockPollCount {
 		content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", t))
-		if fields := strings.Fields(string(content)); len(fields) > 3 {
-			value, err := strconv.ParseUint(fields[1+index], 0, 64)
-			return int(int32(value)), err == nil
+		if fields := strings.Fields(string(content)); len(fields) >= len(call) {
+			for index := range call {
+				var err error
+				if call[index], err = strconv.ParseUint(fields[index], 0, 64); err != nil {
+					return Call{}, false
+				}
+			}
+			return call, true
 		} else if len(fields) != 1 { // not "running"
 			break
 		}
 		time.Sleep(blockPollInterval)
 	}
-	return 0, false
+	return Call{}, false
 }
 
 // HasMapping reports whether t has mapped a file whose inode number is inode.

@@ -3,6 +3,7 @@ package process
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -25,6 +26,8 @@ type Family struct {
 	Inode          uint64
 	// OpenTime is the time since boot.
 	OpenTime time.Duration
+	// Device is the st_dev of the file, or 0 for any.
+	Device uint64
 }
 
 // HasMember reports whether t belongs to f. It is true if /proc cannot rule that out.
@@ -32,7 +35,7 @@ func (f Family) HasMember(t Thread) bool {
 	return inspectWithTimeout(func() bool {
 		origin := f.traceLineage(t)
 		for _, root := range []Thread{f.Opener, f.Locker} {
-			if root != 0 && root.IsRunning() && origin.mayInclude(root) && root.mayHaveDescriptor(f.Inode) {
+			if root != 0 && root.IsRunning() && origin.mayInclude(root) && root.mayHaveDescriptor(f.Inode, f.Device) {
 				return true
 			}
 		}
@@ -42,7 +45,7 @@ func (f Family) HasMember(t Thread) bool {
 			candidates = listProcesses()
 		}
 		return origin.mayInclude(f.Opener) && slices.ContainsFunc(candidates, func(ancestor Thread) bool {
-			return origin.mayInclude(ancestor) && f.traceLineage(ancestor).mayInclude(f.Opener) && ancestor.mayHaveDescriptor(f.Inode)
+			return origin.mayInclude(ancestor) && f.traceLineage(ancestor).mayInclude(f.Opener) && ancestor.mayHaveDescriptor(f.Inode, f.Device)
 		})
 	})
 }
@@ -62,7 +65,7 @@ func listProcesses() (processes []Thread) {
 func (t Thread) MayKeepOpen(inode uint64) bool {
 	return t == 0 || inspectWithTimeout(func() bool {
 		threads := t.listDirectory("task", maxInspectedCount)
-		return max(len(threads), len(t.listDirectory("fdinfo", maxInspectedCount))) == maxInspectedCount || t.mayHaveDescriptor(inode) ||
+		return max(len(threads), len(t.listDirectory("fdinfo", maxInspectedCount))) == maxInspectedCount || t.mayHaveDescriptor(inode, 0) ||
 			slices.ContainsFunc(threads, func(thread string) bool {
 				children, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/children", t, thread))
 				return err != nil || len(children) > 0
@@ -100,10 +103,10 @@ func (f Family) traceLineage(t Thread) lineage {
 	return traced
 }
 
-// mayInclude reports whether ancestor is in l, or is in the control group of an orphan, whose parent the kernel forgets.
+// mayInclude reports whether ancestor is in l, or can have been an ancestor of an orphan, whose parent the kernel forgets.
 func (l lineage) mayInclude(ancestor Thread) bool {
 	return slices.Contains(l.ancestry, ancestor.GetProcess()) ||
-		slices.ContainsFunc(l.orphans, func(orphan Thread) bool { return orphan.mayShareControlGroup(ancestor) })
+		slices.ContainsFunc(l.orphans, func(orphan Thread) bool { return orphan.hasMarkerOf(ancestor) || orphan.mayShareControlGroup(ancestor) })
 }
 
 // readRelative returns the process that a field of /proc/PID/status names.
@@ -116,17 +119,53 @@ func (t Thread) readStartTime() time.Duration {
 }
 
 func (t Thread) mayShareControlGroup(other Thread) bool {
-	group := other.readFile("cgroup")
-	return len(group) == 0 || bytes.Equal(group, t.readFile("cgroup"))
+	group := other.findLiveThread().readFile("cgroup")
+	return len(group) == 0 || bytes.Equal(group, t.findLiveThread().readFile("cgroup"))
 }
 
-// mayHaveDescriptor is true for any descriptor before Linux 5.14, whose /proc has no inode numbers.
-func (t Thread) mayHaveDescriptor(inode uint64) bool {
-	entries := t.listDirectory("fdinfo", 0)
-	return slices.ContainsFunc(entries, func(descriptor string) bool {
-		content := t.readFile("fdinfo/" + descriptor)
-		return len(content) > 0 && (!bytes.Contains(content, []byte("\nino:")) || parseFirstNumber(content, "ino") == inode)
-	}) || len(entries) == 0 && t.IsRunning() && !t.isExiting() // The mount may not inspect another user's process.
+// findLiveThread returns t, or another thread of its process if t has exited. /proc shows no descriptors of
+// a process whose first thread has exited.
+func (t Thread) findLiveThread() Thread {
+	if t.isExiting() {
+		for _, name := range t.listDirectory("task", 0) {
+			if id, _ := strconv.ParseUint(name, 10, 32); Thread(id).IsRunning() && !Thread(id).isExiting() {
+				return Thread(id)
+			}
+		}
+	}
+	return t
+}
+
+// mayHaveDescriptor is true if the mount may not inspect t, which another user owns.
+func (t Thread) mayHaveDescriptor(inode, device uint64) (mayHave bool) {
+	live := t.findLiveThread()
+	descriptorCount := live.visitDescriptors(func(descriptor int, found uint64) bool {
+		mayHave = (found == inode || found == unknownInode) && live.MayBeOnDevice(descriptor, device)
+		return !mayHave
+	})
+	if !mayHave && live.findLiveThread() != live { // It has exited during the visit.
+		return t.mayHaveDescriptor(inode, device)
+	}
+	return mayHave || descriptorCount == 0 && live.IsRunning() && !live.isExiting()
+}
+
+// unknownInode is the inode number of each descriptor before Linux 5.14, whose /proc has none.
+const unknownInode = math.MaxUint64
+
+// visitDescriptors calls visit with each descriptor of t until it returns false. It returns the number of descriptors.
+func (t Thread) visitDescriptors(visit func(descriptor int, inode uint64) bool) int {
+	names := t.listDirectory("fdinfo", 0)
+	for _, name := range names {
+		descriptor, _ := strconv.Atoi(name)
+		content, inode := t.readFile("fdinfo/"+name), uint64(unknownInode)
+		if bytes.Contains(content, []byte("\nino:")) {
+			inode = parseFirstNumber(content, "ino")
+		}
+		if len(content) > 0 && !visit(descriptor, inode) {
+			break
+		}
+	}
+	return len(names)
 }
 
 // listDirectory returns up to limit names, or all if limit is 0.

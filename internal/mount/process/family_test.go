@@ -51,6 +51,6 @@ func TestOrphanOfSubreaperMayDescendFromMarkedProcess(t *testing.T) {
 	child := runInSibling("sleep 600 >/dev/null & echo $!")
 	require.False(t, family.traceLineage(child).mayInclude(holder))
 	sibling.MarkTree()
-	require.Equal(t, sibling, child.getMarker())
+	require.Equal(t, sibling, child.getMarker().root)
 	require.False(t, family.traceLineage(child).mayInclude(holder))
 }

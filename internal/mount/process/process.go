@@ -5,6 +5,7 @@
 package process
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -21,6 +22,19 @@ type Thread uint32
 
 // maxAncestorCount bounds a walk during which ids are reused.
 const maxAncestorCount = 64
+
+// CheckNamespace fails unless /proc has the thread ids of this process's PID namespace, which FUSE requests name.
+func CheckNamespace() error {
+	// NSpid has one id for the namespace of /proc, and one for each nested namespace of the process.
+	status, err := os.ReadFile("/proc/self/status")
+	if expected := fmt.Sprintf("\nNSpid:\t%d\n", os.Getpid()); err == nil && bytes.Contains(status, []byte("\nNSpid:")) && !bytes.Contains(status, []byte(expected)) {
+		err = errors.New("/proc belongs to another PID namespace")
+	}
+	if err != nil {
+		return fmt.Errorf("the mount cannot identify its callers: %w; run it in their PID namespace, such as with --pid=host", err)
+	}
+	return nil
+}
 
 // IsSameProcess reports whether t and other are threads of one running process.
 func (t Thread) IsSameProcess(other Thread) bool {

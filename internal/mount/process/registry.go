@@ -1,191 +1,158 @@
 package process
 
 import (
+	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
-	"unsafe"
 
-	"github.com/moby/sys/mountinfo"
-	"golang.org/x/sys/unix"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
-const (
-	// registryCapacity is the kernel's default limit of the descriptors of one process.
-	registryCapacity = 1 << 20
-	slotBytes        = int(unsafe.Sizeof(registrySlot{}))
-	// The file grows by growthSlotCount.
-	growthSlotCount = 256
-)
-
-// registrySlot is free if inode is 0.
-type registrySlot struct {
-	inode    uint64
-	openTime time.Duration
-	opener   Thread
-}
-
-// LockRegistry lists the handles that hold a lock, in shared memory that outlasts the mount's
-// process. The next mount on the same directory learns from it who has lost a lock.
+// LockRegistry lists the holders of a mount's locks in shared memory that outlasts the mount's process. The
+// host's other mounts, and those that start later, learn from it who has lost a lock.
 // The zero value registers nothing. It is safe for concurrent use.
 type LockRegistry struct {
-	file    *os.File
-	hasLost atomic.Bool
+	// pathPrefix starts the path of each registry with the host's name.
+	pathPrefix string
+	cancel     context.CancelFunc
+	collector  sync.WaitGroup
 
 	mutex       sync.Mutex
-	slots       []registrySlot
+	own         *registryFile
 	freeIndexes []int
 	addedCount  int
-	lost        []lostDescriptor
+	peers       map[string]*peerRegistry
+	// peerChangeCount is that of own's header when peers was listed.
+	peerChangeCount uint64
 }
 
-// lostDescriptor is a descriptor of an earlier mount, whose file was locked there.
-type lostDescriptor struct {
-	family   Family
-	infoName string
-	mountID  uint64
+// Host identifies a host of one cluster.
+type Host struct {
+	Name string
+	// GetAuthorityPEM returns the trusted authorities. Two mounts belong to one cluster if they share one, as they do during a rotation.
+	GetAuthorityPEM func() []byte
 }
 
-func (d lostDescriptor) isClosed() bool {
-	info := d.family.Opener.readFile(d.infoName)
-	return parseFirstNumber(info, "mnt_id") != d.mountID || parseFirstNumber(info, "ino") != d.family.Inode
-}
-
-// Open loads the registry of mountDirectory. An earlier mount there must be detached, and the new one must not serve yet.
-func (r *LockRegistry) Open(mountDirectory string) error {
-	runtimeDirectory := "/run"
-	if os.Geteuid() != 0 {
-		if runtimeDirectory = os.Getenv("XDG_RUNTIME_DIR"); runtimeDirectory == "" {
-			return errors.New("XDG_RUNTIME_DIR is not set")
-		}
-	}
-	mountDirectory, err := filepath.Abs(mountDirectory)
-	path := filepath.Join(runtimeDirectory, "duplexfs-locks", fmt.Sprintf("%x", sha256.Sum256([]byte(mountDirectory))))
-	if err := errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700)); err != nil {
+// Open joins this user's other mounts of host. device is the st_dev of the new mount, which must not serve yet.
+func (r *LockRegistry) Open(host Host, device uint64) error {
+	directory, err := createRegistryDirectory()
+	if err != nil {
 		return err
 	}
-	if r.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.pathPrefix = filepath.Join(directory, fmt.Sprintf("%x-", sha256.Sum256([]byte(host.Name))))
+	if r.own, err = createRegistryFile(r.pathPrefix+rand.Text(), device, host.GetAuthorityPEM()); err != nil {
 		return err
 	}
-	size, err := r.file.Seek(0, io.SeekEnd)
-	memory, mapErr := unix.Mmap(int(r.file.Fd()), 0, registryCapacity*slotBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	if err := errors.Join(err, mapErr); err != nil {
-		return fmt.Errorf("map %s: %w", path, err)
-	}
-	r.slots = unsafe.Slice((*registrySlot)(unsafe.Pointer(&memory[0])), registryCapacity)[:min(int(size)/slotBytes, registryCapacity)]
-	r.findLostDescriptors()
-	return nil
-}
-
-// addSlots writes the new slots first, because a store to a mapping raises SIGBUS if its file system is full.
-func (r *LockRegistry) addSlots() (hasAdded bool) {
-	count := len(r.slots)
-	if count+growthSlotCount > cap(r.slots) {
-		return false
-	}
-	if _, err := r.file.WriteAt(make([]byte, growthSlotCount*slotBytes), int64(count*slotBytes)); err != nil {
-		return false
-	}
-	r.slots = r.slots[:count+growthSlotCount]
-	for index := count; index < len(r.slots); index++ {
-		r.freeSlot(index)
-	}
-	return true
-}
-
-func (r *LockRegistry) findLostDescriptors() {
-	indexesByInode, isLost := map[uint64][]int{}, map[int]bool{}
-	for index, slot := range r.slots {
-		indexesByInode[slot.inode] = append(indexesByInode[slot.inode], index)
-	}
-	if delete(indexesByInode, 0); len(indexesByInode) > 0 {
-		for _, dead := range listDetachedDescriptors() {
-			for _, index := range indexesByInode[dead.family.Inode] {
-				if dead.family.OpenTime = r.slots[index].openTime; dead.family.traceLineage(dead.family.Opener).mayInclude(r.slots[index].opener) {
-					r.lost, isLost[index] = append(r.lost, dead), true
-				}
-			}
+	r.peers = map[string]*peerRegistry{}
+	err = r.listPeers()
+	for path, peer := range r.peers {
+		if peer.header.device == device && peer.hasEnded { // The kernel reuses a device number only after the last close.
+			r.deletePeer(path)
 		}
 	}
-	for index := range r.slots {
-		if !isLost[index] { // The others stay, in case this mount ends before their descriptors close.
-			r.freeSlot(index)
-		}
+	for _, peer := range r.peers {
+		peer.header.peerChangeCount.Add(1)
 	}
-	r.hasLost.Store(len(r.lost) > 0)
+	ctx, cancel := context.WithCancel(context.Background())
+	r.cancel = cancel
+	r.collector.Go(func() {
+		for err := error(nil); err == nil; err = clock.Sleep(ctx, collectionInterval) {
+			r.own.header.setAuthorities(host.GetAuthorityPEM())
+			r.collectPeers()
+		}
+	})
+	return err
 }
 
-// listDetachedDescriptors returns the descriptors of all processes whose mount is not in the mount table.
-func listDetachedDescriptors() (descriptors []lostDescriptor) {
-	mounts, _ := mountinfo.GetMounts(nil)
-	for _, holder := range listProcesses() {
-		for _, number := range holder.listDirectory("fdinfo", 0) {
-			info := holder.readFile("fdinfo/" + number)
-			found := lostDescriptor{Family{Opener: holder, Inode: parseFirstNumber(info, "ino")}, "fdinfo/" + number, parseFirstNumber(info, "mnt_id")}
-			if !slices.ContainsFunc(mounts, func(mount *mountinfo.Info) bool { return uint64(mount.ID) == found.mountID }) {
-				descriptors = append(descriptors, found)
-			}
-		}
+// createRegistryDirectory returns a directory that only this user can change.
+func createRegistryDirectory() (string, error) {
+	user, runtimeDirectory := os.Geteuid(), "/run"
+	if user != 0 {
+		runtimeDirectory = os.Getenv("XDG_RUNTIME_DIR")
 	}
-	return descriptors
+	if directory := filepath.Join(runtimeDirectory, "duplexfs-locks"); runtimeDirectory != "" && os.MkdirAll(directory, 0o700) == nil {
+		return directory, nil
+	}
+	directory := fmt.Sprintf("/tmp/duplexfs-locks-%d", user)
+	if err := os.Mkdir(directory, 0o700); !errors.Is(err, os.ErrExist) {
+		return directory, err
+	}
+	info, err := os.Lstat(directory)
+	if err == nil && (info.Mode() != os.ModeDir|0o700 || int(info.Sys().(*syscall.Stat_t).Uid) != user) {
+		err = fmt.Errorf("%s is not a directory of user %d with mode 0700", directory, user)
+	}
+	return directory, err
 }
 
 // Registration identifies a slot. The zero value is none.
 type Registration int
 
-// Add registers holder. It seldom makes a system call.
-func (r *LockRegistry) Add(holder Family) Registration {
+// Add registers holder, which isLost if the lease of its lock has expired. It seldom makes a system call.
+func (r *LockRegistry) Add(holder Family, isLost bool) Registration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.freeIndexes) == 0 && !r.addSlots() {
-		return 0
+	if len(r.freeIndexes) == 0 && r.own != nil {
+		r.freeIndexes = r.own.addSlots()
 	}
 	last := len(r.freeIndexes) - 1
+	if last < 0 {
+		return 0
+	}
 	index := r.freeIndexes[last]
-	r.freeIndexes, r.slots[index] = r.freeIndexes[:last], registrySlot{holder.Inode, holder.OpenTime, holder.Opener}
+	r.freeIndexes = r.freeIndexes[:last]
+	slot := &r.own.slots[index]
+	slot.openTime, slot.opener, slot.locker, slot.isLost = holder.OpenTime, holder.Opener, holder.Locker, isLost
+	if atomic.StoreUint64(&slot.inode, holder.Inode); isLost {
+		r.own.header.lostCount.Add(1)
+	}
 	r.addedCount++
 	return Registration(index + 1)
 }
 
-// Remove undoes an Add whose result was not 0.
+// Remove undoes an Add.
 func (r *LockRegistry) Remove(added Registration) {
+	if added == 0 {
+		return
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.freeSlot(int(added) - 1)
+	slot := &r.own.slots[added-1]
+	if atomic.StoreUint64(&slot.inode, 0); slot.isLost {
+		r.own.header.lostCount.Add(-1)
+	}
+	r.freeIndexes = append(r.freeIndexes, int(added)-1)
 	r.addedCount--
 }
 
-func (r *LockRegistry) freeSlot(index int) {
-	r.slots[index].inode, r.freeIndexes = 0, append(r.freeIndexes, index)
-}
-
-// HasLostLock reports whether t or an ancestor still has a descriptor of a file that was locked on an earlier mount.
-func (r *LockRegistry) HasLostLock(t Thread) bool {
-	return r.hasLost.Load() && inspectWithTimeout(func() bool {
-		r.mutex.Lock()
-		lost := slices.Clone(r.lost)
-		r.mutex.Unlock()
-		lost = slices.DeleteFunc(lost, lostDescriptor.isClosed)
-		r.mutex.Lock()
-		r.lost = lost
-		r.hasLost.Store(len(lost) > 0)
-		r.mutex.Unlock()
-		return slices.ContainsFunc(lost, func(d lostDescriptor) bool { return d.family.traceLineage(t).mayInclude(d.family.Opener) })
-	})
-}
-
-// Close deletes the registry unless the next mount needs it.
-func (r *LockRegistry) Close() {
+// SetDeadline publishes the time since boot before which none of the mount's locks expires.
+func (r *LockRegistry) SetDeadline(deadline time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.file != nil && r.addedCount == 0 && len(r.lost) == 0 {
-		_ = os.Remove(r.file.Name()) // An empty registry has no effect.
+	if r.own != nil {
+		r.own.header.deadline.Store(int64(deadline))
+	}
+}
+
+// Close declares all registered locks lost, and must precede their release. It deletes a registry without any.
+func (r *LockRegistry) Close() {
+	if r.cancel == nil {
+		return
+	}
+	r.cancel()
+	r.collector.Wait()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.own.header.hasEnded.Store(true); r.addedCount == 0 {
+		_ = os.Remove(r.own.path) // An empty registry has no effect.
 	}
 }

@@ -1,0 +1,45 @@
+package process
+
+import (
+	"bytes"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxWriteBytes is MAX_RW_COUNT, after which the kernel ends a call with a short count.
+var maxWriteBytes = uint64(1<<31 - os.Getpagesize())
+
+// mayTraceOwnUser is false if Yama would refuse, and log, each inspection by a mount that is not root.
+var mayTraceOwnUser = func() bool {
+	scope, _ := os.ReadFile("/proc/sys/kernel/yama/ptrace_scope")
+	return len(scope) == 0 || bytes.HasPrefix(scope, []byte("0"))
+}()
+
+// GetWriteLength returns the number of bytes of the write or writev in which t is blocked, or 0 if that is unknown.
+func (t Thread) GetWriteLength() (length uint64) {
+	const maxVectorCount = 1024 // IOV_MAX
+	call := t.PeekCall()
+	if call == (Call{}) && (mayTrace || mayTraceOwnUser) {
+		call, _ = t.awaitCall()
+	}
+	switch address, count := call[2], call[3]; call[0] {
+	case unix.SYS_WRITE, unix.SYS_PWRITE64:
+		length = count
+	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
+		if count == 0 || count > maxVectorCount {
+			return 0
+		}
+		vectors := make([]unix.RemoteIovec, count)
+		byteCount := len(vectors) * unix.SizeofIovec
+		local := []unix.Iovec{{Base: (*byte)(unsafe.Pointer(&vectors[0])), Len: uint64(byteCount)}}
+		if readCount, _ := unix.ProcessVMReadv(int(t), local, []unix.RemoteIovec{{Base: uintptr(address), Len: byteCount}}, 0); readCount != byteCount {
+			return 0
+		}
+		for _, vector := range vectors {
+			length += uint64(vector.Len)
+		}
+	}
+	return min(length, maxWriteBytes)
+}
