@@ -168,7 +168,7 @@ func (h *Handle) Release(description Description) (isLast bool) {
 	var guarded []*Handle
 	file.mutex.Lock()
 	for _, holder := range file.holders {
-		if holder.handle == h && holder.description == description {
+		if holder.handle == h && holder.description == description && (len(holder.ranges) > 0 || holder.isUncertain) {
 			for _, held := range holder.ranges {
 				held.Value.grant.isClosed.Store(true)
 			}

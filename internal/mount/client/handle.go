@@ -178,7 +178,7 @@ func (c *Client) CreateFile(location model.Location, attributes model.Attributes
 		return nil, err
 	}
 	startTime := clock.Now()
-	reply, err := sendMutation(ctx, c, held, mountrpc.Create, request, &request.ID)
+	reply, err := sendMutation(withCallers(ctx, options.Thread), c, held, mountrpc.Create, request, &request.ID)
 	if isOutcomeUnknown(err) {
 		c.abandonCreate(held, request)
 		return nil, err

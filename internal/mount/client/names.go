@@ -275,7 +275,7 @@ func mutateAs[Request any](c *Client, thread process.Thread,
 	if err != nil {
 		return nil, err
 	}
-	reply, err := mutate(ctx, c, held, method, request, id)
+	reply, err := mutate(withCallers(ctx, thread), c, held, method, request, id)
 	if held.canRetry(err) {
 		return mutateAs(c, thread, method, request, id)
 	}

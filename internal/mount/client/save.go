@@ -223,7 +223,7 @@ func (h *Handle) sendSave(ctx context.Context, request *protocol.SaveRequest) (e
 // resolveSave sends h.unresolved under its original id, so that it applies once however often it timed out.
 func (h *Handle) resolveSave(ctx context.Context) error {
 	request := h.unresolved
-	reply, err := h.client.sendWatchedSave(ctx, h.unresolvedLease, *request, h.planHandover(request))
+	reply, err := h.client.sendWatchedSave(withCallers(ctx, h.listChangers()...), h.unresolvedLease, *request, h.planHandover(request))
 	if isOutcomeUnknown(err) {
 		// A later attempt must not release a lock that the owner has taken again.
 		retry := *request
@@ -232,6 +232,9 @@ func (h *Handle) resolveSave(ctx context.Context) error {
 	}
 	h.unresolved = nil
 	h.unresolvedLease.freeSlot(request.ID)
+	if errors.Is(err, errLockLost) {
+		h.failFencedSave(request)
+	}
 	if err != nil {
 		h.cancelSave()
 		return err

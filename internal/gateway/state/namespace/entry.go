@@ -159,15 +159,16 @@ func DropDeletedEntry(txn *statemachine.Txn, entry *Entry) {
 	if entry.WasLocked && entry.State != EntryHidden {
 		scheduleReclamation(txn, entry)
 	}
-	if locks.Load(txn, entry.Stat.Inode) != nil || entry.isSuspended() || entry.WasLocked {
+	isInUse := locks.Load(txn, entry.Stat.Inode) != nil || entry.isSuspended()
+	if directory := entry.location.Directory; !isInUse && entry.State == EntryHidden && !HasEmptyCheck(txn, directory) && txn.ClusterVersion > 1 {
+		QueueEmptyCheck(txn, directory, ObjectSide)
+	}
+	if isInUse || entry.WasLocked {
 		entry.State, entry.Conflict, entry.Provisional = EntryHidden, nil, nil
 		PutEntry(txn, entry)
 		return
 	}
 	DeleteEntry(txn, entry)
-	if directory := entry.location.Directory; entry.State == EntryHidden && !HasEmptyCheck(txn, directory) && txn.ClusterVersion > 1 {
-		QueueEmptyCheck(txn, directory, ObjectSide)
-	}
 	// The older record of a renamed inode would send its handles in a cycle.
 	if entry.RenameCount > 0 || entry.Displaced != nil {
 		putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalDeleted, Displaced: entry.Displaced})
