@@ -137,8 +137,8 @@ func TestObjectMetadataStaysWithTheName(t *testing.T) {
 
 func TestRenameOverPlainNameKeepsMetadataOfMovedFile(t *testing.T) {
 	f := useSharedCluster(t)
-	f.putObjectWithMetadata("tagged", "tagged")
 	f.importObject("plain", "plain")
+	f.putObjectWithMetadata("tagged", "tagged")
 	f.hosts[0].runScript("mv tagged plain")
 	f.waitForTree(tree{"plain": "tagged"})
 	f.requireMetadata("plain")

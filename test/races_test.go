@@ -1,11 +1,12 @@
 package test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
+	"os/exec"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/verify/testbuild"
@@ -24,6 +26,23 @@ func (f *fixture) waitForRaceWindow(key string) {
 	f.t.Helper()
 	const raceWindow, timeResolution = 2 * time.Second, time.Second
 	time.Sleep(time.Until(f.headObject(key).LastModified.Add(raceWindow + 2*timeResolution)))
+	f.waitForConfirmedAge(key, raceWindow+100*time.Millisecond)
+}
+
+// waitForConfirmedAge waits until the gateway has seen that the save in key, if any, was still current at age.
+func (f *fixture) waitForConfirmedAge(key string, age time.Duration) {
+	f.t.Helper()
+	f.waitUntil(func() error {
+		output, _ := exec.CommandContext(f.t.Context(), f.cluster.Config.Binary, "status", f.bucket.Prefix+key, "--json", "--cluster", f.cluster.InfoPath()).Output()
+		var status admin.PathStatus
+		if err := json.Unmarshal(output, &status); err != nil {
+			return err
+		}
+		if status.State != admin.StateSynchronized || status.ConfirmedAgeSeconds != nil && *status.ConfirmedAgeSeconds < age.Seconds() {
+			return fmt.Errorf("the status is %s, expected a confirmed age of %v", output, age)
+		}
+		return nil
+	})
 }
 
 func TestPutDuringTemporaryFileSurvivesAnyRenames(t *testing.T) {
@@ -52,12 +71,7 @@ func TestPutDuringTemporaryFileSurvivesAnyRenames(t *testing.T) {
 
 func TestTemporaryFileLosesToPutDespiteClockJumpsAndElections(t *testing.T) {
 	const directoryCount = 4 // Some are on another shard than the targets.
-	clockDirectory, binary := t.TempDir(), os.Getenv("DUPLEXFS_TEST_BINARY")
-	if binary == "" {
-		binary = filepath.Join(t.TempDir(), "duplexfs")
-		require.NoError(t, testbuild.BuildPackage(t.Context(), "duplexfs.dev/duplexfs/cmd/duplexfs", binary))
-	}
-	f := startPrivateCluster(t, devcluster.Config{Hosts: 1, GatewayArgs: longLease, Binary: binary, Env: []string{testbuild.ClockVariable + "=" + clockDirectory}})
+	f, clockDirectory := startClusterWithSettableClocks(t, devcluster.Config{})
 	forEachIndex := func(script string) {
 		f.hosts[0].runScript(fmt.Sprintf("for i in $(seq 0 %d); do %s; done", directoryCount-1, script))
 	}

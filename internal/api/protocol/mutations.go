@@ -160,6 +160,8 @@ type RenameRequest struct {
 type EarlierImport struct {
 	Inode       model.InodeID
 	ImportIndex uint64
+	// IndexBeforeCall, if not 0, is an object write that the host had seen before the rename call began.
+	IndexBeforeCall uint64
 }
 
 // LockRequest changes the locks of one owner. The gateway sets Lock.Epoch from ID.

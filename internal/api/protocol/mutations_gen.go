@@ -240,14 +240,15 @@ func (z *CreateRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EarlierImport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
 		return
 	}
 	o = msgp.AppendUint64(o, z.ImportIndex)
+	o = msgp.AppendUint64(o, z.IndexBeforeCall)
 	return
 }
 
@@ -276,6 +277,14 @@ func (z *EarlierImport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IndexBeforeCall, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IndexBeforeCall")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -290,7 +299,7 @@ func (z *EarlierImport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EarlierImport) Msgsize() (s int) {
-	s = 1 + z.Inode.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Inode.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -776,14 +785,15 @@ func (z *RenameRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendBool(o, z.LastRead.Exists)
 	o = msgp.AppendUint64(o, z.LastRead.ImportIndex)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.EarlierImport.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "EarlierImport", "Inode")
 		return
 	}
 	o = msgp.AppendUint64(o, z.EarlierImport.ImportIndex)
+	o = msgp.AppendUint64(o, z.EarlierImport.IndexBeforeCall)
 	o = msgp.AppendUint32(o, uint32(z.User))
 	return
 }
@@ -886,6 +896,14 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0003--; zb0003 == 0 {
 				break
 			}
+			z.EarlierImport.IndexBeforeCall, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EarlierImport", "IndexBeforeCall")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
 			for ; zb0003 > 0; zb0003-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
@@ -923,7 +941,7 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenameRequest) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.Source.Msgsize() + z.Target.Msgsize() + msgp.BoolSize + 1 + msgp.BoolSize + msgp.Uint64Size + 1 + z.EarlierImport.Inode.Msgsize() + msgp.Uint64Size + msgp.Uint32Size
+	s = 1 + z.ID.Msgsize() + z.Source.Msgsize() + z.Target.Msgsize() + msgp.BoolSize + 1 + msgp.BoolSize + msgp.Uint64Size + 1 + z.EarlierImport.Inode.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 

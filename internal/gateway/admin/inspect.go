@@ -39,6 +39,9 @@ func (s *Server) serveInspectPath(ctx context.Context, _ *rpc.Conn, request *pat
 		return s.inspectDirectory(ctx, "")
 	}
 	result, err := s.inspectKey(ctx, key, false)
+	if err == nil && result.State == StateSynchronized && !result.IsDirectory {
+		result.ConfirmedAgeSeconds, err = s.getConfirmedAge(ctx, key)
+	}
 	if err != nil || result.State != StateAbsent {
 		return result, err
 	}
@@ -46,6 +49,19 @@ func (s *Server) serveInspectPath(ctx context.Context, _ *rpc.Conn, request *pat
 		return directory, err
 	}
 	return result, nil
+}
+
+func (s *Server) getRecord(ctx context.Context, key string) (*keytable.RecordReply, error) {
+	return keytable.GetRecord.Call(ctx, s.Node, keytable.GetShard(key, s.Node.ShardCount()), &keytable.KeyQuery{Key: key})
+}
+
+// getConfirmedAge returns the PathStatus.ConfirmedAgeSeconds of key.
+func (s *Server) getConfirmedAge(ctx context.Context, key string) (*float64, error) {
+	reply, err := s.getRecord(ctx, key)
+	if err != nil || reply.Record.Save == nil {
+		return nil, err
+	}
+	return new(reply.Record.Save.ConfirmedAge.Seconds()), nil
 }
 
 func (s *Server) serveInspectKey(ctx context.Context, _ *rpc.Conn, request *inspectRequest) (*PathStatus, error) {
@@ -159,7 +175,7 @@ func describeFile(result *PathStatus, entry *namespace.Entry, object *bucket.Obj
 
 // classifyKeyWithoutEntry takes the result of findDirectory for the object's prefix.
 func (s *Server) classifyKeyWithoutEntry(ctx context.Context, directory *namespace.Directory, object *model.ObjectRef) (State, error) {
-	reply, err := keytable.GetRecord.Call(ctx, s.Node, keytable.GetShard(object.Key, s.Node.ShardCount()), &keytable.KeyQuery{Key: object.Key})
+	reply, err := s.getRecord(ctx, object.Key)
 	switch {
 	case err != nil:
 		return "", err

@@ -53,6 +53,9 @@ type Status struct {
 	hasUnmeasuredFeed bool
 	// exportOverdue is the export lag without stuck keys and planned delays.
 	exportOverdue time.Duration
+	// importOverdue and unconfirmedCount are those of reconcile.ShardStatus, over all shards.
+	importOverdue    time.Duration
+	unconfirmedCount uint64
 }
 
 // MarshalJSON writes null for each figure that is unknown.
@@ -159,6 +162,8 @@ func (s *Status) addReport(report *nodeStatus) {
 	s.ImportLagSeconds = max(s.ImportLagSeconds, report.Sync.FeedLag.Seconds())
 	s.ExportLagSeconds = max(s.ExportLagSeconds, total.ExportLag.Seconds())
 	s.exportOverdue = max(s.exportOverdue, total.ExportOverdue)
+	s.importOverdue = max(s.importOverdue, total.ImportOverdue)
+	s.unconfirmedCount += total.UnconfirmedCount
 	s.ImportBacklog += total.ImportBacklog
 	s.ExportBacklog += total.ExportBacklog
 	s.MoveBacklog += total.MoveBacklog

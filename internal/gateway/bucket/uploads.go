@@ -14,11 +14,24 @@ var listUploads = newRetriedOperation("ListMultipartUploads", http.MethodGet, st
 
 // ScanUploads calls visit with the key of each multipart upload in progress, and returns its first error.
 func (c *Client) ScanUploads(ctx context.Context, visit func(key string) error) error {
+	return c.scanUploadsWithPrefix(ctx, "", visit)
+}
+
+// HasUploads reports whether key has a multipart upload in progress.
+func (c *Client) HasUploads(ctx context.Context, key string) (hasUploads bool, err error) {
+	err = c.scanUploadsWithPrefix(ctx, key, func(candidate string) error {
+		hasUploads = hasUploads || candidate == key
+		return nil
+	})
+	return hasUploads, err
+}
+
+func (c *Client) scanUploadsWithPrefix(ctx context.Context, prefix string, visit func(key string) error) error {
 	for keyMarker, uploadMarker := "", ""; ; {
 		request := c.newBucketRequest(listUploads, "")
 		request.addSubresource("uploads")
 		request.addQuery("encoding-type", "url")
-		request.addQuery("prefix", c.config.Prefix)
+		request.addQuery("prefix", c.config.Prefix+prefix)
 		request.addQuery("key-marker", keyMarker)
 		request.addQuery("upload-id-marker", uploadMarker)
 		var page struct {

@@ -488,8 +488,8 @@ func (z *NodeStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint64(o, z.ImportBacklog)
 	o = msgp.AppendUint64(o, z.ExportBacklog)
@@ -514,6 +514,8 @@ func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.UnconfirmedCount)
+	o = msgp.AppendDuration(o, z.ImportOverdue)
 	return
 }
 
@@ -670,6 +672,22 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UnconfirmedCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnconfirmedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ImportOverdue, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportOverdue")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -692,6 +710,7 @@ func (z *ShardStatus) Msgsize() (s int) {
 	for za0002 := range z.Walks {
 		s += z.Walks[za0002].Msgsize()
 	}
+	s += msgp.Uint64Size + msgp.DurationSize
 	return
 }
 

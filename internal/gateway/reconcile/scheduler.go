@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -79,6 +80,8 @@ type task struct {
 	// markTime is when the oldest unexported mark of ClassOrdinary arrived, or 0. nextMarkTime is the
 	// same for the marks that the running export may have missed.
 	markTime, nextMarkTime time.Duration
+	// hintTime is no later than the arrival of the oldest unprocessed hint, or 0 if there is none.
+	hintTime time.Duration
 	// pool is where the task is queued, or nil.
 	pool *workqueue.Pool[job]
 	// runningPool is that of the task's worker, or nil.
@@ -168,6 +171,7 @@ func (s *scheduler) startHints(keys []engine.KeyHints, isInteractive bool) *hint
 		call.results[index] = resultInProgress
 		t := s.getOrAddTask(key.Key)
 		t.hints.Merge(key.Hints)
+		t.hintTime = cmp.Or(t.hintTime, clock.Now())
 		t.waiters, t.isInteractive = append(t.waiters, waiter), t.isInteractive || isInteractive
 		s.dispatchTask(t)
 	}
@@ -364,6 +368,7 @@ func (s *scheduler) runTask(t *task, pool *workqueue.Pool[job]) {
 		s.beginExport(t, hints.NeedsExport)
 	}
 	t.isExportNext = t.needsExport
+	takeTime := clock.Now()
 	s.mutex.Unlock()
 	var err error
 	if !hints.IsEmpty() {
@@ -386,6 +391,13 @@ func (s *scheduler) runTask(t *task, pool *workqueue.Pool[job]) {
 		s.scheduleRetry(t, hints, isExport, err)
 	default:
 		s.recordSuccess(t, isExport)
+	}
+	switch {
+	case t.failure != nil && !t.failure.hints.IsEmpty():
+	case t.hints.IsEmpty():
+		t.hintTime = 0
+	case !hints.IsEmpty():
+		t.hintTime = takeTime
 	}
 	s.dispatchTask(t)
 }

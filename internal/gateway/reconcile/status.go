@@ -62,6 +62,7 @@ func (t *term) getStatus(ctx context.Context) (ShardStatus, error) {
 		return report, err
 	}
 	report.ExportBacklog, report.MoveBacklog = statistics.MarkCounts[keytable.ClassOrdinary], statistics.MarkCounts[keytable.ClassMove]
+	report.UnconfirmedCount = statistics.UnconfirmedCount
 	walks, err := bucketsync.ListWalks.Call(ctx, t.leader, report.Shard, &namespace.DirectoryPage{Limit: maxSampleLength})
 	if err == nil {
 		report.Walks = walks.Walks
@@ -81,8 +82,13 @@ func (s *scheduler) getStatus() (report ShardStatus) {
 			if report.StuckCount++; report.StuckCount <= maxSampleLength {
 				report.StuckKeys = append(report.StuckKeys, StuckKey{Key: key, Cause: formatCause(t.failure.err), Duration: now - t.failure.startTime})
 			}
-		} else if t.markTime != 0 {
-			report.ExportOverdue = max(report.ExportOverdue, now-max(t.markTime, t.export.plannedTime))
+		} else {
+			if t.markTime != 0 {
+				report.ExportOverdue = max(report.ExportOverdue, now-max(t.markTime, t.export.plannedTime))
+			}
+			if t.hintTime != 0 {
+				report.ImportOverdue = max(report.ImportOverdue, now-t.hintTime)
+			}
 		}
 		if t.markTime != 0 {
 			report.ExportLag = max(report.ExportLag, now-t.markTime)
@@ -97,6 +103,8 @@ func (n *NodeStatus) SumShards() (total ShardStatus) {
 	for _, shard := range n.Shards {
 		total.IsLagKnown = total.IsLagKnown && shard.IsLagKnown
 		total.ExportOverdue = max(total.ExportOverdue, shard.ExportOverdue)
+		total.ImportOverdue = max(total.ImportOverdue, shard.ImportOverdue)
+		total.UnconfirmedCount += shard.UnconfirmedCount
 		total.ImportBacklog += shard.ImportBacklog
 		total.ExportBacklog += shard.ExportBacklog
 		total.MoveBacklog += shard.MoveBacklog

@@ -72,15 +72,17 @@ type term struct {
 	// hasLoadedMarks is set once the scheduler has every mark of ClassOrdinary from earlier terms.
 	hasLoadedMarks atomic.Bool
 
-	marksPending       [keytable.ClassCount]trigger
-	walksPending       trigger
-	emptyChecksPending trigger
+	marksPending         [keytable.ClassCount]trigger
+	walksPending         trigger
+	emptyChecksPending   trigger
+	confirmationsPending trigger
 }
 
 func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 	t := &term{
 		service: s, leader: leader, engine: *s.engine,
 		marksPending: [...]trigger{newTrigger(), newTrigger()}, walksPending: newTrigger(), emptyChecksPending: newTrigger(),
+		confirmationsPending: newTrigger(),
 	}
 	t.scanPacer.idleLimiter, t.scanPacer.isFeedStale = s.idleScanLimiter, s.health.Feed.IsStale
 	t.scanPacer.noteReason() // the previous leader can have had one
@@ -119,6 +121,7 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 			t.repeatOnTrigger(ctx, t.marksPending[class], func(ctx context.Context) error { return t.loadMarks(ctx, class) })
 		})
 	}
+	group.Go(func() { t.repeatOnTrigger(ctx, t.confirmationsPending, t.confirmSaves) })
 	group.Go(func() { t.repeatOnTrigger(ctx, t.walksPending, t.advanceWalks) })
 	group.Go(func() { t.repeatOnTrigger(ctx, t.emptyChecksPending, t.checkEmptyDirectories) })
 	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.reclaimTombstones) })
@@ -151,6 +154,8 @@ func (t *term) receiveEvent(event any) {
 		}
 	case keytable.MoveMarked:
 		t.scheduler.addMoveMarks(event.Keys)
+	case keytable.ConfirmationQueued:
+		t.confirmationsPending.fire()
 	case bucketsync.WalkStarted:
 		t.walksPending.fire()
 	case namespace.EmptyCheckQueued:

@@ -10,7 +10,11 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
-const sightingSlotCount = 4096
+const (
+	sightingSlotCount = 4096
+	// maxRenameLookupAge bounds the time from the kernel's lookup of the target of a rename to the rename request.
+	maxRenameLookupAge = time.Second
+)
 
 // sightings orders the imports that this host has seen against the files that it has created, which
 // two shards cannot do if the events are close. Its tables are direct-mapped: a collision leaves the
@@ -52,10 +56,13 @@ func (s *sightings) recordCreation(file model.FileRef, startTime time.Duration) 
 }
 
 // findEarlierImport returns the protocol.RenameRequest.EarlierImport of a rename.
-func (s *sightings) findEarlierImport(source, target model.Location) protocol.EarlierImport {
+func (s *sightings) findEarlierImport(source, target model.Location) (earlier protocol.EarlierImport) {
 	created, imported := s.creations.findSighting(source), s.imports.findSighting(target)
-	if created == nil || imported == nil || imported.time >= created.time {
-		return protocol.EarlierImport{}
+	if imported != nil && created != nil && imported.time < created.time {
+		earlier.Inode, earlier.ImportIndex = model.InodeID(created.value), imported.value
 	}
-	return protocol.EarlierImport{Inode: model.InodeID(created.value), ImportIndex: imported.value}
+	if imported != nil && clock.Now()-imported.time > maxRenameLookupAge {
+		earlier.IndexBeforeCall = imported.value
+	}
+	return earlier
 }

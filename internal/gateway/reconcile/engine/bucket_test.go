@@ -37,6 +37,8 @@ type modelVersion struct {
 	number int
 	// isLate marks a gateway write that took effect after the gateway could stop waiting for it.
 	isLate bool
+	// exportTime is when a gateway write first made the bytes current at the key, or 0.
+	exportTime time.Duration
 }
 
 // modelBucket implements engine.Store with the semantics of Amazon S3.
@@ -51,6 +53,7 @@ type modelBucket struct {
 	// uploadKeys holds the key of each multipart upload in progress.
 	uploadKeys    []string
 	requestCounts map[string]int
+	clockOffset   time.Duration
 }
 
 func newModelBucket(w *world) *modelBucket {
@@ -190,7 +193,10 @@ func (b *modelBucket) writeConditionally(name, key string, condition bucket.Cond
 			b.world.oracle.checkExport(key, token)
 		}
 		version := b.insertVersion(key, 0, token, etag, metadata)
-		written, version.isLate = version.ObjectRef, isLate
+		written, version.isLate, version.exportTime = version.ObjectRef, isLate, b.world.now
+		if current != nil && current.token == token {
+			version.exportTime = current.exportTime
+		}
 		return nil
 	}
 	err := b.serveRequest(name, func() error {
@@ -229,7 +235,7 @@ func appendWriteActions(actions []func(), writes *[]func()) []func() {
 
 func (*modelBucket) RanksUploadsByStart() bool { return true }
 
-func (b *modelBucket) GetTime() time.Time { return time.Unix(0, int64(b.world.now)) }
+func (b *modelBucket) GetTime() time.Time { return time.Unix(0, int64(b.world.now+b.clockOffset)) }
 
 func (b *modelBucket) ScanUploads(_ context.Context, visit func(key string) error) error {
 	for _, key := range slices.Clone(b.uploadKeys) {
@@ -238,4 +244,8 @@ func (b *modelBucket) ScanUploads(_ context.Context, visit func(key string) erro
 		}
 	}
 	return nil
+}
+
+func (b *modelBucket) HasUploads(_ context.Context, key string) (bool, error) {
+	return slices.Contains(b.uploadKeys, key), nil
 }

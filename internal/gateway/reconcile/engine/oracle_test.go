@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -39,10 +38,11 @@ type oracle struct {
 	settledTokens map[string]bool
 	// racingTokens holds the tokens that must survive although a user replaced them.
 	racingTokens map[string]bool
+	// racingETags holds the bytes of the exports that a PUT replaced within their window, after a copy in place.
+	racingETags map[string]bool
 	// creations holds the bucket's versionCount at the creation of the file of each token, and imports the
 	// object write that a lookup last found at each path.
 	creations                        map[string]int
-	saveTimes                        map[string]time.Duration
 	imports                          map[string]*modelVersion
 	conflictCount                    int
 	hasRename, hasEqualETags         bool
@@ -53,7 +53,7 @@ func newOracle(w *world) *oracle {
 	return &oracle{
 		world: w, etags: map[string]string{"": "empty"}, saved: map[string]bool{},
 		replacedFiles: map[string]bool{}, replacedObjects: map[string]bool{}, foreignVersions: map[*modelVersion]bool{},
-		ambiguousTokens: map[string]bool{}, racingTokens: map[string]bool{}, saveTimes: map[string]time.Duration{},
+		ambiguousTokens: map[string]bool{}, racingTokens: map[string]bool{}, racingETags: map[string]bool{},
 		settledTokens: map[string]bool{}, creations: map[string]int{}, imports: map[string]*modelVersion{},
 	}
 }
@@ -75,24 +75,30 @@ func (o *oracle) recordShadowedWrite(token string, above *modelVersion) {
 	}
 }
 
-// recordReplacement records that an object client replaces or deletes current.
+// recordReplacement records that an object client replaces or deletes current. The race rule is that an
+// export survives each PUT within its window, and can survive a later one only until it has been confirmed.
 func (o *oracle) recordReplacement(current *modelVersion, isPlainPut bool) {
 	w, token := o.world, current.token
-	isInWindow := !o.foreignVersions[current] && w.raceWindow.Fixed > 0 && w.bucket.GetTime().Sub(current.LastModified) < w.raceWindow.Fixed
-	o.ambiguousTokens[token] = o.ambiguousTokens[token] || isInWindow || current.isLate
+	isInWindow := current.exportTime != 0 && w.now-current.exportTime < w.raceWindow.Fixed
+	record := keytable.InspectRecord(w.simulator.States[keytable.GetShard(current.Key, shardCount)], current.Key)
+	isUnconfirmed := w.raceWindow.Fixed > 0 && (record.Intent != nil || record.Save != nil && !record.Save.IsConfirmed())
+	o.ambiguousTokens[token] = o.ambiguousTokens[token] || isInWindow || isUnconfirmed || current.isLate
 	// Until its repair, a late write stands for the version that it hides.
 	for history := w.bucket.histories[current.Key]; len(history) > 1 && history[0].isLate; history = history[1:] {
 		o.replacedObjects[history[1].token], o.ambiguousTokens[history[1].token] = true, true
 	}
-	if !isInWindow || !isPlainPut || o.saveTimes[token] != w.now || o.hasRename || o.hasEqualETags {
+	if isInWindow && isPlainPut && o.foreignVersions[current] {
+		o.racingETags[current.ETag] = true
+	}
+	if !isInWindow || !isPlainPut || o.foreignVersions[current] {
 		o.replacedObjects[token] = true
 	}
 }
 
-// recordRename records that the file with token was renamed to path, and took that name.
-func (o *oracle) recordRename(token, path string) {
-	versionCount, wasCreated := o.creations[token]
-	if imported := o.imports[path]; wasCreated && imported != nil && imported.number > versionCount {
+// recordRename records that a file took the name path by a rename. The bucket had versionCount when
+// the file was created or, if an object client wrote it, when the rename began.
+func (o *oracle) recordRename(versionCount int, path string) {
+	if imported := o.imports[path]; imported != nil && imported.number > versionCount {
 		o.racingTokens[imported.token] = true
 	}
 }
@@ -236,6 +242,12 @@ func (w *world) checkConvergence() {
 		case o.racingTokens[token], o.ambiguousTokens[token]:
 		case token != "" && isPresent && (o.replacedFiles[token] || isReplaced && !o.hasRename && !o.hasEqualETags && !isAmbiguous):
 			w.reportViolation("token %s was replaced, but the mount has %v", token, tree)
+		}
+	}
+	for _, etag := range slices.Sorted(maps.Keys(o.racingETags)) {
+		hasETag := func(token string) bool { return o.etags[token] == etag }
+		if !slices.ContainsFunc(tokens, hasETag) && !slices.ContainsFunc(slices.Collect(maps.Keys(o.replacedFiles)), hasETag) {
+			w.reportViolation("the bytes with ETag %s are lost; the mount has %v", etag, tree)
 		}
 	}
 	for shard := range listShards() {

@@ -1,13 +1,13 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 // RaceWindow is how long a PUT is assumed to take at most, since the store does not say when one began.
@@ -18,41 +18,85 @@ func (w RaceWindow) getDuration(size uint64) time.Duration {
 	return w.Fixed + time.Duration(float64(w.PerMiB)*float64(size)/(1<<20)).Truncate(time.Millisecond)
 }
 
-// carriesSave reports whether the export of source brings the key bytes that a program saved or renamed there.
+// maxStoreClockStep is the step of the store's clock that is tolerated if no boot clock spans it.
+const maxStoreClockStep = 15 * time.Minute
+
+// carriesSave reports whether the export of source brings new bytes to the key.
 func carriesSave(state keyState, source *namespace.ExportSource) bool {
-	stat, previous := &source.Snapshot.Stat, source.Sync.Source
-	isRenamed := previous != nil && previous.Key != state.Name && state.Record.Mark.Directory != 0
-	return stat.Size > 0 && (isRenamed || source.Sync.Revision != stat.Revision)
+	stat := &source.Snapshot.Stat
+	return stat.Size > 0 && (!source.Sync.RefersTo(state.Name, state.Record.Base.ID) || source.Sync.Revision != stat.Revision)
 }
 
-// checkRaceWindow sets the fields of request that keep an exported save if the PUT that replaced it can
-// have begun before it. That PUT need not be current, which is nil for an absent key.
+// followsSave reports whether object, which may be nil, has the export id of save, so that its writer has read the save.
+func followsSave(object *bucket.Object, save *keytable.ExportedSave) bool {
+	id, _ := parseExportMetadata(object)
+	return save != nil && id != "" && id == formatExportID(object.Key, save.Nonce)
+}
+
+// hasSameBytes reports whether object, which may be nil, can be a copy of the base of record. A copy has
+// another ETag if either is a multipart upload, or is encrypted with a key of KMS.
+func hasSameBytes(record *keytable.Record, object *bucket.Object) bool {
+	base := record.Base
+	return object != nil && base.Exists() && object.Size == base.Size &&
+		(object.ETag == base.ETag || isMultipartETag(object.ETag) || isMultipartETag(base.ETag) || followsSave(object, record.Save))
+}
+
+// checkRaceWindow sets the fields of request that keep an exported save, unless the write that replaced it
+// is known to have begun after the export. That write need not be current, which is nil for an absent key.
 func (e *Engine) checkRaceWindow(ctx context.Context, state keyState, current *bucket.Object, request *keytable.Import) error {
-	base, save := state.Record.Base, state.Record.Save
-	if save == nil || e.RaceWindow == (RaceWindow{}) {
+	record := &state.Record
+	request.HasSameBytes = hasSameBytes(record, current)
+	if record.Save == nil || e.RaceWindow == (RaceWindow{}) || followsSave(current, record.Save) || current != nil && current.ETag == record.Base.ETag {
 		return nil
 	}
-	if id, _ := parseExportMetadata(current); id == formatExportID(state.Name, save.Nonce) || current != nil && current.ETag == base.ETag {
-		return nil // the object client has read the save, or its bytes remain
-	}
-	firstVersion := cmp.Or(save.FirstVersion, base.ID)
-	history, err := e.readHistory(ctx, state.Name, firstVersion)
+	history, err := e.readHistory(ctx, state.Name, record.GetCurrent().ID)
 	if err != nil {
 		return err
 	}
-	index := findHistoryIndex(history, state.Record.GetCurrent().ID) - 1
-	for index >= 0 && history[index].ETag == base.ETag {
-		index--
+	exportIndex := findHistoryIndex(history, record.GetCurrent().ID)
+	for index := exportIndex - 1; index >= 0 && !history[index].isMarker; index-- {
+		successor := history[index]
+		if successor.ETag == record.Base.ETag {
+			continue
+		}
+		isRacing, bootWindow := e.judgeSuccessor(record.Save, history[exportIndex], successor)
+		object := &bucket.Object{ObjectRef: *successor.MakeRef(state.Name)}
+		if successor.ID == getVersionID(current) {
+			object = current
+		} else if isRacing || bootWindow > 0 || successor.Size == record.Base.Size {
+			if object, err = e.Store.Head(ctx, state.Name, successor.ID); err != nil && !status.Is(err, status.NotFound) {
+				return err
+			}
+		}
+		if !followsSave(object, record.Save) {
+			request.IsRacing, request.RaceWindow = request.IsRacing || isRacing, max(request.RaceWindow, bootWindow)
+		}
+		if request.IsRacing || !hasSameBytes(record, object) {
+			break
+		}
 	}
-	if index < 0 || history[index].isMarker {
-		return nil
-	}
-	if isMultipartETag(history[index].ETag) && e.Store.RanksUploadsByStart() {
-		return nil // it ranks above the export, so it began after it
-	}
-	export := history[max(findHistoryIndex(history, firstVersion), index+1)]
-	leastInterval := save.Delay + history[index].writeTime.Sub(export.writeTime) - namespace.WriteTimeResolution
-	request.RaceWindow = e.RaceWindow.getDuration(history[index].Size)
-	request.IsRacing = request.IsRacing || max(leastInterval, save.Delay) < request.RaceWindow
 	return nil
+}
+
+// judgeSuccessor reports whether successor can have begun before export, which has the bytes of save, was visible.
+// If only the store's clock denies that, bootWindow is the keytable.Import.RaceWindow with which the boot clock verifies it.
+func (e *Engine) judgeSuccessor(save *keytable.ExportedSave, export, successor historyItem) (isRacing bool, bootWindow time.Duration) {
+	window := e.RaceWindow.getDuration(successor.Size)
+	if isRankedByStart := isMultipartETag(successor.ETag) && e.Store.RanksUploadsByStart(); isRankedByStart && !save.MayOverlapUpload {
+		return false, 0 // It ranks above the export, so it began after it.
+	} else if !isRankedByStart && window <= save.ConfirmedAge {
+		return false, 0
+	}
+	exportTime := export.writeTime
+	if save.StoreTime != 0 { // The write time of a multipart export is its start.
+		exportTime = time.Unix(0, save.StoreTime).Add(-save.ConfirmedAge)
+	}
+	switch interval := successor.writeTime.Sub(exportTime) - namespace.WriteTimeResolution; {
+	case !save.IsConfirmed() || interval < window:
+		return true, 0
+	case interval >= window+maxStoreClockStep:
+		return false, 0
+	}
+	// A step of the store's clock between the two writes changes interval, but not the age of successor.
+	return false, window + max(0, e.Store.GetTime().Sub(successor.writeTime)) + namespace.WriteTimeResolution
 }

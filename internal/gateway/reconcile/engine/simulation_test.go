@@ -119,6 +119,14 @@ func TestRandomSchedulesWithLocksAndReclamationKeepPromises(t *testing.T) {
 	})
 }
 
+func TestRandomSchedulesWithClockStepsKeepTheRaceRule(t *testing.T) {
+	checkRandomSchedules(t, func(random *rand.Rand) scenario {
+		s := generateScenario(random, "wait elect STEP COPY rename")
+		s.usersFirst, s.raceWindow = false, defaultRaceWindow
+		return s
+	})
+}
+
 func TestRandomSchedulesWithLateWritesKeepPromises(t *testing.T) {
 	checkRandomSchedules(t, func(random *rand.Rand) scenario {
 		s := generateScenario(random, "")

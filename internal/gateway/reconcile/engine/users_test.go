@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
@@ -23,6 +24,7 @@ const hostName = "h1"
 //	REPEAT     a PUT with the bytes of the current or last version
 //	MULTIPART  an upload that began before the current version was written, and so ranks below it
 //	COPY       a server-side copy, which keeps the gateway's metadata
+//	STEP       moves the store's clock ahead by an hour; its key is unused
 //
 // Among the lower-case verbs, these need an explanation:
 //
@@ -70,6 +72,9 @@ func (w *world) runObjectOperation(verb, source, key string) {
 	var etag string
 	var metadata map[string]string
 	switch original := b.findVersion(source, ""); {
+	case verb == "STEP":
+		b.clockOffset += time.Hour
+		return
 	case verb == "MULTIPART" && len(history) > 0:
 		token := w.oracle.newToken("")
 		w.oracle.etags[token] += "-2"
@@ -83,7 +88,8 @@ func (w *world) runObjectOperation(verb, source, key string) {
 			etag = cmp.Or(etag, version.ETag)
 		}
 	}
-	if current := b.findVersion(key, ""); current != nil {
+	current := b.findVersion(key, "")
+	if current != nil {
 		w.oracle.recordReplacement(current, verb == "PUT")
 	}
 	delete(w.oracle.imports, key)
@@ -95,7 +101,9 @@ func (w *world) runObjectOperation(verb, source, key string) {
 	default:
 		token := w.oracle.newToken(etag)
 		w.oracle.saved[token] = true
-		b.insertVersion(key, 0, token, w.oracle.getETag(token), metadata)
+		if version := b.insertVersion(key, 0, token, w.oracle.getETag(token), metadata); current != nil && current.ETag == etag {
+			version.exportTime = current.exportTime
+		}
 	}
 	w.oracle.foreignVersions[b.histories[key][0]] = true
 }
@@ -112,6 +120,7 @@ type mount struct {
 }
 
 func (m mount) runFileOperation(verb, path, targetPath string) error {
+	startTime, versionCount := m.simulator.Uptime, m.bucket.versionCount
 	location, file, err := m.lookupPath(path)
 	if err != nil {
 		return err
@@ -162,16 +171,30 @@ func (m mount) runFileOperation(verb, path, targetPath string) error {
 		request := protocol.RenameRequest{Source: location}
 		if request.Target, _, err = m.lookupPath(targetPath); err == nil {
 			request.ID, m.oracle.hasRename = m.newID(), true
+			request.EarlierImport.IndexBeforeCall = m.findImportBefore(request.Target, startTime)
+			isSourceImported := m.findImportBefore(location, startTime) != 0
 			var reply *protocol.FileReply
 			reply, err = runMutation(m, namespace.Rename, namespace.RenameCommand{Request: request})
 			// An import can have replaced the source since its lookup.
 			if err == nil && reply.Outcome == protocol.OutcomeApplied && path != targetPath &&
 				reply.Snapshot.Stat.Inode == inode && reply.Snapshot.Stat.Revision == file.Stat.Revision {
-				m.oracle.recordRename(m.bucket.readToken(file.Extents), targetPath)
+				if createdCount, wasCreated := m.oracle.creations[m.bucket.readToken(file.Extents)]; wasCreated {
+					m.oracle.recordRename(createdCount, targetPath)
+				} else if isSourceImported {
+					m.oracle.recordRename(versionCount, targetPath)
+				}
 			}
 		}
 	}
 	return err
+}
+
+// findImportBefore returns the index of the import at location if that preceded uptime, and otherwise 0.
+func (m mount) findImportBefore(location model.Location, uptime int64) uint64 {
+	if entry := namespace.LoadEntry(m.simulator.States[location.Directory.Home()], location); entry != nil && entry.Imported != nil && entry.Imported.Uptime < uptime {
+		return entry.Imported.Index
+	}
+	return 0
 }
 
 func (m mount) newID() model.RequestID {
@@ -224,7 +247,7 @@ func (m mount) saveFile(location model.Location, base *model.Snapshot, unlock *m
 	}
 	token := m.oracle.newToken("")
 	size := uint64(len(token))
-	if m.oracle.saveTimes[token] = m.now; isNew {
+	if isNew {
 		m.oracle.creations[token] = m.bucket.versionCount
 	}
 	reply, err := runMutation(m, namespace.Save, namespace.SaveCommand{Request: protocol.SaveRequest{

@@ -25,6 +25,7 @@ import (
 const (
 	shardCount   = 3
 	maxStepCount = 20_000
+	startUptime  = time.Second
 )
 
 var (
@@ -103,6 +104,7 @@ type leader struct {
 	tasks      map[string]*task
 	// reportsOutcomes says whether the leader still reaches the shard after it is deposed.
 	reportsOutcomes bool
+	isConfirming    bool
 }
 
 type task struct {
@@ -120,7 +122,7 @@ type settings struct {
 }
 
 func newWorld(settings settings) *world {
-	w := &world{chooser: defaultChooser{}, simulator: statemachine.NewSimulator(registry, shardCount), now: time.Second, settings: settings}
+	w := &world{chooser: defaultChooser{}, simulator: statemachine.NewSimulator(registry, shardCount), now: startUptime, settings: settings}
 	w.bucket, w.oracle, w.deleteNonces = newModelBucket(w), newOracle(w), map[uint64]bool{}
 	mustCall(w, namespace.CreateRoot.Operation, model.RootDirectory.Home(), &namespace.RootSettings{KeyLimit: keymap.MaxKeyBytes})
 	w.requestID.Epoch = mustCall(w, namespace.AcquireLease.Operation, 1, &namespace.LeaseRecord{Host: hostName}).Epoch
@@ -378,6 +380,7 @@ func (w *world) listActions() (actions []func()) {
 			}
 		}
 	}
+	actions = w.appendConfirmationActions(actions)
 	for index := range w.events {
 		actions = append(actions, func() { w.deliverEvent(index) })
 	}
@@ -398,6 +401,26 @@ func (w *world) listActions() (actions []func()) {
 		}
 	}
 	return appendWriteActions(actions, &w.bucket.lateWrites)
+}
+
+// appendConfirmationActions appends the check of the first due save of each shard.
+func (w *world) appendConfirmationActions(actions []func()) []func() {
+	for shard := range listShards() {
+		leader, query := w.leaders[shard], &keytable.DueSaveQuery{Term: w.simulator.Term, Uptime: w.simulator.Uptime, Limit: 1}
+		if w.raceWindow.Fixed == 0 || leader.isConfirming {
+			continue
+		}
+		for _, save := range mustCall(w, keytable.ListDueSaves.Operation, shard, query).Saves {
+			actions = append(actions, func() {
+				leader.isConfirming = true
+				w.startActor("confirm "+save.Key, false, func() {
+					_ = leader.engine.CommitConfirmations(background, shard, []keytable.Confirmation{leader.engine.CheckSave(background, save, w.bucket, w.importKeys)})
+					leader.isConfirming = false
+				})
+			})
+		}
+	}
+	return actions
 }
 
 func (w *world) deliverMessage(link statemachine.Link) {
@@ -429,6 +452,7 @@ func (w *world) deliverEvent(index int) {
 func (w *world) advanceClock() {
 	w.now += bucket.WriteLifetime / 2
 	w.simulator.Time += int64(bucket.WriteLifetime / 2)
+	w.simulator.Uptime += int64(bucket.WriteLifetime / 2)
 	w.logStep("clock %v", w.now)
 }
 
@@ -526,7 +550,7 @@ func (w *world) runUntilIdle(program ...operation) {
 			w.reportViolation("no convergence after %d steps", stepCount)
 		}
 		w.simulator.Time++
-		w.simulator.Uptime = w.simulator.Time
+		w.simulator.Uptime = w.simulator.Time + int64(startUptime)
 		actorCount := len(w.actors)
 		if fault := w.chooser.chooseFault(2*shardCount+1, true); fault > 0 {
 			shard := statemachine.ShardID((fault + 1) / 2)

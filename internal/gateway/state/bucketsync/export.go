@@ -71,8 +71,8 @@ func getExportSources(view *statemachine.View, query *KeyLocations) (*ExportSour
 	return reply, nil
 }
 
-// ApplyExport moves the inode's reference to the exported version. If the inode has left, the
-// version is released instead.
+// ApplyExport moves the inode's reference to the exported version. If the inode has left, or
+// refers to a newer version, the version is released instead.
 func (keyTablePeer) ApplyExport(txn *statemachine.Txn, export *keytable.Export) []keytable.Notice {
 	object := &export.Object
 	entry := namespace.LoadReferencedEntry(txn, export.File)
@@ -80,7 +80,8 @@ func (keyTablePeer) ApplyExport(txn *statemachine.Txn, export *keytable.Export) 
 		_, component := keymap.SplitKey(object.Key)
 		_, entry = findComponentEntry(txn, export.File.Location.Directory, component)
 	}
-	if entry == nil || entry.Stat.Inode != export.File.Inode || entry.State != namespace.EntryLive {
+	if entry == nil || entry.Stat.Inode != export.File.Inode || entry.State != namespace.EntryLive ||
+		export.Change < entry.Sync.Change && txn.ClusterVersion >= 3 {
 		return []keytable.Notice{{Key: object.Key, Released: object.Version}}
 	}
 	var notices []keytable.Notice

@@ -56,10 +56,15 @@ func importVersion(txn *statemachine.Txn, directory *namespace.Directory, locati
 	return true
 }
 
+// hasPreviousVersion reports whether the content of entry is the version that request follows.
+func hasPreviousVersion(entry *namespace.Entry, request *keytable.Import) bool {
+	return entry.Sync.RefersTo(request.Key, request.Previous) && entry.Sync.Revision == entry.Stat.Revision
+}
+
 // preserveUnexportedContent makes a conflict copy of entry unless its content is the version that
 // the object client meant to replace.
 func preserveUnexportedContent(txn *statemachine.Txn, directory *namespace.Directory, entry *namespace.Entry, request *keytable.Import) {
-	if !request.IsRacing && entry.Sync.RefersTo(request.Key, request.Previous) && entry.Sync.Revision == entry.Stat.Revision {
+	if !request.IsRacing && hasPreviousVersion(entry, request) {
 		return
 	}
 	cause := namespace.CauseObjectWrite
@@ -89,7 +94,11 @@ func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, locat
 	} else if isRead && wasVisible && entry.NeedsMetadata {
 		sync.InheritingImportCount = entry.Sync.InheritingImportCount + 1
 	}
-	entry.AddImportedRevision(txn, object)
+	if request.HasSameBytes && wasVisible && hasPreviousVersion(entry, request) {
+		entry.AddCopiedRevision(txn, object)
+	} else {
+		entry.AddImportedRevision(txn, object)
+	}
 	entry.Change++
 	sync.Source = object
 	entry.Stat.Attributes, entry.Sync = attributes, sync

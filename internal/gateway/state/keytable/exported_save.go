@@ -2,30 +2,42 @@ package keytable
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 )
 
-// dateSave fills in the Save of a new intent. The last notice dates it, unless that was on another
-// leader's clock or a later notice can be in transit.
-func dateSave(txn *statemachine.Txn, record *Record) {
+const defaultFirstConfirmationAge = 2250 * time.Millisecond
+
+// IsMultipartETag reports whether etag is that of a multipart upload.
+func IsMultipartETag(etag string) bool { return strings.Contains(etag, "-") }
+
+// dateReplayedSave dates the Save of a new intent of cluster version 1 or 2 by its last notice, unless
+// that was on another leader's clock or a later notice can be in transit.
+func dateReplayedSave(txn *statemachine.Txn, record *Record) {
 	save := record.Intent.Save
-	if save == nil {
+	if save == nil || txn.ClusterVersion >= 3 {
 		return
 	}
 	*save = ExportedSave{Term: txn.Term, Uptime: txn.Uptime}
 	if mark := record.Mark; mark.Term == txn.Term && record.Intent.File.Location.Directory.Home() == txn.Shard {
-		save.Uptime, save.Delay = mark.Uptime, time.Duration(txn.Uptime-mark.Uptime)
+		save.Uptime = mark.Uptime
 	}
 }
 
 // selectSave returns the Save of the record once intent has written version.
-func (r *Record) selectSave(intent *Intent, version Version) *ExportedSave {
+func (r *Record) selectSave(txn *statemachine.Txn, intent *Intent, version Version) *ExportedSave {
 	save := intent.Save
-	if save == nil && r.Save != nil && version.Size == r.Base.Size {
+	if save != nil && txn.ClusterVersion >= 3 {
+		save.Term, save.Uptime, save.MayOverlapUpload = txn.Term, txn.Uptime, IsMultipartETag(version.ETag)
+		save.NextAge = cmp.Or(save.NextAge, defaultFirstConfirmationAge)
+		if save.DueUptime = txn.Uptime; !save.MayOverlapUpload { // Uploads are listed at once, before later ones begin.
+			save.DueUptime += int64(save.NextAge)
+		}
+	}
+	if save == nil && version.Size == r.Base.Size {
 		save = r.Save
-		save.FirstVersion = cmp.Or(save.FirstVersion, r.Base.ID)
 	}
 	if save != nil {
 		save.Nonce = intent.Nonce
@@ -33,7 +45,13 @@ func (r *Record) selectSave(intent *Intent, version Version) *ExportedSave {
 	return save
 }
 
-// isWithin reports whether the leader's boot clock shows that less than window has passed since s, which may be nil.
+// isWithin reports whether less than window can have passed since s, which may be nil, by the leader's boot clock.
 func (s *ExportedSave) isWithin(txn *statemachine.Txn, window time.Duration) bool {
-	return s != nil && window > 0 && s.Term == txn.Term && time.Duration(txn.Uptime-s.Uptime) < window
+	switch {
+	case s == nil || window <= 0:
+		return false
+	case s.Term != txn.Term:
+		return txn.ClusterVersion >= 3
+	}
+	return time.Duration(txn.Uptime-s.Uptime) < window
 }

@@ -11,6 +11,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple KeyQuery RecordReply Transition LateWrite Outcome TransitionBatch TransitionResults Import ImportBatch ImportResult ImportResults
 //msgp:vartuple Export ExportBatch Notice NoticeBatch MarkQuery KeyList RangeQuery KeyVersion RangeReply Reclamation PrefixPage Statistics
+//msgp:vartuple DueSaveQuery DueSave DueSaves Confirmation ConfirmationBatch
 //msgp:replace statemachine.ShardID with:uint32
 //msgp:replace protocol.AttributeMask with:uint8
 //msgp:replace Class with:uint8
@@ -111,12 +112,15 @@ type Import struct {
 	NeedsMetadata bool
 	// IsRacing means that the change was not provably meant to replace Previous, whose content is therefore kept.
 	IsRacing bool
-	// RaceWindow is the time after Record.Save within which the key table sets IsRacing.
+	// RaceWindow is the time after Record.Save within which the key table sets IsRacing. It also does if
+	// another leader dated the save.
 	RaceWindow time.Duration
 	// StoreTime is when the version was observed, on the bucket's clock, or 0.
 	StoreTime int64
 	// MayHavePredecessor means that Version can have replaced an object, even if Previous is empty.
 	MayHavePredecessor bool
+	// HasSameBytes means that Version can be a copy of Previous that changes only metadata.
+	HasSameBytes bool
 	// Stamp is a result of Namespace.ApplyImport: the encoded logical time at which a file received Version.
 	Stamp []byte `msg:"-"`
 }
@@ -219,4 +223,48 @@ type Statistics struct {
 	MarkCounts [2]uint64
 	// TickCount is set only by Tick.
 	TickCount uint64
+	// UnconfirmedCount counts the saves that need a confirmation.
+	UnconfirmedCount uint64
+}
+
+// DueSaveQuery asks for up to Limit saves that are due at Uptime, on the boot clock of the leader of Term.
+type DueSaveQuery struct {
+	Term   uint64
+	Uptime int64
+	Limit  int
+}
+
+// DueSave is a key whose save needs a confirmation, and the version that must be current.
+type DueSave struct {
+	Key     string
+	Version model.VersionID
+	// NeedsUploadListing is ExportedSave.MayOverlapUpload.
+	NeedsUploadListing bool
+}
+
+// DueSaves is the response of ListDueSaves.
+type DueSaves struct {
+	Saves []DueSave
+	// UnconfirmedCount includes the saves that are not due yet.
+	UnconfirmedCount uint64
+}
+
+// Confirmation is the result of the check of a DueSave. Without IsCurrent it only postpones the next check.
+type Confirmation struct {
+	Key     string
+	Version model.VersionID
+	// IsCurrent means that Version was current at or after Uptime, on the leader's boot clock.
+	IsCurrent bool
+	Uptime    int64
+	// StoreTime is the time of the response, on the bucket's clock.
+	StoreTime int64
+	// HasNoUploads means that the key had no multipart upload in progress before that check.
+	HasNoUploads bool
+}
+
+// ConfirmationBatch is the request of ConfirmSaves.
+type ConfirmationBatch struct {
+	Confirmations []Confirmation
+	// Ages lists the ages at which a save is confirmed, in ascending order.
+	Ages []time.Duration
 }

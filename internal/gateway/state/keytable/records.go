@@ -37,12 +37,15 @@ type Record struct {
 	// Late is an abandoned write that has become current. The namespace never sees it.
 	// Invariant: a record with Late has a Mark, or awaits the Release of Base.
 	Late *Version
-	// Save is set if Base has the bytes of a file-side save.
+	// Save is set if Base has bytes that a file program saved or moved to the key.
 	Save *ExportedSave
 	// LastImport is nil if this record has had no import. tableLastImport can have that of an earlier one.
 	LastImport *LastImport
 	// IsUnlinked means that an unlink or rmdir released Base.
 	IsUnlinked bool
+
+	// unconfirmedKey is the row of the stored record in tableUnconfirmed, or nil.
+	unconfirmedKey []byte
 }
 
 // LastImport is the last object write of a key. It outlives exports, and the deletes of the gateway.
@@ -65,7 +68,7 @@ type Mark struct {
 	// Time is when the oldest unexported change was marked, in Unix nanoseconds, or 0 if that is
 	// unknown. NextTime replaces it after a write that missed later changes. They serve reports only.
 	Time, NextTime int64
-	// Term and Uptime are those of the last notice.
+	// Term and Uptime are those of the last notice. Only the replay of cluster versions 1 and 2 reads them.
 	Term   uint64
 	Uptime int64
 }
@@ -94,7 +97,7 @@ type Intent struct {
 	// RemainingWait, if not 0, bounds how much longer the write can take effect. So the wait does not
 	// start again with each leader.
 	RemainingWait time.Duration
-	// Save is set if the write carries a save. The key table fills it in.
+	// Save is set if the write carries a save. The writer sets its NextAge, and the key table the rest.
 	Save *ExportedSave
 }
 
@@ -106,6 +109,8 @@ type Delivery struct {
 	Released bool
 	// IsUnseen means ImportUnseen.
 	IsUnseen bool
+	// KeepsSave means that Version has the bytes of Record.Save, which has no conflict copy.
+	KeepsSave bool
 }
 
 // History is what the audit needs to know about a key that the gateway wrote. Versions are hashed,
@@ -140,17 +145,24 @@ type AbandonedWrite struct {
 	Size *uint64
 }
 
-// ExportedSave says when a save happened, so that an object write that can have begun before it is recognized.
+// ExportedSave says when the bytes of a save became visible at a key, so that an object write that can
+// have begun earlier is recognized.
 type ExportedSave struct {
-	// FirstVersion is the first export of the save, if Base is a later one with other attributes.
+	// FirstVersion and Delay are set only in records of cluster versions 1 and 2, and are not read.
 	FirstVersion model.VersionID
-	// Delay is a lower bound of the time from the save to its first export.
-	Delay time.Duration
-	// Term and Uptime are those of a command that did not precede the save.
+	Delay        time.Duration
+	// Term and Uptime are a time at which the export was already visible.
 	Term   uint64
 	Uptime int64
-	// Nonce is that of the export of Base.
+	// Nonce is that of the last export of the bytes.
 	Nonce uint64
-	// ConfirmedAge is a time after the outcome of the export at which the gateway saw that it was still current.
+	// ConfirmedAge is the greatest time after Uptime at which the gateway saw that the export was still current.
 	ConfirmedAge time.Duration
+	// StoreTime is that of the last Confirmation, or 0.
+	StoreTime int64
+	// NextAge is the age of the next confirmation, or 0 after the last. It is due at DueUptime.
+	NextAge   time.Duration
+	DueUptime int64
+	// MayOverlapUpload means that the export was a multipart upload, and that one of an object client can have begun during it.
+	MayOverlapUpload bool
 }

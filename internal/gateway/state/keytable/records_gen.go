@@ -190,8 +190,8 @@ func (z *Deletion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Delivery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Version.ID.MarshalMsg(o)
@@ -204,6 +204,7 @@ func (z *Delivery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsRecovery)
 	o = msgp.AppendBool(o, z.Released)
 	o = msgp.AppendBool(o, z.IsUnseen)
+	o = msgp.AppendBool(o, z.KeepsSave)
 	return
 }
 
@@ -282,6 +283,14 @@ func (z *Delivery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KeepsSave, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepsSave")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -296,15 +305,15 @@ func (z *Delivery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Delivery) Msgsize() (s int) {
-	s = 1 + 1 + z.Version.ID.Msgsize() + msgp.StringPrefixSize + len(z.Version.ETag) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + 1 + z.Version.ID.Msgsize() + msgp.StringPrefixSize + len(z.Version.ETag) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ExportedSave) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.FirstVersion.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "FirstVersion")
@@ -315,6 +324,10 @@ func (z *ExportedSave) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Uptime)
 	o = msgp.AppendUint64(o, z.Nonce)
 	o = msgp.AppendDuration(o, z.ConfirmedAge)
+	o = msgp.AppendInt64(o, z.StoreTime)
+	o = msgp.AppendDuration(o, z.NextAge)
+	o = msgp.AppendInt64(o, z.DueUptime)
+	o = msgp.AppendBool(o, z.MayOverlapUpload)
 	return
 }
 
@@ -375,6 +388,38 @@ func (z *ExportedSave) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StoreTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StoreTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NextAge, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NextAge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DueUptime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DueUptime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MayOverlapUpload, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayOverlapUpload")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -389,7 +434,7 @@ func (z *ExportedSave) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExportedSave) Msgsize() (s int) {
-	s = 1 + z.FirstVersion.Msgsize() + msgp.DurationSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.DurationSize
+	s = 1 + z.FirstVersion.Msgsize() + msgp.DurationSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.DurationSize + msgp.Int64Size + msgp.DurationSize + msgp.Int64Size + msgp.BoolSize
 	return
 }
 

@@ -38,7 +38,7 @@ func (t table) applyTransitions(txn *statemachine.Txn, batch *TransitionBatch) (
 				continue // a new leader finds intents through their marks
 			}
 			record.Intent = transition.Intent
-			dateSave(txn, record)
+			dateReplayedSave(txn, record)
 			record.Sequence++
 		case transition.Outcome != nil:
 			if transition.Outcome.Nonce != record.Intent.Nonce {
@@ -74,6 +74,7 @@ func (t table) beginImport(txn *statemachine.Txn, key string, record *Record, re
 	request.IsRacing = request.IsRacing || record.Save.isWithin(txn, request.RaceWindow)
 	record.attributeMarkerDelete(request)
 	delivery := Delivery{Version: request.Version, IsRecovery: request.Mode.IsRecovery(), IsUnseen: request.Mode == ImportUnseen}
+	delivery.KeepsSave = request.HasSameBytes && !request.IsRacing
 	record.Sequence++
 	switch {
 	case request.Directory == 0:
@@ -122,7 +123,10 @@ func (r *Record) acceptDelivery(delivery *Delivery, stamp []byte) {
 		}
 		return
 	}
-	r.recordImport(delivery.Version, stamp)
+	save := r.Save
+	if r.recordImport(delivery.Version, stamp); delivery.KeepsSave {
+		r.Save = save
+	}
 	r.Released = delivery.Released
 }
 
@@ -169,7 +173,7 @@ func finishWrite(txn *statemachine.Txn, key string, record *Record, outcome *Out
 		record.setBase(Version{})
 		return exports
 	}
-	save := record.selectSave(intent, outcome.Version)
+	save := record.selectSave(txn, intent, outcome.Version)
 	record.setBase(outcome.Version)
 	record.Save = save
 	record.History.Inode, record.History.Change = intent.File.Inode, intent.Change

@@ -149,8 +149,8 @@ func NewExportSource(entry *Entry) *ExportSource {
 	if entry.Conflict == nil && entry.Stat.Kind != model.KindDirectory {
 		source.Began = entry.Began
 	}
-	if entry.Superseded != nil {
-		source.Superseded = &entry.Superseded.Stamp
+	if write := entry.getObjectWrite(); write != nil {
+		source.Superseded = &write.Stamp
 	}
 	return source
 }

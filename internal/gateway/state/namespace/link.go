@@ -70,10 +70,13 @@ func linkFile(txn *statemachine.Txn, command *LinkCommand) (*Result, error) {
 	source.Stat.ChangeTime = txn.Time
 	putInode(txn, source)
 
-	added := &Entry{location: request.Location, Began: source.Began}
+	added := &Entry{location: request.Location, Began: source.Began, FirstStamp: source.getImportStamp()}
 	copyInode(txn, added, source)
 	added.Sync.Replaced = cmp.Or(source.Sync.Replaced, source.Sync.Source)
-	added.Change++
+	// An export in progress can belong to an earlier link with this name, so equal values of Change must mean equal content.
+	if added.Change = 1; txn.ClusterVersion >= 3 {
+		added.Change = source.Change
+	}
 	settleLinkRace(txn, directory, added, request.LastRead)
 	onEntryArrived(txn, directory, added, Author{command.Origin.Host, request.User})
 	PutEntry(txn, added)
@@ -116,13 +119,15 @@ func listOtherNames(reader kv.Reader, entry *Entry) (others []*Entry) {
 
 // copyInode gives target everything of source that does not belong to a name. The caller stores it.
 func copyInode(txn *statemachine.Txn, target, source *Entry) {
-	setExtents(txn, target, slices.Clone(source.Extents))
+	if target.Stat.Revision != source.Stat.Revision || txn.ClusterVersion < 3 { // Otherwise target may refer to its own export.
+		setExtents(txn, target, slices.Clone(source.Extents))
+	}
 	own := *target
 	*target = *source
 	target.location, target.entryIndexes, target.State, target.Extents = own.location, own.entryIndexes, own.State, own.Extents
 	target.Change, target.Sync, target.Conflict, target.NeedsMetadata, target.Provisional = own.Change, own.Sync, own.Conflict, false, nil
 	target.Began, target.Imported, target.Superseded, target.Stat.ImportIndex = own.Began, own.Imported, own.Superseded, own.Stat.ImportIndex
-	if own.Stat.Revision == source.Stat.Revision {
+	if target.FirstStamp = own.FirstStamp; own.Stat.Revision == source.Stat.Revision {
 		target.Provisional = own.Provisional
 	}
 }

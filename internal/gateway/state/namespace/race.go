@@ -18,6 +18,8 @@ import (
 //     a conflict copy.
 //   - If the name is vacant, such content takes it, and the object becomes a conflict copy.
 //   - So it does if the process that replaces it last read the name before the object write.
+//   - Content that an object client wrote has no such time. Its rename can have begun at any time since
+//     its import, within maxRenameDuration. If it replaces an object write of that interval, the object becomes a conflict copy.
 //
 // A name moves with its directory, and a vacant one expires. The export covers both, with keytable.LastImport.
 
@@ -51,7 +53,7 @@ func settleRenameRace(txn *statemachine.Txn, directory *Directory, rename *Pendi
 	verdict, name := judgeRename(txn, rename, target, write), request.Target.Name
 	if verdict == verdictUnordered {
 		result := newFailure(statemachine.NewPending(0, "the rename is not ordered against an import yet"))
-		result.Unordered = &WritePair{write.Stamp, *source.Began}
+		result.Unordered = new(source.makeWritePair(write))
 		decideRename(txn, rename, result)
 		return true
 	}
@@ -77,19 +79,26 @@ func settleRenameRace(txn *statemachine.Txn, directory *Directory, rename *Pendi
 
 // judgeRename returns the verdict on rename. write and target, which may be nil, are those of its target name.
 func judgeRename(txn *statemachine.Txn, rename *PendingRename, target *Entry, write *ObjectWrite) raceVerdict {
-	source := &rename.Entry
+	source, request := &rename.Entry, &rename.Command.Request
+	isOwnImport := write != nil && source.Began != nil && source.getImportStamp() != nil && *source.getImportStamp() == write.Stamp && txn.ClusterVersion >= 3
 	switch {
-	case write == nil, source.Began == nil && write.Object != nil && source.Sync.RefersTo(write.Object.Key, write.Object.Version):
+	case write == nil, source.Began == nil && write.Object != nil && source.Sync.RefersTo(write.Object.Key, write.Object.Version),
+		isOwnImport && source.Stat.Revision == source.Stat.ImportRevision:
 		return verdictReplace
 	case !HasRounds(txn):
 		return judgeReplayedRename(txn, rename, target)
 	}
-	earlier := rename.Command.Request.EarlierImport
 	// To rename a conflict copy is to resolve it.
-	isObjectOlder := source.Began == nil || source.Conflict != nil || source.Began.Round == 0 && write.Stamp.Round == 0 ||
-		earlier.Inode == source.Stat.Inode && earlier.ImportIndex == write.Stamp.Index
+	isObjectOlder := source.Conflict != nil || isOwnImport
+	if source.Began != nil {
+		isObjectOlder = isObjectOlder || source.Began.Round == 0 && write.Stamp.Round == 0 ||
+			request.EarlierImport.Inode == source.Stat.Inode && request.EarlierImport.ImportIndex == write.Stamp.Index
+	} else { // Only an object that the rename itself removes, and that its host has not seen earlier, can have landed during it.
+		isObjectOlder = isObjectOlder || txn.ClusterVersion < 3 || !target.IsVisible() || target.Imported == nil || write.Object == nil ||
+			request.EarlierImport.IndexBeforeCall == write.Stamp.Index || request.LastRead.Exists && !write.followsRead(request.LastRead)
+	}
 	if !isObjectOlder {
-		pair, order := WritePair{write.Stamp, *source.Began}, rename.Command.Origin.Order
+		pair, order := source.makeWritePair(write), rename.Command.Origin.Order
 		var isKnown bool
 		if isObjectOlder, isKnown = pair.OrderLogically(); !isKnown && order == nil {
 			return verdictUnordered
@@ -98,13 +107,30 @@ func judgeRename(txn *statemachine.Txn, rename *PendingRename, target *Entry, wr
 		}
 	}
 	switch {
-	case !isObjectOlder && target.IsVisible():
+	case !isObjectOlder && target.IsVisible() && source.Began != nil:
 		return verdictCopyFile
-	case !isObjectOlder, write.followsRead(rename.Command.Request.LastRead):
+	case !isObjectOlder, write.followsRead(request.LastRead):
 		return verdictCopyObject
 	}
 	return verdictReplace
 }
+
+// makeWritePair returns the pair that orders write against the rename of e.
+func (e *Entry) makeWritePair(write *ObjectWrite) WritePair {
+	if e.Began != nil {
+		return WritePair{Object: write.Stamp, File: *e.Began}
+	}
+	pair := WritePair{Object: write.Stamp, File: write.Stamp, IsFileImported: true}
+	if imported := e.getImportStamp(); imported != nil {
+		pair.File = *imported
+	} else { // Cluster version 2 dropped the stamp at a rename, so only the age of write can decide.
+		pair.File.Index, pair.File.Term = 0, 0
+	}
+	return pair
+}
+
+// getImportStamp returns the stamp of the import that e has or was edited from, under any name, or nil.
+func (e *Entry) getImportStamp() *Stamp { return cmp.Or(e.FirstStamp, e.Imported) }
 
 // getIndex returns the model.Stat.ImportIndex of a name whose last object write is w, which may be nil.
 func (w *ObjectWrite) getIndex() uint64 {
@@ -132,14 +158,24 @@ func (e *Entry) getObjectWrite() *ObjectWrite {
 
 // supersede records that e has a name whose last object write is write, which may be nil, but not its content.
 func (e *Entry) supersede(write *ObjectWrite) {
+	e.FirstStamp = e.getImportStamp()
 	e.Imported, e.Superseded, e.Stat.ImportIndex = nil, write, write.getIndex()
 }
 
 // stampImport records that the content of e is an object write.
 func (e *Entry) stampImport(txn *statemachine.Txn) {
-	e.Creator, e.Began, e.Imported, e.Superseded = 0, nil, makeStamp(txn), nil
+	e.Creator, e.Began, e.FirstStamp, e.Imported, e.Superseded = 0, nil, nil, makeStamp(txn), nil
 	e.Stat.ImportIndex = e.getObjectWrite().getIndex()
 	requestRounds(txn)
+}
+
+// AddCopiedRevision is AddImportedRevision for an object with the bytes that e already has. They keep the time at which they were written.
+func (e *Entry) AddCopiedRevision(txn *statemachine.Txn, object *model.ObjectRef) {
+	began, imported := e.Began, e.getImportStamp()
+	e.AddImportedRevision(txn, object)
+	if e.Began = began; began == nil {
+		e.FirstStamp = imported
+	}
 }
 
 // StampDiscovery backdates the import of an object that can be much older than the gateway's knowledge of it.
@@ -172,13 +208,17 @@ func stampCreation(txn *statemachine.Txn, directory *Directory, entry *Entry, ep
 // stampEdit runs before a file-side change is stored. The first save of imported content ends a file write
 // that began at openTime, or now if that is nil.
 func stampEdit(txn *statemachine.Txn, entry *Entry, openTime *model.ShardTime) {
-	if entry.Began != nil || entry.Stat.Revision == entry.Stat.ImportRevision || !HasRounds(txn) {
+	if entry.Began != nil && entry.Imported == nil || entry.Stat.Revision == entry.Stat.ImportRevision || !HasRounds(txn) {
 		return
 	}
-	if openTime == nil {
+	switch {
+	case entry.Began != nil: // The import only copied the bytes of a file write.
+	case openTime == nil:
 		entry.Began = makeStamp(txn)
-	} else if entry.Began = (&Stamp{Shard: openTime.Shard, Term: openTime.Term, Uptime: openTime.Uptime, Round: 1}); entry.Imported != nil {
-		entry.Began.Round = max(1, entry.Imported.Round)
+	default:
+		if entry.Began = (&Stamp{Shard: openTime.Shard, Term: openTime.Term, Uptime: openTime.Uptime, Round: 1}); entry.Imported != nil {
+			entry.Began.Round = max(1, entry.Imported.Round)
+		}
 	}
 	entry.supersede(entry.getObjectWrite())
 }

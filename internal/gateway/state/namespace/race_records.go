@@ -22,7 +22,12 @@ type RemovedDirectory struct {
 }
 
 // WritePair holds the stamps of an object write and of the beginning of a file write.
-type WritePair struct{ Object, File Stamp }
+type WritePair struct {
+	Object, File Stamp
+	// IsFileImported means that File is the import of the source of a rename. The write began after
+	// that, and at most maxRenameDuration ago.
+	IsFileImported bool
+}
 
 // WriteOrder is the result of WritePair.OrderByAge.
 type WriteOrder struct {

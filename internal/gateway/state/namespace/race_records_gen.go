@@ -447,8 +447,8 @@ func (z *WriteOrder) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Pair.Object.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Pair", "Object")
@@ -459,6 +459,7 @@ func (z *WriteOrder) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Pair", "File")
 		return
 	}
+	o = msgp.AppendBool(o, z.Pair.IsFileImported)
 	o = msgp.AppendBool(o, z.IsObjectOlder)
 	return
 }
@@ -490,6 +491,14 @@ func (z *WriteOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Pair.File.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pair", "File")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Pair.IsFileImported, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pair", "IsFileImported")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -528,15 +537,15 @@ func (z *WriteOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteOrder) Msgsize() (s int) {
-	s = 1 + 1 + z.Pair.Object.Msgsize() + z.Pair.File.Msgsize() + msgp.BoolSize
+	s = 1 + 1 + z.Pair.Object.Msgsize() + z.Pair.File.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *WritePair) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Object.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Object")
@@ -547,6 +556,7 @@ func (z *WritePair) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "File")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsFileImported)
 	return
 }
 
@@ -575,6 +585,14 @@ func (z *WritePair) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsFileImported, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFileImported")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -589,6 +607,6 @@ func (z *WritePair) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WritePair) Msgsize() (s int) {
-	s = 1 + z.Object.Msgsize() + z.File.Msgsize()
+	s = 1 + z.Object.Msgsize() + z.File.Msgsize() + msgp.BoolSize
 	return
 }

@@ -67,7 +67,7 @@ type Entry struct {
 	Superseded *ObjectWrite
 	// HasSeparateExtents means that the stored record lacks its long list of extents, which LoadEntry adds.
 	HasSeparateExtents bool
-	// FirstStamp is the stamp of the first import of the content of an object write.
+	// FirstStamp, if set, is that of the import that the content is or was edited from. Unlike Imported, it moves with the inode.
 	FirstStamp *Stamp
 	// WasLocked means that a host has requested a lock through this name, and can do so again through an open handle.
 	WasLocked bool

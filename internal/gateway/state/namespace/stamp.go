@@ -11,6 +11,13 @@ import (
 // WriteTimeResolution is the resolution of the times that S3 reports.
 const WriteTimeResolution = time.Second
 
+const (
+	// maxRenameDuration is the default timeout of a file operation.
+	maxRenameDuration = time.Minute
+	// maxUploadDuration exceeds the day after which the recommended lifecycle rule aborts a multipart upload.
+	maxUploadDuration = 7 * 24 * time.Hour
+)
+
 func makeStamp(txn *statemachine.Txn) *Stamp {
 	stamp := &Stamp{Shard: txn.Shard, Index: txn.Index, Term: txn.Term, Uptime: txn.Uptime, Round: getRounds(txn).Current}
 	if stamp.Round == 0 {
@@ -22,20 +29,32 @@ func makeStamp(txn *statemachine.Txn) *Stamp {
 // measureObjectAge returns a lower bound of the age of an imported version. It holds unless the
 // bucket's clock has jumped and the gateway's is wrong in the same direction.
 func measureObjectAge(txn *statemachine.Txn, request *keytable.Import) time.Duration {
-	return max(0, time.Duration(min(txn.Time, cmp.Or(request.StoreTime, request.WriteTime))-request.WriteTime)-WriteTimeResolution)
+	age := time.Duration(min(txn.Time, cmp.Or(request.StoreTime, request.WriteTime))-request.WriteTime) - WriteTimeResolution
+	if keytable.IsMultipartETag(request.Version.ETag) && txn.ClusterVersion >= 3 { // Its WriteTime is the start of the upload.
+		age -= maxUploadDuration
+	}
+	return max(0, age)
 }
 
 // OrderLogically reports whether the object write preceded the beginning of the file write, as far
 // as the stamps alone tell.
 func (p *WritePair) OrderLogically() (isObjectOlder, isKnown bool) {
 	object, file := &p.Object, &p.File
+	isSameShard := object.Shard == file.Shard
 	switch {
+	case p.IsFileImported && isSameShard && object.Index == file.Index: // one listing or one batch of events
+		return true, true
+	case file.Age > 0:
+		return false, false
 	case object.Round+roundDistance <= file.Round:
 		return true, true
-	case object.Shard == file.Shard && file.Index == 0: // an open is no command
+	case p.IsFileImported:
+		isObjectOlder = isSameShard && object.Index < file.Index
+		return isObjectOlder, isObjectOlder
+	case isSameShard && file.Index == 0: // an open is no command
 		isObjectOlder = cmp.Or(cmp.Compare(object.Term, file.Term), cmp.Compare(object.Uptime, file.Uptime)) < 0
 		return isObjectOlder, isObjectOlder || object.Age == 0
-	case object.Shard == file.Shard:
+	case isSameShard:
 		return object.Index < file.Index, object.Index < file.Index || object.Age == 0
 	}
 	return false, false
@@ -45,17 +64,24 @@ func (p *WritePair) OrderLogically() (isObjectOlder, isKnown bool) {
 // file write. objectClock and fileClock are of the shards of the two, and were read in that order, the
 // second with the node of the first as its peer.
 func (p *WritePair) OrderByAge(objectClock, fileClock *ClockReading) bool {
-	if fileClock.Term != p.File.Term || objectClock.Term < p.Object.Term {
+	if objectClock.Term < p.Object.Term {
 		return false
 	}
 	importUptime := p.Object.Uptime
 	if objectClock.Term > p.Object.Term {
 		importUptime = objectClock.TermStart
 	}
+	objectAge := objectClock.Uptime - importUptime + int64(p.Object.Age)
+	if p.IsFileImported && objectAge > int64(maxRenameDuration) {
+		return true
+	}
+	if fileClock.Term != p.File.Term {
+		return false
+	}
 	// A PeerUptime beyond the peer's own reading is from before a reboot.
-	if began := fileClock.PeerUptime; began > 0 && began <= objectClock.Uptime && importUptime-int64(p.Object.Age) < began {
+	if began := fileClock.PeerUptime; began > 0 && began <= objectClock.Uptime && importUptime-int64(p.Object.Age) < began-int64(p.File.Age) {
 		return true
 	}
 	// Otherwise the ages decide. As for leases, the rates of two clocks may differ by 10%.
-	return (objectClock.Uptime-importUptime+int64(p.Object.Age))/10*9 > fileClock.Uptime-p.File.Uptime
+	return objectAge/10*9 > fileClock.Uptime-p.File.Uptime+int64(p.File.Age)
 }

@@ -39,7 +39,7 @@ func TestNoClockOrLeaderChangeMakesRacingImportOlder(t *testing.T) {
 		}
 		object, importTime := drawStamp(objectClock)
 		file, beginTime := drawStamp(fileClock)
-		isObjectOlder := (&WritePair{object, file}).OrderByAge(objectClock.readAt(4000), fileClock.readAt(4001))
+		isObjectOlder := (&WritePair{Object: object, File: file}).OrderByAge(objectClock.readAt(4000), fileClock.readAt(4001))
 		if importTime >= beginTime {
 			require.False(t, isObjectOlder)
 		} else if min(objectClock.electionTime, fileClock.electionTime) > 4001 && beginTime-importTime > (4001-beginTime)/4+2 {

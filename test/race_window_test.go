@@ -1,0 +1,154 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/verify/testbuild"
+)
+
+// slowPutSize gives a PUT a race window of 22 s, which covers an export on a loaded machine.
+const slowPutSize = 20 << 20
+
+// putSlowly runs duringPut between the start and the end of a PUT.
+func (f *fixture) putSlowly(key, body string, duringPut func()) {
+	f.t.Helper()
+	_, err := f.bucket.PutSlowly(f.t.Context(), key, []byte(body), duringPut)
+	require.NoError(f.t, err)
+}
+
+// copyInPlace replaces the user metadata of key, as a scanner does, and waits for the import.
+func (f *fixture) copyInPlace(key string) {
+	f.t.Helper()
+	_, err := f.bucket.SDK.CopyObject(f.t.Context(), &s3.CopyObjectInput{
+		Bucket: f.bucket.Bucket, Key: f.bucket.GetFullKey(key), CopySource: aws.String(*f.bucket.Bucket + "/" + *f.bucket.GetFullKey(key)),
+		MetadataDirective: types.MetadataDirectiveReplace, Metadata: map[string]string{"scanned": "clean"},
+	})
+	require.NoError(f.t, err)
+	f.runTool("sync", f.directory+"/"+key)
+}
+
+func TestPutThatSpansDelayedExportKeepsTheSave(t *testing.T) {
+	f := startMinimalCluster(t, "--race-window=10s", "--export-delay=12s")
+	f.hosts[0].writeFile("doc", "file")
+	f.putSlowly("doc", "object", func() { f.waitForObject("doc", "file") })
+	f.waitForTree(tree{"doc": "object", "doc.conflict": "file"})
+}
+
+func TestPutThatSpansDirectoryMoveKeepsTheMovedFile(t *testing.T) {
+	f := useSharedCluster(t)
+	f.hosts[0].runScript("mkdir staging; printf file > staging/doc")
+	f.runTool("sync", f.directory)
+	object := generateContent(1, slowPutSize)
+	f.putSlowly("final/doc", object, func() {
+		require.NoError(t, f.hosts[0].Rename("staging", "final"))
+		f.waitForObject("final/doc", "file")
+	})
+	f.waitForTree(tree{"final/doc": object, "final/doc.conflict": "file"})
+}
+
+func TestPutThatSpansInPlaceCopyKeepsTheSave(t *testing.T) {
+	f := useSharedCluster(t)
+	object := generateContent(1, slowPutSize)
+	f.putSlowly("doc", object, func() {
+		f.hosts[0].writeFile("doc", "file")
+		f.runTool("sync", f.directory)
+		f.copyInPlace("doc")
+	})
+	f.waitForTree(tree{"doc": object, "doc.conflict": "file"})
+}
+
+func TestUploadThatBeginsDuringMultipartExportKeepsTheSave(t *testing.T) {
+	f := startMinimalCluster(t)
+	saved := generateContent(1, 20<<20)
+	f.applyToGateways(control.Rule{Action: control.Hold, Operations: []string{"CompleteMultipartUpload"}, KeyPrefix: f.bucket.Prefix})
+	f.hosts[0].writeFile("overlapping", saved)
+	f.waitForHeldRequests(true)
+	_, err := f.bucket.PutMultipart(t.Context(), "overlapping", []byte("object"), func() {
+		f.setStoreFaults(control.Faults{})
+		f.hosts[0].writeFile("sequential", saved)
+		f.runTool("drain") // The upload outlasts every confirmation of the export.
+	})
+	require.NoError(t, err)
+	_, err = f.bucket.PutMultipart(t.Context(), "sequential", []byte("object"), func() {})
+	require.NoError(t, err)
+	f.waitForTree(tree{"overlapping": "object", "overlapping.conflict": saved, "sequential": "object"})
+}
+
+// startClusterWithSettableClocks returns the directory for testbuild.SetClockOffset.
+func startClusterWithSettableClocks(t *testing.T, config devcluster.Config) (f *fixture, clockDirectory string) {
+	clockDirectory, config.Binary = t.TempDir(), os.Getenv("DUPLEXFS_TEST_BINARY")
+	if config.Binary == "" {
+		config.Binary = filepath.Join(t.TempDir(), "duplexfs")
+		require.NoError(t, testbuild.BuildPackage(t.Context(), "duplexfs.dev/duplexfs/cmd/duplexfs", config.Binary))
+	}
+	config.Hosts, config.GatewayArgs, config.Env = 1, append(config.GatewayArgs, longLease...), []string{testbuild.ClockVariable + "=" + clockDirectory}
+	return startPrivateCluster(t, config), clockDirectory
+}
+
+func TestStepOfStoreClockDoesNotHideRacingPut(t *testing.T) {
+	const raceWindow = 8 * time.Second
+	f, clockDirectory := startClusterWithSettableClocks(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: []string{fmt.Sprint("--race-window=", raceWindow)}})
+	rules := []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix}}
+	f.putSlowly("doc", "object", func() {
+		f.hosts[0].writeFile("doc", "file")
+		f.waitForObject("doc", "file")
+		f.setStoreFaults(control.Faults{Rules: rules, Feed: control.FeedFaults{Stalled: true}})
+		require.NoError(t, testbuild.SetClockOffset(clockDirectory, f.cluster.Stores[0].PID(), time.Minute))
+	})
+	time.Sleep(raceWindow) // The import must follow the window on the gateway's clock too.
+	f.setStoreFaults(control.Faults{})
+	f.waitForTree(tree{"doc": "object", "doc.conflict": "file"})
+}
+
+func TestLargePutAfterItsRaceWindowLeavesNoConflictCopy(t *testing.T) {
+	f := useSharedCluster(t)
+	f.hosts[0].writeFile("doc", "file")
+	f.waitForConfirmedAge("doc", 10*time.Second)
+	object := generateContent(1, 9<<20)
+	time.Sleep(5 * time.Second) // The window is 11 s, and the store's clock has a resolution of 1 s.
+	f.putObject("doc", object)
+	f.runTool("sync", f.directory)
+	f.waitForTree(tree{"doc": object})
+}
+
+func TestNewLeaderFinishesTheConfirmationsOfASave(t *testing.T) {
+	f := startMinimalCluster(t)
+	f.applyToGateways(control.Rule{Action: control.Fail, Operations: []string{"HeadObject"}, KeyPrefix: f.bucket.Prefix + "doc"})
+	f.hosts[0].writeFile("tmp", "file")
+	require.NoError(t, f.hosts[0].Rename("tmp", "doc"))
+	f.waitForObject("doc", "file")
+	f.cluster.Gateways[0].Kill()
+	f.setStoreFaults(control.Faults{})
+	require.NoError(t, f.cluster.Gateways[0].Restart(t.Context()))
+	f.waitForConfirmedAge("doc", 2*time.Second)
+	f.importObject("doc", "object")
+	f.waitForTree(tree{"doc": "object"})
+}
+
+func TestDrainExportsTheConflictCopiesOfRacesWithLateEvents(t *testing.T) {
+	f := startMinimalCluster(t, "--race-window=5s")
+	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{MinDelay: 10 * time.Second, MaxDelay: 10 * time.Second}})
+	_, err := f.bucket.PutMultipart(t.Context(), "uploaded", []byte("object"), func() {
+		f.hosts[0].writeFile("uploaded", "file")
+		f.waitForObject("uploaded", "file")
+	})
+	require.NoError(t, err)
+	object := generateContent(1, slowPutSize)
+	f.putSlowly("put", object, func() {
+		f.hosts[0].writeFile("put", "file")
+		f.waitForObject("put", "file")
+	})
+	f.runTool("drain")
+	require.NoError(t, f.compareBucket(tree{"uploaded": "file", "uploaded.conflict": "object", "put": object, "put.conflict": "file"}))
+}
