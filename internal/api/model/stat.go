@@ -62,6 +62,8 @@ type Stat struct {
 	ImportIndex uint64
 	// CreationRevision is the revision at which a create reused the inode for a file that older handles must not reach, or 0.
 	CreationRevision Revision
+	// UnmergeableRevision is the newest revision that is not a lock holder's write to the previous one.
+	UnmergeableRevision Revision
 }
 
 // Snapshot is one revision with its content.

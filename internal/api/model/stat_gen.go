@@ -259,8 +259,8 @@ func (z *Snapshot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Stat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
@@ -296,6 +296,11 @@ func (z *Stat) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.CreationRevision.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "CreationRevision")
+		return
+	}
+	o, err = z.UnmergeableRevision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "UnmergeableRevision")
 		return
 	}
 	return
@@ -422,6 +427,14 @@ func (z *Stat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.UnmergeableRevision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnmergeableRevision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -436,6 +449,6 @@ func (z *Stat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Stat) Msgsize() (s int) {
-	s = 1 + z.Inode.Msgsize() + msgp.Uint8Size + z.Attributes.Msgsize() + msgp.Int64Size + msgp.Uint64Size + z.Revision.Msgsize() + z.AppendBase.Msgsize() + z.ImportRevision.Msgsize() + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + z.CreationRevision.Msgsize()
+	s = 1 + z.Inode.Msgsize() + msgp.Uint8Size + z.Attributes.Msgsize() + msgp.Int64Size + msgp.Uint64Size + z.Revision.Msgsize() + z.AppendBase.Msgsize() + z.ImportRevision.Msgsize() + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + z.CreationRevision.Msgsize() + z.UnmergeableRevision.Msgsize()
 	return
 }

@@ -58,7 +58,7 @@ func addRevision(txn *statemachine.Txn, entry *Entry, retained uint64, writes mo
 	setExtents(txn, entry, entry.Extents.Clip(0, retained).Overlay(writes))
 	stat.Size = size
 	entry.Unsaved, entry.Provisional = false, nil
-	entry.MergeFloor, entry.Written = stat.Revision, nil
+	entry.MergeFloor, entry.Written, stat.UnmergeableRevision = stat.Revision, nil, stat.Revision
 }
 
 // AddImportedRevision replaces the content of e with object, and makes a hidden entry visible.
