@@ -127,3 +127,16 @@ for index in range(20):
     require_equal(stat.S_IMODE(os.stat(f"{remote}closed{index}/claim").st_mode), 0o700)
     os.close(descriptor)`)
 }
+
+func TestParentOfAWorkingDirectoryFollowsAnotherHostsMove(t *testing.T) {
+	useSharedCluster(t).runPython(`
+os.makedirs(remote + "claim0/scans/pages")
+os.chdir(local + "claim0/scans/pages")
+for index in range(1, 10):
+    os.makedirs(f"{remote}claim{index}")
+    write_file(f"{remote}claim{index - 1}/status", b"closed")
+    os.rename(f"{remote}claim{index - 1}/scans", f"{remote}claim{index}/scans")
+    write_file("../../status", b"open")
+    require_equal([read_file(f"{remote}claim{index - offset}/status") for offset in (1, 0)], [b"closed", b"open"])
+    require_equal(os.getcwd(), f"{local}claim{index}/scans/pages")`)
+}

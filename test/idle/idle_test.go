@@ -20,6 +20,7 @@ import (
 func TestMain(m *testing.M) { devclustertest.Main(m) }
 
 func TestIdleHandleNeverTakesSecondLockOnRenamedFile(t *testing.T) {
+	t.Parallel()
 	const active, holder, paused = 0, 1, 2
 	cluster := devclustertest.Start(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 3, GatewayArgs: []string{"--shards=12", "--lease=1m"}})
 	require.NotEqual(t, model.RootDirectory.Home(), model.GetPrefixShard("other/", 12))

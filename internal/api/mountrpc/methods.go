@@ -35,6 +35,8 @@ var (
 	GetFile = rpc.NewMethod[protocol.GetFileRequest, protocol.FileReply](411, "mount.get_file")
 	// ReadDirectory returns entries in byte order of their names.
 	ReadDirectory = rpc.NewMethod[protocol.ReadDirectoryRequest, protocol.ReadDirectoryReply](412, "mount.read_directory")
+	// LocateDirectory returns the location that the shard of Directory has recorded for it, which can lag behind a rename.
+	LocateDirectory = rpc.NewMethod[protocol.ReadDirectoryRequest, model.Location](419, "mount.locate_directory")
 	// ReadExtent may go to any gateway; the leader of its shard is the likeliest to have the bytes cached.
 	ReadExtent = rpc.NewMethod[protocol.ReadExtentRequest, protocol.Bytes](413, "mount.read_extent")
 	// AwaitExport returns once the bucket has every save of the file that preceded the call.

@@ -88,6 +88,7 @@ func Register(config Config) {
 	handleAtLeader(s, mountrpc.LookupFile, (*call).lookupFile)
 	handleAtLeader(s, mountrpc.GetFile, (*call).getFile)
 	handleAtLeader(s, mountrpc.ReadDirectory, (*call).readDirectory)
+	handleAtLeader(s, mountrpc.LocateDirectory, (*call).locateDirectory)
 	handleAtLeader(s, mountrpc.LeasePage, (*call).leasePage)
 	handleAtLeader(s, mountrpc.ReleasePage, (*call).releasePage)
 	handleAtLeader(s, mountrpc.AwaitExport, (*call).awaitExport)

@@ -188,18 +188,20 @@ func (fs *fileSystem) setAttributes(header *fuse.InHeader, request *protocol.Set
 	fs.mutex.Lock()
 	target := fs.nodes[header.NodeId]
 	request.File = target.getRef()
+	isDirectory := target.stat.Kind == model.KindDirectory
 	defer fs.beginDirectoryChange(target)()
 	fs.mutex.Unlock()
 	for {
 		stat, err := fs.client.SetAttributes(getThread(header), request)
-		if !status.Is(err, status.Stale) { // A gateway does not follow a directory to another shard.
+		// A gateway follows a directory neither to another shard, nor after its forwarding record has ended.
+		if !isDirectory || !status.Is(err, status.Stale) && !status.Is(err, status.NotFound) {
 			return stat, err
 		}
-		moved, locateErr := fs.client.LocateFile(request.File)
-		if locateErr != nil || moved == request.File {
+		moved, _, locateErr := fs.client.LocateDirectory(request.File.Inode)
+		if locateErr != nil || moved == request.File.Location {
 			return stat, err
 		}
-		request.File = moved
+		request.File.Location = moved
 	}
 }
 

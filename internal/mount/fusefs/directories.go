@@ -155,7 +155,7 @@ func (fs *fileSystem) getDirectoryStat(target *node) (model.Stat, error) {
 	if stat.Inode == target.stat.Inode || fs.convertError(err) == fuse.EIO {
 		return stat, err
 	}
-	if stat, err = fs.client.GetStat(target.getRef()); !status.Is(err, status.NotFound) {
+	if stat, err = fs.followMovedDirectory(target); !status.Is(err, status.NotFound) {
 		return stat, err
 	}
 	followErr := fs.followDirectory(target.id, nil)

@@ -3,6 +3,8 @@ package fusefs
 import (
 	"slices"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 )
 
@@ -19,6 +21,21 @@ func (fs *fileSystem) pruneMovedDirectory(location model.Location, directory mod
 	for batch := range slices.Chunk(ids, prunedNodeCount) {
 		_ = fs.device.PruneNodes(batch) // The kernel then tries the move.
 	}
+}
+
+// followMovedDirectory returns the attributes of a directory that is no longer at its location, and moves the kernel's
+// entry. The kernel resolves ".." from that entry without a lookup, but first asks for these attributes.
+func (fs *fileSystem) followMovedDirectory(target *node) (model.Stat, error) {
+	if target.id == fuse.FUSE_ROOT_ID {
+		return fs.client.GetStat(target.getRef())
+	}
+	location, stat, err := fs.client.LocateDirectory(target.stat.Inode)
+	if err == nil {
+		if names, err := fs.client.ListPathNames(location); err == nil { // A directory outside the mount keeps its entry.
+			fs.device.WalkPath(names)
+		}
+	}
+	return stat, err
 }
 
 // listSubtree returns the ids of root and of the nodes below it, each before its parent, which it keeps in use.

@@ -1,0 +1,16 @@
+package mountserver
+
+import (
+	"context"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+)
+
+func (c *call) locateDirectory(ctx context.Context, request *protocol.ReadDirectoryRequest) (*model.Location, error) {
+	directory, err := c.getDirectory(ctx, makeOrigin(c.identity), request.Directory)
+	if err != nil {
+		return nil, err
+	}
+	return &directory.Location, nil
+}

@@ -1,0 +1,31 @@
+package fusedev
+
+import (
+	"errors"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// walkTimeout ends the wait for a directory that the caller of the current request has locked.
+const walkTimeout = 2 * time.Second
+
+// WalkPath makes the kernel look up names from the mount's root, which moves its entry of a directory that is
+// found under a new name. No notification does that. The kernel refuses while another rename is in progress.
+func (d *Device) WalkPath(names []string) {
+	path, done := filepath.Join(d.directory, filepath.Join(names...)), make(chan struct{})
+	go func() { // ends once the current request has its reply
+		defer close(done)
+		for startTime := time.Now(); time.Since(startTime) < walkTimeout; time.Sleep(stallPollInterval) {
+			err := unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_STATX_DONT_SYNC, 0, &unix.Statx_t{})
+			if !errors.Is(err, unix.ESTALE) {
+				return
+			}
+		}
+	}()
+	select {
+	case <-done:
+	case <-time.After(walkTimeout):
+	}
+}
