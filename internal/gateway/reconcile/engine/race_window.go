@@ -21,10 +21,13 @@ func (w RaceWindow) getDuration(size uint64) time.Duration {
 // maxStoreClockStep is the step of the store's clock that is tolerated if no boot clock spans it.
 const maxStoreClockStep = 15 * time.Minute
 
-// carriesSave reports whether the export of source brings new bytes to the key.
-func carriesSave(state keyState, source *namespace.ExportSource) bool {
+// newSave returns the Intent.Save for the export of source, or nil if the key has its bytes already.
+func (e *Engine) newSave(state keyState, source *namespace.ExportSource) *keytable.ExportedSave {
 	stat := &source.Snapshot.Stat
-	return stat.Size > 0 && (!source.Sync.RefersTo(state.Name, state.Record.Base.ID) || source.Sync.Revision != stat.Revision)
+	if stat.Size == 0 || source.Sync.RefersTo(state.Name, state.Record.Base.ID) && source.Sync.Revision == stat.Revision {
+		return nil
+	}
+	return &keytable.ExportedSave{NextAge: e.RaceWindow.getDuration(confirmedSizes[0])}
 }
 
 // followsSave reports whether object, which may be nil, has the export id of save, so that its writer has read the save.

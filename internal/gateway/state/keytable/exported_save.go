@@ -1,14 +1,11 @@
 package keytable
 
 import (
-	"cmp"
 	"strings"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 )
-
-const defaultFirstConfirmationAge = 2250 * time.Millisecond
 
 // IsMultipartETag reports whether etag is that of a multipart upload.
 func IsMultipartETag(etag string) bool { return strings.Contains(etag, "-") }
@@ -31,7 +28,6 @@ func (r *Record) selectSave(txn *statemachine.Txn, intent *Intent, version Versi
 	save := intent.Save
 	if save != nil && txn.ClusterVersion >= 3 {
 		save.Term, save.Uptime, save.MayOverlapUpload = txn.Term, txn.Uptime, IsMultipartETag(version.ETag)
-		save.NextAge = cmp.Or(save.NextAge, defaultFirstConfirmationAge)
 		if save.DueUptime = txn.Uptime; !save.MayOverlapUpload { // Uploads are listed at once, before later ones begin.
 			save.DueUptime += int64(save.NextAge)
 		}
