@@ -10,6 +10,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
 func (f *fixture) waitForAbsence(host int, path string) {
@@ -51,6 +52,41 @@ func TestLockOfOldDescriptorAfterObjectDeleteIsExclusiveOrFails(t *testing.T) {
 	require.ErrorIs(t, f.hosts[1].openFile("locked", os.O_RDWR).Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
 	requireHandleContent(t, locked, "new")
 	require.ErrorIs(t, neverLocked.Lock(exclusiveFlock), syscall.EIO)
+}
+
+func TestOldDescriptorDoesNotReachPrivateFileAtItsName(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
+	names := []string{"deleted", "deleted-same-host", "suspended"}
+	f.importObject(names[0], "old")
+	f.importObject(names[1], "old")
+	f.hosts[1].writeFile("other", "other")
+	deleted, sameHost := f.hosts[1].openFile(names[0], os.O_RDWR), f.hosts[1].openFile(names[1], os.O_RDWR)
+	require.NoError(t, errors.Join(deleted.Lock(exclusiveFlock), sameHost.Lock(exclusiveFlock)))
+	suspended := f.hosts[0].openFile(names[2], os.O_RDWR|os.O_CREATE)
+	f.deleteObject(names[0])
+	f.deleteObject(names[1])
+	f.expireLease(func() {
+		for _, name := range names {
+			f.waitForAbsence(1, name)
+		}
+		f.hosts[1].runScript("umask 077; printf secret | tee suspended > deleted-same-host")
+	})
+	f.hosts[0].runScript("set -o noclobber; printf secret > deleted")
+
+	require.ErrorIs(t, f.hosts[0].openFile(names[0], os.O_RDWR).Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
+	for file, expected := range map[*fileagent.File]string{deleted: "old", sameHost: "old", suspended: ""} {
+		for range 2 { // The second lock follows a conflict.
+			require.NoError(t, errors.Join(file.Unlock(exclusiveFlock), file.Lock(exclusiveFlock)))
+			requireHandleContent(t, file, expected)
+			expected = "XXX"
+			require.NoError(t, errors.Join(file.WriteRange(0, []byte(expected)), file.Sync()))
+		}
+	}
+	expected := tree{"other": "other"}
+	for _, name := range names {
+		expected[name], expected[name+".conflict"] = "secret", "XXX"
+	}
+	f.waitForTree(expected)
 }
 
 func TestPrefixHostUnlocksFileThatWasMovedOut(t *testing.T) {

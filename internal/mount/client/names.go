@@ -62,6 +62,11 @@ func (c *Client) acceptLookup(location model.Location, reply *protocol.LookupRep
 			content = &reply.Snapshot
 		}
 	}
+	if file := c.findFile(reply.Snapshot.Stat.Inode); file != nil && reply.Snapshot.Stat.ExtraLinkCount > 0 {
+		file.mutex.Lock()
+		location = file.Ref.Location // A lookup of another name does not change the name that handles lock.
+		file.mutex.Unlock()
+	}
 	return c.mergeAppends(c.observeStat(location, reply.Snapshot.Stat)), content, nil
 }
 

@@ -65,6 +65,7 @@ func (h *Handle) Advance(newer *model.Snapshot, options AdvanceOptions) {
 		h.lineage = Diverged
 	}
 	switch base := &h.base.Stat; {
+	case newer.Stat.Inode == h.file.Ref.Inode && newer.Stat.CreationRevision != h.creationRevision:
 	case h.conflictCopy != nil:
 		if !options.WasLocked && !h.IsDirty() && newer.Stat.Inode == h.file.Ref.Inode {
 			h.conflictCopy, h.lineage = nil, Exact

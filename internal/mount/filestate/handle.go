@@ -50,6 +50,9 @@ type Handle struct {
 	// isRotated means that an unrelated process has renamed the file under this appender.
 	isRotated bool
 
+	// creationRevision is that of the base at the open. h never reaches a revision with another.
+	creationRevision model.Revision
+
 	file       *File
 	isWritable bool
 	onChange   func()

@@ -107,7 +107,7 @@ func (h *Handle) followSave(saver *Handle, request *protocol.SaveRequest, saved 
 		h.replaceEmptyDraft(saved, &h.advanceCounts.Extensions)
 	case h.IsPreviewing(saver):
 		h.EndPreview()
-	case !isRelative, !h.isWritable, h.HasWrites(), !h.isAttached(), saved.Stat.Revision <= h.base.Stat.Revision,
+	case saved.Stat.CreationRevision != h.creationRevision, !isRelative, !h.isWritable, h.HasWrites(), !h.isAttached(), saved.Stat.Revision <= h.base.Stat.Revision,
 		saved.Stat.ImportRevision > h.base.Stat.Revision && !h.hasBaseContent():
 		h.onChange()
 	case h.hasBaseContent(), h.isOvertaken, h.changeIndex < saver.changeIndex && h.isTruncationObsolete(saver, saved):
