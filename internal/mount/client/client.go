@@ -96,6 +96,7 @@ type Client struct {
 	prefetchSlots  chan struct{}
 	buffers        bufferAccount
 	guards         guardTable
+	mappers        mapperTable
 	streams        streamCounter
 
 	mutex          sync.Mutex

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -80,6 +81,9 @@ type Handle struct {
 	rotation *rotation
 	// openSequence is that of the newest lock grant before the open began.
 	openSequence uint64
+
+	// appendCall holds operation, or is nil.
+	appendCall atomic.Pointer[appendCall]
 
 	// operation serializes writes, saves and advances. Reads do not take it.
 	operation sync.Mutex
@@ -239,6 +243,7 @@ func (c *Client) removeHandle(handle *Handle) {
 	handle.setRegistered(false)
 	handle.dropUnsavedState()
 	c.guards.removeHandle(handle)
+	c.mappers.removeHandle(handle)
 	c.pendingCloses.Delete(handle)
 	if file.handles = slices.DeleteFunc(file.handles, func(other *Handle) bool { return other == handle }); len(file.handles) == 0 {
 		delete(c.files, file.Ref.Inode)

@@ -28,6 +28,7 @@ func (h *Handle) interruptIfKilled(thread process.Thread, killed writer, isUnloc
 // interruptIfOpenerKilled covers a mapping whose descriptor is closed, which ends without a Flush.
 func (h *Handle) interruptIfOpenerKilled() {
 	h.interruptIfKilled(h.opener, writer{process: h.opener}, false)
+	h.interruptIfMapperKilled()
 }
 
 // finishWriteBack follows a write-back, which the exit of any process with the mapping waits for. The

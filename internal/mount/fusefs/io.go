@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"math"
+	"os"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -10,6 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/mount/client"
 	"duplexfs.dev/duplexfs/internal/mount/filestate"
+	"duplexfs.dev/duplexfs/internal/mount/fusedev"
 )
 
 func newCaller(header *fuse.InHeader, lockOwner uint64) client.Caller {
@@ -40,6 +42,9 @@ func (fs *fileSystem) readDirectly(input *fuse.ReadIn, buffer []byte) (int, erro
 func (fs *fileSystem) readPages(input *fuse.ReadIn, buffer []byte) (int, error) {
 	opened := fs.getDescription(input.Fh)
 	handle, copies := fs.recordPages(opened)
+	if opened.isWritable {
+		handle.RecordMapper(getThread(&input.InHeader))
+	}
 	replacementCount := handle.GetAdvanceCounts().Replacements
 	if err := handle.Use(getThread(&input.InHeader)); err != nil {
 		return 0, err
@@ -71,23 +76,32 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 		copies.recordBytes(data, offset)
 		fs.limitPageCopies()
 	}
-	if input.Flags&syscall.O_APPEND != 0 {
-		offset = client.AppendOffset
-	}
 	var err error
 	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		err = fs.removePrivileges(&input.InHeader, opened.handle.GetStat())
 	}
-	if err == nil {
+	isComplete := true
+	if err == nil && input.Flags&syscall.O_APPEND != 0 {
+		isComplete, err = opened.handle.Append(caller, data, func() uint64 { return getCallLength(input) })
+	} else if err == nil {
 		err = opened.handle.WriteAt(caller, data, offset)
 	}
 	if err == nil {
 		fs.recordKernelSize(opened, input.Offset+uint64(len(data)))
 	}
-	if err == nil && opened.isDirect && input.Flags&syscall.O_DSYNC != 0 {
+	if err == nil && isComplete && opened.isDirect && input.Flags&syscall.O_DSYNC != 0 {
 		err = opened.handle.Sync(caller.Thread)
 	}
 	return uint32(len(data)), fs.convertError(err)
+}
+
+// getCallLength returns the length of the system call that input begins, or 0 if that is unknown or equal to input.Size.
+// The kernel ends a request after a number of pages, and each buffer of a writev takes one, however short it is.
+func getCallLength(input *fuse.WriteIn) uint64 {
+	if int(input.Size) < fusedev.MaxTransferBytes/os.Getpagesize() {
+		return 0
+	}
+	return getThread(&input.InHeader).GetWriteLength()
 }
 
 // finishDirectWrite precedes the reply to a direct WRITE. counts is the handle's value before it.

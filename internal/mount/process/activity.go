@@ -104,8 +104,12 @@ func (t Thread) IsKilled() bool {
 // IsForkOf reports whether the exiting process t descends from ancestor and has not called execve,
 // so that it can have inherited a mapping.
 func (t Thread) IsForkOf(ancestor Thread) bool {
+	return t.isForkWithoutExec() && t.IsDescendantOf(ancestor)
+}
+
+func (t Thread) isForkWithoutExec() bool {
 	const forkedWithoutExec = 0x40 // PF_FORKNOEXEC
-	return t.readStatNumber(flagsIndex)&forkedWithoutExec != 0 && t.IsDescendantOf(ancestor)
+	return t.readStatNumber(flagsIndex)&forkedWithoutExec != 0
 }
 
 // ListExitingChildren returns the children of the thread t whose exit has begun and not finished.
