@@ -69,3 +69,16 @@ func TestCopyFromAnOverwrittenNullVersionMixesNoBytes(t *testing.T) {
 	f.setStoreFaults(control.Faults{})
 	f.waitForTree(tree{"large": replacement, "large-moved.conflict": strings.Repeat("\x00", size) + "edit", "small": "new", "small-moved.conflict": ""})
 }
+
+func TestListingFindsWritesOverTheNullVersion(t *testing.T) {
+	f, _ := startProxiedCluster(t, "--queue-url=")
+	for _, state := range []struct{ body, mode string }{{"old", "755"}, {"newer", "700"}} {
+		f.runWithoutVersioning(func() {
+			f.putObject("doc", state.body)
+			f.putObjectWithUserMetadata("directory/", "", map[string]string{"file-permissions": "0040" + state.mode})
+		})
+		f.runTool("sync", f.directory)
+		f.waitForOutput(f.hosts[0], "stat -c %a directory", state.mode)
+		f.hosts[0].requireContent("doc", state.body)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -86,7 +87,7 @@ func (t *term) newPacedScan() *engine.Repair {
 	repair := t.newScan()
 	importKeys, throttle := repair.ImportKeys, repair.Throttle
 	repair.ImportKeys = func(ctx context.Context, keys []engine.KeyHints) error {
-		if len(keys) > 0 {
+		if slices.ContainsFunc(keys, func(key engine.KeyHints) bool { return !key.Hints.HasOtherEvent }) { // which each pass gives an unversioned marker
 			t.scanPacer.noteReason()
 		}
 		return importKeys(ctx, keys)

@@ -167,7 +167,10 @@ func (e *Engine) isRefusalOverdue(key *Key, err error) bool {
 
 func (e *Engine) isShadowedBy(ctx context.Context, state keyState, above historyItem, suspect keytable.Version) (bool, error) {
 	if above.isMarker {
-		return state.Record.History.FindBurial(above.ID, suspect.ID) != nil || canLateDeleteShadow(&state.Record, suspect), nil
+		if state.Record.History.FindBurial(above.ID, suspect.ID) != nil {
+			return true, nil
+		}
+		return e.canLateDeleteShadow(ctx, state, above.ID, suspect)
 	}
 	export, err := e.getExportMetadata(ctx, state.Name, above.ID)
 	if export.id == "" || export.replaced == suspect.ID {
@@ -201,7 +204,11 @@ func (e *Engine) RenewUploadTombstones(ctx context.Context, shard statemachine.S
 		if keytable.GetShard(key, e.Caller.ShardCount()) != shard {
 			return nil
 		}
-		return e.renewTombstone(ctx, key)
+		reply, err := e.getRecord(ctx, key)
+		if err == nil && reply.Record.History != nil {
+			_, err = e.ApplyTransition(ctx, keytable.Transition{Key: key, HasUpload: true})
+		}
+		return err
 	})
 }
 

@@ -67,12 +67,21 @@ func (e *Engine) findHiddenVersion(ctx context.Context, state keyState, late *ke
 	return nil, nil
 }
 
-// canLateDeleteShadow reports whether the delete marker directly above version can be an abandoned
+// canLateDeleteShadow reports whether marker, which is directly above version, can be an abandoned
 // write. A multipart upload can rank between that marker and the version that its condition named.
-func canLateDeleteShadow(record *keytable.Record, version keytable.Version) bool {
-	return slices.ContainsFunc(record.Abandoned, func(write keytable.AbandonedWrite) bool {
-		return write.DeletedETag != "" && (write.DeletedETag == version.ETag || isMultipartETag(version.ETag))
+func (e *Engine) canLateDeleteShadow(ctx context.Context, state keyState, marker model.VersionID, version keytable.Version) (bool, error) {
+	deletes := slices.DeleteFunc(slices.Clone(state.Record.Abandoned), func(write keytable.AbandonedWrite) bool {
+		return write.DeletedETag == "" || write.DeletedETag != version.ETag && !isMultipartETag(version.ETag)
 	})
+	if len(deletes) == 0 || state.Record.History.HasMarker(marker) {
+		return false, nil
+	}
+	history, err := e.readHistory(ctx, state.Name, "")
+	newer := history[:max(findHistoryIndex(history, marker), 0)]
+	return slices.ContainsFunc(deletes, func(write keytable.AbandonedWrite) bool {
+		isMarkerOlder := slices.ContainsFunc(newer, func(item historyItem) bool { return write.IsDeleteOf(item.ID) })
+		return !isMarkerOlder && slices.Contains(findDeleteMarkers(history, write.DeletedETag), marker)
+	}), err
 }
 
 // canBeLateDelete reports whether abandoned writes alone can have removed the last known version: a

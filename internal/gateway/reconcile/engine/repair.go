@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -143,10 +144,10 @@ func (r *Repair) selectMissingPrefixes(ctx context.Context, prefixes []string) (
 
 // findDifferences returns the keys in the range of page whose current version is not their base.
 func (r *Repair) findDifferences(ctx context.Context, query *bucket.VersionsRequest, page *bucket.Page) ([]KeyHints, error) {
-	differences := make(map[string]model.VersionID, len(page.Versions))
+	differences := make(map[string]*model.ObjectRef, len(page.Versions))
 	for index := range page.Versions {
 		if version := &page.Versions[index]; isCurrentObject(version) {
-			differences[version.Key] = version.Version
+			differences[version.Key] = &version.ObjectRef
 		}
 	}
 	request := keytable.RangeQuery{Prefix: query.Prefix, After: query.KeyMarker, Limit: basePageLength}
@@ -162,8 +163,12 @@ func (r *Repair) findDifferences(ctx context.Context, query *bucket.VersionsRequ
 		for _, base := range bases {
 			if version, isListed := differences[base.Key]; !isListed {
 				deleted = append(deleted, forceKey(base.Key))
-			} else if version == base.Version {
+			} else if bucket.IsSameVersion(version, &model.ObjectRef{Version: base.Version, ETag: base.ETag}) {
 				delete(differences, base.Key)
+				// All directory markers have one ETag, so only a HEAD tells whether this one was overwritten.
+				if base.Version == bucket.NullVersion && strings.HasSuffix(base.Key, "/") {
+					deleted = append(deleted, KeyHints{base.Key, Hints{HasOtherEvent: true}})
+				}
 			}
 			request.After = base.Key
 		}

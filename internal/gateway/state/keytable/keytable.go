@@ -121,8 +121,7 @@ func (r *Record) Knows(version model.VersionID) bool {
 		return version == r.Base.ID
 	}
 	hash := hashVersion(version)
-	return slices.Contains(r.History.Superseded, hash) || slices.Contains(r.History.Recovered, hash) ||
-		slices.ContainsFunc(r.History.Deletions, func(deletion Deletion) bool { return deletion.Marker == hash })
+	return slices.Contains(r.History.Superseded, hash) || slices.Contains(r.History.Recovered, hash) || r.History.HasMarker(version)
 }
 
 // FindBurial returns the deletion in which the gateway created marker to delete a version other than
@@ -200,7 +199,11 @@ func listBases(view *statemachine.View, query *RangeQuery) (*RangeReply, error) 
 			return false
 		}
 		if base := kv.DecodeRecord[Record](value).GetCurrent(); base.Exists() {
-			reply.Bases = append(reply.Bases, KeyVersion{Key: string(key[headerLength:]), Version: base.ID})
+			listed := KeyVersion{Key: string(key[headerLength:]), Version: base.ID}
+			if base.ID == "null" {
+				listed.ETag = base.ETag
+			}
+			reply.Bases = append(reply.Bases, listed)
 		}
 		return len(reply.Bases) < query.Limit
 	})

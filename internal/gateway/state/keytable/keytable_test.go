@@ -96,7 +96,7 @@ func TestLateWriteIsMarkedForReplacementAndNeverImported(t *testing.T) {
 	require.True(t, f.applyTransition(keytable.Transition{Outcome: &keytable.Outcome{Nonce: 1, IsAbandoned: true}}))
 	require.True(t, f.applyTransition(makeIntent(2)))
 	require.True(t, f.applyTransition(makeOutcome(2, "v2")))
-	require.Equal(t, []keytable.AbandonedWrite{{Nonce: 1}}, f.getRecord().Abandoned)
+	require.Equal(t, []keytable.AbandonedWrite{{Nonce: 1, Size: new(uint64)}}, f.getRecord().Abandoned)
 	require.True(t, f.applyTransition(keytable.Transition{LateWrite: &keytable.LateWrite{Nonce: 1, Version: makeVersion("late")}}))
 	record := f.getRecord()
 	require.Equal(t, makeVersion("v2"), record.Base)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 )
 
@@ -22,14 +23,19 @@ func (r *Record) GetCurrent() Version {
 func (r *Record) IsUnreferenced() bool { return r.Released || !r.Base.Exists() }
 
 func (r *Record) abandonWrite(intent *Intent) {
-	write := AbandonedWrite{Nonce: intent.Nonce}
+	write := AbandonedWrite{Nonce: intent.Nonce, Size: &intent.Size}
 	if intent.IsDelete() {
-		write = AbandonedWrite{DeletedETag: r.GetCurrent().ETag}
+		write = AbandonedWrite{DeletedETag: r.GetCurrent().ETag, DeletedVersion: hashVersion(r.GetCurrent().ID)}
 		r.exemptCurrentFromAudit()
 	}
 	if !r.HasAbandonedDelete(write.DeletedETag) {
 		r.Abandoned = appendBounded(r.Abandoned, write, maxAbandonedCount)
 	}
+}
+
+// IsDeleteOf reports whether version was current when the delete w was sent.
+func (w *AbandonedWrite) IsDeleteOf(version model.VersionID) bool {
+	return w.DeletedVersion == hashVersion(version)
 }
 
 // HasAbandonedDelete reports whether a delete with the condition etag can still take effect.

@@ -40,6 +40,9 @@ type Transition struct {
 	// ClearMark is the Count of a mark that needs no write.
 	ClearMark uint64
 	LateWrite *LateWrite
+	// HasUpload says that a multipart upload of the key is in progress. It renews the tombstone and the
+	// deletions, whatever the Sequence.
+	HasUpload bool
 }
 
 // LateWrite says that Version, which is current, is the AbandonedWrite with Nonce.
@@ -123,6 +126,8 @@ type Import struct {
 	HasSameBytes bool
 	// Stamp is a result of Namespace.ApplyImport: the encoded logical time at which a file received Version.
 	Stamp []byte `msg:"-"`
+	// IsUnreadable means that the store withholds the metadata of Version, so Missing says nothing about it.
+	IsUnreadable bool
 }
 
 // ImportBatch is the payload of the message that carries imports.
@@ -197,6 +202,8 @@ type RangeQuery struct {
 type KeyVersion struct {
 	Key     string
 	Version model.VersionID
+	// ETag is set only for the version "null", whose id does not identify its bytes.
+	ETag string
 }
 
 // RangeReply is the response of ListBases.

@@ -606,8 +606,8 @@ func (z *ExportBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendString(o, z.Key)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
@@ -643,6 +643,7 @@ func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.StoreTime)
 	o = msgp.AppendBool(o, z.MayHavePredecessor)
 	o = msgp.AppendBool(o, z.HasSameBytes)
+	o = msgp.AppendBool(o, z.IsUnreadable)
 	return
 }
 
@@ -783,6 +784,14 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUnreadable, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUnreadable")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -797,7 +806,7 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Import) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Key) + z.Directory.Msgsize() + msgp.Uint8Size + z.Version.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.Int64Size + z.Previous.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
+	s = 3 + msgp.StringPrefixSize + len(z.Key) + z.Directory.Msgsize() + msgp.Uint8Size + z.Version.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.Int64Size + z.Previous.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -1208,14 +1217,15 @@ func (z KeyQuery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *KeyVersion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Key)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
 		return
 	}
+	o = msgp.AppendString(o, z.ETag)
 	return
 }
 
@@ -1244,6 +1254,14 @@ func (z *KeyVersion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ETag, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ETag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1258,7 +1276,7 @@ func (z *KeyVersion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *KeyVersion) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Key) + z.Version.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(z.Key) + z.Version.Msgsize() + msgp.StringPrefixSize + len(z.ETag)
 	return
 }
 
@@ -1821,14 +1839,15 @@ func (z *RangeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Bases)))
 	for za0001 := range z.Bases {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendString(o, z.Bases[za0001].Key)
 		o, err = z.Bases[za0001].Version.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Bases", za0001, "Version")
 			return
 		}
+		o = msgp.AppendString(o, z.Bases[za0001].ETag)
 	}
 	return
 }
@@ -1877,6 +1896,14 @@ func (z *RangeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0003--; zb0003 == 0 {
 					break
 				}
+				z.Bases[za0001].ETag, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bases", za0001, "ETag")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
 				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -1905,7 +1932,7 @@ func (z *RangeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *RangeReply) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Bases {
-		s += 1 + msgp.StringPrefixSize + len(z.Bases[za0001].Key) + z.Bases[za0001].Version.Msgsize()
+		s += 1 + msgp.StringPrefixSize + len(z.Bases[za0001].Key) + z.Bases[za0001].Version.Msgsize() + msgp.StringPrefixSize + len(z.Bases[za0001].ETag)
 	}
 	return
 }
@@ -2109,8 +2136,8 @@ func (z *Statistics) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Transition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendUint64(o, z.Generation)
@@ -2154,6 +2181,7 @@ func (z *Transition) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.HasUpload)
 	return
 }
 
@@ -2300,6 +2328,14 @@ func (z *Transition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasUpload, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasUpload")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2336,6 +2372,7 @@ func (z *Transition) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint64Size + z.LateWrite.Version.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -143,6 +143,8 @@ type AbandonedWrite struct {
 	DeletedETag string
 	// Size is that of the body. It is nil for a delete, and in a record of cluster version 2.
 	Size *uint64
+	// DeletedVersion is the hash of the version that the first delete with DeletedETag meant to delete, or 0.
+	DeletedVersion uint64
 }
 
 // ExportedSave says when the bytes of a save became visible at a key, so that an object write that can

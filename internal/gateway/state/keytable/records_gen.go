@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *AbandonedWrite) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Nonce)
 	o = msgp.AppendString(o, z.DeletedETag)
 	if z.Size == nil {
@@ -18,6 +18,7 @@ func (z *AbandonedWrite) MarshalMsg(b []byte) (o []byte, err error) {
 	} else {
 		o = msgp.AppendUint64(o, *z.Size)
 	}
+	o = msgp.AppendUint64(o, z.DeletedVersion)
 	return
 }
 
@@ -65,6 +66,14 @@ func (z *AbandonedWrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DeletedVersion, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeletedVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -85,6 +94,7 @@ func (z *AbandonedWrite) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint64Size
 	}
+	s += msgp.Uint64Size
 	return
 }
 

@@ -9,7 +9,6 @@ import (
 const (
 	maxSupersededCount = 4
 	maxRecoveredCount  = 4096
-	maxDeletionCount   = 32
 )
 
 func (t table) applyTransitions(txn *statemachine.Txn, batch *TransitionBatch) (*TransitionResults, error) {
@@ -21,6 +20,11 @@ func (t table) applyTransitions(txn *statemachine.Txn, batch *TransitionBatch) (
 		transition := &batch.Transitions[index]
 		key := transition.Key
 		record := getRecord(txn, key)
+		if transition.HasUpload {
+			renewDeletions(txn, key, record)
+			results.Applied[index] = true
+			continue
+		}
 		isExpired := transition.Import != nil && isObservationExpired(transition.Generation, generation)
 		if isExpired || record.Sequence != transition.Sequence || record.Delivery != nil || (record.Intent != nil) != (transition.Outcome != nil) {
 			continue
@@ -168,7 +172,7 @@ func finishWrite(txn *statemachine.Txn, key string, record *Record, outcome *Out
 		}
 		for _, marker := range markers {
 			deletion := Deletion{Marker: hashVersion(marker), Replaced: hashVersion(record.GetCurrent().ID), IsInferred: isInferred}
-			record.History.Deletions = appendBounded(record.History.Deletions, deletion, maxDeletionCount)
+			record.History.addDeletion(txn, deletion)
 		}
 		record.setBase(Version{})
 		return exports

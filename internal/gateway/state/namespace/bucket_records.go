@@ -38,6 +38,10 @@ type EntrySync struct {
 	InheritingImportCount uint64
 	// HasStatedPermissions means that the last import stated them all.
 	HasStatedPermissions bool
+	// IsUnreadable means, in an entry that needs metadata, that the last attempt to read it failed.
+	IsUnreadable bool
+	// KeepsPermissions means, in an entry that needs metadata, that it has the permissions of the file that Source replaced.
+	KeepsPermissions bool
 }
 
 // FormerFile is what a name keeps of the file that a program has unlinked or renamed away.
@@ -119,6 +123,8 @@ type Metadata struct {
 	Missing protocol.AttributeMask
 	// WriteTime is that of an imported marker.
 	WriteTime int64
+	// IsUnreadable replaces Kind and Attributes, which the store has withheld.
+	IsUnreadable bool
 }
 
 // DirectoryPage asks for up to Limit directories with ids above After.

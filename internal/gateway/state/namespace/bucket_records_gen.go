@@ -374,8 +374,8 @@ func (z *DirectorySync) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendString(o, z.Host)
 	if z.Source == nil {
 		o = msgp.AppendNil(o)
@@ -415,6 +415,8 @@ func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.InheritingImportCount)
 	o = msgp.AppendBool(o, z.HasStatedPermissions)
+	o = msgp.AppendBool(o, z.IsUnreadable)
+	o = msgp.AppendBool(o, z.KeepsPermissions)
 	return
 }
 
@@ -552,6 +554,22 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUnreadable, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUnreadable")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.KeepsPermissions, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepsPermissions")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -584,7 +602,7 @@ func (z *EntrySync) Msgsize() (s int) {
 	} else {
 		s += z.ImportedSource.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -810,8 +828,8 @@ func (z *FormerFile) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -834,6 +852,7 @@ func (z *Metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, uint8(z.Missing))
 	o = msgp.AppendInt64(o, z.WriteTime)
+	o = msgp.AppendBool(o, z.IsUnreadable)
 	return
 }
 
@@ -898,6 +917,14 @@ func (z *Metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUnreadable, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUnreadable")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -912,7 +939,7 @@ func (z *Metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Metadata) Msgsize() (s int) {
-	s = 1 + z.File.Msgsize() + z.Revision.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.Uint8Size + msgp.Int64Size
+	s = 1 + z.File.Msgsize() + z.Revision.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.Uint8Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
