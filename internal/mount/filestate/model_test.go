@@ -311,7 +311,7 @@ func (h *host) Lock(t *rapid.T) {
 		locker.isOvertaken = locker.isTruncating()
 		content, size := locker.getContent(), len(h.content)
 		if len(content) > size && !locker.isOverwriting() && !locker.hasOnlyAppends() && !slices.Contains(content[size:], 0) {
-			locker.changes = []change{{step: h.step, offset: size, data: content[size:]}} // An advance repeats the writes in the order of their offsets.
+			locker.changes = []change{{step: locker.changes[len(locker.changes)-1].step, offset: size, data: content[size:]}} // An advance repeats the writes in the order of their offsets.
 		}
 		require.True(t, !locker.hasWrites() || bytes.HasPrefix(locker.getContent(), h.content), "the handle hides bytes that it has not seen")
 	}
