@@ -22,6 +22,8 @@ const (
 	maxBaseExtentCount = 1024
 	// After its directory has vanished more than maxRestoreCount times, a conflict copy goes to the root.
 	maxRestoreCount = 8
+	// maxRebaseCount bounds the retries of a save that other lock holders keep overtaking.
+	maxRebaseCount = 16
 )
 
 var errLeaseReplaced = errors.New("the save was refused under a lease that has a successor")
@@ -120,7 +122,7 @@ func (h *Handle) saveLocally() {
 func (h *Handle) submitDraft(ctx context.Context, completeRequest func(*protocol.SaveRequest)) (*protocol.SaveRequest, error) {
 	inlineLimit, needsBase := h.client.buffers.getInlineLimit(), false
 	var copyDirectory model.InodeID // replaces a directory that is gone
-	for restoreCount := 0; ; {
+	for restoreCount, rebaseCount := 0, 0; ; {
 		request, err := h.prepareSave(ctx, inlineLimit, needsBase)
 		if request == nil { // a handle that has just failed has no request either
 			return nil, cmp.Or(err, h.getFailure())
@@ -137,7 +139,9 @@ func (h *Handle) submitDraft(ctx context.Context, completeRequest func(*protocol
 		case status.Is(err, status.TooLarge) && inlineLimit > 0:
 			inlineLimit = 0
 		case status.Is(err, status.BaseRequired) && !needsBase:
-			needsBase = true
+			if needsBase = rebaseCount == maxRebaseCount || !h.rebaseLockedWrites(ctx, request); !needsBase {
+				rebaseCount++
+			}
 			if h.writeLease.isFenced() { // The gateway takes a removal under the earlier lease for another host's.
 				if _, err := h.fetchSnapshot(ctx, false); err != nil {
 					return nil, err
@@ -158,6 +162,19 @@ func (h *Handle) submitDraft(ctx context.Context, completeRequest func(*protocol
 			return request, nil
 		}
 	}
+}
+
+// rebaseLockedWrites follows the refusal to merge request, and reports whether h has advanced. The gateway remembers
+// only the latest written ranges, so h compares the bytes if only lock holders have saved since. It requires h.operation.
+func (h *Handle) rebaseLockedWrites(ctx context.Context, request *protocol.SaveRequest) bool {
+	if !request.Locked || request.Unfinished || len(request.Writes) == 0 || request.Retained < request.BaseSize {
+		return false
+	}
+	newer, _ := h.fetchSnapshot(ctx, true) // After an error the writes become a conflict copy.
+	if newer == nil || max(newer.Stat.UnmergeableRevision, newer.Stat.ImportRevision) > request.Base || h.advanceTo(newer, true) != nil {
+		return false
+	}
+	return h.GetStat().Revision > request.Base
 }
 
 // prepareSave uploads what cannot travel inline. It returns nil if there is nothing to publish.
