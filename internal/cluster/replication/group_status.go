@@ -71,6 +71,7 @@ func (r *replica) getStatus() GroupStatus {
 	group.Healthy = r.membership.isAtTarget() && len(group.Current) == len(group.Target)
 	group.IsUnverified = !r.mayElect(r.getLastPosition())
 	if group.IsUnverified {
+		group.Awaited = r.listAwaitedWitnesses()
 		for _, remote := range r.listAwaited(r.getLastPosition()) {
 			group.Awaited = append(group.Awaited, remote.peer.node)
 		}

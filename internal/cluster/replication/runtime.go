@@ -62,6 +62,8 @@ type Config struct {
 	// Dial opens an authenticated stream, which node must pass to its Runtime.ServePeer.
 	Dial         func(ctx context.Context, node NodeID) (net.Conn, error)
 	StateMachine StateMachine
+	// Witnesses is set if Directory can be an old copy. A replica without other members then awaits the hello of each of these nodes.
+	Witnesses []NodeID
 
 	// Tests lower these limits to force log truncation and flushes.
 	segmentBytes int

@@ -42,7 +42,8 @@ func (rt *Runtime) VouchForDisk() error {
 func (r *replica) isVerified() bool {
 	proof := &r.verification
 	// The delay lets a candidate notice the restart; see recordVote.
-	proof.isComplete = proof.isComplete || r.runtime.isDiskTrusted || len(r.listAwaited(logPosition{term: math.MaxUint64})) == 0 ||
+	proof.isComplete = proof.isComplete || r.runtime.isDiskTrusted ||
+		len(r.listAwaited(logPosition{term: math.MaxUint64})) == 0 && len(r.listAwaitedWitnesses()) == 0 ||
 		proof.leaderCommit != nil && r.runtime.now-r.runtime.startTime >= supportDuration
 	return proof.isComplete
 }
@@ -67,6 +68,14 @@ func (r *replica) listAwaited(last logPosition) []*remoteReplica {
 	})
 }
 
+// listAwaitedWitnesses returns the nodes that can know of members that a sole replica lacks, and have sent no hello.
+func (r *replica) listAwaitedWitnesses() []NodeID {
+	if len(r.remotes) > 0 || r.verification.isComplete {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(r.runtime.config.Witnesses), func(node NodeID) bool { return r.runtime.getPeer(node).disk != 0 })
+}
+
 func (r *replica) getPosition(index uint64) logPosition {
 	term, _ := r.log.Term(index) // the log always has its commit index and its last index
 	return logPosition{term, index}
@@ -79,6 +88,9 @@ func (r *replica) queryPositions() {
 	if last := r.getLastPosition(); !r.mayElect(last) {
 		for _, remote := range r.listAwaited(last) {
 			r.runtime.sendControl(r.group, msgQueryPosition, r.id, remote.ID, 0)
+		}
+		for _, node := range r.listAwaitedWitnesses() {
+			r.runtime.getPeer(node).requireContact(memberPingInterval)
 		}
 	}
 }

@@ -47,11 +47,14 @@ func (n *Node) foundCluster(ctx context.Context, layout *membership.Topology) er
 // followTopology saves each new Topology and applies its revocations and removals.
 func (n *Node) followTopology(ctx context.Context, initial *membership.Topology) error {
 	savedVersion := initial.Version
+	if savedVersion > 0 {
+		n.saveTopologyCopy(initial)
+	}
 	for {
 		topology, changed := n.router.WatchTopology()
 		n.server.Reauthorize()
 		if topology.Version > savedVersion {
-			if err := SaveTopology(n.config.DataDirectory, n.ID(), topology); err != nil {
+			if err := n.saveTopologyFiles(topology); err != nil {
 				slog.Warn("cannot save the topology file", "error", err)
 			} else {
 				savedVersion = topology.Version

@@ -43,6 +43,10 @@ type Node struct {
 	drainChecks   []func() int
 	healthChecks  []func(context.Context) error
 
+	// witnesses is replication.Config.Witnesses.
+	witnesses   []membership.NodeID
+	copyWarning sync.Once
+
 	// opened is closed once host is set.
 	opened  chan struct{}
 	runtime *replication.Runtime
@@ -104,7 +108,7 @@ func NewNode(ctx context.Context, config Config) (*Node, error) {
 	return n, nil
 }
 
-// initializeRouter gives the router its first Topology: the saved one, else the layout of --peers,
+// initializeRouter gives the router its first Topology: the newest saved one, else the layout of --peers,
 // else the one of the cluster to join.
 func (n *Node) initializeRouter(ctx context.Context) error {
 	config := &n.config
@@ -139,6 +143,17 @@ func (n *Node) initializeRouter(ctx context.Context) error {
 	}
 	if topology.ShardCount() == 0 && founder != nil {
 		topology = layout
+	}
+	// Several founders need no such check: they found a cluster only once each has answered that it is empty.
+	if topology.Version > 0 || len(topology.Members) <= 1 {
+		newer, err := n.findNewerTopology(ctx, topology)
+		if err != nil {
+			return err
+		}
+		if newer != nil {
+			topology, n.witnesses = newer, listOtherNodes(newer, config.ID)
+			slog.Warn("--data-dir is empty or older than the cluster's last known topology", "other_nodes", n.witnesses)
+		}
 	}
 	if topology.Version == 0 {
 		topology.Scope = config.Scope
@@ -217,6 +232,7 @@ func (n *Node) Run(ctx context.Context) error {
 		CacheBytes:   n.config.CacheBytes,
 		Dial:         n.router.DialStream,
 		StateMachine: (*stateMachine)(n),
+		Witnesses:    n.witnesses,
 	})
 	if err != nil {
 		return err

@@ -1,12 +1,14 @@
 package shard
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/google/renameio/v2"
@@ -16,7 +18,8 @@ import (
 )
 
 // The topology file lets a restarted node find its peers. It holds the XXH64 checksum of the rest
-// (8 bytes), the format version (1 byte) and a nodeRecord.
+// (8 bytes), the format version (1 byte) and a nodeRecord. The TLS directory has a copy, which outlasts the loss
+// or the restoration of the data directory.
 const (
 	topologyFileName    = "topology"
 	topologyFileVersion = 1
@@ -53,4 +56,49 @@ func loadTopology(directory string, id membership.NodeID) (*membership.Topology,
 		return nil, fmt.Errorf("--data-dir %s belongs to node %d, but this is node %d", directory, record.NodeID, id)
 	}
 	return record.Topology, nil
+}
+
+// saveTopologyFiles writes the copy second, so that it is newer only if the data directory is old.
+func (n *Node) saveTopologyFiles(topology *membership.Topology) error {
+	if err := SaveTopology(n.config.DataDirectory, n.ID(), topology); err != nil {
+		return err
+	}
+	n.saveTopologyCopy(topology)
+	return nil
+}
+
+func (n *Node) saveTopologyCopy(topology *membership.Topology) {
+	if err := SaveTopology(n.config.TLSDirectory, n.ID(), topology); err != nil {
+		n.copyWarning.Do(func() {
+			slog.Warn("cannot save the topology in --tls-dir; set --join, so that an empty or old --data-dir does not run alone", "error", err)
+		})
+	}
+}
+
+// findNewerTopology returns a Topology with other nodes that stored is older than, or nil. stored is that of the data
+// directory. Without this check, an empty or old directory would found a second cluster or continue an earlier state.
+func (n *Node) findNewerTopology(ctx context.Context, stored *membership.Topology) (*membership.Topology, error) {
+	newest, err := loadTopology(n.config.TLSDirectory, n.ID())
+	if err != nil {
+		slog.Warn("ignoring the topology in --tls-dir", "error", err)
+		newest = stored
+	}
+	hasBeenAlone := len(stored.Members) == 1 && len(newest.Members) <= 1
+	if others := slices.DeleteFunc(slices.Clone(n.config.Join), func(address string) bool { return address == n.config.Advertise }); hasBeenAlone && len(others) > 0 {
+		slog.Warn("--data-dir knows no other node, so it can be an old copy: waiting for a node of --join", "addresses", others)
+		router := membership.NewRouter(others, n.credentials, n.Mux())
+		defer router.Close()
+		if err := router.Connect(ctx); err != nil {
+			return nil, err
+		}
+		newest = router.Topology()
+	}
+	if newest.Version <= stored.Version || len(listOtherNodes(newest, n.ID())) == 0 {
+		return nil, nil
+	}
+	return newest, nil
+}
+
+func listOtherNodes(topology *membership.Topology, id membership.NodeID) []membership.NodeID {
+	return slices.DeleteFunc(topology.ListNodes(), func(other membership.NodeID) bool { return other == id })
 }
