@@ -4,6 +4,7 @@ import "duplexfs.dev/duplexfs/internal/cluster/chunkref"
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple ObjectRef Extent
+//msgp:ignore Extents
 
 // MaxInlineBytes is the most data that one save carries inside its command.
 const MaxInlineBytes = 128 << 10

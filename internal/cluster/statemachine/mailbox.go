@@ -104,20 +104,32 @@ func ListOutboxes(reader kv.Reader) []OutboxPosition {
 }
 
 func registerMailbox(registry *Registry) {
-	ReadOutbox.Handle(registry, readOutbox)
+	ReadOutbox.Handle(registry, registry.readOutbox)
 	Deliver.Handle(registry, applyDelivery)
 	TrimOutbox.Handle(registry, trimOutbox)
 	DeliverBatch.Handle(registry, applyDeliveries)
 	TrimOutboxes.Handle(registry, trimOutboxes)
 }
 
-func readOutbox(view *View, after *OutboxPosition) (*Delivery, error) {
+// compactPayload encodes a large message again. Cluster version 2 has stored messages that no command can carry in their encoding.
+func (r *Registry) compactPayload(envelope *Envelope) {
+	if len(envelope.Payload) <= maxDeliveryBytes {
+		return
+	}
+	if _, request, err := r.DecodeRequest(envelope.ID, envelope.Payload); err == nil {
+		envelope.Payload = wire.Encode(request)
+	}
+}
+
+func (r *Registry) readOutbox(view *View, after *OutboxPosition) (*Delivery, error) {
 	delivery := &Delivery{Source: view.Shard}
 	byteCount := 0
 	start := kv.MakeKey(tableOutbox, uint64(after.Target), after.Sequence+1)
 	view.Scan(start, kv.MakeKey(tableOutbox, uint64(after.Target)+1), func(_, value []byte) bool {
-		delivery.Envelopes = append(delivery.Envelopes, *kv.DecodeRecord[Envelope](value))
-		byteCount += len(value)
+		envelope := kv.DecodeRecord[Envelope](value)
+		r.compactPayload(envelope)
+		delivery.Envelopes = append(delivery.Envelopes, *envelope)
+		byteCount += envelope.Msgsize()
 		return byteCount < maxDeliveryBytes
 	})
 	return delivery, nil

@@ -5,8 +5,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tinylib/msgp/msgp"
 	"pgregory.net/rapid"
 
+	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
@@ -42,4 +44,19 @@ func TestMessagesApplyOnceAndInOrder(t *testing.T) {
 		simulator.DeliverAll()
 		require.Equal(t, sent, received)
 	})
+}
+
+func TestLargeStoredMessageIsDeliveredInTheCurrentEncoding(t *testing.T) {
+	registry, request := NewRegistry(), &OutboxPosition{Target: 2, Sequence: 7}
+	message := NewMessage[OutboxPosition](1001, "test.message")
+	message.Handle(registry, func(*Txn, *OutboxPosition) {})
+	stored := msgp.AppendBytes(wire.Encode(request), make([]byte, maxDeliveryBytes))
+	stored[0]++ // one more element in the tuple, which the current encoding lacks
+	simulator := NewSimulator(registry, 2)
+	simulator.Update(1, func(txn *Txn) {
+		kv.SetRecord(txn, kv.MakeKey(tableOutbox, 2, 1), &Envelope{Sequence: 1, ID: 1001, Payload: stored})
+	})
+	delivery, err := ReadOutbox.Call(t.Context(), simulator, 1, &OutboxPosition{Target: 2})
+	require.NoError(t, err)
+	require.Equal(t, []Envelope{{Sequence: 1, ID: 1001, Payload: wire.Encode(request)}}, delivery.Envelopes)
 }

@@ -152,12 +152,12 @@ func (s *Service) ReadRange(ctx context.Context, extents model.Extents, start, e
 	segments := make([][]byte, len(pieces))
 	var group errgroup.Group
 	group.SetLimit(extentReadConcurrency)
+	for _, indexes := range groupPieces(pieces) {
+		group.Go(func() error { return s.readGroup(ctx, pieces, indexes, segments) })
+	}
 	for index := range pieces {
-		if segments[index] = pieces[index].Data; len(segments[index]) == 0 {
-			group.Go(func() (err error) {
-				segments[index], err = s.ReadExtent(ctx, &pieces[index])
-				return err
-			})
+		if len(pieces[index].Data) > 0 {
+			segments[index] = pieces[index].Data
 		}
 	}
 	return segments, group.Wait()

@@ -45,7 +45,7 @@ func (c *call) saveFile(ctx context.Context, request *protocol.SaveRequest) (*pr
 		command.Request.BaseSnapshot = &base
 	}
 	c.beginHandover(request)
-	return c.runMutation(ctx, &mutation{operation: namespace.Save.ID, command: command, fileSize: request.Size})
+	return c.runMutation(ctx, &mutation{operation: namespace.Save.ID, command: command, fileSize: request.Size, file: &command.Request.File})
 }
 
 func (c *call) setAttributes(ctx context.Context, request *protocol.SetAttributesRequest) (*protocol.FileReply, error) {

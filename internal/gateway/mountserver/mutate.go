@@ -35,6 +35,8 @@ type mutation struct {
 	admission admission
 	// fileSize is the size of the file after a save.
 	fileSize uint64
+	// file is the file of a command that can answer status.NeedsExport.
+	file *model.FileRef
 	// isReadOnly permits the mutation to a read-only host.
 	isReadOnly bool
 	// names are checked in the bucket if their directory is unlisted.
@@ -82,6 +84,8 @@ func (c *call) runMutation(ctx context.Context, m *mutation) (*protocol.FileRepl
 		switch status.GetCode(err) {
 		case status.Unlisted:
 			origin.NamesChecked, err = true, c.checkNames(ctx, m.names)
+		case status.NeedsExport:
+			origin.HasAwaitedExport, err = true, c.Syncer.AwaitExport(ctx, *m.file)
 		case status.Pending: // the target of a rename is busy, possibly with a rename that waits for this one
 			err = clock.Sleep(ctx, rand.N(retryDelay))
 		case status.Fenced:

@@ -33,6 +33,7 @@ const (
 	// A segment that outgrows maxGrownSegmentBytes moves to a recycled buffer of the full size.
 	maxGrownSegmentBytes = 512 << 10
 	// A draft with more than maxExtentCount extents rewrites its densest compactedExtentCount.
+	// The gateway stores the extents for each name of the file, so the names share both counts.
 	maxExtentCount       = 32768
 	compactedExtentCount = 1024
 )
@@ -259,8 +260,9 @@ func (f *file) resolveSegments(extents model.Extents) model.Extents {
 func (h *Handle) compactExtents() error {
 	h.file.mutex.Lock()
 	var start, end uint64
-	if extents, _ := h.state.Content(); len(extents) > len(h.state.Base().Extents)+maxExtentCount {
-		start, end = h.state.FindDensestRange(compactedExtentCount)
+	nameCount := 1 + int(h.file.Newest.ExtraLinkCount)
+	if extents, _ := h.state.Content(); len(extents) > len(h.state.Base().Extents)+maxExtentCount/nameCount {
+		start, end = h.state.FindDensestRange(compactedExtentCount / nameCount)
 	}
 	h.file.mutex.Unlock()
 	return h.rewriteRange(start, end, h.ReadAt)

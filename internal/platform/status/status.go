@@ -38,6 +38,7 @@ const (
 	Unsupported           // ENOTSUP
 	CrossDevice           // EXDEV
 	TooManyLinks          // EMLINK
+	NeedsExport           // the file must be exported first, and nothing was applied
 )
 
 // Error is an error with a Code.

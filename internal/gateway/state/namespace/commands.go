@@ -27,6 +27,8 @@ type Origin struct {
 	PreparedDirectory model.InodeID
 	// Order answers the last Result.Unordered.
 	Order *WriteOrder
+	// HasAwaitedExport answers status.NeedsExport.
+	HasAwaitedExport bool
 }
 
 // CreateCommand is the request of Create.

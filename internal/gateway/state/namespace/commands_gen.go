@@ -709,8 +709,8 @@ func (z *LockList) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Host)
 	o = msgp.AppendString(o, z.Prefix)
 	o = msgp.AppendUint32(o, z.Attempt)
@@ -729,6 +729,7 @@ func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.HasAwaitedExport)
 	return
 }
 
@@ -800,6 +801,14 @@ func (z *Origin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasAwaitedExport, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasAwaitedExport")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -820,6 +829,7 @@ func (z *Origin) Msgsize() (s int) {
 	} else {
 		s += z.Order.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

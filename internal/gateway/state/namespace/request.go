@@ -147,7 +147,7 @@ func newSupersededError(id model.RequestID) error {
 
 func isTransient(err error) bool {
 	code := status.GetCode(err)
-	return code == status.Pending || code == status.Unlisted
+	return code == status.Pending || code == status.Unlisted || code == status.NeedsExport
 }
 
 func newFailure(err error) *Result {

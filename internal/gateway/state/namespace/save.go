@@ -46,6 +46,11 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 		}
 	}
 	outcome := classifySave(txn, &file, request)
+	if len(request.Writes) > 0 && (outcome == protocol.OutcomeMerged || outcome == protocol.OutcomeApplied && request.Retained > 0) {
+		if err := checkExtentLimit(txn, &command.Origin, file.entry, len(request.Writes), 0); err != nil {
+			return nil, err
+		}
+	}
 	entry := file.entry
 	if outcome == protocol.OutcomeApplied || outcome == protocol.OutcomeMerged {
 		preserveUnreadObject(txn, file.directory, entry, request)
