@@ -138,6 +138,9 @@ func serveMount(ctx context.Context, host *client.Client, directory string, iden
 	if err != nil {
 		slog.Warn("later and concurrent mounts of this host will not fence the programs that lose a lock here", "error", err)
 	}
+	if err := host.OpenReaderRegistry(directory); err != nil {
+		slog.Warn("a restart of the mount will forget which programs have read files", "error", err)
+	}
 	if err = redirectLog(); err == nil && options.notifiesParent {
 		err = fstab.NotifyParent()
 	}

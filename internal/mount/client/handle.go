@@ -227,9 +227,6 @@ func (c *Client) addHandle(ref model.FileRef, snapshot *model.Snapshot, held *le
 	shared.recordStat(ref.Location, &snapshot.Stat)
 	handle.state = shared.Open(*snapshot, options.Write, handle.notifyChange)
 	shared.handles = append(shared.handles, handle)
-	if held == nil {
-		handle.recordOpen()
-	}
 	return handle
 }
 

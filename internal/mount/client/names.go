@@ -56,6 +56,7 @@ func (c *Client) acceptLookup(location model.Location, reply *protocol.LookupRep
 		return stat, nil, errNotFound
 	}
 	c.sightings.recordImport(location, reply.Snapshot.Stat.ImportIndex)
+	c.reads.recordLookup(location, &reply.Snapshot.Stat)
 	if reply.HasExtents && reply.Snapshot.Stat.Kind != model.KindDirectory {
 		c.recent.addSnapshot(&reply.Snapshot)
 		if needsContent {
@@ -168,7 +169,7 @@ func (c *Client) CreateEntry(thread process.Thread, request *protocol.CreateRequ
 
 // LinkFile gives a file another name. It first saves a file that this host has created and never saved.
 func (c *Client) LinkFile(thread process.Thread, request *protocol.LinkRequest) (model.Stat, error) {
-	request.LastRead = c.reads.getLastRead(thread.GetProcess(), request.Location)
+	request.LastRead = c.getLastReadOfName(thread, request.Location)
 	reply, err := mutateAs(c, thread, mountrpc.Link, request, &request.ID)
 	if file := c.findFile(request.File.Inode); file != nil && status.Is(err, status.Unsupported) {
 		for _, writer := range file.listHandles(func(handle *Handle) bool { return handle.state.NeedsSave() }) {
@@ -209,7 +210,7 @@ func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequ
 		return 0, err
 	}
 	startTime := clock.Now()
-	request.LastRead = c.reads.getLastRead(thread.GetProcess(), request.Target)
+	request.LastRead = c.getLastReadOfName(thread, request.Target)
 	request.EarlierImport = c.sightings.findEarlierImport(request.Source, request.Target)
 	c.followAppendsAt(request.Target)
 	reply, err := mutateAs(c, thread, mountrpc.Rename, request, &request.ID)

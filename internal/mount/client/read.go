@@ -104,10 +104,6 @@ func (h *Handle) PostponeRefresh() {
 func (h *Handle) readContent(buffer []byte, offset uint64) (int, error) {
 	c, file := h.client, h.file
 	file.mutex.Lock()
-	if h.state.IsWritable() || h.state.GetAdvanceCounts().Replacements > 0 || h.awaitsRead {
-		h.awaitsRead = false
-		h.recordRead()
-	}
 	extents, size := h.state.Content()
 	end := min(offset+uint64(len(buffer)), size)
 	if offset >= end {

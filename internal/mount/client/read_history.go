@@ -6,8 +6,10 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/mount/process"
@@ -15,11 +17,12 @@ import (
 )
 
 const (
-	// The two limits hold the history of one process to about 3 MiB.
-	maxExactReadCount = 1 << 16
-	readFilterBytes   = 1 << 20
+	// The two limits hold the history of one process to about 9 MiB. Each file that it reads has three keys.
+	maxExactKeyCount = 3 << 16
+	readFilterBytes  = 4 << 20
 	// readerSweepInterval is far below the time after which the kernel reuses a process id.
 	readerSweepInterval = time.Second
+	lookupSlotCount     = 4096
 )
 
 var locationSeed = maphash.MakeSeed()
@@ -27,52 +30,123 @@ var locationSeed = maphash.MakeSeed()
 // readHistory remembers which object write each running process last saw under each name, so that
 // the gateway can keep a later one that the process replaces.
 type readHistory struct {
-	mutex sync.Mutex
+	// lookups carries the lookup of a rename's target to that rename. It is direct-mapped.
+	lookups [lookupSlotCount]atomic.Pointer[namedStat]
+
+	mutex    sync.Mutex
+	registry process.ReaderRegistry
 	// Invariant: a sweep is scheduled while readers is not nil.
 	readers map[process.Thread]*processReads
 }
 
-// processReads is keyed by the hash of a location.
-type processReads struct {
-	importIndexes map[uint64]uint64
-	// filter is a Bloom filter of the names that importIndexes had no room for. They count as read
-	// before every object write, which can cause a needless conflict copy but loses nothing.
-	filter *[readFilterBytes]byte
+// namedStat is a gateway's report on the file at location. Its ImportIndex is valid for no other name.
+type namedStat struct {
+	location model.Location
+	stat     model.Stat
 }
 
-func (r *readHistory) recordRead(reader process.Thread, location model.Location, importIndex uint64) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+// processReads has three keys for a read, which are hashes:
+//
+//   - The location has the import index. It follows the renames of directories.
+//   - The inode has the revision. It follows the renames and links of the file.
+//   - The path has 0, which precedes every object write. It outlasts the directory.
+type processReads struct {
+	values map[uint64]uint64
+	// filter is a Bloom filter of the keys that values had no room for. They count as read
+	// before every object write, which can cause a needless conflict copy but loses nothing.
+	filter *[readFilterBytes]byte
+	// isIncomplete means that the process has read files through an earlier mount, so that any key counts as in filter.
+	isIncomplete bool
+}
+
+func (p *processReads) setValue(key, value uint64) {
+	if _, exists := p.values[key]; !exists && len(p.values) == maxExactKeyCount {
+		if p.filter == nil {
+			p.filter = new([readFilterBytes]byte)
+		}
+		for evicted := range p.values {
+			p.filter[evicted/8%readFilterBytes] |= 1 << (evicted % 8)
+		}
+		clear(p.values)
+	}
+	p.values[key] = value
+}
+
+func (p *processReads) getValue(key uint64) (value uint64, exists bool) {
+	value, exists = p.values[key]
+	return value, exists || p.isIncomplete || p.filter != nil && p.filter[key/8%readFilterBytes]&(1<<(key%8)) != 0
+}
+
+// getImportIndex returns the last object write of the name that a reader of revision has seen, or 0.
+func (n *namedStat) getImportIndex(revision model.Revision) uint64 {
+	if revision < n.stat.ImportRevision {
+		return 0
+	}
+	return n.stat.ImportIndex
+}
+
+// OpenReaderRegistry learns which processes have read files through an earlier mount on mountDirectory.
+func (c *Client) OpenReaderRegistry(mountDirectory string) error {
+	c.reads.mutex.Lock()
+	defer c.reads.mutex.Unlock()
+	earlierReaders, err := c.reads.registry.Open(mountDirectory)
+	for _, reader := range earlierReaders {
+		c.reads.addReader(reader).isIncomplete = true
+	}
+	return err
+}
+
+// addReader requires r.mutex.
+func (r *readHistory) addReader(reader process.Thread) *processReads {
 	if r.readers == nil {
 		r.readers = map[process.Thread]*processReads{}
 		go clock.Repeat(context.Background(), readerSweepInterval, r.dropEndedReaders) // ends with the last reader
 	}
-	reads := r.readers[reader]
-	if reads == nil {
-		reads = &processReads{importIndexes: map[uint64]uint64{}}
-		r.readers[reader] = reads
+	if r.readers[reader] == nil {
+		r.readers[reader] = &processReads{values: map[uint64]uint64{}}
+		r.registry.AddReader(reader)
 	}
-	if len(reads.importIndexes) == maxExactReadCount {
-		if reads.filter == nil {
-			reads.filter = new([readFilterBytes]byte)
-		}
-		for hash := range reads.importIndexes {
-			reads.filter[hash/8%readFilterBytes] |= 1 << (hash % 8)
-		}
-		clear(reads.importIndexes)
-	}
-	reads.importIndexes[maphash.Comparable(locationSeed, location)] = importIndex
+	return r.readers[reader]
 }
 
-func (r *readHistory) getLastRead(reader process.Thread, location model.Location) (read protocol.LastRead) {
-	hash := maphash.Comparable(locationSeed, location)
+// recordRead notes that reader has seen revision of file, whose path has the key pathKey.
+func (r *readHistory) recordRead(reader process.Thread, file *namedStat, pathKey uint64, revision model.Revision) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if reads := r.readers[reader]; reads != nil {
-		read.ImportIndex, read.Exists = reads.importIndexes[hash]
-		read.Exists = read.Exists || reads.filter != nil && reads.filter[hash/8%readFilterBytes]&(1<<(hash%8)) != 0
+	reads := r.addReader(reader)
+	reads.setValue(pathKey, 0)
+	reads.setValue(maphash.Comparable(locationSeed, file.stat.Inode), uint64(revision))
+	reads.setValue(maphash.Comparable(locationSeed, file.location), file.getImportIndex(revision))
+}
+
+// getLastRead describes what reader has seen of the name at location. file is ignored unless it describes that name.
+func (r *readHistory) getLastRead(reader process.Thread, location model.Location, pathKey uint64, file *namedStat) (read protocol.LastRead) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	reads := r.readers[reader]
+	if reads == nil {
+		return read
+	}
+	if read.ImportIndex, read.Exists = reads.getValue(maphash.Comparable(locationSeed, location)); !read.Exists {
+		_, read.Exists = reads.getValue(pathKey)
+	}
+	if file != nil && file.location == location {
+		// Revision 0 of a file without an import is an evicted key, which says nothing about the name.
+		if revision, exists := reads.getValue(maphash.Comparable(locationSeed, file.stat.Inode)); exists && (revision > 0 || file.stat.ImportRevision > 0) {
+			read.Exists, read.ImportIndex = true, max(read.ImportIndex, file.getImportIndex(model.Revision(revision)))
+		}
 	}
 	return read
+}
+
+func (r *readHistory) getLookupSlot(location model.Location) *atomic.Pointer[namedStat] {
+	return &r.lookups[maphash.Comparable(locationSeed, location)%lookupSlotCount]
+}
+
+func (r *readHistory) recordLookup(location model.Location, stat *model.Stat) {
+	if stat.ImportIndex != 0 {
+		r.getLookupSlot(location).Store(&namedStat{location, *stat})
+	}
 }
 
 func (r *readHistory) dropEndedReaders() (hasReaders bool) {
@@ -85,6 +159,7 @@ func (r *readHistory) dropEndedReaders() (hasReaders bool) {
 	defer r.mutex.Unlock()
 	for _, reader := range ended {
 		delete(r.readers, reader)
+		r.registry.RemoveReader(reader)
 	}
 	if len(r.readers) == 0 {
 		r.readers = nil
@@ -92,19 +167,66 @@ func (r *readHistory) dropEndedReaders() (hasReaders bool) {
 	return r.readers != nil
 }
 
-// recordRead notes that the opener has seen the base of h. It requires file.mutex.
-func (h *Handle) recordRead() {
-	if importIndex, showsBase := h.state.BaseImportIndex(); showsBase {
-		h.client.reads.recordRead(h.opener, h.file.Ref.Location, importIndex)
+// getPathKey returns the key of the last known path of location. It must not be called under Client.mutex or file.mutex.
+func (c *Client) getPathKey(location model.Location) uint64 {
+	var hash maphash.Hash
+	hash.SetSeed(locationSeed)
+	frontEnd := c.frontEnd.Load()
+	for depth, isKnown := 0, true; isKnown && depth < keymap.MaxKeyBytes; depth++ { // Outdated locations can form a cycle.
+		_, _ = hash.WriteString(location.Name)
+		_ = hash.WriteByte('/')
+		if isKnown = frontEnd != nil; isKnown {
+			location, _, isKnown = (*frontEnd).DescribeDirectory(location.Directory)
+		}
 	}
+	return hash.Sum64()
+}
+
+// getLastReadOfName returns the LastRead of a rename or a link to location by thread.
+func (c *Client) getLastReadOfName(thread process.Thread, location model.Location) protocol.LastRead {
+	return c.reads.getLastRead(thread.GetProcess(), location, c.getPathKey(location), c.reads.getLookupSlot(location).Load())
+}
+
+// getLastRead returns the LastRead of a save of h. It must not be called under file.mutex.
+func (h *Handle) getLastRead() protocol.LastRead {
+	h.file.mutex.Lock()
+	location, file := h.state.Target().Location, namedStat{h.file.NewestLocation, h.file.Newest}
+	h.file.mutex.Unlock()
+	return h.client.reads.getLastRead(h.opener, location, h.client.getPathKey(location), &file)
+}
+
+// recordBaseRead notes that the opener has seen the base of h. If it has read an earlier object write of the name,
+// that happens only if isCertain returns true. It reports whether it has recorded the read.
+func (h *Handle) recordBaseRead(isCertain func() bool) bool {
+	h.file.mutex.Lock()
+	file, revision := &namedStat{h.file.NewestLocation, h.file.Newest}, h.state.Base().Stat.Revision
+	h.file.mutex.Unlock()
+	reads, pathKey := &h.client.reads, h.client.getPathKey(file.location)
+	if last := reads.getLastRead(h.opener, file.location, pathKey, file); last.Exists && last.ImportIndex < file.getImportIndex(revision) && !isCertain() {
+		return false
+	}
+	reads.recordRead(h.opener, file, pathKey, revision)
+	return true
 }
 
 // recordOpen counts a read-only open as a read, because the page cache hides reads, unless that
-// would outdate what the opener has read before. It requires file.mutex.
+// would outdate what the opener has read before.
 func (h *Handle) recordOpen() {
-	last := h.client.reads.getLastRead(h.opener, h.file.Ref.Location)
-	if h.awaitsRead = last.Exists && last.ImportIndex < h.state.Base().Stat.ImportIndex; !h.awaitsRead {
-		h.recordRead()
+	awaitsRead := !h.recordBaseRead(func() bool { return false })
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	h.awaitsRead = awaitsRead
+}
+
+// RecordRead follows a READ request of thread for [start, end). One that fills the page cache of a writable
+// handle can also come from a store or a write, which shows the program nothing.
+func (h *Handle) RecordRead(thread process.Thread, start, end uint64, fillsPages bool) {
+	h.file.mutex.Lock()
+	isNew := (h.state.IsWritable() || h.state.GetAdvanceCounts().Replacements > 0 || h.awaitsRead) && h.state.ShowsBase(start, end)
+	h.awaitsRead = h.awaitsRead && !isNew
+	h.file.mutex.Unlock()
+	if isNew {
+		h.recordBaseRead(func() bool { return !fillsPages || !h.state.IsWritable() || thread.IsCallingRead() })
 	}
 }
 

@@ -15,10 +15,12 @@ import (
 func TestFullReadHistoryForgetsNoName(t *testing.T) {
 	var history readHistory
 	reader := process.Thread(os.Getpid())
-	for index := range maxExactReadCount + 1 {
-		history.recordRead(reader, model.Location{Name: strconv.Itoa(index)}, 7)
+	const lastIndex = maxExactKeyCount / 3
+	makeLocation := func(index int) model.Location { return model.Location{Name: strconv.Itoa(index)} }
+	for index := range lastIndex + 1 {
+		history.recordRead(reader, &namedStat{makeLocation(index), model.Stat{Inode: model.InodeID(index), ImportIndex: 7}}, uint64(index), 1)
 	}
-	require.Equal(t, protocol.LastRead{Exists: true}, history.getLastRead(reader, model.Location{Name: "0"}))
-	require.Equal(t, protocol.LastRead{Exists: true, ImportIndex: 7}, history.getLastRead(reader, model.Location{Name: strconv.Itoa(maxExactReadCount)}))
-	require.Zero(t, history.getLastRead(reader+1, model.Location{Name: "0"}))
+	require.Equal(t, protocol.LastRead{Exists: true}, history.getLastRead(reader, makeLocation(0), 0, nil))
+	require.Equal(t, protocol.LastRead{Exists: true, ImportIndex: 7}, history.getLastRead(reader, makeLocation(lastIndex), lastIndex, nil))
+	require.Zero(t, history.getLastRead(reader+1, makeLocation(0), 0, nil))
 }

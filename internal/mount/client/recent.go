@@ -31,6 +31,7 @@ func (r *recentSnapshots) addSnapshot(snapshot *model.Snapshot) {
 func (r *recentSnapshots) findSnapshot(stat *model.Stat) *model.Snapshot {
 	recent := r[stat.Inode%recentSnapshotCount].Load()
 	if recent == nil || recent.snapshot.Stat.Inode != stat.Inode || recent.snapshot.Stat.Revision < stat.Revision ||
+		recent.snapshot.Stat.ImportIndex != stat.ImportIndex || // It can belong to another name of the file.
 		clock.Now()-recent.receiveTime > recentSnapshotLifetime {
 		return nil
 	}

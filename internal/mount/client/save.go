@@ -204,11 +204,12 @@ func (h *Handle) canSaveInline(limit int) bool {
 }
 
 func (h *Handle) newSaveRequest(needsBase bool) *protocol.SaveRequest {
+	lastRead := h.getLastRead()
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
 	request := h.state.NewSaveRequest(needsBase)
 	if h.isSaving = request != nil; h.isSaving {
-		request.LastRead = h.client.reads.getLastRead(h.opener, request.File.Location)
+		request.LastRead = lastRead
 		if base := &h.state.Base().Stat; base.Revision == base.ImportRevision && base.Revision > 0 {
 			request.OpenTime = h.shardOpenTime
 		}

@@ -92,6 +92,9 @@ func (h *Handle) PrepareRead(end uint64) error {
 // joinWriters shows a new handle the unsaved bytes that are visible on this host, or truncates it after them.
 func (h *Handle) joinWriters(ctx context.Context, options OpenOptions) error {
 	h.awaitClosedHandles(ctx)
+	if !options.Write {
+		defer h.recordOpen()
+	}
 	if r := h.rotation; r != nil { // The open of an appender can end after the rename that it overlaps.
 		h.client.markRotatedAppenders(h.opener, r.file.Inode, r.startTime)
 	}

@@ -17,6 +17,8 @@ type File struct {
 	// Ref and Newest are the newest location and state that a gateway has reported.
 	Ref    model.FileRef
 	Newest model.Stat
+	// NewestLocation is the name for which Newest was reported. Ref can have moved on since.
+	NewestLocation model.Location
 	// IsUnlinked means that the file had no name when a gateway last reported on it.
 	IsUnlinked bool
 
@@ -58,7 +60,7 @@ func (h *Handle) Close() {
 func (f *File) RecordStat(location model.Location, stat *model.Stat) {
 	f.IsUnlinked = f.isLocal
 	if stat.Revision > f.Newest.Revision || stat.Revision == f.Newest.Revision && stat.ChangeTime >= f.Newest.ChangeTime {
-		f.Ref.Location, f.Newest = location, *stat
+		f.Ref.Location, f.NewestLocation, f.Newest = location, location, *stat
 	}
 }
 

@@ -1,7 +1,18 @@
 package filestate
 
-// BaseImportIndex returns the model.Stat.ImportIndex of the base. showsBase is false if h has truncated
-// all of that away, or reads a conflict copy.
-func (h *Handle) BaseImportIndex() (importIndex uint64, showsBase bool) {
-	return h.base.Stat.ImportIndex, h.conflictCopy == nil && (h.retained > 0 || h.phase == Clean)
+// ShowsBase reports whether a read of [start, end) returns a byte of a revision of the file, or shows that it is empty.
+func (h *Handle) ShowsBase(start, end uint64) bool {
+	if h.conflictCopy != nil || h.base.Stat.Size == 0 {
+		return h.conflictCopy == nil && h.phase == Clean
+	}
+	if end = min(end, h.retained); start >= end {
+		return false
+	}
+	writtenBytes := uint64(0)
+	for _, extent := range h.extents.Clip(start, end) {
+		if extent.Revision == unsavedRevision {
+			writtenBytes += extent.Length
+		}
+	}
+	return writtenBytes < end-start
 }

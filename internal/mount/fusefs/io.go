@@ -19,11 +19,14 @@ func newCaller(header *fuse.InHeader, lockOwner uint64) client.Caller {
 }
 
 func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	read := fs.readPages
-	if input.ReadFlags&fuse.READ_LOCKOWNER != 0 { // only direct reads name their lock owner
+	read, fillsPages := fs.readPages, input.ReadFlags&fuse.READ_LOCKOWNER == 0 // only direct reads name their lock owner
+	if !fillsPages {
 		read = fs.readDirectly
 	}
 	byteCount, err := read(input, buffer[:input.Size])
+	if err == nil {
+		fs.getDescription(input.Fh).handle.RecordRead(getThread(&input.InHeader), input.Offset, input.Offset+uint64(byteCount), fillsPages)
+	}
 	return fuse.ReadResultData(buffer[:byteCount]), fs.convertError(err)
 }
 

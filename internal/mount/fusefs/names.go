@@ -151,6 +151,7 @@ func (fs *fileSystem) renameEntry(input *fuse.RenameIn, source, target model.Loc
 	fs.mutex.Unlock()
 	if moved != nil { // The save before the rename must include mapped stores.
 		fs.dropWriterPages(getThread(&input.InHeader), func(other *node) bool { return other.stat.Inode == moved.stat.Inode })
+		defer fs.announceAdvances(&description{node: moved}, getThread(&input.InHeader))
 	}
 	changeTime, err := fs.client.RenameEntry(getThread(&input.InHeader), &protocol.RenameRequest{Source: source, Target: target, NoReplace: input.Flags != 0, User: model.MakeUser(input.Uid)})
 	if err != nil {
