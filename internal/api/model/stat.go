@@ -29,6 +29,8 @@ const (
 	PermissionsInherited
 	// PermissionsUnknown means that the object or the marker has not been read yet. Only gateways see it.
 	PermissionsUnknown
+	// PermissionsUnreadable means that the store withholds the object or the marker. The mode is 0 until it is read.
+	PermissionsUnreadable
 )
 
 // Attributes are the settable attributes of an inode. Times are Unix nanoseconds.

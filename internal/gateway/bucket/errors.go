@@ -24,6 +24,8 @@ import (
 //	Unsupported       the store cannot do the operation safely
 //	InvalidArgument   any other refusal
 type Error struct {
+	// Subject is the key or the prefix of the request.
+	Subject string
 	// HTTPStatus is 0 if no response arrived.
 	HTTPStatus int
 	// ServiceCode is the store's name of the error, such as "NoSuchKey".
@@ -101,6 +103,7 @@ func isTransient(err error) bool {
 // newTransportError describes a request without a usable response.
 func newTransportError(request *request, wasSent bool, cause error) *Error {
 	return &Error{
+		Subject:          request.subject,
 		isOutcomeUnknown: wasSent && request.operation.createsVersion,
 		status:           status.Error{Code: status.Unavailable, Message: fmt.Sprintf("%s %q: %v", request.operation.name, request.subject, cause)},
 		cause:            cause,
@@ -139,6 +142,7 @@ func newServiceError(request *request, httpStatus int, document errorDocument) *
 	isRefusal := httpStatus >= http.StatusMultipleChoices && httpStatus < http.StatusInternalServerError
 	isOutcomeUnknown := code == status.Unavailable && !isRefusal && request.operation.createsVersion
 	return &Error{
+		Subject:          request.subject,
 		HTTPStatus:       httpStatus,
 		ServiceCode:      document.Code,
 		isOutcomeUnknown: isOutcomeUnknown,

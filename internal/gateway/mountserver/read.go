@@ -30,7 +30,7 @@ func (c *call) lookupName(ctx context.Context, request *protocol.LookupRequest) 
 		return nil, err
 	}
 	var directory model.InodeID
-	if reply.Snapshot.Stat.Kind == model.KindDirectory {
+	if stat := &reply.Snapshot.Stat; stat.Kind == model.KindDirectory && !isUnreadableDirectory(stat) {
 		directory = reply.Snapshot.Stat.Inode
 	}
 	reply.Lease = c.term.directories.Grant(c.conn, request.Lease, directory, counter)
@@ -89,7 +89,7 @@ func (c *call) findEntry(ctx context.Context, location model.Location, checkBuck
 func (c *call) getFile(ctx context.Context, request *protocol.GetFileRequest) (*protocol.FileReply, error) {
 	query := &namespace.FileQuery{Origin: makeOrigin(c.identity), File: request.File, IsStat: !request.Content}
 	result, err := namespace.FindFile(ctx, c.term.leader, query)
-	if err == nil && request.File.Inode != model.RootDirectory && (request.CheckBucket || c.Syncer.NeedsCheck(query.File.Location)) {
+	if err == nil && request.File.Inode != model.RootDirectory && (request.CheckBucket || c.Syncer.NeedsCheck(query.File.Location) || isUnreadableDirectory(&result.Reply.Snapshot.Stat)) {
 		if err = c.Syncer.CheckName(ctx, query.File.Location); err == nil {
 			result, err = namespace.FindFile(ctx, c.term.leader, query)
 		}
@@ -100,6 +100,11 @@ func (c *call) getFile(ctx context.Context, request *protocol.GetFileRequest) (*
 	c.term.progress.applyProgress(&result.Reply.Snapshot.Stat)
 	trimReply(&result.Reply, request.Content, request.ExtendedAttributes)
 	return &result.Reply, c.holdChunks(ctx, request.Holder, result.Reply.Snapshot.Extents)
+}
+
+// isUnreadableDirectory selects a directory that a host can keep using without a lookup, which would read its marker again.
+func isUnreadableDirectory(stat *model.Stat) bool {
+	return stat.Kind == model.KindDirectory && stat.PermissionSource == model.PermissionsUnreadable
 }
 
 func trimReply(reply *protocol.FileReply, keepContent, keepExtendedAttributes bool) {

@@ -23,6 +23,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/peercopy"
 	"duplexfs.dev/duplexfs/internal/gateway/resolver"
 	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
@@ -104,6 +105,9 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.store = newStore(dependencies.Bucket, dependencies.Content, &s.ownVersions, s.engine.GetSourceSize)
 	s.engine.Store, s.peerCopies = s.store, peercopy.New(node.ID(), node.Router(), node.Mux(), dependencies.Content.Upload)
 	s.engine.ImportKeys = s.importKeys
+	s.engine.QueueImport = func(key engine.KeyHints) {
+		s.events.shardBatchers[keytable.GetShard(key.Key, node.ShardCount())].Add(key)
+	}
 	s.engine.EnableAuditCache()
 	s.events = s.newEventRouter()
 	mux := node.Mux()

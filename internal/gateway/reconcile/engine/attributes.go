@@ -54,7 +54,7 @@ func (e *Engine) findDefaults(ctx context.Context, prefix string, lookupName Nam
 			return defaults, isFinal, IgnoreStale(err)
 		case stat.PermissionSource == model.PermissionsOwn:
 			defaults, isFinal = e.Defaults.inheritFrom(stat.Attributes), true
-		case stat.PermissionSource == model.PermissionsUnknown:
+		case stat.PermissionSource == model.PermissionsUnknown || stat.PermissionSource == model.PermissionsUnreadable:
 			isFinal = false
 		}
 		if len(names) == 0 {
@@ -71,15 +71,19 @@ type NameLookup func(context.Context, model.Location) (model.Stat, error)
 // the worker of the marker's key, so no procedure that takes a Key may use it.
 func (e *Engine) lookupWithMetadata(ctx context.Context, location model.Location) (model.Stat, error) {
 	stat, err := e.LookupName(ctx, location)
-	if err != nil || stat.PermissionSource != model.PermissionsUnknown {
+	if err != nil || stat.PermissionSource != model.PermissionsUnknown && stat.PermissionSource != model.PermissionsUnreadable {
 		return stat, err
 	}
-	for {
+	for hasTried := false; ; hasTried = true {
 		entry, err := e.GetSummary(ctx, location)
 		if entry == nil {
 			return model.Stat{}, err
 		}
 		if !entry.NeedsMetadata {
+			return entry.Stat, nil
+		}
+		if hasTried && entry.Sync.IsUnreadable {
+			entry.Stat.PermissionSource = model.PermissionsUnreadable
 			return entry.Stat, nil
 		}
 		if err := e.fillMetadata(ctx, []bucketsync.EntrySummary{*entry}); err != nil {
@@ -88,17 +92,23 @@ func (e *Engine) lookupWithMetadata(ctx context.Context, location model.Location
 	}
 }
 
-// findFinalDefaults returns the defaults for the entries of directory id.
-func (e *Engine) findFinalDefaults(ctx context.Context, id model.InodeID) (Defaults, error) {
+// findFinalDefaults returns the defaults for the entries of directory id. They are final unless the store withholds a marker.
+func (e *Engine) findFinalDefaults(ctx context.Context, id model.InodeID) (defaults Defaults, isFinal bool, err error) {
 	if e.LookupName == nil {
-		return e.Defaults, nil
+		return e.Defaults, true, nil
 	}
 	directory, err := e.GetCurrentDirectory(ctx, id)
 	if err != nil {
-		return Defaults{}, err
+		return Defaults{}, false, err
 	}
-	defaults, _, err := e.findDefaults(ctx, directory.Prefix, e.lookupWithMetadata)
-	return defaults, err
+	lookupName := e.lookupWithMetadata
+	return e.findDefaults(ctx, directory.Prefix, func(ctx context.Context, location model.Location) (model.Stat, error) {
+		stat, err := lookupName(ctx, location)
+		if stat.PermissionSource == model.PermissionsUnreadable { // each directory below it would read that marker again
+			lookupName = e.LookupName
+		}
+		return stat, err
+	})
 }
 
 // setImportAttributes sets the kind and the attributes of the import of object.
@@ -109,7 +119,10 @@ func (e *Engine) setImportAttributes(ctx context.Context, request *keytable.Impo
 		defaults, isFinal, err = e.findDefaults(ctx, prefix, e.LookupName)
 	}
 	request.Kind, request.Attributes = defaults.getAttributes(object)
-	request.NeedsMetadata = !isFinal
+	request.NeedsMetadata, request.IsUnreadable = !isFinal, object.Refusal != nil
+	if request.IsUnreadable && request.Mode.IsRecovery() { // a conflict copy does not read its metadata again
+		request.Attributes.Mode, request.Missing, request.IsUnreadable = 0, request.Missing&^protocol.SetMode, false
+	}
 	return err
 }
 
@@ -126,25 +139,35 @@ func (d Defaults) makeMetadata(entry *bucketsync.EntrySummary, object *bucket.Ob
 	} else if isDirectory {
 		metadata.Attributes = d.Directory
 	}
+	if entry.Sync.KeepsPermissions {
+		(metadata.Missing & protocol.SetPermissions).Copy(&metadata.Attributes, &entry.Stat.Attributes)
+	}
 	return metadata
 }
 
 // setMetadata completes entries, which are in one directory. objects has an element for each of them.
 func (e *Engine) setMetadata(ctx context.Context, entries []bucketsync.EntrySummary, objects []*bucket.Object) error {
 	directory := entries[0].Location.Directory
-	defaults, err := e.findFinalDefaults(ctx, directory)
+	defaults, isFinal, err := e.findFinalDefaults(ctx, directory)
 	if err != nil {
 		return err
 	}
 	batch := &bucketsync.MetadataBatch{Entries: make([]namespace.Metadata, len(entries))}
 	err = e.runConcurrently(ctx, len(entries), metadataConcurrency, func(ctx context.Context, index int) error {
-		batch.Entries[index] = defaults.makeMetadata(&entries[index], objects[index])
-		if objects[index] == nil || !entries[index].Sync.HasUnreadPredecessor {
+		metadata := &batch.Entries[index]
+		*metadata = defaults.makeMetadata(&entries[index], objects[index])
+		needsDefaults := metadata.Missing&protocol.SetPermissions != 0 && !entries[index].Sync.KeepsPermissions
+		metadata.IsUnreadable = objects[index] != nil && objects[index].Refusal != nil || needsDefaults && !isFinal
+		if objects[index] == nil || metadata.IsUnreadable || !entries[index].Sync.HasUnreadPredecessor {
 			return nil
 		}
-		return e.inheritFromPredecessors(ctx, &batch.Entries[index], cmp.Or(entries[index].Sync.ImportedSource, &objects[index].ObjectRef))
+		return e.inheritFromPredecessors(ctx, metadata, cmp.Or(entries[index].Sync.ImportedSource, &objects[index].ObjectRef))
 	})
-	if err == nil {
+	hasNews := false
+	for index := range entries {
+		hasNews = hasNews || !batch.Entries[index].IsUnreadable || !entries[index].Sync.IsUnreadable
+	}
+	if err == nil && hasNews {
 		_, err = bucketsync.SetMetadata.Call(ctx, e.Caller, directory.Home(), batch)
 	}
 	return err

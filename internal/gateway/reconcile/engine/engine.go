@@ -69,6 +69,8 @@ type Engine struct {
 	OrderWrites func(context.Context, *namespace.WritePair) (*namespace.WriteOrder, error)
 	// ImportKeys serves the procedures that file operations wait for.
 	ImportKeys Importer
+	// QueueImport starts the import of a key in the background, which repeats it until it succeeds.
+	QueueImport func(KeyHints)
 	// GenerateNonce returns a number that no other export has used.
 	GenerateNonce func() uint64
 	// CoveredPrefixes, if not nil, remembers prefixes whose events are imported, and whether they are listed.

@@ -187,7 +187,7 @@ func (e *Engine) recoverVersion(ctx context.Context, key *Key, version model.Ver
 	if err != nil {
 		return err
 	}
-	object, err := e.headListedObject(ctx, key.Name, version)
+	object, err := e.headRecoveredVersion(ctx, key, version)
 	if object == nil {
 		return err
 	}
@@ -195,6 +195,15 @@ func (e *Engine) recoverVersion(ctx context.Context, key *Key, version model.Ver
 		return err
 	}
 	return e.deliverVersion(ctx, state, object, &keytable.Import{Mode: mode})
+}
+
+// headRecoveredVersion is headObject for a version that must be kept, in the end even without its metadata.
+func (e *Engine) headRecoveredVersion(ctx context.Context, key *Key, version model.VersionID) (*bucket.Object, error) {
+	object, err := e.headListedObject(ctx, key.Name, version)
+	if object != nil && object.Refusal != nil && !e.isRefusalOverdue(key, refusalError{object.Refusal}) {
+		return nil, object.Refusal
+	}
+	return object, err
 }
 
 // RenewUploadTombstones must precede each generation of shard. An upload in progress can complete below

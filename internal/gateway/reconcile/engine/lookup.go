@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
@@ -10,6 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 const (
@@ -141,7 +143,7 @@ func (e *Engine) FillPage(ctx context.Context, query *bucketsync.SummaryQuery) e
 			return err
 		}
 		filledCount, page.After = filledCount+len(summaries.Entries), summaries.Next
-		if err := e.fillMetadata(ctx, summaries.Entries); err != nil || page.After == "" || filledCount >= query.Limit {
+		if err := e.fillListedMetadata(ctx, summaries.Entries); err != nil || page.After == "" || filledCount >= query.Limit {
 			return err
 		}
 	}
@@ -149,11 +151,27 @@ func (e *Engine) FillPage(ctx context.Context, query *bucketsync.SummaryQuery) e
 
 // fillMetadata completes those of entries that need metadata. They are in one directory.
 func (e *Engine) fillMetadata(ctx context.Context, entries []bucketsync.EntrySummary) error {
+	return e.fillMetadataFrom(ctx, entries, e.headSource)
+}
+
+// fillListedMetadata is fillMetadata for a listing, which must not fail with one key. An entry whose
+// HEAD fails stays unreadable, and its key is checked in the background, where it is reported if it keeps failing.
+func (e *Engine) fillListedMetadata(ctx context.Context, entries []bucketsync.EntrySummary) error {
+	return e.fillMetadataFrom(ctx, entries, func(ctx context.Context, entry *bucketsync.EntrySummary) (*bucket.Object, error) {
+		object, err := e.headSource(ctx, entry)
+		if failure, isFailure := errors.AsType[*bucket.Error](err); isFailure && status.Is(err, status.Unavailable) && ctx.Err() == nil {
+			e.QueueImport(forceKey(failure.Subject))
+			return &bucket.Object{Refusal: err}, nil
+		}
+		return object, err
+	})
+}
+
+func (e *Engine) fillMetadataFrom(ctx context.Context, entries []bucketsync.EntrySummary, head func(context.Context, *bucketsync.EntrySummary) (*bucket.Object, error)) error {
 	entries = slices.DeleteFunc(entries, func(entry bucketsync.EntrySummary) bool { return !entry.NeedsMetadata })
 	objects := make([]*bucket.Object, len(entries))
-	err := e.runConcurrently(ctx, len(entries), metadataConcurrency, func(ctx context.Context, index int) error {
-		object, err := e.headSource(ctx, &entries[index])
-		objects[index] = object
+	err := e.runConcurrently(ctx, len(entries), metadataConcurrency, func(ctx context.Context, index int) (err error) {
+		objects[index], err = head(ctx, &entries[index])
 		return err
 	})
 	if err != nil || len(entries) == 0 {

@@ -81,7 +81,9 @@ func (e *Engine) addSubdirectory(ctx context.Context, parent model.InodeID, pref
 		if err != nil {
 			return 0, err
 		}
-		if marker != nil && isMarker(marker) && ^marker.Metadata.FindMissingAttributes()&protocol.SetPermissions != 0 {
+		if marker != nil && marker.Refusal != nil {
+			subdirectory.NeedsMetadata = true
+		} else if marker != nil && isMarker(marker) && ^marker.Metadata.FindMissingAttributes()&protocol.SetPermissions != 0 {
 			_, attributes := defaults.getAttributes(marker)
 			subdirectory.Attributes, subdirectory.HasOwnPermissions = &attributes, true
 		}

@@ -9,6 +9,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 // An object write without permissions keeps those of the file that it replaces. If no gateway has
@@ -83,6 +84,11 @@ func (e *Engine) copyPermissions(metadata *namespace.Metadata, missing protocol.
 	for _, predecessor := range predecessors {
 		if predecessor == nil {
 			continue
+		}
+		if status.Is(predecessor.Refusal, status.PermissionDenied) {
+			slog.Warn("the store withholds an earlier version that can have the permissions of an object, so its mode is restricted", "key", predecessor.Key)
+			missing.Copy(&metadata.Attributes, &model.Attributes{})
+			return 0
 		}
 		kind, attributes := e.Defaults.getAttributes(predecessor)
 		if kind != metadata.Kind {

@@ -37,7 +37,7 @@ func (e *Engine) preserveUnseenImport(ctx context.Context, state keyState, sourc
 	if isObjectOlder {
 		return nil
 	}
-	object, err := e.headListedObject(ctx, state.Name, last.Version)
+	object, err := e.headRecoveredVersion(ctx, state.Key, last.Version)
 	if object == nil {
 		return err // A lifecycle rule can have expired the version.
 	}

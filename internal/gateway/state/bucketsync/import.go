@@ -82,6 +82,7 @@ func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, locat
 		entry = nil
 	}
 	wasVisible, hasUnreadPredecessor := entry.IsVisible(), mayReplaceUnreadObject(directory, entry, request)
+	keepsPermissions := wasVisible && (!entry.NeedsMetadata || entry.Sync.KeepsPermissions) || attributes.GetPermissions() != request.Attributes.GetPermissions()
 	if entry == nil {
 		entry = namespace.NewEntry(txn, location, request.Kind, 0, request.Attributes)
 		if inheritsPermissions(request) {
@@ -91,7 +92,7 @@ func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, locat
 	object, sync := request.Version.MakeRef(request.Key), namespace.EntrySync{HasUnreadPredecessor: hasUnreadPredecessor}
 	if isRead := request.Mode != keytable.ImportListed && request.Mode != keytable.ImportTrusted; isRead && !inheritsPermissions(request) {
 		sync.HasStatedPermissions = request.Missing&protocol.SetPermissions == 0 && !request.NeedsMetadata
-	} else if isRead && wasVisible && entry.NeedsMetadata {
+	} else if isRead && wasVisible && entry.NeedsMetadata && !request.IsUnreadable {
 		sync.InheritingImportCount = entry.Sync.InheritingImportCount + 1
 	}
 	if request.HasSameBytes && wasVisible && hasPreviousVersion(entry, request) {
@@ -103,7 +104,10 @@ func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, locat
 	sync.Source = object
 	entry.Stat.Attributes, entry.Sync = attributes, sync
 	isUnchecked := (request.NeedsMetadata || request.Mode == keytable.ImportAnnounced && !directory.Listed) && (!wasVisible || entry.NeedsMetadata)
-	entry.NeedsMetadata = request.Mode == keytable.ImportListed || request.Mode == keytable.ImportTrusted || isUnchecked || hasUnreadPredecessor
+	entry.NeedsMetadata = request.Mode == keytable.ImportListed || request.Mode == keytable.ImportTrusted || isUnchecked || hasUnreadPredecessor || request.IsUnreadable
+	if request.IsUnreadable || hasUnreadPredecessor && txn.ClusterVersion >= 3 {
+		entry.Sync.IsUnreadable, entry.Sync.KeepsPermissions = request.IsUnreadable, keepsPermissions
+	}
 	if request.Mode == keytable.ImportListed {
 		namespace.RecordListedEntry(txn, directory, entry)
 	} else if !wasVisible {
@@ -147,7 +151,7 @@ func recoverVersion(txn *statemachine.Txn, directory *namespace.Directory, locat
 // replaced is the entry there, or nil.
 func resolveImportedAttributes(txn *statemachine.Txn, directory *namespace.Directory, location model.Location, replaced *namespace.Entry, request *keytable.Import) model.Attributes {
 	var previous *model.Attributes
-	if replaced != nil && replaced.Stat.Kind == request.Kind && !replaced.NeedsMetadata {
+	if replaced != nil && replaced.Stat.Kind == request.Kind && (!replaced.NeedsMetadata || replaced.Sync.KeepsPermissions) {
 		previous = &replaced.Stat.Attributes
 	} else if replaced == nil && request.Kind == model.KindFile && request.Previous != "" {
 		if former := namespace.TakeFormerFile(txn, location); former != nil {

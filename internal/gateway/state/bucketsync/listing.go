@@ -156,11 +156,26 @@ func setMetadata(txn *statemachine.Txn, batch *MetadataBatch) (*wire.Empty, erro
 				continue
 			}
 		}
+		if metadata.IsUnreadable {
+			markUnreadable(txn, entry)
+			continue
+		}
+		if entry.Sync.KeepsPermissions || entry.IsUnreadable() && entry.Sync.Revision != entry.Stat.Revision {
+			metadata.Missing |= ^protocol.SetPermissions // its times are newer than the stored ones
+		}
+		if entry.IsUnreadable() && metadata.Kind != entry.Stat.Kind && entry.Sync.Revision == entry.Stat.Revision {
+			entry.ChangeUnreadableKind(txn, metadata.Kind)
+		} else if entry.IsUnreadable() {
+			metadata.Kind = entry.Stat.Kind
+		}
+		if entry.IsDirectory() {
+			endUnreadableState(entry)
+		}
 		if metadata.Kind != 0 {
 			entry.Stat.Kind = metadata.Kind
 			entry.ApplyMetadata(&metadata)
 		}
-		entry.NeedsMetadata = false
+		entry.NeedsMetadata, entry.Sync.IsUnreadable, entry.Sync.KeepsPermissions = false, false, false
 		namespace.PutEntry(txn, entry)
 		if entry.IsDirectory() {
 			txn.Emit(namespace.DirectoryChanged{Inode: entry.Stat.Inode})

@@ -25,7 +25,7 @@ func importMarker(txn *statemachine.Txn, directory *namespace.Directory, request
 		return
 	}
 	marker.Change++
-	metadata := &namespace.Metadata{File: directory.GetRef(), Attributes: request.Attributes, Missing: request.Missing}
+	metadata := &namespace.Metadata{File: directory.GetRef(), Attributes: request.Attributes, Missing: request.Missing, IsUnreadable: request.IsUnreadable}
 	if txn.ClusterVersion != 1 { // version 1 sent no Correction
 		metadata.WriteTime = request.WriteTime
 	}
@@ -34,13 +34,19 @@ func importMarker(txn *statemachine.Txn, directory *namespace.Directory, request
 	marker.NeedsMetadata = request.Mode == keytable.ImportListed || request.Missing&protocol.SetPermissions != 0
 	marker.Sync = namespace.EntrySync{Source: request.Version.MakeRef(request.Key), Change: marker.Change}
 	namespace.PutEntry(txn, marker)
-	if request.Mode != keytable.ImportListed && !request.NeedsMetadata {
+	if request.Mode != keytable.ImportListed && (!request.NeedsMetadata || request.IsUnreadable) {
 		markerImported.Send(txn, directory.Location.Directory.Home(), metadata)
 	}
 }
 
 func applyMarkerAttributes(txn *statemachine.Txn, marker *namespace.Metadata) {
 	if entry := namespace.LoadReferencedEntry(txn, marker.File); entry != nil && entry.State == namespace.EntryLive {
+		if marker.IsUnreadable {
+			entry.Sync.KeepsPermissions = !entry.NeedsMetadata || entry.Sync.KeepsPermissions
+			markUnreadable(txn, entry)
+			return
+		}
+		endUnreadableState(entry)
 		if !entry.NeedsMetadata { // a stored time must not hide later changes of the entries
 			marker.Attributes.ModifyTime = max(marker.Attributes.ModifyTime, entry.Stat.Attributes.ModifyTime)
 		}

@@ -53,6 +53,8 @@ func linkFile(txn *statemachine.Txn, command *LinkCommand) (*Result, error) {
 		err = errNotFound
 	case existing.IsVisible():
 		err = errExists
+	case source.IsUnreadable():
+		err = errUnreadable
 	case source.IsDirectory() || source.Unsaved:
 		err = status.Errorf(status.Unsupported, "inode %d is neither a saved file nor a symlink", source.Stat.Inode)
 	case source.Stat.ExtraLinkCount == math.MaxUint8:

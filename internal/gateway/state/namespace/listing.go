@@ -54,7 +54,13 @@ func scanDirectory(view *statemachine.View, query *DirectoryQuery) (*ScannedEntr
 	}
 	scanned := &ScannedEntries{}
 	ScanEntries(view, directory.ID, query.Request.After, func(location model.Location, value []byte) bool {
-		switch header := DecodeEntryHeader(value); {
+		header := DecodeEntryHeader(value)
+		if header.NeedsMetadata && DecodeEntry(location, value).IsUnreadable() {
+			if header.NeedsMetadata = false; header.Stat.Kind != model.KindDirectory {
+				header.Stat.Kind = 0 // It can be a symlink.
+			}
+		}
+		switch {
 		case len(scanned.Entries) == int(query.Request.Limit):
 			scanned.More = true
 		case header.State == EntryLive && header.NeedsMetadata && !query.Origin.NamesChecked:

@@ -12,6 +12,7 @@ import (
 
 func newContentResult(entry *Entry) *Result {
 	result := newResult(protocol.OutcomeApplied, entry)
+	result.Reply.Snapshot.Stat = entry.getVisibleStat()
 	result.Reply.Snapshot.Extents, result.Reply.HasExtents = entry.Extents, !entry.lacksExtents
 	result.Reply.ExtendedAttributes = entry.ExtendedAttributes
 	if provisional := entry.Provisional; provisional != nil && provisional.Size != entry.Stat.Size {
@@ -49,7 +50,7 @@ func lookupName(view *statemachine.View, query *FileQuery) (*Result, error) {
 	if entry.NeedsMetadata && !query.Origin.NamesChecked {
 		return nil, errUnlisted
 	}
-	if entry.NeedsMetadata && !entry.Sync.HasStatedPermissions {
+	if entry.NeedsMetadata && !entry.Sync.HasStatedPermissions && !entry.IsUnreadable() {
 		entry.Stat.PermissionSource = model.PermissionsUnknown
 	}
 	view.Scope = statemachine.Scope(entry.location.Directory)

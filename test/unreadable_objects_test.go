@@ -1,0 +1,67 @@
+package test
+
+import (
+	"fmt"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+)
+
+func TestBrieflyUnreadableObjectsGetTheirAttributes(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: longLease})
+	f.hosts[0].runScript("mkdir -p d/existing; printf old > d/public; printf old > d/private; chmod 640 d/private")
+	f.runTool("sync", f.directory)
+	f.waitForRaceWindow("d/private")
+	expiredVersion := *f.headObject("d/private").VersionId
+	f.applyToGateways(control.Rule{Action: control.Deny, Operations: []string{"HeadObject", "GetObject"}, KeyPrefix: f.bucket.Prefix + "d/"})
+	putWithMode := func(key, body, mode string) {
+		f.putObjectWithUserMetadata(key, body, map[string]string{"file-permissions": mode, "file-owner": "1001", "file-group": "2000"})
+	}
+	putWithMode("d/medical", "secret", "0100600")
+	putWithMode("d/public", "secret", "0100600")
+	putWithMode("d/link", "medical", "0120777")
+	putWithMode("d/existing/", "", "0040700")
+	putWithMode("d/new/", "", "0040750")
+	f.putObject("d/new/inheriting", "secret")
+	f.putObject("d/private", "secret")
+	f.deleteVersionPermanently("d/private", expiredVersion)
+	const paths = "medical public link existing new new/inheriting private"
+	f.waitForOutput(f.hosts[0], "cd d; stat -c %a "+paths+" | sort -u", "0")
+	f.waitForQueuedEvents(0)
+
+	f.setStoreFaults(control.Faults{})
+	f.waitForOutput(f.hosts[0], "cd d; stat -c '%A %u:%g' "+paths, strings.Join([]string{
+		"-rw------- 1001:2000", "-rw------- 1001:2000", "lrwxrwxrwx 1001:2000", "drwx------ 1001:2000", "drwxr-x--- 1001:2000", "-rw-r----- 1001:2000", "-rw-r----- 0:0",
+	}, "\n"))
+	require.Equal(t, "secret", f.hosts[0].runScript("cat d/link; printf ' note' >> d/medical"))
+	f.waitForObject("d/medical", "secret note")
+	require.Equal(t, "0100600", f.headObject("d/medical").Metadata["file-permissions"])
+}
+
+func TestFailingKeyIsListedAndReported(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append([]string{"--trust-events"}, longLease...)})
+	f.hosts[0].runScript("ls")
+	// A trusted event, like the first listing of a directory, leaves the HEAD to readdir.
+	f.applyToGateways(control.Rule{Action: control.Fail, Operations: []string{"HeadObject"}, KeyPrefix: f.bucket.Prefix + "failing"})
+	for _, name := range []string{"a", "failing", "z"} {
+		f.putObject(name, name)
+	}
+	f.waitForOutput(f.hosts[0], "ls", "a\nfailing\nz")
+	f.hosts[0].requireContent("z", "z")
+	f.waitUntil(func() error {
+		// The command fails while the cluster is degraded.
+		output, _ := exec.CommandContext(t.Context(), f.cluster.Config.Binary, "status", "--json", "--cluster", f.cluster.InfoPath()).CombinedOutput()
+		if !strings.Contains(string(output), f.bucket.Prefix+"failing") {
+			return fmt.Errorf("the status names no stuck key: %s", output)
+		}
+		return nil
+	})
+	f.setStoreFaults(control.Faults{})
+	f.waitForTree(tree{"a": "a", "failing": "failing", "z": "z"})
+}
