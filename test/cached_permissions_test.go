@@ -30,6 +30,23 @@ def call_as_user(function, groups=()):
     return os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1])
 `
 
+func TestFormerOwnerCannotChangeAFileThroughADescriptor(t *testing.T) {
+	skipUnlessRoot(t)
+	useSharedCluster(t).runPython(userPrelude + `
+write_file(remote + "file", b"content")
+os.mkdir(remote + "directory")
+for name in ("file", "directory"):
+    os.chown(remote + name, 1001, 1001)
+    descriptor = os.open(local + name, os.O_RDONLY)
+    require_equal(call_as_user(lambda: os.fchmod(descriptor, 0o700)), 0)
+    os.chown(remote + name, 0, 0)
+    require_equal(call_as_user(lambda: os.fchmod(descriptor, 0o777)), errno.EPERM)
+    require_equal(call_as_user(lambda: os.fchown(descriptor, 1001, 1001)), errno.EPERM)
+    require_equal(call_as_user(lambda: os.utime(descriptor, (1, 1))), errno.EPERM)
+    attributes = os.stat(remote + name)
+    require_equal((attributes.st_uid, stat.S_IMODE(attributes.st_mode)), (0, 0o700))`)
+}
+
 func TestCapabilitiesReplaceOwnership(t *testing.T) {
 	skipUnlessRoot(t)
 	useSharedCluster(t).hosts[0].runScript(`chmod 777 .

@@ -2,7 +2,7 @@ package programs
 
 import "testing"
 
-// TestOldKernel repeats the tests on mounts without FUSE_HAS_EXPIRE_ONLY and FUSE_DIRECT_IO_ALLOW_MMAP.
+// TestOldKernel repeats the tests on mounts without FUSE_DIRECT_IO_ALLOW_MMAP.
 func TestOldKernel(t *testing.T) {
 	sharing := listSharingScenarios(t)
 	delete(sharing, "bind-mount-sizes") // It needs direct I/O for a reader, which such a kernel could not map.

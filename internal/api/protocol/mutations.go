@@ -122,6 +122,8 @@ type SetAttributesRequest struct {
 	Attributes model.Attributes
 	Extended   *AttributeChange
 	User       model.User
+	// RequiredOwner, if not 0, makes the request fail with status.PermissionDenied unless that user owns the file.
+	RequiredOwner model.User
 }
 
 // RemoveRequest removes a name.

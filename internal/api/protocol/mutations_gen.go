@@ -1412,8 +1412,8 @@ func (z *SaveRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SetAttributesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1440,6 +1440,7 @@ func (z *SetAttributesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint32(o, uint32(z.User))
+	o = msgp.AppendUint32(o, uint32(z.RequiredOwner))
 	return
 }
 
@@ -1519,6 +1520,18 @@ func (z *SetAttributesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RequiredOwner")
+				return
+			}
+			z.RequiredOwner = model.User(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1539,6 +1552,6 @@ func (z *SetAttributesRequest) Msgsize() (s int) {
 	} else {
 		s += z.Extended.Msgsize()
 	}
-	s += msgp.Uint32Size
+	s += msgp.Uint32Size + msgp.Uint32Size
 	return
 }

@@ -22,8 +22,8 @@ const (
 	// MaxTransferBytes is the size limit of one READ or WRITE.
 	MaxTransferBytes = 1 << 20
 
-	// optionalCapabilities are those of Linux 6.2 and 6.6, which the mount uses but does not need.
-	optionalCapabilities = fuse.CAP_HAS_EXPIRE_ONLY | fuse.CAP_DIRECT_IO_ALLOW_MMAP
+	// optionalCapabilities are those of Linux 6.6, which the mount uses but does not need.
+	optionalCapabilities = fuse.CAP_DIRECT_IO_ALLOW_MMAP
 
 	headerRoomBytes    = 512
 	smallBufferBytes   = 8 << 10
@@ -201,22 +201,16 @@ func (d *Device) answerRequest(request *buffer) {
 		d.writeNonblocking(reply.bytes[:byteCount])
 	}
 	if header.Opcode == opcodeLookup && byteCount > int(outHeaderBytes) && time.Since(startTime) > lateReplyDelay {
-		d.expireLateEntry(request, (*fuse.EntryOut)(unsafe.Pointer(&reply.bytes[outHeaderBytes])))
+		d.expireLateEntry((*fuse.EntryOut)(unsafe.Pointer(&reply.bytes[outHeaderBytes])))
 	}
 }
 
-// expireLateEntry withdraws the timeouts of a slow reply. The kernel counts them from the reply's
-// arrival, and this process may have been paused after it computed them.
-func (d *Device) expireLateEntry(request *buffer, entry *fuse.EntryOut) {
-	if entry.EntryTimeout() == 0 {
-		return
+// expireLateEntry withdraws the attribute timeout of a slow reply about a directory. The kernel counts it from
+// the reply's arrival, and this process may have been paused after it computed it.
+func (d *Device) expireLateEntry(entry *fuse.EntryOut) {
+	if node := entry.NodeId; entry.IsDir() && entry.AttrTimeout() > 0 {
+		time.AfterFunc(time.Millisecond, func() { d.InvalidateAttributes(node) })
 	}
-	parent, node := viewRequest[fuse.InHeader](request).NodeId, entry.NodeId
-	name := unix.ByteSliceToString(request.bytes[unsafe.Sizeof(fuse.InHeader{}):])
-	time.AfterFunc(time.Millisecond, func() {
-		d.ExpireEntry(parent, name)
-		d.InvalidateAttributes(node)
-	})
 }
 
 func getPayloadLimit(request *buffer) int {

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	maxEntryTimeout = time.Second
-	outHeaderBytes  = uint32(unsafe.Sizeof(fuse.OutHeader{}))
+	dropEntryTimeout = time.Second
+	outHeaderBytes   = uint32(unsafe.Sizeof(fuse.OutHeader{}))
 )
 
 // An invalidation fails only if the kernel has nothing to invalidate, so its error is dropped.
@@ -61,36 +61,18 @@ func (d *Device) StorePages(node uint64, byteCount int, fill func([]byte) bool) 
 	return fill(message.bytes[len(prefix):]) && d.writeNonblocking(message.bytes)
 }
 
-// GetMaxEntryTimeout returns the longest entry timeout that a file system may use. It is 0 if the
-// kernel can only drop an entry, which breaks getcwd and detaches the mounts below it.
-func (d *Device) GetMaxEntryTimeout() time.Duration {
-	if d.HasCapability(fuse.CAP_HAS_EXPIRE_ONLY) {
-		return maxEntryTimeout
-	}
-	return 0
-}
-
-// ExpireEntry makes the kernel look name up again. It waits for the operations in parent.
-func (d *Device) ExpireEntry(parent uint64, name string) {
-	if d.HasCapability(fuse.CAP_HAS_EXPIRE_ONLY) {
-		d.notifyEntry(parent, name, fuse.EXPIRE_ONLY)
-	}
-}
-
-// DropEntry is ExpireEntry that also frees the entry, and its inode if that is unused.
-func (d *Device) DropEntry(parent uint64, name string) { d.notifyEntry(parent, name, 0) }
-
-func (d *Device) notifyEntry(parent uint64, name string, flags uint32) {
+// DropEntry frees the entry of name, and its inode if that is unused. It waits for the operations in parent.
+func (d *Device) DropEntry(parent uint64, name string) {
 	locksParent := func(header *fuse.InHeader) bool {
 		isRename := header.Opcode == opcodeRename || header.Opcode == opcodeRename2
 		return header.NodeId == parent || isRename && (*fuse.RenameIn)(unsafe.Pointer(header)).Newdir == parent
 	}
 	for startTime := time.Now(); d.active.hasStalled(locksParent); time.Sleep(stallPollInterval) {
-		if time.Since(startTime) > maxEntryTimeout {
+		if time.Since(startTime) > dropEntryTimeout {
 			return
 		}
 	}
-	entry := fuse.NotifyInvalEntryOut{Parent: parent, NameLen: uint32(len(name)), Flags: flags}
+	entry := fuse.NotifyInvalEntryOut{Parent: parent, NameLen: uint32(len(name))}
 	_ = d.sendNotification(fuse.NOTIFY_INVAL_ENTRY, viewBytes(&entry), append([]byte(name), 0))
 }
 

@@ -115,6 +115,8 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fus
 	}
 	switch {
 	case err != nil || request.Mask == 0 && input.Valid&fuse.FATTR_SIZE != 0:
+	case needsOwnership(input):
+		stat, err = fs.setAttributesAsOwner(&input.InHeader, &target, request)
 	default:
 		stat, err = fs.setAttributes(&input.InHeader, request)
 	}

@@ -7,6 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 // The kernel checks a call against the owner and mode that it has cached for the node, which can be older than
@@ -73,4 +75,40 @@ func needsOwnership(input *fuse.SetAttrIn) bool {
 	valid := input.Valid
 	setsTime := valid&(fuse.FATTR_MTIME|fuse.FATTR_MTIME_NOW) == fuse.FATTR_MTIME || valid&(fuse.FATTR_ATIME|fuse.FATTR_ATIME_NOW) == fuse.FATTR_ATIME
 	return setsTime || valid&(fuse.FATTR_MODE|fuse.FATTR_UID|fuse.FATTR_GID) != 0
+}
+
+// setAttributesAsOwner is setAttributes for a change that needsOwnership. It applies only while the file has the
+// owner for whom the caller was checked.
+func (fs *fileSystem) setAttributesAsOwner(header *fuse.InHeader, target *node, request *protocol.SetAttributesRequest) (model.Stat, error) {
+	caller, stat, capability := fs.getCaller(header), target.stat, unix.CAP_FOWNER
+	if caller.Uid == 0 {
+		return fs.setAttributes(header, request)
+	}
+	if request.Mask&(protocol.SetUID|protocol.SetGID) != 0 {
+		capability = unix.CAP_CHOWN
+	}
+	if target.handle != nil {
+		stat = target.handle.GetStat()
+	}
+	for isCurrent := false; ; isCurrent = true {
+		owner := stat.Attributes
+		mayChange := owner.UID == caller.Uid ||
+			!fs.isSquashed(header) && (target.isCheckedByKernel(owner) || getThread(header).IsCapable(capability, owner.UID, owner.GID))
+		if !mayChange {
+			return stat, errNotOwner
+		}
+		required := model.MakeUser(owner.UID)
+		if isCurrent && required == request.RequiredOwner { // The refusal had another cause, or the chown is not saved yet.
+			request.RequiredOwner = 0
+			return fs.setAttributes(header, request)
+		}
+		request.RequiredOwner = required
+		changed, err := fs.setAttributes(header, request)
+		if !status.Is(err, status.PermissionDenied) {
+			return changed, err
+		}
+		if stat, err = fs.client.GetStat(request.File); err != nil {
+			return stat, err
+		}
+	}
 }

@@ -21,6 +21,9 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 	if entry == nil {
 		return nil, errNotFound
 	}
+	if owner := model.MakeUser(entry.Stat.Attributes.UID); request.RequiredOwner != 0 && request.RequiredOwner != owner {
+		return nil, status.Errorf(status.PermissionDenied, "the owner of the file is %s, not %s", owner, request.RequiredOwner)
+	}
 	if result := requirePreparation(&command.Origin, entry); result != nil {
 		return result, nil
 	}
