@@ -27,15 +27,21 @@ func (f *fixture) putSlowly(key, body string, duringPut func()) {
 	require.NoError(f.t, err)
 }
 
-// copyInPlace replaces the user metadata of key, as a scanner does, and waits for the import.
+// copyInPlace is sendCopyInPlace, and waits for the import.
 func (f *fixture) copyInPlace(key string) {
+	f.t.Helper()
+	f.sendCopyInPlace(key)
+	f.runTool("sync", f.directory+"/"+key)
+}
+
+// sendCopyInPlace replaces the user metadata of key, as a scanner does.
+func (f *fixture) sendCopyInPlace(key string) {
 	f.t.Helper()
 	_, err := f.bucket.SDK.CopyObject(f.t.Context(), &s3.CopyObjectInput{
 		Bucket: f.bucket.Bucket, Key: f.bucket.GetFullKey(key), CopySource: aws.String(*f.bucket.Bucket + "/" + *f.bucket.GetFullKey(key)),
 		MetadataDirective: types.MetadataDirectiveReplace, Metadata: map[string]string{"scanned": "clean"},
 	})
 	require.NoError(f.t, err)
-	f.runTool("sync", f.directory+"/"+key)
 }
 
 func TestPutThatSpansDelayedExportKeepsTheSave(t *testing.T) {

@@ -10,6 +10,27 @@ import (
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 )
 
+// One sync finds both changes, so one command imports them.
+func TestTemporaryFileWhoseCopyIsImportedWithThePutLosesToIt(t *testing.T) {
+	f := startMinimalCluster(t)
+	expected := tree{}
+	for index := range 4 {
+		name := "doc" + strconv.Itoa(index)
+		f.hosts[0].writeFile(name+".tmp", "file")
+		expected[name], expected[name+".conflict"] = "object", "file"
+	}
+	f.runTool("sync", f.directory)
+	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
+	for index := range 4 {
+		f.sendCopyInPlace("doc" + strconv.Itoa(index) + ".tmp")
+		f.putObject("doc"+strconv.Itoa(index), "object")
+	}
+	f.runTool("sync", f.directory)
+	f.setStoreFaults(control.Faults{})
+	f.hosts[0].runScript("for name in doc?; do mv $name.tmp $name; done")
+	f.waitForTree(expected)
+}
+
 func TestTemporaryFileThatWasCopiedInPlaceLosesToPut(t *testing.T) {
 	f := useSharedCluster(t)
 	f.hosts[0].writeFile("doc.tmp", "file")

@@ -73,8 +73,7 @@ func (c *call) findEntry(ctx context.Context, location model.Location, checkBuck
 	needsCheck := status.Is(err, status.Unlisted)
 	if !skipsBucket && (err == nil || status.Is(err, status.NotFound)) {
 		// A mount can open a file with the reply to any lookup.
-		isDirectory := err == nil && result.Reply.Snapshot.Stat.Kind == model.KindDirectory
-		needsCheck = checkBucket || c.Syncer.NeedsCheck(location) || !isDirectory && !c.Syncer.NoteOpen(location)
+		needsCheck = checkBucket || c.Syncer.NeedsCheck(location) || !c.Syncer.NoteOpen(location)
 	}
 	query.Origin.NamesChecked = true
 	for ; needsCheck; needsCheck = err == nil && result.Reply.Snapshot.Stat.PermissionSource == model.PermissionsUnknown {

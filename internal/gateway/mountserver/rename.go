@@ -90,6 +90,7 @@ func (c *call) getDirectory(ctx context.Context, origin namespace.Origin, id mod
 // checkSubtreeKeys checks the length of every key that directory would have under its Prefix.
 func (c *call) checkSubtreeKeys(ctx context.Context, directory *namespace.Directory) error {
 	query := namespace.DirectoryQuery{Request: protocol.ReadDirectoryRequest{Directory: directory.ID, Limit: namespace.MaxScanLength}}
+	query.Origin.NamesChecked = true // The subtree is imported, and the length of a key needs no metadata.
 	for more := true; more; {
 		page, err := namespace.ReadDirectory(ctx, c.Node, query)
 		if err != nil {

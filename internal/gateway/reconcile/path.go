@@ -55,10 +55,19 @@ func (s *Service) SyncPath(ctx context.Context, names []string) error {
 	default:
 		err = s.AwaitExport(ctx, model.FileRef{Location: entry.Location, Inode: entry.Stat.Inode})
 	}
+	prefix := keymap.DecodePrefix(names)
+	if err == nil && prefix != "" {
+		err = s.newSyncRepair().AuditKey(ctx, prefix[:len(prefix)-1])
+	}
 	if err != nil {
 		return err
 	}
-	return s.awaitDeletes(ctx, keymap.DecodePrefix(names))
+	return s.awaitDeletes(ctx, prefix)
+}
+
+// newSyncRepair returns a repair that waits for its imports and audits.
+func (s *Service) newSyncRepair() *engine.Repair {
+	return &engine.Repair{Engine: s.engine, ImportKeys: s.importKeys, NeedsAudit: s.needsAudit, RangeConcurrency: rangeConcurrency}
 }
 
 // RestorePrefix creates the implicit directories that are missing on the path to prefix.
@@ -106,7 +115,10 @@ func (s *Service) syncSubtree(ctx context.Context, root model.InodeID) error {
 func (s *Service) syncDirectory(ctx context.Context, group *errgroup.Group, id model.InodeID) error {
 	directory, err := s.engine.GetCurrentDirectory(ctx, id)
 	if err == nil {
-		err = s.ListDirectory(ctx, id, true)
+		err = s.ListDirectory(ctx, id, false)
+	}
+	if err == nil {
+		err = s.compareDirectory(ctx, id, s.newSyncRepair())
 	}
 	if err == nil {
 		err = s.AwaitExport(ctx, directory.GetRef())

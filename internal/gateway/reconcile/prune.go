@@ -25,6 +25,11 @@ func (s *Service) pruneDirectory(ctx context.Context, parent, id model.InodeID) 
 	if err := s.PruneSubdirectories(ctx, id); err != nil {
 		return err
 	}
+	return s.removeIfEmpty(ctx, parent, id)
+}
+
+// removeIfEmpty finishes the pending empty check of directory id, if it has one.
+func (s *Service) removeIfEmpty(ctx context.Context, parent, id model.InodeID) error {
 	bothPasses := &namespace.DirectoryList{Directories: []model.InodeID{id, id}}
 	_, err := namespace.CheckEmptyDirectories.Call(ctx, s.node, id.Home(), bothPasses)
 	// The removal takes three messages between the two shards.

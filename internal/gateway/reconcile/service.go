@@ -62,12 +62,13 @@ type Service struct {
 	peerCopies *peercopy.Service
 	health     *health.Monitor
 
-	events     *eventRouter
-	nameChecks workqueue.Coalescer[model.Location]
-	listings   workqueue.Coalescer[model.InodeID]
-	refreshes  workqueue.Coalescer[model.InodeID]
-	pageFills  workqueue.Coalescer[bucketsync.SummaryQuery]
-	usedNames  usedNames
+	events         *eventRouter
+	nameChecks     workqueue.Coalescer[model.Location]
+	fullNameChecks workqueue.Coalescer[model.Location]
+	listings       workqueue.Coalescer[model.InodeID]
+	refreshes      workqueue.Coalescer[model.InodeID]
+	pageFills      workqueue.Coalescer[bucketsync.SummaryQuery]
+	usedNames      usedNames
 	// checkTimes holds when the last check of a name or listing began, while the feed is stale.
 	checkTimes                   *otter.Cache[model.Location, time.Duration]
 	scanLimiter, idleScanLimiter *rate.Limiter

@@ -17,10 +17,31 @@ const exportPollInterval = 5 * time.Millisecond
 
 // CheckName returns once the entry at location reflects the bucket as of the call.
 func (s *Service) CheckName(ctx context.Context, location model.Location) error {
-	return s.CheckResolvedName(ctx, location, nil)
+	return s.fullNameChecks.Do(ctx, location, func() error {
+		return s.recordCheck(location, func() error { return s.checkAllKeysOfName(ctx, location) })
+	})
 }
 
-// CheckResolvedName is CheckName for a caller that has just resolved prefix, which may be nil, to the directory.
+// checkAllKeysOfName also finds a name that has changed between a file and a directory, or whose directory has no key left.
+func (s *Service) checkAllKeysOfName(ctx context.Context, location model.Location) error {
+	entry, err := s.engine.GetSummary(ctx, location)
+	if err == nil {
+		err = s.engine.CheckName(ctx, location)
+	}
+	if err != nil || entry == nil || entry.NeedsMetadata || location.Directory == model.RootParent { // The first check of a name covers both kinds.
+		return err
+	}
+	isKeyless, err := s.engine.CheckOtherKeys(ctx, location, entry.Stat.Kind)
+	if err != nil || !isKeyless {
+		return err
+	}
+	if err := s.checkListings(ctx, entry.Stat.Inode); err != nil {
+		return err
+	}
+	return s.removeIfEmpty(ctx, location.Directory, entry.Stat.Inode)
+}
+
+// CheckResolvedName compares the entry at location with its own key. The caller has just resolved prefix, which may be nil, to the directory.
 func (s *Service) CheckResolvedName(ctx context.Context, location model.Location, prefix *string) error {
 	return s.nameChecks.Do(ctx, location, func() error {
 		return s.recordCheck(location, func() error { return s.engine.CheckResolvedName(ctx, location, prefix) })

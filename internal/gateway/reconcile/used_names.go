@@ -139,9 +139,22 @@ func (s *Service) checkUsedNames(ctx context.Context) {
 
 func (s *Service) checkUsedName(ctx context.Context, location model.Location) error {
 	defer func(startTime time.Duration) { s.usedNames.recordDuration(clock.Now() - startTime) }(clock.Now())
-	if location.Name != "" {
-		return s.engine.CheckName(ctx, location)
+	if location.Name == "" {
+		return s.checkListings(ctx, location.Directory)
 	}
+	if err := s.checkAllKeysOfName(ctx, location); err != nil {
+		return err
+	}
+	directory, err := s.engine.GetCurrentDirectory(ctx, location.Directory)
+	if err != nil {
+		return err
+	}
+	repair := &engine.Repair{Engine: s.engine, ImportKeys: s.importScannedKeys, NeedsAudit: s.needsAudit}
+	return repair.AuditKey(ctx, directory.GetKey(location.Name, model.KindFile))
+}
+
+// checkListings imports the differences of directory id, and of the subdirectories that have no key in the bucket.
+func (s *Service) checkListings(ctx context.Context, id model.InodeID) error {
 	// The scan rate does not apply, because the listings of hosts bound these requests.
 	repair := &engine.Repair{
 		Engine: s.engine, ImportKeys: s.importScannedKeys, NeedsAudit: s.needsAudit, RangeConcurrency: rangeConcurrency,
@@ -150,7 +163,7 @@ func (s *Service) checkUsedName(ctx context.Context, location model.Location) er
 			return nil
 		},
 	}
-	directories := []model.InodeID{location.Directory}
+	directories := []model.InodeID{id}
 	for index := 0; index < min(len(directories), maxComparedDirectoryCount); index++ {
 		emptied, err := s.checkListing(ctx, directories[index], repair)
 		if engine.IgnoreStale(err) != nil {

@@ -49,6 +49,9 @@ func (c *Client) findLeasedDirectory(location model.Location) (model.Stat, bool)
 		awaitClose(reply, minRenewalWait+roundTrip)
 		stat, _, isTrusted = c.directories.Get(location)
 	}
+	if isTrusted {
+		c.recordUsedDirectory(location)
+	}
 	return stat, isTrusted
 }
 

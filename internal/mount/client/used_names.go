@@ -10,21 +10,34 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
 const (
 	usedNameDelay = time.Second
 	// usedNameBatchLength is the number of queued names that starts a report before usedNameDelay.
 	usedNameBatchLength = protocol.MaxUsedNameCount / 4
+	// usedDirectoryInterval is the least time between two reports of a leased directory, which every path below it uses.
+	usedDirectoryInterval = 10 * time.Second
 )
 
-// usedNames tells the gateways which names and listings were answered from pages, because a lost
+// usedNames tells the gateways which names and listings were answered from pages and leases, because a lost
 // event heals only for those that a host uses.
 type usedNames struct {
 	mutex  sync.Mutex
 	queued []model.Location
 	// unconfirmedCount includes the names of reports in flight.
 	unconfirmedCount int
+	// directories has the time of the last report of each leased directory.
+	directories sightingTable
+}
+
+// recordUsedDirectory is recordUsedName for a lookup that a directory lease answers.
+func (c *Client) recordUsedDirectory(location model.Location) {
+	table, now := &c.usedNames.directories, clock.Now()
+	if last := table.findSighting(location); (last == nil || now-last.time > usedDirectoryInterval) && c.recordUsedName(location) {
+		table.getSlot(location).Store(&sighting{location: location, time: now})
+	}
 }
 
 // recordUsedName reports false if the reports are behind, and the caller must then ask the shard.

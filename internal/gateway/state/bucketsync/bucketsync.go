@@ -56,6 +56,7 @@ var (
 var (
 	permissionsCorrected = statemachine.NewMessage[namespace.Correction](483, "namespace.permissions_corrected")
 	markerImported       = statemachine.NewMessage[namespace.Metadata](362, "namespace.marker_imported")
+	markerListed         = statemachine.NewMessage[model.FileRef](369, "namespace.marker_listed")
 )
 
 // keyTablePeer implements keytable.Namespace.
@@ -93,5 +94,6 @@ func Register(registry *statemachine.Registry) {
 
 	namespace.PrefixUpdated.Handle(registry, updatePrefix)
 	permissionsCorrected.Handle(registry, applyCorrection)
+	markerListed.Handle(registry, requestMarkerAttributes)
 	markerImported.Handle(registry, applyMarkerAttributes)
 }

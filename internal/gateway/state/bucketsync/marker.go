@@ -36,6 +36,19 @@ func importMarker(txn *statemachine.Txn, directory *namespace.Directory, request
 	namespace.PutEntry(txn, marker)
 	if request.Mode != keytable.ImportListed && (!request.NeedsMetadata || request.IsUnreadable) {
 		markerImported.Send(txn, directory.Location.Directory.Home(), metadata)
+	} else if request.Mode == keytable.ImportListed && txn.ClusterVersion >= 3 {
+		markerListed.Send(txn, directory.Location.Directory.Home(), &metadata.File)
+	}
+}
+
+// requestMarkerAttributes makes the next lookup of a directory read its marker, if the last one found none.
+// The listing has then overtaken the event of the marker, which no longer causes an import.
+func requestMarkerAttributes(txn *statemachine.Txn, directory *model.FileRef) {
+	entry := namespace.LoadReferencedEntry(txn, *directory)
+	if entry != nil && entry.State == namespace.EntryLive && !entry.NeedsMetadata && entry.Stat.PermissionSource == model.PermissionsInherited {
+		entry.NeedsMetadata = true
+		namespace.PutEntry(txn, entry)
+		txn.Emit(namespace.DirectoryChanged{Inode: entry.Stat.Inode})
 	}
 }
 

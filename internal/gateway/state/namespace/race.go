@@ -80,7 +80,8 @@ func settleRenameRace(txn *statemachine.Txn, directory *Directory, rename *Pendi
 // judgeRename returns the verdict on rename. write and target, which may be nil, are those of its target name.
 func judgeRename(txn *statemachine.Txn, rename *PendingRename, target *Entry, write *ObjectWrite) raceVerdict {
 	source, request := &rename.Entry, &rename.Command.Request
-	isOwnImport := write != nil && source.Began != nil && source.getImportStamp() != nil && *source.getImportStamp() == write.Stamp && txn.ClusterVersion >= 3
+	isOwnImport := write != nil && source.Began != nil && write.Stamp.Inode != 0 && txn.ClusterVersion >= 3 &&
+		source.getImportStamp() != nil && *source.getImportStamp() == write.Stamp
 	switch {
 	case write == nil, source.Began == nil && write.Object != nil && source.Sync.RefersTo(write.Object.Key, write.Object.Version),
 		isOwnImport && source.Stat.Revision == source.Stat.ImportRevision:
@@ -165,7 +166,7 @@ func (e *Entry) supersede(write *ObjectWrite) {
 // stampImport records that the content of e is an object write.
 func (e *Entry) stampImport(txn *statemachine.Txn) {
 	e.Creator, e.Began, e.FirstStamp, e.Imported, e.Superseded = 0, nil, nil, makeStamp(txn), nil
-	e.Stat.ImportIndex = e.getObjectWrite().getIndex()
+	e.Imported.Inode, e.Stat.ImportIndex = e.Stat.Inode, e.getObjectWrite().getIndex()
 	requestRounds(txn)
 }
 

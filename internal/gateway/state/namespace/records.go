@@ -92,6 +92,8 @@ type Stamp struct {
 	Round      uint64
 	// Age is a lower bound of the time by which an object write preceded its import.
 	Age time.Duration
+	// Inode is set for an import, and distinguishes the imports of one command.
+	Inode model.InodeID
 }
 
 // WrittenRange is a range that a lock holder's save changed.

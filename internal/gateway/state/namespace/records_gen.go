@@ -1408,8 +1408,8 @@ func (z RemovalReason) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Stamp) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendInt64(o, z.Time)
@@ -1418,6 +1418,11 @@ func (z *Stamp) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Uptime)
 	o = msgp.AppendUint64(o, z.Round)
 	o = msgp.AppendDuration(o, z.Age)
+	o, err = z.Inode.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Inode")
+		return
+	}
 	return
 }
 
@@ -1498,6 +1503,14 @@ func (z *Stamp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Inode.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inode")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1512,7 +1525,7 @@ func (z *Stamp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Stamp) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.DurationSize
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.DurationSize + z.Inode.Msgsize()
 	return
 }
 

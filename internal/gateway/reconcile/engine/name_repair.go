@@ -1,0 +1,74 @@
+package engine
+
+import (
+	"context"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+)
+
+// CheckName compares an existing entry only with the key of its own kind, and only with the current
+// version. The procedures in this file cover the other events of a name that can be lost.
+
+// CheckOtherKeys imports what the bucket has for the name at location, whose entry has kind: the prefix
+// beside a file, or the key beside a directory and its marker. It reports whether a directory has no key left.
+func (e *Engine) CheckOtherKeys(ctx context.Context, location model.Location, kind model.Kind) (isKeyless bool, err error) {
+	directory, err := e.GetCurrentDirectory(ctx, location.Directory)
+	if err != nil {
+		return false, err
+	}
+	key := directory.GetKey(location.Name, model.KindFile)
+	if prefix := key + "/"; len(prefix) > directory.KeyLimit || IsReserved(prefix) || keymap.IsAlias(location.Name) {
+		return false, nil
+	} else if kind != model.KindDirectory {
+		return false, e.probeSubdirectory(ctx, directory.ID, prefix)
+	}
+	first, err := e.listFirstKeys(ctx, key+"/", 1)
+	if err != nil {
+		return false, err
+	}
+	hasMarker := len(first) > 0 && first[0].Key == key+"/"
+	if err := e.importIfDifferent(ctx, key+"/", hasMarker); err != nil {
+		return false, err
+	}
+	if IsReserved(key) {
+		return len(first) == 0, nil
+	}
+	return len(first) == 0, e.importIfDifferent(ctx, key, true)
+}
+
+// importIfDifferent imports key unless its record has the current version. Without mayExist the key is known to be absent.
+// It leaves a key with a write in progress alone, since the worker of that write imports any version that makes it fail.
+func (e *Engine) importIfDifferent(ctx context.Context, key string, mayExist bool) error {
+	reply, err := e.getRecord(ctx, key)
+	if err != nil || reply.Record.Intent != nil {
+		return err
+	}
+	var current *bucket.Object
+	if mayExist {
+		if current, err = e.headListedObject(ctx, key, ""); err != nil {
+			return err
+		}
+	}
+	if getVersionID(current) == reply.Record.GetCurrent().ID {
+		return nil
+	}
+	return e.ImportKeys(ctx, []KeyHints{forceKey(key)})
+}
+
+// AuditKey recovers the versions of key that a gateway write has shadowed, without their events.
+func (r *Repair) AuditKey(ctx context.Context, key string) error {
+	reply, err := r.Engine.getRecord(ctx, key)
+	if err != nil || reply.Record.History == nil {
+		return err
+	}
+	page := &bucket.Page{}
+	if err := r.Engine.Store.ScanHistory(ctx, key, func(version *bucket.Version) bool {
+		page.Versions = append(page.Versions, *version)
+		return len(page.Versions) < auditedHistoryLength
+	}); err != nil {
+		return err
+	}
+	return r.ImportKeys(ctx, new(suspectFinder).appendSuspects(nil, page, r.NeedsAudit))
+}
