@@ -32,6 +32,31 @@ fcntl.flock(descriptor, fcntl.LOCK_EX)
 	}
 }
 
+func TestFirstUseUnderAnotherFilesLockHasTheNewSize(t *testing.T) {
+	t.Parallel()
+	for name, call := range map[string]string{
+		"sendfile": `require_equal(send_file(descriptor), content)`,
+		"RWF_APPEND": `
+records = [random.randbytes(3 << 20), b"end"]
+for record in records:
+    os.pwritev(descriptor, [record], 0, os.RWF_APPEND)
+os.fsync(descriptor)
+require_equal(read_file(remote + "table"), content + b"".join(records))`,
+	} {
+		for _, size := range []int{9000, 100} {
+			t.Run(fmt.Sprint(name, " of ", size), func(t *testing.T) {
+				useSharedCluster(t).runPython(fmt.Sprintf(`
+write_file(remote + "table", b"a" * 5000)
+descriptor = os.open(local + "table", os.O_RDWR)
+content = b"b" * %d
+write_file(remote + "table", content)
+fcntl.flock(os.open(local + "table.lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+%s`, size, call))
+			})
+		}
+	}
+}
+
 func TestMappedStoreBeyondTheOldSizeIsSaved(t *testing.T) {
 	t.Parallel()
 	for name, advance := range map[string]string{

@@ -82,6 +82,11 @@ func (t *guardTable) findNewGrant(thread process.Thread, handle *Handle) *grant 
 	return nil
 }
 
+// HasNewGrant reports whether the next Use by thread can advance h.
+func (h *Handle) HasNewGrant(thread process.Thread) bool {
+	return h.client.guards.findNewGrant(thread, h) != nil
+}
+
 func (t *guardTable) recordUse(held *grant, handle *Handle) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -86,6 +86,8 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 	isComplete := true
 	if err == nil && input.Flags&syscall.O_APPEND != 0 {
 		isComplete, err = opened.handle.Append(caller, data, func() uint64 { return getCallLength(input) })
+	} else if err == nil && isAppendAtOldSize(input, opened) {
+		err = fs.writeAtEnd(input, opened, caller, data)
 	} else if err == nil {
 		err = opened.handle.WriteAt(caller, data, offset)
 	}
@@ -96,6 +98,22 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 		err = opened.handle.Sync(caller.Thread)
 	}
 	return uint32(len(data)), fs.convertError(err)
+}
+
+// isAppendAtOldSize reports whether input belongs to a write with RWF_APPEND that advances its handle. The kernel
+// has taken the offset from the size before that advance, and does not pass the flag on.
+func isAppendAtOldSize(input *fuse.WriteIn, opened *description) bool {
+	thread, continuesAppend := getThread(&input.InHeader), input.Offset > 0 && input.Offset == opened.movedAppendEnd.Load()
+	return opened.isDirect && (continuesAppend || opened.handle.HasNewGrant(thread)) && thread.IsAppendingByFlag()
+}
+
+func (fs *fileSystem) writeAtEnd(input *fuse.WriteIn, opened *description, caller client.Caller, data []byte) error {
+	if err := opened.handle.Use(caller.Thread); err != nil {
+		return err
+	}
+	defer fs.announceNode(&input.InHeader, isAnyNode)
+	opened.movedAppendEnd.Store(input.Offset + uint64(len(data)))
+	return opened.handle.WriteAt(caller, data, opened.handle.GetStat().Size)
 }
 
 // getCallLength returns the length of the system call that input begins, or 0 if that is unknown or equal to input.Size.

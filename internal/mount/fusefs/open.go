@@ -3,6 +3,7 @@ package fusefs
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -29,6 +30,8 @@ type description struct {
 	watch      *changeWatch
 	isDirect   bool
 	isWritable bool
+	// movedAppendEnd is where the kernel continues after a piece that writeAtEnd has moved, or 0.
+	movedAppendEnd atomic.Uint64
 }
 
 func newOpenOptions(header *fuse.InHeader, flags uint32) client.OpenOptions {

@@ -2,11 +2,13 @@ package fusefs
 
 import (
 	"cmp"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"duplexfs.dev/duplexfs/internal/mount/client"
 	"duplexfs.dev/duplexfs/internal/mount/filestate"
@@ -150,25 +152,32 @@ func (fs *fileSystem) announceContent(target *node, thread process.Thread, isNee
 	}
 }
 
-// raiseSizeDelay is how long a cached READ waits for the start of a notification that waits for its page.
-const raiseSizeDelay = 20 * time.Millisecond
-
 // raiseSizeDuringRead precedes the reply to a cached READ that has advanced target's handle. The kernel would
-// end a sendfile or a write-back at the old size.
+// end a sendfile or a write-back at the old size. It returns once the notification has ended, or waits for a page.
 func (fs *fileSystem) raiseSizeDuringRead(target *node, handle *client.Handle) {
+	const pollInterval = 200 * time.Microsecond
+	var notifier atomic.Uint32
 	done := make(chan struct{})
 	go func() { // ends once the READ has its reply
 		defer close(done)
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
 		fs.mutex.Lock()
 		defer fs.mutex.Unlock()
 		if size := handle.GetStat().Size; target.handle == handle && size > target.kernelSize.lower {
 			target.kernelSize.includeSize(size)
-			fs.notifyOpenNode(target, handle, func(id uint64) { fs.device.RaiseSize(id, size) })
+			fs.notifyOpenNode(target, handle, func(id uint64) {
+				notifier.Store(uint32(unix.Gettid()))
+				fs.device.RaiseSize(id, size)
+			})
 		}
 	}()
-	select {
-	case <-done:
-	case <-time.After(raiseSizeDelay):
+	for deadline := clock.Now() + maxReplyDelay; clock.Now() < deadline && !process.Thread(notifier.Load()).IsUninterruptible(); {
+		select {
+		case <-done:
+			return
+		case <-time.After(pollInterval):
+		}
 	}
 }
 

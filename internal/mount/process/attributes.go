@@ -18,3 +18,6 @@ func (t Thread) RefreshKernelSize(descriptor int) (uint64, error) {
 	}
 	return attributes.Size, nil
 }
+
+// IsUninterruptible reports whether t sleeps in the kernel as it does for the lock of a page.
+func (t Thread) IsUninterruptible() bool { return t != 0 && t.readStatField(stateIndex) == "D" }

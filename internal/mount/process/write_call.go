@@ -3,6 +3,8 @@ package process
 import (
 	"bytes"
 	"os"
+	"strconv"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,13 +19,32 @@ var mayTraceOwnUser = func() bool {
 	return len(scope) == 0 || bytes.HasPrefix(scope, []byte("0"))
 }()
 
-// GetWriteLength returns the number of bytes of the write or writev in which t is blocked, or 0 if that is unknown.
-func (t Thread) GetWriteLength() (length uint64) {
-	const maxVectorCount = 1024 // IOV_MAX
+func (t Thread) getWriteCall() Call {
 	call := t.PeekCall()
 	if call == (Call{}) && (mayTrace || mayTraceOwnUser) {
 		call, _ = t.awaitCall()
 	}
+	return call
+}
+
+// IsAppendingByFlag reports whether t is known to be blocked in a pwritev2 with RWF_APPEND.
+func (t Thread) IsAppendingByFlag() bool {
+	const flagsIndex = 6 // after the call's number and five arguments
+	if t.getWriteCall()[0] != unix.SYS_PWRITEV2 {
+		return false
+	}
+	fields := strings.Fields(string(t.readFile("syscall")))
+	if len(fields) <= flagsIndex {
+		return false
+	}
+	flags, _ := strconv.ParseUint(fields[flagsIndex], 0, 64)
+	return flags&unix.RWF_APPEND != 0
+}
+
+// GetWriteLength returns the number of bytes of the write or writev in which t is blocked, or 0 if that is unknown.
+func (t Thread) GetWriteLength() (length uint64) {
+	const maxVectorCount = 1024 // IOV_MAX
+	call := t.getWriteCall()
 	switch address, count := call[2], call[3]; call[0] {
 	case unix.SYS_WRITE, unix.SYS_PWRITE64:
 		length = count
