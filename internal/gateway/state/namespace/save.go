@@ -100,6 +100,9 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 
 // withdrawProvisional keeps the end of the lease of request from truncating entry, which may be nil.
 func withdrawProvisional(txn *statemachine.Txn, entry *Entry, request *protocol.SaveRequest) {
+	if entry != nil && entry.Unsaved && txn.ClusterVersion >= 3 { // The name would stay without an object.
+		return
+	}
 	if entry != nil && entry.Provisional != nil && entry.Provisional.Epoch == request.ID.Epoch && (!request.Withdraw || entry.Stat.Revision == request.Base) {
 		entry.Provisional = nil
 		PutEntry(txn, entry)
@@ -201,7 +204,7 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 	if request.AdvancesTime && (size > 0 || !entry.Unsaved) {
 		modifyTime = max(modifyTime, entry.Stat.Attributes.ModifyTime+1)
 	}
-	floor, written := entry.MergeFloor, entry.Written
+	floor, written, unmergeable := entry.MergeFloor, entry.Written, entry.Stat.UnmergeableRevision
 	isMergeable := request.Locked && retained == entry.Stat.Size
 	addRevision(txn, entry, retained, writes, size)
 	stampEdit(txn, entry, request.OpenTime)
@@ -211,7 +214,7 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 	request.Mask.Copy(&entry.Stat.Attributes, &request.Attributes)
 	entry.Stat.Attributes.ModifyTime = modifyTime
 	if isMergeable {
-		entry.MergeFloor, entry.Written = floor, written
+		entry.MergeFloor, entry.Written, entry.Stat.UnmergeableRevision = floor, written, unmergeable
 		recordWrittenRanges(txn, entry, writes)
 	}
 	CommitChange(txn, file.directory, entry, Author{command.Origin.Host, request.User})

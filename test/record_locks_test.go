@@ -1,0 +1,41 @@
+package test
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
+)
+
+func TestRecordSaveMergesAfterManyWritesOfOtherLockHolders(t *testing.T) {
+	const recordCount = 600 // The gateway remembers 512 ranges.
+	base, others := strings.Repeat("..", recordCount), strings.Repeat("B.", recordCount-1)
+	for name, test := range map[string]struct {
+		isLocked bool
+		offset   int64
+		expected tree
+	}{
+		"disjoint":    {true, 2, tree{"claims": "A." + others}},
+		"overlapping": {true, 0, tree{"claims": "B." + others, "claims.conflict": "A" + base[1:]}},
+		"unlocked":    {false, 2, tree{"claims": ".." + others, "claims.conflict": "A" + base[1:]}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.hosts[0].writeFile("claims", base)
+			slow, fast := f.hosts[0].openFile("claims", os.O_RDWR), f.hosts[1].openFile("claims", os.O_RDWR)
+			require.NoError(t, slow.Lock(fileagent.Lock{Kind: fileagent.POSIX, Length: 2}))
+			if test.isLocked {
+				require.NoError(t, fast.Lock(fileagent.Lock{Kind: fileagent.POSIX, Offset: 2, Length: 2 * recordCount}))
+			}
+			for offset := test.offset; offset < 2*recordCount; offset += 2 {
+				require.NoError(t, fast.WriteRange(offset, []byte("B")))
+			}
+			require.NoError(t, errors.Join(fast.Close(), slow.WriteRange(0, []byte("A")), slow.Close()))
+			f.waitForTree(test.expected)
+		})
+	}
+}
