@@ -1,6 +1,8 @@
 package test
 
 import (
+	"crypto/md5"
+	"encoding/base64"
 	"fmt"
 	"net/http"
 	"strings"
@@ -104,10 +106,10 @@ func TestDigestOfOldBytesIsNotInherited(t *testing.T) {
 	f.waitForTree(tree{"edited": "old", "replaced": "old", "renamed": "old"})
 	f.hosts[0].runScript("printf n | dd of=edited conv=notrunc; printf new > new.tmp; mv new.tmp replaced; mv renamed moved")
 	f.waitForTree(tree{"edited": "nld", "replaced": "new", "moved": "old"})
-	for key, keepsDescriptions := range map[string]bool{"edited": false, "replaced": false, "moved": true} {
-		metadata := f.headObject(key).Metadata
+	for key, body := range map[string]string{"edited": "nld", "replaced": "new", "moved": "old"} {
+		metadata, digest := f.headObject(key).Metadata, md5.Sum([]byte(body))
 		require.Equal(t, "17", metadata["adjuster"], key)
-		require.Equal(t, keepsDescriptions, metadata["md5chksum"] != "", key)
-		require.Equal(t, keepsDescriptions, metadata["mtime"] != "", key)
+		require.Equal(t, base64.StdEncoding.EncodeToString(digest[:]), metadata["md5chksum"], key)
+		require.Equal(t, body == "old", metadata["mtime"] != "", key)
 	}
 }

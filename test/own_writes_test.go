@@ -126,3 +126,19 @@ func TestEditThatCopiesTheIDOfALateExportIsImported(t *testing.T) {
 	proxy.resetHandler()
 	f.waitForTree(tree{"doc": "file and service", "doc.conflict": "file"})
 }
+
+func TestRestoreReplacesAnEditThatCopiedItsExportID(t *testing.T) {
+	f := useSharedCluster(t)
+	versionID, err := f.bucket.PutMultipart(t.Context(), "doc", []byte("original"), func() {})
+	require.NoError(t, err)
+	for _, edit := range []string{"edited 1", "edited 2"} {
+		f.putObjectWithUserMetadata("doc", edit, f.headObject("doc").Metadata)
+		f.runTool("restore", f.directory+"/doc", "--version", versionID)
+		body, err := f.bucket.GetObject(t.Context(), "doc", "")
+		require.NoError(t, err)
+		require.Equal(t, "original", string(body))
+	}
+	restoredID := f.headObject("doc").VersionId
+	f.runTool("restore", f.directory+"/doc", "--version", versionID)
+	require.Equal(t, restoredID, f.headObject("doc").VersionId)
+}

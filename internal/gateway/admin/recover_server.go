@@ -130,10 +130,10 @@ func (s *Server) exportRemainder(ctx context.Context, caller shard.RecoveryCalle
 // exportSave replaces a version that is known to precede the save. Any other one keeps the name.
 func (s *Server) exportSave(ctx context.Context, export *namespace.PendingExport) (RecoveredSave, error) {
 	save := RecoveredSave{Key: export.Key}
-	isStored, err := s.storeSave(ctx, export.Key, &export.Source, func(current *bucket.Object) bool { return precedesSave(current, export) })
+	isStored, err := s.storeSave(ctx, export.Key, &export.Source, func(current *bucket.Object) (bool, error) { return s.precedesSave(ctx, current, export) })
 	if err == nil && !isStored {
 		save.ConflictKey = export.ConflictKey
-		_, err = s.storeSave(ctx, export.ConflictKey, &export.Source, func(*bucket.Object) bool { return true })
+		_, err = s.storeSave(ctx, export.ConflictKey, &export.Source, func(*bucket.Object) (bool, error) { return true, nil })
 	}
 	if status.Is(err, status.DataLoss) {
 		return RecoveredSave{Key: export.Key, LossCause: err.Error()}, nil
@@ -142,13 +142,15 @@ func (s *Server) exportSave(ctx context.Context, export *namespace.PendingExport
 }
 
 // storeSave reports whether key has the bytes of source afterwards.
-func (s *Server) storeSave(ctx context.Context, key string, source *namespace.ExportSource, mayReplace func(*bucket.Object) bool) (bool, error) {
+func (s *Server) storeSave(ctx context.Context, key string, source *namespace.ExportSource, mayReplace func(*bucket.Object) (bool, error)) (bool, error) {
 	for {
 		current, err := s.headCurrent(ctx, key)
 		if err != nil {
 			return false, err
 		}
-		if !mayReplace(current) {
+		if isReplaceable, err := mayReplace(current); err != nil {
+			return false, err
+		} else if !isReplaceable {
 			if stat := &source.Snapshot.Stat; stat.Kind == model.KindDirectory || current.Version == "" || current.Size != stat.Size {
 				return stat.Kind == model.KindDirectory, nil // a marker has no content to keep
 			}
@@ -164,17 +166,25 @@ func (s *Server) storeSave(ctx context.Context, key string, source *namespace.Ex
 }
 
 // precedesSave reports whether the replica knew current, or was writing it, while it held the save.
-func precedesSave(current *bucket.Object, export *namespace.PendingExport) bool {
+func (s *Server) precedesSave(ctx context.Context, current *bucket.Object, export *namespace.PendingExport) (bool, error) {
 	if record := export.Record; record != nil {
-		exportID := engine.DescribeExport(current).ID
-		return current.Version == record.GetCurrent().ID || record.Intent != nil && record.Intent.ID == exportID && (exportID != "" || current.Version == "")
+		switch intent := record.Intent; {
+		case bucket.IsSameVersion(&current.ObjectRef, record.GetCurrent().MakeRef(export.Key)):
+			return true, nil
+		case intent == nil || current.Refusal != nil:
+			return false, nil
+		case intent.IsDelete():
+			return current.Version == "", nil
+		default:
+			return s.Syncer.IsOwnWrite(ctx, current, intent.Nonce, intent.Size)
+		}
 	}
 	for _, known := range []*model.ObjectRef{export.Source.Sync.Source, export.Source.Sync.Replaced} {
 		if known != nil && known.Key == export.Key {
-			return current.Version == known.Version
+			return bucket.IsSameVersion(&current.ObjectRef, known), nil
 		}
 	}
-	return current.Version == ""
+	return current.Version == "", nil
 }
 
 func (s *Server) deleteIfCurrent(ctx context.Context, version *model.ObjectRef) error {

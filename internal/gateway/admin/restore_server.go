@@ -125,12 +125,14 @@ func (r *restorer) restoreVersion(ctx context.Context, version *bucket.Version) 
 		return nil
 	}
 	current, err := r.headCurrent(ctx, version.Key)
+	isRestored := false
+	if err == nil && current.Refusal == nil {
+		isRestored, err = r.Syncer.IsOwnWrite(ctx, current, nonce, version.Size)
+	}
+	if isRestored {
+		return nil
+	}
 	if err == nil {
-		// The ETag of a multipart upload changes with a copy.
-		isSame := current.ETag == version.ETag || current.Size == version.Size && strings.Contains(current.ETag+version.ETag, "-")
-		if isSame && engine.DescribeExport(current).HasNonce(version.Key, nonce) {
-			return nil
-		}
 		if restored.WasDeleted = current.Version == ""; !r.request.IsDryRun {
 			err = r.copyVersion(ctx, version, current, nonce)
 		}

@@ -17,6 +17,9 @@ import (
 // DefaultContentType is the type of a file with an unknown extension.
 const DefaultContentType = "application/octet-stream"
 
+// DigestName is the item of user metadata in which rclone stores the MD5 of an object whose ETag is none, in Base64.
+const DigestName = "md5chksum"
+
 const (
 	storageClassHeader = "x-amz-storage-class"
 
@@ -107,7 +110,7 @@ func (m *Metadata) RemoveArchiveStorageClass() {
 
 // RemoveContentDescriptions removes the items in which rclone and s3cmd store the digest and the mtime of the bytes.
 func (m *Metadata) RemoveContentDescriptions() {
-	for _, name := range []string{"md5chksum", "mtime", "s3cmd-attrs"} {
+	for _, name := range []string{DigestName, "mtime", "s3cmd-attrs"} {
 		delete(m.User, name)
 	}
 }

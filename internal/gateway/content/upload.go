@@ -124,7 +124,9 @@ func (s *Service) buildMetadata(ctx context.Context, upload *Upload, source *mod
 		metadata = &origin.Metadata
 		metadata.ReplacesTags = isReplaced
 		if hasSameBytes := upload.getSize() == origin.Size && (origin.Size == 0 || source != nil && source.ETag == origin.ETag); !hasSameBytes {
-			metadata.RemoveContentDescriptions()
+			if err := s.renewContentDescriptions(ctx, upload, metadata); err != nil {
+				return nil, err
+			}
 		}
 		// A guessed type follows the name, so that "x.tmp" renamed to "x.pdf" becomes a PDF.
 		if metadata.HasAttributes() && metadata.ContentType == bucket.GuessContentType(origin.Key) &&

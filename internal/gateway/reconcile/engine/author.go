@@ -36,6 +36,3 @@ func DescribeExport(object *bucket.Object) (export Export) {
 	}
 	return export
 }
-
-// HasNonce reports whether e is the result of NewUpload with key and nonce.
-func (e Export) HasNonce(key string, nonce uint64) bool { return e.ID == formatExportID(key, nonce) }

@@ -170,7 +170,7 @@ func needsWrite(state keyState, source *namespace.ExportSource) bool {
 		return record.GetCurrent().Exists() && record.IsUnreferenced()
 	case record.Late != nil:
 		return true
-	case source.Sync.RefersTo(state.Name, record.Base.ID) && source.Sync.Change == source.Change:
+	case source.Sync.RefersTo(state.Name, record.Base.ID) && source.Sync.Source.ETag == record.Base.ETag && source.Sync.Change == source.Change:
 		return false
 	}
 	isExportInTransit := record.History != nil && record.History.Inode == source.File.Inode && record.History.Change == source.Change

@@ -12,7 +12,6 @@ import (
 
 func newContentResult(entry *Entry) *Result {
 	result := newResult(protocol.OutcomeApplied, entry)
-	result.Reply.Snapshot.Stat = entry.getVisibleStat()
 	result.Reply.Snapshot.Extents, result.Reply.HasExtents = entry.Extents, !entry.lacksExtents
 	result.Reply.ExtendedAttributes = entry.ExtendedAttributes
 	if provisional := entry.Provisional; provisional != nil && provisional.Size != entry.Stat.Size {

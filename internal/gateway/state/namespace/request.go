@@ -161,7 +161,7 @@ func newFailure(err error) *Result {
 func newResult(outcome protocol.Outcome, entry *Entry) *Result {
 	result := &Result{Reply: protocol.FileReply{Outcome: outcome}}
 	if entry != nil {
-		result.Reply.Location, result.Reply.Snapshot.Stat = entry.location, entry.Stat
+		result.Reply.Location, result.Reply.Snapshot.Stat = entry.location, entry.getVisibleStat()
 	}
 	return result
 }
