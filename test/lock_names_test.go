@@ -99,3 +99,32 @@ func TestPrefixHostUnlocksFileThatWasMovedOut(t *testing.T) {
 	require.NoError(t, file.Unlock(exclusiveFlock))
 	require.NoError(t, f.hosts[0].openFile("outside/doc", os.O_RDWR).Lock(nonBlockingFlock))
 }
+
+func TestPutOnHardLinkLeavesTheLockWithItsName(t *testing.T) {
+	f := useSharedCluster(t)
+	f.importObject("doc", "base")
+	file := f.hosts[0].openFile("doc", os.O_RDWR)
+	f.hosts[1].runScript("ln doc doc.bak")
+	f.waitForObject("doc.bak", "base")
+	f.hosts[0].runScript("stat doc.bak")
+	require.NoError(t, file.Lock(exclusiveFlock))
+	f.importObject("doc", "object")
+	require.ErrorIs(t, f.hosts[1].openFile("doc", os.O_RDWR).Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
+	require.NoError(t, errors.Join(file.WriteAll([]byte("EDIT")), file.Close()))
+	f.waitForTree(tree{"doc": "object", "doc.bak": "base", "doc.conflict": "EDIT"})
+}
+
+func TestPutOnLockedHardLinkDuringExportOfTheOtherName(t *testing.T) {
+	f := useSharedCluster(t)
+	f.importObject("doc", "base")
+	require.NoError(t, f.hosts[0].openFile("doc", os.O_RDONLY).Lock(exclusiveFlock))
+	release := f.holdExports("other")
+	f.hosts[1].runScript("ln doc other")
+	f.waitForHeldRequests(true)
+	f.importObject("doc", "object")
+	release()
+	f.waitForTree(tree{"doc": "object", "other": "base"})
+	f.hosts[1].runScript("printf edit >> other")
+	f.waitForTree(tree{"doc": "object", "other": "baseedit"})
+	require.ErrorIs(t, f.hosts[1].openFile("doc", os.O_RDWR).Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
+}
