@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
@@ -129,6 +130,11 @@ func (s *Service) exportNow(ctx context.Context, key string) error {
 // findInode follows the renames of file, and returns its entry or nil. For a directory it returns its marker.
 func (s *Service) findInode(ctx context.Context, file model.FileRef) (*bucketsync.EntrySummary, error) {
 	if file.Inode.Home() != 0 {
+		// While the key of the marker has a body, it stores that file, and the marker has no export to wait for.
+		body, err := s.engine.GetSummary(ctx, model.Location{Directory: file.Inode, Name: keymap.EncodeFileName("")})
+		if err != nil || body != nil && !body.Unsaved {
+			return nil, err
+		}
 		return s.engine.GetSummary(ctx, model.Location{Directory: file.Inode})
 	}
 	for {

@@ -12,8 +12,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
-func TestLastImportsOfRemovedKeysAreReclaimed(t *testing.T) {
-	const lastImportTable, keyCount, tombstoneGenerationCount = 0x46, 300, 3
+func TestLastImportsOfRemovedKeysNeverExpire(t *testing.T) {
+	const lastImportTable, keyCount, tombstoneGenerationCount, generationsPerDay = 0x46, 300, 3, 24 * 6
 	w, shard := newWorld(settings{}), keytable.GetShard("a", shardCount)
 	countRowsAfter := func(generationCount int) (rowCount int) {
 		for range generationCount {
@@ -31,9 +31,7 @@ func TestLastImportsOfRemovedKeysAreReclaimed(t *testing.T) {
 	}
 	require.Equal(t, keyCount, countRowsAfter(tombstoneGenerationCount))
 	w.runSetup(parseProgram("PUT k0; remove k0")...)
-	require.Equal(t, keyCount, countRowsAfter(keytable.LastImportGenerationCount-1))
-	require.Equal(t, 1, countRowsAfter(1))
-	require.Zero(t, countRowsAfter(tombstoneGenerationCount))
+	require.Equal(t, keyCount, countRowsAfter(60*generationsPerDay))
 	_, err := keytable.FindExpiringRows.Call(t.Context(), w.simulator, shard, &wire.Empty{})
 	require.Equal(t, status.NotFound, status.GetCode(err))
 }

@@ -18,31 +18,14 @@ func (r *Record) recordImport(version Version, stamp []byte) {
 
 func makeLastImportKey(key string) []byte { return append([]byte{tableLastImport}, key...) }
 
-// LastImportGenerationCount is how long the LastImport of a reclaimed record is kept: at least 30 days.
-const LastImportGenerationCount = 30 * 24 * 6
-
-func makeLastImportExpiryKey(generation uint64, key string) []byte {
-	return append(kv.MakeKey(tableLastImportExpiry, generation), key...)
-}
-
-// expireLastImport deletes the row of key if it was written in generation.
-func expireLastImport(txn *statemachine.Txn, generation uint64, key string) {
-	if last := kv.GetRecord[LastImport](txn, makeLastImportKey(key)); last != nil && last.Generation == generation {
-		txn.Delete(makeLastImportKey(key))
-	}
-	txn.Delete(makeLastImportExpiryKey(generation, key))
-}
-
-// archiveLastImport runs before the record of key is deleted.
+// archiveLastImport runs before the record of key is deleted. The row never expires, since a file of any age can be renamed to the key.
 func archiveLastImport(txn *statemachine.Txn, key string, record *Record) {
 	switch last := record.LastImport; {
 	case last == nil:
 	case len(last.Stamp) == 0:
 		txn.Delete(makeLastImportKey(key))
 	default:
-		last.Generation = getGeneration(txn)
 		kv.SetRecord(txn, makeLastImportKey(key), last)
-		txn.Set(makeLastImportExpiryKey(last.Generation, key), []byte{1})
 	}
 }
 

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	reclaimBatchSize    = 256
-	tombstonePageLength = 2048
+	reclaimBatchSize     = 256
+	tombstonePageLength  = 2048
+	obsoleteRowBatchSize = 4096
 )
 
 func getGeneration(reader kv.Reader) uint64 { return kv.GetUint64(reader, []byte{tableGeneration}) }
@@ -53,12 +54,8 @@ func reclaimTombstones(txn *statemachine.Txn, request *Reclamation) (*Reclamatio
 		}
 		txn.Delete(makeTombstoneKey(expired, key))
 	}
-	archived := generation - LastImportGenerationCount
-	for _, key := range listIndex(txn, makeLastImportExpiryKey(archived, ""), request.After, reclaimBatchSize) {
-		expireLastImport(txn, archived, key)
-		keys = append(keys, key)
-	}
-	if slices.Sort(keys); len(keys) >= reclaimBatchSize { // Neither index has a row left up to this key.
+	kv.DeletePrefix(txn, []byte{tableLastImportExpiry}, obsoleteRowBatchSize) // Only cluster versions 1 and 2 wrote these rows.
+	if len(keys) == reclaimBatchSize {
 		return &Reclamation{Generation: generation, After: keys[reclaimBatchSize-1]}, nil
 	}
 	txn.Delete([]byte{tableTickCount})

@@ -1,0 +1,79 @@
+package test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+)
+
+func TestKnownBugPutSlowerThanItsRaceWindowDropsTheSave(t *testing.T) {
+	f := useSharedCluster(t)
+	f.putSlowly("doc", "object", func() {
+		f.hosts[0].writeFile("doc", "file")
+		f.waitForConfirmedAge("doc", 2100*time.Millisecond)
+	})
+	f.runTool("sync", f.directory)
+	f.waitForObject("doc", "object")
+	devclustertest.ExpectViolation(t, "known/02", f.compareMounts(tree{"doc": "object", "doc.conflict": "file"}))
+}
+
+func TestKnownBugTemporaryFileLosesToEarlierPutWithLateEvent(t *testing.T) {
+	f := startMinimalCluster(t)
+	f.importObject("doc", "base")
+	f.setStoreFaults(control.Faults{
+		Rules: []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix}}, // the scan
+		Feed:  control.FeedFaults{Stalled: true},
+	})
+	f.putObject("doc", "object")
+	f.hosts[0].writeFile("doc.tmp", "file")
+	f.setStoreFaults(control.Faults{})
+	f.runTool("sync", f.directory)
+	require.NoError(t, f.hosts[0].Rename("doc.tmp", "doc"))
+	devclustertest.ExpectViolation(t, "K29", f.compareMounts(tree{"doc": "file"}))
+}
+
+func TestKnownBugRenameDuringExportDeletesOldKeyFirst(t *testing.T) {
+	f := startMinimalCluster(t)
+	holdWrites := func(key string) {
+		f.applyToGateways(control.Rule{Action: control.Hold, Operations: writeOperations, KeyPrefix: f.bucket.Prefix + key})
+	}
+	f.runTool("sync", f.directory)
+	holdWrites("")
+	f.hosts[0].writeFile("old", "file")
+	f.waitForHeldRequests(true)
+	require.NoError(t, f.hosts[0].Rename("old", "new"))
+	holdWrites("new")
+	var violation error
+	for start := time.Now(); violation == nil && time.Since(start) < conditionTimeout; time.Sleep(pollInterval) {
+		if len(f.readAllVersions()["old"]) > 0 && f.compareBucket(tree{}) == nil {
+			violation = errors.New("the old key was exported and deleted, and the new key does not exist")
+		}
+	}
+	devclustertest.ExpectViolation(t, "K29", violation)
+}
+
+func TestKnownBugDirectoryRenameRestoresDeletedObject(t *testing.T) {
+	f := startMinimalCluster(t)
+	f.importObject("case/erased", "erased")
+	f.importObject("case/kept", "kept")
+	f.hosts[0].runScript("mv case imported; mv imported case")
+	f.runTool("sync", f.directory)
+	f.setStoreFaults(control.Faults{
+		Rules: []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix}}, // the scan
+		Feed:  control.FeedFaults{Stalled: true},
+	})
+	f.deleteObject("case/erased")
+	require.NoError(t, f.hosts[0].Rename("case", "moved"))
+	f.setStoreFaults(control.Faults{})
+	f.runTool("sync", f.directory)
+	var violation error
+	if _, err := f.bucket.GetObject(t.Context(), "moved/erased", ""); err == nil {
+		violation = errors.New("an object that was deleted before the rename exists under the new prefix")
+	}
+	devclustertest.ExpectViolation(t, "sync/21", violation)
+}
