@@ -27,7 +27,7 @@ const (
 	tableGeneration       = 0x44
 	tableTickCount        = 0x45 // ticks in the current generation
 	tableLastImport       = 0x46 // key: the LastImport of a reclaimed record
-	tableLastImportExpiry = 0x47 // LastImport.Generation, key
+	tableLastImportExpiry = 0x47 // obsolete: LastImport.Generation, key
 	tableUnconfirmed      = 0x48 // ExportedSave.Term, ExportedSave.DueUptime, key of each save that needs a confirmation
 	tableUnconfirmedCount = 0x49 // row count of tableUnconfirmed
 )

@@ -54,7 +54,7 @@ type LastImport struct {
 	Stamp []byte
 	// Version is not stored while it is the ID of Record.Base.
 	Version model.VersionID
-	// Generation is that in which the row of tableLastImport was written.
+	// Generation is set only in rows of cluster versions 1 and 2.
 	Generation uint64
 }
 
