@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,6 +35,7 @@ func TestBrieflyUnreadableObjectsGetTheirAttributes(t *testing.T) {
 	const paths = "medical public link existing new new/inheriting private"
 	f.waitForOutput(f.hosts[0], "cd d; stat -c %a "+paths+" | sort -u", "0")
 	f.waitForQueuedEvents(0)
+	require.ErrorIs(t, f.hosts[0].Chmod("d/medical", 0o644), syscall.EACCES)
 
 	f.setStoreFaults(control.Faults{})
 	f.waitForOutput(f.hosts[0], "cd d; stat -c '%A %u:%g' "+paths, strings.Join([]string{

@@ -24,6 +24,9 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 	if owner := model.MakeUser(entry.Stat.Attributes.UID); request.RequiredOwner != 0 && request.RequiredOwner != owner {
 		return nil, status.Errorf(status.PermissionDenied, "the owner of the file is %s, not %s", owner, request.RequiredOwner)
 	}
+	if entry.IsUnreadable() && request.Mask&protocol.SetPermissions != 0 { // the stored permissions would replace the change
+		return nil, errUnreadable
+	}
 	if result := requirePreparation(&command.Origin, entry); result != nil {
 		return result, nil
 	}
