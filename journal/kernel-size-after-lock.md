@@ -7,8 +7,8 @@
   A store notification raises it. Its source is unreadable, so the kernel sets the size and copies nothing: a real byte needs a read that can fail, and could overwrite a store.
   No notification lowers it, so the mount calls `statx` on the caller's descriptor in `/proc` until the kernel has the size.
   Under a lock on another file, a cached READ raises the size before its reply, and an `RWF_APPEND` write is moved to the new end.
-- **Not done:** a mount that may not inspect the caller neither lowers the size before the next GETATTR or short READ, nor recognizes `RWF_APPEND`. A cached
-  `RWF_APPEND` (`O_SYNC`, or Linux before 6.6) under another file's lock is not moved. A use without a request cannot advance a handle (locks/29), and an advance
+- **Not done:** a mount that may not inspect the caller neither lowers the size before the next GETATTR or short READ, nor recognizes `RWF_APPEND`.
+  A use without a request cannot advance a handle (locks/29), and an advance
   at the grant would hide unlocked threads' stale reads from the conflict rule: see `test/known_kernel_cache_test.go`.
 - **Cost:** two notifications for each advance, and for a shorter revision a listing of the caller's descriptors and one GETATTR. The time was not measured.
 - **Tests:** `TestCallsWithoutGetattrUseTheSizeOfTheLockedRevision`, `TestFirstUseUnderAnotherFilesLockHasTheNewSize`, `TestMappedStoreBeyondTheOldSizeIsSaved`, `TestSizeUnderLockIsExactBesideOtherThreadsLocks`, `TestCachedReadUnderLockReachesTheEndOfAGrowingFile`.

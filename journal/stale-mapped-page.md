@@ -6,4 +6,4 @@
 - **Fix:** the mount keeps a copy of each page that it gives the kernel for a writable handle, and applies only the bytes that differ from it. Where it joins runs of changed bytes, the gaps get the handle's current bytes. A direct write drops the pages that a mapping has read meanwhile.
 - **Not done:** above 1,024 runs in one write-back, the shortest gaps count as written. Another holder's save in such a gap then causes a conflict copy instead of a merge.
 - **Cost:** up to about 64 MiB of memory, above which a node's pages are written back and dropped. The time was not measured.
-- **Tests:** `TestPageDirtiedDuringLockWaitKeepsTheHoldersRecord`, `TestMsyncOfOnePageKeepsAMergedRecordInAnother`, `TestMappedHeaderKeepsAnotherHostsAppend`, `TestWriteBackKeepsWritesToTheSamePage`, `TestMappedStoreRestoresAByteThatAnotherCallChanged`.
+- **Tests:** `TestPageDirtiedDuringLockWaitKeepsTheHoldersRecord`, `TestMsyncOfOnePageKeepsAMergedRecordInAnother`, `TestForksOfTwoHostsCountInOneMappedPage`, `TestMappedHeaderKeepsAnotherHostsAppend`, `TestWriteBackKeepsWritesToTheSamePage`, `TestMappedStoreRestoresAByteThatAnotherCallChanged`.

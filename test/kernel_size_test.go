@@ -36,6 +36,10 @@ func TestFirstUseUnderAnotherFilesLockHasTheNewSize(t *testing.T) {
 	t.Parallel()
 	for name, call := range map[string]string{
 		"sendfile": `require_equal(send_file(descriptor), content)`,
+		"cached RWF_APPEND": `
+descriptor = cached_descriptor
+os.pwritev(descriptor, [b"end"], 0, os.RWF_APPEND)
+require_equal([send_file(descriptor), read_file(remote + "table")], [content + b"end"] * 2)`,
 		"RWF_APPEND": `
 records = [random.randbytes(3 << 20), b"end"]
 for record in records:
@@ -47,7 +51,7 @@ require_equal(read_file(remote + "table"), content + b"".join(records))`,
 			t.Run(fmt.Sprint(name, " of ", size), func(t *testing.T) {
 				useSharedCluster(t).runPython(fmt.Sprintf(`
 write_file(remote + "table", b"a" * 5000)
-descriptor = os.open(local + "table", os.O_RDWR)
+descriptor, cached_descriptor = (os.open(local + "table", os.O_RDWR | flags) for flags in (0, os.O_DSYNC))
 content = b"b" * %d
 write_file(remote + "table", content)
 fcntl.flock(os.open(local + "table.lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)

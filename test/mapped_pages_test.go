@@ -40,6 +40,28 @@ require_equal(os.listdir(remote), ["table"])
 require_equal(read_file(remote + "table").replace(b".", b""), b"locallocalremote")`)
 }
 
+func TestForksOfTwoHostsCountInOneMappedPage(t *testing.T) {
+	useSharedCluster(t).runPython(`
+FORK_COUNT, INCREMENT_COUNT = 4, 60
+
+def run_host(directory):
+    descriptor = os.open(directory + "counters", os.O_RDWR)
+    mapping = mmap.mmap(descriptor, 8 * FORK_COUNT)
+
+    def increment_counter(offset):
+        for _ in range(INCREMENT_COUNT):
+            fcntl.lockf(descriptor, fcntl.LOCK_EX, 8, offset)
+            mapping[offset:offset + 8] = b"%8d" % (int(mapping[offset:offset + 8]) + 1)
+            mapping.flush()
+            fcntl.lockf(descriptor, fcntl.LOCK_UN, 8, offset)
+
+    join_processes([start_process(increment_counter, 8 * index) for index in range(FORK_COUNT)])
+
+write_file(local + "counters", b"%8d" % 0 * FORK_COUNT)
+join_processes([start_process(run_host, directory) for directory in (local, remote)])
+require_equal((os.listdir(local), read_file(local + "counters")), (["counters"], b"%8d" % (2 * INCREMENT_COUNT) * FORK_COUNT))`)
+}
+
 func TestMappedHeaderKeepsAnotherHostsAppend(t *testing.T) {
 	useSharedCluster(t).runPython(`
 write_file(remote + "queue", b"header")

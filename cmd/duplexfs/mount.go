@@ -68,7 +68,7 @@ func init() {
 	flags.StringVar(&options.logPath, "log-file", "", "once mounted, append the log to this file instead of standard error")
 	flags.BoolVar(&options.notifiesParent, "notify-parent", false, "report readiness to "+fstab.HelperName)
 	_ = flags.MarkHidden("notify-parent")
-	flags.BoolVar(&options.kernel.EmulatesOldKernel, "emulate-old-kernel", false, "do not use the FUSE capabilities of Linux 6.2 and 6.6 (for tests)")
+	flags.BoolVar(&options.kernel.EmulatesOldKernel, "emulate-old-kernel", false, "do not use the FUSE capabilities of Linux 6.6 (for tests)")
 	_ = flags.MarkHidden("emulate-old-kernel")
 	rootCommand.AddCommand(command)
 }

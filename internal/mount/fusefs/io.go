@@ -104,14 +104,16 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 // has taken the offset from the size before that advance, and does not pass the flag on.
 func isAppendAtOldSize(input *fuse.WriteIn, opened *description) bool {
 	thread, continuesAppend := getThread(&input.InHeader), input.Offset > 0 && input.Offset == opened.movedAppendEnd.Load()
-	return opened.isDirect && (continuesAppend || opened.handle.HasNewGrant(thread)) && thread.IsAppendingByFlag()
+	return (continuesAppend || opened.handle.HasNewGrant(thread)) && thread.IsAppendingByFlag()
 }
 
 func (fs *fileSystem) writeAtEnd(input *fuse.WriteIn, opened *description, caller client.Caller, data []byte) error {
 	if err := opened.handle.Use(caller.Thread); err != nil {
 		return err
 	}
-	defer fs.announceNode(&input.InHeader, isAnyNode)
+	if opened.isDirect { // Otherwise the FSYNC or GETATTR that follows drops the page with the misplaced bytes.
+		defer fs.announceNode(&input.InHeader, isAnyNode)
+	}
 	opened.movedAppendEnd.Store(input.Offset + uint64(len(data)))
 	return opened.handle.WriteAt(caller, data, opened.handle.GetStat().Size)
 }

@@ -164,6 +164,9 @@ func (fs *fileSystem) openHandle(input *fuse.OpenIn, target *node, options clien
 func (fs *fileSystem) addDescription(target *node, handle *client.Handle, watch *changeWatch, flags uint32, out *fuse.OpenOut) {
 	writes := getAccessMask(flags)&fuse.W_OK != 0
 	added := &description{node: target, handle: handle, watch: watch, isWritable: writes}
+	if flags&syscall.O_TRUNC != 0 {
+		target.kernelSize.includeSize(0)
+	}
 	if writes && target.copies == nil {
 		target.copies = newPageCopies(&fs.copiedBytes)
 	}
