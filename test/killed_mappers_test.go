@@ -18,6 +18,9 @@ def store_half(address, before_kill=lambda: None):
     ctypes.memset(address, ord("B"), 4096)
     before_kill()
     os.kill(os.getpid(), signal.SIGKILL)
+def write_back():
+    libc.syncfs(os.open(".", os.O_RDONLY))
+    time.sleep(0.3) # syncfs does not wait for the replies of a FUSE mount.
 def daemonize():
     parent = os.getpid()
     if os.fork() != 0:
@@ -30,7 +33,7 @@ func TestKilledMapperWithoutDescriptorLeavesPreviousRevision(t *testing.T) {
 	old := strings.Repeat("A", 8192)
 	for name, program := range map[string]string{
 		"daemon":       "address = map_document(); daemonize(); store_half(address)",
-		"written-back": `store_half(map_document(), lambda: libc.syncfs(os.open(".", os.O_RDONLY)))`,
+		"written-back": `store_half(map_document(), write_back)`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := useSharedCluster(t)

@@ -106,7 +106,8 @@ func refreshHandle(input *fuse.GetAttrIn, handle *client.Handle) (err error) {
 
 // lacksGrowth reports whether the handle of the open node n has advanced beyond the kernel's size.
 func (n *node) lacksGrowth() bool {
-	return n.handle.GetStat().Size > n.kernelSize.lower && n.handle.GetAdvanceCounts() != filestate.AdvanceCounts{}
+	// GetStat is last, because it visits every handle of the file.
+	return n.handle.GetAdvanceCounts() != filestate.AdvanceCounts{} && n.handle.GetStat().Size > n.kernelSize.lower
 }
 
 // lacksAdvance reports whether the kernel has to be told of an advance of the open node n.

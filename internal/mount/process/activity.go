@@ -98,7 +98,24 @@ func (t Thread) isExiting() bool { return bytes.HasPrefix(t.readFile("statm"), [
 
 // IsKilled reports whether t is exiting because of a signal.
 func (t Thread) IsKilled() bool {
-	return t.isExiting() && unix.WaitStatus(t.readStatNumber(exitCodeIndex)).Signaled()
+	return t.isExiting() && (unix.WaitStatus(t.readStatNumber(exitCodeIndex)).Signaled() || t.hasFatalSignalPending())
+}
+
+// hasFatalSignalPending recognizes a kill of a process whose exit code the mount may not read. The kernel leaves such a signal
+// pending, unless it dumps core. The flag alone is also set for the other threads of a process that calls exit.
+func (t Thread) hasFatalSignalPending() bool {
+	const signaled = 0x400 // PF_SIGNALED
+	if t.readStatNumber(flagsIndex)&signaled == 0 {
+		return false
+	}
+	content := t.readFile("status")
+	parseMask := func(name string) (mask uint64) {
+		_, text, _ := bytes.Cut(content, []byte("\n"+name+":"))
+		_, _ = fmt.Sscanf(string(text), "%x", &mask)
+		return mask
+	}
+	const harmless = 1<<(unix.SIGCHLD-1) | 1<<(unix.SIGCONT-1) | 1<<(unix.SIGURG-1) | 1<<(unix.SIGWINCH-1)
+	return parseMask("ShdPnd")&^(parseMask("SigBlk")|parseMask("SigIgn")|parseMask("SigCgt")|harmless) != 0
 }
 
 // IsForkOf reports whether the exiting process t descends from ancestor and has not called execve,

@@ -45,6 +45,7 @@ func TestOrphanOfSubreaperMayDescendFromMarkedProcess(t *testing.T) {
 		orphan := runInHolder("echo $(" + program + " >/dev/null & echo $!)")
 		require.False(t, orphan.IsDescendantOf(holder), program)
 		require.True(t, family.traceLineage(orphan).mayInclude(holder), program)
+		require.True(t, orphan.hasMarkerOf(holder), program)
 	}
 
 	sibling, runInSibling := startShell(t)
@@ -52,5 +53,6 @@ func TestOrphanOfSubreaperMayDescendFromMarkedProcess(t *testing.T) {
 	require.False(t, family.traceLineage(child).mayInclude(holder))
 	sibling.MarkTree()
 	require.Equal(t, sibling, child.getMarker().root)
+	require.False(t, child.hasMarkerOf(holder))
 	require.False(t, family.traceLineage(child).mayInclude(holder))
 }

@@ -1,0 +1,38 @@
+package test
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+)
+
+// startClusterWithoutTracing starts mounts that, like those of an ordinary user, may not inspect another user's processes.
+func startClusterWithoutTracing(t *testing.T) *fixture {
+	skipUnlessRoot(t)
+	wrapper := filepath.Join(t.TempDir(), "duplexfs")
+	script := fmt.Sprintf("#!/bin/sh\nexec setpriv --bounding-set=-sys_ptrace %s \"$@\"\n", devclustertest.BuildBinary(t))
+	require.NoError(t, exec.Command("sh", "-c", `printf %s "$1" > "$0" && chmod +x "$0"`, wrapper, script).Run()) // A fork of this process would keep the file busy.
+	return startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Binary: wrapper})
+}
+
+// overwriteHalf makes a process of another user overwrite half of a new file, and then run ending.
+func (f *fixture) overwriteHalf(name, ending string) {
+	f.hosts[0].runScript("printf AAAA > " + name + "; chmod 666 " + name + "; " + formatPython(`
+os.setuid(1001)
+os.write(os.open("`+name+`", os.O_WRONLY), b"BB")
+`+ending) + " || true")
+}
+
+func TestKillOfUntraceableWriterLeavesPreviousRevision(t *testing.T) {
+	f := startClusterWithoutTracing(t)
+	f.overwriteHalf("killed", "os.kill(os.getpid(), signal.SIGKILL)")
+	f.overwriteHalf("terminated", "os.kill(os.getpid(), signal.SIGTERM)")
+	f.overwriteHalf("exited", "threading.Thread(target=os._exit, args=[0]).start(); time.sleep(60)")
+	f.waitForTree(tree{"killed": "AAAA", "killed.conflict": "BBAA", "terminated": "AAAA", "terminated.conflict": "BBAA", "exited": "BBAA"})
+}
