@@ -2,6 +2,7 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -57,11 +58,12 @@ func TestKnownBugRenameDuringExportDeletesOldKeyFirst(t *testing.T) {
 	devclustertest.ExpectViolation(t, "K29", violation)
 }
 
-func TestKnownBugDirectoryRenameRestoresDeletedObject(t *testing.T) {
+func TestKnownBugRenameOfLargeDirectoryRestoresDeletedObject(t *testing.T) {
 	f := startMinimalCluster(t)
 	f.importObject("case/erased", "erased")
-	f.importObject("case/kept", "kept")
-	f.hosts[0].runScript("mv case imported; mv imported case")
+	for index := range 1001 { // more than one page
+		f.putObject(fmt.Sprint("case/kept", index), "")
+	}
 	f.runTool("sync", f.directory)
 	f.setStoreFaults(control.Faults{
 		Rules: []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix}}, // the scan

@@ -18,6 +18,9 @@ func (c *call) renameEntry(ctx context.Context, request *protocol.RenameRequest)
 	if err := cmp.Or(c.checkLocation(request.Source), c.checkLocation(request.Target)); err != nil {
 		return nil, err
 	}
+	if _, err := c.getDirectory(ctx, makeOrigin(c.identity), request.Source.Directory); err == nil { // The mutation reports a refusal.
+		c.Syncer.CheckRenameSource(ctx, request.Source)
+	}
 	var replaced model.InodeID
 	reply, err := c.runMutation(ctx, &mutation{
 		operation: namespace.Rename.ID, command: &namespace.RenameCommand{Request: *request},

@@ -22,6 +22,8 @@ type Syncer interface {
 	PruneSubdirectories(ctx context.Context, parent model.InodeID) error
 	// PreparePage imports what a page of a listing lacks: the keys, or the attributes of their objects.
 	PreparePage(ctx context.Context, request *protocol.ReadDirectoryRequest) error
+	// CheckRenameSource imports the deletes of the objects that a rename of location would move, as far as it can in bounded time.
+	CheckRenameSource(ctx context.Context, location model.Location)
 	// NoteOpen schedules a rate-limited check of a name that is in use, which heals a lost event.
 	// It does not block, and reports false if the caller must use CheckName instead.
 	NoteOpen(location model.Location) bool

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
@@ -14,7 +15,11 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
-const exportPollInterval = 5 * time.Millisecond
+const (
+	exportPollInterval = 5 * time.Millisecond
+	// renameCheckTimeout keeps a key that the store does not serve from blocking its rename.
+	renameCheckTimeout = 3 * time.Second
+)
 
 // CheckName returns once the entry at location reflects the bucket as of the call.
 func (s *Service) CheckName(ctx context.Context, location model.Location) error {
@@ -47,6 +52,15 @@ func (s *Service) CheckResolvedName(ctx context.Context, location model.Location
 	return s.nameChecks.Do(ctx, location, func() error {
 		return s.recordCheck(location, func() error { return s.engine.CheckResolvedName(ctx, location, prefix) })
 	})
+}
+
+// CheckRenameSource implements mountserver.Syncer.
+func (s *Service) CheckRenameSource(ctx context.Context, location model.Location) {
+	ctx, cancel := context.WithTimeout(ctx, renameCheckTimeout)
+	defer cancel()
+	if err := s.engine.ImportDeletesOfSource(ctx, location); err != nil {
+		slog.Debug("a rename proceeds without a check for deletes", "name", location.Name, "error", err)
+	}
 }
 
 // ListDirectory returns once directory is listed. With refresh it compares it with the bucket again.
