@@ -15,10 +15,7 @@ func TestRenameDoesNotRestoreDeletedObject(t *testing.T) {
 		f.importObject(key, key)
 	}
 	f.runTool("sync", f.directory)
-	f.setStoreFaults(control.Faults{
-		Rules: []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix}}, // the scan
-		Feed:  control.FeedFaults{Stalled: true},
-	})
+	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
 	f.deleteObject("case/sub/erased")
 	f.deleteObject("single")
 	require.NoError(t, f.hosts[0].Rename("case", "moved"))

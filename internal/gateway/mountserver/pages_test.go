@@ -44,6 +44,7 @@ func (s *fakeSyncer) CheckName(ctx context.Context, _ model.Location) error {
 	return nil
 }
 
+func (*fakeSyncer) CheckRenameSource(context.Context, model.Location)               {}
 func (*fakeSyncer) Admit(context.Context, statemachine.ShardID) error               { return nil }
 func (*fakeSyncer) AdmitExport(context.Context, statemachine.ShardID, uint64) error { return nil }
 func (s *fakeSyncer) NeedsCheck(model.Location) bool                                { return s.isStale.Load() }
