@@ -196,6 +196,9 @@ func (m *model) applyToPath(o operation) prediction {
 	case "unlink":
 		m.removePath(o.Path)
 	case "rename":
+		if o.NewPath == o.Path { // The kernel sends no request.
+			break
+		}
 		m.saveBeforeRename(target, m.files[o.NewPath] != nil)
 		for _, h := range target.handles {
 			isRelated := m.caller.isOrDescendsFrom(h.opener) || h.opener.isOrDescendsFrom(m.caller) && m.hasProcess(func(other *process) bool { return other == h.opener })

@@ -218,8 +218,10 @@ func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequ
 		return 0, err
 	}
 	stat := reply.Snapshot.Stat
-	c.markRotatedAppenders(thread, stat.Inode, 0)
-	c.rotations.recordRename(model.FileRef{Location: reply.Location, Inode: stat.Inode}, startTime)
+	if request.Source != request.Target { // The kernel sends such a request if the two lookups gave different nodes.
+		c.markRotatedAppenders(thread, stat.Inode, 0)
+		c.rotations.recordRename(model.FileRef{Location: reply.Location, Inode: stat.Inode}, startTime)
+	}
 	c.expireFilesAt(request.Target)
 	c.observeStat(reply.Location, stat)
 	return stat.ChangeTime, c.awaitNames(stat.Kind, reply.Location, request.Source)
@@ -229,7 +231,7 @@ func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequ
 // never-saved source that would replace a file, because the target would otherwise have no object.
 func (c *Client) saveBeforeRename(thread process.Thread, request *protocol.RenameRequest) error {
 	for _, changed := range c.listHandles(func(h *Handle) bool {
-		return h.file.Ref.Location == request.Source && !h.file.IsUnlinked && h.state.IsDirty()
+		return h.file.Ref.Location == request.Source && request.Source != request.Target && !h.file.IsUnlinked && h.state.IsDirty()
 	}) {
 		renamer := writer{thread.GetProcess(), noOwner}
 		changed.file.mutex.Lock()

@@ -52,6 +52,8 @@ type draft struct {
 	retained uint64
 	// isOvertaken means that the only change is a truncation, and that it would remove bytes that were saved after it.
 	isOvertaken bool
+	// wasTouched means that the phase was Touched until its modification time was published.
+	wasTouched bool
 	// hasProvisionalSave means that the gateway may publish a truncation of the base when the lease ends.
 	hasProvisionalSave bool
 	// deferredMask selects the deferredAttributes that the next save sets.
@@ -75,7 +77,7 @@ func (d *draft) Size() uint64 { return d.size }
 // TakeModifyTime ends the phase Touched, and returns the time that the caller must publish.
 func (d *draft) TakeModifyTime() int64 {
 	if d.phase == Touched {
-		d.phase = Clean
+		d.phase, d.wasTouched = Clean, true
 	}
 	return d.modifyTime
 }

@@ -118,7 +118,7 @@ func (h *Handle) followSave(saver *Handle, request *protocol.SaveRequest, saved 
 		}
 	default:
 		// h has a truncation that saver did not see. It does not remove bytes that were written later.
-		rebased := h.rebaseOnto(*saved)
+		rebased, emptyDraft := h.rebaseOnto(*saved), h.findEmptyDraft()
 		if h.changeIndex < saver.changeIndex && h.isTruncated() {
 			for _, write := range request.Writes {
 				rebased.addWrite(write, request.Append)
@@ -127,7 +127,9 @@ func (h *Handle) followSave(saver *Handle, request *protocol.SaveRequest, saved 
 				rebased.setSize(request.Size)
 			}
 		}
-		h.replaceDraft(rebased, &h.advanceCounts.Replacements)
+		if h.replaceDraft(rebased, &h.advanceCounts.Replacements); h.HasWrites() {
+			h.emptyDraft = emptyDraft
+		}
 	}
 }
 

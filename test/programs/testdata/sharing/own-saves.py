@@ -1,4 +1,5 @@
-"""A program does not conflict with itself or its children. Each expected result is that of ext4."""
+"""A program does not conflict with itself or its children. Each expected result is that of ext4,
+unless that mixes two rewrites."""
 
 import subprocess
 
@@ -22,7 +23,22 @@ for original in None, b"", b"the old content":
         else:
             os.close(os.open(H0 / "f", TRUNCATE))
         os.write(first, b"12")
-        assert_equal(b"12" + expected[2:], read_descriptor(first))
+        assert_equal(b"12", read_descriptor(first))
+        os.close(first)
+        tree = read_tree()
+        # The truncation loses the race together with the write.
+        winner = (original or b"") + expected if script and ">>" in script else expected
+        assert_equal([winner, b"12"] if expected else [b"12"], [tree[name] for name in sorted(tree)])
+        for path in H0.iterdir():
+            path.unlink()
+
+        # A write builds on the bytes that its handle has read.
+        if original is not None:
+            (H0 / "f").write_bytes(original)
+        first = os.open(H0 / "f", TRUNCATE)
+        run_shell(script or "true")
+        assert_equal(expected, read_descriptor(first))
+        os.pwrite(first, b"12", 0)
         os.close(first)
         assert_equal({"f": b"12" + expected[2:]}, read_tree())
         os.unlink(H0 / "f")
