@@ -17,14 +17,15 @@ import (
 )
 
 const (
-	lateWriteFault  = 4
-	writeFaultCount = 5
+	lateWriteFault     = 4
+	repeatedWriteFault = 5
+	writeFaultCount    = 6
 )
 
 var (
 	errNoSuchKey       = status.Errorf(status.NotFound, "no such key")
-	errConditionFailed = status.Errorf(status.Stale, "the condition failed")
-	errThrottled       = status.Errorf(status.Overloaded, "throttled")
+	errConditionFailed = bucket.NewRefusalError(status.Stale, "the condition failed")
+	errThrottled       = bucket.NewRefusalError(status.Overloaded, "throttled")
 	errTimeout         = bucket.NewTimeoutError("the write timed out")
 )
 
@@ -213,6 +214,8 @@ func (b *modelBucket) writeConditionally(name, key string, condition bucket.Cond
 		case lateWriteFault:
 			b.lateWrites = append(b.lateWrites, applyLater)
 			return errTimeout
+		case repeatedWriteFault: // a load balancer loses the reply, and sends the request again
+			_ = apply()
 		}
 		return apply()
 	})
