@@ -70,3 +70,18 @@ func TestUploadThatCompletesDuringARefusalIsKept(t *testing.T) {
 	f.setStoreFaults(control.Faults{})
 	f.waitForTree(tree{"doc": "file", "doc.conflict": "upload"})
 }
+
+func TestPermanentDeleteOfTheLastVersionGivesNoOlderOneItsName(t *testing.T) {
+	f, _ := startProxiedCluster(t)
+	f.hosts[0].writeFile("other", "keeps the directory")
+	_, err := f.bucket.PutMultipart(t.Context(), "scan", []byte("first"), func() {})
+	require.NoError(t, err)
+	f.importObject("scan", "second")
+	versionID := *f.headObject("scan").VersionId
+	require.NoError(t, f.hosts[0].Unlink("scan"))
+	f.waitForTree(tree{"other": "keeps the directory"})
+	f.deleteVersionPermanently("scan", versionID)
+	f.restartFirstGateway()
+	// Nothing shows any more whether the upload completed before or after the delete.
+	f.waitForTree(tree{"other": "keeps the directory", "scan.conflict": "first"})
+}

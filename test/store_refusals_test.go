@@ -1,12 +1,14 @@
 package test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
@@ -69,4 +71,48 @@ func TestRedirectDuringTheProbeDisablesNothing(t *testing.T) {
 	f.hosts[0].writeFile("large", large)
 	f.waitForTree(tree{"large": large})
 	require.True(t, isPutRedirected.Load() && isCompletionRedirected.Load())
+}
+
+func TestBucketThatExcludesServedKeysFromVersioningIsRefused(t *testing.T) {
+	f, proxy := startProxiedCluster(t, "--queue-url=")
+	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Has("versioning") {
+			_, _ = io.WriteString(writer, "<VersioningConfiguration><Status>Enabled</Status><ExcludedPrefixes><Prefix>work/*</Prefix></ExcludedPrefixes></VersioningConfiguration>")
+		} else {
+			proxy.store.ServeHTTP(writer, request)
+		}
+	})
+	gateway := f.cluster.Gateways[0]
+	gateway.Kill()
+	_ = gateway.Restart(t.Context()) // it can exit before or after it reports that it has started
+	f.waitUntil(func() error {
+		if log := gateway.ReadLogTail(20); gateway.IsRunning() || !strings.Contains(log, `excludes "work/*" from versioning`) {
+			return fmt.Errorf("the gateway has not exited with the cause: %s", log)
+		}
+		return nil
+	})
+	proxy.resetHandler()
+	require.NoError(t, gateway.Restart(t.Context()))
+}
+
+// The proxy behaves as MinIO does: it takes any POST of this type for a form upload.
+func TestLargeObjectWithTheTypeOfAFormIsExported(t *testing.T) {
+	f, proxy := startProxiedCluster(t)
+	const contentType = "multipart/form-data; boundary=x"
+	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost && strings.Contains(strings.ToLower(request.Header.Get("Content-Type")), "multipart/form-data") {
+			writeStoreError(writer, http.StatusBadRequest, "BadRequest")
+		} else {
+			proxy.store.ServeHTTP(writer, request)
+		}
+	})
+	_, err := f.bucket.SDK.PutObject(t.Context(), &s3.PutObjectInput{
+		Bucket: f.bucket.Bucket, Key: f.bucket.GetFullKey("form"), Body: strings.NewReader("old"), ContentType: new(contentType),
+	})
+	require.NoError(t, err)
+	f.waitForTree(tree{"form": "old"})
+	large := generateContent(1, 9<<20)
+	f.hosts[0].writeFile("form", large)
+	f.waitForTree(tree{"form": large})
+	require.Equal(t, "application/octet-stream", *f.headObject("form").ContentType)
 }

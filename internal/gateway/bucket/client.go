@@ -69,7 +69,9 @@ type Client struct {
 	// bucketPath is "/name" in path style and "" in virtual-hosted style.
 	bucketPath string
 	// capabilities is nil while a required probe is outstanding.
-	capabilities  atomic.Pointer[Capabilities]
+	capabilities atomic.Pointer[Capabilities]
+	// defaultKMSKey is that of a write that inherits none. It is nil before the probe.
+	defaultKMSKey atomic.Pointer[string]
 	isUnversioned atomic.Bool
 	isQueuePaused atomic.Bool
 }

@@ -23,6 +23,9 @@ const DigestName = "md5chksum"
 const (
 	storageClassHeader = "x-amz-storage-class"
 
+	// The lengths, with quotes, of an MD5 ETag and of the one that MinIO's HEAD gives an encrypted directory marker.
+	plainETagLength, sealedETagLength = 34, 98
+
 	userPrefix = "x-amz-meta-"
 	// maxUserMetadataBytes is S3's limit on the total length of user metadata names and values.
 	maxUserMetadataBytes = 2048
@@ -222,6 +225,9 @@ func decodeObject(key string, header http.Header) *Object {
 	object := &Object{ObjectRef: model.ObjectRef{Key: key, Version: getVersionID(header), ETag: quoteETag(header.Get("Etag"))}}
 	object.Size, _ = strconv.ParseUint(header.Get("Content-Length"), 10, 64)
 	object.LastModified, _ = http.ParseTime(header.Get("Last-Modified"))
+	if strings.HasSuffix(key, "/") && len(object.ETag) == sealedETagLength { // MinIO's listings and writes report only its end
+		object.ETag = `"` + object.ETag[sealedETagLength-plainETagLength+1:]
+	}
 	object.Metadata.ContentType = header.Get("Content-Type")
 	object.TagCount = int(parseUint32(header.Get("X-Amz-Tagging-Count"), 10, 0))
 	for name, values := range header {

@@ -5,7 +5,9 @@ import (
 	"crypto/md5"
 	"encoding/xml"
 	"errors"
+	"log/slog"
 	"strconv"
+	"strings"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -44,7 +46,14 @@ func (c *Client) CreateUpload(ctx context.Context, key string, metadata *Metadat
 	var result struct {
 		UploadID string `xml:"UploadId"`
 	}
-	if _, err := c.store.sendForXML(ctx, request, &result); err != nil {
+	_, err := c.store.sendForXML(ctx, request, &result)
+	// MinIO takes a POST of this type for a form upload.
+	if status.Is(err, status.InvalidArgument) && metadata != nil && strings.HasPrefix(strings.ToLower(metadata.ContentType), "multipart/form-data") {
+		slog.Warn("the store refuses the content type in a multipart upload, so the new version gets the default", "key", key, "content_type", metadata.ContentType)
+		retyped := *metadata
+		retyped.ContentType = DefaultContentType
+		return c.CreateUpload(ctx, key, &retyped)
+	} else if err != nil {
 		return nil, err
 	}
 	if result.UploadID == "" {

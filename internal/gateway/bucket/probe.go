@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"net/http"
 	"path"
+	"slices"
+	"strings"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -38,10 +40,12 @@ type Capabilities struct {
 	FlatKeys bool
 	// UploadsRankByStart means that a multipart upload never becomes current over a write that followed its start.
 	UploadsRankByStart bool
+	// CopiesEncryptedParts means that UploadPartCopy gives the right bytes with server-side encryption.
+	CopiesEncryptedParts bool
 }
 
 // allCapabilities are those of Amazon S3, which a Client without Config.RequireProbe assumes.
-var allCapabilities = Capabilities{true, true, true, true, true, true, true, true}
+var allCapabilities = Capabilities{true, true, true, true, true, true, true, true, true}
 
 // GetCapabilities returns the result of Probe. While a required probe is outstanding or versioning is
 // suspended, it and every write also return status.Unavailable.
@@ -83,6 +87,7 @@ func (c *Client) Probe(ctx context.Context) error {
 	} else if err != nil {
 		return fmt.Errorf("probe bucket %q: %w", c.config.Bucket, err)
 	}
+	c.defaultKMSKey.Store(&p.defaultKMSKey)
 	c.capabilities.Store(&found)
 	if found != allCapabilities {
 		slog.Warn("the store lacks some features of Amazon S3; using safe equivalents", "capabilities", fmt.Sprintf("%+v", found))
@@ -120,6 +125,11 @@ func (p *prober) findCapabilities(ctx context.Context) (found Capabilities, err 
 			return found, err
 		}
 	}
+	// Exports work without this capability, so a test that keeps failing must not stop the gateway.
+	found.CopiesEncryptedParts, err = retryTest(ctx, func() (bool, error) { return p.copiesEncryptedParts(ctx) })
+	if failure, isFailure := errors.AsType[*Error](err); isTransient(err) && (!isFailure || failure.HTTPStatus != http.StatusInternalServerError) {
+		return found, err
+	}
 	return found, nil
 }
 
@@ -137,11 +147,23 @@ func (c *Client) MonitorVersioning(ctx context.Context) {
 func (c *Client) CheckVersioning(ctx context.Context) error {
 	request := c.newBucketRequest(getBucketVersioning, c.config.Bucket)
 	request.addSubresource("versioning")
-	var result struct{ Status string }
+	var result struct {
+		Status string
+		// ExcludedPrefixes is an extension of MinIO. Each is a pattern with the wildcards * and ?.
+		ExcludedPrefixes []string `xml:"ExcludedPrefixes>Prefix"`
+	}
 	if _, err := c.store.sendForXML(ctx, request, &result); err != nil {
 		return err
 	}
-	c.isUnversioned.Store(result.Status != "Enabled")
+	excludedIndex := slices.IndexFunc(result.ExcludedPrefixes, func(pattern string) bool {
+		literal := pattern[:strings.IndexAny(pattern+"*", "*?")]
+		return strings.HasPrefix(literal, c.config.Prefix) || strings.HasPrefix(c.config.Prefix, literal)
+	})
+	c.isUnversioned.Store(result.Status != "Enabled" || excludedIndex >= 0)
+	if excludedIndex >= 0 {
+		return status.Errorf(status.Unsupported, "bucket %q excludes %q from versioning, so an export could destroy an object: remove that exclusion, or serve another --prefix",
+			c.config.Bucket, result.ExcludedPrefixes[excludedIndex])
+	}
 	if result.Status != "Enabled" {
 		return status.Errorf(status.Unsupported, "bucket %q has versioning status %q, expected \"Enabled\": snapshot reads and conflict copies need old versions",
 			c.config.Bucket, result.Status)
@@ -165,6 +187,8 @@ var errProbeObjectChanged = status.Errorf(status.Unavailable, "a delayed request
 type prober struct {
 	client *Client
 	key    string
+	// defaultKMSKey is that of a write that inherits none.
+	defaultKMSKey string
 }
 
 // probeWrite replaces or deletes current under condition.
@@ -272,6 +296,9 @@ func (p *prober) ranksUploadsByStart(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	current, headErr := p.client.Head(ctx, p.key, "")
+	if headErr == nil {
+		p.defaultKMSKey = current.Metadata.Headers[kmsKeyHeader]
+	}
 	return err == nil && headErr == nil && current.Version == later.Version, headErr
 }
 

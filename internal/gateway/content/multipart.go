@@ -60,13 +60,32 @@ func planParts(extents model.Extents, size uint64) []partPlan {
 	return plans
 }
 
+// planSafeParts is planParts, but transfers every byte if the store would corrupt a part that it copies.
+func (s *Service) planSafeParts(ctx context.Context, snapshot *model.Snapshot, metadata *bucket.Metadata) ([]partPlan, error) {
+	plans, isChecked := planParts(snapshot.Extents, snapshot.Stat.Size), map[model.ObjectRef]bool{}
+	for _, plan := range plans {
+		if plan.object == nil || isChecked[*plan.object] {
+			continue
+		}
+		isChecked[*plan.object] = true
+		if canCopy, err := s.bucket.CanCopyParts(ctx, plan.object, metadata); !canCopy {
+			return planParts(nil, snapshot.Stat.Size), err
+		}
+	}
+	return plans, nil
+}
+
 func (s *Service) uploadInParts(ctx context.Context, upload *Upload, metadata *bucket.Metadata) (model.ObjectRef, error) {
 	defer s.startPinning(ctx, upload.Snapshot.Extents)()
+	plans, err := s.planSafeParts(ctx, upload.Snapshot, metadata)
+	if err != nil {
+		return model.ObjectRef{}, err
+	}
 	multipart, err := s.bucket.CreateUpload(ctx, upload.Key, metadata)
 	if err != nil {
 		return model.ObjectRef{}, err
 	}
-	written, err := s.completeUpload(ctx, upload, multipart)
+	written, err := s.completeUpload(ctx, upload, multipart, plans)
 	if err != nil {
 		abortContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
 		defer cancel()
@@ -77,8 +96,8 @@ func (s *Service) uploadInParts(ctx context.Context, upload *Upload, metadata *b
 	return written, err
 }
 
-func (s *Service) completeUpload(ctx context.Context, upload *Upload, multipart *bucket.MultipartUpload) (model.ObjectRef, error) {
-	parts, err := s.sendParts(ctx, upload, multipart)
+func (s *Service) completeUpload(ctx context.Context, upload *Upload, multipart *bucket.MultipartUpload, plans []partPlan) (model.ObjectRef, error) {
+	parts, err := s.sendParts(ctx, upload, multipart, plans)
 	if err != nil {
 		return model.ObjectRef{}, err
 	}
@@ -90,7 +109,7 @@ func (s *Service) completeUpload(ctx context.Context, upload *Upload, multipart 
 }
 
 // sendParts fails with status.Stale as soon as the upload is obsolete.
-func (s *Service) sendParts(ctx context.Context, upload *Upload, multipart *bucket.MultipartUpload) ([]bucket.Part, error) {
+func (s *Service) sendParts(ctx context.Context, upload *Upload, multipart *bucket.MultipartUpload, plans []partPlan) ([]bucket.Part, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer startRepeating(ctx, obsolescenceCheckInterval, func(ctx context.Context) {
@@ -101,7 +120,6 @@ func (s *Service) sendParts(ctx context.Context, upload *Upload, multipart *buck
 	share := s.partBudget.openShare()
 	defer share.close()
 
-	plans := planParts(upload.Snapshot.Extents, upload.Snapshot.Stat.Size)
 	parts := make([]bucket.Part, len(plans))
 	var senders sync.WaitGroup
 	for index, plan := range plans {

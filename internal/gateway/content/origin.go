@@ -10,19 +10,25 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
-// selectOrigin returns the version whose metadata upload inherits: upload.Replaced, own, or nil.
+// selectOrigin returns the version whose metadata upload inherits: upload.Replaced, own, or nil. It has the encryption of either.
 func (s *Service) selectOrigin(ctx context.Context, upload *Upload, own *model.ObjectRef, needsTags bool) (origin *bucket.Object, isReplaced bool, err error) {
 	var replaced *bucket.Object
 	if !upload.KeepAttributes {
-		if replaced, err = s.readReplacedMetadata(ctx, upload); err != nil || hasClientMetadata(replaced) {
-			return replaced, true, err
+		if replaced, err = s.readReplacedMetadata(ctx, upload); err != nil {
+			return nil, false, err
 		}
 	}
-	origin, err = s.readMetadata(ctx, own, needsTags || replaced != nil)
-	if replaced != nil && !hasClientMetadata(origin) {
-		return replaced, true, err
+	origin, err = s.readMetadata(ctx, own, !hasClientMetadata(replaced) && (needsTags || replaced != nil))
+	if err != nil || replaced == nil {
+		return origin, false, err
 	}
-	return origin, false, err
+	if origin != nil {
+		s.bucket.ShareEncryption(&origin.Metadata, &replaced.Metadata)
+	}
+	if hasClientMetadata(replaced) || !hasClientMetadata(origin) {
+		return replaced, true, nil
+	}
+	return origin, false, nil
 }
 
 // readReplacedMetadata is readMetadata for upload.Replaced. Once the name is vacant in the bucket too, a

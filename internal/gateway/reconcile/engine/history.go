@@ -145,7 +145,9 @@ func (e *Engine) auditVersions(ctx context.Context, state keyState, announced []
 		if isShadowed && err == nil {
 			mode := keytable.ImportShadowed
 			if deletion := state.Record.History.FindBurial(above.ID, suspect.ID); deletion != nil && index == 1 && !deletion.IsInferred {
-				mode = keytable.ImportRestored
+				if mode, err = e.selectBurialMode(ctx, state.Name, deletion, suspect.ID); err != nil {
+					return err
+				}
 			}
 			err = e.recoverVersion(ctx, state.Key, suspect.ID, mode)
 		}
@@ -154,6 +156,20 @@ func (e *Engine) auditVersions(ctx context.Context, state keyState, announced []
 		state.auditDeadline = 0
 	}
 	return err
+}
+
+// selectBurialMode gives suspect its name back only if it is newer than the version of deletion. If a client
+// has permanently deleted that version, suspect can be any older one.
+func (e *Engine) selectBurialMode(ctx context.Context, key string, deletion *keytable.Deletion, suspect model.VersionID) (keytable.ImportMode, error) {
+	mode, isBelowSuspect := keytable.ImportShadowed, false
+	err := e.Store.ScanHistory(ctx, key, func(version *bucket.Version) bool {
+		if isBelowSuspect && deletion.IsDeleteOf(version.Version) {
+			mode = keytable.ImportRestored
+		}
+		isBelowSuspect = isBelowSuspect || version.Version == suspect
+		return mode != keytable.ImportRestored
+	})
+	return mode, err
 }
 
 // isRefusalOverdue reports whether err is a refusalError, and the audits of key have met one for auditRefusalTimeout.

@@ -23,6 +23,11 @@ func (h *History) HasMarker(marker model.VersionID) bool {
 	return slices.ContainsFunc(h.Deletions, func(deletion Deletion) bool { return deletion.Marker == hash })
 }
 
+// IsDeleteOf reports whether the gateway meant to delete version.
+func (d *Deletion) IsDeleteOf(version model.VersionID) bool {
+	return d.Replaced == hashVersion(version)
+}
+
 func (h *History) addDeletion(txn *statemachine.Txn, deletion Deletion) {
 	deletion.Generation = getGeneration(txn)
 	h.Deletions = append(h.Deletions, deletion)
