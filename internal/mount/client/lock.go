@@ -251,6 +251,7 @@ func (c *Client) isHolder(inode model.InodeID, lock model.Lock) bool {
 	return holder != nil && len(holder.ranges) > 0
 }
 
+// advanceAfterGrant also makes the end of granted save h, unless that is nil.
 func (h *Handle) advanceAfterGrant(granted *grant, reply *protocol.FileReply, wasLocked bool) error {
 	ctx := h.client.getContext()
 	err := h.advanceToGranted(ctx, reply, wasLocked)
@@ -260,7 +261,7 @@ func (h *Handle) advanceAfterGrant(granted *grant, reply *protocol.FileReply, wa
 	if err == nil && h.client.config.Strict {
 		err = h.advanceToNewest(ctx, wasLocked)
 	}
-	if err == nil && h.state.IsWritable() {
+	if err == nil && granted != nil && h.state.IsWritable() {
 		h.client.guards.recordUse(granted, h)
 	}
 	return err
@@ -290,8 +291,12 @@ func (h *Handle) advanceProcessHandles(holder *lockHolder, granted *grant, reply
 		h.client.guards.recordUse(granted, other)
 	}
 	for _, other := range outdated {
+		guard := granted
+		if other.opener != granted.thread.GetProcess() { // It can have another process's unfinished writes. A use makes it guarded.
+			guard = nil
+		}
 		// A handle that has failed reports that at its own next use.
-		if err := other.advanceAfterGrant(granted, reply, wasLockedByHandle[other]); isOutcomeUnknown(err) {
+		if err := other.advanceAfterGrant(guard, reply, wasLockedByHandle[other]); isOutcomeUnknown(err) {
 			return err
 		}
 	}
@@ -303,11 +308,11 @@ func (h *Handle) needsAdvance() bool {
 	return !h.state.IsAt(h.file.Newest.Revision) || h.isBehindSibling()
 }
 
-// listProcessHandles returns the other handles of h's file that are writable or need an advance, and that the
-// process of thread has opened, inherited or received.
+// listProcessHandles returns the other handles of h's file that the process of thread has opened, and those
+// that it has inherited or received and that need an advance.
 func (h *Handle) listProcessHandles(thread process.Thread) []*Handle {
 	locker := thread.GetProcess()
-	candidates := h.file.listHandles(func(other *Handle) bool { return other != h && (other.state.IsWritable() || other.needsAdvance()) })
+	candidates := h.file.listHandles(func(other *Handle) bool { return other != h && (other.opener == locker || other.needsAdvance()) })
 	isForeign := func(other *Handle) bool { return other.opener != locker }
 	frontEnd := h.client.frontEnd.Load()
 	if frontEnd == nil || !slices.ContainsFunc(candidates, isForeign) {

@@ -114,8 +114,13 @@ func (fs *fileSystem) expireAttributes(locked *description) {
 			delete(fs.open.attributeCachers, cacher)
 		}
 	}
-	for _, target := range fs.open.byInode[locked.node.stat.Inode] {
-		if !target.hasChanged() {
+	// The attributes of a file with many waiters are no longer cached, or each grant would notify the kernel of them all.
+	const maxCachingNodeCount = 64
+	nodes := fs.open.byInode[locked.node.stat.Inode]
+	for _, target := range nodes {
+		if len(nodes) > maxCachingNodeCount {
+			fs.noteChange(target.watch)
+		} else if !target.hasChanged() {
 			fs.device.InvalidateAttributes(target.id)
 		}
 	}

@@ -13,7 +13,7 @@ assert_equal(b"old content", read_descriptor(reader))
 (H0 / "g").write_bytes(b"new")
 
 fcntl.fcntl(locked, fcntl.F_OFD_SETLK, struct.pack("hhqqq", fcntl.F_RDLCK, 0, 0, 0, 0))
-wait_for_child(start_child(lambda: fcntl.lockf(os.open(H1 / "f", os.O_RDONLY), fcntl.LOCK_SH)))
+wait_for_child(start_child(lambda: os.close(reader) or fcntl.lockf(os.open(H1 / "f", os.O_RDONLY), fcntl.LOCK_SH)))
 assert_equal([b"new", b"old content"], [read_descriptor(locked), read_descriptor(reader)])
 
 fcntl.lockf(locked, fcntl.LOCK_SH)
