@@ -204,6 +204,9 @@ func (h *Handle) Release(description Description) (isLast bool) {
 	}
 	c.startDeferredClose(&deferredClose{file: ref, isSaving: isSaving, guarded: h.listOtherFiles(guarded)}, func(ctx context.Context) (err error) {
 		for _, unlock := range unlocks {
+			for _, saved := range slices.Concat(guarded, []*Handle{h}) {
+				saved.interruptIfMapperKilled()
+			}
 			if err = h.unlockRange(ctx, unlock); isOutcomeUnknown(err) {
 				return err
 			}

@@ -118,6 +118,8 @@ type Handle struct {
 	awaitsRead bool
 	// hasMappedStores means that the unsaved changes include stores to a shared mapping.
 	hasMappedStores bool
+	// rewriteDeadline, on clock.Now, postpones the save of O_APPEND writes that follow a truncation under a lock. Otherwise it is 0.
+	rewriteDeadline time.Duration
 }
 
 // OpenFile opens the newest revision of a file. If the caller has just looked it up, it passes the

@@ -16,12 +16,15 @@ func (h *Handle) interruptIfKilled(thread process.Thread, killed writer, isUnloc
 		handles = h.client.listHandles(func(other *Handle) bool { return other.state.IsDirty() })
 	}
 	for _, handle := range handles {
-		mayShareMapping := killed.process.IsForkOf(handle.opener)
-		handle.file.mutex.Lock()
-		if handle.isChangedBy(killed) || handle.hasMappedStores && mayShareMapping || len(handle.writers) == 0 && handle.opener == killed.process {
-			handle.state.Interrupt()
-		}
-		handle.file.mutex.Unlock()
+		handle.interruptChangesOf(killed, killed.process.IsForkOf(handle.opener))
+	}
+}
+
+func (h *Handle) interruptChangesOf(killed writer, mayShareMapping bool) {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	if h.isChangedBy(killed) || h.hasMappedStores && mayShareMapping || len(h.writers) == 0 && h.opener == killed.process {
+		h.state.Interrupt()
 	}
 }
 

@@ -2,7 +2,6 @@ package client
 
 import (
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 
 // The exit of a process with a mapping and no descriptor sends no request that names it, and sends none at all
 // if the kernel has written its pages back earlier. So the mount watches the processes that can store to a mapping.
+// It also watches each process that rewrites a file, because a direct descriptor of an io_uring ends without a Flush too.
 
 // heirSearchDelay lets the last close arrive that usually follows an exit, which spares a search of /proc.
 const heirSearchDelay = 50 * time.Millisecond
@@ -24,22 +24,35 @@ type mapperTable struct {
 
 type mapper struct {
 	watch *process.ExitWatch
+	// handles is true for those that the process can have mapped, and false for those that it has only written.
 	// Invariant: handles is not empty while the mapper is in the table.
-	handles map[*Handle]struct{}
+	handles map[*Handle]bool
 }
 
 // RecordMapper notes that the process of thread can store to a shared mapping of the writable handle h.
 func (h *Handle) RecordMapper(thread process.Thread) {
-	table, id := &h.client.mappers, thread.GetProcess()
+	id := thread.GetProcess()
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
+	h.watchProcess(id, true)
+}
+
+// watchRewriter follows a change of h by the process id. It requires file.mutex.
+func (h *Handle) watchRewriter(id process.Thread) {
+	if h.state.IsRewriting() {
+		h.watchProcess(id, false)
+	}
+}
+
+func (h *Handle) watchProcess(id process.Thread, isMapper bool) {
+	table := &h.client.mappers
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if id == 0 || h.referenceCount == 0 {
 		return
 	}
 	if table.mappers[id] == nil {
-		added := &mapper{id.WatchExit(), map[*Handle]struct{}{}}
+		added := &mapper{id.WatchExit(), map[*Handle]bool{}}
 		if added.watch == nil {
 			return
 		}
@@ -49,7 +62,7 @@ func (h *Handle) RecordMapper(thread process.Thread) {
 		table.mappers[id] = added
 		go h.client.followMapper(id, added) // removeHandle ends it.
 	}
-	table.mappers[id].handles[h] = struct{}{}
+	table.mappers[id].handles[h] = isMapper || table.mappers[id].handles[h]
 }
 
 // followMapper applies the exit of a mapper, and then watches the forks that have inherited its mappings.
@@ -59,11 +72,11 @@ func (c *Client) followMapper(id process.Thread, followed *mapper) {
 	}
 	table := &c.mappers
 	table.mutex.Lock()
-	handles := slices.Collect(maps.Keys(followed.handles))
+	handles := maps.Clone(followed.handles)
 	table.mutex.Unlock()
 	if followed.watch.IsKilled() {
-		for _, handle := range handles {
-			handle.interruptMappedStores()
+		for handle, isMapper := range handles {
+			handle.interruptChangesOf(writer{id, noOwner}, isMapper)
 		}
 	}
 	table.mutex.Lock()
@@ -74,11 +87,11 @@ func (c *Client) followMapper(id process.Thread, followed *mapper) {
 	if followed.watch.Close(); clock.Sleep(c.ctx, heirSearchDelay) != nil {
 		return
 	}
-	for _, handle := range handles {
+	for handle, isMapper := range handles {
 		handle.file.mutex.Lock()
 		isOpen, inode := handle.referenceCount > 0, handle.file.Ref.Inode
 		handle.file.mutex.Unlock()
-		if isOpen {
+		if isOpen && isMapper {
 			for _, fork := range process.ListForksWithMapping(uint64(inode)) {
 				handle.RecordMapper(fork)
 			}
@@ -88,25 +101,19 @@ func (c *Client) followMapper(id process.Thread, followed *mapper) {
 
 // interruptIfMapperKilled covers the exits that followMapper has not applied yet.
 func (h *Handle) interruptIfMapperKilled() {
-	var watches []*process.ExitWatch
+	watches, isMapper := map[process.Thread]*process.ExitWatch{}, map[process.Thread]bool{}
 	table := &h.client.mappers
 	table.mutex.Lock()
-	for _, candidate := range table.mappers {
-		if _, hasMapped := candidate.handles[h]; hasMapped {
-			watches = append(watches, candidate.watch)
+	for id, candidate := range table.mappers {
+		if hasMapped, isWatched := candidate.handles[h]; isWatched {
+			watches[id], isMapper[id] = candidate.watch, hasMapped
 		}
 	}
 	table.mutex.Unlock()
-	if slices.ContainsFunc(watches, (*process.ExitWatch).IsKilled) {
-		h.interruptMappedStores()
-	}
-}
-
-func (h *Handle) interruptMappedStores() {
-	h.file.mutex.Lock()
-	defer h.file.mutex.Unlock()
-	if h.hasMappedStores {
-		h.state.Interrupt()
+	for id, watch := range watches {
+		if watch.IsKilled() {
+			h.interruptChangesOf(writer{id, noOwner}, isMapper[id])
+		}
 	}
 }
 

@@ -107,6 +107,7 @@ func (h *Handle) joinWriters(ctx context.Context, options OpenOptions) error {
 	defer h.file.mutex.Unlock()
 	if options.Truncate {
 		h.state.Resize(0, time.Now().UnixNano())
+		h.watchRewriter(h.opener)
 		if held := h.client.guards.findNewGrant(options.Thread, h); held != nil { // The unlock saves it, as after ftruncate.
 			h.client.guards.recordUse(held, h)
 			h.writers = []writer{{process: h.opener}}

@@ -13,6 +13,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/mount/filestate"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -24,7 +25,10 @@ const (
 
 	// appendSaveDelay leaves the save time to publish O_APPEND writes within 250 ms.
 	appendSaveDelay = 150 * time.Millisecond
-	maxUploadCount  = 8
+	// lockedRewriteDelay is the time without a change after which a rewrite by O_APPEND writes under a lock is
+	// saved before the unlock. A daemon never unlocks its PID file.
+	lockedRewriteDelay = 10 * time.Second
+	maxUploadCount     = 8
 	// Above softBufferLimit in all open segments, a segment is uploaded once it has minSegmentBytes.
 	// Above hardBufferLimit, writers first upload the oldest segments of any file.
 	softBufferLimit = 8 << 20
@@ -149,10 +153,21 @@ func (h *Handle) changeContent(caller Caller, offset uint64, change func(context
 	defer h.file.mutex.Unlock()
 	h.recordFailure(err)
 	h.showChanges()
-	if offset == AppendOffset && h.appendTimer == nil {
+	if caller.Thread != 0 {
+		h.watchRewriter(changer.process)
+	}
+	h.scheduleAppendSave(offset == AppendOffset)
+	return err
+}
+
+// scheduleAppendSave follows a change. It requires file.mutex.
+func (h *Handle) scheduleAppendSave(isAppend bool) {
+	if isAppend && h.appendTimer == nil {
 		h.appendTimer = time.AfterFunc(appendSaveDelay, h.saveAppends)
 	}
-	return err
+	if h.rewriteDeadline != 0 || !isAppend && h.state.IsRewriting() && h.isOwnerLocking() {
+		h.rewriteDeadline = clock.Now() + lockedRewriteDelay
+	}
 }
 
 func (h *Handle) recordWriter(changer writer, isAppend bool) {
@@ -171,10 +186,18 @@ func (h *Handle) recordWriter(changer writer, isAppend bool) {
 }
 
 func (h *Handle) saveAppends() {
-	err := h.saveChanges(h.client.getContext())
+	h.operation.Lock()
+	defer h.operation.Unlock()
+	h.file.mutex.Lock()
+	isPostponed := clock.Now() < h.rewriteDeadline
+	h.file.mutex.Unlock()
+	var err error
+	if !isPostponed {
+		_, err = h.publishDraft(h.client.getContext(), nil)
+	}
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	if (isOutcomeUnknown(err) || errors.Is(err, errLockLost) && h.state.NeedsSave()) && h.appendTimer != nil && h.client.ctx.Err() == nil {
+	if (isPostponed || isOutcomeUnknown(err) || errors.Is(err, errLockLost) && h.state.NeedsSave()) && h.appendTimer != nil && h.client.ctx.Err() == nil {
 		h.appendTimer.Reset(appendSaveDelay)
 	}
 }
@@ -241,6 +264,7 @@ func (h *Handle) forgetWriters() {
 		h.appendTimer.Stop()
 	}
 	h.appendTimer, h.writers, h.isStreaming, h.hasMappedStores = nil, nil, false, false
+	h.rewriteDeadline = 0
 }
 
 // resolveSegments turns the extents that refer to a segment into inline extents, in place.

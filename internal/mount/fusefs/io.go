@@ -83,28 +83,40 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		err = fs.removePrivileges(&input.InHeader, opened.handle.GetStat())
 	}
-	isComplete := true
-	if err == nil && input.Flags&syscall.O_APPEND != 0 {
+	isComplete, isSynchronous := true, opened.isDirect && input.Flags&syscall.O_DSYNC != 0
+	if err == nil && isAppend(input, opened) {
 		isComplete, err = opened.handle.Append(caller, data, func() uint64 { return getCallLength(input) })
-	} else if err == nil && isAppendAtOldSize(input, opened) {
-		err = fs.writeAtEnd(input, opened, caller, data)
 	} else if err == nil {
-		err = opened.handle.WriteAt(caller, data, offset)
+		err = fs.writeAtOffset(input, opened, caller, data)
+		isComplete = isSynchronous && opened.finishSynchronousPiece(input)
 	}
 	if err == nil {
 		fs.recordKernelSize(opened, input.Offset+uint64(len(data)))
 	}
-	if err == nil && isComplete && opened.isDirect && input.Flags&syscall.O_DSYNC != 0 {
+	if err == nil && isComplete && isSynchronous {
 		err = opened.handle.Sync(caller.Thread)
 	}
 	return uint32(len(data)), fs.convertError(err)
+}
+
+// isAppend reports whether input is an O_APPEND write. The kernel also passes that flag for a call with RWF_NOAPPEND.
+func isAppend(input *fuse.WriteIn, opened *description) bool {
+	return input.Flags&syscall.O_APPEND != 0 &&
+		(input.Offset == opened.handle.GetStat().Size || !getThread(&input.InHeader).HasWriteFlag(unix.RWF_NOAPPEND))
+}
+
+func (fs *fileSystem) writeAtOffset(input *fuse.WriteIn, opened *description, caller client.Caller, data []byte) error {
+	if isAppendAtOldSize(input, opened) {
+		return fs.writeAtEnd(input, opened, caller, data)
+	}
+	return opened.handle.WriteAt(caller, data, input.Offset)
 }
 
 // isAppendAtOldSize reports whether input belongs to a write with RWF_APPEND that advances its handle. The kernel
 // has taken the offset from the size before that advance, and does not pass the flag on.
 func isAppendAtOldSize(input *fuse.WriteIn, opened *description) bool {
 	thread, continuesAppend := getThread(&input.InHeader), input.Offset > 0 && input.Offset == opened.movedAppendEnd.Load()
-	return (continuesAppend || opened.handle.HasNewGrant(thread)) && thread.IsAppendingByFlag()
+	return (continuesAppend || opened.handle.HasNewGrant(thread)) && thread.HasWriteFlag(unix.RWF_APPEND)
 }
 
 func (fs *fileSystem) writeAtEnd(input *fuse.WriteIn, opened *description, caller client.Caller, data []byte) error {

@@ -32,6 +32,9 @@ type description struct {
 	isWritable bool
 	// movedAppendEnd is where the kernel continues after a piece that writeAtEnd has moved, or 0.
 	movedAppendEnd atomic.Uint64
+	// isOptionallyDirect means that the description would also work with the page cache.
+	isOptionallyDirect bool
+	synchronousCall    atomic.Pointer[synchronousCall]
 }
 
 func newOpenOptions(header *fuse.InHeader, flags uint32) client.OpenOptions {
@@ -59,6 +62,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	}
 	options := newOpenOptions(header, input.Flags)
 	watch := fs.watchChanges(&options)
+	defer fs.cacheForRing(header, out)
 
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
@@ -184,7 +188,9 @@ func (fs *fileSystem) addDescription(target *node, handle *client.Handle, watch 
 	prefersDirect := writes && flags&syscall.O_DSYNC == 0 || !writes && target.hasChanged()
 	canMapDirect := flags&syscall.O_ACCMODE == syscall.O_WRONLY || fs.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
 	appends := writes && flags&syscall.O_APPEND != 0 // The kernel splits a cached write at a page boundary.
-	isDirect := prefersDirect && canMapDirect || appends || handle != target.handle || failpoint.IsDisabled(failpoint.SnapshotReads)
+	needsDirect := appends || handle != target.handle || failpoint.IsDisabled(failpoint.SnapshotReads)
+	added.isOptionallyDirect = prefersDirect && canMapDirect && !needsDirect && flags&openFlagExecute == 0
+	isDirect := prefersDirect && canMapDirect || needsDirect
 	if isDirect {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
@@ -203,6 +209,7 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 	}
 	options := newOpenOptions(header, input.Flags)
 	watch := fs.watchChanges(&options)
+	defer fs.cacheForRing(header, &out.OpenOut)
 	var location model.Location
 	var handle *client.Handle
 	err := fs.runAtName(input.NodeId, name, header, func(current model.Location) (err error) {

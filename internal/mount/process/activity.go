@@ -98,7 +98,13 @@ func (t Thread) isExiting() bool { return bytes.HasPrefix(t.readFile("statm"), [
 
 // IsKilled reports whether t is exiting because of a signal.
 func (t Thread) IsKilled() bool {
-	return t.isExiting() && (unix.WaitStatus(t.readStatNumber(exitCodeIndex)).Signaled() || t.hasFatalSignalPending())
+	return t.isExiting() && (isCausedBySignal(unix.WaitStatus(t.readStatNumber(exitCodeIndex))) || t.hasFatalSignalPending())
+}
+
+// isCausedBySignal includes the status with which a runtime such as the JVM exits from its own handler of a termination signal.
+func isCausedBySignal(status unix.WaitStatus) bool {
+	const signalStatusBase = 128
+	return status.Signaled() || slices.Contains([]unix.Signal{unix.SIGHUP, unix.SIGINT, unix.SIGTERM}, unix.Signal(status.ExitStatus()-signalStatusBase))
 }
 
 // hasFatalSignalPending recognizes a kill of a process whose exit code the mount may not read. The kernel leaves such a signal

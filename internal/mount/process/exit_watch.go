@@ -39,7 +39,7 @@ func (w *ExitWatch) IsKilled() bool {
 	if conn, err := w.file.SyscallConn(); err == nil {
 		_ = conn.Control(func(descriptor uintptr) {
 			if unix.IoctlPidfdInfo(int(descriptor), &info) == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0 {
-				isKilled = unix.WaitStatus(info.Exit_code).Signaled()
+				isKilled = isCausedBySignal(unix.WaitStatus(info.Exit_code))
 			}
 		})
 	}

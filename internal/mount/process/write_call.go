@@ -27,8 +27,8 @@ func (t Thread) getWriteCall() Call {
 	return call
 }
 
-// IsAppendingByFlag reports whether t is known to be blocked in a pwritev2 with RWF_APPEND.
-func (t Thread) IsAppendingByFlag() bool {
+// HasWriteFlag reports whether t is known to be blocked in a pwritev2 with flag, a unix.RWF_ bit.
+func (t Thread) HasWriteFlag(flag uint64) bool {
 	const flagsIndex = 6 // after the call's number and five arguments
 	if t.getWriteCall()[0] != unix.SYS_PWRITEV2 {
 		return false
@@ -38,7 +38,7 @@ func (t Thread) IsAppendingByFlag() bool {
 		return false
 	}
 	flags, _ := strconv.ParseUint(fields[flagsIndex], 0, 64)
-	return flags&unix.RWF_APPEND != 0
+	return flags&flag != 0
 }
 
 // GetWriteLength returns the number of bytes of the write or writev in which t is blocked, or 0 if that is unknown.

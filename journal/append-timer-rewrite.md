@@ -1,0 +1,10 @@
+# The O_APPEND timer published half of a rewrite
+
+- **Case:** clients/14. **Found by** the independent test of the clients.
+- **Symptom:** a program opened a file with `a+`, locked it, truncated it, and was killed while it wrote. The half replaced the file, with no conflict copy.
+- **Cause:** two rules meet: appends are published within 250 ms, and a killed writer's rewrite is not published. The timer saved the truncation too.
+- **Fix:** after a change other than an append under a lock on the file, the timer waits for the unlock, or for 10 s without a change. Without that bound,
+  a daemon that writes its PID file in the same way, and never unlocks it, would show the previous PID for ever.
+- **Open:** without a lock on the file, the calls are those of a program that empties its own log and goes on appending, which must be published within 250 ms.
+- **Cost:** such appends appear up to 10 s after the last one, if the program neither saves nor unlocks.
+- **Tests:** `TestAppendTimerDoesNotPublishRewriteUnderLock`, `TestAppendAfterTruncationIsPublishedWithoutUnlock`, `TestKnownBugAppendTimerPublishesRewriteWithoutLock`.

@@ -1,0 +1,96 @@
+package test
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+)
+
+func TestSynchronousWriteOfSeveralRequestsIsSavedOnce(t *testing.T) {
+	skipUnlessRoot(t)
+	useSharedCluster(t).runPython(`
+def check_revisions():
+    while not is_finished[0]:
+        with open(remote + "doc", "rb") as file:
+            require_equal(os.pread(file.fileno(), 1, 0), os.pread(file.fileno(), 1, size - 1))
+
+size, is_finished = 8 << 20, mmap.mmap(-1, 1)
+write_file(local + "doc", b"A" * size)
+reader, descriptor = start_process(check_revisions), os.open(local + "doc", os.O_WRONLY)
+try:
+    for letter in (b"B", b"C", b"D"):
+        require_equal(os.pwritev(descriptor, [letter * size], 0, os.RWF_DSYNC), size)
+        require_equal(read_file(remote + "doc"), letter * size)
+finally:
+    is_finished[0] = 1
+join_processes([reader])`)
+}
+
+func TestWriteWithNoAppendFlagKeepsItsOffset(t *testing.T) {
+	skipUnlessRoot(t)
+	useSharedCluster(t).runPython(`
+RWF_NOAPPEND = 0x20
+write_file(local + "log", b"0123456789")
+descriptor, expected = os.open(local + "log", os.O_WRONLY | os.O_APPEND), b"01XX456789end"
+try:
+    os.pwritev(descriptor, [b"XX"], 2, RWF_NOAPPEND)
+except OSError as error:
+    require_equal(error.errno, errno.ENOTSUP)  # before Linux 6.9
+    expected = b"0123456789end"
+os.pwrite(descriptor, b"end", 0)
+os.close(descriptor)
+require_equal(read_file(remote + "log"), expected)`)
+}
+
+func TestExitFromTerminationHandlerLeavesThePreviousRevision(t *testing.T) {
+	f := useSharedCluster(t)
+	f.runPython(`
+def overwrite_half(name, exit_status):
+    os.write(os.open(local + name, os.O_WRONLY), b"BB")
+    run_threads(lambda: os._exit(exit_status))
+
+for name, exit_status in (("terminated", 143), ("interrupted", 130), ("failed", 1)):
+    write_file(local + name, b"AAAA")
+    os.waitpid(start_process(overwrite_half, name, exit_status), 0)`)
+	f.waitForTree(tree{"terminated": "AAAA", "terminated.conflict": "BBAA", "interrupted": "AAAA", "interrupted.conflict": "BBAA", "failed": "BBAA"})
+}
+
+// killedAppender truncates doc, appends to it, and is killed once a later append to another file has been published.
+const killedAppender = `
+def rewrite_half(operation):
+    descriptor = os.open(local + "doc", os.O_RDWR | os.O_APPEND)
+    fcntl.flock(descriptor, operation)
+    os.ftruncate(descriptor, 0)
+    os.write(descriptor, b"half")
+    for expected in (b"x", b"xx"):
+        os.write(os.open(local + "log", os.O_WRONLY | os.O_APPEND | os.O_CREAT), b"x")
+        while read_file(remote + "log") != expected:
+            time.sleep(0.01)
+    os.kill(os.getpid(), 9)
+
+write_file(local + "doc", b"previous")
+`
+
+func TestAppendTimerDoesNotPublishRewriteUnderLock(t *testing.T) {
+	f := useSharedCluster(t)
+	f.runPython(killedAppender + "os.waitpid(start_process(rewrite_half, fcntl.LOCK_EX), 0)")
+	f.waitForTree(tree{"doc": "previous", "doc.conflict": "half", "log": "xx"})
+}
+
+func TestAppendAfterTruncationIsPublishedWithoutUnlock(t *testing.T) {
+	f := useSharedCluster(t)
+	f.hosts[0].writeFile("pid", "previous")
+	file := f.hosts[0].openFile("pid", os.O_RDWR|os.O_APPEND)
+	require.NoError(t, errors.Join(file.Lock(exclusiveFlock), file.Truncate(0), file.WriteRange(0, []byte("current"))))
+	f.waitForObject("pid", "current")
+}
+
+func TestKnownBugAppendTimerPublishesRewriteWithoutLock(t *testing.T) {
+	devclustertest.ExpectViolation(t, "clients/14", useSharedCluster(t).findViolation("previous", killedAppender+`
+os.waitpid(start_process(rewrite_half, fcntl.LOCK_UN), 0)
+print(read_file(remote + "doc").decode())`))
+}
