@@ -46,12 +46,11 @@ func (o *recoverOptions) recoverCluster(ctx context.Context, call systemCall) er
 		o.Lost = append(o.Lost, uint64(id))
 	}
 	o.ReportProgress = func(step string) { fmt.Fprintln(os.Stderr, step) }
-	report, err := admin.NewClient(call.client.Router).Recover(ctx, o.RecoveryOptions)
-	if err != nil {
-		return err
+	o.PrintReport = func(report *admin.RecoveryReport) (err error) {
+		for _, file := range auditLogs {
+			err = errors.Join(err, report.AddAuditLog(file))
+		}
+		return errors.Join(err, call.printReport(report, report.Print))
 	}
-	for _, file := range auditLogs {
-		err = errors.Join(err, report.AddAuditLog(file))
-	}
-	return errors.Join(err, call.printReport(report, report.Print))
+	return admin.NewClient(call.client.Router).Recover(ctx, o.RecoveryOptions)
 }

@@ -8,21 +8,22 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 )
 
 const (
 	// counterGap exceeds the inode, lease and message numbers that a lost majority can have used unseen.
-	counterGap        = 1 << 32
-	deleteBatchLength = 256
+	counterGap          = 1 << 32
+	recoveryBatchLength = 64
 )
 
 var recoveryMethod = rpc.NewMethod[recoveryRequest, recoveryReply](710, "admin.recover_shard")
@@ -34,6 +35,8 @@ type RecoveryOptions struct {
 	IsDryRun bool
 	// ReportProgress receives the name of each step as it begins.
 	ReportProgress func(step string)
+	// PrintReport receives the result. Until it succeeds, the cluster keeps the report for the next run.
+	PrintReport func(*RecoveryReport) error
 }
 
 // RecoveryReport is the result of Recover.
@@ -44,6 +47,7 @@ type RecoveryReport struct {
 	// ExportedCount counts the saves that the bucket lacked and now has under their keys. Exceptions lists the others.
 	ExportedCount int             `json:"exported_saves"`
 	Exceptions    []RecoveredSave `json:"exceptions"`
+	UndeletedKeys []UndeletedKey  `json:"undeleted_keys"`
 	// DoubtfulChanges is the result of AddAuditLog.
 	DoubtfulChanges []AuditedChange `json:"doubtful_changes"`
 }
@@ -69,116 +73,141 @@ type AuditedChange struct {
 // recovery is one run of Recover.
 type recovery struct {
 	*Client
-	mutex  sync.Mutex
-	report RecoveryReport
+	// mutex serializes the handlers of replies.
+	mutex sync.Mutex
 	// completeUntil has the shards that lost their majority.
 	completeUntil map[statemachine.ShardID]int64
 	counterFloor  uint64
-	savedKeys     map[string]bool
-	obsolete      []model.ObjectRef
 }
 
 // Recover restores service after shards have lost their majority. A surviving replica can contradict
 // the other shards, so all of them write what they have to the bucket and then start empty, as a
 // new cluster on that bucket would. After an interruption it can run again.
-func (c *Client) Recover(ctx context.Context, options RecoveryOptions) (*RecoveryReport, error) {
+func (c *Client) Recover(ctx context.Context, options RecoveryOptions) error {
 	plan, err := c.caller.PlanQuorums(ctx, options.Lost)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if len(plan.Survivors) == 0 && c.GetStatus(ctx).unrecoveredCount == 0 {
-		return nil, errors.New("no shard has lost its majority: see duplexfs status, and duplexfs node remove for a gateway that is gone")
+		return errors.New("no shard has lost its majority: see duplexfs status, and duplexfs node remove for a gateway that is gone")
 	}
-	run := &recovery{Client: c, completeUntil: map[statemachine.ShardID]int64{}, savedKeys: map[string]bool{}}
-	run.report = RecoveryReport{IsDryRun: options.IsDryRun, Shards: []RecoveredShard{}, Exceptions: []RecoveredSave{}, DoubtfulChanges: []AuditedChange{}}
+	run := &recovery{Client: c, completeUntil: map[statemachine.ShardID]int64{}}
 	if options.IsDryRun {
 		for _, survivor := range plan.Survivors {
 			run.completeUntil[survivor.Shard] = survivor.LastCommandTime
 		}
-		return run.finishReport(), nil
+		report := newRecoveryReport()
+		report.IsDryRun, report.Shards = true, append(report.Shards, run.listRecoveredShards()...)
+		return options.PrintReport(report)
 	}
+	var report *storedReport
+	exports := newExportPlan(run)
 	for _, step := range []struct {
-		name string
-		run  func() error
+		name     string
+		isExport bool
+		run      func() error
 	}{
-		{"restoring quorums", func() error { return c.caller.RestoreQuorums(ctx, plan) }},
-		{"waiting for leases to expire", func() error { return run.runStep(ctx, stepSuspend) }},
-		{"exporting saves", func() error { return run.runStep(ctx, stepExport) }},
-		{"exporting deletes", func() error { return run.deleteObsolete(ctx) }},
-		{"clearing shards", func() error { return run.runStep(ctx, stepClear) }},
-		{"resuming service", func() error { return run.runStep(ctx, stepResume) }},
-		{"restoring extended attributes", func() error { return run.runStep(ctx, stepAnnotate) }},
+		{"restoring quorums", false, func() error { return c.caller.RestoreQuorums(ctx, plan) }},
+		{"waiting for leases to expire", false, func() (err error) {
+			if err = run.callShards(ctx, recoveryRequest{Step: stepSuspend}, run.addSuspension); err == nil {
+				report, err = run.readReport(ctx)
+			}
+			return err
+		}},
+		{"exporting saves", true, func() error { return exports.exportSaves(ctx) }},
+		{"exporting deletes", true, func() error { return exports.deleteObsolete(ctx) }},
+		{"storing the report", true, func() error { return run.storeExportReport(ctx, &exports.report, report.RecoveryReport) }},
+		{"clearing shards", false, func() error { return run.clearShards(ctx) }},
+		{"resuming service", false, func() error { return run.callShards(ctx, recoveryRequest{Step: stepResume}, nil) }},
+		{"restoring extended attributes", false, func() error { return run.callShards(ctx, recoveryRequest{Step: stepAnnotate}, nil) }},
+		{"printing the report", false, func() error { return run.deliverReport(ctx, options.PrintReport) }},
 	} {
+		if step.isExport && report.isExported { // some shards can be cleared already
+			continue
+		}
 		options.ReportProgress(step.name)
 		if err := step.run(); err != nil {
-			return nil, fmt.Errorf("%s failed; run duplexfs recover again: %w", step.name, err)
-		}
-	}
-	return run.finishReport(), nil
-}
-
-// runStep returns once step is complete on every data shard.
-func (r *recovery) runStep(ctx context.Context, step recoveryStep) error {
-	group, ctx := errgroup.WithContext(ctx)
-	counterFloor := r.counterFloor
-	for index := range r.router.ShardCount() {
-		request := &recoveryRequest{Shard: statemachine.ShardID(index + 1), Step: step, CounterFloor: counterFloor}
-		group.Go(func() error {
-			for hasMore := true; hasMore; hasMore = len(request.Cursor) > 0 {
-				reply, err := membership.CallShard(ctx, r.router, request.Shard, recoveryMethod, request)
-				if err != nil {
-					return fmt.Errorf("shard %d: %w", request.Shard, err)
-				}
-				request.Cursor = reply.Cursor
-				r.addReply(request.Shard, reply)
-			}
-			return nil
-		})
-	}
-	return group.Wait()
-}
-
-func (r *recovery) addReply(shard statemachine.ShardID, reply *recoveryReply) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if known, isBehind := r.completeUntil[shard]; isBehind || reply.Suspension.IsBehind {
-		r.completeUntil[shard] = max(known, reply.Suspension.LastCommandTime, reply.LastChangeTime)
-	}
-	r.counterFloor = max(r.counterFloor, reply.HighestCounter+counterGap)
-	r.obsolete = append(r.obsolete, reply.Obsolete...)
-	for _, save := range reply.Saves {
-		if r.savedKeys[save.Key] = true; save == (RecoveredSave{Key: save.Key}) {
-			r.report.ExportedCount++
-		} else {
-			r.report.Exceptions = append(r.report.Exceptions, save)
-		}
-	}
-}
-
-// deleteObsolete follows the exports of all shards, so the old key of a renamed file outlives the creation of its new one.
-func (r *recovery) deleteObsolete(ctx context.Context) error {
-	if err := r.runStep(ctx, stepListDeletes); err != nil {
-		return err
-	}
-	obsolete := slices.DeleteFunc(r.obsolete, func(version model.ObjectRef) bool { return r.savedKeys[version.Key] })
-	for batch := range slices.Chunk(obsolete, deleteBatchLength) {
-		request := &recoveryRequest{Shard: model.RootDirectory.Home(), Step: stepDelete, Obsolete: batch}
-		if _, err := membership.CallShard(ctx, r.router, request.Shard, recoveryMethod, request); err != nil {
-			return err
+			return fmt.Errorf("%s failed; run duplexfs recover again: %w", step.name, err)
 		}
 	}
 	return nil
 }
 
-func (r *recovery) finishReport() *RecoveryReport {
-	for shard := statemachine.ShardID(1); int(shard) <= r.router.ShardCount(); shard++ {
-		if nanoseconds, isBehind := r.completeUntil[shard]; isBehind && nanoseconds == 0 {
-			r.report.Shards = append(r.report.Shards, RecoveredShard{Shard: shard})
-		} else if isBehind {
-			r.report.Shards = append(r.report.Shards, RecoveredShard{shard, time.Unix(0, nanoseconds).UTC()})
+func (r *recovery) addSuspension(request *recoveryRequest, reply *recoveryReply) {
+	if reply.Suspension.IsBehind {
+		r.completeUntil[request.Shard] = reply.Suspension.LastCommandTime
+	}
+	r.counterFloor = max(r.counterFloor, reply.HighestCounter+counterGap)
+}
+
+func (r *recovery) clearShards(ctx context.Context) error {
+	if err := r.callShards(ctx, recoveryRequest{Step: stepClear, CounterFloor: r.counterFloor}, nil); err != nil {
+		return err
+	}
+	return r.storeRootRows(ctx, namespace.ReportRow{Name: exportedRowName})
+}
+
+// deliverReport deletes the stored report once printReport has succeeded.
+func (r *recovery) deliverReport(ctx context.Context, printReport func(*RecoveryReport) error) error {
+	report, err := r.readReport(ctx)
+	if err == nil {
+		err = printReport(report.RecoveryReport)
+	}
+	if err != nil {
+		return err
+	}
+	return r.storeRows(ctx, report.deletions)
+}
+
+// replyHandler runs under recovery.mutex. It may be nil.
+type replyHandler func(*recoveryRequest, *recoveryReply)
+
+// runOnShards calls run concurrently for every data shard.
+func (r *recovery) runOnShards(ctx context.Context, run func(context.Context, statemachine.ShardID) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for index := range r.router.ShardCount() {
+		group.Go(func() error { return run(ctx, statemachine.ShardID(index+1)) })
+	}
+	return group.Wait()
+}
+
+// callShard returns once the step of request is complete on its shard.
+func (r *recovery) callShard(ctx context.Context, request recoveryRequest, handleReply replyHandler) error {
+	for hasMore := true; hasMore; hasMore = len(request.Cursor) > 0 {
+		reply, err := membership.CallShard(ctx, r.router, request.Shard, recoveryMethod, &request)
+		if err != nil {
+			return fmt.Errorf("shard %d: %w", request.Shard, err)
+		}
+		if request.Cursor = reply.Cursor; handleReply != nil {
+			r.mutex.Lock()
+			handleReply(&request, reply)
+			r.mutex.Unlock()
 		}
 	}
-	return &r.report
+	return nil
+}
+
+// callShards is callShard for every data shard.
+func (r *recovery) callShards(ctx context.Context, template recoveryRequest, handleReply replyHandler) error {
+	return r.runOnShards(ctx, func(ctx context.Context, shard statemachine.ShardID) error {
+		request := template
+		request.Shard = shard
+		return r.callShard(ctx, request, handleReply)
+	})
+}
+
+// sendBatches sends each shard its items, in their order.
+func sendBatches[Item any](ctx context.Context, r *recovery, items map[statemachine.ShardID][]Item, makeRequest func([]Item) recoveryRequest, handleReply replyHandler) error {
+	return r.runOnShards(ctx, func(ctx context.Context, shard statemachine.ShardID) error {
+		for batch := range slices.Chunk(items[shard], recoveryBatchLength) {
+			request := makeRequest(batch)
+			request.Shard = shard
+			if err := r.callShard(ctx, request, handleReply); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // AddAuditLog adds the changes in an audit log that are later than the last surviving one of their
@@ -226,10 +255,18 @@ func (r *RecoveryReport) Print(output io.Writer) {
 		fmt.Fprintln(output, "\nThese saves are not under their keys.\nKEY\tRESULT")
 	}
 	for _, save := range r.Exceptions {
-		if save.LossCause != "" {
-			fmt.Fprintf(output, "%s\tlost: %s\n", quoteText(save.Key), quoteText(save.LossCause))
-		} else {
-			fmt.Fprintf(output, "%s\tconflict copy: %s\n", quoteText(save.Key), quoteText(save.ConflictKey))
+		var results []string
+		for _, part := range [][2]string{{"conflict copy", save.ConflictKey}, {"still at", save.SourceKey}, {"lost", save.LossCause}, {"refused", save.RefusalCause}} {
+			if part[1] != "" {
+				results = append(results, part[0]+": "+quoteText(part[1]))
+			}
 		}
+		fmt.Fprintf(output, "%s\t%s\n", quoteText(save.Key), strings.Join(results, "; "))
+	}
+	if len(r.UndeletedKeys) > 0 {
+		fmt.Fprintln(output, "\nThese objects remain, although their files were renamed, replaced or removed.\nKEY\tCAUSE")
+	}
+	for _, key := range r.UndeletedKeys {
+		fmt.Fprintf(output, "%s\t%s\n", quoteText(key.Key), quoteText(key.Cause))
 	}
 }

@@ -3,10 +3,12 @@ package admin
 import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple recoveryRequest recoveryReply RecoveredSave
+//msgp:vartuple recoveryRequest recoveryReply inspectedKey exportOrder exportResult RecoveredSave UndeletedKey
 //msgp:replace statemachine.ShardID with:uint32
 
 // recoveryStep is one step of Client.Recover on one shard. Each can be repeated.
@@ -14,12 +16,19 @@ type recoveryStep uint8
 
 const (
 	stepSuspend recoveryStep = iota
+	stepScanDirectories
+	stepInspectMarkedKeys
+	stepListDepartures
+	stepScanFiles
+	stepInspectKeys
+	stepStoreAnnotations
 	stepExport
-	stepListDeletes
 	stepDelete
 	stepClear
 	stepResume
 	stepAnnotate
+	stepStoreReport
+	stepReadReport
 )
 
 type recoveryRequest struct {
@@ -28,7 +37,12 @@ type recoveryRequest struct {
 	// Cursor is that of the previous reply.
 	Cursor       []byte
 	CounterFloor uint64
-	Obsolete     []model.ObjectRef
+	// Each of the rest belongs to one or two steps.
+	Obsolete []model.ObjectRef
+	Selected []model.InodeID
+	Keys     []string
+	Orders   []exportOrder
+	Rows     []namespace.ReportRow
 }
 
 type recoveryReply struct {
@@ -36,17 +50,61 @@ type recoveryReply struct {
 	Cursor         []byte
 	Suspension     statemachine.Suspension
 	HighestCounter uint64
-	LastChangeTime int64
-	Saves          []RecoveredSave
-	// Obsolete lists the versions whose files were deleted or renamed.
-	Obsolete []model.ObjectRef
+	Remainder      namespace.Remainder
+	Keys           []inspectedKey
+	Departures     []namespace.Departure
+	// Results has one element for each of recoveryRequest.Orders.
+	Results   []exportResult
+	Undeleted []UndeletedKey
+	Rows      []namespace.ReportRow
 }
 
-// RecoveredSave is a save that a surviving replica had and the bucket lacked.
+// inspectedKey is the current version of a key, and what the key's record knows about it.
+type inspectedKey struct {
+	// Current has only its key if that is absent.
+	Current model.ObjectRef
+	// IsKnown means that the record has Current, or the intent that created it. The other fields are zero otherwise.
+	IsKnown    bool
+	IsReleased bool
+	IsUnlinked bool
+	IsLate     bool
+	Owner      *keytable.Owner
+}
+
+// exportOrder names an entry of a suspended shard, and the version that its export may replace.
+type exportOrder struct {
+	Location model.Location
+	// Prefix is that of the current path of the entry's directory.
+	Prefix string
+	// Replaceable is nil if the current version keeps the key. It has no version if the key must be absent.
+	Replaceable *model.ObjectRef
+	// NeedsBackup means that Replaceable must be copied to a conflict key first.
+	NeedsBackup bool
+}
+
+type exportResult struct {
+	Save RecoveredSave
+	// Stored is the current version that has all bytes of the entry, or nil.
+	Stored *model.ObjectRef
+	// Backup is the copy of exportOrder.Replaceable, or nil.
+	Backup *model.ObjectRef
+}
+
+// RecoveredSave is a save that a surviving replica had and the bucket lacked, or an object that such a save replaced.
 type RecoveredSave struct {
 	Key string `json:"key"`
-	// ConflictKey is set if the key has a version that the replica does not know.
+	// ConflictKey is set if the bytes are in a conflict copy.
 	ConflictKey string `json:"conflict_key,omitempty"`
-	// LossCause is set if the bytes of the save no longer exist.
+	// LossCause is set if some bytes or attributes of the save are missing.
 	LossCause string `json:"loss_cause,omitempty"`
+	// RefusalCause is set if the store refused the export.
+	RefusalCause string `json:"refusal_cause,omitempty"`
+	// SourceKey is set if the bytes have therefore stayed at the key of their last export.
+	SourceKey string `json:"source_key,omitempty"`
+}
+
+// UndeletedKey is an object that remains although a program has removed, replaced or renamed its file.
+type UndeletedKey struct {
+	Key   string `json:"key"`
+	Cause string `json:"cause"`
 }

@@ -5,17 +5,21 @@ package admin
 import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z RecoveredSave) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *RecoveredSave) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendString(o, z.ConflictKey)
 	o = msgp.AppendString(o, z.LossCause)
+	o = msgp.AppendString(o, z.RefusalCause)
+	o = msgp.AppendString(o, z.SourceKey)
 	return
 }
 
@@ -52,6 +56,22 @@ func (z *RecoveredSave) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RefusalCause, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RefusalCause")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SourceKey, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SourceKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -65,16 +85,400 @@ func (z *RecoveredSave) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z RecoveredSave) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.StringPrefixSize + len(z.ConflictKey) + msgp.StringPrefixSize + len(z.LossCause)
+func (z *RecoveredSave) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.StringPrefixSize + len(z.ConflictKey) + msgp.StringPrefixSize + len(z.LossCause) + msgp.StringPrefixSize + len(z.RefusalCause) + msgp.StringPrefixSize + len(z.SourceKey)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z UndeletedKey) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Key)
+	o = msgp.AppendString(o, z.Cause)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *UndeletedKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Key, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Cause, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cause")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z UndeletedKey) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.StringPrefixSize + len(z.Cause)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *exportOrder) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Location.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Location")
+		return
+	}
+	o = msgp.AppendString(o, z.Prefix)
+	if z.Replaceable == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Replaceable.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Replaceable")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.NeedsBackup)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *exportOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Location.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Location")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Prefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Prefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Replaceable = nil
+		} else {
+			if z.Replaceable == nil {
+				z.Replaceable = new(model.ObjectRef)
+			}
+			bts, err = z.Replaceable.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replaceable")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NeedsBackup, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsBackup")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *exportOrder) Msgsize() (s int) {
+	s = 1 + z.Location.Msgsize() + msgp.StringPrefixSize + len(z.Prefix)
+	if z.Replaceable == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Replaceable.Msgsize()
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *exportResult) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Save.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Save")
+		return
+	}
+	if z.Stored == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Stored.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Stored")
+			return
+		}
+	}
+	if z.Backup == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Backup.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Backup")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *exportResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Save.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Save")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Stored = nil
+		} else {
+			if z.Stored == nil {
+				z.Stored = new(model.ObjectRef)
+			}
+			bts, err = z.Stored.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stored")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Backup = nil
+		} else {
+			if z.Backup == nil {
+				z.Backup = new(model.ObjectRef)
+			}
+			bts, err = z.Backup.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Backup")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *exportResult) Msgsize() (s int) {
+	s = 1 + z.Save.Msgsize()
+	if z.Stored == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Stored.Msgsize()
+	}
+	if z.Backup == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Backup.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *inspectedKey) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o, err = z.Current.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Current")
+		return
+	}
+	o = msgp.AppendBool(o, z.IsKnown)
+	o = msgp.AppendBool(o, z.IsReleased)
+	o = msgp.AppendBool(o, z.IsUnlinked)
+	o = msgp.AppendBool(o, z.IsLate)
+	if z.Owner == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Owner.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Owner")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *inspectedKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Current.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Current")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsKnown, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsKnown")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsReleased, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsReleased")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsUnlinked, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUnlinked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsLate, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsLate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Owner = nil
+		} else {
+			if z.Owner == nil {
+				z.Owner = new(keytable.Owner)
+			}
+			bts, err = z.Owner.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Owner")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *inspectedKey) Msgsize() (s int) {
+	s = 1 + z.Current.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	if z.Owner == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Owner.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendBytes(o, z.Cursor)
 	o, err = z.Suspension.MarshalMsg(o)
 	if err != nil {
@@ -82,20 +486,47 @@ func (z *recoveryReply) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.HighestCounter)
-	o = msgp.AppendInt64(o, z.LastChangeTime)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Saves)))
-	for za0001 := range z.Saves {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Saves[za0001].Key)
-		o = msgp.AppendString(o, z.Saves[za0001].ConflictKey)
-		o = msgp.AppendString(o, z.Saves[za0001].LossCause)
+	o, err = z.Remainder.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Remainder")
+		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Obsolete)))
-	for za0002 := range z.Obsolete {
-		o, err = z.Obsolete[za0002].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0001 := range z.Keys {
+		o, err = z.Keys[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Obsolete", za0002)
+			err = msgp.WrapError(err, "Keys", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Departures)))
+	for za0002 := range z.Departures {
+		o, err = z.Departures[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Departures", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
+	for za0003 := range z.Results {
+		o, err = z.Results[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Results", za0003)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Undeleted)))
+	for za0004 := range z.Undeleted {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Undeleted[za0004].Key)
+		o = msgp.AppendString(o, z.Undeleted[za0004].Cause)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Rows)))
+	for za0005 := range z.Rows {
+		o, err = z.Rows[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rows", za0005)
 			return
 		}
 	}
@@ -135,9 +566,9 @@ func (z *recoveryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.LastChangeTime, bts, err = msgp.ReadInt64Bytes(bts)
+		bts, err = z.Remainder.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "LastChangeTime")
+			err = msgp.WrapError(err, "Remainder")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -146,47 +577,102 @@ func (z *recoveryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Saves")
+			err = msgp.WrapError(err, "Keys")
 			return
 		}
-		if cap(z.Saves) >= int(zb0002) {
-			z.Saves = (z.Saves)[:zb0002]
+		if cap(z.Keys) >= int(zb0002) {
+			z.Keys = (z.Keys)[:zb0002]
 		} else {
-			z.Saves = make([]RecoveredSave, zb0002)
+			z.Keys = make([]inspectedKey, zb0002)
 		}
-		for za0001 := range z.Saves {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		for za0001 := range z.Keys {
+			bts, err = z.Keys[za0001].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Saves", za0001)
+				err = msgp.WrapError(err, "Keys", za0001)
 				return
 			}
-			for zb0003 > 0 {
-				z.Saves[za0001].Key, bts, err = msgp.ReadStringBytes(bts)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Departures")
+			return
+		}
+		if cap(z.Departures) >= int(zb0003) {
+			z.Departures = (z.Departures)[:zb0003]
+		} else {
+			z.Departures = make([]namespace.Departure, zb0003)
+		}
+		for za0002 := range z.Departures {
+			bts, err = z.Departures[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Departures", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Results")
+			return
+		}
+		if cap(z.Results) >= int(zb0004) {
+			z.Results = (z.Results)[:zb0004]
+		} else {
+			z.Results = make([]exportResult, zb0004)
+		}
+		for za0003 := range z.Results {
+			bts, err = z.Results[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Results", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Undeleted")
+			return
+		}
+		if cap(z.Undeleted) >= int(zb0005) {
+			z.Undeleted = (z.Undeleted)[:zb0005]
+		} else {
+			z.Undeleted = make([]UndeletedKey, zb0005)
+		}
+		for za0004 := range z.Undeleted {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Undeleted", za0004)
+				return
+			}
+			for zb0006 > 0 {
+				z.Undeleted[za0004].Key, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Saves", za0001, "Key")
+					err = msgp.WrapError(err, "Undeleted", za0004, "Key")
 					return
 				}
-				if zb0003--; zb0003 == 0 {
+				if zb0006--; zb0006 == 0 {
 					break
 				}
-				z.Saves[za0001].ConflictKey, bts, err = msgp.ReadStringBytes(bts)
+				z.Undeleted[za0004].Cause, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Saves", za0001, "ConflictKey")
+					err = msgp.WrapError(err, "Undeleted", za0004, "Cause")
 					return
 				}
-				if zb0003--; zb0003 == 0 {
+				if zb0006--; zb0006 == 0 {
 					break
 				}
-				z.Saves[za0001].LossCause, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Saves", za0001, "LossCause")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
+				for ; zb0006 > 0; zb0006-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -198,21 +684,21 @@ func (z *recoveryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Obsolete")
+			err = msgp.WrapError(err, "Rows")
 			return
 		}
-		if cap(z.Obsolete) >= int(zb0004) {
-			z.Obsolete = (z.Obsolete)[:zb0004]
+		if cap(z.Rows) >= int(zb0007) {
+			z.Rows = (z.Rows)[:zb0007]
 		} else {
-			z.Obsolete = make([]model.ObjectRef, zb0004)
+			z.Rows = make([]namespace.ReportRow, zb0007)
 		}
-		for za0002 := range z.Obsolete {
-			bts, err = z.Obsolete[za0002].UnmarshalMsg(bts)
+		for za0005 := range z.Rows {
+			bts, err = z.Rows[za0005].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Obsolete", za0002)
+				err = msgp.WrapError(err, "Rows", za0005)
 				return
 			}
 		}
@@ -233,13 +719,25 @@ func (z *recoveryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *recoveryReply) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Cursor) + z.Suspension.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Saves {
-		s += 1 + msgp.StringPrefixSize + len(z.Saves[za0001].Key) + msgp.StringPrefixSize + len(z.Saves[za0001].ConflictKey) + msgp.StringPrefixSize + len(z.Saves[za0001].LossCause)
+	s = 1 + msgp.BytesPrefixSize + len(z.Cursor) + z.Suspension.Msgsize() + msgp.Uint64Size + z.Remainder.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Keys {
+		s += z.Keys[za0001].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Obsolete {
-		s += z.Obsolete[za0002].Msgsize()
+	for za0002 := range z.Departures {
+		s += z.Departures[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Results {
+		s += z.Results[za0003].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Undeleted {
+		s += 1 + msgp.StringPrefixSize + len(z.Undeleted[za0004].Key) + msgp.StringPrefixSize + len(z.Undeleted[za0004].Cause)
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Rows {
+		s += z.Rows[za0005].Msgsize()
 	}
 	return
 }
@@ -247,8 +745,8 @@ func (z *recoveryReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendBytes(o, z.Cursor)
@@ -258,6 +756,34 @@ func (z *recoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Obsolete[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Obsolete", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Selected)))
+	for za0002 := range z.Selected {
+		o, err = z.Selected[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Selected", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0003 := range z.Keys {
+		o = msgp.AppendString(o, z.Keys[za0003])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Orders)))
+	for za0004 := range z.Orders {
+		o, err = z.Orders[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Orders", za0004)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Rows)))
+	for za0005 := range z.Rows {
+		o, err = z.Rows[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rows", za0005)
 			return
 		}
 	}
@@ -334,6 +860,90 @@ func (z *recoveryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Selected")
+			return
+		}
+		if cap(z.Selected) >= int(zb0005) {
+			z.Selected = (z.Selected)[:zb0005]
+		} else {
+			z.Selected = make([]model.InodeID, zb0005)
+		}
+		for za0002 := range z.Selected {
+			bts, err = z.Selected[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Selected", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys")
+			return
+		}
+		if cap(z.Keys) >= int(zb0006) {
+			z.Keys = (z.Keys)[:zb0006]
+		} else {
+			z.Keys = make([]string, zb0006)
+		}
+		for za0003 := range z.Keys {
+			z.Keys[za0003], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Orders")
+			return
+		}
+		if cap(z.Orders) >= int(zb0007) {
+			z.Orders = (z.Orders)[:zb0007]
+		} else {
+			z.Orders = make([]exportOrder, zb0007)
+		}
+		for za0004 := range z.Orders {
+			bts, err = z.Orders[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Orders", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rows")
+			return
+		}
+		if cap(z.Rows) >= int(zb0008) {
+			z.Rows = (z.Rows)[:zb0008]
+		} else {
+			z.Rows = make([]namespace.ReportRow, zb0008)
+		}
+		for za0005 := range z.Rows {
+			bts, err = z.Rows[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rows", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -351,6 +961,22 @@ func (z *recoveryRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Cursor) + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Obsolete {
 		s += z.Obsolete[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Selected {
+		s += z.Selected[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Keys {
+		s += msgp.StringPrefixSize + len(z.Keys[za0003])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Orders {
+		s += z.Orders[za0004].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Rows {
+		s += z.Rows[za0005].Msgsize()
 	}
 	return
 }

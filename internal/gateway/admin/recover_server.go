@@ -1,30 +1,21 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"strings"
-	"sync"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
-	"duplexfs.dev/duplexfs/internal/gateway/bucket"
-	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
-)
-
-const (
-	// causeRecovery is the cause of a conflict copy that holds a RecoveredSave.
-	causeRecovery  = "recovery"
-	markPageLength = 1000
 )
 
 func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *recoveryRequest) (*recoveryReply, error) {
@@ -34,16 +25,41 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 	}
 	caller, reply := shard.RecoveryCaller{Leader: leader}, &recoveryReply{}
 	switch step := request.Step; {
-	case request.Shard == statemachine.SystemShard || step > stepAnnotate:
+	case request.Shard == statemachine.SystemShard || step > stepReadReport:
 		err = status.Errorf(status.InvalidArgument, "shard %d has no recovery step %d", request.Shard, step)
 	case step == stepSuspend:
 		err = s.suspendShard(ctx, caller, request, reply)
+	case step == stepScanDirectories:
+		err = readUncleared(ctx, leader, func(view *statemachine.View) { reply.Remainder = *namespace.ScanDirectories(view, request.Cursor) })
+		reply.Cursor = reply.Remainder.Next
+	case step == stepListDepartures:
+		err = readUncleared(ctx, leader, func(view *statemachine.View) { reply.Departures = namespace.ListDepartures(view, request.Selected) })
+	case step == stepScanFiles:
+		err = readUncleared(ctx, leader, func(view *statemachine.View) {
+			reply.Remainder = *namespace.ScanFiles(view, request.Cursor, request.Selected)
+		})
+		reply.Cursor = reply.Remainder.Next
+	case step == stepInspectMarkedKeys:
+		var keys []string
+		if err = readUncleared(ctx, leader, func(view *statemachine.View) { keys, reply.Cursor = listMarkedKeys(view, request.Cursor) }); err == nil {
+			reply.Keys, err = s.inspectKeys(ctx, leader, keys)
+		}
+	case step == stepInspectKeys:
+		reply.Keys, err = s.inspectKeys(ctx, leader, request.Keys)
+	case step == stepStoreAnnotations:
+		err = s.storeEntryAnnotations(ctx, caller, request.Orders)
 	case step == stepExport:
-		err = s.exportRemainder(ctx, caller, request, reply)
-	case step == stepListDeletes:
-		err = readUncleared(ctx, leader, func(view *statemachine.View) { reply.Obsolete, reply.Cursor = listPendingDeletes(view, request.Cursor) })
+		reply.Results, err = s.exportEntries(ctx, caller, request.Orders)
 	case step == stepDelete:
-		err = runConcurrently(ctx, request.Obsolete, s.deleteIfCurrent)
+		reply.Undeleted, err = s.deleteVersions(ctx, request.Obsolete)
+	case step == stepStoreReport:
+		err = storeReportRows(ctx, caller, request.Rows...)
+	case step == stepReadReport:
+		err = leader.Read(ctx, func(view *statemachine.View) {
+			if reply.Rows = namespace.ListReportRows(view, string(request.Cursor), recoveryBatchLength); len(reply.Rows) > 0 {
+				reply.Cursor = []byte(reply.Rows[len(reply.Rows)-1].Name)
+			}
+		})
 	case step == stepClear:
 		var progress *namespace.Clearing
 		if progress, err = namespace.Clear.Call(ctx, caller, request.Shard, &namespace.Clearing{Start: request.Cursor, CounterFloor: request.CounterFloor}); err == nil {
@@ -54,7 +70,7 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 			slog.Warn("shard recovered", "audit", true, "shard", request.Shard, "operator", conn.Identity().Name)
 		}
 	case step == stepAnnotate:
-		err = s.restoreAnnotations(ctx, leader, reply)
+		err = s.restoreAnnotations(ctx, caller, reply)
 	}
 	return reply, err
 }
@@ -84,133 +100,131 @@ func readUncleared(ctx context.Context, leader *shard.Leader, read func(*statema
 	})
 }
 
-// listPendingDeletes has a cursor of a keytable.Class and a key.
-func listPendingDeletes(view *statemachine.View, cursor []byte) (versions []model.ObjectRef, next []byte) {
+// listMarkedKeys has a cursor of a keytable.Class and a key.
+func listMarkedKeys(view *statemachine.View, cursor []byte) (keys []string, next []byte) {
 	if len(cursor) == 0 {
 		cursor = []byte{0}
 	}
-	versions, last := keytable.ListPendingDeletes(view, keytable.Class(cursor[0]), string(cursor[1:]), markPageLength)
-	if last != "" {
-		next = append([]byte{cursor[0]}, last...)
+	if keys = keytable.ListMarkedKeys(view, keytable.Class(cursor[0]), string(cursor[1:]), recoveryBatchLength); len(keys) > 0 {
+		next = append([]byte{cursor[0]}, keys[len(keys)-1]...)
 	} else if keytable.Class(cursor[0]+1) < keytable.ClassCount {
 		next = []byte{cursor[0] + 1}
 	}
-	return versions, next
+	return keys, next
 }
 
-func (s *Server) exportRemainder(ctx context.Context, caller shard.RecoveryCaller, request *recoveryRequest, reply *recoveryReply) error {
-	remainder := &namespace.Remainder{}
-	if err := readUncleared(ctx, caller.Leader, func(view *statemachine.View) { remainder = namespace.ScanRemainder(view, request.Cursor) }); err != nil {
+func (s *Server) inspectKeys(ctx context.Context, leader *shard.Leader, names []string) ([]inspectedKey, error) {
+	keys, records := make([]inspectedKey, len(names)), map[string]*keytable.Record{}
+	err := leader.Read(ctx, func(view *statemachine.View) {
+		for index, name := range names {
+			keys[index].Current.Key, records[name] = name, keytable.InspectRecord(view, name)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return keys, runConcurrently(ctx, keys, func(ctx context.Context, key *inspectedKey) error {
+		if err := s.compareWithRecord(ctx, key, records[key.Current.Key]); !isKeyRefused(err) { // an export meets the refusal again
+			return err
+		}
+		return s.probeWrites(ctx)
+	})
+}
+
+// compareWithRecord completes key, which has only its name.
+func (s *Server) compareWithRecord(ctx context.Context, key *inspectedKey, record *keytable.Record) error {
+	current, err := s.headCurrent(ctx, key.Current.Key)
+	if err != nil {
 		return err
 	}
-	reply.Cursor, reply.LastChangeTime = remainder.Next, remainder.LastChangeTime
-	var mutex sync.Mutex
-	err := runConcurrently(ctx, remainder.Exports, func(ctx context.Context, export *namespace.PendingExport) error {
-		save, err := s.exportSave(ctx, export)
-		mutex.Lock()
-		defer mutex.Unlock()
-		reply.Saves = append(reply.Saves, save)
-		if sync := &export.Source.Sync; save.LossCause != "" {
-			slog.Warn("save lost", "audit", true, "path", save.Key, "host", sync.Host, "cause", save.LossCause)
-		} else if sync.Source != nil && sync.Source.Key != save.Key {
-			reply.Obsolete = append(reply.Obsolete, *sync.Source)
+	key.Current = *keytable.NewVersion(&current.ObjectRef).MakeRef(key.Current.Key)
+	switch intent := record.Intent; {
+	case key.isVersion(record.GetCurrent().MakeRef(key.Current.Key)):
+		key.IsKnown, key.IsLate, key.Owner = true, record.Late != nil, record.GetOwner()
+		key.IsReleased, key.IsUnlinked = record.IsUnreferenced(), record.IsUnlinked
+	case intent == nil || current.Refusal != nil:
+	case intent.IsDelete() || current.Version == "":
+		key.IsKnown = intent.IsDelete() && current.Version == ""
+	default:
+		if key.IsKnown, err = s.Syncer.IsOwnWrite(ctx, current, intent.Nonce, intent.Size); key.IsKnown {
+			key.Owner = &keytable.Owner{Inode: intent.File.Inode, Change: intent.Change, Revision: intent.Revision}
 		}
-		if save.ConflictKey != "" {
-			conflict := &namespace.Conflict{OriginalPath: keymap.EncodePath(save.Key), Host: export.Source.Sync.Host, Cause: causeRecovery, Time: export.Source.Snapshot.Stat.ChangeTime}
-			remainder.Annotations = append(remainder.Annotations, namespace.Annotation{Path: save.ConflictKey, Conflict: conflict})
-		}
-		return err
-	})
-	if err == nil && len(remainder.Annotations) > 0 {
-		_, err = namespace.StoreAnnotations.Call(ctx, caller, request.Shard, &namespace.AnnotationList{Annotations: remainder.Annotations})
 	}
 	return err
 }
 
-// exportSave replaces a version that is known to precede the save. Any other one keeps the name.
-func (s *Server) exportSave(ctx context.Context, export *namespace.PendingExport) (RecoveredSave, error) {
-	save := RecoveredSave{Key: export.Key}
-	isStored, err := s.storeSave(ctx, export.Key, &export.Source, func(current *bucket.Object) (bool, error) { return s.precedesSave(ctx, current, export) })
-	if err == nil && !isStored {
-		save.ConflictKey = export.ConflictKey
-		_, err = s.storeSave(ctx, export.ConflictKey, &export.Source, func(*bucket.Object) (bool, error) { return true, nil })
-	}
-	if status.Is(err, status.DataLoss) {
-		return RecoveredSave{Key: export.Key, LossCause: err.Error()}, nil
-	}
-	return save, err
-}
-
-// storeSave reports whether key has the bytes of source afterwards.
-func (s *Server) storeSave(ctx context.Context, key string, source *namespace.ExportSource, mayReplace func(*bucket.Object) (bool, error)) (bool, error) {
-	for {
-		current, err := s.headCurrent(ctx, key)
-		if err != nil {
-			return false, err
-		}
-		if isReplaceable, err := mayReplace(current); err != nil {
-			return false, err
-		} else if !isReplaceable {
-			if stat := &source.Snapshot.Stat; stat.Kind == model.KindDirectory || current.Version == "" || current.Size != stat.Size {
-				return stat.Kind == model.KindDirectory, nil // a marker has no content to keep
-			}
-			state, err := s.compareContent(ctx, source.Snapshot.Extents, &current.ObjectRef)
-			return state == StateSynchronized, err
-		}
-		upload := engine.NewUpload(key, source, rand.Uint64(), current.Version)
-		upload.Condition.ETag = current.ETag
-		if _, err = s.Content.Upload(ctx, upload); !status.Is(err, status.Stale) {
-			return true, err
-		}
-	}
-}
-
-// precedesSave reports whether the replica knew current, or was writing it, while it held the save.
-func (s *Server) precedesSave(ctx context.Context, current *bucket.Object, export *namespace.PendingExport) (bool, error) {
-	if record := export.Record; record != nil {
-		switch intent := record.Intent; {
-		case bucket.IsSameVersion(&current.ObjectRef, record.GetCurrent().MakeRef(export.Key)):
-			return true, nil
-		case intent == nil || current.Refusal != nil:
-			return false, nil
-		case intent.IsDelete():
-			return current.Version == "", nil
-		default:
-			return s.Syncer.IsOwnWrite(ctx, current, intent.Nonce, intent.Size)
-		}
-	}
-	for _, known := range []*model.ObjectRef{export.Source.Sync.Source, export.Source.Sync.Replaced} {
-		if known != nil && known.Key == export.Key {
-			return bucket.IsSameVersion(&current.ObjectRef, known), nil
-		}
-	}
-	return current.Version == "", nil
-}
-
-func (s *Server) deleteIfCurrent(ctx context.Context, version *model.ObjectRef) error {
-	current, err := s.headCurrent(ctx, version.Key)
-	if err == nil && current.Version == version.Version {
-		_, err = s.Bucket.Delete(ctx, version.Key, bucket.Condition{ETag: version.ETag})
-	}
-	return engine.IgnoreStale(err)
-}
-
-func (s *Server) restoreAnnotations(ctx context.Context, leader *shard.Leader, reply *recoveryReply) error {
-	var annotations []namespace.Annotation
-	if err := leader.Read(ctx, func(view *statemachine.View) { annotations = namespace.ListAnnotations(view) }); err != nil || len(annotations) == 0 {
+func (s *Server) storeEntryAnnotations(ctx context.Context, caller shard.RecoveryCaller, orders []exportOrder) error {
+	exporters, err := s.newExporters(ctx, caller, orders)
+	if err != nil {
 		return err
 	}
-	err := runConcurrently(ctx, annotations, func(ctx context.Context, annotation *namespace.Annotation) (err error) {
-		if annotation.Location, err = s.importPath(ctx, encodeEntryPath(annotation.Path)); err == nil && annotation.Location.Directory != 0 {
-			_, err = namespace.ApplyAnnotation.Call(ctx, s.Node, annotation.Location.Directory.Home(), annotation)
+	annotations := make([]namespace.Annotation, len(orders))
+	for index, order := range orders {
+		annotations[index] = exporters[index].entry.MakeAnnotation(order.Prefix + order.Location.Name)
+	}
+	return storeAnnotations(ctx, caller, annotations...)
+}
+
+func storeAnnotations(ctx context.Context, caller shard.RecoveryCaller, annotations ...namespace.Annotation) error {
+	_, err := namespace.StoreAnnotations.Call(ctx, caller, caller.Shard, &namespace.AnnotationList{Annotations: annotations})
+	return err
+}
+
+func storeReportRows(ctx context.Context, caller shard.RecoveryCaller, rows ...namespace.ReportRow) error {
+	_, err := namespace.StoreReportRows.Call(ctx, caller, caller.Shard, &namespace.ReportRows{Rows: rows})
+	return err
+}
+
+func (s *Server) restoreAnnotations(ctx context.Context, caller shard.RecoveryCaller, reply *recoveryReply) error {
+	var annotations []namespace.Annotation
+	if err := caller.Read(ctx, func(view *statemachine.View) { annotations = namespace.ListAnnotations(view) }); err != nil || len(annotations) == 0 {
+		return err
+	}
+	if root, err := s.Resolver.LookupName(ctx, model.RootRef.Location); root.Inode == 0 {
+		return cmp.Or(err, status.Errorf(status.Unavailable, "the root directory has not been created again yet"))
+	}
+	err := runConcurrently(ctx, annotations, func(ctx context.Context, annotation *namespace.Annotation) error {
+		err := s.applyAnnotation(ctx, annotation)
+		if isAbsent := status.Is(err, status.NotFound); isAbsent && len(annotation.ExtendedAttributes) == 0 {
+			err = nil
+		} else if isAbsent || isKeyRefused(err) {
+			save := RecoveredSave{Key: annotation.Path, LossCause: "extended attributes or conflict record: " + err.Error()}
+			err = storeReportRows(ctx, caller, makeExceptionRow("annotation "+annotation.Path, save))
 		}
 		*annotation = namespace.Annotation{Path: annotation.Path}
 		return err
 	})
 	if reply.Cursor = []byte{1}; err == nil {
-		_, err = namespace.StoreAnnotations.Call(ctx, leader, leader.Shard, &namespace.AnnotationList{Annotations: annotations})
+		err = storeAnnotations(ctx, caller, annotations...)
 	}
 	return err
+}
+
+// applyAnnotation fails with status.NotFound if the path of annotation has no entry.
+func (s *Server) applyAnnotation(ctx context.Context, annotation *namespace.Annotation) error {
+	prefix, name := keymap.SplitKey(annotation.Path)
+	names := []string{name}
+	if component := keymap.DecodeName(name); keymap.IsAlias(name) && component != "" {
+		// The object has its alias once the directory is imported, and its plain name if that no longer exists.
+		names = []string{keymap.EncodeName(component), name}
+	}
+	for _, candidate := range names {
+		location, err := s.importPath(ctx, encodeEntryPath(prefix+candidate))
+		if err != nil {
+			return err
+		}
+		if location.Directory == 0 {
+			continue
+		}
+		if entry, err := s.Resolver.LookupName(ctx, location); err != nil {
+			return err
+		} else if entry.Inode != 0 && (candidate == name || entry.Kind != model.KindDirectory) {
+			annotation.Location = location
+			_, err = namespace.ApplyAnnotation.Call(ctx, s.Node, location.Directory.Home(), annotation)
+			return err
+		}
+	}
+	return status.Errorf(status.NotFound, "the path no longer exists")
 }
 
 // importPath imports each component of path, and returns the location of the last one. That is zero

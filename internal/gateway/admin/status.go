@@ -100,7 +100,7 @@ func (s *Server) serveNodeStatus(ctx context.Context, _ *rpc.Conn, _ *wire.Empty
 			report.SuspendedCount++
 		}
 		_ = leader.ReadLocal(func(view *statemachine.View) {
-			if leader.IsSuspended() || len(namespace.ListAnnotations(view)) > 0 {
+			if leader.IsSuspended() || namespace.HasRecoveryState(view) {
 				report.UnrecoveredCount++
 			}
 		})

@@ -82,11 +82,12 @@ func (keyTablePeer) ApplyExport(txn *statemachine.Txn, export *keytable.Export) 
 	}
 	if entry == nil || entry.Stat.Inode != export.File.Inode || entry.State != namespace.EntryLive ||
 		export.Change < entry.Sync.Change && txn.ClusterVersion >= 3 {
-		return []keytable.Notice{{Key: object.Key, Released: object.Version}}
+		owner := &keytable.Owner{Inode: export.File.Inode, Change: export.Change, Revision: export.Revision}
+		return []keytable.Notice{{Key: object.Key, Released: object.Version, Owner: owner}}
 	}
 	var notices []keytable.Notice
 	if previous := entry.Sync.Source; previous != nil && previous.Key != object.Key {
-		notices = append(notices, keytable.Notice{Key: previous.Key, Released: previous.Version, Class: export.Class})
+		notices = append(notices, keytable.Notice{Key: previous.Key, Released: previous.Version, Class: export.Class, Owner: entry.GetSourceOwner()})
 	}
 	if key := namespace.LoadParent(txn, entry).GetKey(entry.GetRef().Location.Name, model.KindFile); key != object.Key {
 		notices = append(notices, keytable.Notice{Key: key, Class: export.Class})

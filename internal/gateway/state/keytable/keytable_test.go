@@ -52,8 +52,8 @@ func TestOnlyTheReleaseOfTheBaseSchedulesADelete(t *testing.T) {
 	require.True(t, f.applyTransition(makeImport(localDirectory, "v2")))
 	for expectedCount, released := range []model.VersionID{"v1", "v2"} {
 		f.sendNotice(keytable.Notice{Key: key, Released: released})
-		deletes, _ := keytable.ListPendingDeletes(f.States[keyShard], keytable.ClassOrdinary, "", 10)
-		require.Len(t, deletes, expectedCount)
+		require.Len(t, keytable.ListMarkedKeys(f.States[keyShard], keytable.ClassOrdinary, "", 10), expectedCount)
+		require.Equal(t, expectedCount == 1, keytable.InspectRecord(f.States[keyShard], key).IsUnreferenced())
 	}
 }
 

@@ -38,9 +38,9 @@ func applyNotices(txn *statemachine.Txn, batch *NoticeBatch) {
 		switch {
 		case notice.Released == "":
 		case notice.Released == record.Base.ID:
-			record.Released = true
+			record.Released, record.IsUnlinked, record.Owner = true, notice.IsUnlinked, notice.Owner
 		case record.Delivery != nil && notice.Released == record.Delivery.Version.ID:
-			record.Delivery.Released = true
+			record.Delivery.Released, record.Delivery.IsUnlinked, record.Delivery.Owner = true, notice.IsUnlinked, notice.Owner
 		default:
 			continue
 		}

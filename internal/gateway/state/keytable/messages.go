@@ -170,6 +170,8 @@ type Notice struct {
 	IsPlaceholder bool
 	// IsUnlinked says that an unlink or rmdir released the version, and not a rename.
 	IsUnlinked bool
+	// Owner is the inode that released the version, unless IsUnlinked is set.
+	Owner *Owner
 }
 
 // NoticeBatch is the payload of the message that carries notices.

@@ -1406,8 +1406,8 @@ func (z MarkQuery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Notice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint8(o, uint8(z.Class))
 	o, err = z.Directory.MarshalMsg(o)
@@ -1422,6 +1422,15 @@ func (z *Notice) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsPlaceholder)
 	o = msgp.AppendBool(o, z.IsUnlinked)
+	if z.Owner == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Owner.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Owner")
+			return
+		}
+	}
 	return
 }
 
@@ -1486,6 +1495,25 @@ func (z *Notice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Owner = nil
+		} else {
+			if z.Owner == nil {
+				z.Owner = new(Owner)
+			}
+			bts, err = z.Owner.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Owner")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1501,6 +1529,11 @@ func (z *Notice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Notice) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.Uint8Size + z.Directory.Msgsize() + z.Released.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	if z.Owner == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Owner.Msgsize()
+	}
 	return
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Version Record Mark Intent Delivery History Deletion AbandonedWrite ExportedSave LastImport
+//msgp:vartuple Version Record Mark Intent Delivery History Deletion AbandonedWrite ExportedSave LastImport Owner
 
 // Version is an object version without its key. The zero Version means that the key is absent.
 type Version struct {
@@ -43,9 +43,18 @@ type Record struct {
 	LastImport *LastImport
 	// IsUnlinked means that an unlink or rmdir released Base.
 	IsUnlinked bool
+	// Owner is that of the Notice that released Base.
+	Owner *Owner
 
 	// unconfirmedKey is the row of the stored record in tableUnconfirmed, or nil.
 	unconfirmedKey []byte
+}
+
+// Owner is the inode that has the content of a version. Change and Revision are those of that content, or 0 if unknown.
+type Owner struct {
+	Inode    model.InodeID
+	Change   uint64
+	Revision model.Revision
 }
 
 // LastImport is the last object write of a key. It outlives exports, and the deletes of the gateway.
@@ -111,6 +120,9 @@ type Delivery struct {
 	IsUnseen bool
 	// KeepsSave means that Version has the bytes of Record.Save, which has no conflict copy.
 	KeepsSave bool
+	// IsUnlinked and Owner are those of the Notice that set Released.
+	IsUnlinked bool
+	Owner      *Owner
 }
 
 // History is what the audit needs to know about a key that the gateway wrote. Versions are hashed,

@@ -200,8 +200,8 @@ func (z *Deletion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Delivery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Version.ID.MarshalMsg(o)
@@ -215,6 +215,24 @@ func (z *Delivery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Released)
 	o = msgp.AppendBool(o, z.IsUnseen)
 	o = msgp.AppendBool(o, z.KeepsSave)
+	o = msgp.AppendBool(o, z.IsUnlinked)
+	if z.Owner == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Owner.Inode.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Owner", "Inode")
+			return
+		}
+		o = msgp.AppendUint64(o, z.Owner.Change)
+		o, err = z.Owner.Revision.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Owner", "Revision")
+			return
+		}
+	}
 	return
 }
 
@@ -301,6 +319,67 @@ func (z *Delivery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUnlinked, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUnlinked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Owner = nil
+		} else {
+			if z.Owner == nil {
+				z.Owner = new(Owner)
+			}
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Owner")
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Owner.Inode.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Owner", "Inode")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Owner.Change, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Owner", "Change")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Owner.Revision.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Owner", "Revision")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -315,7 +394,12 @@ func (z *Delivery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Delivery) Msgsize() (s int) {
-	s = 1 + 1 + z.Version.ID.Msgsize() + msgp.StringPrefixSize + len(z.Version.ETag) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + 1 + z.Version.ID.Msgsize() + msgp.StringPrefixSize + len(z.Version.ETag) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	if z.Owner == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Owner.Inode.Msgsize() + msgp.Uint64Size + z.Owner.Revision.Msgsize()
+	}
 	return
 }
 
@@ -908,10 +992,80 @@ func (z *Mark) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Owner) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Inode.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Inode")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Change)
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Owner) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Inode.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inode")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Change, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Change")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Revision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Owner) Msgsize() (s int) {
+	s = 1 + z.Inode.Msgsize() + msgp.Uint64Size + z.Revision.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Base.ID.MarshalMsg(o)
@@ -1004,6 +1158,23 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.LastImport.Generation)
 	}
 	o = msgp.AppendBool(o, z.IsUnlinked)
+	if z.Owner == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Owner.Inode.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Owner", "Inode")
+			return
+		}
+		o = msgp.AppendUint64(o, z.Owner.Change)
+		o, err = z.Owner.Revision.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Owner", "Revision")
+			return
+		}
+	}
 	return
 }
 
@@ -1312,6 +1483,59 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Owner = nil
+		} else {
+			if z.Owner == nil {
+				z.Owner = new(Owner)
+			}
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Owner")
+				return
+			}
+			for zb0006 > 0 {
+				bts, err = z.Owner.Inode.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Owner", "Inode")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.Owner.Change, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Owner", "Change")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				bts, err = z.Owner.Revision.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Owner", "Revision")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1367,6 +1591,11 @@ func (z *Record) Msgsize() (s int) {
 		s += 1 + msgp.BytesPrefixSize + len(z.LastImport.Stamp) + z.LastImport.Version.Msgsize() + msgp.Uint64Size
 	}
 	s += msgp.BoolSize
+	if z.Owner == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Owner.Inode.Msgsize() + msgp.Uint64Size + z.Owner.Revision.Msgsize()
+	}
 	return
 }
 

@@ -1,20 +1,19 @@
 package keytable
 
-import (
-	"duplexfs.dev/duplexfs/internal/api/model"
-	"duplexfs.dev/duplexfs/internal/platform/kv"
-)
+import "duplexfs.dev/duplexfs/internal/platform/kv"
 
 // InspectRecord returns the record of key, without waiting for a Delivery.
 func InspectRecord(reader kv.Reader, key string) *Record { return getRecord(reader, key) }
 
-// ListPendingDeletes examines up to limit marked keys of class that sort after the key after. It
-// returns the versions that an export would delete, and the last key examined, or "" at the end.
-func ListPendingDeletes(reader kv.Reader, class Class, after string, limit int) (versions []model.ObjectRef, last string) {
-	for _, last = range listIndex(reader, makeMarkKey(class, ""), after, limit) {
-		if record := getRecord(reader, last); record.GetCurrent().Exists() && record.IsUnreferenced() {
-			versions = append(versions, *record.GetCurrent().MakeRef(last))
-		}
+// ListMarkedKeys returns up to limit marked keys of class that sort after the key after.
+func ListMarkedKeys(reader kv.Reader, class Class, after string, limit int) []string {
+	return listIndex(reader, makeMarkKey(class, ""), after, limit)
+}
+
+// GetOwner returns the inode whose content Base is, or nil if that is unknown or a program has destroyed it.
+func (r *Record) GetOwner() *Owner {
+	if r.Released || r.History == nil || r.History.Inode == 0 {
+		return r.Owner
 	}
-	return versions, last
+	return &Owner{Inode: r.History.Inode, Change: r.History.Change}
 }

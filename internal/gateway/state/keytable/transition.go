@@ -131,7 +131,7 @@ func (r *Record) acceptDelivery(delivery *Delivery, stamp []byte) {
 	if r.recordImport(delivery.Version, stamp); delivery.KeepsSave {
 		r.Save = save
 	}
-	r.Released = delivery.Released
+	r.Released, r.IsUnlinked, r.Owner = delivery.Released, delivery.IsUnlinked, delivery.Owner
 }
 
 func (r *Record) setBase(version Version) {
@@ -143,7 +143,8 @@ func (r *Record) setBase(version Version) {
 	}
 	r.setLate(nil)
 	r.resolveImportedVersion()
-	r.Base, r.Released, r.Save = version, false, nil
+	r.Base, r.Save = version, nil
+	r.Released, r.IsUnlinked, r.Owner = false, false, nil
 }
 
 // finishWrite ends the intent of record, and appends to exports what the namespace must be told.

@@ -144,12 +144,13 @@ func commitEntry(txn *statemachine.Txn, directory *Directory, entry *Entry, writ
 }
 
 // unlinkEntry removes a name for a file program, and the inode with its last name. Its locks remain until they are released.
-func unlinkEntry(txn *statemachine.Txn, directory *Directory, entry *Entry, remover model.LeaseEpoch) {
-	onEntryUnlinked(txn, directory, entry)
+// replacer is the inode that takes the name, or 0.
+func unlinkEntry(txn *statemachine.Txn, directory *Directory, entry *Entry, remover model.LeaseEpoch, replacer model.InodeID) {
+	onEntryUnlinked(txn, directory, entry, getRemovalCause(replacer))
 	setExtents(txn, entry, nil)
 	DeleteEntry(txn, entry)
 	if entry.Stat.ChangeTime = txn.Time; !leaveInode(txn, entry) {
-		putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalUnlinked, Remover: remover})
+		putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalUnlinked, Remover: remover, Replacer: replacer})
 	}
 }
 

@@ -59,17 +59,27 @@ func onEntryRestored(txn *statemachine.Txn, directory *Directory, entry *Entry) 
 	}
 }
 
+// removalCause says how a file program has removed a name.
+type removalCause bool
+
+const (
+	byUnlink      removalCause = true // or rmdir
+	byReplacement removalCause = false
+)
+
+func getRemovalCause(replacer model.InodeID) removalCause { return replacer == 0 }
+
 // onEntryUnlinked runs before the file side destroys an inode: unlink, rmdir or a rename over it.
-func onEntryUnlinked(txn *statemachine.Txn, directory *Directory, entry *Entry) {
+func onEntryUnlinked(txn *statemachine.Txn, directory *Directory, entry *Entry, cause removalCause) {
 	onEntryLeft(txn, directory, entry)
-	ReleaseSource(txn, entry)
+	releaseRemovedSource(txn, entry, cause)
 }
 
 // onDirectoryRemoved runs on the home of an empty directory, before its record is deleted.
-func onDirectoryRemoved(txn *statemachine.Txn, directory *Directory) {
+func onDirectoryRemoved(txn *statemachine.Txn, directory *Directory, cause removalCause) {
 	recordRemovedDirectory(txn, directory)
 	if marker := LoadMarker(txn, directory.ID); marker != nil {
-		ReleaseSource(txn, marker)
+		releaseRemovedSource(txn, marker, cause)
 		DeleteEntry(txn, marker)
 	}
 }
@@ -81,8 +91,22 @@ func MarkName(txn *statemachine.Txn, directory *Directory, name string) {
 
 // ReleaseSource permits the deletion of the version that entry refers to.
 func ReleaseSource(txn *statemachine.Txn, entry *Entry) {
+	releaseRemovedSource(txn, entry, byReplacement)
+}
+
+func releaseRemovedSource(txn *statemachine.Txn, entry *Entry, cause removalCause) {
 	if source := entry.Sync.Source; source != nil {
-		keytable.SendNotices(txn, keytable.Notice{Key: source.Key, Released: source.Version})
+		// A link and an unlink can form a rename.
+		notice := keytable.Notice{Key: source.Key, Released: source.Version, IsUnlinked: cause == byUnlink && entry.Stat.ExtraLinkCount == 0}
+		if !notice.IsUnlinked {
+			notice.Owner = entry.GetSourceOwner()
+		}
+		keytable.SendNotices(txn, notice)
 		entry.Sync.Source = nil
 	}
+}
+
+// GetSourceOwner identifies the content of e.Sync.Source.
+func (e *Entry) GetSourceOwner() *keytable.Owner {
+	return &keytable.Owner{Inode: e.Stat.Inode, Change: e.Sync.Change, Revision: e.Sync.Revision}
 }

@@ -84,7 +84,7 @@ func discardProvisional(txn *statemachine.Txn, directory *Directory, entry *Entr
 	case entry.Provisional.Resumable:
 		suspendEntry(txn, directory, entry)
 	default:
-		unlinkEntry(txn, directory, entry, 0)
+		unlinkEntry(txn, directory, entry, 0, 0)
 		putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalDeleted}) // No program asked for this removal.
 		entry.Unsaved = false
 		DropDeletedEntry(txn, entry)
@@ -96,7 +96,7 @@ func (e *Entry) isSuspended() bool { return e != nil && e.State == EntryHidden &
 
 func suspendEntry(txn *statemachine.Txn, directory *Directory, entry *Entry) {
 	scheduleReclamation(txn, entry)
-	onEntryUnlinked(txn, directory, entry)
+	onEntryUnlinked(txn, directory, entry, byUnlink)
 	entry.State, entry.Conflict, entry.Provisional, entry.Sync = EntryHidden, nil, nil, EntrySync{}
 	PutEntry(txn, entry)
 	TouchDirectory(txn, directory, entry)

@@ -178,6 +178,8 @@ type Forward struct {
 	Displaced *Displacement
 	// Remover is the lease under which a file program removed the inode, or 0.
 	Remover model.LeaseEpoch
+	// Replacer is the inode that a file program renamed over this one, or 0.
+	Replacer model.InodeID
 }
 
 // LeaseRecord is a host lease as each shard knows it.

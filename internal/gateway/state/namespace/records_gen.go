@@ -986,8 +986,8 @@ func (z EntryState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Forward) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint8(o, uint8(z.RemovalReason))
 	o, err = z.Location.MarshalMsg(o)
 	if err != nil {
@@ -1014,6 +1014,11 @@ func (z *Forward) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Remover.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Remover")
+		return
+	}
+	o, err = z.Replacer.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Replacer")
 		return
 	}
 	return
@@ -1109,6 +1114,14 @@ func (z *Forward) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Replacer.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replacer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1129,7 +1142,7 @@ func (z *Forward) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Displaced.Revision.Msgsize() + z.Displaced.Copy.Msgsize()
 	}
-	s += z.Remover.Msgsize()
+	s += z.Remover.Msgsize() + z.Replacer.Msgsize()
 	return
 }
 

@@ -4,19 +4,16 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
-	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
 const (
+	tableReportRow  = 0x6c // name: value of a ReportRow, during a recovery
 	tableAnnotation = 0x6f // path: Annotation, during a recovery
 
-	// A Remainder ends at either limit.
-	maxScannedEntries   = 10_000
-	maxRemainderEntries = 64
+	maxListedAnnotations = 64
 )
 
 // The commands of `duplexfs recover`; see journal/lost-majority.md.
@@ -28,6 +25,8 @@ var (
 	StoreAnnotations = statemachine.NewCommand[AnnotationList, wire.Empty](711, "namespace.store_annotations")
 	// ApplyAnnotation annotates the entry at a location, unless it is absent or has annotations.
 	ApplyAnnotation = statemachine.NewCommand[Annotation, wire.Empty](712, "namespace.apply_annotation")
+	// StoreReportRows keeps parts of the report where Clear does not delete them.
+	StoreReportRows = statemachine.NewCommand[ReportRows, wire.Empty](713, "namespace.store_report_rows")
 )
 
 // RegisterRecovery adds those commands to registry.
@@ -35,71 +34,18 @@ func RegisterRecovery(registry *statemachine.Registry) {
 	Clear.Handle(registry, clearShard)
 	StoreAnnotations.Handle(registry, storeAnnotations)
 	ApplyAnnotation.Handle(registry, applyAnnotation)
+	StoreReportRows.Handle(registry, storeReportRows)
 }
 
-// PendingExport is an entry whose key lacks its last change.
-type PendingExport struct {
-	Key    string
-	Source ExportSource
-	// ConflictKey is the key of the conflict copy, should it need one.
-	ConflictKey string
-	// Record is nil if it is on another shard, whose state can be from another time.
-	Record *keytable.Record
+// FormatConflictKey returns a key in d for a conflict copy of source, whose name was name. Each attempt has another.
+func (d *Directory) FormatConflictKey(name string, source *ExportSource, attempt int) string {
+	stat := &source.Snapshot.Stat
+	return d.Prefix + formatConflictName(name, source.Sync.Host, stat.ChangeTime, hashConflictName(stat.Inode, attempt), d.getNameLimit()+attempt/1000)
 }
 
-// Remainder is what a range of entries has and the bucket lacks.
-type Remainder struct {
-	Exports     []PendingExport
-	Annotations []Annotation
-	// LastChangeTime is the latest of the range.
-	LastChangeTime int64
-	// Next starts the next range, and is nil after the last one.
-	Next []byte
-}
-
-// ScanRemainder examines a range of the entries of a suspended shard. start is nil for the first one.
-func ScanRemainder(view *statemachine.View, start []byte) *Remainder {
-	if len(start) == 0 {
-		start = []byte{tableEntry}
-	}
-	remainder, entryCount := &Remainder{}, 0
-	var directory *Directory
-	view.Scan(start, []byte{tableEntry + 1}, func(key, _ []byte) bool {
-		if entryCount++; entryCount > maxScannedEntries || len(remainder.Exports)+len(remainder.Annotations) >= maxRemainderEntries {
-			remainder.Next = slices.Clone(key)
-			return false
-		}
-		entry := LoadEntry(view, parseLocationKey(key))
-		if directory == nil || directory.ID != entry.location.Directory {
-			directory = LoadParent(view, entry)
-		}
-		if entry.IsVisible() {
-			remainder.addEntry(view, directory, entry)
-		}
-		return true
-	})
-	return remainder
-}
-
-func (r *Remainder) addEntry(view *statemachine.View, directory *Directory, entry *Entry) {
-	name := entry.location.Name
-	r.LastChangeTime = max(r.LastChangeTime, entry.Stat.ChangeTime)
-	if annotation := (Annotation{Path: directory.Prefix + name, ExtendedAttributes: entry.ExtendedAttributes, Conflict: entry.Conflict}); annotation.hasContent() {
-		r.Annotations = append(r.Annotations, annotation)
-	}
-	key := directory.GetKey(name, model.KindFile)
-	if entry.IsDirectory() || entry.Unsaved || entry.Sync.HasExported(key, entry.Change) {
-		return
-	}
-	conflictName := formatConflictName(name, entry.Sync.Host, entry.Stat.ChangeTime, hashConflictName(entry.Stat.Inode, 0), directory.getNameLimit())
-	export := PendingExport{Key: key, Source: *NewExportSource(entry), ConflictKey: directory.Prefix + conflictName}
-	if name == "" {
-		export.Source.Snapshot.Stat.Kind = model.KindDirectory
-	}
-	if keytable.GetShard(key, view.ShardCount) == view.Shard {
-		export.Record = keytable.InspectRecord(view, key)
-	}
-	r.Exports = append(r.Exports, export)
+// MakeAnnotation returns the annotation that e has at path.
+func (e *Entry) MakeAnnotation(path string) Annotation {
+	return Annotation{Path: path, ExtendedAttributes: e.ExtendedAttributes, Conflict: e.Conflict}
 }
 
 func (a *Annotation) hasContent() bool { return len(a.ExtendedAttributes) > 0 || a.Conflict != nil }
@@ -120,7 +66,7 @@ func GetHighestCounter(reader kv.Reader) uint64 {
 }
 
 func clearShard(txn *statemachine.Txn, request *Clearing) (*Clearing, error) {
-	next, err := statemachine.ClearShard(txn, request.Start, request.CounterFloor, append([]byte{tableAnnotation}, counterTables...)...)
+	next, err := statemachine.ClearShard(txn, request.Start, request.CounterFloor, append([]byte{tableAnnotation, tableReportRow}, counterTables...)...)
 	if err == nil && next == nil {
 		kv.SetUint64(txn, []byte{tableInodeCounter}, request.CounterFloor)
 		kv.SetUint64(txn, []byte{tableLeaseCounter}, request.CounterFloor)
@@ -147,7 +93,7 @@ func storeAnnotations(txn *statemachine.Txn, list *AnnotationList) (*wire.Empty,
 func ListAnnotations(reader kv.Reader) (annotations []Annotation) {
 	kv.ScanPrefix(reader, []byte{tableAnnotation}, func(_, value []byte) bool {
 		annotations = append(annotations, *kv.DecodeRecord[Annotation](value))
-		return len(annotations) < maxRemainderEntries
+		return len(annotations) < maxListedAnnotations
 	})
 	return annotations
 }
@@ -162,4 +108,29 @@ func applyAnnotation(txn *statemachine.Txn, annotation *Annotation) (*wire.Empty
 		}
 	}
 	return nil, nil
+}
+
+func storeReportRows(txn *statemachine.Txn, list *ReportRows) (*wire.Empty, error) {
+	for _, row := range list.Rows {
+		if key := append(kv.MakeKey(tableReportRow), row.Name...); len(row.Value) > 0 {
+			txn.Set(key, slices.Clone(row.Value))
+		} else {
+			txn.Delete(key)
+		}
+	}
+	return nil, nil
+}
+
+// ListReportRows returns up to limit rows whose names sort after the name after.
+func ListReportRows(reader kv.Reader, after string, limit int) (rows []ReportRow) {
+	reader.Scan(append(kv.MakeKey(tableReportRow), after+"\x00"...), []byte{tableReportRow + 1}, func(key, value []byte) bool {
+		rows = append(rows, ReportRow{string(key[1:]), slices.Clone(value)})
+		return len(rows) < limit
+	})
+	return rows
+}
+
+// HasRecoveryState reports whether a recovery has annotations left to apply, or a report to print.
+func HasRecoveryState(reader kv.Reader) bool {
+	return len(ListReportRows(reader, "", 1)) > 0 || len(ListAnnotations(reader)) > 0
 }

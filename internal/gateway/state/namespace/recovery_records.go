@@ -3,7 +3,7 @@ package namespace
 import "duplexfs.dev/duplexfs/internal/api/model"
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Clearing Annotation AnnotationList
+//msgp:vartuple Clearing Annotation AnnotationList Remainder SurvivingEntry Departure ReportRow ReportRows
 
 // Clearing is the request and the response of Clear.
 type Clearing struct {
@@ -25,3 +25,42 @@ type Annotation struct {
 
 // AnnotationList is the request of StoreAnnotations. An annotation without content is deleted.
 type AnnotationList struct{ Annotations []Annotation }
+
+// Remainder is what a range of the rows of a suspended shard has and the bucket can lack.
+type Remainder struct {
+	Directories []Directory
+	Entries     []SurvivingEntry
+	Annotated   []model.Location
+	// LastChangeTime is the latest of the range.
+	LastChangeTime int64
+	// Next starts the next range, and is empty after the last one.
+	Next []byte
+}
+
+// SurvivingEntry is the part of an Entry that decides whether and where it is exported.
+type SurvivingEntry struct {
+	File          model.FileRef
+	Change        uint64
+	Revision      model.Revision
+	RenameCount   uint64
+	HasOtherNames bool
+	Sync          EntrySync
+}
+
+// Departure says that a program has taken an inode from a name on the shard.
+type Departure struct {
+	Inode model.InodeID
+	// IsDestroyed is true for an unlink or a replacement, and false for a rename.
+	IsDestroyed bool
+	// Replacer is that of the Forward.
+	Replacer model.InodeID
+}
+
+// ReportRow is a part of the report of a recovery.
+type ReportRow struct {
+	Name  string
+	Value []byte
+}
+
+// ReportRows is the request of StoreReportRows. A row without a value is deleted.
+type ReportRows struct{ Rows []ReportRow }

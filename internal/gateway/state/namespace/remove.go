@@ -24,7 +24,7 @@ func removeName(txn *statemachine.Txn, command *RemoveCommand) (*Result, error) 
 		if rotated := request.Rotated; request.KeepsOwnSaves && rotated != nil && rotated.Inode == entry.Stat.Inode {
 			remover = 0
 		}
-		unlinkEntry(txn, directory, entry, remover)
+		unlinkEntry(txn, directory, entry, remover, 0)
 		TouchDirectory(txn, directory, entry)
 		return newChangeResult(protocol.OutcomeApplied, directory, entry), nil
 	}
@@ -56,6 +56,13 @@ func beginRemoval(txn *statemachine.Txn, entry *Entry, removal *Removal) {
 	removalRequested.Send(txn, entry.Stat.Inode.Home(), removal)
 }
 
+func (r *Removal) getReplacer() model.InodeID {
+	if r.Rename == nil {
+		return 0
+	}
+	return r.Rename.Entry.Stat.Inode
+}
+
 // decideRemoval runs on the directory's home.
 func decideRemoval(txn *statemachine.Txn, removal *Removal) {
 	id := removal.Directory.Inode
@@ -75,7 +82,7 @@ func decideRemoval(txn *statemachine.Txn, removal *Removal) {
 			DeleteEntry(txn, entry)
 			putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalDeleted})
 		}
-		onDirectoryRemoved(txn, directory)
+		onDirectoryRemoved(txn, directory, getRemovalCause(removal.getReplacer()))
 		txn.Delete(kv.MakeKey(tableDirectory, uint64(id)))
 		deleteDirectoryHint(txn, directory)
 		txn.RecordChange(statemachine.Scope(id))
@@ -91,7 +98,7 @@ func finishRemoval(txn *statemachine.Txn, removal *Removal) {
 	result := newFailure(errNotEmpty)
 	if removal.Removed {
 		txn.Emit(DirectoryChanged{Inode: entry.Stat.Inode})
-		unlinkEntry(txn, parent, entry, removal.ID.Epoch)
+		unlinkEntry(txn, parent, entry, removal.ID.Epoch, removal.getReplacer())
 		TouchDirectory(txn, parent, entry)
 		result = newChangeResult(protocol.OutcomeApplied, parent, entry)
 	} else {

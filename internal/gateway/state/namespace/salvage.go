@@ -68,7 +68,7 @@ func salvageFile(txn *statemachine.Txn, request *DeletedVersions) (*wire.Empty, 
 		CommitChange(txn, directory, entry, entry.Sync.getAuthor())
 		return nil, nil
 	}
-	onEntryUnlinked(txn, directory, entry)
+	onEntryUnlinked(txn, directory, entry, byReplacement)
 	DropDeletedEntry(txn, entry)
 	return nil, nil
 }

@@ -1,0 +1,362 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/cespare/xxhash/v2"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
+	"duplexfs.dev/duplexfs/internal/cluster/shard"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const (
+	// causeRecovery is the cause of a conflict copy that holds a RecoveredSave.
+	causeRecovery = "recovery"
+	// writeProbeKey tells the refusal of one key from that of all writes.
+	writeProbeKey = keymap.ReservedPrefix + "recovery-probe"
+	// ownerModeMask restricts a copy outside the directory that protected its content.
+	ownerModeMask = 0o700
+)
+
+// entryExporter runs one exportOrder.
+type entryExporter struct {
+	*Server
+	caller shard.RecoveryCaller
+	order  *exportOrder
+	entry  *namespace.Entry
+	// directory has the prefix of order.
+	directory *namespace.Directory
+	key       string
+	result    exportResult
+}
+
+func (s *Server) newExporters(ctx context.Context, caller shard.RecoveryCaller, orders []exportOrder) ([]entryExporter, error) {
+	var exporters []entryExporter
+	err := readUncleared(ctx, caller.Leader, func(view *statemachine.View) {
+		for index, order := range orders {
+			if entry := namespace.LoadEntry(view, order.Location); entry != nil {
+				directory := namespace.LoadParent(view, entry)
+				directory.Prefix = order.Prefix
+				key := directory.GetKey(order.Location.Name, model.KindFile)
+				exporters = append(exporters, entryExporter{s, caller, &orders[index], entry, directory, key, exportResult{Save: RecoveredSave{Key: key}}})
+			}
+		}
+	})
+	if err == nil && len(exporters) < len(orders) {
+		err = status.Errorf(status.InvalidArgument, "another run of duplexfs recover has cleared shard %d", caller.Shard)
+	}
+	return exporters, err
+}
+
+// isKeyRefused reports whether err is an answer of the store that a retry would not change.
+func isKeyRefused(err error) bool {
+	return slices.Contains([]status.Code{status.PermissionDenied, status.Archived, status.InvalidArgument, status.Unsupported}, status.GetCode(err))
+}
+
+func (s *Server) exportEntries(ctx context.Context, caller shard.RecoveryCaller, orders []exportOrder) (results []exportResult, err error) {
+	exporters, err := s.newExporters(ctx, caller, orders)
+	if err == nil {
+		err = runConcurrently(ctx, exporters, func(ctx context.Context, exporter *entryExporter) error { return exporter.exportEntry(ctx) })
+	}
+	for index := range exporters {
+		results = append(results, exporters[index].result)
+	}
+	if err == nil && slices.ContainsFunc(results, func(result exportResult) bool { return result.Save.RefusalCause != "" }) {
+		err = s.probeWrites(ctx)
+	}
+	return results, err
+}
+
+func (s *Server) probeWrites(ctx context.Context) error {
+	if _, err := s.Bucket.Put(ctx, writeProbeKey, nil, bucket.Condition{Unconditional: true}); err != nil {
+		return status.Errorf(status.GetCode(err), "the bucket accepts no write: %v", err)
+	}
+	return nil
+}
+
+func (e *entryExporter) exportEntry(ctx context.Context) (err error) {
+	source, save := namespace.NewExportSource(e.entry), &e.result.Save
+	if e.order.Location.Name == "" {
+		source.Snapshot.Stat.Kind = model.KindDirectory
+		if err = e.exportMarker(ctx, source); isKeyRefused(err) {
+			save.RefusalCause, err = err.Error(), nil
+		}
+		return err
+	}
+	if e.result.Stored, err = e.exportFile(ctx, source); isKeyRefused(err) {
+		save.RefusalCause = err.Error()
+		e.result.Stored, err = e.keepRefusedFile(ctx, *source)
+	}
+	if isKeyRefused(err) || status.Is(err, status.DataLoss) {
+		save.LossCause = err.Error()
+		slog.Warn("save lost", "audit", true, "path", save.Key, "host", source.Sync.Host, "cause", save.LossCause)
+		if err = e.keepReadableParts(ctx, *source); isKeyRefused(err) || status.Is(err, status.DataLoss) {
+			return nil
+		}
+	}
+	return err
+}
+
+// exportFile stores source under its key or, if another version keeps that, as a conflict copy.
+func (e *entryExporter) exportFile(ctx context.Context, source *namespace.ExportSource) (*model.ObjectRef, error) {
+	replaceable := e.order.Replaceable
+	if e.order.NeedsBackup {
+		if err := e.backUpVersion(ctx, replaceable); isKeyRefused(err) || status.Is(err, status.NotFound) || status.Is(err, status.DataLoss) {
+			replaceable = nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	if stored, err := e.storeSave(ctx, e.key, source, replaceable); err != nil || stored != nil {
+		return stored, err
+	}
+	return e.storeConflictCopy(ctx, e.order.Prefix, source)
+}
+
+// backUpVersion stores its row of the report itself, because a later run cannot tell that version was replaced.
+func (e *entryExporter) backUpVersion(ctx context.Context, version *model.ObjectRef) error {
+	object, err := e.Bucket.Head(ctx, version.Key, version.Version)
+	if err != nil {
+		return err
+	}
+	source := &namespace.ExportSource{Sync: namespace.EntrySync{Host: causeRecovery}}
+	stat := &source.Snapshot.Stat
+	stat.Kind, stat.Attributes = object.GetAttributes(model.Attributes{Mode: 0o600})
+	stat.Attributes.Mode &= ownerModeMask
+	stat.Inode, stat.ChangeTime = model.InodeID(xxhash.Sum64String(string(version.Version))), object.LastModified.UnixNano()
+	setSourceVersion(source, version)
+	if e.result.Backup, err = e.storeCopy(ctx, e.order.Prefix, source, nil); err != nil {
+		return err
+	}
+	row := makeExceptionRow(backupRowPrefix+e.result.Backup.Key, RecoveredSave{Key: version.Key, ConflictKey: e.result.Backup.Key})
+	return storeReportRows(ctx, e.caller, row)
+}
+
+// setSourceVersion gives source the bytes and the metadata of version.
+func setSourceVersion(source *namespace.ExportSource, version *model.ObjectRef) {
+	source.Sync.Source, source.Snapshot.Stat.Size, source.Snapshot.Extents = version, version.Size, nil
+	if version.Size > 0 {
+		source.Snapshot.Extents = model.Extents{{Length: version.Size, Object: version}}
+	}
+}
+
+// keepRefusedFile leaves the bytes of source at the key of their last export, or else stores them where the store accepts them.
+func (e *entryExporter) keepRefusedFile(ctx context.Context, source namespace.ExportSource) (*model.ObjectRef, error) {
+	if version := source.Sync.Source; version != nil && source.Sync.Revision == source.Snapshot.Stat.Revision {
+		if current, err := e.headCurrent(ctx, version.Key); err != nil && !isKeyRefused(err) {
+			return nil, err
+		} else if err == nil && bucket.IsSameVersion(&current.ObjectRef, version) {
+			e.result.Save.SourceKey = version.Key
+			return version, storeAnnotations(ctx, e.caller, e.entry.MakeAnnotation(version.Key))
+		}
+	}
+	stored, err := e.storeInNearestDirectory(ctx, source)
+	if isKeyRefused(err) { // the metadata that the copy would inherit can be unreadable
+		source.Sync.Source, source.Sync.Replaced = nil, nil
+		source.Snapshot.Stat.Attributes.Mode &= ownerModeMask
+		return e.storeInNearestDirectory(ctx, source)
+	}
+	return stored, err
+}
+
+// keepReadableParts handles a save with unreadable bytes. If those are in the bucket, the written ones
+// become a conflict copy with holes. Otherwise the file gets its last exported version.
+func (e *entryExporter) keepReadableParts(ctx context.Context, source namespace.ExportSource) error {
+	written := source
+	written.Sync.Source, written.Sync.Replaced = nil, nil
+	written.Snapshot.Stat.Attributes.Mode &= ownerModeMask
+	written.Snapshot.Extents = slices.DeleteFunc(slices.Clone(source.Snapshot.Extents), func(extent model.Extent) bool { return extent.Object != nil })
+	if len(written.Snapshot.Extents) == 0 {
+		return nil
+	}
+	_, err := e.storeInNearestDirectory(ctx, written)
+	if version := source.Sync.Source; status.Is(err, status.DataLoss) && version != nil && version.Key != e.key {
+		setSourceVersion(&source, version)
+		_, err = e.exportFile(ctx, &source)
+	}
+	return err
+}
+
+// storeInNearestDirectory stores a conflict copy in the entry's directory, or in the nearest ancestor that accepts it.
+func (e *entryExporter) storeInNearestDirectory(ctx context.Context, source namespace.ExportSource) (*model.ObjectRef, error) {
+	for prefix := e.order.Prefix; ; prefix, _ = keymap.SplitKey(strings.TrimSuffix(prefix, "/")) {
+		if stored, err := e.storeConflictCopy(ctx, prefix, &source); !isKeyRefused(err) || prefix == "" {
+			return stored, err
+		}
+		source.NeedsMetadata = false
+		source.Snapshot.Stat.Attributes.Mode &= ownerModeMask
+	}
+}
+
+func (e *entryExporter) storeConflictCopy(ctx context.Context, prefix string, source *namespace.ExportSource) (*model.ObjectRef, error) {
+	stored, err := e.storeCopy(ctx, prefix, source, e.entry.ExtendedAttributes)
+	if err == nil {
+		e.result.Save.ConflictKey = stored.Key
+	}
+	return stored, err
+}
+
+// storeCopy stores source under the first conflict name in prefix that is vacant or has the same bytes.
+func (e *entryExporter) storeCopy(ctx context.Context, prefix string, source *namespace.ExportSource, attributes []model.ExtendedAttribute) (stored *model.ObjectRef, err error) {
+	directory := namespace.Directory{Prefix: prefix, KeyLimit: e.directory.KeyLimit}
+	for attempt := 0; stored == nil; attempt++ {
+		if stored, err = e.storeSave(ctx, directory.FormatConflictKey(e.order.Location.Name, source, attempt), source, &model.ObjectRef{}); err != nil {
+			return nil, err
+		}
+	}
+	conflict := &namespace.Conflict{OriginalPath: keymap.EncodePath(e.key), Host: source.Sync.Host, Cause: causeRecovery, Time: source.Snapshot.Stat.ChangeTime}
+	return stored, storeAnnotations(ctx, e.caller, namespace.Annotation{Path: stored.Key, ExtendedAttributes: attributes, Conflict: conflict})
+}
+
+// storeSave returns the current version of key if that has the bytes of source afterwards, and nil
+// otherwise. It writes only while replaceable, which may be nil, is current.
+func (s *Server) storeSave(ctx context.Context, key string, source *namespace.ExportSource, replaceable *model.ObjectRef) (*model.ObjectRef, error) {
+	for {
+		current, err := s.headCurrent(ctx, key)
+		if err != nil {
+			return nil, err
+		}
+		if replaceable == nil || !bucket.IsSameVersion(&current.ObjectRef, replaceable) {
+			if isEqual, err := s.hasSameBytes(ctx, &source.Snapshot, &current.ObjectRef); !isEqual {
+				return nil, err
+			}
+			return &current.ObjectRef, nil
+		}
+		if stored, err := s.replaceVersion(ctx, key, source, current); !status.Is(err, status.Stale) {
+			return stored, err
+		}
+	}
+}
+
+func (s *Server) replaceVersion(ctx context.Context, key string, source *namespace.ExportSource, current *bucket.Object) (*model.ObjectRef, error) {
+	upload := engine.NewUpload(key, source, rand.Uint64(), current.Version)
+	upload.Condition.ETag = current.ETag
+	stored, err := s.Content.Upload(ctx, upload)
+	if err != nil {
+		return nil, err
+	}
+	return &stored, nil
+}
+
+// hasSameBytes is false if either side is unreadable.
+func (s *Server) hasSameBytes(ctx context.Context, snapshot *model.Snapshot, version *model.ObjectRef) (isEqual bool, err error) {
+	isEqual = version.Version != "" && version.Size == snapshot.Stat.Size
+	for start := uint64(0); isEqual && start < version.Size; start += chunkref.MaxSize {
+		isEqual, err = s.compareRange(ctx, snapshot.Extents, version, start, min(start+chunkref.MaxSize, version.Size))
+	}
+	if isKeyRefused(err) || status.Is(err, status.DataLoss) {
+		return false, nil
+	}
+	return isEqual, err
+}
+
+// exportMarker makes no conflict copy. If the order of the two markers is unknown, the directory gets the mode bits that both have.
+func (e *entryExporter) exportMarker(ctx context.Context, source *namespace.ExportSource) error {
+	for {
+		current, err := e.headCurrent(ctx, e.key)
+		if err != nil {
+			return err
+		}
+		if replaceable := e.order.Replaceable; replaceable == nil || e.order.NeedsBackup || !bucket.IsSameVersion(&current.ObjectRef, replaceable) {
+			if needsWrite, err := e.mergePermissions(ctx, source, current); err != nil {
+				return err
+			} else if !needsWrite {
+				e.result.Stored = &current.ObjectRef
+				return nil
+			}
+		}
+		if e.result.Stored, err = e.replaceVersion(ctx, e.key, source, current); !status.Is(err, status.Stale) {
+			return err
+		}
+	}
+}
+
+// mergePermissions restricts the marker source to the mode of current, and reports whether it must replace that.
+func (e *entryExporter) mergePermissions(ctx context.Context, source *namespace.ExportSource, current *bucket.Object) (bool, error) {
+	if current.Version == "" || current.Size > 0 || current.Refusal != nil {
+		return current.Version == "", current.Refusal
+	}
+	attributes := &source.Snapshot.Stat.Attributes
+	if version := source.Sync.Source; source.NeedsMetadata && version != nil {
+		marker, err := e.Bucket.Head(ctx, version.Key, version.Version)
+		if status.Is(err, status.NotFound) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		} else if !hasPermissions(marker) {
+			return false, marker.Refusal
+		}
+		_, *attributes = marker.GetAttributes(*attributes)
+		source.NeedsMetadata = false
+	}
+	if !hasPermissions(current) {
+		return true, nil
+	}
+	_, stored := current.GetAttributes(*attributes)
+	if stored.GetPermissions() != attributes.GetPermissions() {
+		e.result.Save.LossCause = fmt.Sprintf("the directory had %d:%d %04o and its marker %d:%d %04o; it keeps the mode bits that both have",
+			attributes.UID, attributes.GID, attributes.Mode, stored.UID, stored.GID, stored.Mode)
+	}
+	attributes.Mode = attributes.Mode&stored.Mode | (attributes.Mode|stored.Mode)&syscall.S_ISVTX
+	return stored.GetPermissions() != attributes.GetPermissions(), nil
+}
+
+func hasPermissions(marker *bucket.Object) bool {
+	return ^marker.Metadata.FindMissingAttributes()&protocol.SetPermissions != 0
+}
+
+// deleteVersions deletes those of versions that are current, and returns the ones that remain so.
+func (s *Server) deleteVersions(ctx context.Context, versions []model.ObjectRef) (undeleted []UndeletedKey, err error) {
+	var mutex sync.Mutex
+	err = runConcurrently(ctx, versions, func(ctx context.Context, version *model.ObjectRef) error {
+		err := s.deleteIfCurrent(ctx, version)
+		if !isKeyRefused(err) && !status.Is(err, status.NotEmpty) {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		undeleted = append(undeleted, UndeletedKey{version.Key, err.Error()})
+		return nil
+	})
+	if err == nil && len(undeleted) > 0 {
+		err = s.probeWrites(ctx)
+	}
+	return undeleted, err
+}
+
+func (s *Server) deleteIfCurrent(ctx context.Context, version *model.ObjectRef) error {
+	current, err := s.headCurrent(ctx, version.Key)
+	if err != nil || !bucket.IsSameVersion(&current.ObjectRef, version) {
+		return err
+	}
+	if isMarkerVersion(version) {
+		page, err := s.Bucket.List(ctx, bucket.ListRequest{Prefix: version.Key, Limit: 2})
+		if err != nil {
+			return err
+		}
+		if page.IsTruncated || slices.ContainsFunc(page.Versions, func(other bucket.Version) bool { return other.Key != version.Key }) {
+			return status.Errorf(status.NotEmpty, "the marker has the permissions for the keys that remain below it")
+		}
+	}
+	_, err = s.Bucket.Delete(ctx, version.Key, bucket.Condition{ETag: version.ETag})
+	return engine.IgnoreStale(err)
+}
+
+func isMarkerVersion(version *model.ObjectRef) bool {
+	return version.Size == 0 && strings.HasSuffix(version.Key, "/")
+}

@@ -1,0 +1,188 @@
+package admin_test
+
+import (
+	"bufio"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+)
+
+// loseMajority kills gateways 2 and 3 once gateway 1 has every change.
+func (f *fixture) loseMajority() {
+	f.requireCommand("node", "wait")
+	f.Gateways[1].Kill()
+	f.Gateways[2].Kill()
+	f.waitForStatusText("shards without a leader: 13")
+}
+
+// readObjects returns the body of each current object under prefix, without the directory markers.
+func (f *fixture) readObjects(prefix string) map[string]string {
+	f.t.Helper()
+	bodies := map[string]string{}
+	for request := (bucket.ListRequest{Prefix: prefix}); ; {
+		page, err := f.bucket.List(f.t.Context(), request)
+		require.NoError(f.t, err)
+		for _, object := range page.Versions {
+			body := make([]byte, object.Size)
+			if strings.HasSuffix(object.Key, "/") || strings.HasPrefix(object.Key, bucket.ReservedPrefix) {
+				continue
+			} else if object.Size > 0 {
+				require.NoError(f.t, f.bucket.ReadRange(f.t.Context(), &object.ObjectRef, 0, body))
+			}
+			bodies[object.Key] = strings.TrimSpace(string(body))
+		}
+		if request.ContinuationToken = page.NextContinuationToken; !page.IsTruncated {
+			return bodies
+		}
+	}
+}
+
+func TestRecoveryGivesEachNameItsLastSaveAndPermissions(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
+	f.runScript(0, `for index in 0 1 2 3; do mkdir -p in/$index/{current,staging,public}; cd in/$index
+			mkdir -m 700 private; chown 1001:1001 private; echo secret >private/doc
+			echo v1 >doc; echo release1 >current/f; echo release2 >staging/f; echo left >a; echo right >b; cd ../..
+		done; mv in t`)
+	f.requireCommand("sync", "/")
+	f.runScript(0, `for directory in t/*; do mv $directory/doc $directory/doc.bak; done`)
+	f.requireCommand("sync", "/")
+	f.denyExports("t/")
+	f.runScript(0, `for directory in t/*; do cd $directory
+			echo v2 >doc; mv current previous; mv staging current; rmdir public; mv private public; mv a swap; mv b a; mv swap b; cd ../..
+		done`)
+	f.loseMajority()
+	f.setStoreFaults(control.Faults{})
+
+	report := getReport[admin.RecoveryReport](f, "recover", "--lost", "2,3")
+	require.Equal(t, "1001:1001:700", f.runScript(0, "stat -c %u:%g:%a t/*/public | sort -u"))
+	expected := map[string]string{}
+	for index := range 4 {
+		for name, body := range map[string]string{
+			"doc": "v2", "doc.bak": "v1", "current/f": "release2", "previous/f": "release1", "public/doc": "secret", "a": "right", "b": "left",
+		} {
+			expected[fmt.Sprintf("t/%d/%s", index, name)] = body
+		}
+	}
+	require.Equal(t, expected, f.readObjects(""))
+	require.Empty(t, report.Exceptions)
+	require.Empty(t, report.UndeletedKeys)
+	require.Empty(t, getReport[[]admin.Conflict](f, "conflicts", "list"))
+}
+
+func TestRecoveryMovesSubdirectoriesThatTheWalkHasNotReached(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
+	// The walk stops when about 16,000 keys await their copies.
+	f.runScript(0, `mkdir -p t/current/reports; echo old >t/current/reports/doc`)
+	require.NoError(t, unix.Setxattr(filepath.Join(f.Hosts[0].MountPath, "t/current/reports/doc"), "user.case", []byte("17"), 0))
+	var group errgroup.Group
+	group.SetLimit(64)
+	for index := range 18_000 {
+		group.Go(func() error {
+			_, err := f.bucket.Put(t.Context(), fmt.Sprintf("t/current/%05d", index), nil, bucket.Condition{Unconditional: true})
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+	f.requireCommand("sync", "/")
+	f.setStoreFaults(control.Faults{PrefixWriteRate: 50})
+	f.runScript(0, `mv t/current t/previous; mkdir -p t/current/reports; echo new >t/current/reports/doc`)
+	f.loseMajority()
+	f.setStoreFaults(control.Faults{})
+
+	require.Empty(t, getReport[admin.RecoveryReport](f, "recover", "--lost", "2,3").Exceptions)
+	require.Equal(t, "old\nnew", f.runScript(0, "cat t/{previous,current}/reports/doc"))
+	_, err := unix.Getxattr(filepath.Join(f.Hosts[0].MountPath, "t/previous/reports/doc"), "user.case", nil)
+	require.NoError(t, err)
+}
+
+func TestRecoveryReportsRefusedKeysAndKeepsTheirBytes(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
+	f.runScript(0, `mkdir -p t/denied; mkdir -m 700 t/old; echo moved >t/old/plain; echo source >t/source; echo removed >t/denied/removed`)
+	archived := &bucket.Metadata{Headers: map[string]string{"x-amz-storage-class": "GLACIER"}}
+	_, err := f.bucket.Put(t.Context(), "t/old/archived", archived, bucket.Condition{}, []byte("archived"))
+	require.NoError(t, err)
+	f.requireCommand("sync", "/")
+	f.denyExports("t/")
+	f.runScript(0, `cd t; mv old new; mv source denied/moved; echo unexported >denied/created; rm denied/removed`)
+	f.loseMajority()
+
+	f.denyExports("")
+	f.requireCommandError("run duplexfs recover again", "recover", "--lost", "2,3")
+	f.denyExports("t/denied/")
+	report := getReport[admin.RecoveryReport](f, "recover", "--lost", "2,3")
+	exceptions := map[string]admin.RecoveredSave{}
+	for _, save := range report.Exceptions {
+		require.NotEmpty(t, save.RefusalCause)
+		require.Empty(t, save.LossCause)
+		exceptions[save.Key] = save
+	}
+	require.Len(t, exceptions, 3)
+	require.Equal(t, "t/old/archived", exceptions["t/new/archived"].SourceKey)
+	require.Equal(t, "t/source", exceptions["t/denied/moved"].SourceKey)
+	require.Equal(t, "t/denied/removed", report.UndeletedKeys[0].Key)
+	require.Equal(t, "moved\nsource\nunexported\n600\n700\n8",
+		f.runScript(0, `cat t/new/plain t/source "$1"; stat -c %a "$1" t/old; stat -c %s t/old/archived`, exceptions["t/denied/created"].ConflictKey))
+}
+
+// interruptRecovery kills duplexfs recover when it begins step.
+func (f *fixture) interruptRecovery(step string) {
+	command := exec.CommandContext(f.t.Context(), f.Config.Binary, "recover", "--lost", "2,3", "--cluster", f.InfoPath())
+	progress, err := command.StderrPipe()
+	require.NoError(f.t, err)
+	require.NoError(f.t, command.Start())
+	lines := bufio.NewScanner(progress)
+	for lines.Scan() && lines.Text() != step {
+		f.t.Log(lines.Text())
+	}
+	require.NoError(f.t, command.Process.Kill())
+	require.Equal(f.t, step, lines.Text())
+	require.Error(f.t, command.Wait())
+}
+
+func TestInterruptedRecoveryKeepsItsReportAndAllExtendedAttributes(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
+	f.putObject("tagged/out", "object")
+	f.putObject("tagged/out/x", "object")
+	f.runScript(0, `mkdir d; echo old >d/raced`)
+	f.requireCommand("sync", "/")
+	taggedPaths := []string{f.Hosts[0].MountPath, filepath.Join(f.Hosts[0].MountPath, "tagged/out%s3object")}
+	for _, path := range taggedPaths {
+		require.NoError(t, unix.Setxattr(path, "user.case", []byte("17"), 0))
+	}
+	f.denyExports("d/")
+	f.runScript(0, `echo file >d/raced`)
+	f.loseMajority()
+	f.putObject("d/raced", "object")
+
+	// The rule keeps the last step from ending before the kill.
+	f.setStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Hold, KeyPrefix: "tagged/out"}}})
+	f.interruptRecovery("clearing shards")
+	f.interruptRecovery("restoring extended attributes")
+	f.setStoreFaults(control.Faults{})
+	report := getReport[admin.RecoveryReport](f, "recover", "--lost", "2,3")
+	require.Len(t, report.Shards, 12)
+	require.Len(t, report.Exceptions, 1)
+	require.Equal(t, map[string]string{"d/raced": "object", report.Exceptions[0].ConflictKey: "file"}, f.readObjects("d/"))
+	for _, path := range taggedPaths {
+		value := make([]byte, 2)
+		_, err := unix.Getxattr(path, "user.case", value)
+		require.NoError(t, err, path)
+		require.Equal(t, "17", string(value))
+	}
+	f.requireCommandError("no shard has lost its majority", "recover")
+}

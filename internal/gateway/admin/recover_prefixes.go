@@ -1,0 +1,81 @@
+package admin
+
+import (
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+)
+
+// directoryTree derives the prefix of each directory from its ancestors, because the stored one is
+// outdated until the walk of a move arrives. Its shards can be from different times.
+type directoryTree map[model.InodeID]*directoryNode
+
+type directoryNode struct {
+	// location is the one with the highest renameCount that any shard has.
+	location    model.Location
+	renameCount uint64
+	// The next three are those of the record, if hasRecord is set.
+	prefix    string
+	order     namespace.PrefixOrder
+	walkCount uint64
+
+	hasRecord, isVisited, isResolved bool
+}
+
+func (t directoryTree) addRemainder(remainder *namespace.Remainder) {
+	for _, entry := range remainder.Entries {
+		t.addLocation(entry.File, entry.RenameCount)
+	}
+	for _, directory := range remainder.Directories {
+		node := t.addLocation(directory.GetRef(), directory.RenameCount)
+		node.prefix, node.order, node.walkCount, node.hasRecord = directory.Prefix, directory.Sync.Order, directory.Sync.WalkCount, true
+	}
+}
+
+func (t directoryTree) addLocation(directory model.FileRef, renameCount uint64) *directoryNode {
+	if t[directory.Inode] == nil {
+		t[directory.Inode] = &directoryNode{}
+	}
+	node := t[directory.Inode]
+	if renameCount >= node.renameCount {
+		node.location, node.renameCount = directory.Location, renameCount
+	}
+	return node
+}
+
+// resolvePrefixes updates every prefix, and returns the directories whose prefix has changed.
+func (t directoryTree) resolvePrefixes() (moved []model.InodeID) {
+	var resolvePrefix func(id model.InodeID) bool
+	resolvePrefix = func(id model.InodeID) bool {
+		node := t[id]
+		if node.isVisited {
+			return node.isResolved // false in and below a cycle, where the stored prefixes stay
+		}
+		node.isVisited = true
+		if parent := t[node.location.Directory]; parent != nil {
+			if !resolvePrefix(node.location.Directory) {
+				return false
+			}
+			isAheadOfParent := parent.hasRecord && node.order.IsAfter(namespace.PrefixOrder{RenameCount: node.renameCount, ParentWalkCount: parent.walkCount})
+			if prefix := parent.prefix + keymap.DecodeName(node.location.Name) + "/"; prefix != node.prefix && !isAheadOfParent {
+				node.prefix, moved = prefix, append(moved, id)
+			}
+		} else if !node.hasRecord {
+			return false
+		}
+		node.isResolved = true
+		return true
+	}
+	for id := range t {
+		resolvePrefix(id)
+	}
+	return moved
+}
+
+// getPrefix returns "" for the parent of the root.
+func (t directoryTree) getPrefix(id model.InodeID) string {
+	if node := t[id]; node != nil {
+		return node.prefix
+	}
+	return ""
+}
