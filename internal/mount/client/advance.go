@@ -195,13 +195,21 @@ func (h *Handle) overwritesChanges(newer *model.Snapshot) (bool, error) {
 		if overlap.End() > base.Stat.Size && overlap.Object == nil || newer.Stat.Inode != base.Stat.Inode {
 			return true, nil
 		}
-		for offset := overlap.Offset; offset < overlap.End(); offset += smallBlockBytes {
-			end := min(offset+smallBlockBytes, overlap.End())
-			before, after := make([]byte, end-offset), make([]byte, end-offset)
-			err := cmp.Or(reader.copyParts(before, offset, base.Extents.Clip(offset, end)), reader.copyParts(after, offset, newer.Extents.Clip(offset, end)))
-			if err != nil || !bytes.Equal(before, after) {
-				return true, err
-			}
+		if differs, err := reader.compareRange(base.Extents, newer.Extents, overlap.Offset, overlap.End()); differs {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// compareRange reports whether a byte of [start, end) differs between older and newer, or could not be read.
+func (r blockReader) compareRange(older, newer model.Extents, start, end uint64) (differs bool, err error) {
+	for offset := start; offset < end; offset += smallBlockBytes {
+		blockEnd := min(offset+smallBlockBytes, end)
+		before, after := make([]byte, blockEnd-offset), make([]byte, blockEnd-offset)
+		err := cmp.Or(r.copyParts(before, offset, older.Clip(offset, blockEnd)), r.copyParts(after, offset, newer.Clip(offset, blockEnd)))
+		if err != nil || !bytes.Equal(before, after) {
+			return true, err
 		}
 	}
 	return false, nil
@@ -222,11 +230,12 @@ func (h *Handle) Use(thread process.Thread) error {
 	}
 	if held.sequence > h.openSequence {
 		h.file.mutex.Lock()
-		wasLocked := h.isOwnerLocking()
+		wasLocked, previous := h.isOwnerLocking(), *h.state.Base()
 		h.file.mutex.Unlock()
 		if err := h.advanceToNewest(ctx, wasLocked); err != nil {
 			return err
 		}
+		h.markStaleReads(&previous, held)
 	}
 	h.client.guards.recordUse(held, h)
 	return nil
@@ -237,14 +246,17 @@ func (h *Handle) UseIfDescribed(thread process.Thread) error {
 	if !h.state.IsWritable() {
 		return nil
 	}
-	if held := h.client.guards.findNewGrant(thread, h); held != nil && held.sequence > h.openSequence {
-		descriptor, isKnown := thread.GetCallDescriptor()
-		if isKnown && thread.GetInode(descriptor) == uint64(h.GetFileRef().Inode) || !isKnown && thread.IsSameProcess(h.opener) {
-			return h.Use(thread)
-		}
+	if held := h.client.guards.findNewGrant(thread, h); held != nil && held.sequence > h.openSequence && h.isDescribedByCall(thread) {
+		return h.Use(thread)
 	}
 	h.awaitClosedHandles(h.client.getContext())
 	return nil
+}
+
+// isDescribedByCall reports whether the system call of thread names h's file by a descriptor, and not by its path.
+func (h *Handle) isDescribedByCall(thread process.Thread) bool {
+	descriptor, isKnown := thread.GetCallDescriptor()
+	return isKnown && thread.GetInode(descriptor) == uint64(h.GetFileRef().Inode) || !isKnown && thread.IsSameProcess(h.opener)
 }
 
 func (h *Handle) advanceToNewest(ctx context.Context, wasLocked bool) error {

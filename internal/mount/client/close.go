@@ -24,7 +24,9 @@ type deferredClose struct {
 	isSaving bool
 	// guarded lists the files whose other handles the release of a lock may save.
 	guarded []model.FileRef
-	done    chan struct{}
+	// hasSuccessors means that it can start other deferred closes of the file.
+	hasSuccessors bool
+	done          chan struct{}
 }
 
 // PredictClose reports whether a close of h could now save it, or release a lock.
@@ -40,7 +42,8 @@ func (h *Handle) Flush(caller Caller) error {
 	c, file := h.client, h.file
 	ctx, closer := c.getContext(), writer{caller.Thread.GetProcess(), caller.Owner}
 	file.mutex.Lock()
-	isHolder, isDirty := file.findHolder(caller.Owner, false) != nil, h.state.IsDirty()
+	holder, isDirty := file.findHolder(caller.Owner, false), h.state.IsDirty()
+	isHolder := holder != nil && (len(holder.ranges) > 0 || holder.isUncertain || holder.finalUnlock != nil)
 	isRewriting := h.state.IsRewriting()
 	if isDirty { // Release would be too late for a cached read that follows at once.
 		h.notifyWriters()
@@ -314,6 +317,9 @@ func (c *Client) awaitDeferredCloses(ctx context.Context, isRelevant func(*defer
 	for _, pending := range relevant {
 		if err := awaitDeferredClose(ctx, pending.done); err != nil {
 			return err
+		}
+		if pending.hasSuccessors {
+			return c.awaitDeferredCloses(ctx, isRelevant)
 		}
 	}
 	return nil

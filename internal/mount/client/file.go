@@ -12,7 +12,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/mount/filestate"
-	"duplexfs.dev/duplexfs/internal/mount/process"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
@@ -40,29 +39,6 @@ type file struct {
 func (f *file) recordStat(location model.Location, stat *model.Stat) {
 	f.checkTime = clock.Now()
 	f.RecordStat(location, stat)
-}
-
-// deferAttributes adds a change to the first save of a file that thread's process has created and written.
-// It spares tar and cp -a up to three commands per file.
-func (f *file) deferAttributes(thread process.Thread, request *protocol.SetAttributesRequest) (stat model.Stat, isDeferred bool) {
-	caller := thread.GetProcess()
-	isEligible := func(handle *Handle) bool {
-		return handle.opener == caller && handle.state.Base().Stat.Revision == 0 && handle.state.IsVisible() && handle.writeLease.getActive().isTrusted()
-	}
-	creators := f.listHandles(isEligible)
-	if len(creators) == 0 || request.Extended != nil {
-		return stat, false
-	}
-	creator := creators[0]
-	creator.operation.Lock()
-	defer creator.operation.Unlock()
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if isDeferred = isEligible(creator) && creator.unresolved == nil; isDeferred {
-		creator.state.DeferAttributes(request)
-		stat = f.GetVisibleStat(f.Newest)
-	}
-	return stat, isDeferred
 }
 
 // applyAttributes keeps a later save from undoing request.

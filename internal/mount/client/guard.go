@@ -18,7 +18,8 @@ type grant struct {
 	rangeCount int
 	element    *list.Element
 	// isClosed means that a last close has ended the lock for its program, and the unlock has not applied yet.
-	isClosed atomic.Bool
+	isClosed  atomic.Bool
+	isRemoved atomic.Bool
 }
 
 // guardTable records which handles each thread has used while it held a lock, since a lock on one
@@ -52,7 +53,14 @@ func (t *guardTable) addGrant(thread process.Thread, held *lease) *grant {
 	return added
 }
 
+func (t *guardTable) hasGrant(thread process.Thread) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.threads[thread] != nil
+}
+
 func (t *guardTable) removeGrant(removed *grant) {
+	removed.isRemoved.Store(true)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if guards := t.threads[removed.thread]; guards != nil {

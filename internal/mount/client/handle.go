@@ -120,6 +120,11 @@ type Handle struct {
 	hasMappedStores bool
 	// rewriteDeadline, on clock.Now, postpones the save of O_APPEND writes that follow a truncation under a lock. Otherwise it is 0.
 	rewriteDeadline time.Duration
+	unlockedRun     unlockedRun
+	// recentReads lists the latest reads of a writable handle, oldest first.
+	recentReads []handleRead
+	// staleReads omits the bytes that have been read again or changed.
+	staleReads model.Ranges[*staleRead]
 }
 
 // OpenFile opens the newest revision of a file. If the caller has just looked it up, it passes the

@@ -60,8 +60,13 @@ func (h *Handle) TestLock(thread process.Thread, lock model.Lock) (model.Lock, e
 
 func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 	ctx := h.client.getContext()
-	if err := h.awaitFileCloses(ctx); err != nil {
-		return err
+	if lock.Mode == model.LockNone { // Programs do not repeat an unlock after EINTR.
+		options.Interrupt = nil
+	}
+	waitCtx, cancel := withInterrupt(ctx, options.Interrupt)
+	defer cancel()
+	if err := h.awaitFileCloses(waitCtx); err != nil {
+		return explainInterrupt(waitCtx, err)
 	}
 	if h.state.IsWritable() {
 		h.recordSaver(options.Thread)
@@ -69,9 +74,9 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 	if lock.Mode == model.LockNone {
 		return cmp.Or(h.unlockRange(ctx, lock), h.checkUsable(ctx))
 	}
-	held, err := h.client.authorizeChange(ctx, options.Thread)
-	if err = cmp.Or(err, h.checkUsable(ctx)); err != nil {
-		return err
+	held, err := h.client.authorizeChange(waitCtx, options.Thread)
+	if err = cmp.Or(err, h.checkUsable(waitCtx)); err != nil {
+		return explainInterrupt(waitCtx, err)
 	}
 	h.opener.MarkTree()
 	options.Thread.MarkTree()
@@ -84,8 +89,8 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 	}
 	if unlocked := holder.finalUnlock; unlocked != nil {
 		file.mutex.Unlock()
-		if err := awaitDeferredClose(ctx, unlocked); err != nil {
-			return err
+		if err := awaitDeferredClose(waitCtx, unlocked); err != nil {
+			return explainInterrupt(waitCtx, err)
 		}
 		return h.changeLock(lock, options)
 	}
@@ -106,7 +111,12 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 	var reply *protocol.FileReply
 	if err == nil {
 		held.locks.recordRequest(request.File)
-		reply, err = h.client.requestLock(ctx, held, request, options.Interrupt)
+		var isDetached bool
+		if options.Interrupt == nil || len(weakened) > 0 { // A downgrade cannot be undone.
+			reply, err = h.client.requestLock(ctx, held, request, options.Interrupt)
+		} else if reply, isDetached, err = h.requestLockOrDetach(ctx, held, holder, request, options); isDetached {
+			return err
+		}
 	}
 	if err == nil {
 		held.locks.recordGrant(request.File.Inode)

@@ -256,11 +256,6 @@ func (c *Client) saveBeforeRename(thread process.Thread, request *protocol.Renam
 // SetAttributes changes attributes and returns the result as LookupName does.
 func (c *Client) SetAttributes(thread process.Thread, request *protocol.SetAttributesRequest) (model.Stat, error) {
 	file := c.findFile(request.File.Inode)
-	if file != nil {
-		if stat, isDeferred := file.deferAttributes(thread, request); isDeferred {
-			return stat, nil
-		}
-	}
 	reply, err := mutateAs(c, thread, mountrpc.SetAttributes, request, &request.ID)
 	if file != nil && request.Extended == nil && (err == nil || isGone(err)) {
 		if stat := file.applyAttributes(request); err != nil {

@@ -213,7 +213,7 @@ func (h *Handle) newSaveRequest(needsBase bool) *protocol.SaveRequest {
 		if base := &h.state.Base().Stat; base.Revision == base.ImportRevision && base.Revision > 0 {
 			request.OpenTime = h.shardOpenTime
 		}
-		request.Writes, request.Locked = h.file.resolveSegments(request.Writes), h.isLocked() || h.client.guards.isGuarded(h)
+		request.Writes, request.Locked = h.file.resolveSegments(request.Writes), (h.isLocked() || h.client.guards.isGuarded(h)) && !h.state.IsDisowned()
 	}
 	return request
 }

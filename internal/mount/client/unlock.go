@@ -16,7 +16,9 @@ func (h *Handle) saveGuardedHandles(ctx context.Context, holder *lockHolder, wea
 	guarded := h.file.listHandles(holder.isWriterOf)
 	var closed []*Handle
 	for thread, sequence := range weakened {
-		guarded = append(guarded, h.client.guards.listGuarded(thread, sequence)...)
+		guarded = append(guarded, slices.DeleteFunc(h.client.guards.listGuarded(thread, sequence), func(other *Handle) bool {
+			return other.file != h.file && other.isRewrittenByAnotherTask(thread, sequence)
+		})...)
 		closed = append(closed, h.client.listPendingCloses(sequence)...)
 	}
 	h.file.mutex.Lock()

@@ -69,6 +69,7 @@ func (h *Handle) WriteAt(caller Caller, data []byte, offset uint64) error {
 		return errFileTooLarge
 	}
 	return h.changeContent(caller, offset, func(ctx context.Context) error {
+		h.extendUnlockedRun(caller.Thread, offset, uint64(len(data)))
 		h.bufferBytes(ctx, data, offset)
 		return h.compactExtents()
 	})
@@ -85,6 +86,9 @@ func (h *Handle) resizeFile(caller Caller, size uint64, canShrink bool) error {
 		return errFileTooLarge
 	}
 	return h.changeContent(caller, size, func(context.Context) error {
+		if canShrink {
+			h.checkStaleReads(size, math.MaxUint64)
+		}
 		h.file.mutex.Lock()
 		defer h.file.mutex.Unlock()
 		if canShrink || size > h.state.Size() {
@@ -203,6 +207,9 @@ func (h *Handle) saveAppends() {
 }
 
 func (h *Handle) bufferBytes(ctx context.Context, data []byte, offset uint64) {
+	if offset != AppendOffset {
+		h.checkStaleReads(offset, offset+uint64(len(data)))
+	}
 	for len(data) > 0 {
 		byteCount, isFull := h.appendToSegment(data, offset)
 		if data = data[byteCount:]; offset != AppendOffset {
@@ -264,7 +271,7 @@ func (h *Handle) forgetWriters() {
 		h.appendTimer.Stop()
 	}
 	h.appendTimer, h.writers, h.isStreaming, h.hasMappedStores = nil, nil, false, false
-	h.rewriteDeadline = 0
+	h.rewriteDeadline, h.unlockedRun = 0, unlockedRun{}
 }
 
 // resolveSegments turns the extents that refer to a segment into inline extents, in place.

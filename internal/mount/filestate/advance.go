@@ -73,7 +73,7 @@ func (h *Handle) Advance(newer *model.Snapshot, options AdvanceOptions) {
 		}
 	case newer.Stat.Revision == base.Revision && h.hasFrozenPreview():
 		h.EndPreview()
-	case newer.Stat.Revision <= base.Revision:
+	case newer.Stat.Revision <= base.Revision, h.isDisowned && h.IsDirty():
 	case newer.Stat.ImportRevision > base.Revision && (options.WasLocked || !h.hasBaseContent()):
 	case options.HidesChanges, h.HasWrites() && h.isTruncated():
 	default:
@@ -82,6 +82,16 @@ func (h *Handle) Advance(newer *model.Snapshot, options AdvanceOptions) {
 		h.lineage = Exact
 		h.replaceDraft(rebased, &h.advanceCounts.Replacements)
 	}
+}
+
+// DisownBase precedes a change whose author has read an older revision than the base. Under the previous
+// revision number, and without a merge, the next save becomes a conflict copy.
+func (h *Handle) DisownBase() {
+	if h.isAttached() && h.base.Stat.Revision > 0 {
+		h.base.Stat.Revision--
+		h.lineage = Diverged
+	}
+	h.isDisowned = true
 }
 
 func hasWritesAfter(extents model.Extents, revision model.Revision) bool {

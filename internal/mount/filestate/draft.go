@@ -52,6 +52,8 @@ type draft struct {
 	retained uint64
 	// isOvertaken means that the only change is a truncation, and that it would remove bytes that were saved after it.
 	isOvertaken bool
+	// isDisowned means that the changes replace bytes of the base that their author has not seen.
+	isDisowned bool
 	// wasTouched means that the phase was Touched until its modification time was published.
 	wasTouched bool
 	// hasProvisionalSave means that the gateway may publish a truncation of the base when the lease ends.
@@ -87,6 +89,9 @@ func (d *draft) IsDirty() bool { return d.phase >= Bare }
 
 // HasWrites reports whether bytes were written since the last save.
 func (d *draft) HasWrites() bool { return d.phase >= Appended }
+
+// IsDisowned reports whether DisownBase has been called since the last save.
+func (d *draft) IsDisowned() bool { return d.isDisowned }
 
 // IsOverwriting reports whether a save would replace or remove a byte of the base.
 func (d *draft) IsOverwriting() bool {

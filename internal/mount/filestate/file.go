@@ -96,8 +96,15 @@ func (f *File) ApplyAttributes(request *protocol.SetAttributesRequest) {
 	}
 }
 
-// DeferAttributes makes request part of h's next save.
-func (h *Handle) DeferAttributes(request *protocol.SetAttributesRequest) {
-	h.deferredMask |= request.Mask &^ protocol.SetModifyTime
-	h.file.ApplyAttributes(request)
+// SetCopyAttributes records a change of h's conflict copy. If h has none yet, request becomes part of its next save.
+func (h *Handle) SetCopyAttributes(request *protocol.SetAttributesRequest) {
+	if h.conflictCopy == nil {
+		h.deferredMask |= request.Mask &^ protocol.SetModifyTime
+		request.Mask.Copy(&h.deferredAttributes, &request.Attributes)
+	} else if request.Mask.Copy(&h.base.Stat.Attributes, &request.Attributes); request.Mask&protocol.SetMode != 0 {
+		h.revokedCopyMode = 0
+	}
+	if request.Mask&protocol.SetModifyTime != 0 {
+		h.modifyTime, h.isTimeExplicit = request.Attributes.ModifyTime, true
+	}
 }

@@ -96,12 +96,13 @@ func (h *Handle) Content() (extents model.Extents, size uint64) {
 	return shown.extents, shown.size
 }
 
-// Stat describes Content, with the file's newest known owner and mode.
+// Stat describes Content, with the newest known owner and mode of Target.
 func (h *Handle) Stat() model.Stat {
 	stat, shown := h.file.Newest, h.getShownDraft()
-	for _, writer := range h.file.handles {
-		writer.deferredMask.Copy(&stat.Attributes, &writer.deferredAttributes)
+	if h.conflictCopy != nil && !h.IsLocal() {
+		permissionMask.Copy(&stat.Attributes, &h.base.Stat.Attributes)
 	}
+	h.deferredMask.Copy(&stat.Attributes, &h.deferredAttributes)
 	if shown.IsDirty() || stat.Revision != h.base.Stat.Revision || h.conflictCopy != nil {
 		stat.Attributes.ModifyTime = shown.modifyTime
 	}

@@ -115,7 +115,6 @@ func (f *File) ResolveFrozenPreviews(resolve func(model.Extents) model.Extents) 
 func (f *File) GetVisibleStat(saved model.Stat) model.Stat {
 	for _, writer := range f.handles {
 		if writer.base.Stat.Revision == saved.Revision && writer.IsVisible() {
-			writer.deferredMask.Copy(&saved.Attributes, &writer.deferredAttributes)
 			saved.Size, saved.Attributes.ModifyTime = writer.size, writer.modifyTime
 			break
 		}

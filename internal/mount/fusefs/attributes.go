@@ -59,6 +59,9 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 		if err = refreshHandle(input, handle); err == nil && fs.replySecondaryAttributes(input, &target, handle, out) {
 			return fuse.OK
 		}
+		if input.Flags()&fuse.FUSE_GETATTR_FH != 0 {
+			err = fs.getDescription(input.Fh()).recordFencing(&input.InHeader, err)
+		}
 		// The lseek of a direct description reads no page, and needs the kernel to keep this reply.
 		if input.Flags()&fuse.FUSE_GETATTR_FH == 0 || !fs.getDescription(input.Fh()).isDirect {
 			fs.dropSecondaryPages(&input.InHeader)
@@ -191,8 +194,14 @@ func (fs *fileSystem) setAttributes(header *fuse.InHeader, request *protocol.Set
 	target := fs.nodes[header.NodeId]
 	request.File = target.getRef()
 	isDirectory := target.stat.Kind == model.KindDirectory
+	handle := target.handle
 	defer fs.beginDirectoryChange(target)()
 	fs.mutex.Unlock()
+	if handle != nil {
+		if isApplied, err := handle.SetCopyAttributes(getThread(header), request); isApplied || err != nil {
+			return handle.GetStat(), err
+		}
+	}
 	for {
 		stat, err := fs.client.SetAttributes(getThread(header), request)
 		// A gateway follows a directory neither to another shard, nor after its forwarding record has ended.
@@ -212,9 +221,9 @@ func (fs *fileSystem) setAttributes(header *fuse.InHeader, request *protocol.Set
 func (fs *fileSystem) truncateFile(input *fuse.SetAttrIn, target *node, size uint64) (stat model.Stat, err error) {
 	caller, thread := newCaller(&input.InHeader, input.LockOwner), getThread(&input.InHeader)
 	if id, isSet := input.GetFh(); isSet {
-		handle := fs.getDescription(id).handle
-		err = handle.SetSize(caller, size)
-		return handle.GetStat(), err
+		opened := fs.getDescription(id)
+		err = opened.recordFencing(&input.InHeader, opened.handle.SetSize(caller, size))
+		return opened.handle.GetStat(), err
 	}
 	handle := target.handle
 	if handle == nil || !target.isWritable || !thread.IsSameProcess(handle.Opener()) {

@@ -25,7 +25,12 @@ func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte)
 	}
 	byteCount, err := read(input, buffer[:input.Size])
 	if err == nil {
-		fs.getDescription(input.Fh).handle.RecordRead(getThread(&input.InHeader), input.Offset, input.Offset+uint64(byteCount), fillsPages)
+		handle := fs.getDescription(input.Fh).handle
+		handle.NoteRead(getThread(&input.InHeader), input.Offset, input.Offset+uint64(input.Size))
+		handle.RecordRead(getThread(&input.InHeader), input.Offset, input.Offset+uint64(byteCount), fillsPages)
+	}
+	if !fillsPages { // The error of a read-ahead reaches no program.
+		err = fs.getDescription(input.Fh).recordFencing(&input.InHeader, err)
 	}
 	return fuse.ReadResultData(buffer[:byteCount]), fs.convertError(err)
 }
@@ -96,7 +101,7 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 	if err == nil && isComplete && isSynchronous {
 		err = opened.handle.Sync(caller.Thread)
 	}
-	return uint32(len(data)), fs.convertError(err)
+	return uint32(len(data)), fs.convertError(opened.recordFencing(&input.InHeader, err))
 }
 
 // isAppend reports whether input is an O_APPEND write. The kernel also passes that flag for a call with RWF_NOAPPEND.
@@ -189,7 +194,7 @@ func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status 
 	opened, thread := fs.getDescription(input.Fh), getThread(&input.InHeader)
 	fs.dropWriterPages(thread, opened.isSibling)
 	defer fs.announceAdvances(opened, thread)
-	return fs.convertError(opened.handle.Sync(thread))
+	return fs.convertError(opened.recordFencing(&input.InHeader, opened.handle.Sync(thread)))
 }
 
 func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
@@ -237,12 +242,15 @@ func (fs *fileSystem) setLock(input *fuse.LkIn, interrupt <-chan struct{}) fuse.
 	opened, thread, lock := fs.getDescription(input.Fh), getThread(&input.InHeader), convertLock(input)
 	fs.dropWriterPages(thread, isAnyNode)
 	err := opened.handle.SetLock(lock, client.LockOptions{Thread: thread, Description: client.Description(input.Fh), Interrupt: interrupt})
-	if err == nil && lock.Mode != model.LockNone {
+	if lock.Mode == model.LockNone {
+		err = opened.filterUnlockError(&input.InHeader, err)
+	} else if err == nil {
+		opened.informedThread.Store(0)
 		fs.expireAttributes(opened)
 		fs.dropWriterPages(thread, isAnyNode)
 	}
 	fs.announceAdvances(opened, thread)
-	if code := fs.convertError(err); code != fuse.Status(syscall.ENOSPC) {
+	if code := fs.convertError(opened.recordFencing(&input.InHeader, err)); code != fuse.Status(syscall.ENOSPC) {
 		return code
 	}
 	return fuse.Status(syscall.ENOLCK)

@@ -32,6 +32,8 @@ type description struct {
 	isWritable bool
 	// movedAppendEnd is where the kernel continues after a piece that writeAtEnd has moved, or 0.
 	movedAppendEnd atomic.Uint64
+	// informedThread is the last thread whose call has failed because the handle is fenced, or 0.
+	informedThread atomic.Uint32
 	// isOptionallyDirect means that the description would also work with the page cache.
 	isOptionallyDirect bool
 	synchronousCall    atomic.Pointer[synchronousCall]

@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/mount/filestate"
+	"duplexfs.dev/duplexfs/internal/mount/process"
+)
+
+// SetCopyAttributes applies an fchmod, fchown or futimens of thread to the conflict copy of h, or to the one that
+// its next save will make. The program means the content that it has written, and not that of the winner.
+// If isApplied is false and err is nil, the change belongs to the file.
+func (h *Handle) SetCopyAttributes(thread process.Thread, request *protocol.SetAttributesRequest) (isApplied bool, err error) {
+	h.file.mutex.Lock()
+	mayHaveLost := (h.state.IsConflicted() || h.state.HasWrites()) && !h.state.IsLocal()
+	h.file.mutex.Unlock()
+	if !mayHaveLost || request.Extended != nil || !h.isDescribedByCall(thread) {
+		return false, nil
+	}
+	ctx := h.client.getContext()
+	h.operation.Lock()
+	defer h.operation.Unlock()
+	if err := h.prepareOperation(ctx); err != nil {
+		return false, err
+	}
+	h.file.mutex.Lock()
+	isConflicted, target := h.state.IsConflicted(), h.state.Target()
+	h.file.mutex.Unlock()
+	if isConflicted {
+		request.File = target
+		if _, err = mutateAs(h.client, thread, mountrpc.SetAttributes, request, &request.ID); err == nil {
+			err = h.client.awaitExport(ctx, target)
+		}
+		if err != nil && !isGone(err) { // The next save replaces a copy that is gone.
+			return false, err
+		}
+	} else if willLose, err := h.predictConflict(ctx, request); !willLose {
+		return false, err
+	}
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	h.state.SetCopyAttributes(request)
+	return true, nil
+}
+
+// predictConflict reports whether the unsaved writes of h have lost a race, and the file has the owner that request requires.
+func (h *Handle) predictConflict(ctx context.Context, request *protocol.SetAttributesRequest) (bool, error) {
+	before := h.GetStat().Attributes
+	after := before
+	request.Mask.Copy(&after, &request.Attributes)
+	grantsAccess := after.Mode&^before.Mode != 0 || after.UID != before.UID || after.GID != before.GID
+	reply, err := call(ctx, h.client, mountrpc.GetFile, &protocol.GetFileRequest{File: h.GetFileRef(), CheckBucket: grantsAccess})
+	if isGone(err) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	newest, base := &reply.Snapshot.Stat, h.state.Base().Stat.Revision
+	canMerge := h.state.Phase() == filestate.Appended || h.isLocked() || h.client.guards.isGuarded(h)
+	hasOwner := request.RequiredOwner == 0 || request.RequiredOwner == model.MakeUser(newest.Attributes.UID)
+	return hasOwner && (newest.ImportRevision > base || newest.Revision > base && newest.Size > 0 && !canMerge), nil
+}

@@ -1,0 +1,97 @@
+package client
+
+import (
+	"math"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/mount/process"
+)
+
+// A thread pool can take a lock in one thread and read the guarded file in another, which does not advance the handle.
+// If the locking thread then advances it and overwrites those bytes, the save must not pass for one that has seen
+// the newer revision. See journal/read-in-another-thread.md.
+
+const maxRecentReadCount = 64
+
+type handleRead struct {
+	start, end uint64
+	// sequence is that of the newest lock grant before the read.
+	sequence uint64
+	// isLocked means that the reading thread held a lock of its own.
+	isLocked bool
+}
+
+// staleRead is a handleRead that has returned bytes of base after grant.
+type staleRead struct {
+	handleRead
+	base  *model.Snapshot
+	grant *grant
+}
+
+// NoteRead follows a read of [start, end) by thread.
+func (h *Handle) NoteRead(thread process.Thread, start, end uint64) {
+	guards := &h.client.guards
+	if !h.state.IsWritable() || guards.sequence.Load() == h.openSequence || start >= end {
+		return
+	}
+	added := handleRead{start, end, guards.sequence.Load(), guards.hasGrant(thread)}
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	h.staleReads.SetRange(model.Range[*staleRead]{Start: start, End: end}, nil)
+	reads := slices.DeleteFunc(h.recentReads, func(other handleRead) bool { return other == added })
+	if len(reads) == maxRecentReadCount {
+		if oldest, next := reads[0], &reads[1]; oldest.sequence == next.sequence {
+			next.start, next.end, next.isLocked = min(oldest.start, next.start), max(oldest.end, next.end), oldest.isLocked && next.isLocked
+		}
+		reads = slices.Delete(reads, 0, 1)
+	}
+	h.recentReads = append(reads, added)
+}
+
+// NoteSizeRead follows an fstat or lseek by thread, which shows that no byte follows the end.
+func (h *Handle) NoteSizeRead(thread process.Thread) {
+	if h.state.IsWritable() && thread.IsSameProcess(h.opener) {
+		h.NoteRead(thread, h.GetStat().Size, math.MaxUint64)
+	}
+}
+
+// markStaleReads follows the advance of h from previous at its first use under held.
+func (h *Handle) markStaleReads(previous *model.Snapshot, held *grant) {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	if current := &h.state.Base().Stat; current.Inode == previous.Stat.Inode && current.Revision == previous.Stat.Revision {
+		return
+	}
+	for _, read := range h.recentReads {
+		if read.sequence >= held.firstSequence {
+			h.staleReads.SetRange(model.Range[*staleRead]{Start: read.start, End: read.end, Value: &staleRead{read, previous, held}}, nil)
+		}
+	}
+	h.recentReads = nil
+}
+
+// checkStaleReads precedes a change of [start, end). If that replaces bytes for which a staleRead has returned
+// others, the next save becomes a conflict copy. It requires h.operation.
+func (h *Handle) checkStaleReads(start, end uint64) {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	overlaps := slices.Clone(h.staleReads.ListOverlaps(start, end))
+	if len(overlaps) == 0 || h.state.IsConflicted() || h.state.IsLocal() {
+		return
+	}
+	h.staleReads.SetRange(model.Range[*staleRead]{Start: start, End: end}, nil)
+	current, reader := *h.state.Base(), blockReader{client: h.client, file: h.state.Target()}
+	h.file.mutex.Unlock()
+	isLostUpdate := slices.ContainsFunc(overlaps, func(overlap model.Range[*staleRead]) bool {
+		// The holder of another lock can have read ahead of its own record.
+		if read := overlap.Value; read.grant.isRemoved.Load() || read.isLocked && (read.start < start || min(read.end, current.Stat.Size) > end) {
+			return false
+		}
+		differs, _ := reader.compareRange(overlap.Value.base.Extents, current.Extents, max(start, overlap.Start), min(end, overlap.End, current.Stat.Size))
+		return differs
+	})
+	if h.file.mutex.Lock(); isLostUpdate {
+		h.state.DisownBase()
+	}
+}

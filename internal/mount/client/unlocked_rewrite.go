@@ -1,0 +1,40 @@
+package client
+
+import "duplexfs.dev/duplexfs/internal/mount/process"
+
+// unlockedRun describes the unsaved writes of a handle if they are consecutive, and a thread without a lock made the
+// first. A runtime such as Go's can continue them in a thread that holds the lock of an unrelated task, whose unlock
+// must not publish half of a rewrite. See journal/unlock-in-another-task.md.
+type unlockedRun struct {
+	// end is the offset after the latest write, or 0 if there is no such run.
+	end uint64
+	// sequence is that of the newest lock grant before the first write.
+	sequence uint64
+	// thread has made all the writes, or is 0.
+	thread process.Thread
+}
+
+// extendUnlockedRun precedes a write by thread. It requires h.operation.
+func (h *Handle) extendUnlockedRun(thread process.Thread, offset, length uint64) {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	switch run, guards := &h.unlockedRun, &h.client.guards; {
+	case offset != AppendOffset && !h.state.HasWrites() && !guards.hasGrant(thread):
+		*run = unlockedRun{offset + length, guards.sequence.Load(), thread}
+	case run.end == 0 || offset != run.end:
+		*run = unlockedRun{}
+	case thread == run.thread:
+		run.end += length
+	default:
+		run.end, run.thread = run.end+length, 0
+	}
+}
+
+// isRewrittenByAnotherTask reports whether the unsaved writes of h are an unlockedRun that precedes the grant with
+// sequence, and that locker has not made alone.
+func (h *Handle) isRewrittenByAnotherTask(locker process.Thread, sequence uint64) bool {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	run := h.unlockedRun
+	return run.end != 0 && run.sequence < sequence && run.thread != locker && h.state.IsRewriting() && !h.hasMappedStores
+}

@@ -1,0 +1,9 @@
+# A Java program stayed fenced after it had closed its channel
+
+- **Case:** clients/21. **Found by** the independent test of the clients.
+- **Symptom:** after a lost lock, every write of the program failed until its restart.
+- **Cause:** each unlock of a fenced handle failed. The JDK unlocks before `close`, and omits that after an error.
+- **Fix:** the unlock succeeds if an earlier call of that thread on that descriptor has already reported the fencing.
+- **Open:** if the JDK's own unlock is the first call after the expiry, it must fail, because an unlock confirms a save. The descriptor then stays open, and the process fenced, until a garbage collection. An explicit `release` avoids that.
+- **Cost:** none.
+- **Tests:** `TestUnlockSucceedsOnceItsCallerKnowsOfTheLostLock`, `TestKnownBugProgramThatOmitsCloseAfterItsFirstErrorStaysFenced`.

@@ -1,0 +1,46 @@
+package test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAttributeChangeThroughLosingHandleLeavesTheWinner(t *testing.T) {
+	// A copy that is made after the change gets no permission for others that the winner lacks.
+	for name, variant := range map[string]struct{ save, copyMode string }{"saved": {"os.fsync(descriptor)", "744"}, "unsaved": {"", "700"}} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.hosts[0].runScript("umask 077; printf base > doc")
+			f.waitForObject("doc", "base")
+			f.waitForRaceWindow("doc")
+			script := f.startSuspendedScript(formatPython(fmt.Sprintf(`
+descriptor = os.open("doc", os.O_WRONLY | os.O_TRUNC)
+os.write(descriptor, b"public")
+suspend()
+%s
+os.fchmod(descriptor, 0o744)
+os.utime(descriptor, (1000, 1000))
+assert os.fstat(descriptor).st_mode & 0o777 == 0o744
+os.close(descriptor)`, variant.save)))
+			f.putObject("doc", "private")
+			require.NoError(t, script.finishScript())
+			f.waitForTree(tree{"doc": "private", "doc.conflict": "public"})
+			require.Equal(t, "600", f.hosts[1].runScript("stat -c %a doc"))
+			require.NotEqual(t, "1000", f.hosts[1].runScript("stat -c %Y doc"))
+			require.Equal(t, variant.copyMode+" 1000", f.hosts[1].runScript("stat -c '%a %Y' doc.conflict*"))
+		})
+	}
+}
+
+func TestChmodOfNeverSavedFileAppliesAtOnce(t *testing.T) {
+	useSharedCluster(t).runPython(`
+for name, interfere, expected in (("saved", lambda path: write_file(path, b"other"), 0o600), ("changed", lambda path: os.chmod(path, 0o400), 0o400)):
+    descriptor = os.open(local + name, os.O_WRONLY | os.O_CREAT, 0o644)
+    os.write(descriptor, b"content")
+    os.fchmod(descriptor, 0o600)
+    interfere(remote + name)
+    os.close(descriptor)
+    require_equal(stat.S_IMODE(os.stat(remote + name).st_mode), expected)`)
+}

@@ -1,0 +1,63 @@
+package test
+
+import (
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+)
+
+func TestWriteAfterStaleReadInAnotherThreadKeepsBothUpdates(t *testing.T) {
+	for name, variant := range map[string]struct {
+		calls    string
+		expected tree
+	}{
+		"overwritten":  {`read_in_pool(); os.pwrite(data, b"L", 0)`, tree{"data": "Rbc", "data.conflict": "Lbc"}},
+		"after-fstat":  {`read_in_pool(); os.fstat(data); os.pwrite(data, b"L", 0)`, tree{"data": "Rbc", "data.conflict": "Lbc"}},
+		"truncated":    {`read_in_pool(); os.ftruncate(data, 0); os.pwrite(data, b"L", 0)`, tree{"data": "Rbc", "data.conflict": "L"}},
+		"old-size":     {`run_threads(lambda: os.lseek(data, 0, os.SEEK_END)); os.write(data, b"L")`, tree{"data": "Rbc", "data.conflict": "RbL"}},
+		"read-again":   {`read_in_pool(); os.pread(data, 1, 0); os.pwrite(data, b"L", 0)`, tree{"data": "Lbc"}},
+		"current-byte": {`read_in_pool(); os.pwrite(data, b"L", 1)`, tree{"data": "RLc"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.runPython(`
+def read_in_pool():
+    run_threads(lambda: require_equal(os.pread(data, 2, 0), b"ab"))
+
+write_file(remote + "data", b"ab")
+lock, data = os.open(local + "lock", os.O_RDWR | os.O_CREAT), os.open(local + "data", os.O_RDWR)
+write_file(remote + "data", b"Rbc")
+fcntl.flock(lock, fcntl.LOCK_EX)
+` + variant.calls + `
+fcntl.flock(lock, fcntl.LOCK_UN)
+os.unlink(local + "lock")`)
+			f.waitForTree(variant.expected)
+		})
+	}
+}
+
+// formatInterleavedRewrite returns a program that prints what another host reads after an unlock during a rewrite.
+func formatInterleavedRewrite(firstWrite string) string {
+	return `
+write_file(local + "doc", b"AAA")
+lock, doc = os.open(local + "lock", os.O_RDWR | os.O_CREAT), os.open(local + "doc", os.O_WRONLY)
+` + firstWrite + `
+fcntl.flock(lock, fcntl.LOCK_EX)
+os.write(doc, b"B")
+fcntl.flock(lock, fcntl.LOCK_UN)
+print(read_file(remote + "doc").decode())
+os.write(doc, b"B")
+os.close(doc)
+require_equal(read_file(remote + "doc"), b"BBB")`
+}
+
+func TestUnlockDoesNotPublishRewriteThatAnotherThreadBegan(t *testing.T) {
+	if violation := useSharedCluster(t).findViolation("AAA", formatInterleavedRewrite(`run_threads(lambda: os.write(doc, b"B"))`)); violation != nil {
+		t.Fatal(violation)
+	}
+}
+
+// Two tasks that a runtime runs in one thread make the calls of one task whose lock guards doc.
+func TestKnownBugUnlockPublishesRewriteOfAnotherTaskInItsThread(t *testing.T) {
+	devclustertest.ExpectViolation(t, "clients/07", useSharedCluster(t).findViolation("AAA", formatInterleavedRewrite(`os.write(doc, b"B")`)))
+}
