@@ -25,7 +25,7 @@ func init() {
 	addPathCommand(group, operationTimeout, breakLocks, &cobra.Command{
 		Use:   "break PATH",
 		Short: "Free the locks on a file by fencing the hosts that hold them",
-		Long: "Free the locks on a file by fencing the hosts that hold them.\n" +
+		Long: "Free the locks on a file by fencing the hosts that hold them. This takes one lease period.\n" +
 			"A fenced host loses all its locks and unsaved writes, on every file, and then continues with a new lease.",
 		Example: "  duplexfs locks break claims/index.db --host host12",
 		Args:    cobra.ExactArgs(1),

@@ -76,10 +76,11 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 		Root:          namespace.RootSettings{Attributes: config.Sync.Defaults.Directory, KeyLimit: keymap.MaxKeyBytes - len(client.GetPrefix())},
 		LeaseDuration: config.LeaseDuration, PinInterval: chunk.PinInterval, HasLateExports: syncer.HasLateExports,
 	})
-	(&admin.Server{
+	adminServer := &admin.Server{
 		Node: node, Bucket: client, Content: contents, Chunks: chunks, Syncer: syncer, Resolver: directories,
 		Load: meter, LeaseDuration: config.LeaseDuration,
-	}).Register()
+	}
+	adminServer.Register()
 	webServer, err := web.NewServer(config.Web, node, syncer)
 	if err != nil {
 		return err
@@ -98,6 +99,7 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 		return node.Run(ctx)
 	})
 	group.Go(func() error { return probeBucket(ctx, client) })
+	group.Go(func() error { return adminServer.WatchRemoval(ctx) })
 	group.Go(func() error { return webServer.Run(serviceCtx) })
 	group.Go(func() error { return syncer.Run(serviceCtx) })
 	group.Go(func() error {

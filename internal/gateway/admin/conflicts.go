@@ -46,6 +46,7 @@ func (c *Client) ListConflicts(ctx context.Context, root string) ([]Conflict, er
 		return nil, err
 	}
 	pathPrefix := strings.Join(append(names, ""), "/")
+	paths := &pathUpdater{caller: c.caller}
 	conflicts, err := collectFromShards(ctx, c.caller, func(ctx context.Context, shardID statemachine.ShardID) (conflicts []Conflict, err error) {
 		var after model.Location
 		for hasMore := true; hasMore; {
@@ -54,6 +55,9 @@ func (c *Client) ListConflicts(ctx context.Context, root string) ([]Conflict, er
 				return nil, err
 			}
 			for _, info := range page.Conflicts {
+				if err := paths.updatePath(ctx, info.File.Location.Directory, &info.Path); err != nil {
+					return nil, err
+				}
 				if conflict := describeConflict(info); strings.HasPrefix(conflict.Path+"/", pathPrefix) {
 					conflicts = append(conflicts, conflict)
 				}

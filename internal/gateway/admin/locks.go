@@ -15,6 +15,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
@@ -60,12 +61,16 @@ func encodeEntryPath(path string) string {
 
 // ListLocks returns every lock by path, with the contended files first and the holders before the waiters.
 func (c *Client) ListLocks(ctx context.Context) ([]Lock, error) {
+	paths := &pathUpdater{caller: c.caller}
 	locks, err := collectFromShards(ctx, c.caller, func(ctx context.Context, shardID statemachine.ShardID) (locks []Lock, err error) {
 		list, err := namespace.ListLocks.Call(ctx, c.caller, shardID, &wire.Empty{})
 		if err != nil {
 			return nil, err
 		}
 		for _, info := range list.Locks {
+			if err := paths.updatePath(ctx, info.Directory, &info.Path); err != nil {
+				return nil, err
+			}
 			locks = append(locks, describeLock(info))
 		}
 		return locks, nil
@@ -117,22 +122,24 @@ func (c *Client) BreakLocks(ctx context.Context, path, host string) (*BrokenLock
 		return nil, err
 	}
 	broken := &BrokenLocks{}
+	var breaks errgroup.Group
 	isFenced := map[model.LeaseEpoch]bool{}
 	for _, lock := range locks {
 		if lock.Path != path || lock.IsWaiting || (host != "" && lock.Host != host) || isFenced[lock.Epoch] {
 			continue
 		}
 		// The request names the epoch, so that a retry cannot fence the lock's next holder.
-		if _, err := callGateway(ctx, c, path, breakMethod, &breakRequest{path, lock.Host, lock.Epoch}); err != nil {
-			return nil, err
-		}
+		breaks.Go(func() error {
+			_, err := callGateway(ctx, c, path, breakMethod, &breakRequest{path, lock.Host, lock.Epoch})
+			return err
+		})
 		isFenced[lock.Epoch] = true
 		broken.FencedHosts = append(broken.FencedHosts, lock.Host)
 	}
 	if len(broken.FencedHosts) == 0 {
 		return nil, status.Errorf(status.NotFound, "no matching lock is held on %q; see duplexfs locks list", path)
 	}
-	return broken, nil
+	return broken, breaks.Wait()
 }
 
 // BrokenLocks is the result of BreakLocks.
@@ -140,8 +147,15 @@ type BrokenLocks struct {
 	FencedHosts []string `json:"fenced_hosts"`
 }
 
+// serveBreak waits for the last renewal to run out, because until then the host reads under its locks without a request.
 func (s *Server) serveBreak(ctx context.Context, conn *rpc.Conn, request *breakRequest) (*wire.Empty, error) {
-	_, err := namespace.ExpireLease.Call(ctx, s.Node, request.Epoch.Home(), &protocol.LeaseRequest{Epoch: request.Epoch})
+	lease, err := namespace.RefuseRenewals.Call(ctx, s.Node, request.Epoch.Home(), &protocol.LeaseRequest{Epoch: request.Epoch})
+	if err == nil {
+		err = clock.Sleep(ctx, lease.Duration)
+	}
+	if err == nil {
+		_, err = namespace.ExpireLease.Call(ctx, s.Node, request.Epoch.Home(), &protocol.LeaseRequest{Epoch: request.Epoch})
+	}
 	if err == nil {
 		slog.Warn("lock broken", "audit", true, "path", request.Path, "host", request.Host, "epoch", request.Epoch, "operator", conn.Identity().Name)
 	}

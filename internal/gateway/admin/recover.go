@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
@@ -44,12 +45,15 @@ type RecoveryReport struct {
 	IsDryRun bool `json:"dry_run"`
 	// Shards lists the data shards that lost their majority.
 	Shards []RecoveredShard `json:"shards"`
+	// SystemShard is nil if the shard with the certificates, tokens and members kept its majority.
+	SystemShard *RecoveredShard `json:"system_shard,omitempty"`
 	// ExportedCount counts the saves that the bucket lacked and now has under their keys. Exceptions lists the others.
 	ExportedCount int             `json:"exported_saves"`
 	Exceptions    []RecoveredSave `json:"exceptions"`
 	UndeletedKeys []UndeletedKey  `json:"undeleted_keys"`
-	// DoubtfulChanges is the result of AddAuditLog.
-	DoubtfulChanges []AuditedChange `json:"doubtful_changes"`
+	// DoubtfulChanges and DoubtfulClusterChanges are the result of AddAuditLog.
+	DoubtfulChanges        []AuditedChange        `json:"doubtful_changes"`
+	DoubtfulClusterChanges []AuditedClusterChange `json:"doubtful_cluster_changes"`
 }
 
 // RecoveredShard is a shard that continues from a minority.
@@ -68,6 +72,15 @@ type AuditedChange struct {
 	Path    string               `json:"path"`
 	NewPath string               `json:"new_path,omitempty"`
 	Shard   statemachine.ShardID `json:"shard"`
+}
+
+// AuditedClusterChange is the audit record of an operator's command on the system shard, such as a revocation.
+type AuditedClusterChange struct {
+	Time      time.Time       `json:"time"`
+	Operator  string          `json:"by"`
+	Operation string          `json:"operation"`
+	Request   json.RawMessage `json:"request"`
+	Error     string          `json:"error,omitempty"`
 }
 
 // recovery is one run of Recover.
@@ -98,6 +111,7 @@ func (c *Client) Recover(ctx context.Context, options RecoveryOptions) error {
 		}
 		report := newRecoveryReport()
 		report.IsDryRun, report.Shards = true, append(report.Shards, run.listRecoveredShards()...)
+		report.SystemShard = findSystemShard(plan)
 		return options.PrintReport(report)
 	}
 	var report *storedReport
@@ -107,7 +121,8 @@ func (c *Client) Recover(ctx context.Context, options RecoveryOptions) error {
 		isExport bool
 		run      func() error
 	}{
-		{"restoring quorums", false, func() error { return c.caller.RestoreQuorums(ctx, plan) }},
+		{"restoring quorums", false, func() error { return run.restoreQuorums(ctx, plan) }},
+		{"stopping the lost gateways", false, func() error { return run.stopLostGateways(ctx) }},
 		{"waiting for leases to expire", false, func() (err error) {
 			if err = run.callShards(ctx, recoveryRequest{Step: stepSuspend}, run.addSuspension); err == nil {
 				report, err = run.readReport(ctx)
@@ -131,6 +146,32 @@ func (c *Client) Recover(ctx context.Context, options RecoveryOptions) error {
 		}
 	}
 	return nil
+}
+
+// findSystemShard returns nil unless plan continues the system shard from a minority.
+func findSystemShard(plan *shard.QuorumPlan) *RecoveredShard {
+	for _, survivor := range plan.Survivors {
+		if survivor.Shard == statemachine.SystemShard {
+			return new(makeRecoveredShard(survivor.Shard, survivor.LastCommandTime))
+		}
+	}
+	return nil
+}
+
+// restoreQuorums also stores the time of the system shard, which has no suspension that could hold it.
+func (r *recovery) restoreQuorums(ctx context.Context, plan *shard.QuorumPlan) error {
+	system := findSystemShard(plan)
+	isRepeated := system == nil && r.GetStatus(ctx).unrecoveredCount > 0
+	if err := r.caller.RestoreQuorums(ctx, plan); err != nil {
+		return err
+	}
+	if isRepeated {
+		if report, err := r.readReport(ctx); err != nil || report.hasSystemRow {
+			return err
+		}
+		system = &RecoveredShard{} // the first run ended before it stored the time
+	}
+	return r.storeRootRows(ctx, makeReportRow(systemRowName, RecoveryReport{SystemShard: system}))
 }
 
 func (r *recovery) addSuspension(request *recoveryRequest, reply *recoveryReply) {
@@ -219,6 +260,7 @@ func (r *RecoveryReport) AddAuditLog(auditLog io.Reader) error {
 	}
 	lines := bufio.NewScanner(auditLog)
 	for lines.Buffer(nil, 16<<20); lines.Scan(); {
+		r.addClusterChange(lines.Bytes())
 		var change AuditedChange
 		if json.Unmarshal(lines.Bytes(), &change) != nil || change.Path == "" {
 			continue
@@ -228,7 +270,16 @@ func (r *RecoveryReport) AddAuditLog(auditLog io.Reader) error {
 		}
 	}
 	slices.SortStableFunc(r.DoubtfulChanges, func(left, right AuditedChange) int { return left.Time.Compare(right.Time) })
+	slices.SortStableFunc(r.DoubtfulClusterChanges, func(left, right AuditedClusterChange) int { return left.Time.Compare(right.Time) })
 	return lines.Err()
+}
+
+func (r *RecoveryReport) addClusterChange(line []byte) {
+	var change AuditedClusterChange
+	if r.SystemShard != nil && json.Unmarshal(line, &change) == nil && change.Request != nil &&
+		change.Operation != membership.ForceTopology.Name && change.Time.After(r.SystemShard.CompleteUntil) {
+		r.DoubtfulClusterChanges = append(r.DoubtfulClusterChanges, change)
+	}
 }
 
 // Print writes r as text.
@@ -237,6 +288,15 @@ func (r *RecoveryReport) Print(output io.Writer) {
 		fmt.Fprintln(output, "This is a dry run. Nothing has changed.")
 	} else {
 		fmt.Fprintf(output, "The cluster serves again. Saves that were exported from the surviving replicas: %d.\n", r.ExportedCount)
+	}
+	if r.SystemShard != nil {
+		fmt.Fprintf(output, "\nCertificates, tokens and revocations are complete until %s. Repeat any later change to them.\n", formatTime(r.SystemShard.CompleteUntil))
+	}
+	if len(r.DoubtfulClusterChanges) > 0 {
+		fmt.Fprintln(output, "The audit logs have these.\nTIME\tOPERATOR\tOPERATION\tREQUEST")
+	}
+	for _, change := range r.DoubtfulClusterChanges {
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", formatTime(change.Time), quoteText(change.Operator), quoteText(change.Operation), quoteText(string(change.Request)))
 	}
 	if len(r.Shards) > 0 {
 		fmt.Fprintln(output, "\nThese shards lost their majority. A later change is missing unless it had reached the bucket.\nSHARD\tCOMPLETE UNTIL")

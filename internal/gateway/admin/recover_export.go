@@ -27,8 +27,8 @@ import (
 const (
 	// causeRecovery is the cause of a conflict copy that holds a RecoveredSave.
 	causeRecovery = "recovery"
-	// writeProbeKey tells the refusal of one key from that of all writes.
-	writeProbeKey = keymap.ReservedPrefix + "recovery-probe"
+	// A write under writeProbePrefix tells the refusal of one key from that of all writes.
+	writeProbePrefix = keymap.ReservedPrefix + "recovery-probe-"
 	// ownerModeMask restricts a copy outside the directory that protected its content.
 	ownerModeMask = 0o700
 )
@@ -83,9 +83,11 @@ func (s *Server) exportEntries(ctx context.Context, caller shard.RecoveryCaller,
 }
 
 func (s *Server) probeWrites(ctx context.Context) error {
-	if _, err := s.Bucket.Put(ctx, writeProbeKey, nil, bucket.Condition{Unconditional: true}); err != nil {
+	probe, err := s.Bucket.Put(ctx, fmt.Sprint(writeProbePrefix, rand.Uint64()), nil, bucket.Condition{})
+	if err != nil {
 		return status.Errorf(status.GetCode(err), "the bucket accepts no write: %v", err)
 	}
+	_ = s.Bucket.RemoveReservedVersion(ctx, probe.Key, probe.Version) // a policy need not permit this
 	return nil
 }
 

@@ -81,23 +81,27 @@ func TestRecoveryGivesEachNameItsLastSaveAndPermissions(t *testing.T) {
 	require.Empty(t, getReport[[]admin.Conflict](f, "conflicts", "list"))
 }
 
-func TestRecoveryMovesSubdirectoriesThatTheWalkHasNotReached(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
-	// The walk stops when about 16,000 keys await their copies.
-	f.runScript(0, `mkdir -p t/current/reports; echo old >t/current/reports/doc`)
-	require.NoError(t, unix.Setxattr(filepath.Join(f.Hosts[0].MountPath, "t/current/reports/doc"), "user.case", []byte("17"), 0))
+// delayWalk keeps the next move of prefix from reaching its subdirectories: a walk pauses when about 16,000 keys await their copies.
+func (f *fixture) delayWalk(prefix string) {
 	var group errgroup.Group
 	group.SetLimit(64)
 	for index := range 18_000 {
 		group.Go(func() error {
-			_, err := f.bucket.Put(t.Context(), fmt.Sprintf("t/current/%05d", index), nil, bucket.Condition{Unconditional: true})
+			_, err := f.bucket.Put(f.t.Context(), fmt.Sprintf("%s%05d", prefix, index), nil, bucket.Condition{Unconditional: true})
 			return err
 		})
 	}
-	require.NoError(t, group.Wait())
+	require.NoError(f.t, group.Wait())
 	f.requireCommand("sync", "/")
 	f.setStoreFaults(control.Faults{PrefixWriteRate: 50})
+}
+
+func TestRecoveryMovesSubdirectoriesThatTheWalkHasNotReached(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
+	f.runScript(0, `mkdir -p t/current/reports; echo old >t/current/reports/doc`)
+	require.NoError(t, unix.Setxattr(filepath.Join(f.Hosts[0].MountPath, "t/current/reports/doc"), "user.case", []byte("17"), 0))
+	f.delayWalk("t/current/")
 	f.runScript(0, `mv t/current t/previous; mkdir -p t/current/reports; echo new >t/current/reports/doc`)
 	f.loseMajority()
 	f.setStoreFaults(control.Faults{})

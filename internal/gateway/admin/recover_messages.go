@@ -16,6 +16,7 @@ type recoveryStep uint8
 
 const (
 	stepSuspend recoveryStep = iota
+	stepAnnounceRemovals
 	stepScanDirectories
 	stepInspectMarkedKeys
 	stepListDepartures
@@ -43,6 +44,7 @@ type recoveryRequest struct {
 	Keys     []string
 	Orders   []exportOrder
 	Rows     []namespace.ReportRow
+	Removed  []uint64
 }
 
 type recoveryReply struct {

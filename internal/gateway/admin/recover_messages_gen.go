@@ -745,8 +745,8 @@ func (z *recoveryReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendBytes(o, z.Cursor)
@@ -786,6 +786,10 @@ func (z *recoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Rows", za0005)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Removed)))
+	for za0006 := range z.Removed {
+		o = msgp.AppendUint64(o, z.Removed[za0006])
 	}
 	return
 }
@@ -944,6 +948,27 @@ func (z *recoveryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Removed")
+			return
+		}
+		if cap(z.Removed) >= int(zb0009) {
+			z.Removed = (z.Removed)[:zb0009]
+		} else {
+			z.Removed = make([]uint64, zb0009)
+		}
+		for za0006 := range z.Removed {
+			z.Removed[za0006], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Removed", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -978,6 +1003,7 @@ func (z *recoveryRequest) Msgsize() (s int) {
 	for za0005 := range z.Rows {
 		s += z.Rows[za0005].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Removed) * (msgp.Uint64Size))
 	return
 }
 

@@ -18,6 +18,7 @@ import (
 
 const (
 	backupRowPrefix = "backup "
+	systemRowName   = "system"
 	// exportedRowName exists from the end of the exports until all shards are cleared.
 	exportedRowName = "exported"
 )
@@ -35,19 +36,27 @@ func makeExceptionRow(name string, save RecoveredSave) namespace.ReportRow {
 }
 
 func newRecoveryReport() *RecoveryReport {
-	return &RecoveryReport{Shards: []RecoveredShard{}, Exceptions: []RecoveredSave{}, UndeletedKeys: []UndeletedKey{}, DoubtfulChanges: []AuditedChange{}}
+	return &RecoveryReport{
+		Shards: []RecoveredShard{}, Exceptions: []RecoveredSave{}, UndeletedKeys: []UndeletedKey{},
+		DoubtfulChanges: []AuditedChange{}, DoubtfulClusterChanges: []AuditedClusterChange{},
+	}
 }
 
 // listRecoveredShards returns the data shards of r.completeUntil.
 func (r *recovery) listRecoveredShards() (shards []RecoveredShard) {
 	for shard := statemachine.ShardID(1); int(shard) <= r.router.ShardCount(); shard++ {
-		if nanoseconds, isBehind := r.completeUntil[shard]; isBehind && nanoseconds == 0 {
-			shards = append(shards, RecoveredShard{Shard: shard})
-		} else if isBehind {
-			shards = append(shards, RecoveredShard{shard, time.Unix(0, nanoseconds).UTC()})
+		if nanoseconds, isBehind := r.completeUntil[shard]; isBehind {
+			shards = append(shards, makeRecoveredShard(shard, nanoseconds))
 		}
 	}
 	return shards
+}
+
+func makeRecoveredShard(shard statemachine.ShardID, nanoseconds int64) RecoveredShard {
+	if nanoseconds == 0 {
+		return RecoveredShard{Shard: shard}
+	}
+	return RecoveredShard{shard, time.Unix(0, nanoseconds).UTC()}
 }
 
 func (r *recovery) storeRows(ctx context.Context, rows map[statemachine.ShardID][]namespace.ReportRow) error {
@@ -82,7 +91,7 @@ func (r *recovery) storeExportReport(ctx context.Context, report, earlier *Recov
 // storedReport is the union of the rows of all shards.
 type storedReport struct {
 	*RecoveryReport
-	isExported bool
+	isExported, hasSystemRow bool
 	// deletions has each row without its value.
 	deletions map[statemachine.ShardID][]namespace.ReportRow
 }
@@ -98,6 +107,8 @@ func (r *recovery) readReport(ctx context.Context) (*storedReport, error) {
 			report.Shards = append(report.Shards, part.Shards...)
 			report.Exceptions = append(report.Exceptions, part.Exceptions...)
 			report.UndeletedKeys = append(report.UndeletedKeys, part.UndeletedKeys...)
+			report.SystemShard = cmp.Or(report.SystemShard, part.SystemShard)
+			report.hasSystemRow = report.hasSystemRow || row.Name == systemRowName
 			report.isExported = report.isExported || row.Name == exportedRowName
 			report.deletions[request.Shard] = append(report.deletions[request.Shard], namespace.ReportRow{Name: row.Name})
 		}

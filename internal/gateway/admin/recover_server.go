@@ -29,6 +29,8 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 		err = status.Errorf(status.InvalidArgument, "shard %d has no recovery step %d", request.Shard, step)
 	case step == stepSuspend:
 		err = s.suspendShard(ctx, caller, request, reply)
+	case step == stepAnnounceRemovals:
+		err = s.announceRemovals(ctx, request.Removed)
 	case step == stepScanDirectories:
 		err = readUncleared(ctx, leader, func(view *statemachine.View) { reply.Remainder = *namespace.ScanDirectories(view, request.Cursor) })
 		reply.Cursor = reply.Remainder.Next

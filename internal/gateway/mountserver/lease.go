@@ -94,6 +94,9 @@ func (c *call) getOwnLease(ctx context.Context, epoch model.LeaseEpoch) (lease *
 
 func (c *call) renewLease(ctx context.Context, request *protocol.LeaseRequest) (*wire.Empty, error) {
 	lease, err := c.getOwnLease(ctx, request.Epoch)
+	if err == nil && lease.RefusesRenewals { // status.Fenced would be premature
+		err = status.Errorf(status.Unavailable, "an operator is ending lease epoch %d", request.Epoch)
+	}
 	if err == nil && !c.term.leases.extendLease(lease) {
 		err = status.Errorf(status.Fenced, "lease epoch %d was not renewed within %v", request.Epoch, lease.Duration)
 	}

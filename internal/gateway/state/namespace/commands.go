@@ -139,6 +139,8 @@ type LockInfo struct {
 	Host    string
 	Lock    model.Lock
 	Waiting bool
+	// Directory holds the file.
+	Directory model.InodeID
 }
 
 // LockList is the response of ListLocks.

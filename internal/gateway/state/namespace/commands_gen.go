@@ -554,8 +554,8 @@ func (z *LockCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LockInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Path)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
@@ -569,6 +569,11 @@ func (z *LockInfo) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Waiting)
+	o, err = z.Directory.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Directory")
+		return
+	}
 	return
 }
 
@@ -621,6 +626,14 @@ func (z *LockInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Directory.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Directory")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -635,7 +648,7 @@ func (z *LockInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LockInfo) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Path) + z.Inode.Msgsize() + msgp.StringPrefixSize + len(z.Host) + z.Lock.Msgsize() + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Path) + z.Inode.Msgsize() + msgp.StringPrefixSize + len(z.Host) + z.Lock.Msgsize() + msgp.BoolSize + z.Directory.Msgsize()
 	return
 }
 

@@ -30,7 +30,7 @@ func listLocks(view *statemachine.View, _ *wire.Empty) (*LockList, error) {
 			path = directory.Prefix + path
 		}
 		addLock := func(lock model.Lock, waiting bool) {
-			info := LockInfo{Path: path, Inode: lockSet.File.Inode, Lock: lock, Waiting: waiting}
+			info := LockInfo{Path: path, Inode: lockSet.File.Inode, Lock: lock, Waiting: waiting, Directory: lockSet.File.Location.Directory}
 			if lease := GetLease(view, lock.Epoch); lease != nil {
 				info.Host = lease.Host
 			}

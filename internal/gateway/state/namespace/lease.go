@@ -75,6 +75,16 @@ func registerLease(txn *statemachine.Txn, lease *LeaseRecord) {
 	}
 }
 
+func refuseRenewals(txn *statemachine.Txn, request *protocol.LeaseRequest) (*LeaseRecord, error) {
+	lease := GetLease(txn, request.Epoch)
+	if lease == nil {
+		return &LeaseRecord{}, nil
+	}
+	lease.RefusesRenewals = true
+	putLease(txn, lease)
+	return lease, nil
+}
+
 func expireLease(txn *statemachine.Txn, request *protocol.LeaseRequest) (*wire.Empty, error) {
 	if lease := GetLease(txn, request.Epoch); lease != nil && !lease.isEnding() && request.Epoch.Home() == txn.Shard {
 		leaseFenced.Broadcast(txn, request)

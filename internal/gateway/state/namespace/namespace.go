@@ -49,6 +49,8 @@ var (
 	AcquireLease = statemachine.NewCommand[LeaseRecord, LeaseRecord](411, "namespace.acquire_lease")
 	// ExpireLease goes to the lease's home. It fences the epoch on every shard and then frees its locks.
 	ExpireLease = statemachine.NewCommand[protocol.LeaseRequest, wire.Empty](412, "namespace.expire_lease")
+	// RefuseRenewals goes to the lease's home, and returns its record, which is zero if it has ended.
+	RefuseRenewals = statemachine.NewCommand[protocol.LeaseRequest, LeaseRecord](714, "namespace.refuse_renewals")
 	// ExpireLocks fences a lease on this shard and frees its locks there, unless it has none or has been
 	// active since. It returns the lease if it did so.
 	ExpireLocks = statemachine.NewCommand[LockActivity, LeaseRecord](520, "namespace.expire_locks")
@@ -137,6 +139,7 @@ func Register(registry *statemachine.Registry) {
 
 	CreateRoot.Handle(registry, createRoot)
 	AcquireLease.Handle(registry, acquireLease)
+	RefuseRenewals.Handle(registry, refuseRenewals)
 	ExpireLease.Handle(registry, expireLease)
 	ExpireLocks.Handle(registry, expireLocks)
 	Reclaim.Handle(registry, reclaimForwards)

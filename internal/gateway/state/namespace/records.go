@@ -200,4 +200,6 @@ type LeaseRecord struct {
 	HeldLock bool
 	// HeldName is HeldLock for the name of a never-saved O_EXCL file.
 	HeldName bool
+	// RefusesRenewals is set on the lease's home by RefuseRenewals.
+	RefusesRenewals bool
 }

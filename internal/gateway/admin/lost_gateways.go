@@ -1,0 +1,81 @@
+package admin
+
+import (
+	"context"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/shard"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+// Gateways that an operator takes for lost can be running behind a partition. They serve only while they reach the
+// bucket, so a recovery tells them of their removal through an object.
+
+const (
+	// removalCheckInterval is short enough to make the contact probe of an idle gateway unnecessary.
+	removalCheckInterval = 1400 * time.Millisecond
+	// removalDelay is how long a recovery lets the lost gateways find their objects. It also bounds one check.
+	removalDelay = 5 * time.Second
+)
+
+// formatRemovalKey includes the name of the certificate authority, because a later cluster on the bucket reuses node ids.
+func formatRemovalKey(authorityName string, node membership.NodeID) string {
+	return fmt.Sprintf("%sremoved/%s-%d", bucket.ReservedPrefix, strings.ReplaceAll(authorityName, " ", "-"), node)
+}
+
+// announceRemovals covers both authorities of a rotation.
+func (s *Server) announceRemovals(ctx context.Context, nodes []membership.NodeID) error {
+	for block, rest := pem.Decode(s.Node.Router().Credentials().AuthorityPEM()); block != nil; block, rest = pem.Decode(rest) {
+		authority, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return err
+		}
+		for _, node := range nodes {
+			_, err := s.Bucket.Put(ctx, formatRemovalKey(authority.Subject.CommonName, node), nil, bucket.Condition{})
+			if engine.IgnoreStale(err) != nil {
+				return err
+			}
+		}
+	}
+	return clock.Sleep(ctx, removalDelay)
+}
+
+// WatchRemoval returns shard.ErrRemoved once a recovery has declared this gateway lost, and nil when ctx ends.
+func (s *Server) WatchRemoval(ctx context.Context) error {
+	checks, ctx := errgroup.WithContext(ctx)
+	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, removalCheckInterval) {
+		checks.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, removalDelay)
+			defer cancel()
+			if _, err := s.Bucket.Head(ctx, formatRemovalKey(s.Node.Router().Credentials().Identity().Issuer, s.Node.ID()), ""); err == nil {
+				return shard.ErrRemoved
+			}
+			return nil
+		})
+	}
+	return checks.Wait()
+}
+
+// stopLostGateways includes those of an interrupted run.
+func (r *recovery) stopLostGateways(ctx context.Context) error {
+	request := recoveryRequest{Shard: model.RootDirectory.Home(), Step: stepAnnounceRemovals}
+	for _, member := range r.router.Topology().Members {
+		if member.State == membership.StateRemoved {
+			request.Removed = append(request.Removed, member.ID)
+		}
+	}
+	if len(request.Removed) == 0 {
+		return nil
+	}
+	return r.callShard(ctx, request, nil)
+}
