@@ -44,7 +44,7 @@ func (h *Handle) Append(caller Caller, data []byte, getCallLength func() uint64)
 	}
 	started := &appendCall{caller, make(chan []byte), make(chan appendResult, 1), make(chan struct{})}
 	go func() {
-		err := h.changeContent(caller, AppendOffset, func(context.Context) error { return h.bufferPieces(started, data, length) })
+		err := h.changeContent(caller, AppendOffset, length, func(context.Context) error { return h.bufferPieces(started, data, length) })
 		close(started.done)
 		started.results <- appendResult{true, err}
 	}()

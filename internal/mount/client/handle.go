@@ -94,8 +94,8 @@ type Handle struct {
 	uploads []chan struct{}
 	// isStalled means that an upload has started beyond maxUploadCount. Guarded by operation.
 	isStalled bool
-	// gapOffsets lists where changes have timed out and not been repeated. Guarded by operation.
-	gapOffsets []uint64
+	// gaps is guarded by operation.
+	gaps []gap
 	// streamedCount counts the full segments that were uploaded. Guarded by operation.
 	streamedCount uint64
 

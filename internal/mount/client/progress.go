@@ -41,6 +41,16 @@ func (c *Client) reportProgress() {
 	})
 }
 
+// ResumeProgress follows a touch of inode. The current time is no choice of a program, so the mtime
+// advances again with the unsaved writes, and with their save.
+func (c *Client) ResumeProgress(inode model.InodeID) {
+	if file := c.findFile(inode); file != nil {
+		file.mutex.Lock()
+		defer file.mutex.Unlock()
+		file.ClearExplicitTimes()
+	}
+}
+
 // sendProgress ignores failures, because the next reports supersede these.
 func (c *Client) sendProgress(filesByShard map[statemachine.ShardID][]protocol.FileProgress) {
 	ctx, cancel := context.WithTimeout(c.ctx, progressInterval)

@@ -111,7 +111,7 @@ func (h *Handle) withdrawTruncation(ctx context.Context) error {
 func (h *Handle) saveLocally() {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	if h.state.IsLocal() && h.state.NeedsSave() && !h.isSaving && len(h.gapOffsets) == 0 {
+	if h.state.IsLocal() && h.state.NeedsSave() && !h.isSaving && len(h.gaps) == 0 {
 		h.state.SaveLocally(h.isLocked() || h.client.guards.isGuarded(h), h.listRelatives(&h.file.Newest))
 		h.forgetWriters()
 	}
@@ -221,8 +221,8 @@ func (h *Handle) newSaveRequest(needsBase bool) *protocol.SaveRequest {
 func (h *Handle) sendSave(ctx context.Context, request *protocol.SaveRequest) (err error) {
 	request.User = h.user
 	held, err := h.authorizeSave(ctx, request)
-	if err == nil && len(h.gapOffsets) > 0 {
-		err = status.Errorf(status.DataLoss, "the change at offset %d timed out and was not repeated", h.gapOffsets[0])
+	if err == nil && len(h.gaps) > 0 {
+		err = status.Errorf(status.DataLoss, "the change at offset %d timed out and was not repeated", h.gaps[0].offset)
 	}
 	if err == nil {
 		request.ID, err = held.takeSlot(ctx)

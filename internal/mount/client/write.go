@@ -40,6 +40,9 @@ const (
 	// The gateway stores the extents for each name of the file, so the names share both counts.
 	maxExtentCount       = 32768
 	compactedExtentCount = 1024
+	// That stores the holes between them as zeros: up to minHoleAllowance, or maxHoleRatio times their own bytes.
+	minHoleAllowance = 16 << 20
+	maxHoleRatio     = 256
 )
 
 var (
@@ -68,7 +71,7 @@ func (h *Handle) WriteAt(caller Caller, data []byte, offset uint64) error {
 	if offset != AppendOffset && offset+uint64(len(data)) > MaxFileSize {
 		return errFileTooLarge
 	}
-	return h.changeContent(caller, offset, func(ctx context.Context) error {
+	return h.changeContent(caller, offset, uint64(len(data)), func(ctx context.Context) error {
 		h.extendUnlockedRun(caller.Thread, offset, uint64(len(data)))
 		h.bufferBytes(ctx, data, offset)
 		return h.compactExtents()
@@ -85,7 +88,7 @@ func (h *Handle) resizeFile(caller Caller, size uint64, canShrink bool) error {
 	if size > MaxFileSize {
 		return errFileTooLarge
 	}
-	return h.changeContent(caller, size, func(context.Context) error {
+	return h.changeContent(caller, size, 0, func(context.Context) error {
 		if canShrink {
 			h.checkStaleReads(size, math.MaxUint64)
 		}
@@ -100,7 +103,7 @@ func (h *Handle) resizeFile(caller Caller, size uint64, canShrink bool) error {
 
 // ZeroRange overwrites the bytes in [start, end) with zeros, without changing the size.
 func (h *Handle) ZeroRange(caller Caller, start, end uint64) error {
-	return h.changeContent(caller, start, func(context.Context) error {
+	return h.changeContent(caller, start, end-start, func(context.Context) error {
 		h.file.mutex.Lock()
 		extents, _ := h.state.Content()
 		extents = extents.Clip(start, end)
@@ -114,16 +117,16 @@ func (h *Handle) ZeroRange(caller Caller, start, end uint64) error {
 	})
 }
 
-// changeContent runs change, which begins at offset. If it is refused or times out before it has begun, h
-// cannot be saved until a change at that offset succeeds. After any other failure, h can never be saved again.
-func (h *Handle) changeContent(caller Caller, offset uint64, change func(context.Context) error) error {
+// changeContent runs change, which has length bytes at offset. If it is refused or times out before it has begun, h
+// cannot be saved until it has been repeated. After any other failure, h can never be saved again.
+func (h *Handle) changeContent(caller Caller, offset, length uint64, change func(context.Context) error) error {
 	ctx := h.client.getContext()
 	if caller.Thread != 0 {
 		if _, err := h.client.authorizeChange(ctx, caller.Thread); errors.Is(err, errLockLost) {
 			h.operation.Lock()
 			defer h.operation.Unlock()
-			if isDirty, _ := h.PredictClose(); isDirty && offset != AppendOffset && !slices.Contains(h.gapOffsets, offset) {
-				h.gapOffsets = append(h.gapOffsets, offset)
+			if isDirty, _ := h.PredictClose(); isDirty {
+				h.addGap(gap{offset, length})
 			}
 			return err
 		}
@@ -142,11 +145,9 @@ func (h *Handle) changeContent(caller Caller, offset uint64, change func(context
 	if err == nil && h.isStalled {
 		err = h.awaitUploads(ctx)
 	}
-	h.gapOffsets = slices.DeleteFunc(h.gapOffsets, func(gap uint64) bool { return gap == offset })
+	h.fillGaps(gap{offset, length})
 	if isOutcomeUnknown(err) && caller != (Caller{}) { // The kernel does not repeat a write-back.
-		if offset != AppendOffset { // Appends are independent of each other.
-			h.gapOffsets = append(h.gapOffsets, offset)
-		}
+		h.addGap(gap{offset, length})
 		return err
 	}
 	if err == nil {
@@ -290,12 +291,18 @@ func (f *file) resolveSegments(extents model.Extents) model.Extents {
 // compactExtents bounds the memory and the request size of a draft under scattered writes.
 func (h *Handle) compactExtents() error {
 	h.file.mutex.Lock()
-	var start, end uint64
+	var start, end, dataBytes uint64
 	nameCount := 1 + int(h.file.Newest.ExtraLinkCount)
 	if extents, _ := h.state.Content(); len(extents) > len(h.state.Base().Extents)+maxExtentCount/nameCount {
 		start, end = h.state.FindDensestRange(compactedExtentCount / nameCount)
+		for _, extent := range extents.Clip(start, end) {
+			dataBytes += extent.Length
+		}
 	}
 	h.file.mutex.Unlock()
+	if holeBytes := end - start - dataBytes; holeBytes > max(minHoleAllowance, maxHoleRatio*dataBytes) {
+		return status.Errorf(status.TooLarge, "over %d unsaved writes are too sparse to join: %d bytes have %d bytes of holes between them", maxExtentCount/nameCount, dataBytes, holeBytes)
+	}
 	return h.rewriteRange(start, end, h.ReadAt)
 }
 

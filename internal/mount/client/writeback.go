@@ -21,7 +21,7 @@ func (h *Handle) WriteBack(pages, previous []byte, offset uint64) error {
 		return h.getFailure()
 	}
 	first, last := changed[0][0], changed[len(changed)-1][1]
-	return h.changeContent(Caller{}, offset+uint64(first), func(ctx context.Context) error {
+	return h.changeContent(Caller{}, offset+uint64(first), uint64(last-first), func(ctx context.Context) error {
 		runs, content := joinRuns(changed, h.getRunLimit()), pages
 		if len(runs) < len(changed) && h.peekContent(previous[first:last], offset+uint64(first)) == nil {
 			for _, run := range changed {

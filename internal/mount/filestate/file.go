@@ -96,6 +96,13 @@ func (f *File) ApplyAttributes(request *protocol.SetAttributesRequest) {
 	}
 }
 
+// ClearExplicitTimes lets unsaved writes advance the modification time that ApplyAttributes has set.
+func (f *File) ClearExplicitTimes() {
+	for _, handle := range f.handles {
+		handle.isTimeExplicit = handle.isTimeExplicit && !handle.HasWrites()
+	}
+}
+
 // SetCopyAttributes records a change of h's conflict copy. If h has none yet, request becomes part of its next save.
 func (h *Handle) SetCopyAttributes(request *protocol.SetAttributesRequest) {
 	if h.conflictCopy == nil {

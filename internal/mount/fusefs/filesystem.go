@@ -37,6 +37,8 @@ type fileSystem struct {
 	// copiedBytes is the size of the pageCopies of all nodes.
 	copiedBytes      atomic.Int64
 	isDroppingCopies atomic.Bool
+	// decodedEntryCount is the number of decoded entries of all listings.
+	decodedEntryCount atomic.Int64
 
 	mutex sync.Mutex
 	nodeTable

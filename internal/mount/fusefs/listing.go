@@ -2,9 +2,9 @@ package fusefs
 
 import (
 	"errors"
-	"slices"
 	"sort"
 	"sync"
+	"unique"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -24,12 +24,18 @@ type listing struct {
 	entryCount  uint64
 	lastName    string
 	hasMore     bool
+	// returnedCount is the number of entries that replies have carried.
+	returnedCount uint64
+	// isTrimmed means that fetched entries were freed before their use, so later pages are short.
+	isTrimmed bool
+	// countedEntryCount is the share of l in fileSystem.decodedEntryCount.
+	countedEntryCount int
 }
 
 type listingPage struct {
 	firstOffset uint64
-	// compressed is nil until another page is needed, which spares small directories the work.
-	compressed []byte
+	// compressed is zero until another page is needed, which spares small directories the work. Listings share equal pages.
+	compressed unique.Handle[string]
 }
 
 func (l *listing) rewindEntries(directory *node) {
@@ -38,7 +44,7 @@ func (l *listing) rewindEntries(directory *node) {
 		protocol.MakeDirectoryEntry(".", &directory.stat),
 		{Name: "..", Inode: directory.location.Directory, Kind: model.KindDirectory},
 	}
-	l.entryCount = uint64(len(l.entries))
+	l.entryCount, l.returnedCount, l.isTrimmed = uint64(len(l.entries)), 0, false
 }
 
 func (l *listing) findPage(offset uint64) *listingPage {
@@ -47,8 +53,8 @@ func (l *listing) findPage(offset uint64) *listingPage {
 
 // compressEntries must precede a replacement of l.entries.
 func (l *listing) compressEntries() {
-	if page := l.findPage(l.firstOffset); page.compressed == nil {
-		page.compressed = slices.Clone((&protocol.ReadDirectoryReply{Entries: l.entries}).Compress().Compressed)
+	if page := l.findPage(l.firstOffset); page.compressed == (unique.Handle[string]{}) {
+		page.compressed = unique.Make(string((&protocol.ReadDirectoryReply{Entries: l.entries}).Compress().Compressed))
 	}
 }
 
@@ -70,7 +76,7 @@ func (l *listing) appendPage(page *protocol.ReadDirectoryReply) {
 func (l *listing) getEntry(offset uint64) (*protocol.DirectoryEntry, error) {
 	if offset < l.firstOffset || offset-l.firstOffset >= uint64(len(l.entries)) {
 		page := l.findPage(offset)
-		decoded, err := (&protocol.ReadDirectoryReply{Compressed: page.compressed}).Decompress()
+		decoded, err := (&protocol.ReadDirectoryReply{Compressed: []byte(page.compressed.Value())}).Decompress()
 		if err != nil {
 			return nil, err
 		}
@@ -95,8 +101,10 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.D
 	fs.mutex.Lock()
 	opened := fs.listings[input.Fh]
 	fs.mutex.Unlock()
+	defer fs.limitListings()
 	opened.mutex.Lock()
 	defer opened.mutex.Unlock()
+	defer fs.countEntries(opened)
 	if input.Offset == 0 || opened.pages == nil {
 		opened.rewindEntries(new(fs.copyNode(input.NodeId)))
 	}
@@ -105,7 +113,7 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.D
 			if !opened.hasMore {
 				return fuse.OK
 			}
-			page, err := fs.readPage(input.NodeId, opened.lastName)
+			page, err := fs.readPage(input.NodeId, opened)
 			if err != nil {
 				return fs.convertError(err)
 			}
@@ -115,15 +123,21 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.D
 		if err != nil {
 			return fs.convertError(err)
 		}
-		if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Mode: typeByKind[entry.Kind], Ino: uint64(entry.Inode), Off: offset + 1}) {
+		if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Mode: typeByKind[entry.Kind], Ino: getInodeNumber(entry.Inode), Off: offset + 1}) {
 			return fuse.OK
 		}
+		opened.returnedCount = max(opened.returnedCount, offset+1)
 	}
 }
 
-func (fs *fileSystem) readPage(id uint64, after string) (page *protocol.ReadDirectoryReply, err error) {
-	err = fs.runAtName(id, after, nil, func(last model.Location) (err error) {
-		page, err = fs.client.ReadDirectory(&protocol.ReadDirectoryRequest{Directory: last.Directory, After: last.Name, Limit: protocol.MaxListedEntryCount})
+func (fs *fileSystem) readPage(id uint64, opened *listing) (page *protocol.ReadDirectoryReply, err error) {
+	const trimmedPageLength = 1024
+	err = fs.runAtName(id, opened.lastName, nil, func(last model.Location) (err error) {
+		request := &protocol.ReadDirectoryRequest{Directory: last.Directory, After: last.Name, Limit: protocol.MaxListedEntryCount}
+		if opened.isTrimmed {
+			request.Limit = trimmedPageLength
+		}
+		page, err = fs.client.ReadDirectory(request)
 		return err
 	})
 	if errors.Is(err, errPruned) {
@@ -135,5 +149,10 @@ func (fs *fileSystem) readPage(id uint64, after string) (page *protocol.ReadDire
 func (fs *fileSystem) ReleaseDir(input *fuse.ReleaseIn) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
+	released := fs.listings[input.Fh]
 	delete(fs.listings, input.Fh)
+	released.mutex.Lock() // Only limitListings can hold it now.
+	defer released.mutex.Unlock()
+	released.entries = nil
+	fs.countEntries(released)
 }

@@ -18,6 +18,17 @@ const userNamespace = "user."
 func (fs *fileSystem) getExtendedAttributes(id uint64) ([]model.ExtendedAttribute, fuse.Status) {
 	target := fs.copyNode(id)
 	ref, stat, followsLookup := target.getRef(), target.stat, target.followsLookup()
+	if !stat.HasExtendedAttributes && (target.handle != nil || stat.Kind == model.KindDirectory) { // A call by descriptor has no lookup.
+		var err error
+		if stat.Kind == model.KindDirectory {
+			stat, err = fs.getDirectoryStat(&target)
+		} else {
+			stat, err = fs.client.GetStat(ref)
+		}
+		if code := fs.convertError(err); !code.Ok() && code != fuse.ENOENT {
+			return nil, code
+		}
+	}
 	for stat.HasExtendedAttributes {
 		attributes, err := fs.client.GetExtendedAttributes(ref)
 		if code := fs.convertError(err); code != fuse.ENOENT || !followsLookup {
