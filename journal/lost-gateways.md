@@ -7,4 +7,4 @@
   5 s before the lease period. Each gateway asks for its own key every 1.4 s, and exits if it exists.
 - **Not done:** serving does not depend on that check. A lost majority that starts, resumes or regains the bucket after the recovery, still behind the partition, can serve until its next check is answered.
 - **Cost:** 5 s per recovery, and one HEAD per gateway every 1.4 s. An idle gateway sent one about every 2 s before.
-- **Test:** `TestRecoveryStopsLostGatewaysThatRunBehindAPartition`.
+- **Test:** `TestLostGatewaysExitWithoutReachingTheRecoveredCluster`.

@@ -23,17 +23,17 @@ func TestRecoveryNamesARevocationThatTheSurvivorLacks(t *testing.T) {
 	require.Regexp(t, `enrollment\.revoke .*3fa2190c`, f.requireCommand("recover", "--lost", "2,3", "--audit-logs", auditLog))
 }
 
-func TestRecoveryStopsLostGatewaysThatRunBehindAPartition(t *testing.T) {
+// An injected partition would let the refusal in a handshake through, so the two sides take turns to run.
+func TestLostGatewaysExitWithoutReachingTheRecoveredCluster(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1, FaultInjection: true})
+	f := startFixture(t, devcluster.Config{Gateways: 3, Stores: 1})
 	f.requireCommand("node", "wait")
-	survivingSide := []*devcluster.Process{f.Gateways[0], {Name: "admin"}}
-	for _, gateway := range f.Gateways[1:] {
-		require.NoError(t, gateway.SetBlockedPeers(t.Context(), survivingSide, survivingSide))
-	}
+	f.Gateways[1].Pause()
+	f.Gateways[2].Pause()
 	f.requireCommand("recover", "--lost", "2,3")
-	require.Eventually(t, func() bool { return !f.Gateways[1].IsRunning() && !f.Gateways[2].IsRunning() }, 10*time.Second, 10*time.Millisecond)
-	f.runScript(0, "until echo saved >doc; do sleep 0.1; done")
-	f.requireCommand("sync", "doc")
-	require.Equal(t, map[string]string{"doc": "saved"}, f.readObjects(""))
+	f.Gateways[0].Kill()
+	f.Gateways[1].Resume()
+	f.Gateways[2].Resume()
+	require.Eventually(t, func() bool { return !f.Gateways[1].IsRunning() && !f.Gateways[2].IsRunning() }, conditionTimeout, 10*time.Millisecond)
+	require.Contains(t, f.Gateways[1].ReadLogTail(20), "removed from the cluster")
 }

@@ -190,3 +190,29 @@ func TestInterruptedRecoveryKeepsItsReportAndAllExtendedAttributes(t *testing.T)
 	}
 	f.requireCommandError("no shard has lost its majority", "recover")
 }
+
+func TestRecoveryKeepsHardLinksAndTheBytesAppendedToAnUnreadableObject(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
+	f.putObject("t/unreadable", strings.Repeat("x", 6<<20))
+	f.requireCommand("sync", "/")
+	f.runScript(0, "echo linked >t/linked; echo moved >t/unlinked")
+	f.requireCommand("sync", "/")
+	f.denyExports("t/")
+	f.runScript(0, "cd t; echo appended >>unreadable; ln linked second; ln unlinked moved; rm unlinked")
+	f.loseMajority()
+	f.Gateways[0].Kill() // its cache can have the object
+	require.NoError(t, f.Gateways[0].Restart(t.Context()))
+	rule := control.Rule{Action: control.Deny, Operations: []string{"GetObject", "HeadObject"}, KeyPrefix: "t/unreadable", AccessKeys: []string{f.Gateways[0].AccessKey}}
+	f.setStoreFaults(control.Faults{Rules: []control.Rule{rule}})
+
+	report := getReport[admin.RecoveryReport](f, "recover", "--lost", "2,3")
+	require.Len(t, report.Exceptions, 1)
+	t.Logf("%+v", report.Exceptions[0])
+	objects, conflictKey := f.readObjects(""), report.Exceptions[0].ConflictKey
+	require.True(t, strings.HasSuffix(objects[conflictKey], "appended"))
+	require.Equal(t, 6<<20, len(objects["t/unreadable"]))
+	delete(objects, conflictKey)
+	delete(objects, "t/unreadable")
+	require.Equal(t, map[string]string{"t/linked": "linked", "t/second": "linked", "t/moved": "moved"}, objects)
+}
