@@ -32,14 +32,18 @@ func init() {
 	}), &cobra.Command{
 		Use: "undrain ID", Short: "Let a draining or drained gateway hold data again", Example: "  duplexfs node undrain 4", Args: cobra.ExactArgs(1),
 	})
-	addSystemCommand(group, noTimeout, newNodeAction(shard.Client.RemoveNode), &cobra.Command{
+	remove := &cobra.Command{
 		Use:   "remove ID",
 		Short: "Remove a gateway for good, running or dead",
 		Long: "Remove a gateway for good, once other gateways hold its data. If it is running, it exits.\n" +
 			"To replace a gateway, join the new one first.",
 		Example: "  duplexfs node remove 4",
 		Args:    cobra.ExactArgs(1),
-	})
+	}
+	acceptsLoss := remove.Flags().Bool("accept-data-loss", false, "remove a gateway that is down even if it has the only copy of unexported saves")
+	addSystemCommand(group, noTimeout, newNodeAction(func(client shard.Client, ctx context.Context, id membership.NodeID, report func(int)) error {
+		return client.RemoveNode(ctx, id, *acceptsLoss, report)
+	}), remove)
 	addSystemCommand(group, operationTimeout, newNodeAction(func(client shard.Client, ctx context.Context, id membership.NodeID, _ func(int)) error {
 		return client.VouchForNode(ctx, id)
 	}), &cobra.Command{

@@ -65,7 +65,7 @@ func Plan(topology *membership.Topology) {
 			p.countReplica(&topology.Shards[index], id, 1)
 		}
 	}
-	targetCount := min(topology.ReplicaCount, topology.CountActiveNodes())
+	targetCount := topology.GetTargetReplicaCount()
 	for index := range topology.Shards {
 		p.repairShard(&topology.Shards[index], targetCount)
 	}

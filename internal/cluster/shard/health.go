@@ -57,6 +57,11 @@ func (n *Node) listProblems(ctx context.Context, leaders []placement.ShardReport
 	if problem := n.describeUnverifiedReplicas(); problem != "" {
 		problems = append(problems, problem)
 	}
+	return append(problems, n.listMissingData(ctx, leaders)...)
+}
+
+func (n *Node) listMissingData(ctx context.Context, leaders []placement.ShardReport) []string {
+	var problems []string
 	if count := CountAfterCatchUp(ctx, func() int { return n.countLaggingReplicas(leaders) }); count > 0 {
 		problems = append(problems, fmt.Sprintf("replicas that are missing or behind: %d", count))
 	}
@@ -69,10 +74,11 @@ func (n *Node) listProblems(ctx context.Context, leaders []placement.ShardReport
 }
 
 func (n *Node) describeUnverifiedReplicas() string {
-	unverifiedCount := 0
+	shards, unverifiedCount := n.router.Topology().Shards, 0
 	var awaited []membership.NodeID
 	for _, group := range n.runtime.GetStatus() {
-		if group.IsUnverified {
+		// A replica that was replaced while this node was down can wait for ever, and no shard needs it.
+		if group.IsUnverified && slices.Contains(shards[group.Group].ListHolders(), n.ID()) {
 			unverifiedCount++
 			awaited = append(awaited, group.Awaited...)
 		}
@@ -103,6 +109,9 @@ func (n *Node) countLaggingReplicas(leaders []placement.ShardReport) int {
 }
 
 func (n *Node) serveCheckHealth(ctx context.Context, _ *rpc.Conn, request *healthRequest) (*nodeHealth, error) {
+	if request.IsDataOnly {
+		return &nodeHealth{Problems: n.listMissingData(ctx, request.Leaders)}, nil
+	}
 	return &nodeHealth{version.Software, version.Cluster, n.listProblems(ctx, request.Leaders)}, nil
 }
 

@@ -34,7 +34,11 @@ type nodeRecord struct {
 	Topology *membership.Topology
 }
 
-type healthRequest struct{ Leaders []placement.ShardReport }
+type healthRequest struct {
+	Leaders []placement.ShardReport
+	// IsDataOnly limits the problems to those of Node.listMissingData.
+	IsDataOnly bool
+}
 
 type nodeHealth struct {
 	SoftwareVersion string

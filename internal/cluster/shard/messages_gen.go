@@ -287,8 +287,8 @@ func (z *executeResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *healthRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Leaders)))
 	for za0001 := range z.Leaders {
 		o, err = z.Leaders[za0001].MarshalMsg(o)
@@ -297,6 +297,7 @@ func (z *healthRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsDataOnly)
 	return
 }
 
@@ -330,6 +331,14 @@ func (z *healthRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsDataOnly, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDataOnly")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -348,6 +357,7 @@ func (z *healthRequest) Msgsize() (s int) {
 	for za0001 := range z.Leaders {
 		s += z.Leaders[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

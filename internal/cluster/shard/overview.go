@@ -29,7 +29,8 @@ type Overview struct {
 	// ShardCount includes the system shard.
 	ShardCount     int `json:"shards"`
 	UnhealthyCount int `json:"unhealthy_shards"`
-	ReplicaCount   int `json:"replicas_per_shard"`
+	// ReplicaCount is the target, or the voter count of the shard that is furthest below it.
+	ReplicaCount int `json:"replicas_per_shard"`
 }
 
 // NodeOverview describes one node that is not removed.
@@ -59,13 +60,16 @@ func FetchOverview(ctx context.Context, router *membership.Router) *Overview {
 			reachable = append(reachable, report.Node)
 		}
 	}
-	checks := membership.CallNodes(ctx, router, reachable, healthCheckTimeout, checkHealthMethod, &healthRequest{leaders})
+	checks := membership.CallNodes(ctx, router, reachable, healthCheckTimeout, checkHealthMethod, &healthRequest{Leaders: leaders})
 	overview := &Overview{
 		IsHealthy:      true,
 		Problems:       []string{},
 		ShardCount:     len(topology.Shards),
 		UnhealthyCount: countUnhealthyShards(topology, leaders),
-		ReplicaCount:   min(topology.ReplicaCount, topology.CountActiveNodes()),
+		ReplicaCount:   topology.GetTargetReplicaCount(),
+	}
+	for _, shard := range leaders {
+		overview.ReplicaCount = min(overview.ReplicaCount, len(shard.Voters))
 	}
 	for _, report := range reports {
 		member := topology.GetMember(report.Node)
@@ -76,7 +80,7 @@ func FetchOverview(ctx context.Context, router *membership.Router) *Overview {
 		if report.Err == nil {
 			overview.addReachableNode(node, report.Response, checks[slices.Index(reachable, node.ID)])
 		} else {
-			overview.addUnreachableNode(node, member, report.Err)
+			overview.addUnreachableNode(node, member, overview.ReplicaCount < topology.GetTargetReplicaCount(), report.Err)
 		}
 	}
 	leaderlessCount := len(topology.Shards) - len(leaders)
@@ -113,7 +117,7 @@ func (o *Overview) addReachableNode(node NodeOverview, report *placement.NodeRep
 	o.Nodes = append(o.Nodes, node)
 }
 
-func (o *Overview) addUnreachableNode(node NodeOverview, member *membership.Member, err error) {
+func (o *Overview) addUnreachableNode(node NodeOverview, member *membership.Member, lacksReplicas bool, err error) {
 	if status.Is(err, status.Unsupported) {
 		node.Health = "incompatible"
 		o.AddProblem(true, "gateway %d runs another cluster version: %v", node.ID, err)
@@ -122,7 +126,7 @@ func (o *Overview) addUnreachableNode(node NodeOverview, member *membership.Memb
 			node.Health = "lost"
 		}
 		// Once its replicas are rebuilt elsewhere, no data depends on the node.
-		o.AddProblem(node.ReplicaCount > 0, "gateway %d does not answer", node.ID)
+		o.AddProblem(node.ReplicaCount > 0 || lacksReplicas && member.State == membership.StateActive, "gateway %d does not answer", node.ID)
 	}
 	o.Nodes = append(o.Nodes, node)
 }
@@ -160,13 +164,14 @@ func fetchReports(ctx context.Context, router *membership.Router, nodes []member
 	return replies, slices.Collect(maps.Values(leaders))
 }
 
-// countUnhealthyShards returns the number of shards that have no leader, or a replica that is moving, down or behind.
+// countUnhealthyShards returns the number of shards that have no leader, or a replica that is missing, moving, down or behind.
 func countUnhealthyShards(topology *membership.Topology, leaders []placement.ShardReport) int {
 	planned := topology.Clone() // includes the moves that the controller is about to start
 	placement.Plan(planned)
 	count := len(topology.Shards)
 	for _, shard := range leaders {
-		if expected := planned.Shards[shard.Shard]; shard.IsHealthy && expected.IsSettled() && slices.Equal(shard.Voters, expected.Replicas) {
+		if expected := planned.Shards[shard.Shard]; shard.IsHealthy && expected.IsSettled() && slices.Equal(shard.Voters, expected.Replicas) &&
+			len(shard.Voters) >= topology.GetTargetReplicaCount() {
 			count--
 		}
 	}
