@@ -105,6 +105,7 @@ func Open(node *shard.Node) (*Store, error) {
 	rpc.Handle(node.Mux(), findMissingMethod, pki.RoleNode, s.serveFindMissing)
 	rpc.Handle(node.Mux(), pinMethod, pki.RoleNode, s.servePin)
 	rpc.Handle(node.Mux(), confirmMethod, pki.RoleNode, s.serveConfirm)
+	node.Mux().ExemptFromRefusal(storeMethod.ID) // a writer must learn that the disk is full
 	node.AddDrainCheck(s.countFiles)
 	node.AddHealthCheck(s.checkCopies)
 	return s, nil

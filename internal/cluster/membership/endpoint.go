@@ -90,7 +90,7 @@ func (r *Router) getAddress(node NodeID) (string, error) {
 	if member == nil || member.State == StateRemoved {
 		return "", status.Errorf(status.Unavailable, "node %d is not a member of the cluster", node)
 	}
-	return member.Address, nil
+	return r.getMemberAddress(member), nil
 }
 
 func (r *Router) authorizeServer(identity pki.Identity) error {

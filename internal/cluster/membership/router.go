@@ -45,10 +45,11 @@ type routerState struct {
 	removed    context.Context
 	setRemoved context.CancelFunc
 
-	topology     atomic.Pointer[Topology]
-	leaders      [MaxShardCount + 1]atomic.Uint64
-	endpoints    [2]sync.Map // for small and for bulk calls; address to *endpoint
-	isRefreshing atomic.Bool
+	topology      atomic.Pointer[Topology]
+	leaders       [MaxShardCount + 1]atomic.Uint64
+	endpoints     [2]sync.Map // for small and for bulk calls; address to *endpoint
+	announcements sync.Map    // NodeID to announcement
+	isRefreshing  atomic.Bool
 
 	mutex   sync.Mutex
 	changed chan struct{}

@@ -176,6 +176,7 @@ func (c *controller) applyObservations(topology *membership.Topology) {
 			member.IsDown, member.IsLost = true, member.IsLost || observed.outage >= c.repairDelay
 		}
 	}
+	impairCutLinks(topology, c.listCutLinks())
 	var latencies []PeerLatency
 	newest, leaders := make([]ShardReport, len(topology.Shards)), make([]membership.NodeID, len(topology.Shards))
 	for node, observed := range c.observations {

@@ -28,6 +28,8 @@ type NodeReport struct {
 	Latencies []PeerLatency
 	// IsSlow is the node's copy of its membership.Member.IsSlow.
 	IsSlow bool
+	// Unreachable lists the nodes that are up, and to which the node has failed to connect for a few seconds.
+	Unreachable []uint64
 }
 
 // PeerLatency is the average round trip from the reporting node to Node.

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.TopologyVersion)
 	o = msgp.AppendBool(o, z.IsImpaired)
 	o = msgp.AppendInt(o, z.UndrainedCount)
@@ -32,6 +32,10 @@ func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendDuration(o, z.Latencies[za0002].RoundTrip)
 	}
 	o = msgp.AppendBool(o, z.IsSlow)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unreachable)))
+	for za0003 := range z.Unreachable {
+		o = msgp.AppendUint64(o, z.Unreachable[za0003])
+	}
 	return
 }
 
@@ -144,6 +148,27 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unreachable")
+			return
+		}
+		if cap(z.Unreachable) >= int(zb0005) {
+			z.Unreachable = (z.Unreachable)[:zb0005]
+		} else {
+			z.Unreachable = make([]uint64, zb0005)
+		}
+		for za0003 := range z.Unreachable {
+			z.Unreachable[za0003], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unreachable", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -162,7 +187,7 @@ func (z *NodeReport) Msgsize() (s int) {
 	for za0001 := range z.Shards {
 		s += z.Shards[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Latencies) * (16 + msgp.Uint64Size + msgp.DurationSize)) + msgp.BoolSize
+	s += msgp.ArrayHeaderSize + (len(z.Latencies) * (16 + msgp.Uint64Size + msgp.DurationSize)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size))
 	return
 }
 

@@ -56,6 +56,9 @@ type applier struct {
 	// heldTasks and tickIndex belong to the loop. tickIndex is dispatchedIndex at the previous tick.
 	heldTasks []applyTask
 	tickIndex uint64
+	// appliedIndex has been stalledIndex, with a backlog, for stalledTicks. Both belong to the loop.
+	stalledIndex uint64
+	stalledTicks int
 
 	mutex sync.Mutex
 	tasks []applyTask

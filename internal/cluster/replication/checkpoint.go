@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -16,6 +17,8 @@ const (
 	minRetainedSegments     = 2
 	offlineFollowerSegments = 64
 	liveFollowerSegments    = 256
+	// maxUncommittedSegments is the age at which the entries of a replica that cannot commit are written again.
+	maxUncommittedSegments = 32
 )
 
 type checkpointState struct {
@@ -58,11 +61,27 @@ func (rt *Runtime) tickCheckpoint() {
 	})
 }
 
+// relocateUncommitted appends the entries after the checkpoint again if they start before segment. A replica
+// that has lost its leader would otherwise retain every segment that the other groups write.
+// The log removes the old segments only once the copies are durable.
+func (r *replica) relocateUncommitted(segment uint32) {
+	if r.stopped || r.checkpointIndex != r.hardState.Commit || r.hasApplyBacklog() || r.log.getSegmentAfter(r.checkpointIndex) >= segment ||
+		r.runtime.storage.log.GetOpenBytes() > maxOpenBatchBytes {
+		return
+	}
+	entries, err := r.log.Entries(r.checkpointIndex+1, r.log.getLastIndex()+1, math.MaxUint64)
+	r.runtime.storage.exitOnError(err)
+	for _, entry := range entries {
+		r.log.appendEntry(entry)
+	}
+}
+
 func (rt *Runtime) truncateLog() {
 	log := rt.storage.log
 	_, last := log.GetSegmentRange()
 	oldest := last - min(last, minRetainedSegments)
 	for _, replica := range rt.getReplicas() {
+		replica.relocateUncommitted(last - min(last, maxUncommittedSegments))
 		oldest = min(oldest, replica.log.getSegmentAfter(replica.checkpointIndex))
 		if replica.leadership != nil {
 			replica.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {

@@ -107,10 +107,12 @@ func (r *replica) tickLeader() {
 }
 
 // transferIfDiskIsSlow hands over if the local disk holds up entries that the followers have
-// committed: at once for a stalled write, and otherwise when that is so on most ticks.
+// committed: at once for a stalled write or impaired storage, and otherwise when that is so on most ticks.
 func (r *replica) transferIfDiskIsSlow() {
 	runtime, current := r.runtime, r.leadership
-	if r.hardState.Commit == r.dispatchedIndex || !runtime.isWriteStalled() && runtime.writer.lastDuration < degradedWriteDuration {
+	if runtime.IsStorageImpaired() {
+		r.transferToAny()
+	} else if r.hardState.Commit == r.dispatchedIndex || !runtime.isWriteStalled() && runtime.writer.lastDuration < degradedWriteDuration {
 		current.degradedTicks = max(0, current.degradedTicks-1)
 	} else if current.degradedTicks++; current.degradedTicks > maxDegradedTicks || runtime.isWriteStalled() {
 		current.degradedTicks = 0

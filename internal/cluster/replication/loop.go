@@ -144,6 +144,7 @@ func (rt *Runtime) runTick() {
 	rt.stalls.recordTick(rt.now)
 	rt.pacer.tick()
 	rt.tickFounding()
+	rt.tickStorageHealth()
 	for _, replica := range rt.getReplicas() {
 		if !replica.stopped {
 			replica.tick()

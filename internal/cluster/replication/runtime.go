@@ -64,6 +64,8 @@ type Config struct {
 	StateMachine StateMachine
 	// Witnesses is set if Directory can be an old copy. A replica without other members then awaits the hello of each of these nodes.
 	Witnesses []NodeID
+	// PollOldReads, if set, is disk.FS.PollOldReads.
+	PollOldReads func() bool
 
 	// Tests lower these limits to force log truncation and flushes.
 	segmentBytes int
@@ -110,7 +112,8 @@ type Runtime struct {
 	hasDeferralTimer bool
 	stalls           stallMeter
 
-	clocks peerClocks
+	clocks        peerClocks
+	storageHealth storageHealth
 }
 
 // Open starts a runtime with the replicas in config.Directory. If they are corrupted, it moves them

@@ -61,6 +61,9 @@ func (n *Node) listProblems(ctx context.Context, leaders []placement.ShardReport
 }
 
 func (n *Node) listMissingData(ctx context.Context, leaders []placement.ShardReport) []string {
+	if n.runtime.IsStorageStalled() {
+		return []string{errStorageStalled.Error()} // the checks would block too
+	}
 	var problems []string
 	if count := CountAfterCatchUp(ctx, func() int { return n.countLaggingReplicas(leaders) }); count > 0 {
 		problems = append(problems, fmt.Sprintf("replicas that are missing or behind: %d", count))

@@ -11,6 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/placement"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
@@ -95,7 +96,7 @@ func (n *Node) maintainRegistration(ctx context.Context) error {
 		select {
 		case <-changed:
 		case <-ticker.C:
-			if !n.wasPolled.Swap(false) {
+			if n.getPollAge() >= registrationInterval {
 				slog.Warn("no contact with the cluster controller", "for", registrationInterval, "peer_error", n.router.RefreshTopology(ctx))
 			}
 		case <-ctx.Done():
@@ -149,7 +150,7 @@ func (n *Node) servePoll(ctx context.Context, conn *rpc.Conn, request *placement
 	if request.Topology != nil {
 		n.router.OfferTopology(request.Topology)
 	}
-	n.wasPolled.Store(true)
+	n.lastPollTime.Store(int64(clock.Now()))
 	report, err := n.serveFetchReport(ctx, conn, nil)
 	n.applyPlacement(report.Shards)
 	return report, err
@@ -157,7 +158,8 @@ func (n *Node) servePoll(ctx context.Context, conn *rpc.Conn, request *placement
 
 func (n *Node) serveFetchReport(context.Context, *rpc.Conn, *wire.Empty) (*placement.NodeReport, error) {
 	topology := n.router.Topology()
-	report := &placement.NodeReport{TopologyVersion: topology.Version, IsImpaired: n.isImpaired.Load() || n.isStopping.Load(), IsSlow: n.IsSlow()}
+	report := &placement.NodeReport{TopologyVersion: topology.Version, IsImpaired: n.isLocallyImpaired() || n.isStopping.Load(), IsSlow: n.IsSlow()}
+	report.Unreachable = n.listUnreachablePeers()
 	for node, roundTrip := range n.runtime.GetPeerLatencies() {
 		report.Latencies = append(report.Latencies, placement.PeerLatency{Node: node, RoundTrip: roundTrip})
 	}

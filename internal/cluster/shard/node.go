@@ -21,6 +21,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/placement"
 	"duplexfs.dev/duplexfs/internal/cluster/replication"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/debugserver"
 	"duplexfs.dev/duplexfs/internal/platform/disk"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
@@ -57,7 +58,9 @@ type Node struct {
 	deliveryBatchers sync.Map
 	isImpaired       atomic.Bool
 	isStopping       atomic.Bool
-	wasPolled        atomic.Bool
+	// lastPollTime is the clock.Now() of the controller's last poll, or of the start of Run.
+	lastPollTime     atomic.Int64
+	unreachablePeers atomic.Pointer[[]membership.NodeID]
 }
 
 // NewNode opens the data directory and the listener. A node that joins for the first time waits
@@ -102,7 +105,10 @@ func NewNode(ctx context.Context, config Config) (*Node, error) {
 	rpc.Handle(n.Mux(), fetchReportMethod, pki.RoleNode|pki.RoleAdmin, n.serveFetchReport)
 	rpc.Handle(n.Mux(), checkHealthMethod, pki.RoleNode|pki.RoleAdmin, n.serveCheckHealth)
 	rpc.Handle(n.Mux(), vouchMethod, pki.RoleNode|pki.RoleAdmin, n.serveVouch)
+	rpc.Handle(n.Mux(), announceAddressMethod, pki.RoleNode, n.serveAnnouncement)
 	n.registerQuorumRecovery()
+	n.Mux().ExemptFromRefusal(membership.FetchTopology.ID, membership.FetchLeaders.ID, placement.PollNode.ID,
+		fetchReportMethod.ID, checkHealthMethod.ID, announceAddressMethod.ID, listSurvivorsMethod.ID)
 	n.debugMux = debugserver.NewHandler(n.Mux(), config.FaultInjection)
 	n.debugMux.HandleFunc("GET /readyz", n.serveReadiness)
 	return n, nil
@@ -233,10 +239,12 @@ func (n *Node) Run(ctx context.Context) error {
 		Dial:         n.router.DialStream,
 		StateMachine: (*stateMachine)(n),
 		Witnesses:    n.witnesses,
+		PollOldReads: n.fs.PollOldReads,
 	})
 	if err != nil {
 		return err
 	}
+	n.lastPollTime.Store(int64(clock.Now()))
 	close(n.opened)
 
 	// The node keeps serving during the hand-off, so its tasks outlive ctx.
@@ -253,6 +261,10 @@ func (n *Node) Run(ctx context.Context) error {
 	tasks.Go(func() error { return n.foundCluster(serveCtx, initial) })
 	tasks.Go(func() error { return n.followTopology(serveCtx, initial) })
 	tasks.Go(func() error { return n.maintainRegistration(serveCtx) })
+	tasks.Go(func() error { return n.announceAddress(serveCtx) })
+	tasks.Go(func() error { return n.monitorLinks(serveCtx) })
+	tasks.Go(func() error { return n.handOverWhileDown(serveCtx) })
+	tasks.Go(func() error { return n.abortBlockedCalls(serveCtx) })
 	select {
 	case <-ctx.Done():
 		n.handOffLeadership()

@@ -31,6 +31,8 @@ type Overview struct {
 	UnhealthyCount int `json:"unhealthy_shards"`
 	// ReplicaCount is the target, or the voter count of the shard that is furthest below it.
 	ReplicaCount int `json:"replicas_per_shard"`
+	// HasCutLink is set if Problems names two running nodes that cannot connect.
+	HasCutLink bool `json:"-"`
 }
 
 // NodeOverview describes one node that is not removed.
@@ -78,7 +80,11 @@ func FetchOverview(ctx context.Context, router *membership.Router) *Overview {
 			node.State = "drained"
 		}
 		if report.Err == nil {
-			overview.addReachableNode(node, report.Response, checks[slices.Index(reachable, node.ID)])
+			overview.addReachableNode(node, member, report.Response, checks[slices.Index(reachable, node.ID)])
+			for _, peer := range report.Response.Unreachable {
+				overview.AddProblem(slices.Contains(reachable, peer), "gateway %d cannot connect to gateway %d", node.ID, peer)
+				overview.HasCutLink = overview.HasCutLink || slices.Contains(reachable, peer)
+			}
 		} else {
 			overview.addUnreachableNode(node, member, overview.ReplicaCount < topology.GetTargetReplicaCount(), report.Err)
 		}
@@ -96,14 +102,14 @@ func (o *Overview) AddProblem(isPresent bool, format string, arguments ...any) {
 	}
 }
 
-func (o *Overview) addReachableNode(node NodeOverview, report *placement.NodeReport, check membership.Reply[nodeHealth]) {
+func (o *Overview) addReachableNode(node NodeOverview, member *membership.Member, report *placement.NodeReport, check membership.Reply[nodeHealth]) {
 	health := check.Response
 	if check.Err != nil {
 		health = &nodeHealth{Problems: []string{"its health is unknown: " + check.Err.Error()}}
 	}
 	node.Health, node.LeaderCount = "up", len(report.Shards)
 	node.SoftwareVersion, node.ClusterVersion = health.SoftwareVersion, health.ClusterVersion
-	if report.IsImpaired {
+	if report.IsImpaired || member.IsImpaired {
 		node.Health = "impaired"
 	}
 	for _, problem := range health.Problems {

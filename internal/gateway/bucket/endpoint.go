@@ -42,6 +42,7 @@ type endpoint struct {
 	credentials aws.CredentialsProvider
 	serverTime  atomic.Pointer[timeSample]
 	lastContact atomic.Int64
+	transfers   [transferKindCount]transferState
 	hedgeLimit  *rate.Limiter
 	// countsMetadataPrefix is set once the store has refused metadata that Amazon S3 accepts. MinIO counts userPrefix in each name.
 	countsMetadataPrefix atomic.Bool
@@ -105,6 +106,7 @@ func (e *endpoint) sendForXML(ctx context.Context, request *request, result any)
 
 func (e *endpoint) sendOnce(ctx context.Context, request *request, timeout time.Duration) (*response, error) {
 	start := clock.Now()
+	transfer := e.beginTransfer(request.operation, start)
 	response, failure := e.exchange(ctx, request, start, timeout)
 	if failure != nil && failure.ServiceCode == "SignatureDoesNotMatch" && request.hasTwoCanonicalForms() {
 		alternative := *request
@@ -118,9 +120,13 @@ func (e *endpoint) sendOnce(ctx context.Context, request *request, timeout time.
 	request.operation.duration.Observe((end - start).Seconds())
 	if failure == nil {
 		e.recordContact(start)
+		transfer.recordAnswer()
 		return response, nil
 	}
 	code := failure.status.Code
+	if isAnswer(code) {
+		transfer.recordAnswer()
+	}
 	if code != status.Unavailable && code != status.PermissionDenied && code != status.InvalidArgument {
 		e.recordContact(start)
 	}

@@ -17,6 +17,9 @@ import (
 )
 
 func (s *Server) readExtent(ctx context.Context, conn *rpc.Conn, request *protocol.ReadExtentRequest) (*protocol.Bytes, error) {
+	if s.Node.IsWithdrawn() {
+		return nil, status.Errorf(status.Unavailable, "gateway %d is impaired", s.Node.ID())
+	}
 	s.recordLoad(conn.Identity(), request)
 	extent := &request.Extent
 	if err := cmp.Or(checkTransferSize(extent.Length), extent.Validate(s.Node.ShardCount())); err != nil {

@@ -110,11 +110,11 @@ func Register(config Config) {
 	rpc.Handle(s.Node.Mux(), recallReplaced, pki.RoleNode, s.recallReplacedDirectory)
 	s.registerWriteOrder()
 	rpc.Handle(s.Node.Mux(), mountrpc.RenewDirectories, allowedRoles, s.renewDirectories)
-	rpc.Handle(s.Node.Mux(), mountrpc.ReportUsedNames, allowedRoles, s.checkUsedNames)
+	rpc.Handle(s.Node.Mux(), mountrpc.ReportUsedNames, allowedRoles, requireConnection(s, s.checkUsedNames))
 	rpc.Handle(s.Node.Mux(), mountrpc.ReadExtent, allowedRoles, s.readExtent)
 	rpc.Handle(s.Node.Mux(), mountrpc.WatchSave, allowedRoles, s.watchSave)
-	rpc.Handle(s.Node.Mux(), mountrpc.WriteChunk, allowedRoles, s.writeChunk)
-	rpc.Handle(s.Node.Mux(), mountrpc.PinChunks, allowedRoles, s.pinChunks)
+	rpc.Handle(s.Node.Mux(), mountrpc.WriteChunk, allowedRoles, requireConnection(s, s.writeChunk))
+	rpc.Handle(s.Node.Mux(), mountrpc.PinChunks, allowedRoles, requireConnection(s, s.pinChunks))
 	s.Node.Mux().LimitHostConcurrency(mountrpc.ReadDirectory.ID, maxListingsPerHost)
 	s.Node.Mux().LimitHostConcurrency(mountrpc.LeasePage.ID, maxReadsPerHost)
 	s.Node.Mux().LimitHostConcurrency(mountrpc.ReadExtent.ID, maxReadsPerHost)
@@ -139,6 +139,17 @@ func handleAtLeader[Request, Response any](s *Server, method rpc.Method[Request,
 		duration.Observe(time.Since(start).Seconds())
 		return response, err
 	})
+}
+
+// requireConnection wraps the handler of a call that any gateway can serve by calling other shards.
+func requireConnection[Request, Response any](s *Server, serve func(context.Context, *rpc.Conn, *Request) (*Response, error),
+) func(context.Context, *rpc.Conn, *Request) (*Response, error) {
+	return func(ctx context.Context, conn *rpc.Conn, request *Request) (*Response, error) {
+		if err := s.Node.CheckConnected(); err != nil {
+			return nil, err
+		}
+		return serve(ctx, conn, request)
+	}
 }
 
 func makeOrigin(identity pki.Identity) namespace.Origin {

@@ -87,4 +87,7 @@ type NodeStatus struct {
 	IsFeedStale       bool
 	IsBucketReachable bool
 	Shards            []ShardStatus
+	// AreDownloadsFailing and AreUploadsFailing are set while every such request of the gateway fails.
+	AreDownloadsFailing bool
+	AreUploadsFailing   bool
 }

@@ -376,8 +376,8 @@ func (z ImportProgress) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendBool(o, z.HasFeed)
 	o = msgp.AppendDuration(o, z.FeedLag)
 	o = msgp.AppendBool(o, z.IsFeedLagKnown)
@@ -391,6 +391,8 @@ func (z *NodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.AreDownloadsFailing)
+	o = msgp.AppendBool(o, z.AreUploadsFailing)
 	return
 }
 
@@ -464,6 +466,22 @@ func (z *NodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AreDownloadsFailing, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AreDownloadsFailing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AreUploadsFailing, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AreUploadsFailing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -482,6 +500,7 @@ func (z *NodeStatus) Msgsize() (s int) {
 	for za0001 := range z.Shards {
 		s += z.Shards[za0001].Msgsize()
 	}
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -42,6 +42,7 @@ func newGauge(name, help string) prometheus.Gauge {
 // GetStatus describes this gateway and the shards that it leads.
 func (s *Service) GetStatus(ctx context.Context) *NodeStatus {
 	report := &NodeStatus{HasFeed: s.bucket.HasFeed(), IsFeedStale: s.health.Feed.IsStale(), IsBucketReachable: s.health.HasBucketContact()}
+	report.AreDownloadsFailing, report.AreUploadsFailing = s.health.AreDownloadsFailing(), s.health.AreUploadsFailing()
 	if report.HasFeed {
 		report.FeedLag, report.IsFeedLagKnown = s.health.Feed.GetLag(), s.health.Feed.IsMeasured()
 	}

@@ -15,6 +15,7 @@ type FS struct {
 	vfs.FS
 	directory string
 	faulty    *FaultFS
+	reads     readTracker
 }
 
 // Open creates directory, private to its owner, and returns the file system for it. With

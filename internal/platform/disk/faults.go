@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -30,6 +31,8 @@ const (
 type Faults struct {
 	// Full fails each file creation, and each write that extends a file, with ENOSPC.
 	Full bool `json:"full"`
+	// AllocatedSuffix exempts the files whose names end in it from Full, as if they reused allocated space.
+	AllocatedSuffix string `json:"allocated_suffix,omitempty"`
 	// Delay is added to each sync.
 	Delay time.Duration `json:"delay_ns"`
 }
@@ -112,7 +115,7 @@ func (f *FaultFS) writeBack(path string) {
 }
 
 func (f *FaultFS) checkSpace(path string) error {
-	if f.faults.Load().Full {
+	if faults := f.faults.Load(); faults.Full && (faults.AllocatedSuffix == "" || !strings.HasSuffix(path, faults.AllocatedSuffix)) {
 		return &os.PathError{Op: "write", Path: path, Err: syscall.ENOSPC}
 	}
 	return nil

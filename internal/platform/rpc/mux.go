@@ -24,12 +24,14 @@ var requestCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 type Mux struct {
 	handlers  [methodIDLimit]atomic.Pointer[handler]
 	partition atomic.Pointer[Partition]
+	refusal   atomic.Pointer[error]
 }
 
 type handler struct {
 	name            string
 	roles           pki.Role
 	hostConcurrency atomic.Int32 // 0 is unlimited
+	ignoresRefusal  atomic.Bool
 	requestCount    prometheus.Counter
 	newRequest      func() wire.Message
 	serve           func(context.Context, *Conn, wire.Message) (wire.Message, error)

@@ -51,6 +51,9 @@ func (c *Conn) serveRequest(request *servedRequest) {
 	callID := request.header.callID
 	var response wire.Message
 	handler, err := c.mux.getHandler(request.header.method, c.identity.Role)
+	if err == nil {
+		err = c.mux.getRefusal(handler)
+	}
 	if err == nil && c.identity.Role == pki.RoleHost && handler.hostConcurrency.Load() > 0 {
 		var slot <-chan struct{}
 		if slot, err = c.account.acquireSlot(request.ctx, handler, int(handler.hostConcurrency.Load())); err == nil {

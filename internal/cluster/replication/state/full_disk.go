@@ -19,8 +19,21 @@ func (f retryingFS) retryOperation(operation func() error) error {
 	if !f.store.isOpen.Load() {
 		return operation()
 	}
-	return disk.RetryWhileFull(f.store.ctx, operation)
+	attemptCount := 0
+	err := disk.RetryWhileFull(f.store.ctx, func() error {
+		if attemptCount++; attemptCount == 2 {
+			f.store.waitingWriteCount.Add(1)
+		}
+		return operation()
+	})
+	if attemptCount >= 2 {
+		f.store.waitingWriteCount.Add(-1)
+	}
+	return err
 }
+
+// IsWaitingForSpace reports whether a write of the database waits for disk space.
+func (s *Store) IsWaitingForSpace() bool { return s.waitingWriteCount.Load() > 0 }
 
 func (f retryingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file := &retryingFile{fs: f, isBlob: strings.HasSuffix(path, ".blob")}

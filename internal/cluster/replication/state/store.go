@@ -62,6 +62,8 @@ type Store struct {
 	isOpen         atomic.Bool
 	overlayBytes   atomic.Int64
 	partitionCount atomic.Int64
+	// waitingWriteCount is the number of writes that wait for disk space.
+	waitingWriteCount atomic.Int64
 	// lastSerial numbers opened partitions and staged files.
 	lastSerial atomic.Uint64
 }

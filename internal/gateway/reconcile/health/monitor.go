@@ -27,10 +27,11 @@ const probeSilence = 2 * time.Second
 type Monitor struct {
 	Feed *FeedLag
 
-	node                *shard.Node
-	bucket              *bucket.Client
-	processID           uint64
-	isBucketUnreachable atomic.Bool
+	node                                   *shard.Node
+	bucket                                 *bucket.Client
+	processID                              uint64
+	isBucketUnreachable                    atomic.Bool
+	areDownloadsFailing, areUploadsFailing atomic.Bool
 }
 
 // NewMonitor registers a Monitor with node, which must not be running yet.
@@ -48,13 +49,15 @@ func (m *Monitor) Run(ctx context.Context) {
 		group.Go(func() { m.monitorFeed(ctx) })
 		group.Go(func() { m.pauseQueueWhileDegraded(ctx) })
 	}
+	group.Go(func() { m.monitorTransfers(ctx, bucket.TransferDownload, &m.areDownloadsFailing) })
+	group.Go(func() { m.monitorTransfers(ctx, bucket.TransferUpload, &m.areUploadsFailing) })
 	m.monitorBucket(ctx)
 }
 
 // pauseQueueWhileDegraded keeps a node that would import late or never from taking events.
 func (m *Monitor) pauseQueueWhileDegraded(ctx context.Context) {
 	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, 250*time.Millisecond) {
-		m.bucket.SetQueuePaused(m.node.IsIsolated() || m.node.IsSlow())
+		m.bucket.SetQueuePaused(m.node.IsIsolated() || m.node.IsSlow() || m.node.IsWithdrawn())
 	}
 }
 
@@ -87,7 +90,7 @@ func (m *Monitor) monitorBucket(ctx context.Context) {
 		}
 		if isUnreachable := silence >= maxBucketSilence; m.isBucketUnreachable.Swap(isUnreachable) != isUnreachable {
 			slog.Warn("contact with the bucket changed", "reachable", !isUnreachable)
-			m.node.SetImpaired(isUnreachable)
 		}
+		m.node.SetImpaired(m.IsBucketUnreachable() || m.AreDownloadsFailing() || m.AreUploadsFailing())
 	}
 }

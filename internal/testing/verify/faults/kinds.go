@@ -55,6 +55,8 @@ func listKinds() []Kind {
 	addKind("one-way-partition", partitionOneWay, Gateway, Store, Host)
 	addKind("partial-partition", partitionPair, Gateway, Store, Host)
 	addKind("cut-link", cutLink, Gateway)
+	addKind("long-cut-link", cutLinkPersistently, Gateway)
+	addKind("long-full-disk", fillDiskPersistently, Gateway)
 	addKind("destroy", destroyMinority, Gateway, Store)
 	addKind("errors", withRequestRules(control.Fail, control.Disconnect, control.Conflict), Bucket)
 	addKind("throttling", withRequestRules(control.Throttle), Bucket)
@@ -84,13 +86,13 @@ func ListNames() []string {
 
 // SelectKinds returns the kinds whose names match any of the glob patterns. The pattern "none"
 // matches nothing. A destroyed node never returns, so those kinds need their exact name, and
-// exclude the other kinds of their domain.
+// exclude the other kinds of their domain. The long kinds also need their exact name, because they would fill a short run.
 func SelectKinds(patterns []string) ([]Kind, error) {
 	var selected []Kind
 	for _, pattern := range patterns {
 		matches := slices.DeleteFunc(listKinds(), func(kind Kind) bool {
 			isMatch, _ := path.Match(pattern, kind.Name)
-			return !isMatch
+			return !isMatch || strings.Contains(kind.Name, "-long-") && pattern != kind.Name
 		})
 		if len(matches) == 0 && pattern != "none" {
 			return nil, fmt.Errorf("fault pattern %q matches none of: %s", pattern, strings.Join(ListNames(), ", "))

@@ -1,0 +1,88 @@
+package shard
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const (
+	impairmentCheckInterval = 500 * time.Millisecond
+	// maxPollSilence is the time without a poll after which a node fetches the Topology from its peers.
+	maxPollSilence = 3 * time.Second
+)
+
+var errStorageStalled = status.Errorf(status.Unavailable, "a disk read or a committed command has been blocked for over 5 s")
+
+// IsWithdrawn reports whether this node is impaired, or cut off from the controller, and leads no shard.
+// It must then leave to others the work that any node can do. While all nodes are impaired, the leaders continue.
+func (n *Node) IsWithdrawn() bool {
+	if !n.isOpen() {
+		return false
+	}
+	member := n.router.Topology().GetMember(n.ID())
+	return (n.isLocallyImpaired() || member != nil && (member.IsImpaired || member.IsDown)) && !n.runtime.HasValidLease()
+}
+
+func (n *Node) isLocallyImpaired() bool { return n.isImpaired.Load() || n.runtime.IsStorageImpaired() }
+
+// CheckConnected returns status.Unavailable if this node may be unable to reach the leaders of shards.
+// Its caller then tries another node, instead of waiting for the retries of this one.
+func (n *Node) CheckConnected() error {
+	if n.isOpen() && n.runtime.HasValidLease() || !n.IsWithdrawn() && !n.IsIsolated() && n.getPollAge() < maxPollSilence {
+		return nil
+	}
+	return status.Errorf(status.Unavailable, "gateway %d is impaired or cut off from its peers", n.ID())
+}
+
+func (n *Node) getPollAge() time.Duration {
+	return clock.Now() - time.Duration(n.lastPollTime.Load())
+}
+
+// abortBlockedCalls sends callers to other nodes at the start of an impairment, which can block their calls for as long as it lasts.
+func (n *Node) abortBlockedCalls(ctx context.Context) error {
+	var wasStalled, wasDisconnected bool
+	for clock.Sleep(ctx, impairmentCheckInterval) == nil {
+		isStalled, disconnection := n.runtime.IsStorageStalled() && n.IsWithdrawn(), n.CheckConnected()
+		switch {
+		case isStalled && !wasStalled:
+			slog.Warn("refusing calls", "error", errStorageStalled)
+			n.Mux().SetRefusal(errStorageStalled)
+			n.server.AbortCalls(pki.RoleHost|pki.RoleNode|pki.RoleAdmin, errStorageStalled)
+		case wasStalled && !isStalled:
+			n.Mux().SetRefusal(nil)
+		}
+		if disconnection != nil && !wasDisconnected {
+			n.server.AbortCalls(pki.RoleHost, disconnection)
+		}
+		wasStalled, wasDisconnected = isStalled, disconnection != nil
+	}
+	return nil
+}
+
+// handOverWhileDown replaces applyPlacement on a node that reaches its peers but not the controller.
+func (n *Node) handOverWhileDown(ctx context.Context) error {
+	for clock.Sleep(ctx, linkCheckInterval) == nil {
+		if n.getPollAge() < maxPollSilence || n.router.RefreshTopology(ctx) != nil {
+			continue
+		}
+		topology := n.router.Topology()
+		if member := topology.GetMember(n.ID()); member == nil || !member.IsDown {
+			continue
+		}
+		for _, group := range n.runtime.GetStatus() {
+			// The expected leader can be unreachable too. Another voter then passes the shard on.
+			for _, successor := range append([]membership.NodeID{topology.Shards[group.Group].Leader}, group.Voters...) {
+				if !group.IsLeader || topology.IsUp(successor) && n.runtime.TransferLeader(group.Group, successor) == nil {
+					break
+				}
+			}
+		}
+	}
+	return nil
+}
