@@ -185,5 +185,5 @@ func TestStatusReportsLateImports(t *testing.T) {
 	f.putObject("second", "blocked")
 	report := f.waitForClusterProblem("imports are")
 	require.Equal(t, "no", report.InSync.Value)
-	require.Greater(t, report.ImportLagSeconds, 15.0)
+	require.NotContains(t, report.FormatHealth(), "change feed")
 }

@@ -49,6 +49,8 @@ type NodeOverview struct {
 	// SoftwareVersion and ClusterVersion are absent if the node does not answer.
 	SoftwareVersion string `json:"release,omitempty"`
 	ClusterVersion  int    `json:"cluster_version,omitempty"`
+	// IsStorageStalled is set if Overview.Problems says that the node's disk is blocked.
+	IsStorageStalled bool `json:"-"`
 }
 
 // FetchOverview asks every node directly, so it needs no quorum. The cluster is healthy if every node
@@ -109,6 +111,7 @@ func (o *Overview) addReachableNode(node NodeOverview, member *membership.Member
 	}
 	node.Health, node.LeaderCount = "up", len(report.Shards)
 	node.SoftwareVersion, node.ClusterVersion = health.SoftwareVersion, health.ClusterVersion
+	node.IsStorageStalled = slices.Contains(health.Problems, errStorageStalled.Error())
 	if report.IsImpaired || member.IsImpaired {
 		node.Health = "impaired"
 	}

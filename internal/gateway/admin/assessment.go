@@ -31,8 +31,10 @@ func assessService(topology *membership.Topology, replies []membership.Reply[nod
 		hasSpace[reply.Node] = !reply.Response.IsDiskFull
 	}
 	readable, writable := map[statemachine.ShardID]bool{}, map[statemachine.ShardID]bool{}
+	hasFailingDownloads := false
 	for _, reply := range replies {
 		for _, shard := range reply.Response.Sync.Shards {
+			hasFailingDownloads = hasFailingDownloads || reply.Response.Sync.AreDownloadsFailing
 			voters := topology.Shards[shard.Shard].Voters
 			usable := slices.DeleteFunc(slices.Clone(voters), func(node membership.NodeID) bool { return !hasSpace[node] })
 			if readable[shard.Shard] = true; reply.Response.Sync.IsBucketReachable && len(usable) > len(voters)/2 {
@@ -42,6 +44,8 @@ func assessService(topology *membership.Topology, replies []membership.Reply[nod
 	}
 	total := topology.ShardCount()
 	switch unavailableCount = total - len(readable); {
+	case len(writable) == total && hasFailingDownloads:
+		return Answer{"partly", "Reads fail for files whose content is only in the bucket."}, 0
 	case len(writable) == total:
 		return Answer{"yes", "Hosts can read, save and lock files."}, 0
 	case unavailableCount > 0:
@@ -65,6 +69,8 @@ func (s *Status) assessSynchronization() Answer {
 		return Answer{"unknown", "Not every shard reports its backlog."}
 	case s.isFeedLate():
 		return Answer{"no", fmt.Sprintf("The change feed is %.0f s behind the bucket.", s.ImportLagSeconds)}
+	case s.importOverdue > maxHealthyLag:
+		return Answer{"no", fmt.Sprintf("The mounts are %.0f s behind the bucket.", s.importOverdue.Seconds())}
 	case s.hasUnmeasuredFeed:
 		return Answer{"unknown", "The lag of the change feed has not been measured yet."}
 	case s.MoveBacklog > 0 || len(s.Moves) > 0:
@@ -81,8 +87,19 @@ func (s *Status) addAction(isNeeded bool, format string, arguments ...any) {
 	}
 }
 
+// addTransferProblems covers the faults that leave the contact with the bucket and its feed intact.
+func (s *Status) addTransferProblems(replies []membership.Reply[nodeStatus]) {
+	for _, reply := range replies {
+		report := &reply.Response.Sync
+		s.AddProblem(report.IsBucketReachable && report.AreDownloadsFailing, "gateway %d cannot download from the bucket", reply.Node)
+		s.AddProblem(report.IsBucketReachable && report.AreUploadsFailing, "gateway %d cannot upload to the bucket", reply.Node)
+	}
+	s.AddProblem(s.importOverdue > maxHealthyLag, "imports are %.0f s behind", s.importOverdue.Seconds())
+}
+
 // assessCluster sets s.Assessment from the other fields and the replies of the gateways that answered.
 func (s *Status) assessCluster(topology *membership.Topology, replies []membership.Reply[nodeStatus]) {
+	s.addTransferProblems(replies)
 	serving, unavailableCount := assessService(topology, replies)
 	s.Assessment = Assessment{Serving: serving, InSync: s.assessSynchronization(), Actions: []string{}}
 	if s.Condition = "healthy"; s.IsHealthy {
@@ -93,6 +110,7 @@ func (s *Status) assessCluster(topology *membership.Topology, replies []membersh
 	hasAbsentNode := false
 	for _, node := range s.Nodes {
 		s.addAction(node.Health == "incompatible", "Install the same release on gateway %d as on the others.", node.ID)
+		s.addAction(node.IsStorageStalled, "Check the disk of gateway %d, and restart the gateway if it stays blocked.", node.ID)
 		if node.Health == "down" || node.Health == "lost" {
 			hasAbsentNode = true
 			s.addAction(true, "Start gateway %d (%s), or restore its network.", node.ID, node.Address)
@@ -104,12 +122,17 @@ func (s *Status) assessCluster(topology *membership.Topology, replies []membersh
 	} else {
 		s.addAction(hasAbsentNode, "Until then, restart no other gateway. Use duplexfs node remove for one that is gone for good.")
 	}
+	s.addAction(s.HasCutLink, "Restore the network between the gateways that cannot connect.")
 	for _, reply := range replies {
+		report := &reply.Response.Sync
+		s.addAction(report.IsBucketReachable && (report.AreDownloadsFailing || report.AreUploadsFailing),
+			"Check the bucket permissions and the network of gateway %d. Its log has the store's error.", reply.Node)
 		s.addAction(reply.Response.IsDiskFull, "Free disk space on gateway %d.", reply.Node)
 		s.addAction(!reply.Response.Sync.IsBucketReachable, "Check the network and the bucket credentials of gateway %d, and that versioning is enabled.", reply.Node)
 	}
 	s.addAction(s.StuckCount > 0, "Remove the cause that is listed for each stuck key. The keys are then retried.")
 	s.addAction(s.exportOverdue > maxHealthyLag, "Check whether the bucket is slow or throttles writes. Saves are slowed until exports catch up.")
+	s.addAction(s.importOverdue > maxHealthyLag, "Check whether the bucket is slow or throttles reads.")
 	s.addAction(s.isFeedLate() && unavailableCount == 0, "Check the event notifications of the bucket, and the queue or the webhook.")
 	s.addAction(len(s.Actions) == 0, "The cluster is repairing itself. Restart no gateway until duplexfs node wait returns.")
 }
