@@ -5,10 +5,15 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
-// announcementLifetime is how long an address from SetAddress replaces that of the Topology.
-const announcementLifetime = 10 * time.Second
+const (
+	// announcementLifetime is how long an address from SetAddress replaces that of the Topology.
+	announcementLifetime = 10 * time.Second
+	linkCheckTimeout     = 5 * time.Second
+)
 
 type announcement struct {
 	address string
@@ -27,14 +32,24 @@ func (r *Router) getMemberAddress(member *Member) string {
 	return member.Address
 }
 
-// CheckLink restores the connections that r has needed to node, and returns the first failure. It does
-// no I/O while they are open. A connection closes when its calls get no answer.
-func (r *Router) CheckLink(ctx context.Context, node NodeID) error {
+// CheckLink calls node on each connection that r has needed and that is closed or silent, and returns the
+// first failure. isForced includes the other connections, because a handshake does not prove that calls pass.
+func (r *Router) CheckLink(ctx context.Context, node NodeID, isForced bool) error {
 	address, err := r.getAddress(node)
+	if err != nil {
+		return err
+	}
 	for index, view := range []*Router{{routerState: r.routerState}, r.bulk} {
-		if _, wasNeeded := r.endpoints[index].Load(address); wasNeeded && err == nil {
-			_, err = view.GetConn(ctx, node)
+		needed, wasNeeded := r.endpoints[index].Load(address)
+		if !wasNeeded {
+			continue
+		}
+		if conn := needed.(*endpoint).conn.Load(); isForced || conn == nil || conn.IsClosed() || conn.IsSuspect() {
+			err := CallNodes(ctx, view, []NodeID{node}, linkCheckTimeout, FetchLeaders, &wire.Empty{})[0].Err
+			if err != nil && !status.Is(err, status.Overloaded) {
+				return err
+			}
 		}
 	}
-	return err
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/replication"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -65,24 +66,32 @@ func (n *Node) abortBlockedCalls(ctx context.Context) error {
 	return nil
 }
 
-// handOverWhileDown replaces applyPlacement on a node that reaches its peers but not the controller.
-func (n *Node) handOverWhileDown(ctx context.Context) error {
+// handOverAroundCutLinks makes the transfers that applyPlacement cannot, because this node is cut
+// off from the controller or from the expected leader. Another voter then passes the shard on.
+func (n *Node) handOverAroundCutLinks(ctx context.Context) error {
 	for clock.Sleep(ctx, linkCheckInterval) == nil {
-		if n.getPollAge() < maxPollSilence || n.router.RefreshTopology(ctx) != nil {
+		lacksController := n.getPollAge() >= maxPollSilence
+		if lacksController && n.router.RefreshTopology(ctx) != nil {
 			continue
 		}
 		topology := n.router.Topology()
-		if member := topology.GetMember(n.ID()); member == nil || !member.IsDown {
-			continue
-		}
-		for _, group := range n.runtime.GetStatus() {
-			// The expected leader can be unreachable too. Another voter then passes the shard on.
-			for _, successor := range append([]membership.NodeID{topology.Shards[group.Group].Leader}, group.Voters...) {
-				if !group.IsLeader || topology.IsUp(successor) && n.runtime.TransferLeader(group.Group, successor) == nil {
-					break
-				}
+		member := topology.GetMember(n.ID())
+		if member != nil && (member.IsDown && lacksController || member.IsImpaired && len(n.listUnreachablePeers()) > 0) {
+			for _, group := range n.runtime.GetStatus() {
+				n.transferToReachableVoter(topology, group)
 			}
 		}
 	}
 	return nil
+}
+
+func (n *Node) transferToReachableVoter(topology *membership.Topology, group replication.GroupStatus) {
+	if !group.IsLeader {
+		return
+	}
+	for _, successor := range append([]membership.NodeID{topology.Shards[group.Group].Leader}, group.Voters...) {
+		if topology.IsUp(successor) && !topology.GetMember(successor).IsImpaired && n.runtime.TransferLeader(group.Group, successor) == nil {
+			return
+		}
+	}
 }

@@ -27,7 +27,7 @@ func (n *Node) monitorLinks(ctx context.Context) error {
 	for clock.Sleep(ctx, linkCheckInterval) == nil {
 		var unreachable []membership.NodeID
 		nextCounts := map[membership.NodeID]int{}
-		for _, peer := range n.listFailingLinks(ctx) {
+		for _, peer := range n.listFailingLinks(ctx, failureCounts) {
 			if nextCounts[peer] = failureCounts[peer] + 1; nextCounts[peer] >= cutLinkFailureCount {
 				unreachable = append(unreachable, peer)
 			}
@@ -49,13 +49,13 @@ func (n *Node) listUnreachablePeers() []membership.NodeID {
 }
 
 // listFailingLinks returns the peers that are up and fail membership.Router.CheckLink.
-func (n *Node) listFailingLinks(ctx context.Context) []membership.NodeID {
+func (n *Node) listFailingLinks(ctx context.Context, failureCounts map[membership.NodeID]int) []membership.NodeID {
 	topology := n.router.Topology()
 	peers := listOtherNodes(topology, n.ID())
 	var checks sync.WaitGroup
 	for index, peer := range peers {
 		checks.Go(func() {
-			if !topology.IsUp(peer) || n.router.CheckLink(ctx, peer) == nil {
+			if !topology.IsUp(peer) || n.router.CheckLink(ctx, peer, failureCounts[peer] > 0) == nil {
 				peers[index] = 0
 			}
 		})

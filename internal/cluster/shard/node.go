@@ -263,7 +263,7 @@ func (n *Node) Run(ctx context.Context) error {
 	tasks.Go(func() error { return n.maintainRegistration(serveCtx) })
 	tasks.Go(func() error { return n.announceAddress(serveCtx) })
 	tasks.Go(func() error { return n.monitorLinks(serveCtx) })
-	tasks.Go(func() error { return n.handOverWhileDown(serveCtx) })
+	tasks.Go(func() error { return n.handOverAroundCutLinks(serveCtx) })
 	tasks.Go(func() error { return n.abortBlockedCalls(serveCtx) })
 	select {
 	case <-ctx.Done():
