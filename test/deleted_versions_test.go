@@ -18,7 +18,8 @@ func (f *fixture) deleteVersionPermanently(key, versionID string) {
 func TestWrittenBytesSurviveTheDeletionOfTheirBase(t *testing.T) {
 	f := useSharedCluster(t)
 	base := f.putObject("doc", "0123456789")
-	f.waitForTree(tree{"doc": "0123456789"})
+	f.runTool("sync", f.directory) // A read would leave the bytes of the base in a gateway's cache.
+
 	file := f.hosts[0].openFile("doc", os.O_WRONLY) // An open for reading too would bring the bytes of the base.
 	require.NoError(t, file.WriteRange(2, []byte("new")))
 	f.putObject("doc", "replacement")

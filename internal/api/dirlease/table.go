@@ -33,6 +33,8 @@ type Table[H comparable] struct {
 	log      []Change
 	changing map[model.InodeID]int
 	holders  map[H]*holder
+	// outdatedUntil is, by the filter word of a directory, when every holder knows its last change that had no recall.
+	outdatedUntil [filterWordCount]time.Duration
 }
 
 type holder struct {
@@ -125,6 +127,17 @@ func (t *Table[H]) RecordChange(change Change) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.appendChange(change)
+	if word, _ := hashDirectory(change.Directory); change.ModifyTime == 0 {
+		t.outdatedUntil[word] = clock.Now() + Duration
+	}
+}
+
+// MayBeOutdated reports whether a holder can trust a copy of directory that differs in more than its mtime.
+func (t *Table[H]) MayBeOutdated(directory model.InodeID) bool {
+	word, _ := hashDirectory(directory)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return clock.Now() < max(t.outdatedUntil[word], t.previousExpiry)
 }
 
 // DropIdleHolders frees the records of holders that have not renewed for a long time.

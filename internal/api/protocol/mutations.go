@@ -137,6 +137,8 @@ type RemoveRequest struct {
 	User    model.User
 	// KeepsOwnSaves is the SaveRequest.SurvivesRemoval of cluster version 2, for all later saves of the host.
 	KeepsOwnSaves bool
+	// RequiresExport makes the request fail with status.WouldBlock if the bucket lacks a change of the file.
+	RequiresExport bool
 }
 
 // ReadPosition says that a host has read the first Size bytes of Revision, or of an extension of it.
@@ -156,6 +158,8 @@ type RenameRequest struct {
 	LastRead      LastRead
 	EarlierImport EarlierImport
 	User          model.User
+	// RequiresExport is that of RemoveRequest, for the file at Target.
+	RequiresExport bool
 }
 
 // EarlierImport states that the host had seen the object write ImportIndex before it created Inode.

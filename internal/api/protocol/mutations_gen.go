@@ -595,8 +595,8 @@ func (z *ReadPosition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RemoveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -627,6 +627,7 @@ func (z *RemoveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint32(o, uint32(z.User))
 	o = msgp.AppendBool(o, z.KeepsOwnSaves)
+	o = msgp.AppendBool(o, z.RequiresExport)
 	return
 }
 
@@ -736,6 +737,14 @@ func (z *RemoveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RequiresExport, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequiresExport")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -756,15 +765,15 @@ func (z *RemoveRequest) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Rotated.Inode.Msgsize() + z.Rotated.Revision.Msgsize() + msgp.Uint64Size
 	}
-	s += msgp.Uint32Size + msgp.BoolSize
+	s += msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *RenameRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -795,6 +804,7 @@ func (z *RenameRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.EarlierImport.ImportIndex)
 	o = msgp.AppendUint64(o, z.EarlierImport.IndexBeforeCall)
 	o = msgp.AppendUint32(o, uint32(z.User))
+	o = msgp.AppendBool(o, z.RequiresExport)
 	return
 }
 
@@ -927,6 +937,14 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RequiresExport, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequiresExport")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -941,7 +959,7 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenameRequest) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.Source.Msgsize() + z.Target.Msgsize() + msgp.BoolSize + 1 + msgp.BoolSize + msgp.Uint64Size + 1 + z.EarlierImport.Inode.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size
+	s = 1 + z.ID.Msgsize() + z.Source.Msgsize() + z.Target.Msgsize() + msgp.BoolSize + 1 + msgp.BoolSize + msgp.Uint64Size + 1 + z.EarlierImport.Inode.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 

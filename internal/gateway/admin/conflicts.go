@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -18,6 +19,11 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
+
+const maxResolveAttemptCount = 5
+
+// lastConflictMark matches all of a name that was too short for the mark.
+var lastConflictMark = regexp.MustCompile(`(?s)^(.*)\.conflict-|^(.+)`)
 
 // Conflict is an unresolved conflict copy.
 type Conflict struct {
@@ -125,16 +131,20 @@ func (c *Client) ResolveConflict(ctx context.Context, copyPath string, keep Side
 	case KeepCopy:
 		name = path.Base(conflict.OriginalPath)
 	case KeepBoth:
-		stem, suffix, _ := strings.Cut(conflict.location.Name, ".conflict-")
-		name = cmp.Or(name, stem+".kept-"+suffix)
+		name = cmp.Or(name, lastConflictMark.ReplaceAllString(conflict.location.Name, "$1$2.kept-"))
 	}
 	// Exporting both files first leaves the discarded one in the bucket's version history.
-	for _, filePath := range []string{conflict.Path, conflict.OriginalPath} {
-		if err := c.AwaitAgreement(ctx, filePath); err != nil {
-			return nil, err
+	for attempt := 1; ; attempt++ {
+		for _, filePath := range []string{conflict.Path, conflict.OriginalPath} {
+			if err := c.AwaitAgreement(ctx, filePath); err != nil {
+				return nil, err
+			}
+		}
+		resolution, err := callGateway(ctx, c, conflict.Path, resolveMethod, &resolveRequest{conflict.Path, conflict.location, keep, name})
+		if !status.Is(err, status.WouldBlock) || attempt == maxResolveAttemptCount {
+			return resolution, err
 		}
 	}
-	return callGateway(ctx, c, conflict.Path, resolveMethod, &resolveRequest{conflict.Path, conflict.location, keep, name})
 }
 
 // serveResolve acts as a host with a lease of its own, so that every rule of a mount's rename or unlink applies.
@@ -150,11 +160,12 @@ func (s *Server) serveResolve(ctx context.Context, conn *rpc.Conn, request *reso
 	id := model.RequestID{Epoch: lease.Epoch, Sequence: 1}
 	resolution := &Resolution{}
 	if request.Keep == KeepCurrent {
-		_, err = membership.CallShard(ctx, router, shardID, mountrpc.Remove, &protocol.RemoveRequest{ID: id, Location: request.Location})
+		_, err = membership.CallShard(ctx, router, shardID, mountrpc.Remove, &protocol.RemoveRequest{ID: id, Location: request.Location, RequiresExport: true})
 	} else {
 		var reply *protocol.FileReply
 		reply, err = membership.CallShard(ctx, router, shardID, mountrpc.Rename, &protocol.RenameRequest{
 			ID: id, Source: request.Location, Target: model.Location{Directory: request.Location.Directory, Name: request.Name}, NoReplace: request.Keep == KeepBoth,
+			RequiresExport: true,
 		})
 		if err == nil && reply.Outcome == protocol.OutcomeConflict {
 			err = status.Errorf(status.Stale, "%q changed meanwhile; the conflict copy is now %q", request.Name, reply.Location.Name)

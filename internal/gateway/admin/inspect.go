@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"context"
+	"path"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -38,11 +39,18 @@ func (s *Server) serveInspectPath(ctx context.Context, _ *rpc.Conn, request *pat
 	if key == "" {
 		return s.inspectDirectory(ctx, "")
 	}
+	if !isAliasPath(request.Path) {
+		if _, isDirectory, err := s.findDirectory(ctx, key+"/"); err != nil {
+			return nil, err
+		} else if isDirectory {
+			return s.inspectDirectory(ctx, key+"/")
+		}
+	}
 	result, err := s.inspectKey(ctx, key, false)
 	if err == nil && result.State == StateSynchronized && !result.IsDirectory {
 		result.ConfirmedAgeSeconds, err = s.getConfirmedAge(ctx, key)
 	}
-	if err != nil || result.State != StateAbsent {
+	if err != nil || result.Inode != 0 || isAliasPath(request.Path) {
 		return result, err
 	}
 	if directory, err := s.inspectDirectory(ctx, key+"/"); err != nil || directory.State != StateAbsent {
@@ -50,6 +58,9 @@ func (s *Server) serveInspectPath(ctx context.Context, _ *rpc.Conn, request *pat
 	}
 	return result, nil
 }
+
+// isAliasPath reports whether filePath names only an object, and not the directory with the same key.
+func isAliasPath(filePath string) bool { return keymap.IsAlias(path.Clean(filePath)) }
 
 func (s *Server) getRecord(ctx context.Context, key string) (*keytable.RecordReply, error) {
 	return keytable.GetRecord.Call(ctx, s.Node, keytable.GetShard(key, s.Node.ShardCount()), &keytable.KeyQuery{Key: key})

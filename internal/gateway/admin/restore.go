@@ -1,10 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -39,52 +42,79 @@ func (c *Client) Restore(ctx context.Context, options RestoreOptions) (*RestoreR
 		return nil, errors.New("give either --at or --version")
 	}
 	key, err := parseKey(options.Path)
+	request := &restoreRequest{Key: key, Time: options.Time, Version: options.Version, IsDryRun: options.IsDryRun}
 	if err == nil {
-		err = c.exportPendingChanges(ctx, options.Path)
+		request.CauseByStuckKey, err = c.exportPendingChanges(ctx, options.Path)
 	}
 	if err != nil {
 		return nil, err
 	}
-	report, foundCount := &RestoreReport{IsDryRun: options.IsDryRun, Keys: []RestoredKey{}}, 0
-	request := &restoreRequest{Key: key, Time: options.Time, Version: options.Version, IsDryRun: options.IsDryRun}
+	isFileOnly := options.Version != "" || isAliasPath(options.Path)
+	if !isFileOnly {
+		if request.IsSubtree, err = c.hasAlias(ctx, key); err != nil {
+			return nil, err
+		}
+	}
+	// Each page reports the directories above its keys.
+	report, restoredByKey, foundCount := &RestoreReport{IsDryRun: options.IsDryRun, Keys: []RestoredKey{}}, map[string]RestoredKey{}, 0
 	for hasMore := true; hasMore; request.IsSubtree = true {
 		reply, err := callGateway(ctx, c, key, restoreMethod, request)
 		if err != nil {
 			return nil, err
 		}
-		report.Keys, foundCount = append(report.Keys, reply.Keys...), foundCount+reply.FoundCount
+		for _, restored := range reply.Keys {
+			restoredByKey[restored.Key] = restored
+		}
+		report.UnchangedCount, foundCount = report.UnchangedCount+reply.UnchangedCount, foundCount+reply.FoundCount
 		options.ReportProgress(foundCount)
-		request.After, request.HasAncestors = reply.Next, foundCount > 0
-		hasMore = reply.Next != "" || !request.IsSubtree && options.Version == ""
+		request.After, hasMore = reply.Next, reply.Next != "" || !request.IsSubtree && !isFileOnly
 	}
 	if foundCount == 0 {
 		return nil, status.Errorf(status.NotFound, "the bucket has no such version at or below %q; see duplexfs history", options.Path)
 	}
-	for _, restored := range report.Keys {
-		if restored.Failure != "" {
+	causeByStuckKey := request.CauseByStuckKey
+	if !options.IsDryRun {
+		causeByStuckKey, err = c.syncPath(ctx, options.Path, request.CauseByStuckKey)
+	}
+	for stuckKey, cause := range causeByStuckKey {
+		restored := cmp.Or(restoredByKey[stuckKey], RestoredKey{Key: stuckKey, Time: options.Time})
+		restored.Failure = cause
+		restoredByKey[stuckKey] = restored
+	}
+	for _, key := range slices.Sorted(maps.Keys(restoredByKey)) {
+		if report.Keys = append(report.Keys, restoredByKey[key]); restoredByKey[key].Failure != "" {
 			report.FailureCount++
 		}
 	}
-	if report.UnchangedCount = foundCount - len(report.Keys); options.IsDryRun {
-		return report, nil
+	return report, err
+}
+
+// hasAlias reports whether key is a current object beside a directory. Its plain name is then that of the directory alone.
+func (c *Client) hasAlias(ctx context.Context, key string) (bool, error) {
+	if key == "" {
+		return false, nil
 	}
-	return report, c.AwaitAgreement(ctx, options.Path)
+	if object, err := callGateway(ctx, c, key, inspectKeyMethod, &inspectRequest{Key: key}); err != nil || object.BucketVersion == "" {
+		return false, err
+	}
+	directory, err := callGateway(ctx, c, key, inspectKeyMethod, &inspectRequest{Key: key + "/"})
+	return err == nil && directory.State != StateAbsent, err
 }
 
 // exportPendingChanges puts the content that a restore replaces into the history. It includes the
 // removal of any ancestor of path.
-func (c *Client) exportPendingChanges(ctx context.Context, path string) error {
+func (c *Client) exportPendingChanges(ctx context.Context, path string) (causeByStuckKey map[string]string, err error) {
 	for index, character := range path {
 		if character != '/' {
 			continue
 		}
 		if ancestor, err := c.InspectPath(ctx, path[:index]); err != nil {
-			return err
+			return nil, err
 		} else if ancestor.Inode == 0 && ancestor.State != StateNotImported {
-			return c.AwaitAgreement(ctx, path[:index])
+			return c.syncPath(ctx, path[:index], nil)
 		}
 	}
-	return c.AwaitAgreement(ctx, path)
+	return c.syncPath(ctx, path, nil)
 }
 
 // Print writes r as text.
@@ -102,7 +132,7 @@ func (r *RestoreReport) Print(output io.Writer) {
 		fmt.Fprintf(output, "%s\t%s\t%d\t%s%s\n", action, formatTime(key.Time), key.Size, quoteText(key.Key), suffix)
 	}
 	if r.IsDryRun {
-		fmt.Fprintf(output, "To restore: %d. Unchanged: %d. This is a dry run. Nothing has changed.\n", len(r.Keys), r.UnchangedCount)
+		fmt.Fprintf(output, "To restore: %d. Unchanged: %d. This is a dry run. Nothing has changed.\n", len(r.Keys)-r.FailureCount, r.UnchangedCount)
 	} else {
 		fmt.Fprintf(output, "Restored: %d. Unchanged: %d. Failed: %d.\n", len(r.Keys)-r.FailureCount, r.UnchangedCount, r.FailureCount)
 	}

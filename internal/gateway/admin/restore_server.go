@@ -3,10 +3,12 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -15,6 +17,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 )
 
@@ -24,34 +27,30 @@ type restorer struct {
 	request  *restoreRequest
 	operator string
 
+	markerVersionsByPrefix sync.Map
+
 	mutex sync.Mutex
 	reply restoreReply
 }
 
+// restoreRetryDuration is how long a key is retried while the store throttles or does not answer.
+const restoreRetryDuration = 15 * time.Second
+
 func (s *Server) serveRestore(ctx context.Context, conn *rpc.Conn, request *restoreRequest) (*restoreReply, error) {
 	r := &restorer{Server: s, request: request, operator: conn.Identity().Name}
-	var versions, markers, files []bucket.Version
+	var versions []bucket.Version
 	var err error
 	if request.IsSubtree {
 		versions, err = r.selectPage(ctx)
 	} else {
 		versions, err = r.selectVersion(ctx, request.Key)
 	}
-	if err == nil && len(versions) > 0 && !request.HasAncestors {
-		markers, err = r.selectDeletedAncestors(ctx, &versions[0])
+	if r.reply.FoundCount = len(versions); err == nil {
+		err = r.restoreDirectories(ctx, versions)
 	}
-	for _, version := range versions {
-		if strings.HasSuffix(version.Key, "/") {
-			markers = append(markers, version)
-		} else {
-			files = append(files, version)
-		}
-	}
-	// The markers go first, so that no file appears in a directory without its permissions.
-	for _, batch := range [][]bucket.Version{markers, files} {
-		if r.reply.FoundCount += len(batch); err == nil {
-			err = runConcurrently(ctx, batch, r.restoreVersion)
-		}
+	if err == nil {
+		files := slices.DeleteFunc(versions, func(version bucket.Version) bool { return strings.HasSuffix(version.Key, "/") })
+		err = runConcurrently(ctx, files, r.restoreSelected)
 	}
 	slices.SortFunc(r.reply.Keys, func(left, right RestoredKey) int { return strings.Compare(left.Key, right.Key) })
 	return &r.reply, err
@@ -101,90 +100,110 @@ func (r *restorer) selectPage(ctx context.Context) (selected []bucket.Version, e
 	}), err
 }
 
-// selectDeletedAncestors returns the last marker of each directory above the requested key, if that
-// marker was deleted after descendant was written.
-func (r *restorer) selectDeletedAncestors(ctx context.Context, descendant *bucket.Version) (markers []bucket.Version, err error) {
-	for index, character := range r.request.Key {
-		if character == '/' && err == nil {
-			err = r.Bucket.ScanHistory(ctx, r.request.Key[:index+1], func(version *bucket.Version) bool {
-				if !version.IsDeleteMarker && !version.IsLatest {
-					markers = append(markers, *version)
-				}
-				return version.IsDeleteMarker && !version.LastModified.Before(descendant.LastModified)
-			})
-		}
+func (r *restorer) restoreSelected(ctx context.Context, version *bucket.Version) error {
+	if isReported := r.restoreVersion(ctx, version); !isReported {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.reply.UnchangedCount++
 	}
-	return markers, err
-}
-
-// restoreVersion records a failure in the reply, so that it stops no other key.
-func (r *restorer) restoreVersion(ctx context.Context, version *bucket.Version) error {
-	restored := RestoredKey{Key: version.Key, Version: version.Version, Time: version.LastModified, Size: version.Size}
-	nonce := xxhash.Sum64String(string(version.Version)) // identifies the result of an earlier run
-	if version.IsLatest {
-		return nil
-	}
-	current, err := r.headCurrent(ctx, version.Key)
-	isRestored := false
-	if err == nil && current.Refusal == nil {
-		isRestored, err = r.Syncer.IsOwnWrite(ctx, current, nonce, version.Size)
-	}
-	if isRestored {
-		return nil
-	}
-	if err == nil {
-		if restored.WasDeleted = current.Version == ""; !r.request.IsDryRun {
-			err = r.copyVersion(ctx, version, current, nonce)
-		}
-	}
-	if err != nil {
-		restored.Failure = err.Error()
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.reply.Keys = append(r.reply.Keys, restored)
 	return ctx.Err()
 }
 
-func (r *restorer) copyVersion(ctx context.Context, version *bucket.Version, current *bucket.Object, nonce uint64) error {
-	source := &namespace.ExportSource{NeedsMetadata: true, Sync: namespace.EntrySync{Host: r.operator, Source: &version.ObjectRef}}
+func (r *restorer) restoreVersion(ctx context.Context, version *bucket.Version) (isReported bool) {
+	described := RestoredKey{Key: version.Key, Version: version.Version, Time: version.LastModified, Size: version.Size}
+	return r.changeKey(ctx, described, func(restored *RestoredKey) (isChanged bool, err error) {
+		if version.IsLatest {
+			return false, nil
+		}
+		history, err := r.listVersionsSince(ctx, version)
+		if err != nil {
+			return false, err
+		}
+		if isRestored, err := r.isRestored(ctx, history); err != nil || isRestored {
+			return false, err
+		}
+		if restored.WasDeleted = history[0].IsDeleteMarker; r.request.IsDryRun {
+			return true, nil
+		}
+		return true, r.copyVersion(ctx, history)
+	})
+}
+
+// changeKey runs the idempotent function change. It records a failure in the reply, so that it stops no other key.
+func (r *restorer) changeKey(ctx context.Context, restored RestoredKey, change func(*RestoredKey) (isChanged bool, err error)) (isReported bool) {
+	err := r.checkAncestors(restored.Key)
+	if cause := r.request.CauseByStuckKey[restored.Key]; cause != "" {
+		err = errors.New(cause)
+	} else if err == nil {
+		for deadline, delay := clock.Now()+restoreRetryDuration, 50*time.Millisecond; ; delay = min(2*delay, 2*time.Second) {
+			var isChanged bool
+			isChanged, err = change(&restored)
+			if isReported = isReported || isChanged; !bucket.IsTransient(err) || clock.Now() > deadline || clock.Sleep(ctx, delay) != nil {
+				break
+			}
+		}
+	}
+	if err == nil && isReported && !r.request.IsDryRun && strings.HasSuffix(restored.Key, "/") {
+		err = r.Syncer.SyncMarker(ctx, restored.Key)
+	}
+	if err != nil {
+		restored.Failure, isReported = err.Error(), true
+	}
+	if isReported {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.reply.Keys = append(r.reply.Keys, restored)
+	}
+	return isReported
+}
+
+// makeRestoreNonce identifies the copy of source that follows the version or delete marker replaced.
+func makeRestoreNonce(source, replaced model.VersionID) uint64 {
+	return xxhash.Sum64String(string(source + " " + replaced))
+}
+
+// isRestored reports whether the first version of history is its last one, or the copy of it that an earlier run has made.
+func (r *restorer) isRestored(ctx context.Context, history []bucket.Version) (bool, error) {
+	current, version := history[0], history[len(history)-1]
+	if len(history) == 1 || current.IsDeleteMarker {
+		return len(history) == 1, nil
+	}
+	if err := r.fetchMetadata(ctx, &current); err != nil || current.Refusal != nil {
+		return false, err
+	}
+	return r.Syncer.IsOwnWrite(ctx, &current.Object, makeRestoreNonce(version.Version, history[1].Version), version.Size)
+}
+
+// copyVersion replaces the first version of history with a copy of its last one.
+func (r *restorer) copyVersion(ctx context.Context, history []bucket.Version) error {
+	version := &history[len(history)-1]
+	source := &namespace.ExportSource{NeedsMetadata: true, Sync: namespace.EntrySync{Source: &version.ObjectRef}}
 	if source.Snapshot.Stat.Size = version.Size; version.Size > 0 {
 		source.Snapshot.Extents = model.Extents{{Length: version.Size, Object: &version.ObjectRef}}
 	}
-	owner, err := r.findAttributes(ctx, version)
+	attributes, err := r.findAttributes(ctx, history)
 	if err != nil {
 		return err
 	}
-	if owner != nil && owner.Version != version.Version {
-		if kind, attributes := owner.GetAttributes(model.Attributes{}); kind != model.KindSymlink {
-			attributes.ModifyTime = version.LastModified.UnixNano()
-			source.NeedsMetadata, source.Snapshot.Stat.Kind, source.Snapshot.Stat.Attributes = false, kind, attributes
-		}
+	if attributes != nil {
+		source.NeedsMetadata = false
+		source.Snapshot.Stat.Kind, source.Snapshot.Stat.Attributes = version.GetAttributes(*attributes)
 	}
-	upload := engine.NewUpload(version.Key, source, nonce, current.Version)
-	upload.Condition.ETag = current.ETag
-	if _, err = r.Content.Upload(ctx, upload); err == nil {
-		slog.Info("version restored", "audit", true, "path", version.Key, "version", version.Version, "operator", r.operator)
-	}
-	return err
+	return r.uploadSource(ctx, source, &history[0])
 }
 
-// findAttributes returns the version that gave version its owner and mode, or nil. An object write
-// without attributes keeps those of the file that it replaces.
-func (r *restorer) findAttributes(ctx context.Context, version *bucket.Version) (found *bucket.Version, err error) {
-	if err = r.fetchMetadata(ctx, version); err != nil || version.Metadata.HasAttributes() {
-		return version, err
+// uploadSource writes source unless its key has changed since the version or delete marker current.
+func (r *restorer) uploadSource(ctx context.Context, source *namespace.ExportSource, current *bucket.Version) error {
+	var replaced model.ObjectRef
+	if !current.IsDeleteMarker {
+		replaced = current.ObjectRef
 	}
-	isOlder := false
-	scanErr := r.Bucket.ScanHistory(ctx, version.Key, func(candidate *bucket.Version) bool {
-		if !isOlder {
-			isOlder = candidate.Version == version.Version
-			return true
-		}
-		if err = r.fetchMetadata(ctx, candidate); candidate.Metadata.HasAttributes() {
-			found = candidate
-		}
-		return err == nil && found == nil && !candidate.IsDeleteMarker
-	})
-	return found, cmp.Or(err, scanErr)
+	source.Sync.Host = r.operator
+	upload := engine.NewUpload(current.Key, source, makeRestoreNonce(source.Sync.Source.Version, current.Version), replaced.Version)
+	upload.Condition.ETag = replaced.ETag
+	_, err := r.Content.Upload(ctx, upload)
+	if err == nil {
+		slog.Info("version restored", "audit", true, "path", current.Key, "version", source.Sync.Source.Version, "operator", r.operator)
+	}
+	return err
 }

@@ -67,6 +67,7 @@ func (s *Server) Register() {
 	rpc.Handle(mux, importMethod, allowedRoles, s.serveImport)
 	rpc.Handle(mux, syncMethod, allowedRoles|pki.RoleHost, s.serveSync)
 	rpc.Handle(mux, breakMethod, allowedRoles, s.serveBreak)
+	rpc.Handle(mux, directoryPathMethod, allowedRoles|pki.RoleHost, s.serveDirectoryPath)
 	rpc.Handle(mux, historyMethod, allowedRoles, s.serveHistory)
 	rpc.Handle(mux, restoreMethod, allowedRoles, s.serveRestore)
 	rpc.Handle(mux, loadMethod, allowedRoles, s.serveLoad)

@@ -3,19 +3,21 @@ package admin
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"maps"
+	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
-	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
 var (
 	importMethod = rpc.NewMethod[pathRequest, reconcile.ImportProgress](301, "admin.import_path")
 	// syncMethod is open to hosts too, within their prefix.
-	syncMethod = rpc.NewMethod[pathRequest, wire.Empty](302, "admin.sync_path")
+	syncMethod = rpc.NewMethod[syncRequest, syncReply](302, "admin.sync_path")
 )
 
 // ImportPrefix returns once every key below the directory at path is imported. It calls
@@ -39,8 +41,20 @@ func (c *Client) ImportPrefix(ctx context.Context, path string, reportProgress f
 
 // AwaitAgreement returns once both sides have every change at or below path that preceded the call.
 func (c *Client) AwaitAgreement(ctx context.Context, path string) error {
-	_, err := callGateway(ctx, c, path, syncMethod, &pathRequest{path})
+	causeByStuckKey, err := c.syncPath(ctx, path, nil)
+	if len(causeByStuckKey) > 0 {
+		return fmt.Errorf("%s (stuck keys: %d)", slices.Min(slices.Collect(maps.Values(causeByStuckKey))), len(causeByStuckKey))
+	}
 	return err
+}
+
+// syncPath is AwaitAgreement for the keys that are not in the result, which includes skipped.
+func (c *Client) syncPath(ctx context.Context, path string, skipped map[string]string) (causeByStuckKey map[string]string, err error) {
+	reply, err := callGateway(ctx, c, path, syncMethod, &syncRequest{path, skipped})
+	if err != nil {
+		return nil, err
+	}
+	return reply.CauseByStuckKey, nil
 }
 
 func (s *Server) serveImport(ctx context.Context, _ *rpc.Conn, request *pathRequest) (*reconcile.ImportProgress, error) {
@@ -51,14 +65,15 @@ func (s *Server) serveImport(ctx context.Context, _ *rpc.Conn, request *pathRequ
 	return s.Syncer.PollPathImport(ctx, names)
 }
 
-func (s *Server) serveSync(ctx context.Context, conn *rpc.Conn, request *pathRequest) (*wire.Empty, error) {
+func (s *Server) serveSync(ctx context.Context, conn *rpc.Conn, request *syncRequest) (*syncReply, error) {
 	names, err := parsePath(request.Path)
 	origin := namespace.Origin{Host: conn.Identity().Name, Prefix: conn.Identity().Prefix}
 	if err := cmp.Or(err, origin.CheckPrefix(keymap.DecodePrefix(names))); err != nil {
 		return nil, err
 	}
-	if err = s.Syncer.SyncPath(ctx, names); status.Is(err, status.Unavailable) && ctx.Err() == nil { // the caller's router would retry without end
+	causeByStuckKey, err := s.Syncer.SyncPath(ctx, names, request.CauseByStuckKey)
+	if status.Is(err, status.Unavailable) && ctx.Err() == nil { // the caller's router would retry without end
 		err = status.Errorf(status.Internal, "%v", err)
 	}
-	return nil, err
+	return &syncReply{causeByStuckKey}, err
 }

@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple historyRequest History FileVersion restoreRequest restoreReply RestoredKey
+//msgp:vartuple historyRequest History FileVersion syncRequest syncReply restoreRequest restoreReply RestoredKey
 //msgp:timezone utc
 
 type historyRequest struct {
@@ -42,17 +42,26 @@ type restoreRequest struct {
 	// IsSubtree selects the keys below Key that sort after After, instead of Key itself.
 	IsSubtree bool
 	After     string
-	// HasAncestors means that an earlier request has restored the directories above Key.
-	HasAncestors bool
-	IsDryRun     bool
+	IsDryRun  bool
+	// CauseByStuckKey has the keys that must stay, because the bucket lacks their last change.
+	CauseByStuckKey map[string]string
 }
+
+type syncRequest struct {
+	Path string
+	// CauseByStuckKey has the keys that are not waited for.
+	CauseByStuckKey map[string]string
+}
+
+type syncReply struct{ CauseByStuckKey map[string]string }
 
 type restoreReply struct {
 	Keys []RestoredKey
 	// FoundCount counts the keys that have the requested version, including those where it is current.
 	FoundCount int
 	// Next is the After of the next page, or empty.
-	Next string
+	Next           string
+	UnchangedCount int
 }
 
 // RestoredKey is a key whose current version was not the requested one.

@@ -334,8 +334,8 @@ func (z historyRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *restoreReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
 	for za0001 := range z.Keys {
 		o, err = z.Keys[za0001].MarshalMsg(o)
@@ -346,6 +346,7 @@ func (z *restoreReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt(o, z.FoundCount)
 	o = msgp.AppendString(o, z.Next)
+	o = msgp.AppendInt(o, z.UnchangedCount)
 	return
 }
 
@@ -395,6 +396,14 @@ func (z *restoreReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UnchangedCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnchangedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -413,7 +422,7 @@ func (z *restoreReply) Msgsize() (s int) {
 	for za0001 := range z.Keys {
 		s += z.Keys[za0001].Msgsize()
 	}
-	s += msgp.IntSize + msgp.StringPrefixSize + len(z.Next)
+	s += msgp.IntSize + msgp.StringPrefixSize + len(z.Next) + msgp.IntSize
 	return
 }
 
@@ -431,8 +440,12 @@ func (z *restoreRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsSubtree)
 	o = msgp.AppendString(o, z.After)
-	o = msgp.AppendBool(o, z.HasAncestors)
 	o = msgp.AppendBool(o, z.IsDryRun)
+	o = msgp.AppendMapHeader(o, uint32(len(z.CauseByStuckKey)))
+	for za0001, za0002 := range z.CauseByStuckKey {
+		o = msgp.AppendString(o, za0001)
+		o = msgp.AppendString(o, za0002)
+	}
 	return
 }
 
@@ -485,18 +498,42 @@ func (z *restoreRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.HasAncestors, bts, err = msgp.ReadBoolBytes(bts)
+		z.IsDryRun, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "HasAncestors")
+			err = msgp.WrapError(err, "IsDryRun")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsDryRun, bts, err = msgp.ReadBoolBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsDryRun")
+			err = msgp.WrapError(err, "CauseByStuckKey")
 			return
+		}
+		if z.CauseByStuckKey == nil {
+			z.CauseByStuckKey = make(map[string]string, zb0002)
+		} else if len(z.CauseByStuckKey) > 0 {
+			clear(z.CauseByStuckKey)
+		}
+		var field []byte
+		_ = field
+		for zb0002 > 0 {
+			var za0002 string
+			zb0002--
+			var za0001 string
+			za0001, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CauseByStuckKey")
+				return
+			}
+			za0002, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CauseByStuckKey", za0001)
+				return
+			}
+			z.CauseByStuckKey[za0001] = za0002
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -515,6 +552,177 @@ func (z *restoreRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *restoreRequest) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.TimeSize + z.Version.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.After) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.TimeSize + z.Version.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.After) + msgp.BoolSize + msgp.MapHeaderSize
+	if z.CauseByStuckKey != nil {
+		for za0001, za0002 := range z.CauseByStuckKey {
+			_ = za0002
+			s += msgp.StringPrefixSize + len(za0001) + msgp.StringPrefixSize + len(za0002)
+		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *syncReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendMapHeader(o, uint32(len(z.CauseByStuckKey)))
+	for za0001, za0002 := range z.CauseByStuckKey {
+		o = msgp.AppendString(o, za0001)
+		o = msgp.AppendString(o, za0002)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *syncReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CauseByStuckKey")
+			return
+		}
+		if z.CauseByStuckKey == nil {
+			z.CauseByStuckKey = make(map[string]string, zb0002)
+		} else if len(z.CauseByStuckKey) > 0 {
+			clear(z.CauseByStuckKey)
+		}
+		var field []byte
+		_ = field
+		for zb0002 > 0 {
+			var za0002 string
+			zb0002--
+			var za0001 string
+			za0001, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CauseByStuckKey")
+				return
+			}
+			za0002, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CauseByStuckKey", za0001)
+				return
+			}
+			z.CauseByStuckKey[za0001] = za0002
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *syncReply) Msgsize() (s int) {
+	s = 1 + msgp.MapHeaderSize
+	if z.CauseByStuckKey != nil {
+		for za0001, za0002 := range z.CauseByStuckKey {
+			_ = za0002
+			s += msgp.StringPrefixSize + len(za0001) + msgp.StringPrefixSize + len(za0002)
+		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *syncRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Path)
+	o = msgp.AppendMapHeader(o, uint32(len(z.CauseByStuckKey)))
+	for za0001, za0002 := range z.CauseByStuckKey {
+		o = msgp.AppendString(o, za0001)
+		o = msgp.AppendString(o, za0002)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *syncRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Path, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Path")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CauseByStuckKey")
+			return
+		}
+		if z.CauseByStuckKey == nil {
+			z.CauseByStuckKey = make(map[string]string, zb0002)
+		} else if len(z.CauseByStuckKey) > 0 {
+			clear(z.CauseByStuckKey)
+		}
+		var field []byte
+		_ = field
+		for zb0002 > 0 {
+			var za0002 string
+			zb0002--
+			var za0001 string
+			za0001, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CauseByStuckKey")
+				return
+			}
+			za0002, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CauseByStuckKey", za0001)
+				return
+			}
+			z.CauseByStuckKey[za0001] = za0002
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *syncRequest) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Path) + msgp.MapHeaderSize
+	if z.CauseByStuckKey != nil {
+		for za0001, za0002 := range z.CauseByStuckKey {
+			_ = za0002
+			s += msgp.StringPrefixSize + len(za0001) + msgp.StringPrefixSize + len(za0002)
+		}
+	}
 	return
 }

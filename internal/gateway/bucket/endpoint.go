@@ -82,7 +82,7 @@ func (e *endpoint) send(ctx context.Context, request *request) (*response, error
 			timeout = slowListingTimeout
 		}
 		response, err := e.sendHedged(ctx, request, timeout)
-		if !isTransient(err) || attempt+1 == maxAttemptCount || request.operation == headObject && isFromProxy(err) { // see Client.Head
+		if !IsTransient(err) || attempt+1 == maxAttemptCount || request.operation == headObject && isFromProxy(err) { // see Client.Head
 			return response, err
 		}
 		delay := firstRetryDelay << (2 * attempt)

@@ -95,7 +95,8 @@ func isRefused(err error) bool {
 	return status.Is(err, status.PermissionDenied) || status.Is(err, status.InvalidArgument)
 }
 
-func isTransient(err error) bool {
+// IsTransient reports whether the request that failed with err can succeed if it is repeated.
+func IsTransient(err error) bool {
 	code := status.GetCode(err)
 	return code == status.Unavailable || code == status.Overloaded
 }

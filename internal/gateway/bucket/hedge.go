@@ -40,7 +40,7 @@ func (e *endpoint) sendHedged(ctx context.Context, request *request, timeout tim
 				backup.destination = make([]byte, len(request.destination))
 			}
 			response, err := e.sendOnce(ctx, &backup, timeout)
-			return attemptResult{response, err}, !isTransient(err)
+			return attemptResult{response, err}, !IsTransient(err)
 		})
 	if result.err == nil && result.response != primary.response {
 		copy(request.destination, result.response.body)

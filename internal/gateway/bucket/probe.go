@@ -127,7 +127,7 @@ func (p *prober) findCapabilities(ctx context.Context) (found Capabilities, err 
 	}
 	// Exports work without this capability, so a test that keeps failing must not stop the gateway.
 	found.CopiesEncryptedParts, err = retryTest(ctx, func() (bool, error) { return p.copiesEncryptedParts(ctx) })
-	if failure, isFailure := errors.AsType[*Error](err); isTransient(err) && (!isFailure || failure.HTTPStatus != http.StatusInternalServerError) {
+	if failure, isFailure := errors.AsType[*Error](err); IsTransient(err) && (!isFailure || failure.HTTPStatus != http.StatusInternalServerError) {
 		return found, err
 	}
 	return found, nil
@@ -176,7 +176,7 @@ func (c *Client) CheckVersioning(ctx context.Context) error {
 func retryTest(ctx context.Context, test func() (bool, error)) (bool, error) {
 	for attempt := 1; ; attempt++ {
 		result, err := test()
-		if !isTransient(err) || attempt == maxTestAttemptCount || clock.Sleep(ctx, firstRetryDelay) != nil {
+		if !IsTransient(err) || attempt == maxTestAttemptCount || clock.Sleep(ctx, firstRetryDelay) != nil {
 			return result, err
 		}
 	}
@@ -292,7 +292,7 @@ func (p *prober) ranksUploadsByStart(ctx context.Context) (bool, error) {
 		later, err = p.replaceObject(ctx, nil)
 		return err
 	})
-	if isTransient(err) {
+	if IsTransient(err) {
 		return false, err
 	}
 	current, headErr := p.client.Head(ctx, p.key, "")

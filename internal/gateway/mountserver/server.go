@@ -108,6 +108,7 @@ func Register(config Config) {
 	handleAtLeader(s, mountrpc.TestLock, (*call).testLock)
 
 	rpc.Handle(s.Node.Mux(), recallReplaced, pki.RoleNode, s.recallReplacedDirectory)
+	rpc.Handle(s.Node.Mux(), mountrpc.RecallIfChanged, pki.RoleNode, s.recallIfChanged)
 	s.registerWriteOrder()
 	rpc.Handle(s.Node.Mux(), mountrpc.RenewDirectories, allowedRoles, s.renewDirectories)
 	rpc.Handle(s.Node.Mux(), mountrpc.ReportUsedNames, allowedRoles, requireConnection(s, s.checkUsedNames))

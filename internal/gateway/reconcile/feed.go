@@ -132,9 +132,16 @@ func (s *Service) finishEvent(event *bucket.Event, result HintResult) error {
 // importKeys is the engine.Importer of file operations. It repeats failed imports until ctx ends or
 // the bucket is unreachable.
 func (s *Service) importKeys(ctx context.Context, keys []engine.KeyHints) error {
+	stuck := getStuckKeys(ctx)
 	for deadline := clock.Now() + stuckDuration; ; {
-		failed, err := s.importOnce(ctx, keys, true)
+		failed, err := s.importOnce(ctx, stuck.filterKeys(keys), true)
 		isOverdue := clock.Now() > deadline && slices.ContainsFunc(failed, func(key failedKey) bool { return key.code != status.Pending })
+		// The delete of a key stays pending while the copy to its new name is stuck.
+		isBlocked := stuck.hasAnyKey() && clock.Now() > deadline-stuckDuration+furtherKeyTimeout
+		if (isOverdue || isBlocked) && stuck != nil && ctx.Err() == nil && !s.health.IsBucketUnreachable() {
+			stuck.addKeys(failed)
+			return nil
+		}
 		if err == nil || isOverdue || s.health.IsBucketUnreachable() || clock.Sleep(ctx, hintRetryInterval) != nil {
 			return err
 		}
@@ -147,7 +154,8 @@ func (s *Service) importKeys(ctx context.Context, keys []engine.KeyHints) error 
 
 type failedKey struct {
 	engine.KeyHints
-	code status.Code
+	code  status.Code
+	cause error
 }
 
 // importOnce returns the keys that were not imported, and the cause for one of them.
@@ -160,9 +168,10 @@ func (s *Service) importOnce(ctx context.Context, keys []engine.KeyHints, isInte
 			results, err := s.sendHints(ctx, &HintRequest{Shard: shard, Keys: batch, IsInteractive: isInteractive})
 			for index, key := range batch {
 				if err != nil {
-					failed, cause = append(failed, failedKey{key, status.GetCode(err)}), err
+					failed, cause = append(failed, failedKey{key, status.GetCode(err), err}), err
 				} else if result := results[index]; result.Code != status.OK {
-					failed, cause = append(failed, failedKey{key, result.Code}), result.makeError(key.Key)
+					cause = result.makeError(key.Key)
+					failed = append(failed, failedKey{key, result.Code, cause})
 				}
 			}
 		}

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"context"
+	"maps"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,8 +20,12 @@ const syncConcurrency = 32
 
 // checkPath checks each of names against the bucket, and returns the entry of the last one or nil.
 func (s *Service) checkPath(ctx context.Context, names []string) (*bucketsync.EntrySummary, error) {
+	ctx = context.WithValue(ctx, stuckKeysContextKey{}, nil) // Other callers share the result of CheckName.
 	entry, err := s.engine.GetSummary(ctx, model.RootRef.Location)
 	for _, name := range names {
+		if entry != nil && entry.Stat.Kind == model.KindSymlink {
+			return nil, status.Errorf(status.NotDirectory, "component %q of the path is a symlink", entry.Location.Name)
+		}
 		if entry == nil || entry.Stat.Kind != model.KindDirectory {
 			return nil, err
 		}
@@ -45,8 +50,15 @@ func (s *Service) PollPathImport(ctx context.Context, names []string) (*ImportPr
 	return s.pollImport(ctx, entry.Stat.Inode)
 }
 
-// SyncPath returns once both sides have every change at or below the path of names that preceded the call.
-func (s *Service) SyncPath(ctx context.Context, names []string) error {
+// SyncPath returns once both sides have every change at or below the path of names that preceded the call,
+// except those of the keys in its result. It does not wait for the keys in skipped.
+func (s *Service) SyncPath(ctx context.Context, names []string, skipped map[string]string) (causeByStuckKey map[string]string, err error) {
+	stuck := &stuckKeys{causeByKey: maps.Collect(maps.All(skipped))}
+	err = s.syncPath(context.WithValue(ctx, stuckKeysContextKey{}, stuck), names)
+	return stuck.causeByKey, err
+}
+
+func (s *Service) syncPath(ctx context.Context, names []string) error {
 	entry, err := s.checkPath(ctx, names)
 	switch {
 	case entry == nil:
@@ -105,10 +117,17 @@ func (s *Service) syncSubtree(ctx context.Context, root model.InodeID) error {
 	if err := s.ImportSubtree(ctx, root); err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(syncConcurrency)
-	group.Go(func() error { return s.syncDirectory(ctx, group, root) })
-	return group.Wait()
+	group.Go(func() error { return s.syncDirectory(groupContext, group, root) })
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	directory, err := s.engine.GetCurrentDirectory(ctx, root)
+	if err != nil {
+		return engine.IgnoreStale(err)
+	}
+	return s.awaitMarks(ctx, directory.Prefix)
 }
 
 // syncDirectory imports the changed keys and exports the changed entries at and below directory id.
@@ -122,6 +141,9 @@ func (s *Service) syncDirectory(ctx context.Context, group *errgroup.Group, id m
 	}
 	if err == nil {
 		err = s.AwaitExport(ctx, directory.GetRef())
+	}
+	if err == nil {
+		err = s.awaitDirectoryAttributes(ctx, directory.GetRef())
 	}
 	for query := (bucketsync.SummaryQuery{Directory: id, Limit: 1000}); err == nil; {
 		var page *bucketsync.EntrySummaries
@@ -166,10 +188,19 @@ func (s *Service) awaitDelete(ctx context.Context, key string) error {
 			return err
 		}
 		if err := s.exportNow(ctx, key); err != nil {
-			return err
+			return ignoreSkippedKey(err)
 		}
 		if err := clock.Sleep(ctx, delay); err != nil {
 			return err
 		}
 	}
+}
+
+// GetPrefix returns the prefix of the current path of directory id.
+func (s *Service) GetPrefix(ctx context.Context, id model.InodeID) (string, error) {
+	directory, err := s.engine.GetCurrentDirectory(ctx, id)
+	if err != nil {
+		return "", err
+	}
+	return directory.Prefix, nil
 }

@@ -132,13 +132,17 @@ func (s *Service) AwaitExport(ctx context.Context, file model.FileRef) error {
 			}
 		}
 		if engine.IgnoreStale(err) != nil {
-			return err
+			return ignoreSkippedKey(err)
 		}
 	}
 }
 
 func (s *Service) exportNow(ctx context.Context, key string) error {
-	return s.importKeys(ctx, []engine.KeyHints{{Key: key, Hints: engine.Hints{NeedsExport: true}}})
+	err := s.importKeys(ctx, []engine.KeyHints{{Key: key, Hints: engine.Hints{NeedsExport: true}}})
+	if getStuckKeys(ctx).hasKey(key) {
+		return errKeySkipped
+	}
+	return err
 }
 
 // findInode follows the renames of file, and returns its entry or nil. For a directory it returns its marker.

@@ -17,8 +17,8 @@ import (
 // Defaults are the permissions of new keys and prefixes that store none.
 type Defaults struct{ File, Directory model.Attributes }
 
-// inheritFrom returns the defaults below a directory that has attributes of its own.
-func (d Defaults) inheritFrom(attributes model.Attributes) Defaults {
+// InheritFrom returns the defaults below a directory that has attributes of its own.
+func (d Defaults) InheritFrom(attributes model.Attributes) Defaults {
 	if attributes.GetPermissions() == d.Directory {
 		return d
 	}
@@ -53,7 +53,7 @@ func (e *Engine) findDefaults(ctx context.Context, prefix string, lookupName Nam
 		case err != nil || stat.Kind != model.KindDirectory:
 			return defaults, isFinal, IgnoreStale(err)
 		case stat.PermissionSource == model.PermissionsOwn:
-			defaults, isFinal = e.Defaults.inheritFrom(stat.Attributes), true
+			defaults, isFinal = e.Defaults.InheritFrom(stat.Attributes), true
 		case stat.PermissionSource == model.PermissionsUnknown || stat.PermissionSource == model.PermissionsUnreadable:
 			isFinal = false
 		}

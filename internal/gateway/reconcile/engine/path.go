@@ -154,3 +154,12 @@ func (e *Engine) GetCurrentDirectory(ctx context.Context, id model.InodeID) (*na
 		}
 	}
 }
+
+// FindFileOfKey returns the entry at the path of key, or the zero FileRef.
+func (e *Engine) FindFileOfKey(ctx context.Context, key string) (model.FileRef, error) {
+	source, err := e.readSource(ctx, key, 0)
+	if err != nil {
+		return model.FileRef{}, err
+	}
+	return source.File, nil
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
@@ -34,6 +35,12 @@ func (e *Engine) newSave(state keyState, source *namespace.ExportSource) *keytab
 func followsSave(object *bucket.Object, save *keytable.ExportedSave) bool {
 	id, _ := parseExportMetadata(object)
 	return save != nil && id != "" && id == formatExportID(object.Key, save.Nonce)
+}
+
+// namesReplacedVersion reports whether object, which may be nil, is a restore over version. Its writer has seen that id.
+func namesReplacedVersion(object *bucket.Object, version model.VersionID) bool {
+	_, replaced := parseExportMetadata(object)
+	return replaced == version
 }
 
 // hasSameBytes reports whether object, which may be nil, can be a copy of the base of record. A copy has
@@ -71,7 +78,7 @@ func (e *Engine) checkRaceWindow(ctx context.Context, state keyState, current *b
 				return err
 			}
 		}
-		if !followsSave(object, record.Save) {
+		if !followsSave(object, record.Save) && !namesReplacedVersion(object, history[exportIndex].ID) {
 			request.IsRacing, request.RaceWindow = request.IsRacing || isRacing, max(request.RaceWindow, bootWindow)
 		}
 		if request.IsRacing || !hasSameBytes(record, object) {

@@ -9,3 +9,9 @@ func (e *Engine) RestorePrefix(ctx context.Context, prefix string) error {
 		return err
 	})
 }
+
+// FindDefaults returns what a new key below prefix inherits.
+func (e *Engine) FindDefaults(ctx context.Context, prefix string) (Defaults, error) {
+	defaults, _, err := e.findDefaults(ctx, prefix, e.lookupWithMetadata)
+	return defaults, err
+}

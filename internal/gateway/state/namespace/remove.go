@@ -6,6 +6,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/locks"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 func removeName(txn *statemachine.Txn, command *RemoveCommand) (*Result, error) {
@@ -18,6 +19,8 @@ func removeName(txn *statemachine.Txn, command *RemoveCommand) (*Result, error) 
 		return nil, errIsDirectory
 	case !entry.IsDirectory() && request.IsDirectory:
 		return nil, errNotDirectory
+	case request.RequiresExport && hasUnexportedChange(directory, entry):
+		return nil, errNotExported
 	case !entry.IsDirectory():
 		preserveUnreadAppends(txn, directory, entry, command)
 		remover := request.ID.Epoch
@@ -33,6 +36,12 @@ func removeName(txn *statemachine.Txn, command *RemoveCommand) (*Result, error) 
 	}
 	beginRemoval(txn, entry, &Removal{ID: request.ID})
 	return &Result{Step: StepInProgress}, nil
+}
+
+var errNotExported = status.Errorf(status.WouldBlock, "a program keeps changing the file that would be discarded")
+
+func hasUnexportedChange(directory *Directory, entry *Entry) bool {
+	return !entry.Unsaved && !entry.Sync.HasExported(directory.GetKey(entry.location.Name, model.KindFile), entry.Change)
 }
 
 // preserveUnreadAppends keeps the lines that reach a rotated log between its compression and its removal.

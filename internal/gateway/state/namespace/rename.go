@@ -90,6 +90,8 @@ func checkRenameTarget(txn *statemachine.Txn, rename *PendingRename) (*Directory
 		err = errIsDirectory
 	case !target.IsDirectory() && rename.Entry.IsDirectory():
 		err = errNotDirectory
+	case request.RequiresExport && hasUnexportedChange(directory, target):
+		err = errNotExported
 	}
 	return directory, target, err
 }

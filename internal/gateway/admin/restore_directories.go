@@ -1,0 +1,141 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+)
+
+// listAncestors returns the prefixes above key, outermost first.
+func listAncestors(key string) (prefixes []string) {
+	for index, character := range strings.TrimSuffix(key, "/") {
+		if character == '/' {
+			prefixes = append(prefixes, key[:index+1])
+		}
+	}
+	return prefixes
+}
+
+// restoreDirectories restores the markers among versions and the directories above all of them, outermost
+// first, so that nothing appears in a directory without its permissions.
+func (r *restorer) restoreDirectories(ctx context.Context, versions []bucket.Version) error {
+	markerByPrefix, descendantsByPrefix := map[string]*bucket.Version{}, map[string][]bucket.Version{}
+	for _, version := range versions {
+		for _, prefix := range listAncestors(version.Key) {
+			descendantsByPrefix[prefix] = append(descendantsByPrefix[prefix], version)
+		}
+		if strings.HasSuffix(version.Key, "/") {
+			markerByPrefix[version.Key], descendantsByPrefix[version.Key] = &version, nil
+		}
+	}
+	prefixesByDepth := map[int][]string{}
+	for prefix := range descendantsByPrefix {
+		depth := strings.Count(prefix, "/")
+		prefixesByDepth[depth] = append(prefixesByDepth[depth], prefix)
+	}
+	for _, depth := range slices.Sorted(maps.Keys(prefixesByDepth)) {
+		if err := runConcurrently(ctx, prefixesByDepth[depth], func(ctx context.Context, prefix *string) error {
+			switch marker := markerByPrefix[*prefix]; {
+			case marker != nil:
+				return r.restoreSelected(ctx, marker)
+			case len(*prefix) <= len(r.request.Key):
+				return r.undeleteAncestor(ctx, *prefix, &versions[0])
+			default:
+				return r.restoreUnselectedDirectory(ctx, *prefix, descendantsByPrefix[*prefix])
+			}
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// undeleteAncestor restores the marker of a directory above the requested key, if it is deleted.
+func (r *restorer) undeleteAncestor(ctx context.Context, prefix string, descendant *bucket.Version) error {
+	marker, err := r.findVersionAt(ctx, prefix, r.request.Time)
+	if err == nil && marker == nil { // The marker can be newer than descendant.
+		var history []bucket.Version
+		if history, err = r.listVersionsSince(ctx, descendant); len(history) > 1 {
+			lastTime := history[len(history)-2].LastModified.Add(-time.Nanosecond)
+			marker, err = r.findVersionAt(ctx, prefix, slices.MaxFunc([]time.Time{lastTime, descendant.LastModified}, time.Time.Compare))
+		}
+	}
+	if err != nil || marker == nil {
+		return err
+	}
+	if current, err := r.headCurrent(ctx, prefix); err != nil || current.Version != "" {
+		return err
+	}
+	r.restoreVersion(ctx, marker)
+	return ctx.Err()
+}
+
+// restoreUnselectedDirectory handles a directory in the requested tree whose marker is in an earlier page, or which had none.
+func (r *restorer) restoreUnselectedDirectory(ctx context.Context, prefix string, descendants []bucket.Version) error {
+	history, err := r.listMarkerVersions(ctx, prefix)
+	if err != nil || len(history) == 0 {
+		return err
+	}
+	marker, err := r.findVersionAt(ctx, prefix, r.request.Time)
+	switch {
+	case err != nil:
+		return err
+	case marker != nil:
+		r.restoreVersion(ctx, marker)
+	case history[0].IsDeleteMarker:
+		return r.undeleteAncestor(ctx, prefix, &descendants[0])
+	default:
+		current := history[0]
+		r.changeKey(ctx, RestoredKey{Key: prefix, Time: r.request.Time}, func(*RestoredKey) (bool, error) { return r.resetMarker(ctx, &current, descendants) })
+	}
+	return ctx.Err()
+}
+
+// resetMarker gives a directory that had no marker the permissions that it inherited then.
+func (r *restorer) resetMarker(ctx context.Context, current *bucket.Version, descendants []bucket.Version) (isChanged bool, err error) {
+	if err := r.fetchMetadata(ctx, current); err != nil || current.Size > 0 || !current.Metadata.HasAttributes() {
+		return false, err
+	}
+	if isKnown, err := r.isMarkerKnownAt(ctx, current.Key, r.request.Time); err != nil || !isKnown {
+		return false, err
+	}
+	// Only an object write makes a directory without permissions. Otherwise its marker was just not exported yet.
+	index := slices.IndexFunc(descendants, func(version bucket.Version) bool {
+		err = r.fetchMetadata(ctx, &version)
+		return err != nil || version.Refusal == nil && !version.Metadata.HasAttributes()
+	})
+	if err != nil || index < 0 {
+		return false, err
+	}
+	inherited, err := r.findInheritedPermissions(ctx, current.Key, descendants[index].LastModified)
+	if err != nil || inherited == nil {
+		return false, err
+	}
+	_, attributes := current.GetAttributes(*inherited)
+	if isChanged = attributes.GetPermissions() != *inherited; !isChanged || r.request.IsDryRun {
+		return isChanged, nil
+	}
+	source := &namespace.ExportSource{Sync: namespace.EntrySync{Source: &current.ObjectRef}}
+	attributes.Mode, attributes.UID, attributes.GID = inherited.Mode, inherited.UID, inherited.GID
+	source.Snapshot.Stat = model.Stat{Kind: model.KindDirectory, Attributes: attributes}
+	return true, r.uploadSource(ctx, source, current)
+}
+
+// checkAncestors fails if a directory above key could not be restored.
+func (r *restorer) checkAncestors(key string) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, restored := range r.reply.Keys {
+		if restored.Failure != "" && strings.HasSuffix(restored.Key, "/") && strings.HasPrefix(key, restored.Key) {
+			return fmt.Errorf("the directory %q could not be restored", restored.Key)
+		}
+	}
+	return nil
+}

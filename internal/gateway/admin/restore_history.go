@@ -1,0 +1,129 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+// listVersionsSince returns the history of a key from its current version down to oldest.
+func (r *restorer) listVersionsSince(ctx context.Context, oldest *bucket.Version) (history []bucket.Version, err error) {
+	isFound := false
+	if err = r.Bucket.ScanHistory(ctx, oldest.Key, func(version *bucket.Version) bool {
+		history, isFound = append(history, *version), version.Version == oldest.Version
+		return !isFound
+	}); !isFound {
+		return nil, cmp.Or(err, status.Errorf(status.NotFound, "version %q has expired", oldest.Version))
+	}
+	return history, err
+}
+
+// listMarkerVersions returns the history of the marker of prefix. The caller must not change it.
+func (r *restorer) listMarkerVersions(ctx context.Context, prefix string) (history []bucket.Version, err error) {
+	if cached, isCached := r.markerVersionsByPrefix.Load(prefix); isCached {
+		return cached.([]bucket.Version), nil
+	}
+	if err = r.Bucket.ScanHistory(ctx, prefix, func(version *bucket.Version) bool {
+		history = append(history, *version)
+		return true
+	}); err == nil {
+		r.markerVersionsByPrefix.Store(prefix, history)
+	}
+	return history, err
+}
+
+// findVersionAt returns the marker that prefix had at moment, or nil.
+func (r *restorer) findVersionAt(ctx context.Context, prefix string, moment time.Time) (*bucket.Version, error) {
+	history, err := r.listMarkerVersions(ctx, prefix)
+	index := slices.IndexFunc(history, func(version bucket.Version) bool { return !version.LastModified.After(moment) })
+	if err != nil || index < 0 || history[index].IsDeleteMarker {
+		return nil, err
+	}
+	return new(history[index]), nil
+}
+
+// isMarkerKnownAt is false if the bucket has lost a version of the marker of prefix that can have been current at moment.
+func (r *restorer) isMarkerKnownAt(ctx context.Context, prefix string, moment time.Time) (bool, error) {
+	history, err := r.listMarkerVersions(ctx, prefix)
+	if err != nil || len(history) == 0 || !history[len(history)-1].LastModified.After(moment) {
+		return true, err
+	}
+	oldest := history[len(history)-1]
+	err = r.fetchMetadata(ctx, &oldest)
+	return !oldest.IsDeleteMarker && oldest.Refusal == nil && engine.DescribeExport(&oldest.Object).Replaced == "", err
+}
+
+// findInheritedPermissions returns what key inherited if it was first written at creationTime, or nil if the bucket no longer tells.
+func (r *restorer) findInheritedPermissions(ctx context.Context, key string, creationTime time.Time) (*model.Attributes, error) {
+	defaults, err := r.Syncer.FindDefaults(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	for _, prefix := range slices.Backward(listAncestors(key)) {
+		marker, err := r.findVersionAt(ctx, prefix, creationTime)
+		if err == nil && marker == nil { // A key of an existing bucket is imported at its first use.
+			marker, err = r.findVersionAt(ctx, prefix, r.request.Time)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if marker == nil {
+			if isKnown, err := r.isMarkerKnownAt(ctx, prefix, creationTime); err != nil || !isKnown {
+				return nil, err
+			}
+		} else if err := r.fetchMetadata(ctx, marker); err != nil || marker.Refusal != nil {
+			return nil, cmp.Or(err, marker.Refusal)
+		} else if marker.Metadata.HasAttributes() {
+			_, attributes := marker.GetAttributes(defaults.Directory)
+			defaults = r.Syncer.GetDefaults().InheritFrom(attributes)
+			break
+		}
+	}
+	if strings.HasSuffix(key, "/") {
+		return &defaults.Directory, nil
+	}
+	return &defaults.File, nil
+}
+
+// findAttributes returns the attributes to store in a copy of the last version of history, or nil if the copy needs none.
+// An object write without attributes keeps those of the file that it replaces.
+func (r *restorer) findAttributes(ctx context.Context, history []bucket.Version) (found *model.Attributes, err error) {
+	version := history[len(history)-1]
+	if err = r.fetchMetadata(ctx, &version); err != nil || version.Metadata.HasAttributes() {
+		return nil, err
+	}
+	isOlder, creationTime := false, version.LastModified
+	scanErr := r.Bucket.ScanHistory(ctx, version.Key, func(candidate *bucket.Version) bool {
+		if !isOlder {
+			isOlder = candidate.Version == version.Version
+			return true
+		}
+		if err = cmp.Or(r.fetchMetadata(ctx, candidate), candidate.Refusal); err != nil || candidate.IsDeleteMarker {
+			return false
+		}
+		if !candidate.Metadata.HasAttributes() {
+			creationTime = candidate.LastModified
+		} else if kind, attributes := candidate.GetAttributes(model.Attributes{}); kind != model.KindSymlink {
+			found = &attributes
+		}
+		return !candidate.Metadata.HasAttributes()
+	})
+	if err = cmp.Or(err, scanErr); err != nil || found != nil {
+		return found, err
+	}
+	hasChanged := slices.ContainsFunc(history[:len(history)-1], func(later bucket.Version) bool {
+		err = r.fetchMetadata(ctx, &later)
+		return err != nil || later.IsDeleteMarker || later.Metadata.HasAttributes()
+	})
+	if err != nil || !hasChanged {
+		return nil, err
+	}
+	return r.findInheritedPermissions(ctx, version.Key, creationTime)
+}
