@@ -136,7 +136,6 @@ func (s *Service) importKeys(ctx context.Context, keys []engine.KeyHints) error 
 	for deadline := clock.Now() + stuckDuration; ; {
 		failed, err := s.importOnce(ctx, stuck.filterKeys(keys), true)
 		isOverdue := clock.Now() > deadline && slices.ContainsFunc(failed, func(key failedKey) bool { return key.code != status.Pending })
-		// The delete of a key stays pending while the copy to its new name is stuck.
 		isBlocked := stuck.hasAnyKey() && clock.Now() > deadline-stuckDuration+furtherKeyTimeout
 		if (isOverdue || isBlocked) && stuck != nil && ctx.Err() == nil && !s.health.IsBucketUnreachable() {
 			stuck.addKeys(failed)

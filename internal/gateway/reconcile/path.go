@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"context"
+	"fmt"
 	"maps"
 
 	"golang.org/x/sync/errgroup"
@@ -183,9 +184,13 @@ func (s *Service) awaitDeletes(ctx context.Context, prefix string) error {
 }
 
 func (s *Service) awaitDelete(ctx context.Context, key string) error {
+	stuck, deadline := getStuckKeys(ctx), clock.Now()+furtherKeyTimeout
 	for delay := exportPollInterval; ; delay = min(2*delay, maxRetryDelay) {
 		if isOrphan, err := s.engine.IsOrphan(ctx, key); engine.IgnoreStale(err) != nil || err == nil && !isOrphan {
 			return err
+		}
+		if stuck.hasAnyKey() && clock.Now() > deadline { // A key stays while the copy to its new name is stuck.
+			stuck.addKeys([]failedKey{{KeyHints: engine.KeyHints{Key: key}, cause: fmt.Errorf("wait for the delete of key %q: its file can have moved to a stuck key", key)}})
 		}
 		if err := s.exportNow(ctx, key); err != nil {
 			return ignoreSkippedKey(err)

@@ -46,10 +46,10 @@ func (s *Service) awaitMarks(ctx context.Context, prefix string) error {
 }
 
 func (s *Service) visitMarks(ctx context.Context, prefix string, visit func(key string)) error {
-	for shard := range s.node.ShardCount() {
+	for index := range s.node.ShardCount() {
 		query := keytable.MarkQuery{Class: keytable.ClassOrdinary, After: prefix, Limit: 256}
 		for hasMore := true; hasMore; {
-			page, err := keytable.ListMarks.Call(ctx, s.node, statemachine.ShardID(shard), &query)
+			page, err := keytable.ListMarks.Call(ctx, s.node, statemachine.ShardID(index+1), &query)
 			if err != nil {
 				return err
 			}
