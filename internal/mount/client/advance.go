@@ -52,7 +52,7 @@ func (h *Handle) Refresh() error {
 // Its handles advance over the appends that this host knows of, and it keeps a known revision that none of them has.
 func (c *Client) followAppendsAt(location model.Location) {
 	for _, handle := range c.listHandles(func(h *Handle) bool {
-		return h.file.Ref.Location == location && (h.lacksKnownAppends() || h.isOutdated())
+		return h.file.Ref.Location == location && (h.lacksKnownAppends() || h.isOutdated() || h.state.IsConflicted())
 	}) {
 		handle.prepareRemoval()
 	}
@@ -62,13 +62,17 @@ func (c *Client) followAppendsAt(location model.Location) {
 func (h *Handle) prepareRemoval() {
 	file := h.file
 	file.mutex.Lock()
-	last, newest, lacksAppends := h.state.FindLastRevision(), file.Newest, h.lacksKnownAppends()
+	last, newest, lacksAppends, isConflicted := h.state.FindLastRevision(), file.Newest, h.lacksKnownAppends(), h.state.IsConflicted()
 	file.mutex.Unlock()
 	if lacksAppends {
 		_ = h.Refresh()
 	}
 	if last == nil || last.Stat.Revision < newest.Revision {
-		if last = h.client.recent.findSnapshot(&newest); last == nil {
+		if last = h.client.recent.findSnapshot(&newest); last == nil && isConflicted { // fetchSnapshot would read the copy, which a lock leaves.
+			if reply, err := call(h.client.getContext(), h.client, mountrpc.GetFile, &protocol.GetFileRequest{File: h.GetFileRef(), Content: true}); err == nil {
+				last = &reply.Snapshot
+			}
+		} else if last == nil {
 			last, _ = h.fetchSnapshot(h.client.getContext(), true)
 		}
 	}

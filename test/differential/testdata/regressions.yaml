@@ -1,4 +1,7 @@
 # Shrunk programs that have failed. operation.listArguments defines the arguments of each call.
+lock leaves the conflict copy of a removed file:
+  t1 open 2 a CREAT|RDWR; t1 write 2 e 0; t1 fsync 2; t1 write 2 mmm 0; t1 open 3 a TRUNC|WRONLY; t1 write 3 nnnnnnnn 0; t1 close 3;
+  t1 fsync 2; t1 unlink a; t1 ofd-setlk 2 shared 1 0; t1 read 2
 writable handle follows an append:
   t0 open 2 a CREAT|RDWR; t1 open 3 a TRUNC|WRONLY; t1 write 3 xxx 0; t1 close 3; t0 read 2
 lseek follows a shorter revision:
