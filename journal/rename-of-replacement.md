@@ -1,0 +1,7 @@
+# A rename saved the file that its source had replaced
+
+- **Case:** K24. **Found by** the differential test, seed 70993.
+- **Symptom:** the other handles of a replaced file saw the renamer's unfinished writes.
+- **Cause:** the save before a rename selects handles by their last known name.
+- **Open:** it should compare their inode with that of the source.
+- **Test:** `TestKnownBugRenameSavesFileThatHasLostTheSourceName`.
