@@ -5,7 +5,11 @@ import (
 	"fmt"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
 )
 
 const (
@@ -14,19 +18,24 @@ const (
 	quietPollCount = 3
 )
 
+var stuckWorkMethod = rpc.NewMethod[stuckWorkRequest, stuckWork](736, "admin.count_stuck_work")
+
 // Drain returns once the bucket has every saved change and the conflict copy of every race with one, and
 // reports the number of remaining keys meanwhile. It fails if only stuck keys remain. Hosts that keep writing delay it.
 func (c *Client) Drain(ctx context.Context, reportRemaining func(keyCount uint64)) (*Status, error) {
 	var current *Status
+	var stuck stuckWork
 	var stepStart time.Duration
 	for _, step := range []struct {
 		name   string
 		isDone func() bool
 	}{
-		{"the export", func() bool { return current.areExportsIdle() }},
-		{"the race window of the last export", func() bool { return current.areExportsIdle() && current.unconfirmedCount <= current.StuckCount }},
+		{"the export", func() bool { return current.areExportsIdle(stuck) }},
+		{"the race window of the last export", func() bool {
+			return current.areExportsIdle(stuck) && current.unconfirmedCount <= stuck.UnconfirmedCount
+		}},
 		{"the import of the change feed", func() bool { return current.hasImportedWritesOlderThan(clock.Now() - stepStart) }},
-		{"the export of conflict copies", func() bool { return current.areExportsIdle() }},
+		{"the export of conflict copies", func() bool { return current.areExportsIdle(stuck) }},
 	} {
 		stepStart = clock.Now()
 		for quietCount := 0; quietCount < quietPollCount; {
@@ -35,21 +44,65 @@ func (c *Client) Drain(ctx context.Context, reportRemaining func(keyCount uint64
 			}
 			current = c.GetStatus(ctx)
 			reportRemaining(current.ExportBacklog + current.MoveBacklog)
-			if quietCount++; !current.IsBacklogKnown || !step.isDone() {
+			var err error
+			stuck, err = c.sumStuckWork(ctx, current)
+			if quietCount++; err != nil || !current.IsBacklogKnown || !step.isDone() {
 				quietCount = 0
 			}
 		}
-		if remainingCount := current.ExportBacklog + current.MoveBacklog; remainingCount > 0 && current.areExportsIdle() {
-			first := current.StuckKeys[0]
-			return nil, fmt.Errorf("keys that cannot be exported: %d, such as %q: %s", remainingCount, first.Key, first.Cause)
+		if stuck.ExportCount > 0 && current.areExportsIdle(stuck) {
+			return nil, fmt.Errorf("keys that cannot be exported: %d, such as %q: %s", stuck.ExportCount, stuck.Key, stuck.Cause)
 		}
 	}
 	return current, nil
 }
 
+// sumStuckWork sends no request unless current has stuck keys.
+func (c *Client) sumStuckWork(ctx context.Context, current *Status) (total stuckWork, err error) {
+	if current.StuckCount == 0 {
+		return total, nil
+	}
+	parts, err := collectFromShards(ctx, c.caller, func(ctx context.Context, shard statemachine.ShardID) ([]stuckWork, error) {
+		part, err := membership.CallShard(ctx, c.router, shard, stuckWorkMethod, &stuckWorkRequest{uint32(shard)})
+		if err != nil {
+			return nil, err
+		}
+		return []stuckWork{*part}, nil
+	})
+	for _, part := range parts {
+		if total.UnconfirmedCount += part.UnconfirmedCount; part.ExportCount > 0 {
+			total.ExportCount, total.Key, total.Cause = total.ExportCount+part.ExportCount, part.Key, part.Cause
+		}
+	}
+	return total, err
+}
+
+func (s *Server) serveStuckWork(ctx context.Context, _ *rpc.Conn, request *stuckWorkRequest) (*stuckWork, error) {
+	leader, err := s.Node.GetLeader(statemachine.ShardID(request.Shard))
+	if err != nil {
+		return nil, err
+	}
+	keys, err := s.Syncer.ListStuckKeys(leader.Shard)
+	if err != nil {
+		return nil, err
+	}
+	work := &stuckWork{}
+	return work, leader.Read(ctx, func(view *statemachine.View) {
+		for _, stuck := range keys {
+			record := keytable.InspectRecord(view, stuck.Key)
+			if record.Mark != nil {
+				work.ExportCount, work.Key, work.Cause = work.ExportCount+1, stuck.Key, stuck.Cause
+			}
+			if record.Save != nil && !record.Save.IsConfirmed() {
+				work.UnconfirmedCount++
+			}
+		}
+	})
+}
+
 // areExportsIdle reports whether no key other than stuck ones waits for an export.
-func (s *Status) areExportsIdle() bool {
-	return s.ExportBacklog+s.MoveBacklog <= s.StuckCount && len(s.Moves) == 0 && !s.hasTransitions
+func (s *Status) areExportsIdle(stuck stuckWork) bool {
+	return s.ExportBacklog+s.MoveBacklog <= stuck.ExportCount && len(s.Moves) == 0 && !s.hasTransitions
 }
 
 // hasImportedWritesOlderThan reports whether the events of the object writes that are at least age old have been processed.

@@ -71,6 +71,7 @@ func (s *Server) Register() {
 	rpc.Handle(mux, historyMethod, allowedRoles, s.serveHistory)
 	rpc.Handle(mux, restoreMethod, allowedRoles, s.serveRestore)
 	rpc.Handle(mux, loadMethod, allowedRoles, s.serveLoad)
+	rpc.Handle(mux, stuckWorkMethod, allowedRoles, s.serveStuckWork)
 	rpc.Handle(mux, recoveryMethod, allowedRoles, s.serveRecovery)
 	namespace.RegisterRecovery(s.Node.Config().Registry)
 }
