@@ -128,16 +128,21 @@ func (d *draft) getPhaseAfterResize(size uint64) Phase {
 	return Resized
 }
 
-// addWrite replaces the bytes that write covers.
-func (d *draft) addWrite(write model.Extent, isAppend bool) {
-	if !d.HasWrites() {
-		d.extents = slices.Clone(d.extents)
-	}
+// recordWrite updates the phase, the size and write. The caller adds write to d.extents.
+func (d *draft) recordWrite(write *model.Extent, isAppend bool) {
 	if write.Revision = unsavedRevision; isAppend {
 		write.Offset = d.size
 	}
 	d.phase = d.getPhaseAfterWrite(write.Offset, isAppend)
 	d.size = max(d.size, write.End())
+}
+
+// addWrite replaces the bytes that write covers.
+func (d *draft) addWrite(write model.Extent, isAppend bool) {
+	if !d.HasWrites() {
+		d.extents = slices.Clone(d.extents)
+	}
+	d.recordWrite(&write, isAppend)
 
 	list := d.extents
 	first := sort.Search(len(list), func(index int) bool { return list[index].End() >= write.Offset })
@@ -197,8 +202,11 @@ func (d *draft) rebaseOnto(newer model.Snapshot) draft {
 	if d.isTruncated() {
 		result.setSize(min(d.retained, result.size))
 	}
-	for _, write := range d.ListWrites() {
-		result.addWrite(write, d.phase == Appended)
+	if writes := d.ListWrites(); len(writes) > 0 {
+		for index := range writes {
+			result.recordWrite(&writes[index], d.phase == Appended)
+		}
+		result.extents = result.extents.Overlay(writes)
 	}
 	if d.phase != Appended && d.size > d.retained {
 		result.setSize(max(result.size, d.size))
