@@ -274,8 +274,12 @@ func (h *Handle) advanceToNewest(ctx context.Context, wasLocked bool) error {
 
 func (h *Handle) fetchAndAdvance(ctx context.Context, wasLocked bool) error {
 	request := &protocol.GetFileRequest{File: h.GetFileRef(), Content: true, CheckBucket: h.client.config.Strict}
+	if h.state.IsWritable() {
+		request.Holder = h.client.terms.Epoch
+	}
 	reply, err := call(ctx, h.client, mountrpc.GetFile, request)
 	if err == nil {
+		h.client.recordHolds(ctx, request.Holder, reply.Snapshot.Extents)
 		h.client.observeStat(reply.Location, reply.Snapshot.Stat)
 		err = h.advanceTo(&reply.Snapshot, wasLocked)
 	} else if isGone(err) {
