@@ -23,18 +23,24 @@ func (f *fixture) waitForAbsence(host int, path string) {
 	})
 }
 
-func TestLockStaysWithExclusiveNameAfterItsCreatorDies(t *testing.T) {
+func TestLockOfOldDescriptorFailsAfterExclusiveCreatorDies(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 3})
 	require.NoError(t, f.hosts[0].openFile("job.lock", exclusiveCreateFlags).Lock(exclusiveFlock))
 	standby := f.hosts[1].openFile("job.lock", os.O_RDWR)
 	f.hosts[1].writeFile("other", "keeps the directory")
 	f.cluster.Hosts[0].Kill()
 	f.waitForAbsence(1, "job.lock")
-	f.waitUntil(func() error { return standby.Lock(nonBlockingFlock) })
-	require.ErrorIs(t, f.hosts[2].openFile("job.lock", os.O_RDWR|os.O_CREATE).Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
+	f.waitUntil(func() error {
+		if err := standby.Lock(nonBlockingFlock); !errors.Is(err, syscall.EIO) {
+			return errors.Join(errors.New("expected EIO from the lock of the old descriptor"), err)
+		}
+		return nil
+	})
+	require.NoError(t, f.hosts[2].openFile("job.lock", os.O_RDWR|os.O_CREATE).Lock(nonBlockingFlock))
+	require.ErrorIs(t, standby.Lock(nonBlockingFlock), syscall.EIO)
 }
 
-func TestLockOfOldDescriptorAfterObjectDeleteIsExclusiveOrFails(t *testing.T) {
+func TestLockOfOldDescriptorFailsAfterObjectDelete(t *testing.T) {
 	f := useSharedCluster(t)
 	for _, name := range []string{"locked", "never-locked", "unlinked"} {
 		f.importObject(name, "old")
@@ -48,9 +54,9 @@ func TestLockOfOldDescriptorAfterObjectDeleteIsExclusiveOrFails(t *testing.T) {
 	}
 	require.NoError(t, f.hosts[1].Unlink("unlinked"))
 
-	require.NoError(t, errors.Join(locked.Lock(exclusiveFlock), unlinked.Lock(exclusiveFlock)))
-	require.ErrorIs(t, f.hosts[1].openFile("locked", os.O_RDWR).Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
-	requireHandleContent(t, locked, "new")
+	require.NoError(t, unlinked.Lock(exclusiveFlock))
+	require.ErrorIs(t, locked.Lock(exclusiveFlock), syscall.EIO)
+	requireHandleContent(t, locked, "old")
 	require.ErrorIs(t, neverLocked.Lock(exclusiveFlock), syscall.EIO)
 }
 
@@ -76,7 +82,8 @@ func TestOldDescriptorDoesNotReachPrivateFileAtItsName(t *testing.T) {
 	require.ErrorIs(t, f.hosts[0].openFile(names[0], os.O_RDWR).Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
 	for file, expected := range map[*fileagent.File]string{deleted: "old", sameHost: "old", suspended: ""} {
 		for range 2 { // The second lock follows a conflict.
-			require.NoError(t, errors.Join(file.Unlock(exclusiveFlock), file.Lock(exclusiveFlock)))
+			require.NoError(t, file.Unlock(exclusiveFlock))
+			require.ErrorIs(t, file.Lock(exclusiveFlock), syscall.EIO)
 			requireHandleContent(t, file, expected)
 			expected = "XXX"
 			require.NoError(t, errors.Join(file.WriteRange(0, []byte(expected)), file.Sync()))

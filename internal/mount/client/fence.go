@@ -200,7 +200,7 @@ func (h *Handle) failFencedSave(request *protocol.SaveRequest) {
 func (c *Client) replaceLease(ctx context.Context, expired *lease) error {
 	// This also waits for noteFencing, so the losses are known before any process obtains the successor.
 	neverSaved := c.listHandles(func(handle *Handle) bool {
-		return handle.state.NeedsSave() && handle.file.Newest.Revision == 0 && handle.writeLease.getActive() == expired && !expired.heldLock.Load()
+		return handle.state.NeedsSave() && handle.file.IsNeverSaved() && handle.writeLease.getActive() == expired && !expired.heldLock.Load()
 	})
 	if _, err := c.acquireLease(ctx); err != nil {
 		return err

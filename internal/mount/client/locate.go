@@ -25,6 +25,8 @@ func (c *Client) isLocated(open *file) bool {
 	return clock.Now()-open.locateTime < discountDrift(protocol.PinsPerGeneration*c.terms.PinInterval)
 }
 
+var errFileReplaced = errors.New("the file was deleted, and this descriptor has no access to the new file with its name: open it again")
+
 var errNameLost = errors.New("the file has lost its name without an unlink, so its lock would exclude no user of that name: open it again")
 
 // checkNamelessGrant returns the error of a lock that reply, which has protocol.OutcomeUnlinked, has granted to holder.

@@ -122,6 +122,8 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 		held.locks.recordGrant(request.File.Inode)
 		if h.client.publishLockDeadline(held); reply.Outcome == protocol.OutcomeUnlinked {
 			err = h.checkNamelessGrant(holder, reply)
+		} else if !wasLocked && h.state.IsExcludedFrom(&reply.Snapshot.Stat) {
+			err = errFileReplaced
 		}
 	}
 	granted, err := h.finishLockRequest(holder, request, options, reply, err)

@@ -46,6 +46,11 @@ func (f *File) Open(base model.Snapshot, isWritable bool, onChange func()) *Hand
 	return opened
 }
 
+// IsExcludedFrom reports whether stat is that of a new file that has reused h's inode, and that h must not reach.
+func (h *Handle) IsExcludedFrom(stat *model.Stat) bool {
+	return stat.CreationRevision > h.creationRevision
+}
+
 // Close removes h from its file. Its unsaved changes are never published.
 func (h *Handle) Close() {
 	h.freezePreviews()

@@ -29,7 +29,7 @@ func (h *Handle) IsVisible() bool { return h.size > h.base.Stat.Size && h.isVisi
 // isVisibleIn excludes the extension of a base that has bytes: the same save may yet overwrite them.
 func (h *Handle) isVisibleIn(phase Phase) bool {
 	base := &h.base.Stat
-	return h.condition == usable && h.isAttached() && (base.Revision == 0 || phase == Appended || phase == Extended && base.Size == 0)
+	return h.condition == usable && h.isAttached() && (base.Revision == h.file.createdRevision || phase == Appended || phase == Extended && base.Size == 0)
 }
 
 // IsPreviewing reports whether h shows each change of writer.

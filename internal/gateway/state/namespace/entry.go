@@ -157,19 +157,15 @@ func unlinkEntry(txn *statemachine.Txn, directory *Directory, entry *Entry, remo
 // DropDeletedEntry destroys an inode whose object was deleted. A later save to it makes a conflict copy.
 func DropDeletedEntry(txn *statemachine.Txn, entry *Entry) {
 	setExtents(txn, entry, nil)
-	if entry.WasLocked && entry.State != EntryHidden {
-		scheduleReclamation(txn, entry)
-	}
-	isInUse := locks.Load(txn, entry.Stat.Inode) != nil || entry.isSuspended()
-	if directory := entry.location.Directory; !isInUse && entry.State == EntryHidden && !HasEmptyCheck(txn, directory) && txn.ClusterVersion > 1 {
-		QueueEmptyCheck(txn, directory, ObjectSide)
-	}
-	if isInUse || entry.WasLocked {
+	if locks.Load(txn, entry.Stat.Inode) != nil || entry.isSuspended() {
 		entry.State, entry.Conflict, entry.Provisional = EntryHidden, nil, nil
 		PutEntry(txn, entry)
 		return
 	}
 	DeleteEntry(txn, entry)
+	if directory := entry.location.Directory; entry.State == EntryHidden && !HasEmptyCheck(txn, directory) && txn.ClusterVersion > 1 {
+		QueueEmptyCheck(txn, directory, ObjectSide)
+	}
 	// The older record of a renamed inode would send its handles in a cycle.
 	if entry.RenameCount > 0 || entry.Displaced != nil {
 		putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalDeleted, Displaced: entry.Displaced})

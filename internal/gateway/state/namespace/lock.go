@@ -44,14 +44,6 @@ func resolveLocks(reader kv.Reader, command *LockCommand) (*locks.Set, *Result, 
 	return lockSet, result, nil
 }
 
-// recordLockedName makes the inode of file keep its name for a while after a removal that no program asks for.
-func recordLockedName(txn *statemachine.Txn, file model.FileRef) {
-	if entry := getEntryRecord(txn, file.Location); entry.IsVisible() && entry.Stat.Inode == file.Inode && !entry.WasLocked && txn.ClusterVersion >= 3 {
-		entry.WasLocked = true
-		PutEntry(txn, entry)
-	}
-}
-
 // resolveRelease is resolveLocks for an unlock or a cancellation of a file that has left the caller's prefix. The
 // result reveals nothing of the file.
 func resolveRelease(reader kv.Reader, command *LockCommand) (*locks.Set, *Result, error) {
@@ -83,7 +75,6 @@ func setLock(txn *statemachine.Txn, command *LockCommand) (*Result, error) {
 	}
 	if commitLocks(txn, lockSet); request.Lock.Mode != model.LockNone {
 		recordLockActivity(txn, request.ID.Epoch)
-		recordLockedName(txn, request.File)
 	}
 	return result, nil
 }

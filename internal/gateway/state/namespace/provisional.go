@@ -44,8 +44,8 @@ func listProvisionalEntries(reader kv.Reader, epoch model.LeaseEpoch) (entries [
 	return entries
 }
 
-// isExclusiveName reports whether e, which has a Provisional, is a never-saved file that was created with O_EXCL.
-func (e *Entry) isExclusiveName() bool { return !e.Provisional.Resumable }
+// isExclusiveName reports whether e is a never-saved file that was created with O_EXCL.
+func (e *Entry) isExclusiveName() bool { return e.Provisional != nil && !e.Provisional.Resumable }
 
 // settleProvisional publishes or discards the Provisional of a stored entry if its lease has ended.
 func settleProvisional(txn *statemachine.Txn, entry *Entry) {
@@ -95,16 +95,11 @@ func discardProvisional(txn *statemachine.Txn, directory *Directory, entry *Entr
 func (e *Entry) isSuspended() bool { return e != nil && e.State == EntryHidden && e.Unsaved }
 
 func suspendEntry(txn *statemachine.Txn, directory *Directory, entry *Entry) {
-	scheduleReclamation(txn, entry)
+	reclaimSuspendedEntries(txn)
 	onEntryUnlinked(txn, directory, entry, byUnlink)
 	entry.State, entry.Conflict, entry.Provisional, entry.Sync = EntryHidden, nil, nil, EntrySync{}
 	PutEntry(txn, entry)
 	TouchDirectory(txn, directory, entry)
-}
-
-// scheduleReclamation precedes the hiding of an entry that is kept for suspensionLifetime.
-func scheduleReclamation(txn *statemachine.Txn, entry *Entry) {
-	reclaimSuspendedEntries(txn)
 	kv.SetRecord(txn, kv.MakeKey(tableSuspended, uint64(txn.Time), uint64(entry.Stat.Inode)), &entry.location)
 }
 
@@ -130,8 +125,8 @@ func reclaimSuspendedEntries(txn *statemachine.Txn) {
 		return len(keys) < reclaimBatchSize
 	})
 	for _, key := range keys {
-		if entry := LoadEntry(txn, *kv.GetRecord[model.Location](txn, []byte(key))); entry != nil && entry.State == EntryHidden && (entry.Unsaved || entry.WasLocked) {
-			entry.Unsaved, entry.WasLocked = false, false
+		if entry := LoadEntry(txn, *kv.GetRecord[model.Location](txn, []byte(key))); entry.isSuspended() {
+			entry.Unsaved = false
 			DropDeletedEntry(txn, entry)
 		}
 		txn.Delete([]byte(key))
