@@ -14,7 +14,8 @@
 - **Failed attempts,** each found by the new randomized tests:
   - With the unlink flag alone, every file that was moved and then replaced left its old object: 188 objects for 144 files.
   - Trusting every release if no shard has received a message that its sender lacks. The same test still failed with an idle, current survivor.
-  - Letting any save replace a version whose file a rename had replaced. That lost a document in 1 of 3 runs, when the replacement had no surviving entry.
+  - Letting any save replace a version whose file a rename had replaced. By the code, that loses the document if the replacement has no surviving entry.
+    One of 3 runs lost a document; it was not traced, and can also have been [missing-rename.md](missing-rename.md).
 - **Cost:** the command holds every directory and unexported file in memory, shards scan their entries twice, and each key takes one more HEAD.
   Where shards contradict each other there are duplicates: with 144 documents under 12 busy workers, 6 runs had 0 to 5 exceptions and 0 to 6 undeleted
   objects with a running survivor, and 29 to 46 exceptions with one that had missed 400 operations.

@@ -122,9 +122,10 @@ func (c *Client) Recover(ctx context.Context, options RecoveryOptions) error {
 		run      func() error
 	}{
 		{"restoring quorums", false, func() error { return run.restoreQuorums(ctx, plan) }},
+		{"suspending shards", false, func() error { return run.callShards(ctx, recoveryRequest{Step: stepSuspend}, nil) }},
 		{"stopping the lost gateways", false, func() error { return run.stopLostGateways(ctx) }},
 		{"waiting for leases to expire", false, func() (err error) {
-			if err = run.callShards(ctx, recoveryRequest{Step: stepSuspend}, run.addSuspension); err == nil {
+			if err = run.callShards(ctx, recoveryRequest{Step: stepAwaitLeases}, run.addSuspension); err == nil {
 				report, err = run.readReport(ctx)
 			}
 			return err

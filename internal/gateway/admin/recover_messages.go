@@ -17,6 +17,7 @@ type recoveryStep uint8
 const (
 	stepSuspend recoveryStep = iota
 	stepAnnounceRemovals
+	stepAwaitLeases
 	stepScanDirectories
 	stepInspectMarkedKeys
 	stepListDepartures

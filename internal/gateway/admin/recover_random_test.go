@@ -195,8 +195,9 @@ func TestRecoveryDuringRandomChangesKeepsEveryDocumentOfTheBucket(t *testing.T) 
 			if testCase.isOutdated {
 				require.NoError(t, f.Gateways[0].Restart(t.Context()))
 			}
-			f.denyExports("t/") // shards that keep their majority would change the bucket while it is read
-			f.waitForStatusText("shards without a leader")
+			// Shards that keep their majority export until they are suspended. This run suspends them, and fails at its first write.
+			f.denyExports(".duplexfs/removed/")
+			f.requireCommandError("run duplexfs recover again", "recover", "--lost", testCase.lost)
 			before := f.readLatestRevisions()
 			f.setStoreFaults(control.Faults{})
 

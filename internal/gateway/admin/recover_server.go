@@ -28,7 +28,11 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 	case request.Shard == statemachine.SystemShard || step > stepReadReport:
 		err = status.Errorf(status.InvalidArgument, "shard %d has no recovery step %d", request.Shard, step)
 	case step == stepSuspend:
-		err = s.suspendShard(ctx, caller, request, reply)
+		err = suspendShard(ctx, caller, request, reply)
+	case step == stepAwaitLeases: // outlasts the leases, the commands and the exports that preceded stepSuspend
+		if err = clock.Sleep(ctx, s.LeaseDuration); err == nil {
+			err = suspendShard(ctx, caller, request, reply)
+		}
 	case step == stepAnnounceRemovals:
 		err = s.announceRemovals(ctx, request.Removed)
 	case step == stepScanDirectories:
@@ -77,14 +81,7 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 	return reply, err
 }
 
-// suspendShard takes two calls. The second one outlasts the leases, the commands and the exports
-// that preceded the first.
-func (s *Server) suspendShard(ctx context.Context, caller shard.RecoveryCaller, request *recoveryRequest, reply *recoveryReply) error {
-	if len(request.Cursor) == 0 {
-		reply.Cursor = []byte{1}
-	} else if err := clock.Sleep(ctx, s.LeaseDuration); err != nil {
-		return err
-	}
+func suspendShard(ctx context.Context, caller shard.RecoveryCaller, request *recoveryRequest, reply *recoveryReply) error {
 	suspension, err := statemachine.Suspend.Call(ctx, caller, request.Shard, &statemachine.Suspension{})
 	if err != nil {
 		return err
