@@ -14,15 +14,14 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
-func TestKnownPutOnFileThatIsLockedThroughTwoNames(t *testing.T) {
+func TestKnownBugOldDescriptorOfSeparatedNameLocksTheOtherName(t *testing.T) {
 	f := useSharedCluster(t)
 	f.importObject("doc", "base")
 	f.hosts[0].runScript("ln doc other")
 	f.waitForObject("other", "base")
-	for host, name := range []string{"doc", "other"} {
-		require.NoError(t, f.hosts[host].openFile(name, os.O_RDONLY).Lock(fileagent.Lock{Kind: fileagent.Flock, IsShared: true}))
-	}
+	file := f.hosts[0].openFile("doc", os.O_RDONLY)
 	f.importObject("doc", "object")
+	require.NoError(t, file.Lock(fileagent.Lock{Kind: fileagent.Flock, IsShared: true}))
 	var violation error
 	if err := f.hosts[2].openFile("doc", os.O_RDWR).Lock(nonBlockingFlock); err == nil {
 		violation = errors.New("host 2 has an exclusive lock on doc, on which host 0 has a shared one")

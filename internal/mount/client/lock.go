@@ -19,6 +19,9 @@ import (
 // releaseDelay is how long another host usually needs to send an unlock after a last close.
 const releaseDelay = 10 * time.Millisecond
 
+// lockRetryInterval separates the attempts of a blocking request that a gateway cannot queue.
+const lockRetryInterval = 100 * time.Millisecond
+
 // ErrInterrupted is the result of a blocking lock request that was withdrawn.
 var ErrInterrupted = errors.New("the lock request was interrupted")
 
@@ -179,6 +182,15 @@ func (c *Client) requestLock(ctx context.Context, held *lease, request *protocol
 	// The kernel reports the close that ends a flock only after close has returned.
 	if status.Is(err, status.WouldBlock) && request.Lock.Flock && clock.Sleep(ctx, releaseDelay) == nil {
 		reply, err = mutate(ctx, c, held, mountrpc.SetLock, request, &request.ID)
+	}
+	// A gateway does not queue a request behind a lock of the inode from which the file was separated.
+	for interrupt != nil && status.Is(err, status.WouldBlock) {
+		select {
+		case <-interrupt:
+			return nil, ErrInterrupted
+		case <-time.After(lockRetryInterval):
+			reply, err = mutate(c.getContext(), c, held, mountrpc.SetLock, request, &request.ID)
+		}
 	}
 	var admitted <-chan struct{}
 	for err == nil && reply.Outcome == protocol.OutcomeQueued {

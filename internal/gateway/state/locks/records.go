@@ -19,6 +19,8 @@ type Record struct {
 	// Destination, if not 0, is the directory to which an unfinished rename has sent a copy of the set.
 	Destination model.InodeID
 	Backlog     WaiterBacklog
+	// Separated lists the former hard links of the inode on which these locks are also in force.
+	Separated []model.FileRef
 }
 
 // WaiterBacklog describes the consecutive pages of a long queue. All but the last are full.

@@ -148,8 +148,8 @@ func (z *LockPageContent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -181,6 +181,14 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Backlog")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Separated)))
+	for za0003 := range z.Separated {
+		o, err = z.Separated[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Separated", za0003)
+			return
+		}
 	}
 	return
 }
@@ -268,6 +276,27 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Separated")
+			return
+		}
+		if cap(z.Separated) >= int(zb0004) {
+			z.Separated = (z.Separated)[:zb0004]
+		} else {
+			z.Separated = make([]model.FileRef, zb0004)
+		}
+		for za0003 := range z.Separated {
+			bts, err = z.Separated[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Separated", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -290,7 +319,10 @@ func (z *Record) Msgsize() (s int) {
 	for za0002 := range z.Pages {
 		s += z.Pages[za0002].Msgsize()
 	}
-	s += z.Destination.Msgsize() + z.Backlog.Msgsize()
+	s += z.Destination.Msgsize() + z.Backlog.Msgsize() + msgp.ArrayHeaderSize
+	for za0003 := range z.Separated {
+		s += z.Separated[za0003].Msgsize()
+	}
 	return
 }
 

@@ -58,7 +58,7 @@ func replaceHiddenEntry(txn *statemachine.Txn, hidden, entry *Entry) {
 	if !hidden.isSuspended() || isPrivate { // A suspended file is empty, so its handles already have the new file's content.
 		revision++
 	}
-	if entry.Stat.CreationRevision, entry.WasLocked = hidden.Stat.CreationRevision, hidden.WasLocked; isPrivate {
+	if entry.Stat.CreationRevision, entry.FormerInode = hidden.Stat.CreationRevision, hidden.FormerInode; isPrivate {
 		entry.Stat.CreationRevision = revision
 	}
 	entry.Stat.Inode, entry.Change, entry.RenameCount = hidden.Stat.Inode, hidden.Change, hidden.RenameCount

@@ -157,7 +157,7 @@ func unlinkEntry(txn *statemachine.Txn, directory *Directory, entry *Entry, remo
 // DropDeletedEntry destroys an inode whose object was deleted. A later save to it makes a conflict copy.
 func DropDeletedEntry(txn *statemachine.Txn, entry *Entry) {
 	setExtents(txn, entry, nil)
-	if locks.Load(txn, entry.Stat.Inode) != nil || entry.isSuspended() {
+	if locks.Load(txn, entry.Stat.Inode) != nil || loadFormerLocks(txn, entry) != nil || entry.isSuspended() {
 		entry.State, entry.Conflict, entry.Provisional = EntryHidden, nil, nil
 		PutEntry(txn, entry)
 		return

@@ -8,7 +8,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
-	"duplexfs.dev/duplexfs/internal/gateway/state/locks"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -130,7 +129,7 @@ func copyInode(txn *statemachine.Txn, target, source *Entry) {
 	target.location, target.entryIndexes, target.State, target.Extents = own.location, own.entryIndexes, own.State, own.Extents
 	target.Change, target.Sync, target.Conflict, target.NeedsMetadata, target.Provisional = own.Change, own.Sync, own.Conflict, false, nil
 	target.Began, target.Imported, target.Superseded, target.Stat.ImportIndex = own.Began, own.Imported, own.Superseded, own.Stat.ImportIndex
-	if target.FirstStamp, target.WasLocked = own.FirstStamp, own.WasLocked; own.Stat.Revision == source.Stat.Revision {
+	if target.FirstStamp = own.FirstStamp; own.Stat.Revision == source.Stat.Revision {
 		target.Provisional = own.Provisional
 	}
 }
@@ -161,31 +160,11 @@ func leaveInode(txn *statemachine.Txn, entry *Entry) bool {
 
 // SeparateName gives entry, which may be nil, an inode of its own. An object client changes one key.
 func SeparateName(txn *statemachine.Txn, entry *Entry) {
-	if entry != nil && !keepLockedInode(txn, entry) && leaveInode(txn, entry) {
+	if entry != nil && leaveInode(txn, entry) {
 		DeleteEntry(txn, entry)
+		former := entry.Stat.Inode
 		entry.Stat.Inode, entry.Stat.ExtraLinkCount = allocateInode(txn, 0), 0
+		retainFormerLocks(txn, entry, former)
 		PutEntry(txn, entry)
 	}
-}
-
-// keepLockedInode gives the other names of entry a new inode if hosts lock the file through entry, and reports whether it did.
-func keepLockedInode(txn *statemachine.Txn, entry *Entry) bool {
-	others := listOtherNames(txn, entry)
-	if len(others) == 0 || txn.ClusterVersion < 3 || slices.ContainsFunc(others, func(other *Entry) bool { return other.State == EntryBusy }) {
-		return false
-	}
-	if lockSet := locks.LoadRecord(txn, entry.Stat.Inode); lockSet == nil && !entry.WasLocked || lockSet != nil && lockSet.File != entry.GetRef() {
-		return false
-	}
-	inode := allocateInode(txn, 0)
-	for _, other := range others {
-		DeleteEntry(txn, other)
-		other.Stat.Inode, other.Stat.ExtraLinkCount, other.Stat.ChangeTime = inode, uint8(len(others)-1), txn.Time
-		PutEntry(txn, other)
-	}
-	// The handles of the other names must not save to this one, so they get conflict copies.
-	putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalDeleted})
-	entry.Stat.ExtraLinkCount = 0
-	PutEntry(txn, entry)
-	return true
 }

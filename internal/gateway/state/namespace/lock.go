@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"cmp"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
@@ -14,8 +16,10 @@ func commitLocks(txn *statemachine.Txn, lockSet *locks.Set) {
 	if lockSet.Commit(txn) {
 		return
 	}
-	if entry := LoadEntry(txn, lockSet.File.Location); entry != nil && entry.State == EntryHidden && entry.Stat.Inode == lockSet.File.Inode {
-		DropDeletedEntry(txn, entry)
+	for _, file := range append(lockSet.Separated, lockSet.File) {
+		if entry := LoadReferencedEntry(txn, file); entry != nil && entry.State == EntryHidden {
+			DropDeletedEntry(txn, entry)
+		}
 	}
 }
 
@@ -63,6 +67,9 @@ func setLock(txn *statemachine.Txn, command *LockCommand) (*Result, error) {
 	}
 	if lockSet == nil {
 		return granted, err
+	}
+	if !request.Cancel && findFormerConflict(txn, request) != nil {
+		return nil, status.Errorf(status.WouldBlock, "another owner holds the lock on the hard link from which inode %d was separated", request.File.Inode)
 	}
 	isQueued, err := lockSet.ApplyRequest(txn, request)
 	if err != nil {
@@ -112,7 +119,7 @@ func testLock(view *statemachine.View, command *LockCommand) (*Result, error) {
 	lockSet, result, err := resolveLocks(view, command)
 	if lockSet != nil {
 		lockSet.CompleteHandover(command.Request.Lock, command.Request.GrantedWaiterID)
-		result.Lock = lockSet.FindConflict(command.Request.Lock)
+		result.Lock = cmp.Or(lockSet.FindConflict(command.Request.Lock), findFormerConflict(view, &command.Request))
 	}
 	return result, err
 }

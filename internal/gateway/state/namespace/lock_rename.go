@@ -15,7 +15,7 @@ func receiveLocks(txn *statemachine.Txn, file model.FileRef, set *locks.Record) 
 		locks.Delete(txn, older)
 	}
 	if set != nil {
-		adoptLocks(txn, locks.NewSet(txn, &locks.Record{File: file, Held: set.Held, Waiters: set.Waiters}))
+		adoptLocks(txn, locks.NewSet(txn, &locks.Record{File: file, Held: set.Held, Waiters: set.Waiters, Separated: set.Separated}))
 	}
 }
 

@@ -69,8 +69,8 @@ type Entry struct {
 	HasSeparateExtents bool
 	// FirstStamp, if set, is that of the import that the content is or was edited from. Unlike Imported, it moves with the inode.
 	FirstStamp *Stamp
-	// WasLocked means that a host has requested a lock through this name, and can do so again through an open handle.
-	WasLocked bool
+	// FormerInode is the locked inode from which SeparateName has taken this name, or 0. See link_locks.go.
+	FormerInode model.InodeID
 
 	location model.Location
 	// stored is that of the record in the state, or zero.

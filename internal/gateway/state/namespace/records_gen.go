@@ -447,7 +447,11 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendBool(o, z.WasLocked)
+	o, err = z.FormerInode.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "FormerInode")
+		return
+	}
 	return
 }
 
@@ -811,9 +815,9 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.WasLocked, bts, err = msgp.ReadBoolBytes(bts)
+		bts, err = z.FormerInode.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "WasLocked")
+			err = msgp.WrapError(err, "FormerInode")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -881,7 +885,7 @@ func (z *Entry) Msgsize() (s int) {
 	} else {
 		s += z.FirstStamp.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += z.FormerInode.Msgsize()
 	return
 }
 
