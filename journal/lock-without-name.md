@@ -13,7 +13,7 @@ the mount remembers that from its periodic trace, because forwarding records exp
 permissions, old descriptors reached it or locked it while reading the deleted bytes, and its host did not treat it as never saved. That retention is removed.
 
 An inode is still reused while it is locked. For that case, the lock of a handle that cannot reach the new content fails, and the mount compares with
-`createdRevision` instead of 0. An import does not yet exclude older handles (`TestKnownBugLockHolderReadsPrivateObjectAtItsName`).
+`createdRevision` instead of 0. An import with narrower permissions excludes older handles, as a create does.
 
 **Cost.** A program that locks an old descriptor after such a removal gets `EIO`, and must open the file again.
 

@@ -3,6 +3,7 @@ package test
 import (
 	"errors"
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,4 +32,21 @@ func TestNewFileWithReusedInodeIsVisibleBeforeItsFirstSave(t *testing.T) {
 	writer := f.hosts[0].openFile("doc", os.O_WRONLY|os.O_CREATE)
 	require.NoError(t, errors.Join(writer.WriteRange(4, []byte("body")), writer.WriteRange(0, []byte("HEAD"))))
 	requireHandleContent(t, f.hosts[0].openFile("doc", os.O_RDONLY), "HEADbody")
+}
+
+func TestOldDescriptorDoesNotReachPrivateObjectAtItsName(t *testing.T) {
+	f := useSharedCluster(t)
+	f.hosts[0].runScript("umask 0; printf old > doc")
+	f.waitForObject("doc", "old")
+	file := f.hosts[0].openFile("doc", os.O_RDWR)
+	require.NoError(t, file.Lock(exclusiveFlock))
+	f.deleteObject("doc")
+	f.waitForAbsence(0, "doc")
+	f.putObjectWithUserMetadata("doc", "secret", map[string]string{"file-permissions": "0100600"})
+	f.waitForTree(tree{"doc": "secret"})
+	require.NoError(t, file.Unlock(exclusiveFlock))
+	require.ErrorIs(t, file.Lock(exclusiveFlock), syscall.EIO)
+	requireHandleContent(t, file, "old")
+	require.NoError(t, errors.Join(file.WriteRange(0, []byte("XXX")), file.Close()))
+	f.waitForTree(tree{"doc": "secret", "doc.conflict": "XXX"})
 }

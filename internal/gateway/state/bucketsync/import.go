@@ -83,6 +83,7 @@ func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, locat
 	}
 	wasVisible, hasUnreadPredecessor := entry.IsVisible(), mayReplaceUnreadObject(directory, entry, request)
 	keepsPermissions := wasVisible && (!entry.NeedsMetadata || entry.Sync.KeepsPermissions) || attributes.GetPermissions() != request.Attributes.GetPermissions()
+	isRevived := entry != nil && !wasVisible
 	if entry == nil {
 		entry = namespace.NewEntry(txn, location, request.Kind, 0, request.Attributes)
 		if inheritsPermissions(request) {
@@ -99,6 +100,9 @@ func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, locat
 		entry.AddCopiedRevision(txn, object)
 	} else {
 		entry.AddImportedRevision(txn, object)
+	}
+	if isRevived {
+		entry.ExcludeOlderHandles(txn, attributes)
 	}
 	entry.Change++
 	sync.Source = object
