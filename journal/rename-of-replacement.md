@@ -3,5 +3,6 @@
 - **Case:** K24. **Found by** the differential test, seed 70993.
 - **Symptom:** the other handles of a replaced file saw the renamer's unfinished writes.
 - **Cause:** the save before a rename selects handles by their last known name.
-- **Open:** it should compare their inode with that of the source.
-- **Test:** `TestKnownBugRenameSavesFileThatHasLostTheSourceName`.
+- **Fix:** it compares their inode with that of the source.
+- **Cost:** one lookup before such a save.
+- **Test:** `TestRenameDoesNotSaveFileThatHasLostTheSourceName`.

@@ -3,11 +3,11 @@ package test
 import (
 	"testing"
 
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"github.com/stretchr/testify/require"
 )
 
-func TestKnownBugRenameSavesFileThatHasLostTheSourceName(t *testing.T) {
-	devclustertest.ExpectViolation(t, "K24", useSharedCluster(t).findViolation("old", `
+func TestRenameDoesNotSaveFileThatHasLostTheSourceName(t *testing.T) {
+	require.NoError(t, useSharedCluster(t).findViolation("old", `
 write_file(local + "doc", b"old")
 writer, reader = (os.open(local + "doc", os.O_RDWR) for _ in range(2))
 os.write(writer, b"n")

@@ -244,6 +244,13 @@ func (c *Client) saveBeforeRename(thread process.Thread, request *protocol.Renam
 				return err
 			}
 		}
+		if needsSave { // Another file can have taken the name.
+			current, err := c.LookupName(request.Source)
+			if err != nil {
+				return err
+			}
+			needsSave = current.Inode == changed.GetFileRef().Inode
+		}
 		if needsSave {
 			if err := changed.Sync(thread); err != nil {
 				return err

@@ -1,7 +1,6 @@
 package namespace_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,10 +8,9 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
-func TestKnownBugLockThroughAnotherNameOutlastsItsExpiryAfterAFailedRename(t *testing.T) {
+func TestLockThroughAnotherNameExpiresAfterAFailedRename(t *testing.T) {
 	s := newSimulation(t)
 	holder := s.addHost("h0")
 	file := holder.createFile(scan, "x")
@@ -22,9 +20,5 @@ func TestKnownBugLockThroughAnotherNameOutlastsItsExpiryAfterAFailedRename(t *te
 	require.NoError(t, holder.setLock(holder.openFile(request.Location), model.LockExclusive, 0, 1))
 	holder.createDirectory(root, "directory")
 	require.Error(t, holder.renameEntry(scan, locate(root, "directory")))
-	var violation error
-	if !s.expireLocks(root.Home(), holder.getLockActivity(root.Home())) {
-		violation = errors.New("the shard has kept the lock of a silent host")
-	}
-	devclustertest.ExpectViolation(t, "failed rename of a linked file", violation)
+	require.True(t, s.expireLocks(root.Home(), holder.getLockActivity(root.Home())))
 }

@@ -22,7 +22,7 @@ func receiveLocks(txn *statemachine.Txn, file model.FileRef, set *locks.Record) 
 // settleSentLocks deletes or restores the set that a rename from source left behind.
 func settleSentLocks(txn *statemachine.Txn, source model.FileRef, isRenamed bool) {
 	switch lockSet := locks.Load(txn, source.Inode); {
-	case lockSet == nil || lockSet.File != source:
+	case lockSet == nil || lockSet.File != source && (isRenamed || txn.ClusterVersion < 3): // The set can have another name of the file.
 	case isRenamed:
 		locks.Delete(txn, lockSet)
 	default:
