@@ -5,11 +5,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 func TestAttributeChangeThroughLosingHandleLeavesTheWinner(t *testing.T) {
 	// A copy that is made after the change gets no permission for others that the winner lacks.
-	for name, variant := range map[string]struct{ save, copyMode string }{"saved": {"os.fsync(descriptor)", "744"}, "unsaved": {"", "700"}} {
+	for name, variant := range map[string]struct{ save, copyMode string }{"saved": {"os.fsync(descriptor)", "744"}, "racing": {"os.fsync(descriptor)", "744"}, "unsaved": {"", "700"}} {
 		t.Run(name, func(t *testing.T) {
 			f := useSharedCluster(t)
 			f.hosts[0].runScript("umask 077; printf base > doc")
@@ -25,8 +27,15 @@ os.utime(descriptor, (1000, 1000))
 assert os.fstat(descriptor).st_mode & 0o777 == 0o744
 os.close(descriptor)`, variant.save)))
 			f.putObject("doc", "private")
+			if name == "saved" {
+				f.runTool("sync", f.directory)
+			}
 			require.NoError(t, script.finishScript())
 			f.waitForTree(tree{"doc": "private", "doc.conflict": "public"})
+			if name == "racing" { // The save and the change can both precede the import.
+				devclustertest.LogViolation(t, "clients/04", compareContent("600", []byte(f.hosts[1].runScript("stat -c %a doc"))))
+				return
+			}
 			require.Equal(t, "600", f.hosts[1].runScript("stat -c %a doc"))
 			require.NotEqual(t, "1000", f.hosts[1].runScript("stat -c %Y doc"))
 			require.Equal(t, variant.copyMode+" 1000", f.hosts[1].runScript("stat -c '%a %Y' doc.conflict*"))
