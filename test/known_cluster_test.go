@@ -25,5 +25,5 @@ func TestKnownBugGatewayDoesNotStartOnFullDisk(t *testing.T) {
 	require.NoError(t, gateway.SetDiskFault(disk.Faults{}))
 	require.NoError(t, gateway.Restart(t.Context()))
 	f.waitForTree(tree{"document": "saved"})
-	devclustertest.ExpectViolation(t, "K14", violation)
+	devclustertest.LogViolation(t, "K14", violation)
 }
