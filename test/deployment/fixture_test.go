@@ -52,14 +52,23 @@ type daemon struct {
 
 // newSite returns a site whose first gateway is running.
 func newSite(t *testing.T, initArguments ...string) (*site, *daemon) {
+	s := newEmptySite(t)
+	return s, s.startFirstGateway(initArguments...)
+}
+
+func newEmptySite(t *testing.T) *site {
 	t.Parallel()
 	s := &site{t: t, store: devclustertest.Start(t, devcluster.Config{Gateways: 1, Stores: 1})}
 	s.store.Gateways[0].Stop()
+	return s
+}
+
+func (s *site) startFirstGateway(initArguments ...string) *daemon {
 	s.operator = s.newMachine()
 	info := s.store.Info
 	s.operator.mustRun("", append([]string{"init", "--dir", s.operator.directory, "--advertise", s.operator.address, "--zone", s.getNextZone(), "--shards", "14",
 		"--bucket", info.Bucket, "--region", info.Region, "--s3-endpoint", info.S3Endpoint, "--queue-url", info.QueueURL}, initArguments...)...)
-	return s, s.operator.startDaemon("gateway")
+	return s.operator.startDaemon("gateway")
 }
 
 func (s *site) getNextZone() string {

@@ -15,16 +15,16 @@ func TestJoinedGatewayServesTheWebhookWithTheSameToken(t *testing.T) {
 	tokenFile := filepath.Join(t.TempDir(), "token")
 	require.NoError(t, os.WriteFile(tokenFile, []byte(token), 0o600))
 	// The machines of a site share one loopback address, so the first webhook listens on another.
-	listener, err := net.Listen("tcp", "127.0.0.2:0")
+	s := newEmptySite(t)
+	reserved, err := s.store.ReserveAddress("webhook")
 	require.NoError(t, err)
-	require.NoError(t, listener.Close())
-	s, _ := newSite(t, "--webhook-listen", listener.Addr().String(), "--webhook-token-file", tokenFile)
+	_, port, _ := net.SplitHostPort(reserved)
+	s.startFirstGateway("--webhook-listen", net.JoinHostPort("127.0.0.2", port), "--webhook-token-file", tokenFile)
 	s.waitUntilHealthy()
 	require.NoError(t, os.Remove(tokenFile))
 	joined, _ := s.addGateway()
 
 	host, _, _ := net.SplitHostPort(joined.address)
-	_, port, _ := net.SplitHostPort(listener.Addr().String())
 	postEvent := func(token string) (httpStatus int) {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+net.JoinHostPort(host, port), nil)
 		require.NoError(t, err)

@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const maxReservationAttempts = 5
+
 var localhost = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 
 // generateLoopbackIP returns the IP on which the nodes of a new cluster listen. Their addresses
@@ -24,11 +26,13 @@ func generateLoopbackIP() netip.Addr {
 func (c *Cluster) ReserveAddress(name string) (string, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if address, err := c.reservePort(name, localhost); err == nil {
-		return address, nil
+	address, err := c.reservePort(name, localhost)
+	// Another cluster can lock a port between its assignment by the kernel and lockAddress.
+	for attempt := 0; err != nil && attempt < maxReservationAttempts; attempt++ {
+		delete(c.state.Ports, name)
+		address, err = c.reservePort(name, localhost)
 	}
-	delete(c.state.Ports, name)
-	return c.reservePort(name, localhost)
+	return address, err
 }
 
 // reserveNodeAddress waits for the port: after `dev` was killed, its nodes may still be exiting.
@@ -63,7 +67,27 @@ func (c *Cluster) reservePort(name string, ip netip.Addr) (_ string, err error) 
 	if err != nil {
 		return "", fmt.Errorf("get the port of %s: %w", name, err)
 	}
-	c.reservedSockets = append(c.reservedSockets, socket)
-	c.state.Ports[name] = bound.(*unix.SockaddrInet4).Port
-	return fmt.Sprintf("%s:%d", ip, c.state.Ports[name]), nil
+	port := bound.(*unix.SockaddrInet4).Port
+	address := fmt.Sprintf("%s:%d", ip, port)
+	lock, err := lockAddress(address)
+	if err != nil {
+		return "", fmt.Errorf("reserve %s for %s: %w", address, name, err)
+	}
+	c.reservedSockets = append(c.reservedSockets, socket, lock)
+	c.state.Ports[name] = port
+	return address, nil
+}
+
+// lockAddress returns an abstract Unix socket that is named after address, or EADDRINUSE. SO_REUSEADDR alone would
+// let a cluster bind the port of its previous run while another cluster has reserved it.
+func lockAddress(address string) (int, error) {
+	socket, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	if err := unix.Bind(socket, &unix.SockaddrUnix{Name: "@duplexfs-dev/" + address}); err != nil {
+		unix.Close(socket)
+		return 0, err
+	}
+	return socket, nil
 }
