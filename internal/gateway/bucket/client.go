@@ -156,7 +156,7 @@ func (c *Client) Close() {
 
 // newRequest returns a request for the object at key.
 func (c *Client) newRequest(operation *operation, key string) *request {
-	return &request{operation: operation, subject: key, path: c.bucketPath + "/" + c.config.Prefix + key}
+	return &request{operation: operation, subject: key, path: c.bucketPath + "/" + c.config.Prefix + key, refusal: c.checkLiteralKey(operation, key)}
 }
 
 // newBucketRequest returns a request for the bucket itself.

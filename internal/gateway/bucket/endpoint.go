@@ -73,6 +73,9 @@ func newEndpoint(address *url.URL, service string, config Config) (*endpoint, er
 
 // send returns a successful response or an *Error.
 func (e *endpoint) send(ctx context.Context, request *request) (*response, error) {
+	if request.refusal != nil {
+		return nil, request.refusal
+	}
 	if request.operation.createsVersion {
 		return e.sendOnce(ctx, request, writeTimeout)
 	}

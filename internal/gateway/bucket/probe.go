@@ -42,10 +42,12 @@ type Capabilities struct {
 	UploadsRankByStart bool
 	// CopiesEncryptedParts means that UploadPartCopy gives the right bytes with server-side encryption.
 	CopiesEncryptedParts bool
+	// LiteralKeys is false for a store that takes a key for a path, with a backslash as a separator.
+	LiteralKeys bool
 }
 
 // allCapabilities are those of Amazon S3, which a Client without Config.RequireProbe assumes.
-var allCapabilities = Capabilities{true, true, true, true, true, true, true, true, true}
+var allCapabilities = Capabilities{true, true, true, true, true, true, true, true, true, true}
 
 // GetCapabilities returns the result of Probe. While a required probe is outstanding or versioning is
 // suspended, it and every write also return status.Unavailable.
@@ -120,6 +122,7 @@ func (p *prober) findCapabilities(ctx context.Context) (found Capabilities, err 
 	}
 	for result, test := range map[*bool]func(context.Context) (bool, error){
 		&found.HeadCountsTags: p.isTagCountReported, &found.FlatKeys: p.hasFlatKeys, &found.UploadsRankByStart: p.ranksUploadsByStart,
+		&found.LiteralKeys: p.hasLiteralKeys,
 	} {
 		if *result, err = retryTest(ctx, func() (bool, error) { return test(ctx) }); err != nil {
 			return found, err

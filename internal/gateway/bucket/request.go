@@ -89,6 +89,8 @@ type request struct {
 	extraTimeout time.Duration
 	// collapsesAllSpaces selects the canonical form of header values that MinIO signs.
 	collapsesAllSpaces bool
+	// refusal, if not nil, is the result of the request, which is not sent.
+	refusal error
 }
 
 // addQuery adds a parameter unless value is empty.
