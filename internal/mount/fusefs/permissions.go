@@ -37,17 +37,11 @@ func (n *node) isCheckedByKernel(attributes model.Attributes) bool {
 
 // mayAccess is the kernel's permission check of a regular file for the caller of header.
 func (fs *fileSystem) mayAccess(header *fuse.InHeader, attributes model.Attributes, mask uint32) bool {
-	caller, thread := fs.getCaller(header), getThread(header)
-	if fs.isSquashed(header) {
-		return isPermitted(caller, attributes, mask)
+	if fs.client.IsRootSquashed() {
+		return fs.isPermittedByMode(header, attributes, mask)
 	}
-	if caller.Uid == 0 || isEvidentlyPermitted(caller, attributes, mask) {
-		return true
-	}
-	if thread.IsInGroup(attributes.GID) {
-		caller.Gid = attributes.GID
-	}
-	return isPermitted(caller, attributes, mask) || thread.IsCapable(unix.CAP_DAC_OVERRIDE, attributes.UID, attributes.GID) ||
+	thread := getThread(header)
+	return header.Uid == 0 || fs.isPermittedByMode(header, attributes, mask) || thread.IsCapable(unix.CAP_DAC_OVERRIDE, attributes.UID, attributes.GID) ||
 		mask == fuse.R_OK && thread.IsCapable(unix.CAP_DAC_READ_SEARCH, attributes.UID, attributes.GID)
 }
 
