@@ -16,7 +16,11 @@ type AwaitNameRequest struct {
 }
 
 // RestorePrefixRequest names the directory with Prefix ("a/b/").
-type RestorePrefixRequest struct{ Prefix string }
+type RestorePrefixRequest struct {
+	Prefix string
+	// Permissions, if not nil, are those that the directory had.
+	Permissions *model.Attributes
+}
 
 // LinkRequest gives File the additional name Location, which must be in the same directory.
 type LinkRequest struct {

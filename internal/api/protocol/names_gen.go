@@ -165,11 +165,20 @@ func (z *LinkRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z RestorePrefixRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *RestorePrefixRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Prefix)
+	if z.Permissions == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Permissions.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Permissions")
+			return
+		}
+	}
 	return
 }
 
@@ -190,6 +199,25 @@ func (z *RestorePrefixRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Permissions = nil
+		} else {
+			if z.Permissions == nil {
+				z.Permissions = new(model.Attributes)
+			}
+			bts, err = z.Permissions.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Permissions")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -203,7 +231,12 @@ func (z *RestorePrefixRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z RestorePrefixRequest) Msgsize() (s int) {
+func (z *RestorePrefixRequest) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Prefix)
+	if z.Permissions == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Permissions.Msgsize()
+	}
 	return
 }

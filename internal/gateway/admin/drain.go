@@ -10,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
 const (
@@ -23,6 +24,16 @@ var stuckWorkMethod = rpc.NewMethod[stuckWorkRequest, stuckWork](736, "admin.cou
 // Drain returns once the bucket has every saved change and the conflict copy of every race with one, and
 // reports the number of remaining keys meanwhile. It fails if only stuck keys remain. Hosts that keep writing delay it.
 func (c *Client) Drain(ctx context.Context, reportRemaining func(keyCount uint64)) (*Status, error) {
+	if _, err := c.awaitExports(ctx, reportRemaining); err != nil {
+		return nil, err
+	}
+	if _, err := callGateway(ctx, c, "", storePermissionsMethod, &wire.Empty{}); err != nil {
+		return nil, fmt.Errorf("store the permissions that objects lack: %w", err)
+	}
+	return c.awaitExports(ctx, reportRemaining)
+}
+
+func (c *Client) awaitExports(ctx context.Context, reportRemaining func(keyCount uint64)) (*Status, error) {
 	var current *Status
 	var stuck stuckWork
 	var stepStart time.Duration

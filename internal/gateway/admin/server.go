@@ -70,6 +70,7 @@ func (s *Server) Register() {
 	rpc.Handle(mux, directoryPathMethod, allowedRoles|pki.RoleHost, s.serveDirectoryPath)
 	rpc.Handle(mux, historyMethod, allowedRoles, s.serveHistory)
 	rpc.Handle(mux, restoreMethod, allowedRoles, s.serveRestore)
+	rpc.Handle(mux, storePermissionsMethod, allowedRoles, s.serveStorePermissions)
 	rpc.Handle(mux, loadMethod, allowedRoles, s.serveLoad)
 	rpc.Handle(mux, stuckWorkMethod, allowedRoles, s.serveStuckWork)
 	rpc.Handle(mux, recoveryMethod, allowedRoles, s.serveRecovery)

@@ -32,8 +32,8 @@ func (s *Server) readExtent(ctx context.Context, conn *rpc.Conn, request *protoc
 	return &protocol.Bytes{Data: data}, err
 }
 
-// authorizeObject permits an object inside the host's prefix, or one that file refers to because it
-// was moved there and is not exported yet. object may be nil.
+// authorizeObject permits an object inside the host's prefix, or one that file refers or last referred to
+// because it was moved there. object may be nil.
 func (s *Server) authorizeObject(ctx context.Context, identity pki.Identity, file model.FileRef, object *model.ObjectRef) error {
 	if object == nil || strings.HasPrefix(object.Key, identity.Prefix) {
 		return nil
@@ -43,7 +43,7 @@ func (s *Server) authorizeObject(ctx context.Context, identity pki.Identity, fil
 	}
 	query := &namespace.FileQuery{Origin: makeOrigin(identity), File: file}
 	result, err := namespace.FindFile(ctx, s.Node, query)
-	if err != nil {
+	if err != nil || result.MovedObject == namespace.HashObject(object) {
 		return err
 	}
 	if !slices.ContainsFunc(result.Reply.Snapshot.Extents, func(extent model.Extent) bool { return extent.Object != nil && *extent.Object == *object }) {

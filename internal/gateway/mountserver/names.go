@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"strings"
+	"syscall"
 	"unicode/utf8"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
@@ -33,7 +34,15 @@ func (c *call) restorePrefix(ctx context.Context, request *protocol.RestorePrefi
 	if err := cmp.Or(checkWritable(c.identity), origin.CheckPrefix(prefix)); err != nil {
 		return nil, err
 	}
-	return nil, c.Syncer.RestorePrefix(ctx, prefix)
+	if request.Permissions == nil {
+		return nil, c.Syncer.RestorePrefix(ctx, prefix)
+	}
+	// A directory of root stays root's on a squashed host, which must neither gain it nor pass on its group.
+	permissions := request.Permissions.GetPermissions()
+	if permissions.Mode &= 0o7777; c.identity.RootSquash && permissions.GID == 0 {
+		permissions.Mode &^= syscall.S_ISGID
+	}
+	return nil, c.Syncer.RestoreDirectory(ctx, prefix, permissions)
 }
 
 func (c *call) linkFile(ctx context.Context, request *protocol.LinkRequest) (*protocol.FileReply, error) {

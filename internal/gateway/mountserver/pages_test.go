@@ -192,3 +192,5 @@ func TestRemovalReleasesOnePageAndLeasesTheNext(t *testing.T) {
 		require.Equal(t, expected, page.Entries)
 	}
 }
+
+func (*fakeSyncer) ReadRootPermissions(context.Context) (*model.Attributes, error) { return nil, nil }

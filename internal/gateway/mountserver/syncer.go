@@ -38,6 +38,11 @@ type Syncer interface {
 	AwaitName(ctx context.Context, request *protocol.AwaitNameRequest) error
 	// RestorePrefix creates the implicit directories that are missing on the path to prefix.
 	RestorePrefix(ctx context.Context, prefix string) error
+	// RestoreDirectory is RestorePrefix, but the last directory gets permissions if it is missing.
+	RestoreDirectory(ctx context.Context, prefix string, permissions model.Attributes) error
+	// ReadRootPermissions returns what StoreRootPermissions last wrote to the bucket, or nil.
+	ReadRootPermissions(ctx context.Context) (*model.Attributes, error)
+	StoreRootPermissions(ctx context.Context) error
 	// Admit waits while shard, which this node leads, has no contact with the bucket.
 	Admit(ctx context.Context, shard statemachine.ShardID) error
 	// AdmitExport is Admit for a change of a file of fileSize bytes. It also waits while the export

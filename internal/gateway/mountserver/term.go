@@ -72,7 +72,7 @@ func (s *Server) loadTerm(ctx context.Context, t *term) error {
 		return err
 	}
 	if t.leader.Shard == model.RootDirectory.Home() {
-		if _, err := namespace.CreateRoot.Call(ctx, t.leader, t.leader.Shard, &s.Root); err != nil {
+		if err := s.createRoot(ctx, t.leader); err != nil {
 			return err
 		}
 	}

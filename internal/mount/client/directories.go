@@ -14,12 +14,13 @@ import (
 
 // IsPruned reports whether a directory is gone because its last key was deleted, as opposed to
 // renamed or removed by a file program. The gateways forget a removal with its forwarding record.
-func (c *Client) IsPruned(directory model.FileRef) (bool, error) {
+// With isRoot any removal counts, because the programs on a mount cannot reach its root by a new lookup.
+func (c *Client) IsPruned(directory model.FileRef, isRoot bool) (bool, error) {
 	_, err := c.GetStat(directory)
 	if !status.Is(err, status.NotFound) {
 		return false, err
 	}
-	if remover := status.GetDetail(err); remover != 0 {
+	if remover := status.GetDetail(err); remover != 0 && !isRoot {
 		return false, nil
 	}
 	if _, err = c.ReadDirectory(&protocol.ReadDirectoryRequest{Directory: directory.Inode, Limit: 1}); status.Is(err, status.Stale) {
@@ -33,7 +34,8 @@ func (c *Client) IsPruned(directory model.FileRef) (bool, error) {
 func (c *Client) ResolveRoot(creates bool) (model.Location, model.Stat, error) {
 	names := splitPath(c.subdirectory)
 	if creates && len(names) > 0 {
-		if _, err := call(c.getContext(), c, mountrpc.RestorePrefix, &protocol.RestorePrefixRequest{Prefix: keymap.DecodePrefix(names)}); err != nil {
+		request := &protocol.RestorePrefixRequest{Prefix: keymap.DecodePrefix(names), Permissions: c.getRootPermissions()}
+		if _, err := call(c.getContext(), c, mountrpc.RestorePrefix, request); err != nil {
 			return model.Location{}, model.Stat{}, err
 		}
 	}
@@ -59,6 +61,16 @@ func (c *Client) ResolveRoot(creates bool) (model.Location, model.Stat, error) {
 		c.root.Store(&root)
 	}
 	return root.Location, stat, err
+}
+
+// getRootPermissions returns the last known permissions of the Root, or nil.
+func (c *Client) getRootPermissions() *model.Attributes {
+	if frontEnd := c.frontEnd.Load(); frontEnd != nil {
+		if location, attributes, _ := (*frontEnd).DescribeDirectory(c.Root().Inode); location != (model.Location{}) {
+			return &attributes
+		}
+	}
+	return nil
 }
 
 // restoreDirectory returns the directory at the last known path of lost, and creates it if necessary.

@@ -131,7 +131,7 @@ func (h *Handle) submitDraft(ctx context.Context, completeRequest func(*protocol
 		if copyDirectory != 0 {
 			request.File.Location.Directory, request.Unlock, request.IgnoresForwarding = copyDirectory, nil, true
 		}
-		if copyDirectory == h.client.Root().Inode { // the lost directories no longer protect the content
+		if copyDirectory != 0 { // the lost directories no longer protect the content
 			request.Mask, request.Attributes.Mode = request.Mask|protocol.SetMode, 0o600
 		}
 		switch err := h.sendSave(ctx, request); {
@@ -153,7 +153,7 @@ func (h *Handle) submitDraft(ctx context.Context, completeRequest func(*protocol
 			} else if restoreCount++; err != nil || restoreCount > maxRestoreCount {
 				copyDirectory = h.client.Root().Inode
 			}
-		case status.Is(err, status.DataLoss) && needsBase:
+		case (status.Is(err, status.DataLoss) || status.Is(err, status.PermissionDenied)) && needsBase:
 			h.salvageWrites(ctx, request, err)
 			return nil, err
 		case err != nil:

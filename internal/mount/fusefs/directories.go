@@ -87,7 +87,7 @@ func (fs *fileSystem) followDirectory(id uint64, creator *fuse.InHeader) error {
 		return nil
 	}
 	fs.client.DropDirectory(lost.getRef())
-	isPruned, err := fs.client.IsPruned(lost.getRef())
+	isPruned, err := fs.client.IsPruned(lost.getRef(), id == fuse.FUSE_ROOT_ID)
 	if !isPruned {
 		return err
 	}

@@ -114,11 +114,20 @@ func (e *Engine) findFinalDefaults(ctx context.Context, id model.InodeID) (defau
 // setImportAttributes sets the kind and the attributes of the import of object.
 func (e *Engine) setImportAttributes(ctx context.Context, request *keytable.Import, object *bucket.Object) (err error) {
 	defaults, isFinal := e.Defaults, true
+	var directory model.Stat
 	if request.Missing = object.Metadata.FindMissingAttributes(); request.Missing&protocol.SetPermissions != 0 {
 		prefix, _ := keymap.SplitKey(object.Key)
-		defaults, isFinal, err = e.findDefaults(ctx, prefix, e.LookupName)
+		defaults, isFinal, err = e.findDefaults(ctx, prefix, func(ctx context.Context, location model.Location) (_ model.Stat, err error) {
+			directory, err = e.LookupName(ctx, location)
+			return directory, err
+		})
 	}
 	request.Kind, request.Attributes = defaults.getAttributes(object)
+	if err == nil && isMarker(object) && object.Refusal == nil && directory.PermissionSource == model.PermissionsInherited {
+		var metadata *namespace.Metadata
+		metadata, err = e.readMarkerAttributes(ctx, object, defaults)
+		request.Attributes, request.Missing = metadata.Attributes, metadata.Missing
+	}
 	request.NeedsMetadata, request.IsUnreadable = !isFinal, object.Refusal != nil
 	if request.IsUnreadable && request.Mode.IsRecovery() { // a conflict copy does not read its metadata again
 		request.Attributes.Mode, request.Missing, request.IsUnreadable = 0, request.Missing&^protocol.SetMode, false
@@ -158,7 +167,10 @@ func (e *Engine) setMetadata(ctx context.Context, entries []bucketsync.EntrySumm
 		*metadata = defaults.makeMetadata(&entries[index], objects[index])
 		needsDefaults := metadata.Missing&protocol.SetPermissions != 0 && !entries[index].Sync.KeepsPermissions
 		metadata.IsUnreadable = objects[index] != nil && objects[index].Refusal != nil || needsDefaults && !isFinal
-		if objects[index] == nil || metadata.IsUnreadable || !entries[index].Sync.HasUnreadPredecessor {
+		if objects[index] == nil || metadata.IsUnreadable {
+			return nil
+		}
+		if isPlainMarker := needsDefaults && isMarker(objects[index]); !isPlainMarker && !entries[index].Sync.HasUnreadPredecessor {
 			return nil
 		}
 		return e.inheritFromPredecessors(ctx, metadata, cmp.Or(entries[index].Sync.ImportedSource, &objects[index].ObjectRef))

@@ -83,9 +83,14 @@ func (e *Engine) addSubdirectory(ctx context.Context, parent model.InodeID, pref
 		}
 		if marker != nil && marker.Refusal != nil {
 			subdirectory.NeedsMetadata = true
-		} else if marker != nil && isMarker(marker) && ^marker.Metadata.FindMissingAttributes()&protocol.SetPermissions != 0 {
-			_, attributes := defaults.getAttributes(marker)
-			subdirectory.Attributes, subdirectory.HasOwnPermissions = &attributes, true
+		} else if marker != nil && isMarker(marker) {
+			metadata, err := e.readMarkerAttributes(ctx, marker, defaults)
+			if err != nil {
+				return 0, err
+			}
+			if ^metadata.Missing&protocol.SetPermissions != 0 {
+				subdirectory.Attributes, subdirectory.HasOwnPermissions = &metadata.Attributes, true
+			}
 		}
 	}
 	ids, err := e.addSubdirectories(ctx, []bucketsync.Subdirectory{subdirectory}, fromListing)

@@ -60,7 +60,7 @@ func (e *Engine) inheritFromPredecessors(ctx context.Context, metadata *namespac
 	for start, end := 0, 0; end < len(versions); start = end {
 		if start == maxPredecessorCount {
 			slog.Warn("object has too many versions without permissions, so its mode is restricted", "key", object.Key, "version_count", start)
-			missing.Copy(&metadata.Attributes, &model.Attributes{})
+			supplyPermissions(metadata, missing, &model.Attributes{})
 			break
 		}
 		end = min(2*start+1, start+predecessorConcurrency, len(versions), maxPredecessorCount)
@@ -78,6 +78,19 @@ func (e *Engine) inheritFromPredecessors(ctx context.Context, metadata *namespac
 	return nil
 }
 
+// readMarkerAttributes returns the attributes that marker gives its directory, with the permissions of the
+// markers that it has replaced. defaults supplies those that none of them stores.
+func (e *Engine) readMarkerAttributes(ctx context.Context, marker *bucket.Object, defaults Defaults) (*namespace.Metadata, error) {
+	metadata := &namespace.Metadata{Missing: marker.Metadata.FindMissingAttributes()}
+	metadata.Kind, metadata.Attributes = defaults.getAttributes(marker)
+	return metadata, e.inheritFromPredecessors(ctx, metadata, &marker.ObjectRef)
+}
+
+func supplyPermissions(metadata *namespace.Metadata, mask protocol.AttributeMask, source *model.Attributes) {
+	mask.Copy(&metadata.Attributes, source)
+	metadata.Missing &^= mask
+}
+
 // copyPermissions takes each attribute in missing from the first of predecessors that stores it, skipping
 // nil elements. It returns the attributes that an older version can still supply.
 func (e *Engine) copyPermissions(metadata *namespace.Metadata, missing protocol.AttributeMask, predecessors []*bucket.Object) protocol.AttributeMask {
@@ -87,7 +100,7 @@ func (e *Engine) copyPermissions(metadata *namespace.Metadata, missing protocol.
 		}
 		if status.Is(predecessor.Refusal, status.PermissionDenied) {
 			slog.Warn("the store withholds an earlier version that can have the permissions of an object, so its mode is restricted", "key", predecessor.Key)
-			missing.Copy(&metadata.Attributes, &model.Attributes{})
+			supplyPermissions(metadata, missing, &model.Attributes{})
 			return 0
 		}
 		kind, attributes := e.Defaults.getAttributes(predecessor)
@@ -95,7 +108,7 @@ func (e *Engine) copyPermissions(metadata *namespace.Metadata, missing protocol.
 			return 0
 		}
 		stored := missing &^ predecessor.Metadata.FindMissingAttributes()
-		stored.Copy(&metadata.Attributes, &attributes)
+		supplyPermissions(metadata, stored, &attributes)
 		missing &^= stored
 	}
 	return missing

@@ -76,12 +76,15 @@ func preserveUnexportedContent(txn *statemachine.Txn, directory *namespace.Direc
 
 // replaceContent gives entry, or a new entry if that is nil, the imported version. The caller stores it.
 func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, location model.Location, entry *namespace.Entry, request *keytable.Import) *namespace.Entry {
-	attributes := resolveImportedAttributes(txn, directory, location, entry, request)
+	attributes, hasPrevious := resolveImportedAttributes(txn, directory, location, entry, request)
+	// The file that the version replaces has left with its directory, so only the bucket has its permissions.
+	replacesMovedFile := entry == nil && !hasPrevious && request.Previous != "" && request.Missing&protocol.SetPermissions != 0 &&
+		!request.Mode.IsRecovery() && txn.ClusterVersion >= 3
 	if entry != nil && entry.Stat.Kind != request.Kind { // an inode never changes its kind
 		namespace.DestroyEntry(txn, entry)
 		entry = nil
 	}
-	wasVisible, hasUnreadPredecessor := entry.IsVisible(), mayReplaceUnreadObject(directory, entry, request)
+	wasVisible, hasUnreadPredecessor := entry.IsVisible(), replacesMovedFile || mayReplaceUnreadObject(directory, entry, request)
 	keepsPermissions := wasVisible && (!entry.NeedsMetadata || entry.Sync.KeepsPermissions) || attributes.GetPermissions() != request.Attributes.GetPermissions()
 	isRevived := entry != nil && !wasVisible
 	if entry == nil {
@@ -143,7 +146,7 @@ func recoverVersion(txn *statemachine.Txn, directory *namespace.Directory, locat
 		namespace.CommitChange(txn, directory, replaceContent(txn, directory, location, entry, request), namespace.BucketAuthor)
 		return
 	}
-	attributes := resolveImportedAttributes(txn, directory, location, entry, request)
+	attributes, _ := resolveImportedAttributes(txn, directory, location, entry, request)
 	preserve := namespace.PreserveShadowedVersion
 	if request.Mode == keytable.ImportUnseen {
 		preserve = namespace.PreserveUnseenVersion
@@ -152,8 +155,8 @@ func recoverVersion(txn *statemachine.Txn, directory *namespace.Directory, locat
 }
 
 // resolveImportedAttributes returns the attributes that request gives to the name at location.
-// replaced is the entry there, or nil.
-func resolveImportedAttributes(txn *statemachine.Txn, directory *namespace.Directory, location model.Location, replaced *namespace.Entry, request *keytable.Import) model.Attributes {
+// replaced is the entry there, or nil. hasPrevious reports whether those of the name's previous file are known.
+func resolveImportedAttributes(txn *statemachine.Txn, directory *namespace.Directory, location model.Location, replaced *namespace.Entry, request *keytable.Import) (_ model.Attributes, hasPrevious bool) {
 	var previous *model.Attributes
 	if replaced != nil && replaced.Stat.Kind == request.Kind && (!replaced.NeedsMetadata || replaced.Sync.KeepsPermissions) {
 		previous = &replaced.Stat.Attributes
@@ -175,7 +178,7 @@ func resolveImportedAttributes(txn *statemachine.Txn, directory *namespace.Direc
 	case directory.Listed && request.Missing&protocol.SetModifyTime != 0:
 		attributes.ModifyTime = txn.Time
 	}
-	return attributes
+	return attributes, previous != nil
 }
 
 func inheritsPermissions(request *keytable.Import) bool {

@@ -77,7 +77,7 @@ func applyMarkerAttributes(txn *statemachine.Txn, marker *namespace.Metadata) {
 	}
 }
 
-// maxCorrectionVisits bounds the work for one directory.
+// maxCorrectionVisits bounded the work for one directory before cluster version 3.
 const maxCorrectionVisits = 4096
 
 func applyCorrection(txn *statemachine.Txn, correction *namespace.Correction) {
@@ -88,14 +88,17 @@ func applyCorrection(txn *statemachine.Txn, correction *namespace.Correction) {
 	directory.Correction, correction.ApplyTime = correction, txn.Time
 	namespace.PutDirectory(txn, directory)
 	var entries []*namespace.Entry
+	visitCount := 0
 	namespace.ScanEntries(txn, directory.ID, "", func(location model.Location, value []byte) bool {
-		entries = append(entries, namespace.DecodeEntry(location, value))
-		return len(entries) < maxCorrectionVisits
+		if stat := namespace.DecodeEntryHeader(value).Stat; stat.PermissionSource == model.PermissionsInherited && stat.ChangeTime >= correction.WriteTime {
+			entries = append(entries, namespace.DecodeEntry(location, value))
+		}
+		visitCount++
+		return visitCount < maxCorrectionVisits || txn.ClusterVersion >= 3
 	})
 	for _, entry := range entries {
 		stat := &entry.Stat
-		if stat.PermissionSource != model.PermissionsInherited || entry.Sync.Host != "" || stat.ChangeTime < correction.WriteTime ||
-			!correction.CorrectPermissions(stat.Kind, &stat.Attributes) {
+		if entry.Sync.Host != "" || !correction.CorrectPermissions(stat.Kind, &stat.Attributes) {
 			continue
 		}
 		if namespace.PutEntry(txn, entry); entry.IsDirectory() {

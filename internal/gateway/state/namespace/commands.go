@@ -100,12 +100,16 @@ type Result struct {
 	// Prefix and SourcePrefix are those of Reply.Location and of the source of a rename, for the audit log.
 	Prefix       string
 	SourcePrefix string
+	// MovedObject is that of the entry.
+	MovedObject uint64
 }
 
 // RootSettings is the request of CreateRoot.
 type RootSettings struct {
 	Attributes model.Attributes
 	KeyLimit   int
+	// HasOwnPermissions means that Attributes are not the defaults, but those of an earlier cluster.
+	HasOwnPermissions bool
 }
 
 // Reclamation is the request and the response of Reclaim.

@@ -1462,8 +1462,8 @@ func (z *RenameQueue) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendUint32(o, z.NextAttempt)
@@ -1495,6 +1495,7 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Prefix)
 	o = msgp.AppendString(o, z.SourcePrefix)
+	o = msgp.AppendUint64(o, z.MovedObject)
 	return
 }
 
@@ -1625,6 +1626,14 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MovedObject, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MovedObject")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1651,21 +1660,22 @@ func (z *Result) Msgsize() (s int) {
 	} else {
 		s += z.Unordered.Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.SourcePrefix)
+	s += msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.SourcePrefix) + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *RootSettings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Attributes.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attributes")
 		return
 	}
 	o = msgp.AppendInt(o, z.KeyLimit)
+	o = msgp.AppendBool(o, z.HasOwnPermissions)
 	return
 }
 
@@ -1694,6 +1704,14 @@ func (z *RootSettings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasOwnPermissions, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasOwnPermissions")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1708,7 +1726,7 @@ func (z *RootSettings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RootSettings) Msgsize() (s int) {
-	s = 1 + z.Attributes.Msgsize() + msgp.IntSize
+	s = 1 + z.Attributes.Msgsize() + msgp.IntSize + msgp.BoolSize
 	return
 }
 

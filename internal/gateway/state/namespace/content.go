@@ -14,6 +14,9 @@ func setExtents(txn *statemachine.Txn, entry *Entry, extents model.Extents) {
 	for _, ref := range subtractChunks(entry.Extents, extents) {
 		chunkref.Release(txn, ref)
 	}
+	if txn.ClusterVersion >= 3 {
+		entry.recordMovedObject(extents)
+	}
 	entry.Extents = extents
 }
 

@@ -89,7 +89,9 @@ func installDirectory(txn *statemachine.Txn, directory *Directory) {
 func createRoot(txn *statemachine.Txn, settings *RootSettings) (*wire.Empty, error) {
 	if LoadEntry(txn, model.RootRef.Location) == nil {
 		stat := model.Stat{Inode: model.RootDirectory, Kind: model.KindDirectory, Attributes: settings.Attributes, ChangeTime: txn.Time}
-		stat.PermissionSource = model.PermissionsInherited
+		if !settings.HasOwnPermissions {
+			stat.PermissionSource = model.PermissionsInherited
+		}
 		PutEntry(txn, &Entry{location: model.RootRef.Location, Stat: stat})
 		installDirectory(txn, &Directory{ID: model.RootDirectory, Location: model.RootRef.Location, KeyLimit: settings.KeyLimit})
 	}

@@ -138,6 +138,7 @@ func Register(registry *statemachine.Registry) {
 	SetLock.Handle(registry, applyOnce(setLock))
 
 	CreateRoot.Handle(registry, createRoot)
+	ExportPermissions.Handle(registry, exportPermissions)
 	AcquireLease.Handle(registry, acquireLease)
 	RefuseRenewals.Handle(registry, refuseRenewals)
 	ExpireLease.Handle(registry, expireLease)

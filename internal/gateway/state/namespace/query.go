@@ -13,7 +13,7 @@ import (
 func newContentResult(entry *Entry) *Result {
 	result := newResult(protocol.OutcomeApplied, entry)
 	result.Reply.Snapshot.Extents, result.Reply.HasExtents = entry.Extents, !entry.lacksExtents
-	result.Reply.ExtendedAttributes = entry.ExtendedAttributes
+	result.Reply.ExtendedAttributes, result.MovedObject = entry.ExtendedAttributes, entry.MovedObject
 	if provisional := entry.Provisional; provisional != nil && provisional.Size != entry.Stat.Size {
 		result.TruncationTime = provisional.Time
 	}

@@ -71,6 +71,8 @@ type Entry struct {
 	FirstStamp *Stamp
 	// FormerInode is the locked inode from which SeparateName has taken this name, or 0. See link_locks.go.
 	FormerInode model.InodeID
+	// MovedObject identifies the version in another directory that the content last referred to. Open handles can still need it.
+	MovedObject uint64
 
 	location model.Location
 	// stored is that of the record in the state, or zero.

@@ -313,8 +313,8 @@ func (z *Displacement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 24
-	o = append(o, 0xdc, 0x0, 0x18)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o, err = z.Stat.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stat")
@@ -452,6 +452,7 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "FormerInode")
 		return
 	}
+	o = msgp.AppendUint64(o, z.MovedObject)
 	return
 }
 
@@ -823,6 +824,14 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MovedObject, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MovedObject")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -885,7 +894,7 @@ func (z *Entry) Msgsize() (s int) {
 	} else {
 		s += z.FirstStamp.Msgsize()
 	}
-	s += z.FormerInode.Msgsize()
+	s += z.FormerInode.Msgsize() + msgp.Uint64Size
 	return
 }
 

@@ -1,0 +1,62 @@
+package test
+
+import (
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+)
+
+// startSuccessorCluster kills the gateways, and gives f a host of a new cluster on the same bucket.
+func (f *fixture) startSuccessorCluster() {
+	for _, gateway := range f.cluster.Gateways {
+		gateway.Kill()
+	}
+	info := &f.cluster.Info
+	store := &devcluster.ExternalStore{Endpoint: info.S3Endpoint, Region: "us-east-1", Bucket: info.Bucket, AccessKey: info.AccessKey, SecretKey: info.SecretKey}
+	successor := devclustertest.Start(f.t, devcluster.Config{Gateways: 1, Hosts: 1, ExternalStore: store, GatewayArgs: longLease})
+	f.hosts = []*process{f.startProcessOnMount(successor.Info.Mounts[0].Path)}
+}
+
+// overwritePrivateFile leaves a 1001:1001 0600 file whose permissions no version stores.
+func (f *fixture) overwritePrivateFile(name string) {
+	f.hosts[0].runScript("echo -n old > " + name + "; chown 1001:1001 " + name + "; chmod 600 " + name)
+	f.runTool("drain")
+	versions, err := f.bucket.ListVersions(f.t.Context())
+	require.NoError(f.t, err)
+	f.importObject(name, "newer")
+	for _, version := range versions[name] {
+		_, err := f.bucket.SDK.DeleteObject(f.t.Context(), &s3.DeleteObjectInput{Bucket: f.bucket.Bucket, Key: f.bucket.GetFullKey(name), VersionId: &version.ID})
+		require.NoError(f.t, err)
+	}
+}
+
+func TestNewClusterHasThePermissionsOfADrainedOne(t *testing.T) {
+	f := startSmallCluster(t)
+	f.overwritePrivateFile("overwritten")
+	f.hosts[0].runScript("chown 1000:2000 ..; chmod 750 ..; mkdir -m 700 inbox opened; chown 1001:1001 inbox opened; mkdir -m 755 closed")
+	for _, key := range []string{"inbox/claim/photo", "inbox/doc", "opened/doc", "closed/doc"} {
+		f.importObject(key, "body")
+	}
+	f.hosts[0].runScript("mv inbox/claim .; chmod 755 opened; chmod 700 closed")
+	f.runTool("drain")
+	versions := f.readAllVersions()
+	require.Len(t, versions["inbox/doc"], 1, "the object inherits the same permissions again")
+	require.Len(t, versions["closed/doc"], 1, "the object inherits narrower permissions")
+	f.startSuccessorCluster()
+	f.requirePermissions(map[string]string{
+		"..": "1000:2000 750", "overwritten": "1001:1001 600", "claim": "1001:1001 700", "claim/photo": "1001:1001 600",
+		"inbox/doc": "1001:1001 600", "opened/doc": "1001:1001 600",
+	})
+	f.hosts[0].requireContent("overwritten", "newer")
+}
+
+func TestKnownBugKeptPermissionsAreLostWithoutADrain(t *testing.T) {
+	f := startSmallCluster(t)
+	f.overwritePrivateFile("overwritten")
+	f.startSuccessorCluster()
+	devclustertest.ExpectViolation(t, "tools/10", compareContent("1001:1001 600", []byte(f.hosts[0].runScript("stat -c '%u:%g %a' overwritten"))))
+}
