@@ -58,7 +58,7 @@ func (p *peer) receiveHello(received *hello) error {
 		p.disk, p.incarnation, p.echo = received.Disk, received.Incarnation, 0
 		p.latency = latencyMeter{}
 	}
-	if slices.ContainsFunc(received.Witnesses, rt.identity.isContradictedBy) {
+	if slices.ContainsFunc(received.Witnesses, rt.identity.isContradictedBy) || rt.isMissingVoter(p.node) {
 		rt.retireDisk(p.node)
 	}
 	if rt.founding == nil && received.Founding != nil {

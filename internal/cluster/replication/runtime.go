@@ -64,6 +64,8 @@ type Config struct {
 	StateMachine StateMachine
 	// Witnesses is set if Directory can be an old copy. A replica without other members then awaits the hello of each of these nodes.
 	Witnesses []NodeID
+	// LaterVoters holds the voters of each group at a time after the last write to Directory, if they are known.
+	LaterVoters map[GroupID][]NodeID
 	// PollOldReads, if set, is disk.FS.PollOldReads.
 	PollOldReads func() bool
 

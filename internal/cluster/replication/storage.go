@@ -100,6 +100,7 @@ func isCorruption(err error) bool {
 func (s *storage) quarantine() error {
 	// The files are about to be replaced, so an error in closing them is irrelevant.
 	_ = s.closeFiles()
+	s.log, s.state = nil, nil
 	if err := s.fs.RemoveAll(s.directory + quarantineSuffix); err != nil {
 		return err
 	}
@@ -189,7 +190,6 @@ func (s *storage) closeFiles() (err error) {
 	if s.state != nil {
 		err = errors.Join(err, s.state.Close())
 	}
-	s.log, s.state = nil, nil
 	return err
 }
 

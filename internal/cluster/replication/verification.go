@@ -76,6 +76,17 @@ func (r *replica) listAwaitedWitnesses() []NodeID {
 	return slices.DeleteFunc(slices.Clone(r.runtime.config.Witnesses), func(node NodeID) bool { return r.runtime.getPeer(node).disk != 0 })
 }
 
+// isMissingVoter reports whether node is a later voter of a group whose replica knows no other member. This proves
+// that the disk is old even if node, whose own disk can be new, has no witness of it.
+func (rt *Runtime) isMissingVoter(node NodeID) bool {
+	for group, r := range rt.getReplicas() {
+		if len(r.remotes) == 0 && !r.verification.isComplete && !rt.isDiskTrusted && slices.Contains(rt.config.LaterVoters[group], node) {
+			return true
+		}
+	}
+	return false
+}
+
 func (r *replica) getPosition(index uint64) logPosition {
 	term, _ := r.log.Term(index) // the log always has its commit index and its last index
 	return logPosition{term, index}

@@ -44,8 +44,9 @@ type Node struct {
 	drainChecks   []func() int
 	healthChecks  []func(context.Context) error
 
-	// witnesses is replication.Config.Witnesses.
+	// witnesses and laterVoters are fields of replication.Config.
 	witnesses   []membership.NodeID
+	laterVoters map[statemachine.ShardID][]membership.NodeID
 	copyWarning sync.Once
 
 	// opened is closed once host is set.
@@ -157,6 +158,9 @@ func (n *Node) initializeRouter(ctx context.Context) error {
 			return err
 		}
 		if newer != nil {
+			if topology.Version > 0 { // A missing topology file does not prove that the replicas are old.
+				n.laterVoters = listVoters(newer)
+			}
 			topology, n.witnesses = newer, listOtherNodes(newer, config.ID)
 			slog.Warn("--data-dir is empty or older than the cluster's last known topology", "other_nodes", n.witnesses)
 		}
@@ -239,6 +243,7 @@ func (n *Node) Run(ctx context.Context) error {
 		Dial:         n.router.DialStream,
 		StateMachine: (*stateMachine)(n),
 		Witnesses:    n.witnesses,
+		LaterVoters:  n.laterVoters,
 		PollOldReads: n.fs.PollOldReads,
 	})
 	if err != nil {

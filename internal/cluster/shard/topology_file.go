@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -9,11 +10,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/google/renameio/v2"
 
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
@@ -24,6 +27,8 @@ const (
 	topologyFileName    = "topology"
 	topologyFileVersion = 1
 )
+
+const removedNodeTimeout = 5 * time.Second
 
 // SaveTopology records topology in the data directory of node id. A node that starts with a version
 // 0 Topology founds that cluster.
@@ -83,20 +88,54 @@ func (n *Node) findNewerTopology(ctx context.Context, stored *membership.Topolog
 		slog.Warn("ignoring the topology in --tls-dir", "error", err)
 		newest = stored
 	}
-	hasBeenAlone := len(stored.Members) == 1 && len(newest.Members) <= 1
-	if others := slices.DeleteFunc(slices.Clone(n.config.Join), func(address string) bool { return address == n.config.Advertise }); hasBeenAlone && len(others) > 0 {
-		slog.Warn("--data-dir knows no other node, so it can be an old copy: waiting for a node of --join", "addresses", others)
-		router := membership.NewRouter(others, n.credentials, n.Mux())
-		defer router.Close()
-		if err := router.Connect(ctx); err != nil {
+	if stored.GetMember(n.ID()) != nil && len(listOtherNodes(stored, n.ID()))+len(listOtherNodes(newest, n.ID())) == 0 {
+		fetched, err := n.fetchJoinTopology(ctx, stored)
+		if err != nil {
 			return nil, err
 		}
-		newest = router.Topology()
+		newest = cmp.Or(fetched, newest)
 	}
 	if newest.Version <= stored.Version || len(listOtherNodes(newest, n.ID())) == 0 {
 		return nil, nil
 	}
 	return newest, nil
+}
+
+// fetchJoinTopology waits for the Topology of a node of --join, and returns nil if there is none. The last node of
+// a cluster still names the removed nodes that it joined, so their addresses get only removedNodeTimeout to answer.
+func (n *Node) fetchJoinTopology(ctx context.Context, stored *membership.Topology) (*membership.Topology, error) {
+	addresses := slices.DeleteFunc(slices.Clone(n.config.Join), func(address string) bool { return address == n.config.Advertise })
+	if len(addresses) == 0 {
+		return nil, nil
+	}
+	slog.Warn("--data-dir knows no other node, so it can be an old copy: waiting for a node of --join", "addresses", addresses)
+	connectCtx := ctx
+	isUnknown := func(address string) bool {
+		return !slices.ContainsFunc(stored.Members, func(member membership.Member) bool { return member.Address == address })
+	}
+	if !slices.ContainsFunc(addresses, isUnknown) {
+		var cancel context.CancelFunc
+		connectCtx, cancel = context.WithTimeout(ctx, removedNodeTimeout)
+		defer cancel()
+	}
+	router := membership.NewRouter(addresses, n.credentials, n.Mux())
+	defer router.Close()
+	if err := router.Connect(connectCtx); err != nil {
+		if connectCtx.Err() != nil && ctx.Err() == nil {
+			return nil, nil
+		}
+		return nil, err
+	}
+	return router.Topology(), nil
+}
+
+// listVoters returns the voters of each shard.
+func listVoters(topology *membership.Topology) map[statemachine.ShardID][]membership.NodeID {
+	voters := map[statemachine.ShardID][]membership.NodeID{}
+	for shard, located := range topology.Shards {
+		voters[statemachine.ShardID(shard)] = located.Voters
+	}
+	return voters
 }
 
 func listOtherNodes(topology *membership.Topology, id membership.NodeID) []membership.NodeID {
