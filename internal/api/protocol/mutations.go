@@ -85,6 +85,8 @@ type SaveRequest struct {
 	Withdraw bool
 	// IgnoresForwarding follows status.Stale. It keeps the conflict copy in File.Location.Directory if File was renamed.
 	IgnoresForwarding bool
+	// LacksDirectory says that File.Location.Directory is the mount's root, because the file's directory cannot be restored.
+	LacksDirectory bool
 }
 
 // LastRead describes what the calling process last read under the name that it changes.

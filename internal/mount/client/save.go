@@ -133,6 +133,7 @@ func (h *Handle) submitDraft(ctx context.Context, completeRequest func(*protocol
 		}
 		if copyDirectory != 0 { // the lost directories no longer protect the content
 			request.Mask, request.Attributes.Mode = request.Mask|protocol.SetMode, 0o600
+			request.LacksDirectory = copyDirectory == h.client.Root().Inode
 		}
 		switch err := h.sendSave(ctx, request); {
 		case errors.Is(err, errLeaseReplaced):

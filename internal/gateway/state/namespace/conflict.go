@@ -22,6 +22,7 @@ const (
 	CauseObjectDelete    = "object-delete"
 	CauseShadowedVersion = "buried-version"
 	CauseUnseenObject    = "unseen-object"
+	CauseLostDirectory   = "lost-directory"
 )
 
 const (

@@ -304,6 +304,9 @@ func saveConflictCopy(txn *statemachine.Txn, command *SaveCommand, file *resolut
 	if cause == CauseFileRemoval && request.Append && request.Retained == request.BaseSize {
 		rebaseAppend(request, 0) // The remover has dealt with the earlier lines of the log.
 	}
+	if request.LacksDirectory {
+		cause = CauseLostDirectory
+	}
 	if err := includeBase(txn, request); err != nil {
 		return nil, err
 	}
