@@ -66,6 +66,8 @@ type Stat struct {
 	CreationRevision Revision
 	// UnmergeableRevision is the newest revision that is not a lock holder's write to the previous one.
 	UnmergeableRevision Revision
+	// FormerInode is the hard-linked inode from which an object write separated the name, or 0.
+	FormerInode InodeID
 }
 
 // Snapshot is one revision with its content.

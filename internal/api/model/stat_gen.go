@@ -259,8 +259,8 @@ func (z *Snapshot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Stat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
@@ -301,6 +301,11 @@ func (z *Stat) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.UnmergeableRevision.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "UnmergeableRevision")
+		return
+	}
+	o, err = z.FormerInode.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "FormerInode")
 		return
 	}
 	return
@@ -435,6 +440,14 @@ func (z *Stat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.FormerInode.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerInode")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -449,6 +462,6 @@ func (z *Stat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Stat) Msgsize() (s int) {
-	s = 1 + z.Inode.Msgsize() + msgp.Uint8Size + z.Attributes.Msgsize() + msgp.Int64Size + msgp.Uint64Size + z.Revision.Msgsize() + z.AppendBase.Msgsize() + z.ImportRevision.Msgsize() + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + z.CreationRevision.Msgsize() + z.UnmergeableRevision.Msgsize()
+	s = 1 + z.Inode.Msgsize() + msgp.Uint8Size + z.Attributes.Msgsize() + msgp.Int64Size + msgp.Uint64Size + z.Revision.Msgsize() + z.AppendBase.Msgsize() + z.ImportRevision.Msgsize() + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + z.CreationRevision.Msgsize() + z.UnmergeableRevision.Msgsize() + z.FormerInode.Msgsize()
 	return
 }

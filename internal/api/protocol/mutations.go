@@ -20,6 +20,7 @@ type CreateRequest struct {
 	// false for O_EXCL, where the name can serve as a lock.
 	Resumable bool
 	User      model.User
+	LastRead  LastRead
 }
 
 // SaveRequest publishes the changes that a handle made to revision Base.
@@ -93,6 +94,8 @@ type SaveRequest struct {
 type LastRead struct {
 	Exists      bool
 	ImportIndex uint64
+	// PathImportIndex is the ImportIndex of its last read at the same path, in any directory that had that path, or nil.
+	PathImportIndex *uint64
 }
 
 // AttributeMask selects fields of model.Attributes.
@@ -126,6 +129,8 @@ type SetAttributesRequest struct {
 	User       model.User
 	// RequiredOwner, if not 0, makes the request fail with status.PermissionDenied unless that user owns the file.
 	RequiredOwner model.User
+	// PathImportIndex, if set, changes no attribute. It is the LastRead.PathImportIndex of the path that a directory rename will give File.
+	PathImportIndex *uint64
 }
 
 // RemoveRequest removes a name.

@@ -113,8 +113,8 @@ func (z AttributeMask) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -139,6 +139,11 @@ func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.SymlinkTarget)
 	o = msgp.AppendBool(o, z.Resumable)
 	o = msgp.AppendUint32(o, uint32(z.User))
+	o, err = z.LastRead.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastRead")
+		return
+	}
 	return
 }
 
@@ -219,6 +224,14 @@ func (z *CreateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.LastRead.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastRead")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -233,7 +246,7 @@ func (z *CreateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CreateRequest) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.Location.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.SymlinkTarget) + msgp.BoolSize + msgp.Uint32Size
+	s = 1 + z.ID.Msgsize() + z.Location.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.SymlinkTarget) + msgp.BoolSize + msgp.Uint32Size + z.LastRead.Msgsize()
 	return
 }
 
@@ -304,12 +317,17 @@ func (z *EarlierImport) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z LastRead) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *LastRead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.Exists)
 	o = msgp.AppendUint64(o, z.ImportIndex)
+	if z.PathImportIndex == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendUint64(o, *z.PathImportIndex)
+	}
 	return
 }
 
@@ -338,6 +356,25 @@ func (z *LastRead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.PathImportIndex = nil
+		} else {
+			if z.PathImportIndex == nil {
+				z.PathImportIndex = new(uint64)
+			}
+			*z.PathImportIndex, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PathImportIndex")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -351,8 +388,13 @@ func (z *LastRead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z LastRead) Msgsize() (s int) {
+func (z *LastRead) Msgsize() (s int) {
 	s = 1 + msgp.BoolSize + msgp.Uint64Size
+	if z.PathImportIndex == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Uint64Size
+	}
 	return
 }
 
@@ -790,10 +832,11 @@ func (z *RenameRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.NoReplace)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendBool(o, z.LastRead.Exists)
-	o = msgp.AppendUint64(o, z.LastRead.ImportIndex)
+	o, err = z.LastRead.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastRead")
+		return
+	}
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.EarlierImport.Inode.MarshalMsg(o)
@@ -849,24 +892,40 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.LastRead.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "LastRead")
 			return
 		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierImport")
+			return
+		}
 		for zb0002 > 0 {
-			z.LastRead.Exists, bts, err = msgp.ReadBoolBytes(bts)
+			bts, err = z.EarlierImport.Inode.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "LastRead", "Exists")
+				err = msgp.WrapError(err, "EarlierImport", "Inode")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
 				break
 			}
-			z.LastRead.ImportIndex, bts, err = msgp.ReadUint64Bytes(bts)
+			z.EarlierImport.ImportIndex, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "LastRead", "ImportIndex")
+				err = msgp.WrapError(err, "EarlierImport", "ImportIndex")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.EarlierImport.IndexBeforeCall, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EarlierImport", "IndexBeforeCall")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -883,56 +942,14 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "EarlierImport")
-			return
-		}
-		for zb0003 > 0 {
-			bts, err = z.EarlierImport.Inode.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "EarlierImport", "Inode")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			z.EarlierImport.ImportIndex, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "EarlierImport", "ImportIndex")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			z.EarlierImport.IndexBeforeCall, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "EarlierImport", "IndexBeforeCall")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		{
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "User")
 				return
 			}
-			z.User = model.User(zb0004)
+			z.User = model.User(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -959,7 +976,7 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenameRequest) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.Source.Msgsize() + z.Target.Msgsize() + msgp.BoolSize + 1 + msgp.BoolSize + msgp.Uint64Size + 1 + z.EarlierImport.Inode.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize
+	s = 1 + z.ID.Msgsize() + z.Source.Msgsize() + z.Target.Msgsize() + msgp.BoolSize + z.LastRead.Msgsize() + 1 + z.EarlierImport.Inode.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 
@@ -1027,10 +1044,11 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Unfinished)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendBool(o, z.LastRead.Exists)
-	o = msgp.AppendUint64(o, z.LastRead.ImportIndex)
+	o, err = z.LastRead.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastRead")
+		return
+	}
 	o = msgp.AppendBool(o, z.AdvancesTime)
 	o = msgp.AppendUint32(o, uint32(z.User))
 	o = msgp.AppendUint64(o, z.GrantedWaiterID)
@@ -1248,36 +1266,10 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.LastRead.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "LastRead")
 			return
-		}
-		for zb0003 > 0 {
-			z.LastRead.Exists, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "LastRead", "Exists")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			z.LastRead.ImportIndex, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "LastRead", "ImportIndex")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1291,13 +1283,13 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "User")
 				return
 			}
-			z.User = model.User(zb0004)
+			z.User = model.User(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1421,7 +1413,7 @@ func (z *SaveRequest) Msgsize() (s int) {
 	} else {
 		s += z.BaseSnapshot.Msgsize()
 	}
-	s += msgp.Uint8Size + z.Attributes.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Resume.Msgsize() + msgp.BoolSize + 1 + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size
+	s += msgp.Uint8Size + z.Attributes.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Resume.Msgsize() + msgp.BoolSize + z.LastRead.Msgsize() + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size
 	if z.OpenTime == nil {
 		s += msgp.NilSize
 	} else {
@@ -1439,8 +1431,8 @@ func (z *SaveRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SetAttributesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1468,6 +1460,11 @@ func (z *SetAttributesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint32(o, uint32(z.User))
 	o = msgp.AppendUint32(o, uint32(z.RequiredOwner))
+	if z.PathImportIndex == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendUint64(o, *z.PathImportIndex)
+	}
 	return
 }
 
@@ -1559,6 +1556,25 @@ func (z *SetAttributesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.PathImportIndex = nil
+		} else {
+			if z.PathImportIndex == nil {
+				z.PathImportIndex = new(uint64)
+			}
+			*z.PathImportIndex, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PathImportIndex")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1580,5 +1596,10 @@ func (z *SetAttributesRequest) Msgsize() (s int) {
 		s += z.Extended.Msgsize()
 	}
 	s += msgp.Uint32Size + msgp.Uint32Size
+	if z.PathImportIndex == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Uint64Size
+	}
 	return
 }

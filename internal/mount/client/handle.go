@@ -185,6 +185,7 @@ func (c *Client) CreateFile(location model.Location, attributes model.Attributes
 		return nil, err
 	}
 	request := &protocol.CreateRequest{Location: location, Kind: model.KindFile, Attributes: attributes, Exclusive: true, Resumable: !options.Exclusive}
+	request.LastRead = c.getLastReadOfName(options.Thread, location)
 	if request.ID, err = held.takeSlot(ctx); err != nil {
 		return nil, err
 	}

@@ -160,6 +160,7 @@ func (c *Client) ReadSymlink(ref model.FileRef, stat model.Stat) ([]byte, error)
 
 // CreateEntry makes an inode of any kind but a regular file.
 func (c *Client) CreateEntry(thread process.Thread, request *protocol.CreateRequest) (model.Stat, error) {
+	request.LastRead = c.getLastReadOfName(thread, request.Location)
 	reply, err := mutateAs(c, thread, mountrpc.Create, request, &request.ID)
 	if err != nil {
 		return model.Stat{}, err
@@ -211,6 +212,9 @@ func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequ
 	}
 	startTime := clock.Now()
 	request.LastRead = c.getLastReadOfName(thread, request.Target)
+	if err := c.reportReadsBelowTarget(thread, request); err != nil {
+		return 0, err
+	}
 	request.EarlierImport = c.sightings.findEarlierImport(request.Source, request.Target)
 	c.followAppendsAt(request.Target)
 	reply, err := mutateAs(c, thread, mountrpc.Rename, request, &request.ID)

@@ -49,7 +49,9 @@ type namedStat struct {
 //
 //   - The location has the import index. It follows the renames of directories.
 //   - The inode has the revision. It follows the renames and links of the file.
-//   - The path has 0, which precedes every object write. It outlasts the directory.
+//   - The path has the import index, which may be that of another shard. It outlasts the directory.
+//
+// The path of each ancestor has a key too.
 type processReads struct {
 	values map[uint64]uint64
 	// filter is a Bloom filter of the keys that values had no room for. They count as read
@@ -109,12 +111,18 @@ func (r *readHistory) addReader(reader process.Thread) *processReads {
 	return r.readers[reader]
 }
 
-// recordRead notes that reader has seen revision of file, whose path has the key pathKey.
-func (r *readHistory) recordRead(reader process.Thread, file *namedStat, pathKey uint64, revision model.Revision) {
+// recordRead notes that reader has seen revision of file, whose path and ancestors have pathKeys.
+func (r *readHistory) recordRead(reader process.Thread, file *namedStat, pathKeys []uint64, revision model.Revision) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	reads := r.addReader(reader)
-	reads.setValue(pathKey, 0)
+	for _, pathKey := range pathKeys[1:] {
+		reads.setValue(makeAncestorKey(pathKey), 0)
+	}
+	// A file without an import index says nothing about the object writes of its path.
+	if _, exists := reads.values[pathKeys[0]]; !exists || file.stat.ImportIndex != 0 {
+		reads.setValue(pathKeys[0], file.getImportIndex(revision))
+	}
 	reads.setValue(maphash.Comparable(locationSeed, file.stat.Inode), uint64(revision))
 	reads.setValue(maphash.Comparable(locationSeed, file.location), file.getImportIndex(revision))
 }
@@ -127,10 +135,14 @@ func (r *readHistory) getLastRead(reader process.Thread, location model.Location
 	if reads == nil {
 		return read
 	}
-	if read.ImportIndex, read.Exists = reads.getValue(maphash.Comparable(locationSeed, location)); !read.Exists {
-		_, read.Exists = reads.getValue(pathKey)
+	read.ImportIndex, read.Exists = reads.getValue(maphash.Comparable(locationSeed, location))
+	if importIndex, exists := reads.getValue(pathKey); exists {
+		read.Exists, read.PathImportIndex = true, &importIndex
 	}
 	if file != nil && file.location == location {
+		if !read.Exists && file.stat.FormerInode != 0 {
+			_, read.Exists = reads.getValue(maphash.Comparable(locationSeed, file.stat.FormerInode))
+		}
 		// Revision 0 of a file without an import is an evicted key, which says nothing about the name.
 		if revision, exists := reads.getValue(maphash.Comparable(locationSeed, file.stat.Inode)); exists && (revision > 0 || file.stat.ImportRevision > 0) {
 			read.Exists, read.ImportIndex = true, max(read.ImportIndex, file.getImportIndex(model.Revision(revision)))
@@ -167,22 +179,35 @@ func (r *readHistory) dropEndedReaders() (hasReaders bool) {
 	return r.readers != nil
 }
 
-// getPathKey returns the key of the last known path of location. It must not be called under Client.mutex or file.mutex.
-func (c *Client) getPathKey(location model.Location) uint64 {
-	var hash maphash.Hash
-	hash.SetSeed(locationSeed)
+// extendPathKey returns the key of the path of name in the directory with parentKey.
+func extendPathKey(parentKey uint64, name string) uint64 {
+	return maphash.Comparable(locationSeed, [2]uint64{parentKey, maphash.String(locationSeed, name)})
+}
+
+// makeAncestorKey returns the key that records a read below the directory with pathKey.
+func makeAncestorKey(pathKey uint64) uint64 { return extendPathKey(pathKey, "/") }
+
+func (c *Client) getPathKey(location model.Location) uint64 { return c.listPathKeys(location)[0] }
+
+// listPathKeys returns the key of the last known path of location, and then those of its ancestors.
+// It must not be called under Client.mutex or file.mutex.
+func (c *Client) listPathKeys(location model.Location) []uint64 {
+	var names []string
 	frontEnd := c.frontEnd.Load()
-	for depth, isKnown := 0, true; isKnown && depth < keymap.MaxKeyBytes; depth++ { // Outdated locations can form a cycle.
-		_, _ = hash.WriteString(location.Name)
-		_ = hash.WriteByte('/')
+	for isKnown := true; isKnown && len(names) < keymap.MaxKeyBytes; { // Outdated locations can form a cycle.
+		names = append(names, location.Name)
 		if isKnown = frontEnd != nil; isKnown {
 			location, _, isKnown = (*frontEnd).DescribeDirectory(location.Directory)
 		}
 	}
-	return hash.Sum64()
+	keys := make([]uint64, len(names)+1)
+	for index, name := range slices.Backward(names) {
+		keys[index] = extendPathKey(keys[index+1], name)
+	}
+	return keys[:len(names)]
 }
 
-// getLastReadOfName returns the LastRead of a rename or a link to location by thread.
+// getLastReadOfName returns the LastRead of a create, a rename or a link to location by thread.
 func (c *Client) getLastReadOfName(thread process.Thread, location model.Location) protocol.LastRead {
 	return c.reads.getLastRead(thread.GetProcess(), location, c.getPathKey(location), c.reads.getLookupSlot(location).Load())
 }
@@ -201,11 +226,11 @@ func (h *Handle) recordBaseRead(isCertain func() bool) bool {
 	h.file.mutex.Lock()
 	file, revision := &namedStat{h.file.NewestLocation, h.file.Newest}, h.state.Base().Stat.Revision
 	h.file.mutex.Unlock()
-	reads, pathKey := &h.client.reads, h.client.getPathKey(file.location)
-	if last := reads.getLastRead(h.opener, file.location, pathKey, file); last.Exists && last.ImportIndex < file.getImportIndex(revision) && !isCertain() {
+	reads, pathKeys := &h.client.reads, h.client.listPathKeys(file.location)
+	if last := reads.getLastRead(h.opener, file.location, pathKeys[0], file); last.Exists && last.ImportIndex < file.getImportIndex(revision) && !isCertain() {
 		return false
 	}
-	reads.recordRead(h.opener, file, pathKey, revision)
+	reads.recordRead(h.opener, file, pathKeys, revision)
 	return true
 }
 

@@ -184,7 +184,7 @@ func (e *Engine) writeKey(ctx context.Context, state keyState, source *namespace
 	if intent.Nonce = e.GenerateNonce(); source.File.Inode != 0 {
 		intent.ID = formatExportID(state.Name, intent.Nonce)
 	}
-	intent.Save = e.newSave(state, source)
+	intent.Save, intent.DetachesImport = e.newSave(state, source), findUnorderedImport(record, source) != nil
 	// The commit of the intent proves that this leader was entitled to write at IssuedAt.
 	condition := bucket.Condition{ETag: record.GetCurrent().ETag, IssuedAt: e.Clock.Now(), Unconditional: failpoint.IsDisabled(failpoint.ConditionalExport)}
 	err := e.advanceRecord(ctx, state, keytable.Transition{Intent: intent})

@@ -6,40 +6,51 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
-	"duplexfs.dev/duplexfs/internal/platform/wire"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
 )
 
-// preserveUnseenImport makes the last import of a key a conflict copy, and then fails with errChanged, if
-// the writer of source can have begun before it. It covers the races that a rename cannot detect: those in which
-// a directory has moved, or the record of the vacant name has expired.
+// findUnorderedImport returns the stamp of the last import of record, unless source is absent or has been ordered against it.
+func findUnorderedImport(record *keytable.Record, source *namespace.ExportSource) *namespace.Stamp {
+	if record.LastImport == nil || len(record.LastImport.Stamp) == 0 || source.File.Inode == 0 {
+		return nil
+	}
+	stamp := kv.DecodeRecord[namespace.Stamp](record.LastImport.Stamp)
+	if source.Superseded != nil && *source.Superseded == *stamp {
+		return nil
+	}
+	return stamp
+}
+
+// preserveUnseenImport makes the last import of a key a conflict copy, and then fails with errChanged, if the writer of
+// source can have begun before it, or last read the path before it. It covers the races that a rename cannot detect:
+// those in which a directory has moved, or the record of the vacant name has expired.
 func (e *Engine) preserveUnseenImport(ctx context.Context, state keyState, source *namespace.ExportSource) error {
-	last := state.Record.LastImport
-	if last == nil || len(last.Stamp) == 0 || source.Began == nil {
-		return nil
-	}
+	last, stamp := state.Record.LastImport, findUnorderedImport(&state.Record, source)
 	// The first export to the key decides, since the clocks that order the two do not survive a restart.
-	if history := state.Record.History; history != nil && history.Inode == source.File.Inode {
+	if history := state.Record.History; stamp == nil || history != nil && history.Inode == source.File.Inode {
 		return nil
 	}
-	stamp, err := wire.Decode[namespace.Stamp](last.Stamp)
-	if err != nil || source.Superseded != nil && *source.Superseded == *stamp {
-		return err
-	}
-	pair := &namespace.WritePair{Object: *stamp, File: *source.Began}
-	isObjectOlder, isKnown := pair.OrderLogically()
-	if !isKnown {
-		order, err := e.OrderWrites(ctx, pair)
-		if err != nil {
+	if readIndex := source.Sync.PathImportIndex; readIndex == nil || *readIndex == stamp.Index || last.IsDetached {
+		if isOlder, err := e.isImportOlder(ctx, stamp, source.Began); err != nil || isOlder {
 			return err
 		}
-		isObjectOlder = order.IsObjectOlder
-	}
-	if isObjectOlder {
-		return nil
 	}
 	object, err := e.headRecoveredVersion(ctx, state.Key, last.Version)
 	if object == nil {
 		return err // A lifecycle rule can have expired the version.
 	}
 	return cmp.Or(e.deliverVersion(ctx, state, object, &keytable.Import{Mode: keytable.ImportUnseen}), errChanged)
+}
+
+// isImportOlder reports whether stamp precedes began, which is nil for content that no file program wrote.
+func (e *Engine) isImportOlder(ctx context.Context, stamp, began *namespace.Stamp) (bool, error) {
+	if began == nil {
+		return true, nil
+	}
+	pair := &namespace.WritePair{Object: *stamp, File: *began}
+	if isOlder, isKnown := pair.OrderLogically(); isKnown {
+		return isOlder, nil
+	}
+	order, err := e.OrderWrites(ctx, pair)
+	return err == nil && order.IsObjectOlder, err
 }

@@ -40,6 +40,13 @@ func completeLastImport(reader kv.Reader, key string, record *Record) {
 	}
 }
 
+// detachLastImport sets the LastImport.IsDetached of a marked record.
+func detachLastImport(reader kv.Reader, key string, record *Record) {
+	if completeLastImport(reader, key, record); record.LastImport != nil {
+		record.LastImport.IsDetached = true
+	}
+}
+
 func (r *Record) resolveImportedVersion() {
 	if last := r.LastImport; last != nil && len(last.Stamp) > 0 && last.Version == "" {
 		last.Version = r.Base.ID

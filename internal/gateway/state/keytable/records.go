@@ -65,6 +65,8 @@ type LastImport struct {
 	Version model.VersionID
 	// Generation is set only in rows of cluster versions 1 and 2.
 	Generation uint64
+	// IsDetached means that the key has since had a file whose name lacked Stamp, so that its readers did not learn Stamp's index.
+	IsDetached bool
 }
 
 // Mark says that the key may differ from the entry at its path.
@@ -108,6 +110,8 @@ type Intent struct {
 	RemainingWait time.Duration
 	// Save is set if the write carries a save. The writer sets its NextAge, and the key table the rest.
 	Save *ExportedSave
+	// DetachesImport makes the write set LastImport.IsDetached.
+	DetachesImport bool
 }
 
 // Delivery is an Import that the namespace has not answered.

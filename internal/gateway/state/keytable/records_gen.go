@@ -674,8 +674,8 @@ func (z *History) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Intent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendUint64(o, z.MarkCount)
 	o, err = z.File.MarshalMsg(o)
@@ -701,6 +701,7 @@ func (z *Intent) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.DetachesImport)
 	return
 }
 
@@ -796,6 +797,14 @@ func (z *Intent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DetachesImport, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DetachesImport")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -816,14 +825,15 @@ func (z *Intent) Msgsize() (s int) {
 	} else {
 		s += z.Save.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *LastImport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBytes(o, z.Stamp)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
@@ -831,6 +841,7 @@ func (z *LastImport) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendBool(o, z.IsDetached)
 	return
 }
 
@@ -867,6 +878,14 @@ func (z *LastImport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsDetached, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDetached")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -881,7 +900,7 @@ func (z *LastImport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LastImport) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Stamp) + z.Version.Msgsize() + msgp.Uint64Size
+	s = 1 + msgp.BytesPrefixSize + len(z.Stamp) + z.Version.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -1147,15 +1166,11 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.LastImport == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendBytes(o, z.LastImport.Stamp)
-		o, err = z.LastImport.Version.MarshalMsg(o)
+		o, err = z.LastImport.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "LastImport", "Version")
+			err = msgp.WrapError(err, "LastImport")
 			return
 		}
-		o = msgp.AppendUint64(o, z.LastImport.Generation)
 	}
 	o = msgp.AppendBool(o, z.IsUnlinked)
 	if z.Owner == nil {
@@ -1432,44 +1447,10 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.LastImport == nil {
 				z.LastImport = new(LastImport)
 			}
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.LastImport.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "LastImport")
 				return
-			}
-			for zb0005 > 0 {
-				z.LastImport.Stamp, bts, err = msgp.ReadBytesBytes(bts, z.LastImport.Stamp)
-				if err != nil {
-					err = msgp.WrapError(err, "LastImport", "Stamp")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				bts, err = z.LastImport.Version.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "LastImport", "Version")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				z.LastImport.Generation, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "LastImport", "Generation")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				for ; zb0005 > 0; zb0005-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1493,19 +1474,19 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Owner == nil {
 				z.Owner = new(Owner)
 			}
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Owner")
 				return
 			}
-			for zb0006 > 0 {
+			for zb0005 > 0 {
 				bts, err = z.Owner.Inode.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Owner", "Inode")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
 				z.Owner.Change, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1513,7 +1494,7 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Owner", "Change")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
 				bts, err = z.Owner.Revision.UnmarshalMsg(bts)
@@ -1521,10 +1502,10 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Owner", "Revision")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
-				for ; zb0006 > 0; zb0006-- {
+				for ; zb0005 > 0; zb0005-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1588,7 +1569,7 @@ func (z *Record) Msgsize() (s int) {
 	if z.LastImport == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.BytesPrefixSize + len(z.LastImport.Stamp) + z.LastImport.Version.Msgsize() + msgp.Uint64Size
+		s += z.LastImport.Msgsize()
 	}
 	s += msgp.BoolSize
 	if z.Owner == nil {

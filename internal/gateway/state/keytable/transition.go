@@ -165,6 +165,9 @@ func finishWrite(txn *statemachine.Txn, key string, record *Record, outcome *Out
 	if !outcome.Applied {
 		return exports
 	}
+	if intent.DetachesImport {
+		detachLastImport(txn, key, record)
+	}
 	clearMark(txn, key, record, intent.MarkCount)
 	if intent.IsDelete() {
 		markers, isInferred := outcome.CandidateMarkers, len(outcome.CandidateMarkers) > 0

@@ -21,6 +21,11 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 	if entry == nil {
 		return nil, errNotFound
 	}
+	if request.PathImportIndex != nil {
+		entry.Sync.PathImportIndex = request.PathImportIndex
+		PutEntry(txn, entry)
+		return newResult(protocol.OutcomeExisted, entry), nil
+	}
 	if owner := model.MakeUser(entry.Stat.Attributes.UID); request.RequiredOwner != 0 && request.RequiredOwner != owner {
 		return nil, status.Errorf(status.PermissionDenied, "the owner of the file is %s, not %s", owner, request.RequiredOwner)
 	}

@@ -42,6 +42,8 @@ type EntrySync struct {
 	IsUnreadable bool
 	// KeepsPermissions means, in an entry that needs metadata, that it has the permissions of the file that Source replaced.
 	KeepsPermissions bool
+	// PathImportIndex is the protocol.LastRead.PathImportIndex of the process that gave the inode its path.
+	PathImportIndex *uint64
 }
 
 // FormerFile is what a name keeps of the file that a program has unlinked or renamed away.

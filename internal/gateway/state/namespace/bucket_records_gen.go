@@ -374,8 +374,8 @@ func (z *DirectorySync) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendString(o, z.Host)
 	if z.Source == nil {
 		o = msgp.AppendNil(o)
@@ -417,6 +417,11 @@ func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HasStatedPermissions)
 	o = msgp.AppendBool(o, z.IsUnreadable)
 	o = msgp.AppendBool(o, z.KeepsPermissions)
+	if z.PathImportIndex == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendUint64(o, *z.PathImportIndex)
+	}
 	return
 }
 
@@ -570,6 +575,25 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.PathImportIndex = nil
+		} else {
+			if z.PathImportIndex == nil {
+				z.PathImportIndex = new(uint64)
+			}
+			*z.PathImportIndex, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PathImportIndex")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -603,6 +627,11 @@ func (z *EntrySync) Msgsize() (s int) {
 		s += z.ImportedSource.Msgsize()
 	}
 	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	if z.PathImportIndex == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Uint64Size
+	}
 	return
 }
 

@@ -31,6 +31,7 @@ func createEntry(txn *statemachine.Txn, command *CreateCommand) (*Result, error)
 	} else {
 		entry = NewEntry(txn, request.Location, request.Kind, 0, request.Attributes)
 		stampCreation(txn, directory, entry, request.ID.Epoch)
+		settleCreationRace(txn, directory, entry, request.LastRead)
 	}
 	switch request.Kind {
 	case model.KindSymlink:

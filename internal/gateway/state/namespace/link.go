@@ -94,6 +94,7 @@ func settleLinkRace(txn *statemachine.Txn, directory *Directory, added *Entry, r
 		write.preserve(txn, directory, added.location.Name)
 	}
 	added.supersede(write)
+	added.Sync.PathImportIndex = read.PathImportIndex
 }
 
 func makeLinkKey(inode model.InodeID, name string) []byte {
@@ -162,9 +163,9 @@ func leaveInode(txn *statemachine.Txn, entry *Entry) bool {
 func SeparateName(txn *statemachine.Txn, entry *Entry) {
 	if entry != nil && leaveInode(txn, entry) {
 		DeleteEntry(txn, entry)
-		former := entry.Stat.Inode
+		entry.Stat.FormerInode = entry.Stat.Inode
 		entry.Stat.Inode, entry.Stat.ExtraLinkCount = allocateInode(txn, 0), 0
-		retainFormerLocks(txn, entry, former)
+		retainFormerLocks(txn, entry, entry.Stat.FormerInode)
 		PutEntry(txn, entry)
 	}
 }

@@ -21,7 +21,8 @@ import (
 //   - Content that an object client wrote has no such time. Its rename can have begun at any time since
 //     its import, within maxRenameDuration. If it replaces an object write of that interval, the object becomes a conflict copy.
 //
-// A name moves with its directory, and a vacant one expires. The export covers both, with keytable.LastImport.
+// A name moves with its directory, and a vacant one expires. The export covers both, with keytable.LastImport
+// and EntrySync.PathImportIndex.
 
 const (
 	tableVacantWrite = 0x57 // era, directory, name: ObjectWrite. era, 0, prefix: RemovedDirectory. Alone: the last era of those.
@@ -57,6 +58,7 @@ func settleRenameRace(txn *statemachine.Txn, directory *Directory, rename *Pendi
 		decideRename(txn, rename, result)
 		return true
 	}
+	source.Sync.PathImportIndex = request.LastRead.PathImportIndex
 	if source.Creator = 0; !HasRounds(txn) {
 		source.Began, write = nil, nil
 	} else if source.Conflict != nil {
@@ -203,6 +205,14 @@ func stampCreation(txn *statemachine.Txn, directory *Directory, entry *Entry, ep
 		entry.supersede(getVacantWrite(txn, directory, entry.location))
 	} else if entry.Stat.Kind == model.KindFile {
 		entry.Creator, entry.Began, stamp.Generation = epoch, stamp, GetGeneration(txn)
+	}
+}
+
+// settleCreationRace keeps the last object write of the name of the new entry, if its creator has read only an earlier one.
+// A save would be too late: a symlink has none, and an import can replace the entry first.
+func settleCreationRace(txn *statemachine.Txn, directory *Directory, entry *Entry, read protocol.LastRead) {
+	if entry.Sync.PathImportIndex = read.PathImportIndex; entry.Superseded.followsRead(read) {
+		entry.Superseded.preserve(txn, directory, entry.location.Name)
 	}
 }
 
