@@ -78,7 +78,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 		if input.Flags()&fuse.FUSE_GETATTR_FH == 0 || !fs.getDescription(input.Fh()).isDirect {
 			fs.dropSecondaryPages(&input.InHeader)
 		}
-		fs.announceNode(&input.InHeader, (*node).lacksGrowth) // The reply itself lowers the size.
+		fs.announceNode(&input.InHeader, (*node).lacksAdvance) // The kernel discards the reply if it applies another thread's first.
 	case clock.Now()-target.replyTime > fileAttributeTimeout && target.getPreparedOpen(getThread(&input.InHeader)) == nil:
 		stat, err = fs.client.GetStat(target.getRef())
 	}
