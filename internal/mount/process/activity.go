@@ -27,7 +27,8 @@ func (t Thread) IsRequestingOFDLock() bool {
 
 // IsCallingStat reports whether t is in a form of stat that takes a descriptor.
 func (t Thread) IsCallingStat() bool {
-	number, _ := t.getCallArgument(-1) // The number of the call precedes its arguments.
+	call, _ := t.awaitCall()
+	number := call.getNativeNumber()
 	return number == unix.SYS_FSTAT || number == unix.SYS_NEWFSTATAT || number == unix.SYS_STATX
 }
 

@@ -15,7 +15,7 @@ import (
 
 // IsCallingRead reports whether t is known to be in a system call that returns the bytes of a file.
 func (t Thread) IsCallingRead() bool {
-	switch number, isKnown := t.getCallArgument(-1); number {
+	switch call, isKnown := t.awaitCall(); call.getNativeNumber() {
 	case unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2:
 		return isKnown
 	}

@@ -2,10 +2,11 @@ package process
 
 import (
 	"bytes"
+	"encoding/binary"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,7 +31,7 @@ func (t Thread) getWriteCall() Call {
 // HasWriteFlag reports whether t is known to be blocked in a pwritev2 with flag, a unix.RWF_ bit.
 func (t Thread) HasWriteFlag(flag uint64) bool {
 	const flagsIndex = 6 // after the call's number and five arguments
-	if t.getWriteCall()[0] != unix.SYS_PWRITEV2 {
+	if t.getWriteCall().getNativeNumber() != unix.SYS_PWRITEV2 {
 		return false
 	}
 	fields := strings.Fields(string(t.readFile("syscall")))
@@ -44,7 +45,7 @@ func (t Thread) HasWriteFlag(flag uint64) bool {
 // GetWriteLength returns the number of bytes of the write or writev in which t is blocked, or 0 if that is unknown.
 func (t Thread) GetWriteLength() (length uint64) {
 	const maxVectorCount = 1024 // IOV_MAX
-	call := t.getWriteCall()
+	call, pointerBytes := t.getWriteCall().convertToNative()
 	switch address, count := call[2], call[3]; call[0] {
 	case unix.SYS_WRITE, unix.SYS_PWRITE64:
 		length = count
@@ -52,14 +53,16 @@ func (t Thread) GetWriteLength() (length uint64) {
 		if count == 0 || count > maxVectorCount {
 			return 0
 		}
-		vectors := make([]unix.RemoteIovec, count)
-		byteCount := len(vectors) * unix.SizeofIovec
-		local := []unix.Iovec{{Base: (*byte)(unsafe.Pointer(&vectors[0])), Len: uint64(byteCount)}}
+		byteCount := int(count) * 2 * pointerBytes // Each vector is an address and a length.
+		vectors := make([]byte, byteCount)
+		local := []unix.Iovec{{Base: &vectors[0], Len: uint64(byteCount)}}
 		if readCount, _ := unix.ProcessVMReadv(int(t), local, []unix.RemoteIovec{{Base: uintptr(address), Len: byteCount}}, 0); readCount != byteCount {
 			return 0
 		}
-		for _, vector := range vectors {
-			length += uint64(vector.Len)
+		for vector := range slices.Chunk(vectors, 2*pointerBytes) {
+			var field [8]byte
+			copy(field[:], vector[pointerBytes:])
+			length += binary.LittleEndian.Uint64(field[:])
 		}
 	}
 	return min(length, maxWriteBytes)
