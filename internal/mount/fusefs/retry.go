@@ -78,10 +78,5 @@ func (l *directoryLookups) setDirectory(thread process.Thread, found model.FileR
 // would take them for one entry, and report success without a request. It requires fs.mutex.
 func (fs *fileSystem) isMovedDuringRename(thread process.Thread, found model.FileRef) bool {
 	previous := fs.directoryLookups.getDirectory(thread)
-	if thread == 0 || previous.Inode != found.Inode || previous.Location == found.Location {
-		return false
-	}
-	call := thread.PeekCall()
-	_, _, isRename := call.ParseRename()
-	return isRename || call == process.Call{}
+	return thread != 0 && previous.Inode == found.Inode && previous.Location != found.Location && thread.MayBeRenaming()
 }

@@ -140,6 +140,13 @@ func (c Call) ParseRename() (source, target PathArgument, isRename bool) {
 	return PathArgument{int32(c[1]), c[2]}, PathArgument{int32(c[3]), c[4]}, c[0] == unix.SYS_RENAMEAT || c[0] == unix.SYS_RENAMEAT2
 }
 
+// MayBeRenaming is false only if the lookup for which t waits is known to belong to a call with one path.
+func (t Thread) MayBeRenaming() bool {
+	const ringWorker = 0x10 // PF_IO_WORKER. Such a thread shows the system call during which it was created.
+	_, hasOnePath := t.PeekCall().ParsePath()
+	return !hasOnePath || t.readStatNumber(flagsIndex)&ringWorker != 0
+}
+
 // ReadPath returns a path argument of t's system call, or "". It can wait for a lock on t's memory.
 func (t Thread) ReadPath(argument PathArgument) string {
 	const maxPathBytes, pageBytes = 512, 4096
