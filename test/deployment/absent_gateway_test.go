@@ -21,13 +21,17 @@ func (s *site) listNodes() (overview shard.Overview) {
 	return overview
 }
 
-// crashSoleChunkHolder returns a site whose gateway 1 is down, has no replica, and has the only copy of the unexported file "saved".
-func crashSoleChunkHolder(t *testing.T) (s *site, founder *machine) {
+func writeSavedFile(t *testing.T, path string) {
+	require.NoError(t, os.WriteFile(path, getContent(0), 0o644))
+}
+
+// crashSoleChunkHolder returns a site whose gateway 1 is down, has no replica, and has the only copy of what writeFile wrote to "saved".
+func crashSoleChunkHolder(t *testing.T, writeFile func(t *testing.T, path string)) (s *site, founder *machine) {
 	s, founderGateway := newSite(t)
 	founder = s.operator
 	rule := control.Rule{Action: control.Throttle, Operations: []string{"PutObject"}, KeyPrefix: "saved"}
 	require.NoError(t, s.store.StoreAdmin().SetFaults(t.Context(), control.Faults{Rules: []control.Rule{rule}}))
-	require.NoError(t, os.WriteFile(filepath.Join(s.addHost("writer").startMount(), "saved"), getContent(0), 0o644))
+	writeFile(t, filepath.Join(s.addHost("writer").startMount(), "saved"))
 
 	// Without its chunk directory, gateway 1 hands over its replicas and no chunk, as in the first seconds of any drain.
 	chunkDirectory := filepath.Join(founder.directory, "data", "chunks-v1")
@@ -44,7 +48,7 @@ func crashSoleChunkHolder(t *testing.T) (s *site, founder *machine) {
 }
 
 func TestRemovalWaitsForTheOnlyCopyOfAChunk(t *testing.T) {
-	s, founder := crashSoleChunkHolder(t)
+	s, founder := crashSoleChunkHolder(t, writeSavedFile)
 	for _, action := range []string{"drain", "remove"} {
 		s.waitUntil(func() bool {
 			_, err := s.operator.runCommand("", "node", action, "1", "--timeout", "5s")
@@ -59,8 +63,33 @@ func TestRemovalWaitsForTheOnlyCopyOfAChunk(t *testing.T) {
 	require.True(t, bytes.Equal(getContent(0), content))
 }
 
+func TestRemovalWaitsForTheOnlyCopyOfAnUnsavedChunk(t *testing.T) {
+	var file *os.File
+	expected := bytes.Repeat(getContent(0), 150)
+	s, founder := crashSoleChunkHolder(t, func(t *testing.T, path string) {
+		var err error
+		file, err = os.Create(path)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = file.Close() })
+		_, err = file.Write(expected)
+		require.NoError(t, err)
+	})
+	// The timeout exceeds two maintenance passes, after which a gateway stops expecting an unreferenced chunk.
+	s.waitUntil(func() bool {
+		_, err := s.operator.runCommand("", "node", "remove", "1", "--timeout", "15s")
+		require.Error(t, err)
+		return strings.Contains(err.Error(), "chunk copies to rebuild")
+	})
+	founder.startDaemon("gateway")
+	s.operator.mustRun("", "node", "remove", "1")
+	require.NoError(t, file.Close())
+	content, err := os.ReadFile(filepath.Join(s.addHost("reader").startMount(), "saved"))
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, content))
+}
+
 func TestOperatorCanAcceptTheLossOfAChunk(t *testing.T) {
-	s, _ := crashSoleChunkHolder(t)
+	s, _ := crashSoleChunkHolder(t, writeSavedFile)
 	s.operator.mustRun("", "node", "remove", "1", "--accept-data-loss")
 	require.Len(t, s.listNodes().Nodes, 2)
 	report, err := s.operator.newCommand(t.Context(), "fsck").Output()

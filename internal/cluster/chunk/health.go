@@ -12,8 +12,8 @@ import (
 
 // checkCopies fails while this node lacks a chunk of a shard that it holds. It takes a new inventory,
 // because the last maintenance pass can predate the records.
-func (s *Store) checkCopies(ctx context.Context) error {
-	missing, err := s.listMissingCopies(ctx)
+func (s *Store) checkCopies(ctx context.Context, isForRemoval bool) error {
+	missing, err := s.listMissingCopies(ctx, isForRemoval)
 	if err != nil {
 		return fmt.Errorf("chunk copies are unknown: %w", err)
 	}
@@ -26,8 +26,9 @@ func (s *Store) checkCopies(ctx context.Context) error {
 	return nil
 }
 
-// listMissingCopies includes unreferenced chunks, which an open handle may still save.
-func (s *Store) listMissingCopies(ctx context.Context) ([]chunkref.Ref, error) {
+// listMissingCopies includes unreferenced chunks, which an open handle may still save. Of those
+// that could not be fetched, it includes the held ones if isForRemoval: the node to be removed may have them.
+func (s *Store) listMissingCopies(ctx context.Context, isForRemoval bool) ([]chunkref.Ref, error) {
 	if err := s.healthChecks.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -45,8 +46,8 @@ func (s *Store) listMissingCopies(ctx context.Context) ([]chunkref.Ref, error) {
 		if !found.hasAllRecords {
 			return nil, fmt.Errorf("shard %d has no replica here yet", shardID)
 		}
-		for ref, isReferenced := range found.missing {
-			if isReferenced || !abandoned[ref] {
+		for ref, usage := range found.missing {
+			if usage.ReferenceCount != 0 || isForRemoval && usage.IsHeld || !abandoned[ref] {
 				missing = append(missing, ref)
 			}
 		}

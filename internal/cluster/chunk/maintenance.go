@@ -35,8 +35,8 @@ type inventory struct {
 	byteCount uint64
 	// unrecorded holds the files without a local record. The replica may be behind, so they need not be garbage.
 	unrecorded refSet
-	// missing maps each record without an intact file to whether it is referenced.
-	missing      map[chunkref.Ref]bool
+	// missing maps each record without an intact file to its usage.
+	missing      map[chunkref.Ref]chunkref.Usage
 	unreferenced []chunkref.Ref
 	// hasAllRecords is false if the replica cannot be read yet.
 	hasAllRecords bool
@@ -91,18 +91,18 @@ func (s *Store) takeInventory(shardID statemachine.ShardID, isHolder bool) (*inv
 	if err != nil {
 		return nil, err
 	}
-	found := &inventory{fileCount: len(files), unrecorded: files, missing: map[chunkref.Ref]bool{}}
+	found := &inventory{fileCount: len(files), unrecorded: files, missing: map[chunkref.Ref]chunkref.Usage{}}
 	for ref := range files {
 		found.byteCount += uint64(ref.Size)
 	}
 	if !isHolder {
 		return found, nil
 	}
-	err = s.scanRecords(shardID, func(ref chunkref.Ref, referenceCount int64) {
+	err = s.scanRecords(shardID, func(ref chunkref.Ref, usage chunkref.Usage) {
 		if !files[ref] || s.isDamaged(ref) {
-			found.missing[ref] = referenceCount != 0
+			found.missing[ref] = usage
 		}
-		if referenceCount == 0 {
+		if usage.ReferenceCount == 0 {
 			found.unreferenced = append(found.unreferenced, ref)
 		}
 		delete(files, ref)
@@ -112,18 +112,18 @@ func (s *Store) takeInventory(shardID statemachine.ShardID, isHolder bool) (*inv
 }
 
 // scanRecords visits the local records in batches, so that no read of the replica lasts long.
-func (s *Store) scanRecords(shardID statemachine.ShardID, visit func(chunkref.Ref, int64)) error {
+func (s *Store) scanRecords(shardID statemachine.ShardID, visit func(chunkref.Ref, chunkref.Usage)) error {
 	var start chunkref.ID
 	for hasMore := true; hasMore; {
 		visitCount := 0
 		hasMore = false
 		err := s.node.ReadLocal(shardID, func(view *statemachine.View) {
-			chunkref.Scan(view, start, func(ref chunkref.Ref, referenceCount int64) bool {
+			chunkref.Scan(view, start, func(ref chunkref.Ref, usage chunkref.Usage) bool {
 				if visitCount++; visitCount > batchRefCount {
 					start, hasMore = ref.ID, true
 					return false
 				}
-				visit(ref, referenceCount)
+				visit(ref, usage)
 				return true
 			})
 		})
@@ -136,14 +136,14 @@ func (s *Store) scanRecords(shardID statemachine.ShardID, visit func(chunkref.Re
 
 // repairChunks fetches the missing chunks, and returns the number of referenced ones that it could not.
 // It adds the unreferenced ones that it could not fetch to abandoned.
-func (s *Store) repairChunks(ctx context.Context, missing map[chunkref.Ref]bool, abandoned refSet) int {
+func (s *Store) repairChunks(ctx context.Context, missing map[chunkref.Ref]chunkref.Usage, abandoned refSet) int {
 	var abandonedMutex sync.Mutex
 	var failureCount atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(repairConcurrency)
-	for ref, isReferenced := range missing {
+	for ref, usage := range missing {
 		if s.isProbablyInFlight(ref) {
-			if isReferenced {
+			if usage.ReferenceCount != 0 {
 				failureCount.Add(1)
 			}
 			continue
@@ -153,7 +153,7 @@ func (s *Store) repairChunks(ctx context.Context, missing map[chunkref.Ref]bool,
 			if err == nil {
 				return nil
 			}
-			if !isReferenced {
+			if usage.ReferenceCount == 0 {
 				abandonedMutex.Lock()
 				defer abandonedMutex.Unlock()
 				abandoned[ref] = true

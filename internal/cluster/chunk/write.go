@@ -32,7 +32,12 @@ func (s *Store) WriteHeld(ctx context.Context, shardID statemachine.ShardID, dat
 	if _, err := chunkref.CreateHeld.Call(ctx, s.node, shardID, &chunkref.HoldRequest{Held: refs, Holder: holder}); err != nil {
 		return chunkref.Ref{}, err
 	}
-	if err := s.replicate(ctx, &storeRequest{ref, data}); err != nil {
+	copyCount, err := s.replicate(ctx, &storeRequest{ref, data})
+	if err == nil && copyCount == 1 && holder != 0 {
+		// The removal of a node waits for a held chunk only after a hold has marked it as written.
+		_, err = chunkref.ChangeHolds.Call(ctx, s.node, shardID, &chunkref.HoldRequest{Held: refs, Holder: holder})
+	}
+	if err != nil {
 		releaseContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), queryTimeout)
 		defer cancel()
 		_ = s.ChangeHolds(releaseContext, holder, nil, refs) // otherwise the hold expires
@@ -90,7 +95,7 @@ func (w *quorumWrite) recordResult(result storeResult) {
 	}
 }
 
-func (s *Store) replicate(ctx context.Context, request *storeRequest) error {
+func (s *Store) replicate(ctx context.Context, request *storeRequest) (copyCount int, err error) {
 	sendContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	write := &quorumWrite{states: map[membership.NodeID]replicaState{}, results: make(chan storeResult)}
 	retry := time.NewTicker(writeRetryDelay)
@@ -102,20 +107,22 @@ func (s *Store) replicate(ctx context.Context, request *storeRequest) error {
 		case result := <-write.results:
 			if write.recordResult(result); result.err != nil {
 				lastErr = result.err
+			} else {
+				copyCount++
 			}
 			if status.Is(result.err, status.NoSpace) && !write.hasQuorum(placement, func(state replicaState) bool { return state != replicaFull }) {
 				cancel()
-				return result.err
+				return 0, result.err
 			}
 		case <-retry.C:
 			placement = s.sendToReplicas(sendContext, write, request)
 		case <-ctx.Done():
 			cancel()
-			return fmt.Errorf("%w: %w", ctx.Err(), status.Errorf(status.Unavailable, "no majority stored the chunk; last error: %v", lastErr))
+			return 0, fmt.Errorf("%w: %w", ctx.Err(), status.Errorf(status.Unavailable, "no majority stored the chunk; last error: %v", lastErr))
 		}
 	}
 	s.finishInBackground(write, int64(len(request.Data)), cancel)
-	return nil
+	return copyCount, nil
 }
 
 // sendToReplicas starts a transfer to each replica that neither has the chunk nor is receiving it.

@@ -31,21 +31,22 @@ func createHeldRecords(txn *statemachine.Txn, request *HoldRequest) (*wire.Empty
 	for index := range request.Held {
 		_, _ = createRecord(txn, &request.Held[index])
 	}
-	return changeHolds(txn, request)
+	request.visitChanges(txn, false, func(id ID, changed *record) { kv.SetRecord(txn, makeRecordKey(id), changed) })
+	return nil, nil
 }
 
 func changeHolds(txn *statemachine.Txn, request *HoldRequest) (*wire.Empty, error) {
-	request.visitChanges(txn, func(id ID, changed *record) { kv.SetRecord(txn, makeRecordKey(id), changed) })
+	request.visitChanges(txn, true, func(id ID, changed *record) { kv.SetRecord(txn, makeRecordKey(id), changed) })
 	return nil, nil
 }
 
 // HasEffect reports whether ChangeHolds would change the state in reader.
 func (r *HoldRequest) HasEffect(reader kv.Reader) (hasEffect bool) {
-	r.visitChanges(reader, func(ID, *record) { hasEffect = true })
+	r.visitChanges(reader, true, func(ID, *record) { hasEffect = true })
 	return hasEffect
 }
 
-func (r *HoldRequest) visitChanges(reader kv.Reader, visit func(id ID, changed *record)) {
+func (r *HoldRequest) visitChanges(reader kv.Reader, isWritten bool, visit func(id ID, changed *record)) {
 	for index, ref := range slices.Concat(r.Held, r.Released) {
 		stored := kv.GetRecord[record](reader, makeRecordKey(ref.ID))
 		if stored == nil || r.Holder == 0 {
@@ -54,13 +55,14 @@ func (r *HoldRequest) visitChanges(reader kv.Reader, visit func(id ID, changed *
 		switch holderIndex, isHeld := slices.Index(stored.Holders, r.Holder), index < len(r.Held); {
 		case isHeld && holderIndex < 0 && len(stored.Holders) < maxHolderCount:
 			stored.Holders, stored.MissedPeriodCount = append(stored.Holders, r.Holder), 0
-		case isHeld && stored.MissedPeriodCount > 0:
+		case isHeld && (stored.MissedPeriodCount > 0 || isWritten && !stored.IsWritten):
 			stored.MissedPeriodCount = 0
 		case !isHeld && holderIndex >= 0:
 			stored.Holders = slices.Delete(stored.Holders, holderIndex, holderIndex+1)
 		default:
 			continue
 		}
+		stored.IsWritten = stored.IsWritten || isWritten && index < len(r.Held)
 		visit(ref.ID, stored)
 	}
 }

@@ -53,3 +53,21 @@ func TestPinRestartsHoldDuration(t *testing.T) {
 		}
 	}
 }
+
+func TestRecordOfInterruptedWriteIsNotInUse(t *testing.T) {
+	simulator, request := newSimulatorWithChunk(t), HoldRequest{Holder: 1, Held: []Ref{testRef}}
+	listUsages := func() (usages []Usage) {
+		simulator.Update(testRef.Shard, func(txn *statemachine.Txn) {
+			Scan(&statemachine.View{Reader: txn}, ID{}, func(_ Ref, usage Usage) bool {
+				usages = append(usages, usage)
+				return true
+			})
+		})
+		return usages
+	}
+	_, err := CreateHeld.Call(t.Context(), simulator, testRef.Shard, &request)
+	require.NoError(t, err)
+	require.Equal(t, []Usage{{}}, listUsages())
+	applyHolds(t, simulator, request)
+	require.Equal(t, []Usage{{IsHeld: true}}, listUsages())
+}

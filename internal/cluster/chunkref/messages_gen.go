@@ -3,9 +3,8 @@
 package chunkref
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -503,8 +502,8 @@ func (z *RetainCounts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, z.Size)
 	o = msgp.AppendInt64(o, z.ReferenceCount)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
@@ -512,6 +511,7 @@ func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Holders[za0001])
 	}
 	o = msgp.AppendInt(o, z.MissedPeriodCount)
+	o = msgp.AppendBool(o, z.IsWritten)
 	return
 }
 
@@ -569,6 +569,14 @@ func (z *record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsWritten, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsWritten")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -583,7 +591,7 @@ func (z *record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *record) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint64Size)) + msgp.IntSize
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint64Size)) + msgp.IntSize + msgp.BoolSize
 	return
 }
 

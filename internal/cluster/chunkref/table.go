@@ -102,11 +102,18 @@ func Release(txn *statemachine.Txn, ref Ref) {
 	releaseMessage.SendLazily(txn, ref.Shard, &ref)
 }
 
+// Usage describes what needs a chunk.
+type Usage struct {
+	ReferenceCount int64
+	// IsHeld is set if the chunk was written, and an open handle may still save it.
+	IsHeld bool
+}
+
 // Scan visits the records whose ids are at least start, in order, until visit returns false.
-func Scan(view *statemachine.View, start ID, visit func(ref Ref, referenceCount int64) bool) {
+func Scan(view *statemachine.View, start ID, visit func(Ref, Usage) bool) {
 	view.Scan(makeRecordKey(start), []byte{tableRecords + 1}, func(key, value []byte) bool {
 		stored := kv.DecodeRecord[record](value)
-		return visit(Ref{view.Shard, ID(key[1:]), stored.Size}, stored.ReferenceCount)
+		return visit(Ref{view.Shard, ID(key[1:]), stored.Size}, Usage{stored.ReferenceCount, stored.IsWritten && stored.isHeld()})
 	})
 }
 

@@ -28,8 +28,9 @@ var (
 )
 
 // AddHealthCheck makes the node unhealthy while check returns an error. check runs after the local
-// replicas have applied what their leaders had applied when the health check began.
-func (n *Node) AddHealthCheck(check func(context.Context) error) {
+// replicas have applied what their leaders had applied when the health check began. isForRemoval is
+// set if the result decides whether a node that is down can be removed.
+func (n *Node) AddHealthCheck(check func(ctx context.Context, isForRemoval bool) error) {
 	n.healthChecks = append(n.healthChecks, check)
 }
 
@@ -57,10 +58,10 @@ func (n *Node) listProblems(ctx context.Context, leaders []placement.ShardReport
 	if problem := n.describeUnverifiedReplicas(); problem != "" {
 		problems = append(problems, problem)
 	}
-	return append(problems, n.listMissingData(ctx, leaders)...)
+	return append(problems, n.listMissingData(ctx, leaders, false)...)
 }
 
-func (n *Node) listMissingData(ctx context.Context, leaders []placement.ShardReport) []string {
+func (n *Node) listMissingData(ctx context.Context, leaders []placement.ShardReport, isForRemoval bool) []string {
 	if n.runtime.IsStorageStalled() {
 		return []string{errStorageStalled.Error()} // the checks would block too
 	}
@@ -69,7 +70,7 @@ func (n *Node) listMissingData(ctx context.Context, leaders []placement.ShardRep
 		problems = append(problems, fmt.Sprintf("replicas that are missing or behind: %d", count))
 	}
 	for _, check := range n.healthChecks {
-		if err := check(ctx); err != nil {
+		if err := check(ctx, isForRemoval); err != nil {
 			problems = append(problems, err.Error())
 		}
 	}
@@ -113,7 +114,7 @@ func (n *Node) countLaggingReplicas(leaders []placement.ShardReport) int {
 
 func (n *Node) serveCheckHealth(ctx context.Context, _ *rpc.Conn, request *healthRequest) (*nodeHealth, error) {
 	if request.IsDataOnly {
-		return &nodeHealth{Problems: n.listMissingData(ctx, request.Leaders)}, nil
+		return &nodeHealth{Problems: n.listMissingData(ctx, request.Leaders, true)}, nil
 	}
 	return &nodeHealth{version.Software, version.Cluster, n.listProblems(ctx, request.Leaders)}, nil
 }

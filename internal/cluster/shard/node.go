@@ -42,7 +42,7 @@ type Node struct {
 
 	leaderWorkers []func(context.Context, *Leader)
 	drainChecks   []func() int
-	healthChecks  []func(context.Context) error
+	healthChecks  []func(context.Context, bool) error
 
 	// witnesses and laterVoters are fields of replication.Config.
 	witnesses   []membership.NodeID

@@ -47,8 +47,8 @@ func (c *repeatingCaller) countReferences() (total int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.DeliverAll()
-	chunkref.Scan(&statemachine.View{Reader: c.States[1], Shard: 1}, chunkref.ID{}, func(_ chunkref.Ref, count int64) bool {
-		total += count
+	chunkref.Scan(&statemachine.View{Reader: c.States[1], Shard: 1}, chunkref.ID{}, func(_ chunkref.Ref, usage chunkref.Usage) bool {
+		total += usage.ReferenceCount
 		return true
 	})
 	return total
