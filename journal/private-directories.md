@@ -10,6 +10,6 @@ From the independent tests of the guards and of the operator's tools. The tests 
 | tools/01 | A conflict copy was readable in the successor of a private directory | Only a copy in the root was restricted | Every copy outside the original directory has mode `0600` | The group cannot read it |
 | tools/15 | A mount stayed empty after `rmdir` and `mkdir` of its root | Only a pruned root was resolved again | Any removed root is | A create restores a removed root |
 
-The correction for a late marker stopped after 4,096 entries of a directory. It now visits all of them, in one command. No test has that many.
+The correction for a late marker stopped after 4,096 entries of a directory. It now visits all of them, in one command (K26, `TestLateMarkerCorrectsTheLastKeyOfALargeDirectory`).
 
 Open: after 4,096 versions without permissions that no gateway has read, a file still gets `root` and mode `0000` (see attributes.md).

@@ -11,7 +11,22 @@ Cases operator/05 and tools/10, from the independent tests of the operator's too
 
 The root's permissions are in `.duplexfs/root`, which a `chmod` or `chown` writes before it returns. A new cluster creates its root only after it has read that key.
 
-Test: `TestNewClusterHasThePermissionsOfADrainedOne`.
+## Without a drain
 
-Open: without a `drain`, a new cluster or `recover` still derives these permissions again (`TestKnownBugKeptPermissionsAreLostWithoutADrain`).
-`recover` could keep them as annotations, as it does extended attributes. That was not attempted, for lack of time.
+A lost cluster cannot be drained, so the gateways run the same check themselves.
+
+| Trigger | Covers |
+|---|---|
+| 10 s after a change of a directory's permissions, or the rename of one that has inherited them | That directory, down to the subdirectories that have their own |
+| Every `--permission-check-interval` (6 h), and 10 minutes after an election on the root's shard | Every imported entry. S3 keeps a noncurrent version for at least a day, and a new cluster reads kept permissions from it meanwhile |
+
+Unlike `drain`, these copy an object only if a new cluster would expose it, and wait for each export, so they build no backlog.
+Records under `.duplexfs/` would rewrite no object, but each would have to follow renames and deletes, and a stale one would give a new key to a former owner.
+
+Cost: one more version and event for such an object, a scan of the metadata every 6 h, and a HEAD per check for each private file that was never exported by a gateway but has its permissions.
+Opening a private directory copies the imported objects that have inherited from it.
+
+Tests: `test/unstored_permissions_test.go`.
+
+Open: the cluster is lost before the check. That takes a loss within about 10 s of the `chmod` or rename (6 h if its gateway has crashed meanwhile), or a version that is deleted by id
+(`TestKnownBugKeptPermissionsAreLostBeforeTheNextCheck`). An archived object cannot be copied, so the check only logs it.

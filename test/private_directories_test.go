@@ -1,12 +1,15 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
@@ -77,4 +80,28 @@ func TestConflictCopyInASuccessorOfItsDirectoryIsPrivate(t *testing.T) {
 		require.NoError(t, file.Close())
 		require.Equal(t, "600\nprivate", f.hosts[1].runScript("cd "+directory+"; stat -c %a doc.conflict-*; cat doc.conflict-*"))
 	}
+}
+
+func TestLateMarkerCorrectsTheLastKeyOfALargeDirectory(t *testing.T) {
+	f := startSmallCluster(t)
+	f.hosts[0].runScript("mkdir -m 755 large")
+	var uploads errgroup.Group
+	uploads.SetLimit(32)
+	for index := range 4100 {
+		uploads.Go(func() error {
+			_, err := f.bucket.PutObject(t.Context(), fmt.Sprint("large/", index), nil)
+			return err
+		})
+	}
+	require.NoError(t, uploads.Wait())
+	f.runTool("sync", f.directory)
+	f.waitForQueuedEvents(0)
+	rules := []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix}}
+	f.setStoreFaults(control.Faults{Rules: rules, Feed: control.FeedFaults{LossRate: 1}})
+	f.putObjectWithUserMetadata("large/", "", privateMarkerMetadata)
+	f.setStoreFaults(control.Faults{Rules: rules})
+	f.importObject("large/last", "private")
+	f.setStoreFaults(control.Faults{})
+	f.runTool("sync", f.directory)
+	f.waitForOutput(f.hosts[0], "stat -c '%u %a' large large/last", "1001 700\n1001 600")
 }

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -21,16 +22,18 @@ func (f *fixture) startSuccessorCluster() {
 	f.hosts = []*process{f.startProcessOnMount(successor.Info.Mounts[0].Path)}
 }
 
-// overwritePrivateFile leaves a 1001:1001 0600 file whose permissions no version stores.
-func (f *fixture) overwritePrivateFile(name string) {
+// overwritePrivateFile leaves a 1001:1001 0600 file whose permissions no version stores. It first overwrites others alike.
+func (f *fixture) overwritePrivateFile(name string, others ...string) {
 	f.hosts[0].runScript("echo -n old > " + name + "; chown 1001:1001 " + name + "; chmod 600 " + name)
 	f.runTool("drain")
 	versions, err := f.bucket.ListVersions(f.t.Context())
 	require.NoError(f.t, err)
-	f.importObject(name, "newer")
-	for _, version := range versions[name] {
-		_, err := f.bucket.SDK.DeleteObject(f.t.Context(), &s3.DeleteObjectInput{Bucket: f.bucket.Bucket, Key: f.bucket.GetFullKey(name), VersionId: &version.ID})
-		require.NoError(f.t, err)
+	for _, key := range append(others, name) {
+		f.importObject(key, "newer")
+		for _, version := range versions[key] {
+			_, err := f.bucket.SDK.DeleteObject(f.t.Context(), &s3.DeleteObjectInput{Bucket: f.bucket.Bucket, Key: f.bucket.GetFullKey(key), VersionId: &version.ID})
+			require.NoError(f.t, err)
+		}
 	}
 }
 
@@ -54,7 +57,46 @@ func TestNewClusterHasThePermissionsOfADrainedOne(t *testing.T) {
 	f.hosts[0].requireContent("overwritten", "newer")
 }
 
-func TestKnownBugKeptPermissionsAreLostWithoutADrain(t *testing.T) {
+// waitForStoredMode waits until the current object of each of names states a mode.
+func (f *fixture) waitForStoredMode(names ...string) {
+	for _, name := range names {
+		f.waitUntil(func() error {
+			object, err := f.bucket.SDK.HeadObject(f.t.Context(), &s3.HeadObjectInput{Bucket: f.bucket.Bucket, Key: f.bucket.GetFullKey(name)})
+			if err == nil && object.Metadata["file-permissions"] == "" {
+				return fmt.Errorf("object %q has no permissions", name)
+			}
+			return err
+		})
+	}
+}
+
+func TestKeptPermissionsReachTheBucketWithoutADrain(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Hosts: 1, Stores: 1, GatewayArgs: append([]string{"--permission-check-interval=3s"}, longLease...)})
+	f.hosts[0].runScript("echo -n old > public; chown 1001:1001 public; chmod 644 public")
+	f.overwritePrivateFile("overwritten", "public")
+	f.waitForStoredMode("overwritten")
+	require.Len(t, f.readAllVersions()["public"], 1, "the loss of its owner does not expose the file")
+	f.startSuccessorCluster()
+	f.requirePermissions(map[string]string{"overwritten": "1001:1001 600"})
+	f.hosts[0].requireContent("overwritten", "newer")
+}
+
+func TestInheritedPermissionsReachTheBucketWithoutADrain(t *testing.T) {
+	f := startSmallCluster(t)
+	f.hosts[0].runScript("mkdir -m 700 inbox opened; chown 1001:1001 inbox opened")
+	for _, key := range []string{"inbox/claim/photo", "opened/doc", "opened/year/doc"} {
+		f.importObject(key, "body")
+	}
+	f.hosts[0].runScript("mv inbox/claim .; chmod 755 opened")
+	f.waitForStoredMode("claim/", "claim/photo", "opened/doc", "opened/year/")
+	f.startSuccessorCluster()
+	f.requirePermissions(map[string]string{
+		"claim": "1001:1001 700", "claim/photo": "1001:1001 600", "opened/doc": "1001:1001 600", "opened/year": "1001:1001 700", "opened/year/doc": "1001:1001 600",
+	})
+}
+
+func TestKnownBugKeptPermissionsAreLostBeforeTheNextCheck(t *testing.T) {
 	f := startSmallCluster(t)
 	f.overwritePrivateFile("overwritten")
 	f.startSuccessorCluster()

@@ -105,10 +105,15 @@ func (m *Metadata) RemoveColdStorageClass() {
 // RemoveArchiveStorageClass selects the default storage class in place of one that needs a restore
 // before each read. A new version does not share the restored copy of its source.
 func (m *Metadata) RemoveArchiveStorageClass() {
-	switch m.Headers[storageClassHeader] {
-	case "GLACIER", "DEEP_ARCHIVE":
+	if m.IsArchived() {
 		delete(m.Headers, storageClassHeader)
 	}
+}
+
+// IsArchived reports whether the storage class needs a restore before a read or a copy.
+func (m *Metadata) IsArchived() bool {
+	class := m.Headers[storageClassHeader]
+	return class == "GLACIER" || class == "DEEP_ARCHIVE"
 }
 
 // RemoveContentDescriptions removes the items in which rclone and s3cmd store the digest and the mtime of the bytes.

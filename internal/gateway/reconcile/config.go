@@ -27,6 +27,8 @@ type Config struct {
 	// new keys. See journal/head-or-trust-events.md.
 	TrustsEvents bool
 	RaceWindow   engine.RaceWindow
+
+	PermissionCheckInterval time.Duration
 }
 
 // NewConfig returns the default settings.
@@ -36,6 +38,8 @@ func NewConfig() Config {
 		RaceWindow:  engine.RaceWindow{Fixed: 2 * time.Second, PerMiB: time.Second},
 		ExportDelay: 250 * time.Millisecond,
 		ScanRate:    5000,
+
+		PermissionCheckInterval: 6 * time.Hour,
 	}
 }
 
@@ -51,6 +55,7 @@ func AddFlags(flags *pflag.FlagSet, config *Config) {
 	flags.DurationVar(&config.RaceWindow.Fixed, "race-window", config.RaceWindow.Fixed, "time after a save within which a PUT can have begun before it, so that the save becomes a conflict copy")
 	flags.DurationVar(&config.RaceWindow.PerMiB, "race-window-per-mib", config.RaceWindow.PerMiB, "addition to --race-window for each MiB of the PUT")
 	flags.BoolVar(&config.TrustsEvents, "trust-events", false, "import a new key from its event, and delay the HEAD until its first use; set it alike on all gateways")
+	flags.DurationVar(&config.PermissionCheckInterval, "permission-check-interval", config.PermissionCheckInterval, "time between searches for private files whose objects lack their permissions; keep it below the lifetime of noncurrent versions")
 	flags.IntVar(&config.ScanRate, "scan-rate", config.ScanRate, "versions per second that this gateway lists to repair lost events; each request counts as at least 100")
 }
 
@@ -62,6 +67,8 @@ func (c *Config) Validate() error {
 	case c.RaceWindow.Fixed < 0 || c.RaceWindow.PerMiB < 0 || c.RaceWindow.PerMiB > maxRaceWindowPerMiB:
 		return fmt.Errorf("--race-window is %v and --race-window-per-mib is %v; neither may be negative, and the second is at most %v",
 			c.RaceWindow.Fixed, c.RaceWindow.PerMiB, maxRaceWindowPerMiB)
+	case c.PermissionCheckInterval < time.Second:
+		return fmt.Errorf("--permission-check-interval is %v; it must be at least 1s", c.PermissionCheckInterval)
 	case c.ScanRate < 1:
 		return fmt.Errorf("--scan-rate is %d; it must be at least 1", c.ScanRate)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -62,5 +63,5 @@ func (s *Service) StorePermissions(ctx context.Context) error {
 	if err := s.StoreRootPermissions(ctx); err != nil {
 		return err
 	}
-	return s.engine.StorePermissions(ctx)
+	return (&engine.PermissionCheck{Engine: s.engine}).CheckTree(ctx, model.RootDirectory)
 }

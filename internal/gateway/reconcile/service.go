@@ -75,6 +75,8 @@ type Service struct {
 	// auditedVersions holds the hashes of the noncurrent versions that a scan has had audited.
 	auditedVersions *otter.Cache[uint64, struct{}]
 	ownVersions     ownVersions
+
+	changedDirectories *changedDirectories
 }
 
 type bootClock struct{}
@@ -110,7 +112,7 @@ func New(config Config, dependencies Dependencies) *Service {
 		s.events.shardBatchers[keytable.GetShard(key.Key, node.ShardCount())].Add(key)
 	}
 	s.engine.EnableAuditCache()
-	s.events = s.newEventRouter()
+	s.events, s.changedDirectories = s.newEventRouter(), newChangedDirectories()
 	mux := node.Mux()
 	handleCall(mux, submitHints, s.serveHints)
 	handleCall(mux, submitEvents, s.serveEvents)
@@ -134,7 +136,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, run := range []func(context.Context){s.workers.stopAfter, s.health.Run, s.checkUsedNames, s.publishMetrics} {
+	for _, run := range []func(context.Context){s.workers.stopAfter, s.health.Run, s.checkUsedNames, s.checkChangedDirectories, s.publishMetrics} {
 		group.Go(func() { run(ctx) })
 	}
 	if err := s.bucket.ConsumeFeed(ctx, s.handleEvents); err != nil && ctx.Err() == nil {

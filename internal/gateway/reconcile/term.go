@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
@@ -127,6 +128,9 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.reclaimTombstones) })
 	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.scanDirectories) })
 	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.scanRemovedDirectories) })
+	if leader.Shard == model.RootDirectory.Home() {
+		group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.checkAllPermissions) })
+	}
 	group.Go(t.scheduler.startDelayedExports)
 	group.Wait()
 	t.imports.waitForJobs()
@@ -158,6 +162,8 @@ func (t *term) receiveEvent(event any) {
 		t.confirmationsPending.fire()
 	case bucketsync.WalkStarted:
 		t.walksPending.fire()
+	case namespace.InheritanceChanged:
+		t.service.changedDirectories.addDirectory(event.Directory)
 	case namespace.EmptyCheckQueued:
 		t.emptyChecksPending.fire()
 	}

@@ -2,12 +2,15 @@ package engine
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 
+	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 // Permissions that an object write has kept or inherited exist only in the entry. See journal/unstored-permissions.md.
@@ -24,46 +27,77 @@ type inheritingDirectory struct {
 	defaults Defaults
 }
 
-// StorePermissions visits every imported entry, and schedules the export of those whose permissions only the entry has.
-func (e *Engine) StorePermissions(ctx context.Context) error {
-	root, err := e.GetSummary(ctx, model.RootRef.Location)
-	if root == nil {
-		return err
-	}
-	pending := []inheritingDirectory{{model.RootDirectory, e.Defaults}}
-	if root.Stat.PermissionSource == model.PermissionsOwn {
-		pending[0].defaults = e.Defaults.InheritFrom(root.Stat.Attributes)
-	}
-	for err == nil && len(pending) > 0 {
+// PermissionCheck schedules the export of the permissions that only the entries have.
+type PermissionCheck struct {
+	*Engine
+	// IsLocal stops at subdirectories with their own permissions, which a change above them does not affect.
+	IsLocal bool
+	// OnlyExposed skips archived objects, and files that a new cluster would not expose.
+	OnlyExposed bool
+	// AwaitExport, if not nil, follows each scheduled export, and so bounds their number.
+	AwaitExport func(context.Context, model.FileRef)
+}
+
+// CheckTree checks directory id, its ancestors, and the imported entries below it.
+func (c *PermissionCheck) CheckTree(ctx context.Context, id model.InodeID) error {
+	defaults, err := c.checkPath(ctx, id)
+	for pending := []inheritingDirectory{{id, defaults}}; err == nil && len(pending) > 0; {
 		start := max(0, len(pending)-permissionBatchLength)
 		children := make([][]inheritingDirectory, len(pending)-start)
-		err = e.runConcurrently(ctx, len(children), permissionConcurrency, func(ctx context.Context, index int) (err error) {
-			children[index], err = e.storeDirectoryPermissions(ctx, pending[start+index])
-			return err
+		err = c.runConcurrently(ctx, len(children), permissionConcurrency, func(ctx context.Context, index int) (err error) {
+			children[index], err = c.checkDirectory(ctx, pending[start+index])
+			return IgnoreStale(err)
 		})
 		pending = append(pending[:start], slices.Concat(children...)...)
 	}
-	return err
+	return IgnoreStale(err)
 }
 
-func (e *Engine) storeDirectoryPermissions(ctx context.Context, directory inheritingDirectory) (children []inheritingDirectory, err error) {
+// checkPath checks the directories from the root to id, and returns the defaults that a new cluster would use in id.
+func (c *PermissionCheck) checkPath(ctx context.Context, id model.InodeID) (Defaults, error) {
+	directory, err := c.GetCurrentDirectory(ctx, id)
+	if err != nil {
+		return Defaults{}, err
+	}
+	defaults := c.Defaults
+	for location, names := model.RootRef.Location, keymap.EncodePrefix(directory.Prefix); ; names = names[1:] {
+		entry, err := c.GetSummary(ctx, location)
+		switch {
+		case err != nil:
+			return defaults, err
+		case entry == nil || entry.Stat.Kind != model.KindDirectory || len(names) == 0 && entry.Stat.Inode != id:
+			return defaults, status.Errorf(status.Stale, "directory %d no longer has prefix %q", id, directory.Prefix)
+		case defaults.needsStoredPermissions(entry):
+			if defaults = c.Defaults.InheritFrom(entry.Stat.Attributes); entry.Stat.Inode != model.RootDirectory {
+				err = c.storeEntryPermissions(ctx, entry)
+			}
+		}
+		if err != nil || len(names) == 0 {
+			return defaults, err
+		}
+		location = model.Location{Directory: entry.Stat.Inode, Name: names[0]}
+	}
+}
+
+func (c *PermissionCheck) checkDirectory(ctx context.Context, directory inheritingDirectory) (children []inheritingDirectory, err error) {
 	for query := (&bucketsync.SummaryQuery{Directory: directory.id, Limit: permissionPageLength}); ; {
-		page, err := bucketsync.ListSummaries.Call(ctx, e.Caller, directory.id.Home(), query)
+		page, err := bucketsync.ListSummaries.Call(ctx, c.Caller, directory.id.Home(), query)
 		if err != nil {
 			return nil, err
 		}
 		var candidates []*bucketsync.EntrySummary
 		for index := range page.Entries {
 			entry, defaults := &page.Entries[index], directory.defaults
-			if defaults.needsStoredPermissions(entry) {
-				candidates, defaults = append(candidates, entry), e.Defaults.InheritFrom(entry.Stat.Attributes)
+			isDirectory := entry.Stat.Kind == model.KindDirectory
+			if defaults.needsStoredPermissions(entry) && (isDirectory || !c.OnlyExposed || isExposedBy(entry.Stat.Attributes, defaults.File)) {
+				candidates, defaults = append(candidates, entry), c.Defaults.InheritFrom(entry.Stat.Attributes)
 			}
-			if entry.Stat.Kind == model.KindDirectory {
+			if isDirectory && (!c.IsLocal || entry.Stat.PermissionSource != model.PermissionsOwn) {
 				children = append(children, inheritingDirectory{entry.Stat.Inode, defaults})
 			}
 		}
-		err = e.runConcurrently(ctx, len(candidates), permissionConcurrency, func(ctx context.Context, index int) error {
-			return e.storeEntryPermissions(ctx, candidates[index])
+		err = c.runConcurrently(ctx, len(candidates), permissionConcurrency, func(ctx context.Context, index int) error {
+			return IgnoreStale(c.storeEntryPermissions(ctx, candidates[index]))
 		})
 		if query.After = page.Next; err != nil || query.After == "" {
 			return children, err
@@ -100,18 +134,24 @@ func isExposedBy(current, next model.Attributes) bool {
 	return next.Mode&0o477&^(owner<<6|group<<3|other) != 0
 }
 
-func (e *Engine) storeEntryPermissions(ctx context.Context, entry *bucketsync.EntrySummary) error {
+func (c *PermissionCheck) storeEntryPermissions(ctx context.Context, entry *bucketsync.EntrySummary) error {
 	if entry.Stat.Kind == model.KindDirectory {
-		if marker, err := e.GetSummary(ctx, model.Location{Directory: entry.Stat.Inode}); err != nil || marker != nil && !marker.NeedsMetadata {
+		if marker, err := c.GetSummary(ctx, model.Location{Directory: entry.Stat.Inode}); err != nil || marker != nil && !marker.NeedsMetadata {
 			return err
 		}
 	}
-	object, err := e.headSource(ctx, entry)
+	object, err := c.headSource(ctx, entry)
 	if err != nil || object == nil && entry.Stat.Kind != model.KindDirectory ||
 		object != nil && (object.Refusal != nil || object.Metadata.FindMissingAttributes()&protocol.SetPermissions == 0) {
 		return err
 	}
+	if c.OnlyExposed && object != nil && object.Metadata.IsArchived() { // The copy would be a stuck key, which only a drain should cause.
+		slog.Warn("the permissions of an archived object cannot be stored in it", "key", object.Key)
+		return nil
+	}
 	request := &namespace.Metadata{File: model.FileRef{Location: entry.Location, Inode: entry.Stat.Inode}, Revision: entry.Stat.Revision}
-	_, err = namespace.ExportPermissions.Call(ctx, e.Caller, entry.Location.Directory.Home(), request)
+	if _, err = namespace.ExportPermissions.Call(ctx, c.Caller, entry.Location.Directory.Home(), request); err == nil && c.AwaitExport != nil {
+		c.AwaitExport(ctx, request.File)
+	}
 	return err
 }

@@ -65,6 +65,7 @@ func applyMarkerAttributes(txn *statemachine.Txn, marker *namespace.Metadata) {
 		}
 		previous, wasRead := entry.Stat, !entry.NeedsMetadata
 		entry.ApplyMetadata(marker)
+		entry.ReportInheritanceChange(txn, previous.Attributes)
 		if current := entry.Stat.Attributes; (wasRead || previous.PermissionSource == model.PermissionsInherited) && marker.WriteTime != 0 &&
 			current.GetPermissions() != previous.Attributes.GetPermissions() {
 			permissionsCorrected.Send(txn, previous.Inode.Home(), &namespace.Correction{

@@ -100,6 +100,9 @@ func installRename(txn *statemachine.Txn, directory *Directory, rename *PendingR
 	rename.Entry.Conflict = nil // renaming a conflict copy resolves it
 	entry := storeRenamedEntry(txn, directory, rename)
 	if entry.IsDirectory() {
+		if entry.Stat.PermissionSource != model.PermissionsOwn {
+			txn.Emit(InheritanceChanged{entry.Stat.Inode})
+		}
 		directoryRelinked.Send(txn, entry.Stat.Inode.Home(), rename)
 		return
 	}

@@ -13,10 +13,20 @@ func exportPermissions(txn *statemachine.Txn, request *Metadata) (*wire.Empty, e
 	entry := LoadReferencedEntry(txn, request.File)
 	if entry != nil && entry.State == EntryLive && !entry.NeedsMetadata && entry.Stat.Revision == request.Revision {
 		entry.Stat.PermissionSource = model.PermissionsOwn
-		CommitChange(txn, LoadParent(txn, entry), entry, Author{host: "drain"})
+		CommitChange(txn, LoadParent(txn, entry), entry, Author{host: "gateway"})
 		if entry.IsDirectory() {
 			txn.Emit(DirectoryChanged{Inode: entry.Stat.Inode})
 		}
 	}
 	return nil, nil
+}
+
+// InheritanceChanged is the event emitted when a new cluster would derive other permissions in Directory than before.
+type InheritanceChanged struct{ Directory model.InodeID }
+
+// ReportInheritanceChange emits that event if e is a directory whose permissions differ from previous.
+func (e *Entry) ReportInheritanceChange(txn *statemachine.Txn, previous model.Attributes) {
+	if e.IsDirectory() && e.Stat.Attributes.GetPermissions() != previous.GetPermissions() {
+		txn.Emit(InheritanceChanged{e.Stat.Inode})
+	}
 }
