@@ -127,5 +127,8 @@ func (c *call) awaitExport(ctx context.Context, request *protocol.GetFileRequest
 	if err != nil {
 		return nil, err
 	}
+	if file.Snapshot.Stat.ExtraLinkCount > 0 {
+		return nil, c.Syncer.AwaitLinkExports(ctx, request.File)
+	}
 	return nil, c.Syncer.AwaitExport(ctx, request.File)
 }

@@ -34,6 +34,8 @@ type Syncer interface {
 	ImportSubtree(ctx context.Context, directory model.InodeID) error
 	// AwaitExport returns once every change of file that preceded the call is in the bucket.
 	AwaitExport(ctx context.Context, file model.FileRef) error
+	// AwaitLinkExports is AwaitExport for each name of file.
+	AwaitLinkExports(ctx context.Context, file model.FileRef) error
 	// AwaitName returns once the keys of request reflect every change that preceded the call.
 	AwaitName(ctx context.Context, request *protocol.AwaitNameRequest) error
 	// RestorePrefix creates the implicit directories that are missing on the path to prefix.

@@ -109,9 +109,14 @@ func (s *Service) AwaitName(ctx context.Context, request *protocol.AwaitNameRequ
 		return err
 	}
 	if request.IsDirectory {
-		return s.awaitDeletes(ctx, directory.GetKey(location.Name, model.KindDirectory))
+		err = s.awaitDeletes(ctx, directory.GetKey(location.Name, model.KindDirectory))
+	} else {
+		err = s.awaitDelete(ctx, directory.GetKey(location.Name, model.KindFile))
 	}
-	return s.awaitDelete(ctx, directory.GetKey(location.Name, model.KindFile))
+	if err != nil || entry != nil {
+		return err
+	}
+	return s.awaitMarkerIfEmpty(ctx, directory)
 }
 
 func (s *Service) syncSubtree(ctx context.Context, root model.InodeID) error {

@@ -70,6 +70,9 @@ func (s *Service) ListDirectory(ctx context.Context, directory model.InodeID, re
 		return err
 	}
 	return s.refreshes.Do(ctx, directory, func() error {
+		if err := s.engine.DropPrunedSubdirectories(ctx, directory); err != nil {
+			return err
+		}
 		return s.compareDirectory(ctx, directory, &engine.Repair{Engine: s.engine, ImportKeys: s.importKeys, RangeConcurrency: rangeConcurrency})
 	})
 }

@@ -109,6 +109,10 @@ func (h *Handle) saveAtClose(ctx context.Context, closer writer) error {
 		return h.saveProvisionally(ctx, closer.process)
 	case phase == filestate.Touched && isEmpty:
 		return h.saveModifyTime(ctx)
+	case h.needsExport.Load(): // The append timer or another handle has saved h, or an fsync has timed out.
+		h.operation.Lock()
+		defer h.operation.Unlock()
+		return h.awaitOwnExport(ctx)
 	}
 	return nil
 }

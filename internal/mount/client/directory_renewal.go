@@ -32,10 +32,10 @@ type directoryRenewals struct {
 
 // findLeasedDirectory returns the cached directory at location, if its lease is valid or is being renewed.
 func (c *Client) findLeasedDirectory(location model.Location) (model.Stat, bool) {
-	stat, _, isTrusted := c.directories.Get(location)
 	if c.config.Strict { // only a lookup checks the bucket
-		return stat, isTrusted
+		return model.Stat{}, false
 	}
+	stat, _, isTrusted := c.directories.Get(location)
 	r := &c.directoryRenewals
 	r.mutex.Lock()
 	if r.isUsed = true; !r.isRunning {

@@ -81,6 +81,8 @@ type Handle struct {
 	rotation *rotation
 	// openSequence is that of the newest lock grant before the open began.
 	openSequence uint64
+	// needsExport means, under strict consistency, that a save is not known to be in the bucket.
+	needsExport atomic.Bool
 
 	// appendCall holds operation, or is nil.
 	appendCall atomic.Pointer[appendCall]

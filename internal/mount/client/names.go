@@ -189,6 +189,11 @@ func (c *Client) LinkFile(thread process.Thread, request *protocol.LinkRequest) 
 
 // RemoveEntry is unlink and rmdir. It returns the time of the change on the gateway's clock.
 func (c *Client) RemoveEntry(thread process.Thread, request *protocol.RemoveRequest) (changeTime int64, err error) {
+	if request.IsDirectory {
+		if err := c.checkRemovedDirectory(request.Location); err != nil {
+			return 0, err
+		}
+	}
 	c.describeRotation(request)
 	c.followAppendsAt(request.Location)
 	reply, err := c.sendRemoval(thread, request)
@@ -207,6 +212,9 @@ func (c *Client) RemoveEntry(thread process.Thread, request *protocol.RemoveRequ
 
 // RenameEntry moves an entry. It returns the time of the change on the gateway's clock.
 func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequest) (changeTime int64, err error) {
+	if err := c.checkRemovedDirectory(request.Target); err != nil {
+		return 0, err
+	}
 	if err := c.saveBeforeRename(thread, request); err != nil {
 		return 0, err
 	}

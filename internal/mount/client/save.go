@@ -81,13 +81,10 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *protocol.LockRequest)
 			request.Unlock, request.GrantedWaiterID = &unlock.Lock, unlock.GrantedWaiterID
 		}
 	})
-	if saved == nil {
+	if err != nil {
 		return false, err
 	}
-	h.file.mutex.Lock()
-	target := h.state.Target()
-	h.file.mutex.Unlock()
-	return saved.Unlock != nil, h.client.awaitExport(ctx, target)
+	return saved != nil && saved.Unlock != nil, h.awaitOwnExport(ctx)
 }
 
 // withdrawTruncation keeps the end of the lease from publishing what a killed writer has truncated. It requires h.operation.
@@ -305,6 +302,9 @@ func (h *Handle) finishSave(request *protocol.SaveRequest, reply *protocol.FileR
 	if reply.Snapshot.Stat.Inode == h.file.Ref.Inode && !request.MayStayOpen { // The name now outlasts the lease.
 		h.file.exclusiveCreator = nil
 		h.file.updateRegistry()
+	}
+	if h.client.config.Strict && !request.Provisional {
+		h.needsExport.Store(true)
 	}
 	previousExtentCount := len(h.state.Base().Extents)
 	h.state.FinishSave(request, reply, h.listRelatives(&reply.Snapshot.Stat))

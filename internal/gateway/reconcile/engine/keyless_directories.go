@@ -41,3 +41,16 @@ func (e *Engine) ListKeylessSubdirectories(ctx context.Context, id model.InodeID
 	}
 	return slices.Sorted(maps.Values(idsByPrefix)), err
 }
+
+// HasKeys reports whether prefix has a current object.
+func (e *Engine) HasKeys(ctx context.Context, prefix string) (bool, error) {
+	keys, err := e.listFirstKeys(ctx, prefix, 1)
+	return len(keys) > 0, err
+}
+
+// DropPrunedSubdirectories removes from the resolver's cache the subdirectories of parent that were pruned, which recalls no lease.
+func (e *Engine) DropPrunedSubdirectories(ctx context.Context, parent model.InodeID) error {
+	// An absent name is never cached, and each reply lists the changed directories of its shard.
+	_, err := e.LookupName(ctx, model.Location{Directory: parent, Name: "."})
+	return err
+}

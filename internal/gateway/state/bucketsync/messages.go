@@ -102,6 +102,8 @@ type EntrySummary struct {
 	Sync          namespace.EntrySync
 	Unsaved       bool
 	NeedsMetadata bool
+	// OtherNames lists the hard links of the entry. Only GetSummary sets it.
+	OtherNames []string
 }
 
 // EntrySummaries is a list of entries in name order.

@@ -88,8 +88,8 @@ func (z *EntrySummaries) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntrySummary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Location.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Location")
@@ -108,6 +108,10 @@ func (z *EntrySummary) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Unsaved)
 	o = msgp.AppendBool(o, z.NeedsMetadata)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OtherNames)))
+	for za0001 := range z.OtherNames {
+		o = msgp.AppendString(o, z.OtherNames[za0001])
+	}
 	return
 }
 
@@ -168,6 +172,27 @@ func (z *EntrySummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OtherNames")
+			return
+		}
+		if cap(z.OtherNames) >= int(zb0002) {
+			z.OtherNames = (z.OtherNames)[:zb0002]
+		} else {
+			z.OtherNames = make([]string, zb0002)
+		}
+		for za0001 := range z.OtherNames {
+			z.OtherNames[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OtherNames", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -182,7 +207,10 @@ func (z *EntrySummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EntrySummary) Msgsize() (s int) {
-	s = 1 + z.Location.Msgsize() + z.Stat.Msgsize() + msgp.Uint64Size + z.Sync.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Location.Msgsize() + z.Stat.Msgsize() + msgp.Uint64Size + z.Sync.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.OtherNames {
+		s += msgp.StringPrefixSize + len(z.OtherNames[za0001])
+	}
 	return
 }
 

@@ -17,7 +17,10 @@ func (s *EntrySummaries) addEntry(entry *namespace.Entry) {
 
 func getSummary(view *statemachine.View, location *model.Location) (*EntrySummaries, error) {
 	summaries := &EntrySummaries{}
-	summaries.addEntry(namespace.LoadEntry(view, *location))
+	if entry := namespace.LoadEntry(view, *location); entry.IsVisible() {
+		summaries.addEntry(entry)
+		summaries.Entries[0].OtherNames = namespace.ListLinkNames(view, entry)
+	}
 	return summaries, nil
 }
 

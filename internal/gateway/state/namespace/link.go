@@ -120,6 +120,14 @@ func listOtherNames(reader kv.Reader, entry *Entry) (others []*Entry) {
 	return others
 }
 
+// ListLinkNames returns the names of the other entries of the inode of entry.
+func ListLinkNames(reader kv.Reader, entry *Entry) (names []string) {
+	for _, other := range listOtherNames(reader, entry) {
+		names = append(names, other.location.Name)
+	}
+	return names
+}
+
 // copyInode gives target everything of source that does not belong to a name. The caller stores it.
 func copyInode(txn *statemachine.Txn, target, source *Entry) {
 	if target.Stat.Revision != source.Stat.Revision || txn.ClusterVersion < 3 { // Otherwise target may refer to its own export.
