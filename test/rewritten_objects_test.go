@@ -1,7 +1,6 @@
 package test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -30,32 +29,6 @@ func TestKnownBugEditOfMovedObjectKeepsPutToItsFormerName(t *testing.T) {
 	devclustertest.ExpectViolation(t, "record/05", f.syncAndCompare(tree{"doc": "first, edited", "doc.conflict": "second"}))
 }
 
-// With SSE-KMS, the ETag does not show whether a version of the same size is a copy.
-func TestKnownBugTemporaryFileThatWasEncryptedInPlaceKeepsPut(t *testing.T) {
-	f := startMinimalCluster(t)
-	f.hosts[0].writeFile("doc.tmp", "file")
-	f.waitForConfirmedAge("doc.tmp", 2100*time.Millisecond)
-	f.importObject("doc", "object")
-	_, err := f.bucket.SDK.PutObject(t.Context(), &s3.PutObjectInput{
-		Bucket: f.bucket.Bucket, Key: f.bucket.GetFullKey("doc.tmp"), Body: strings.NewReader("FILE"), ServerSideEncryption: types.ServerSideEncryptionAwsKms,
-	})
-	require.NoError(t, err)
-	f.runTool("sync", f.directory)
-	require.NoError(t, f.hosts[0].Rename("doc.tmp", "doc"))
-	devclustertest.ExpectViolation(t, "record/15", f.syncAndCompare(tree{"doc": "FILE", "doc.conflict": "object"}))
-}
-
-func TestKnownBugRenameOfUploadWithUnchangedSizeTakesTheName(t *testing.T) {
-	f := useSharedCluster(t)
-	f.hosts[0].writeFile("incoming", "template")
-	f.waitForConfirmedAge("incoming", 2100*time.Millisecond)
-	f.importObject("doc", "old scan")
-	_, err := f.bucket.PutMultipart(t.Context(), "incoming", []byte("new scan"), func() {})
-	require.NoError(t, err)
-	f.runTool("sync", f.directory)
-	devclustertest.ExpectViolation(t, "record/03", compareContent("new scan", []byte(f.hosts[0].runScript("mv incoming doc; cat doc"))))
-}
-
 func TestKnownBugRotationReplacesLogThatWasCopiedInPlace(t *testing.T) {
 	f := useSharedCluster(t)
 	f.hosts[0].runScript("printf Monday > log; mv log log.1; printf Tuesday > log")
@@ -64,4 +37,35 @@ func TestKnownBugRotationReplacesLogThatWasCopiedInPlace(t *testing.T) {
 	f.copyInPlace("log")
 	require.NoError(t, f.hosts[0].Rename("log", "log.1"))
 	devclustertest.ExpectViolation(t, "record/14", f.syncAndCompare(tree{"log.1": "Tuesday"}))
+}
+
+// With SSE-KMS, the ETag does not show whether a version of the same size is a copy.
+func TestTemporaryFileThatWasEncryptedInPlaceLosesToPut(t *testing.T) {
+	f := startMinimalCluster(t)
+	f.hosts[0].writeFile("doc.tmp", "file")
+	f.waitForConfirmedAge("doc.tmp", 2100*time.Millisecond)
+	f.importObject("doc", "object")
+	exportedETag, key := f.headObject("doc.tmp").ETag, f.bucket.GetFullKey("doc.tmp")
+	_, err := f.bucket.SDK.CopyObject(t.Context(), &s3.CopyObjectInput{
+		Bucket: f.bucket.Bucket, Key: key, CopySource: new(*f.bucket.Bucket + "/" + *key), ServerSideEncryption: types.ServerSideEncryptionAwsKms,
+		MetadataDirective: types.MetadataDirectiveReplace,
+	})
+	require.NoError(t, err)
+	require.NotEqual(t, exportedETag, f.headObject("doc.tmp").ETag)
+	f.runTool("sync", f.directory)
+	require.NoError(t, f.hosts[0].Rename("doc.tmp", "doc"))
+	require.NoError(t, f.syncAndCompare(tree{"doc": "object", "doc.conflict": "file"}))
+}
+
+func TestRenameOfUploadWithUnchangedSizeTakesTheName(t *testing.T) {
+	f := useSharedCluster(t)
+	header := generateContent(1, 100<<10) // The two versions differ only in their last block.
+	f.hosts[0].writeFile("incoming", header+"template")
+	f.waitForConfirmedAge("incoming", 2100*time.Millisecond)
+	f.importObject("doc", "old scan")
+	_, err := f.bucket.PutMultipart(t.Context(), "incoming", []byte(header+"new scan"), func() {})
+	require.NoError(t, err)
+	f.runTool("sync", f.directory)
+	f.hosts[0].runScript("mv incoming doc")
+	require.NoError(t, f.syncAndCompare(tree{"doc": header + "new scan"}))
 }

@@ -145,6 +145,9 @@ func (x *exchange) copyObject() error {
 		}
 		computed.assignTo(version)
 	}
+	if strings.HasPrefix(x.getHeader(encryptionHeader), "aws:kms") {
+		version.Summary.ETag = fmt.Sprintf("%x", md5.Sum([]byte(version.Summary.ETag)))
+	}
 	summary, err := x.commitVersion(objects.Put, objects.CreatedByCopy, version)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package engine_test
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
@@ -116,6 +117,15 @@ func (b *modelBucket) Head(_ context.Context, key string, id model.VersionID) (o
 		return nil
 	})
 	return object, err
+}
+
+// ReadRange returns a hash of the ETag, which stands for the bytes.
+func (b *modelBucket) ReadRange(_ context.Context, source *model.ObjectRef, _ uint64, destination []byte) error {
+	return b.serveRequest("GET", func() error {
+		digest := sha256.Sum256([]byte(source.ETag))
+		copy(destination, digest[:])
+		return nil
+	})
 }
 
 func (b *modelBucket) ScanHistory(_ context.Context, key string, visit func(*bucket.Version) bool) error {

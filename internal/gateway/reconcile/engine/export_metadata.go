@@ -3,7 +3,6 @@ package engine
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/errgroup"
@@ -53,17 +52,17 @@ func (e *Engine) getExportMetadata(ctx context.Context, key string, version mode
 	return exportMetadata{id, replaced}, err
 }
 
-// prefetchExportMetadata caches the metadata of the version above each suspect. The audit meets any error again.
-func (e *Engine) prefetchExportMetadata(ctx context.Context, key string, history []historyItem, suspects []model.VersionID) {
-	if e.exportMetadata == nil || len(suspects) < 2 {
+// prefetchExportMetadata caches the metadata of the versions in history at whose index isNeeded is true. The caller meets any error again.
+func (e *Engine) prefetchExportMetadata(ctx context.Context, key string, history []historyItem, isNeeded func(index int) bool) {
+	if e.exportMetadata == nil || len(history) < 3 {
 		return
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(prefetchConcurrency)
-	for index := 1; index < len(history) && ctx.Err() == nil; index++ {
-		if above := history[index-1]; !above.isMarker && slices.Contains(suspects, history[index].ID) {
+	for index := 0; index < len(history) && ctx.Err() == nil; index++ {
+		if item := history[index]; !item.isMarker && isNeeded(index) {
 			group.Go(func() error {
-				_, err := e.getExportMetadata(ctx, key, above.ID)
+				_, err := e.getExportMetadata(ctx, key, item.ID)
 				return err
 			})
 		}

@@ -120,7 +120,8 @@ func (e *Engine) auditVersions(ctx context.Context, state keyState, announced []
 		return nil
 	}
 	suspects := slices.DeleteFunc(slices.Clone(announced), func(version model.VersionID) bool {
-		return version == current || state.Record.Knows(version)
+		last := state.Record.LastImport
+		return version == current || state.Record.Knows(version) || last != nil && version == last.Version && version != bucket.NullVersion
 	})
 	if len(suspects) == 0 {
 		return nil
@@ -132,7 +133,9 @@ func (e *Engine) auditVersions(ctx context.Context, state keyState, announced []
 		}
 	}
 	history, err := e.readHistory(ctx, state.Name, suspects...)
-	e.prefetchExportMetadata(ctx, state.Name, history, suspects)
+	e.prefetchExportMetadata(ctx, state.Name, history, func(index int) bool {
+		return index+1 < len(history) && slices.Contains(suspects, history[index+1].ID)
+	})
 	for index := 1; err == nil && index < len(history); index++ {
 		above, suspect := history[index-1], history[index]
 		if !slices.Contains(suspects, suspect.ID) {

@@ -37,6 +37,7 @@ func (e *Engine) isOriginalExport(ctx context.Context, key string, version keyta
 	if index < 0 {
 		return false, nil
 	}
+	e.prefetchExportMetadata(ctx, key, history[index+1:], func(int) bool { return true })
 	for _, older := range history[index+1:] {
 		if older.isMarker || older.ID == export.replaced && older.ID != bucket.NullVersion {
 			continue
@@ -50,6 +51,7 @@ func (e *Engine) isOriginalExport(ctx context.Context, key string, version keyta
 
 // findExport returns the oldest version in history with the export id, or the zero Version.
 func (e *Engine) findExport(ctx context.Context, key string, history []historyItem, id string) (keytable.Version, error) {
+	e.prefetchExportMetadata(ctx, key, history, func(int) bool { return true })
 	for _, item := range slices.Backward(history) {
 		if item.isMarker {
 			continue

@@ -43,19 +43,11 @@ func namesReplacedVersion(object *bucket.Object, version model.VersionID) bool {
 	return replaced == version
 }
 
-// hasSameBytes reports whether object, which may be nil, can be a copy of the base of record. A copy has
-// another ETag if either is a multipart upload, or is encrypted with a key of KMS.
-func hasSameBytes(record *keytable.Record, object *bucket.Object) bool {
-	base := record.Base
-	return object != nil && base.Exists() && object.Size == base.Size &&
-		(object.ETag == base.ETag || isMultipartETag(object.ETag) || isMultipartETag(base.ETag) || followsSave(object, record.Save))
-}
-
 // checkRaceWindow sets the fields of request that keep an exported save, unless the write that replaced it
 // is known to have begun after the export. That write need not be current, which is nil for an absent key.
 func (e *Engine) checkRaceWindow(ctx context.Context, state keyState, current *bucket.Object, request *keytable.Import) error {
 	record := &state.Record
-	request.HasSameBytes = hasSameBytes(record, current)
+	request.HasSameBytes = e.canBeCopyOfBase(ctx, state, current)
 	if record.Save == nil || e.RaceWindow == (RaceWindow{}) || followsSave(current, record.Save) || current != nil && current.ETag == record.Base.ETag {
 		return nil
 	}
@@ -81,7 +73,7 @@ func (e *Engine) checkRaceWindow(ctx context.Context, state keyState, current *b
 		if !followsSave(object, record.Save) && !namesReplacedVersion(object, history[exportIndex].ID) {
 			request.IsRacing, request.RaceWindow = request.IsRacing || isRacing, max(request.RaceWindow, bootWindow)
 		}
-		if request.IsRacing || !hasSameBytes(record, object) {
+		if request.IsRacing || object == current || !e.canBeCopyOfBase(ctx, state, object) {
 			break
 		}
 	}

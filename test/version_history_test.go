@@ -1,0 +1,58 @@
+package test
+
+import (
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRefusedExportReadsOldVersionsConcurrently(t *testing.T) {
+	const versionCount, storeLatency = 100, 30 * time.Millisecond
+	f, proxy := startProxiedCluster(t)
+	var oldVersions sync.Map
+	for index := range versionCount {
+		oldVersions.Store(f.putObject("doc", fmt.Sprintf("%04d", index)), true)
+	}
+	f.deleteObject("doc")
+	f.waitForQueuedEvents(0)
+	f.runTool("sync", f.directory)
+	var activeCount, sequentialCount atomic.Int64
+	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+		if _, isOld := oldVersions.Load(request.URL.Query().Get("versionId")); isOld {
+			if activeCount.Add(1) == 1 {
+				sequentialCount.Add(1)
+			}
+			time.Sleep(storeLatency)
+			activeCount.Add(-1)
+		}
+		proxy.store.ServeHTTP(writer, request)
+	})
+	release := f.holdExports("doc")
+	f.hosts[0].writeFile("doc", "file")
+	f.waitForHeldRequests(true)
+	f.putObject("doc", "object")
+	release()
+	f.waitForTree(tree{"doc": "object", "doc.conflict": "file"})
+	require.Less(t, sequentialCount.Load(), int64(versionCount), "sequential requests for old versions")
+}
+
+func TestPermanentDeleteOfOldVersionRecoversNoUpload(t *testing.T) {
+	f := startMinimalCluster(t)
+	_, err := f.bucket.PutMultipart(t.Context(), "doc", []byte("upload"), func() {})
+	require.NoError(t, err)
+	f.runTool("sync", f.directory)
+	var versionIDs []string
+	for index := range 7 {
+		f.hosts[0].writeFile("doc", fmt.Sprint("revision ", index))
+		f.waitForObject("doc", fmt.Sprint("revision ", index))
+		versionIDs = append(versionIDs, *f.headObject("doc").VersionId)
+	}
+	f.deleteVersionPermanently("doc", versionIDs[0])
+	f.runTool("sync", f.directory)
+	require.NoError(t, f.syncAndCompare(tree{"doc": "revision 6"}))
+}
