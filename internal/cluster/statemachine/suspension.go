@@ -85,14 +85,19 @@ func ClearShard(txn *Txn, start []byte, lastSequence uint64, keptTables ...byte)
 		return nil, status.Errorf(status.Stale, "shard %d is not suspended", txn.Shard)
 	}
 	var keys [][]byte
-	txn.Scan(start, nil, func(key, _ []byte) bool {
-		if len(keys) == clearBatchLength {
-			next = slices.Clone(key)
-		} else if !slices.Contains(keptTables, key[0]) {
-			keys = append(keys, slices.Clone(key))
-		}
-		return next == nil
-	})
+	for isAtKeptTable := true; isAtKeptTable; {
+		isAtKeptTable = false
+		txn.Scan(start, nil, func(key, _ []byte) bool {
+			if len(keys) == clearBatchLength {
+				next = slices.Clone(key)
+			} else if isAtKeptTable = slices.Contains(keptTables, key[0]); isAtKeptTable {
+				start = []byte{key[0] + 1}
+			} else {
+				keys = append(keys, slices.Clone(key))
+			}
+			return next == nil && !isAtKeptTable
+		})
+	}
 	for _, key := range keys {
 		txn.Delete(key)
 	}

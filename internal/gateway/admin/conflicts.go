@@ -130,7 +130,7 @@ func (c *Client) ResolveConflict(ctx context.Context, copyPath string, keep Side
 	switch keep {
 	case KeepCopy:
 		if conflict.Cause == namespace.CauseLostDirectory {
-			return nil, status.Errorf(status.InvalidArgument, "%q is from a directory that no longer exists, so %q is not its original; use --keep both, or move it on a mount",
+			return nil, status.Errorf(status.InvalidArgument, "%q is from another directory, so %q is not its original; use --keep both, or move it on a mount",
 				conflict.Path, conflict.OriginalPath)
 		}
 		name = path.Base(conflict.OriginalPath)

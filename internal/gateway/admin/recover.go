@@ -130,6 +130,7 @@ func (c *Client) Recover(ctx context.Context, options RecoveryOptions) error {
 			}
 			return err
 		}},
+		{"settling races", true, func() error { return run.callShards(ctx, recoveryRequest{Step: stepKeepRacedSaves}, nil) }},
 		{"exporting saves", true, func() error { return exports.exportSaves(ctx) }},
 		{"exporting deletes", true, func() error { return exports.deleteObsolete(ctx) }},
 		{"storing the report", true, func() error { return run.storeExportReport(ctx, &exports.report, report.RecoveryReport) }},
@@ -183,8 +184,10 @@ func (r *recovery) addSuspension(request *recoveryRequest, reply *recoveryReply)
 }
 
 func (r *recovery) clearShards(ctx context.Context) error {
-	if err := r.callShards(ctx, recoveryRequest{Step: stepClear, CounterFloor: r.counterFloor}, nil); err != nil {
-		return err
+	for _, step := range []recoveryStep{stepClear, stepResetKeyRecords} {
+		if err := r.callShards(ctx, recoveryRequest{Step: step, CounterFloor: r.counterFloor}, nil); err != nil {
+			return err
+		}
 	}
 	return r.storeRootRows(ctx, namespace.ReportRow{Name: exportedRowName})
 }

@@ -222,6 +222,9 @@ func (e *entryExporter) storeCopy(ctx context.Context, prefix string, source *na
 		}
 	}
 	conflict := &namespace.Conflict{OriginalPath: keymap.EncodePath(e.key), Host: source.Sync.Host, Cause: causeRecovery, Time: source.Snapshot.Stat.ChangeTime}
+	if prefix != e.order.Prefix {
+		conflict.Cause = namespace.CauseLostDirectory
+	}
 	return stored, storeAnnotations(ctx, e.caller, namespace.Annotation{Path: stored.Key, ExtendedAttributes: attributes, Conflict: conflict})
 }
 

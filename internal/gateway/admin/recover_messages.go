@@ -26,7 +26,9 @@ const (
 	stepStoreAnnotations
 	stepExport
 	stepDelete
+	stepKeepRacedSaves
 	stepClear
+	stepResetKeyRecords
 	stepResume
 	stepAnnotate
 	stepStoreReport
@@ -72,6 +74,8 @@ type inspectedKey struct {
 	IsUnlinked bool
 	IsLate     bool
 	Owner      *keytable.Owner
+	// UnknownDeleteTime is the result of engine.Engine.FindUnknownDelete in Unix nanoseconds, or 0. It does not depend on IsKnown.
+	UnknownDeleteTime int64
 }
 
 // exportOrder names an entry of a suspended shard, and the version that its export may replace.

@@ -360,8 +360,8 @@ func (z *exportResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *inspectedKey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Current.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Current")
@@ -380,6 +380,7 @@ func (z *inspectedKey) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt64(o, z.UnknownDeleteTime)
 	return
 }
 
@@ -451,6 +452,14 @@ func (z *inspectedKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UnknownDeleteTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnknownDeleteTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -471,6 +480,7 @@ func (z *inspectedKey) Msgsize() (s int) {
 	} else {
 		s += z.Owner.Msgsize()
 	}
+	s += msgp.Int64Size
 	return
 }
 

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -17,6 +18,9 @@ import (
 
 // maxOrderedPassCount bounds the passes for a chain of renames. The rest of the chain uses backups, as a cycle does.
 const maxOrderedPassCount = 16
+
+// maxStoreClockSkew is the difference between clocks beyond which S3 refuses a signature.
+const maxStoreClockSkew = 15 * time.Minute
 
 // exportPlan decides what a recovery writes to the bucket. The shards can be from different times, so a
 // file can have two entries or none, and no single shard can tell whether an object is still needed.
@@ -257,10 +261,11 @@ func (p *exportPlan) isUnlinked(key *inspectedKey) bool {
 // precedesFile reports whether the current version of key, or its absence, is known to be older than the name of file.
 func (p *exportPlan) precedesFile(key *inspectedKey, file *survivingFile) bool {
 	referrers := p.referrers[file.key]
+	completeUntil, isBehind := p.completeUntil[file.getShard()]
 	if key.Current.Version == "" {
-		return key.IsKnown || !slices.Contains(referrers, file)
+		isDeletedLater := isBehind && key.UnknownDeleteTime > max(0, completeUntil-int64(maxStoreClockSkew))
+		return !isDeletedLater && (key.IsKnown || !slices.Contains(referrers, file))
 	}
-	_, isBehind := p.completeUntil[file.getShard()]
 	return p.isUnlinked(key) || key.IsKnown && (!isBehind || p.getKeyShard(file.key) == file.getShard()) ||
 		key.Owner != nil && slices.Contains(p.formerShards[key.Owner.Inode], file.getShard()) ||
 		len(p.listSuccessors(key)) > 0 ||

@@ -66,9 +66,14 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 				reply.Cursor = []byte(reply.Rows[len(reply.Rows)-1].Name)
 			}
 		})
-	case step == stepClear:
-		var progress *namespace.Clearing
-		if progress, err = namespace.Clear.Call(ctx, caller, request.Shard, &namespace.Clearing{Start: request.Cursor, CounterFloor: request.CounterFloor}); err == nil {
+	case step == stepKeepRacedSaves:
+		reply.Cursor, err = s.keepRacedSaves(ctx, caller, request.Cursor)
+	case step == stepClear || step == stepResetKeyRecords:
+		command, progress := namespace.Clear, &namespace.Clearing{Start: request.Cursor, CounterFloor: request.CounterFloor, KeepsAuditTables: true}
+		if step == stepResetKeyRecords {
+			command = namespace.ResetKeyRecords
+		}
+		if progress, err = command.Call(ctx, caller, request.Shard, progress); err == nil {
 			reply.Cursor = progress.Start
 		}
 	case step == stepResume:
@@ -137,6 +142,13 @@ func (s *Server) compareWithRecord(ctx context.Context, key *inspectedKey, recor
 		return err
 	}
 	key.Current = *keytable.NewVersion(&current.ObjectRef).MakeRef(key.Current.Key)
+	if current.Version == "" {
+		if deleteTime, err := s.Syncer.FindUnknownDelete(ctx, key.Current.Key, record); err != nil {
+			return err
+		} else if !deleteTime.IsZero() {
+			key.UnknownDeleteTime = deleteTime.UnixNano()
+		}
+	}
 	switch intent := record.Intent; {
 	case key.isVersion(record.GetCurrent().MakeRef(key.Current.Key)):
 		key.IsKnown, key.IsLate, key.Owner = true, record.Late != nil, record.GetOwner()

@@ -61,7 +61,8 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 		}
 		isNew := state.Record.Sequence == 0
 		mayBeDeleted := len(hints.Markers) > 0 || hints.HasOtherEvent
-		if isNew && !hints.IsForced && (!e.TrustsEvents || !mayBeDeleted) {
+		// A new record has a History only after a recovery. It needs the audit, whether or not its directory is in use.
+		if isNew && state.Record.History == nil && !hints.IsForced && (!e.TrustsEvents || !mayBeDeleted) {
 			isCovered, isListed, err := e.checkCoverage(ctx, key.Name, &hints)
 			if err != nil || !isCovered {
 				return err

@@ -162,7 +162,7 @@ func getRecord(reader kv.Reader, key string) *Record {
 func putRecord(txn *statemachine.Txn, key string, record *Record) {
 	updateUnconfirmedIndex(txn, key, record)
 	if record.isTombstone() {
-		if record.Sequence == 0 {
+		if record.Sequence == 0 && record.History == nil {
 			txn.Delete(makeRecordKey(key))
 			return
 		}

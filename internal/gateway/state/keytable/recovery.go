@@ -1,6 +1,51 @@
 package keytable
 
-import "duplexfs.dev/duplexfs/internal/platform/kv"
+import (
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+)
+
+const resetBatchLength = 4096
+
+// AuditTables are the tables that a recovery passes to ResetRecords instead of clearing them.
+var AuditTables = []byte{tableRecord, tableTombstone, tableGeneration}
+
+// ResetRecords reduces a batch of records, from the row start on, to tombstones with their History. A multipart upload
+// can still complete below a write of the gateway. It returns the start of the next batch, or nil after the last one.
+func ResetRecords(txn *statemachine.Txn, start []byte) (next []byte) {
+	keys, next := listRowKeys(txn, tableRecord, len(makeRecordKey("")), start, resetBatchLength)
+	for _, key := range keys {
+		history := getRecord(txn, key).History
+		if history != nil {
+			history.Inode, history.Change = 0, 0
+		}
+		putRecord(txn, key, &Record{History: history})
+	}
+	return next
+}
+
+// ListUnconfirmedKeys returns up to limit keys whose Save needs a confirmation. start and next are as for ResetRecords.
+func ListUnconfirmedKeys(reader kv.Reader, start []byte, limit int) (keys []string, next []byte) {
+	return listRowKeys(reader, tableUnconfirmed, unconfirmedKeyOffset, start, limit)
+}
+
+// listRowKeys returns the object keys that begin at keyOffset in the rows of table.
+func listRowKeys(reader kv.Reader, table byte, keyOffset int, start []byte, limit int) (keys []string, next []byte) {
+	if len(start) == 0 || start[0] != table {
+		start = []byte{table}
+	}
+	reader.Scan(start, []byte{table + 1}, func(row, _ []byte) bool {
+		if len(keys) == limit {
+			next = slices.Clone(row)
+		} else {
+			keys = append(keys, string(row[keyOffset:]))
+		}
+		return next == nil
+	})
+	return keys, next
+}
 
 // InspectRecord returns the record of key, without waiting for a Delivery.
 func InspectRecord(reader kv.Reader, key string) *Record { return getRecord(reader, key) }

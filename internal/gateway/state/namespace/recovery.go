@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
@@ -21,6 +23,8 @@ var (
 	// Clear deletes a batch of the state of a suspended shard. After the last one, the shard takes every
 	// earlier directory for removed and every earlier lease for expired.
 	Clear = statemachine.NewCommand[Clearing, Clearing](710, "namespace.clear")
+	// ResetKeyRecords runs keytable.ResetRecords on a shard that Clear has emptied.
+	ResetKeyRecords = statemachine.NewCommand[Clearing, Clearing](728, "namespace.reset_key_records")
 	// StoreAnnotations keeps annotations where Clear does not delete them.
 	StoreAnnotations = statemachine.NewCommand[AnnotationList, wire.Empty](711, "namespace.store_annotations")
 	// ApplyAnnotation annotates the entry at a location, unless it is absent or has annotations.
@@ -32,6 +36,7 @@ var (
 // RegisterRecovery adds those commands to registry.
 func RegisterRecovery(registry *statemachine.Registry) {
 	Clear.Handle(registry, clearShard)
+	ResetKeyRecords.Handle(registry, resetKeyRecords)
 	StoreAnnotations.Handle(registry, storeAnnotations)
 	ApplyAnnotation.Handle(registry, applyAnnotation)
 	StoreReportRows.Handle(registry, storeReportRows)
@@ -66,7 +71,11 @@ func GetHighestCounter(reader kv.Reader) uint64 {
 }
 
 func clearShard(txn *statemachine.Txn, request *Clearing) (*Clearing, error) {
-	next, err := statemachine.ClearShard(txn, request.Start, request.CounterFloor, append([]byte{tableAnnotation, tableReportRow}, counterTables...)...)
+	keptTables := append([]byte{tableAnnotation, tableReportRow}, counterTables...)
+	if request.KeepsAuditTables {
+		keptTables = append(keptTables, keytable.AuditTables...)
+	}
+	next, err := statemachine.ClearShard(txn, request.Start, request.CounterFloor, keptTables...)
 	if err == nil && next == nil {
 		kv.SetUint64(txn, []byte{tableInodeCounter}, request.CounterFloor)
 		kv.SetUint64(txn, []byte{tableLeaseCounter}, request.CounterFloor)
@@ -75,7 +84,14 @@ func clearShard(txn *statemachine.Txn, request *Clearing) (*Clearing, error) {
 			kv.SetUint64(txn, kv.MakeKey(tableRegisteredLease, uint64(shard)), request.CounterFloor)
 		}
 	}
-	return &Clearing{next, request.CounterFloor}, err
+	return &Clearing{Start: next}, err
+}
+
+func resetKeyRecords(txn *statemachine.Txn, request *Clearing) (*Clearing, error) {
+	if suspension := statemachine.GetSuspension(txn); suspension == nil || !suspension.IsClearing {
+		return nil, status.Errorf(status.Stale, "shard %d is not being cleared", txn.Shard)
+	}
+	return &Clearing{Start: keytable.ResetRecords(txn, request.Start)}, nil
 }
 
 func storeAnnotations(txn *statemachine.Txn, list *AnnotationList) (*wire.Empty, error) {

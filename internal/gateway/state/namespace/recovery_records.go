@@ -11,6 +11,8 @@ type Clearing struct {
 	Start []byte
 	// CounterFloor exceeds every inode, lease and message number that any shard has used.
 	CounterFloor uint64
+	// KeepsAuditTables means that ResetKeyRecords follows. Cluster versions 1 and 2 did not set it.
+	KeepsAuditTables bool
 }
 
 // Annotation is the part of an entry that the bucket does not store.

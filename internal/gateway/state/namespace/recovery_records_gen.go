@@ -200,10 +200,11 @@ func (z *AnnotationList) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Clearing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBytes(o, z.Start)
 	o = msgp.AppendUint64(o, z.CounterFloor)
+	o = msgp.AppendBool(o, z.KeepsAuditTables)
 	return
 }
 
@@ -232,6 +233,14 @@ func (z *Clearing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KeepsAuditTables, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepsAuditTables")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -246,7 +255,7 @@ func (z *Clearing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Clearing) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Start) + msgp.Uint64Size
+	s = 1 + msgp.BytesPrefixSize + len(z.Start) + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
