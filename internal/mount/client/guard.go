@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/mount/process"
 )
 
@@ -14,6 +15,8 @@ type grant struct {
 	lease  *lease
 	// sequence orders the grants of a host. firstSequence is that of the oldest grant that this one replaced.
 	sequence, firstSequence uint64
+	// isRecordLock means that the request was exclusive, and for less than the whole file.
+	isRecordLock bool
 	// rangeCount is guarded by the mutex of the locked file.
 	rangeCount int
 	element    *list.Element
@@ -38,7 +41,7 @@ type threadGuards struct {
 	handles map[*Handle]uint64
 }
 
-func (t *guardTable) addGrant(thread process.Thread, held *lease) *grant {
+func (t *guardTable) addGrant(thread process.Thread, held *lease, lock model.Lock) *grant {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.threads == nil {
@@ -49,6 +52,7 @@ func (t *guardTable) addGrant(thread process.Thread, held *lease) *grant {
 	}
 	sequence := t.sequence.Add(1)
 	added := &grant{thread: thread, lease: held, sequence: sequence, firstSequence: sequence}
+	added.isRecordLock = lock.Mode == model.LockExclusive && !lock.IsEntire(model.LockExclusive)
 	added.element = t.threads[thread].grants.PushBack(added)
 	return added
 }
@@ -123,6 +127,20 @@ func (t *guardTable) isGuarded(handle *Handle) bool {
 	for _, guards := range t.threads {
 		if guards.handles[handle] != 0 {
 			return true
+		}
+	}
+	return false
+}
+
+// hasRecordLock reports whether a thread that has used handle holds a grant with isRecordLock.
+func (t *guardTable) hasRecordLock(handle *Handle) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, guards := range t.threads {
+		for element := guards.grants.Front(); element != nil && guards.handles[handle] != 0; element = element.Next() {
+			if element.Value.(*grant).isRecordLock {
+				return true
+			}
 		}
 	}
 	return false

@@ -75,6 +75,10 @@ func (l *lockHolder) listWeakened(lock model.Lock) map[process.Thread]uint64 {
 	return sequences
 }
 
+func (l *lockHolder) hasRecordLock() bool {
+	return slices.ContainsFunc(l.ranges, func(held model.Range[grantedMode]) bool { return held.Value.grant.isRecordLock })
+}
+
 func (f *file) findHolder(owner Owner, isFlock bool) *lockHolder {
 	for _, holder := range f.holders {
 		if holder.owner == owner && holder.isFlock == isFlock && !holder.lease.isFenced() {

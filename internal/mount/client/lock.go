@@ -157,7 +157,7 @@ func (h *Handle) finishLockRequest(holder *lockHolder, request *protocol.LockReq
 	}
 	// Another thread of the owner can have used and closed another description during the request.
 	holder.handle, holder.description, holder.isReleasing = h, options.Description, false
-	granted := h.client.guards.addGrant(options.Thread, holder.lease)
+	granted := h.client.guards.addGrant(options.Thread, holder.lease, request.Lock)
 	if reply.IsEarlyGrant {
 		holder.grantedWaiterID = request.WaiterID
 	}

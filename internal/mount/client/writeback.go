@@ -11,19 +11,22 @@ const maxChangedRunCount = 1024
 // WriteBack takes whole pages of a shared mapping, and applies only the bytes that differ from previous,
 // which the kernel was given for them. The other bytes can be older than h's content.
 //
-// Under a lock each run of changed bytes is one write, so that the save merges with other holders' records in
-// the same page. So it is beside another dirty handle, whose truncation the unchanged bytes must not undo.
-// Otherwise, and above maxChangedRunCount, runs are joined with h's current bytes. It overwrites previous.
+// A store of an equal byte is undetectable, so any byte of pages can belong to a record that must not merge with another
+// handle's. The unchanged bytes therefore count as written, with h's current values, unless a record lock
+// shows that the program shares pages with other holders. It overwrites previous.
 func (h *Handle) WriteBack(pages, previous []byte, offset uint64) error {
 	defer h.finishWriteBack()
 	changed := listChangedRuns(previous, pages)
-	if len(changed) == 0 {
+	if len(changed) == 0 && len(h.listWrittenRuns(nil, offset, len(pages))) == 0 {
 		return h.getFailure()
 	}
-	first, last := changed[0][0], changed[len(changed)-1][1]
+	var first, last int
+	if len(changed) > 0 {
+		first, last = changed[0][0], changed[len(changed)-1][1]
+	}
 	return h.changeContent(Caller{}, offset+uint64(first), uint64(last-first), func(ctx context.Context) error {
-		runs, content := joinRuns(changed, h.getRunLimit()), pages
-		if len(runs) < len(changed) && h.peekContent(previous[first:last], offset+uint64(first)) == nil {
+		runs, content := h.listWrittenRuns(changed, offset, len(pages)), pages
+		if !slices.Equal(runs, changed) && h.peekContent(previous, offset) == nil {
 			for _, run := range changed {
 				copy(previous[run[0]:], pages[run[0]:run[1]])
 			}
@@ -38,14 +41,33 @@ func (h *Handle) WriteBack(pages, previous []byte, offset uint64) error {
 	})
 }
 
-func (h *Handle) getRunLimit() int {
+// listWrittenRuns returns the runs that count as written in a write-back of length bytes at offset. They cover changed.
+func (h *Handle) listWrittenRuns(changed [][2]int, offset uint64, length int) [][2]int {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	if h.isLocked() || h.client.guards.isGuarded(h) ||
-		slices.ContainsFunc(h.file.handles, func(other *Handle) bool { return other != h && other.state.IsDirty() }) {
-		return maxChangedRunCount
+	// Unchanged bytes must neither conflict with the records of other lock holders, nor undo a truncation.
+	if h.isUnderRecordLock() || h.state.HasTruncatingSibling() {
+		return joinRuns(changed, maxChangedRunCount)
 	}
-	return 1
+	getIndex := func(position uint64) int { return int(min(max(position, offset)-offset, uint64(length))) }
+	start, end := 0, getIndex(h.state.Size())
+	if len(changed) > 0 {
+		if baseEnd := getIndex(h.state.Base().Stat.Size); changed[0][0] >= baseEnd { // Readers follow a save that only appends.
+			start = baseEnd
+		}
+		end = max(end, changed[len(changed)-1][1])
+	} else if end == 0 || !h.isLocked() && !h.client.guards.isGuarded(h) {
+		return nil
+	}
+	return [][2]int{{start, end}}
+}
+
+// isUnderRecordLock reports whether a grant with isRecordLock is held through h, by its opener on
+// its file, or by a thread that has used h. It requires file.mutex.
+func (h *Handle) isUnderRecordLock() bool {
+	return h.client.guards.hasRecordLock(h) || slices.ContainsFunc(h.file.holders, func(holder *lockHolder) bool {
+		return (holder.handle == h || holder.process == h.opener) && holder.hasRecordLock()
+	})
 }
 
 // peekContent fills buffer from offset, with zeros after the end of the file. Unlike ReadAt, it does not

@@ -1,0 +1,10 @@
+# Mapped rewrites under unrelated locks were mixed
+
+- **Case:** calls/01. **Found by** the independent test of system calls.
+- **Symptom:** two programs that each held a lock on a file of their own rewrote one mapped file. It got bytes of both, with no conflict copy.
+- **Cause:** a store of an equal byte is undetectable. The changed bytes were disjoint, so the saves merged.
+- **Fix:** a whole dirty page counts as written, unless its writer holds an exclusive lock on a part of some file.
+- **Failed attempt:** exempting only locks on the mapped file gave conflict copies to programs that lock records in an index file (`TestSharing/record-locks`).
+- **Open:** rewriters that each hold a byte-range lock on an unrelated file send the same pages as the holders of adjacent records, whose saves must merge.
+- **Cost:** mapped records that share a page and have a lock file each get conflict copies. A store saves at least a page.
+- **Tests:** `TestMappedRewritesUnderUnrelatedLocksAreNotMixed`, `TestKnownBugMappedRewritesUnderUnrelatedRecordLocksAreMixed`.
