@@ -44,7 +44,7 @@ func (h *Handle) Flush(caller Caller) error {
 	file.mutex.Lock()
 	holder, isDirty := file.findHolder(caller.Owner, false), h.state.IsDirty()
 	isHolder := holder != nil && (len(holder.ranges) > 0 || holder.isUncertain || holder.finalUnlock != nil)
-	isRewriting := h.state.IsRewriting()
+	isRewriting, isFileLocked := h.state.IsRewriting(), len(file.holders) > 0
 	if isDirty { // Release would be too late for a cached read that follows at once.
 		h.notifyWriters()
 	}
@@ -52,6 +52,9 @@ func (h *Handle) Flush(caller Caller) error {
 	c.forgetLostLocks(func(lost lostLock) bool {
 		return lost.handle == h && lost.holder != nil && lost.holder.owner == caller.Owner
 	})
+	if isFileLocked {
+		h.recordCloser(caller.Thread, holder)
+	}
 	if isHolder || isRewriting {
 		h.interruptIfKilled(caller.Thread, closer, isHolder)
 	}
@@ -182,7 +185,7 @@ func (h *Handle) Release(description Description) (isLast bool) {
 			for thread, sequence := range holder.listWeakened(model.Lock{End: model.LockEnd}) {
 				guarded = append(guarded, c.guards.listGuarded(thread, sequence)...)
 			}
-			holder.isReleasing, holder.guardedAtClose = true, guarded
+			holder.isReleasing, holder.guardedAtClose, holder.killedCloser = true, guarded, h.killedCloser
 			unlocks = append(unlocks, model.Lock{Owner: uint64(holder.owner), Flock: holder.isFlock, End: model.LockEnd})
 		}
 	}

@@ -118,6 +118,8 @@ type Handle struct {
 	readAhead     readAhead
 	// awaitsRead means that the opener has read an earlier object under the name, and not yet the base.
 	awaitsRead bool
+	// killedCloser made the latest close while the file was locked, or is 0 if that process was not killed.
+	killedCloser process.Thread
 	// hasMappedStores means that the unsaved changes include stores to a shared mapping.
 	hasMappedStores bool
 	// rewriteDeadline, on clock.Now, postpones the save of O_APPEND writes that follow a truncation under a lock. Otherwise it is 0.

@@ -25,6 +25,8 @@ type lockHolder struct {
 	requestCount int
 	// guardedAtClose lists the handles that the locks guarded when isReleasing was set.
 	guardedAtClose []*Handle
+	// killedCloser is the killed process whose exit ends the locks, or 0.
+	killedCloser process.Thread
 	// grantedWaiterID is protocol.LockRequest.GrantedWaiterID.
 	grantedWaiterID uint64
 	// finalUnlock is closed, and then nil, once a final unlock has applied. The owner's requests wait for that.

@@ -20,6 +20,40 @@ func (h *Handle) interruptIfKilled(thread process.Thread, killed writer, isUnloc
 	}
 }
 
+// interruptIfWriterKilled precedes each save. Another process can ask for one between a kill and the Flush that results.
+func (h *Handle) interruptIfWriterKilled() {
+	h.file.mutex.Lock()
+	isRewriting := h.state.IsRewriting()
+	h.file.mutex.Unlock()
+	if !isRewriting {
+		return
+	}
+	for _, changer := range h.listChangers() {
+		if changer.HasFatalSignal() {
+			h.interruptChangesOf(writer{changer, noOwner}, false)
+		}
+	}
+}
+
+// recordCloser precedes a close of h by thread, which can end locks. posixHolder is the closer's, or nil.
+func (h *Handle) recordCloser(thread process.Thread, posixHolder *lockHolder) {
+	var killed process.Thread
+	if thread.IsKilled() {
+		killed = thread.GetProcess()
+	}
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	if h.killedCloser = killed; posixHolder != nil {
+		posixHolder.killedCloser = killed
+	}
+}
+
+// isRewrittenBySurvivor reports whether killed is not 0, and only other processes rewrite h. No program has finished
+// that rewrite, and its writers can be killed next, so the unlock at the exit must not save it. It requires file.mutex.
+func (h *Handle) isRewrittenBySurvivor(killed process.Thread) bool {
+	return killed != 0 && h.referenceCount > 0 && !h.isSaving && h.state.IsRewriting() && len(h.writers) > 0 && !h.isChangedBy(writer{killed, noOwner})
+}
+
 func (h *Handle) interruptChangesOf(killed writer, mayShareMapping bool) {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()

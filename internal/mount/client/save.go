@@ -69,6 +69,7 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *protocol.LockRequest)
 	if err := h.followMerge(ctx); err != nil {
 		return false, err
 	}
+	h.interruptIfWriterKilled()
 	h.file.mutex.Lock()
 	h.state.DropOvertakenTruncation()
 	h.file.mutex.Unlock()

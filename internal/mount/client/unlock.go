@@ -22,13 +22,14 @@ func (h *Handle) saveGuardedHandles(ctx context.Context, holder *lockHolder, wea
 		closed = append(closed, h.client.listPendingCloses(sequence)...)
 	}
 	h.file.mutex.Lock()
+	killed := holder.killedCloser
 	if holder.isReleasing { // The program has gone on since its close, and its later writes may be unfinished.
 		guarded = slices.DeleteFunc(guarded, func(other *Handle) bool { return !slices.Contains(holder.guardedAtClose, other) })
 	}
 	h.file.mutex.Unlock()
 	for index, other := range slices.Concat(guarded, closed) {
 		other.file.mutex.Lock()
-		hasChanges := len(other.writers) > 0 || other.isClosing()
+		hasChanges := len(other.writers) > 0 && !other.isRewrittenBySurvivor(killed) || other.isClosing()
 		other.file.mutex.Unlock()
 		if other == h || !hasChanges {
 			continue
@@ -63,6 +64,7 @@ func (h *Handle) unlockRange(ctx context.Context, lock model.Lock) error {
 	}
 	request := &protocol.LockRequest{File: file.Ref, Lock: lock, GrantedWaiterID: holder.grantedWaiterID}
 	holder.requestCount++
+	needsSave := !h.isRewrittenBySurvivor(holder.killedCloser)
 	file.mutex.Unlock()
 	defer h.client.holdBases(ctx, file)
 	defer file.endLockRequest(holder)
@@ -71,7 +73,10 @@ func (h *Handle) unlockRange(ctx context.Context, lock model.Lock) error {
 		return guardedErr
 	}
 	h.operation.Lock()
-	isUnlocked, saveErr := h.publishDraft(ctx, request)
+	isUnlocked, saveErr := false, error(nil)
+	if needsSave {
+		isUnlocked, saveErr = h.publishDraft(ctx, request)
+	}
 	h.operation.Unlock()
 	var unlockErr error
 	if !isUnlocked && !isOutcomeUnknown(saveErr) {

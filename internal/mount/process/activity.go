@@ -108,13 +108,10 @@ func isCausedBySignal(status unix.WaitStatus) bool {
 	return status.Signaled() || slices.Contains([]unix.Signal{unix.SIGHUP, unix.SIGINT, unix.SIGTERM}, unix.Signal(status.ExitStatus()-signalStatusBase))
 }
 
-// hasFatalSignalPending recognizes a kill of a process whose exit code the mount may not read. The kernel leaves such a signal
-// pending, unless it dumps core. The flag alone is also set for the other threads of a process that calls exit.
+// hasFatalSignalPending recognizes a kill of a process whose exit code is not set yet, or that the mount may not read. The kernel leaves
+// such a signal pending, unless it dumps core. The flag alone is also set for the other threads of a process that calls exit.
 func (t Thread) hasFatalSignalPending() bool {
 	const signaled = 0x400 // PF_SIGNALED
-	if t.readStatNumber(flagsIndex)&signaled == 0 {
-		return false
-	}
 	content := t.readFile("status")
 	parseMask := func(name string) (mask uint64) {
 		_, text, _ := bytes.Cut(content, []byte("\n"+name+":"))
@@ -122,8 +119,13 @@ func (t Thread) hasFatalSignalPending() bool {
 		return mask
 	}
 	const harmless = 1<<(unix.SIGCHLD-1) | 1<<(unix.SIGCONT-1) | 1<<(unix.SIGURG-1) | 1<<(unix.SIGWINCH-1)
-	return parseMask("ShdPnd")&^(parseMask("SigBlk")|parseMask("SigIgn")|parseMask("SigCgt")|harmless) != 0
+	pending := parseMask("ShdPnd") &^ (parseMask("SigBlk") | parseMask("SigIgn") | parseMask("SigCgt") | harmless)
+	// A thread has SIGKILL pending from any fatal signal until it next runs.
+	return pending != 0 && ((pending|parseMask("SigPnd"))&(1<<(unix.SIGKILL-1)) != 0 || t.readStatNumber(flagsIndex)&signaled != 0)
 }
+
+// HasFatalSignal is IsKilled that also covers a process whose exit has not begun.
+func (t Thread) HasFatalSignal() bool { return t.hasFatalSignalPending() || t.IsKilled() }
 
 // IsForkOf reports whether the exiting process t descends from ancestor and has not called execve,
 // so that it can have inherited a mapping.
