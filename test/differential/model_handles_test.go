@@ -86,6 +86,12 @@ func (h *handle) isDirty() bool          { return h.written != 0 || h.isResized 
 func (h *handle) getBaseContent() string { return h.file.revisions[h.base].content }
 func (h *handle) isTruncated() bool      { return h.isResized && h.retainedSize < len(h.getBaseContent()) }
 
+func (h *handle) isOverwriting() bool {
+	return h.isTruncated() || h.written&makeCells(0, len(h.getBaseContent())) != 0
+}
+
+func (h *handle) isRewriting() bool { return h.isOverwriting() || h.base > 0 && h.isUnordered }
+
 func (h *handle) isStale() bool {
 	return h.base < len(h.file.revisions)-1 || h.isUnknown || h.isLagging || h.conflictCopy != nil
 }

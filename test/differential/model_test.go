@@ -222,10 +222,10 @@ func (m *model) saveVisibleWriters(h *handle) {
 	m.rejectIf(h.hasAppendingSibling() && h.file.isReplacing || h.isUnknown && h.hasSibling((*handle).isDirty))
 }
 
-// saveBeforeRename saves what the caller has written to f, and a never-saved f that replaces a file.
+// saveBeforeRename saves what the caller has written to f, what its ancestors have added, and a never-saved f that replaces a file.
 func (m *model) saveBeforeRename(f *file, hasTarget bool) {
 	for _, h := range f.handles {
-		isWriter := slices.Contains(h.writers, m.caller)
+		isWriter := slices.Contains(h.writers, m.caller) || !h.isOverwriting() && slices.ContainsFunc(h.writers, m.caller.isOrDescendsFrom)
 		if isWriter && (h.written != 0 || h.isResized && h.content != "") || hasTarget && len(f.revisions) == 1 && h.isDirty() {
 			m.rejectIf(!isWriter && h.opener.host != m.caller.host) // Another host cannot save it.
 			m.rejectIf(h.hasSibling((*handle).isDirty))             // The order of the saves is open.
@@ -279,7 +279,7 @@ func (m *model) endProcess(isKilled bool) {
 			continue
 		}
 		m.rejectIf(h.isAppending && h.file.isReplacing || h.isDirty() && h.conflictCopy != nil)
-		if h.isTruncated() || h.written&makeCells(0, len(h.getBaseContent())) != 0 || h.base > 0 && h.isUnordered {
+		if h.isRewriting() {
 			m.rejectIf(h.written == 0) // Does a truncation alone overwrite bytes?
 			if slices.Contains(h.writers, m.caller) {
 				m.rejectIf(h.file.remover != nil) // The previous revision has no name to keep.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/dirlease"
@@ -239,15 +240,15 @@ func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequ
 	return stat.ChangeTime, c.awaitNames(stat.Kind, reply.Location, request.Source)
 }
 
-// saveBeforeRename saves what the process of thread has written to the source of request. It also saves a
+// saveBeforeRename saves what thread and its ancestors have written to the source of request. It also saves a
 // never-saved source that would replace a file, because the target would otherwise have no object.
 func (c *Client) saveBeforeRename(thread process.Thread, request *protocol.RenameRequest) error {
 	for _, changed := range c.listHandles(func(h *Handle) bool {
 		return h.file.Ref.Location == request.Source && request.Source != request.Target && !h.file.IsUnlinked && h.state.IsDirty()
 	}) {
-		renamer := writer{thread.GetProcess(), noOwner}
+		ancestry := thread.ListAncestry()
 		changed.file.mutex.Lock()
-		needsSave := changed.state.NeedsSave() && changed.state.Phase() > filestate.Durable && changed.isChangedBy(renamer)
+		needsSave := changed.state.NeedsSave() && changed.state.Phase() > filestate.Durable && changed.isSavedByRename(ancestry)
 		isNeverSaved := changed.file.IsNeverSaved()
 		changed.file.mutex.Unlock()
 		if !needsSave && isNeverSaved && !request.NoReplace {
@@ -270,6 +271,13 @@ func (c *Client) saveBeforeRename(thread process.Thread, request *protocol.Renam
 		}
 	}
 	return nil
+}
+
+// isSavedByRename reports whether h has changes of the first process of ancestry, or changes of
+// another that replace no saved byte, and so cannot be part of a mix. It requires file.mutex.
+func (h *Handle) isSavedByRename(ancestry []process.Thread) bool {
+	index := slices.IndexFunc(ancestry, func(member process.Thread) bool { return h.isChangedBy(writer{member, noOwner}) })
+	return index == 0 || index > 0 && !h.state.IsOverwriting()
 }
 
 // SetAttributes changes attributes and returns the result as LookupName does.
