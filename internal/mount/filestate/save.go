@@ -7,9 +7,10 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 )
 
-// NeedsSave reports whether h has changes that may be published, and that anyone else could read.
+// NeedsSave reports whether h has changes that may be published, and that anyone else could read or has raced with.
 func (h *Handle) NeedsSave() bool {
-	return (!h.IsLocal() || len(h.file.handles) > 1) && (h.condition == usable && h.IsDirty() || h.condition == interrupted && h.HasWrites())
+	isShared := !h.IsLocal() || len(h.file.handles) > 1 || h.conflictCopy == nil && h.file.Newest.Revision > h.base.Stat.Revision
+	return isShared && (h.condition == usable && h.IsDirty() || h.condition == interrupted && h.HasWrites())
 }
 
 // NewSaveRequest returns nil unless h NeedsSave by a gateway. h must not change until FinishSave, or until the
