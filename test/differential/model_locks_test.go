@@ -117,6 +117,11 @@ func (g *grant) isWeakenedBy(h *handle, owner lockOwner, changed cells, mode loc
 	return g.file == h.file && g.owner == owner && g.cells&changed != 0 && g.mode > mode
 }
 
+// isRewrittenBySurvivor reports whether the caller is killed while only other processes rewrite h.
+func (m *model) isRewrittenBySurvivor(h *handle) bool {
+	return m.caller.isKilled && h.isRewriting() && len(h.writers) > 0 && !slices.Contains(h.writers, m.caller)
+}
+
 // weakenLocks removes changed from the locks of owner on h's file. If that is an unlock or a downgrade
 // to mode, it first saves the handles that those locks guard, and returns true.
 func (m *model) weakenLocks(h *handle, owner lockOwner, changed cells, mode lockMode) (isWeakened bool) {
@@ -124,7 +129,9 @@ func (m *model) weakenLocks(h *handle, owner lockOwner, changed cells, mode lock
 	for _, held := range weakened {
 		for _, other := range held.guarded {
 			m.rejectIf(other.isDirty() && other.content == "") // An unlock publishes, but never an empty placeholder.
-			m.saveHandle(other)
+			if !m.isRewrittenBySurvivor(other) {
+				m.saveHandle(other)
+			}
 		}
 		for _, other := range h.file.handles {
 			if slices.Contains(other.writers, owner.process) {

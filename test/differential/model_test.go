@@ -22,6 +22,7 @@ type process struct {
 	host        int
 	parent      *process
 	descriptors map[int]*handle
+	isKilled    bool
 }
 
 func (p *process) isOrDescendsFrom(ancestor *process) bool {
@@ -264,12 +265,13 @@ func (m *model) closeDescriptor(descriptor int) {
 	}
 	m.rejectIf(isWriter && h.isDirty() && h.content != "") // Is an ftruncate to a size above 0 a write, or a bare truncation?
 	isUnlocking := m.weakenLocks(h, lockOwner{process: m.caller}, allCells, unlocked)
-	m.rejectIf(isUnlocking && h.isDirty()) // An unlock publishes, but this close does not.
+	m.rejectIf(isUnlocking && h.isDirty() && !m.isRewrittenBySurvivor(h)) // An unlock publishes, but this close does not.
 }
 
 // endProcess turns what a killed process has changed other than by appending into conflict copies.
 func (m *model) endProcess(isKilled bool) {
 	descriptors := slices.Sorted(maps.Keys(m.caller.descriptors))
+	m.caller.isKilled = isKilled
 	for _, descriptor := range descriptors {
 		h := m.caller.descriptors[descriptor]
 		// The kernel chooses the order of the closes.

@@ -51,7 +51,8 @@ func (h *Handle) recordCloser(thread process.Thread, posixHolder *lockHolder) {
 // isRewrittenBySurvivor reports whether killed is not 0, and only other processes rewrite h. No program has finished
 // that rewrite, and its writers can be killed next, so the unlock at the exit must not save it. It requires file.mutex.
 func (h *Handle) isRewrittenBySurvivor(killed process.Thread) bool {
-	return killed != 0 && h.referenceCount > 0 && !h.isSaving && h.state.IsRewriting() && len(h.writers) > 0 && !h.isChangedBy(writer{killed, noOwner})
+	return killed != 0 && h.referenceCount > 0 && !h.isSaving && h.state.IsRewriting() && !h.state.IsInterrupted() &&
+		len(h.writers) > 0 && !h.isChangedBy(writer{killed, noOwner})
 }
 
 func (h *Handle) interruptChangesOf(killed writer, mayShareMapping bool) {

@@ -170,6 +170,9 @@ func (h *Handle) Interrupt() {
 	}
 }
 
+// IsInterrupted reports whether Interrupt applies to the next save.
+func (h *Handle) IsInterrupted() bool { return h.condition == interrupted }
+
 // Fail records that written bytes or the lease are lost. Nothing more of h is ever published or shown.
 func (h *Handle) Fail(cause error) {
 	if h.condition < failed {
