@@ -125,4 +125,4 @@ unrestricted mapped store keeps the previewed bytes of a conflicting writer with
   t1 store 3 aa 3; t1 load 3
 lock does not mix the last handle of a removed file with an earlier save:
   t0 open 2 a CREAT|WRONLY; t0 write 2 J 0; t0 close 2; t0 open 3 a RDWR; t1 open 4 a RDWR; t0 write 3 QQQ 3; t1 write 4 e 0; t1 unlink a;
-  t0 close 3; t1 fsync 4; t1 ofd-setlk 4 shared 5 2; t1 read 4
+  t0 close 3; t1 fsync 4; t1 write 4 HH 3; t1 ofd-setlk 4 shared 5 2; t1 read 4
