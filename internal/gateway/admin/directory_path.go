@@ -14,6 +14,9 @@ var directoryPathMethod = rpc.NewMethod[model.FileRef, pathRequest](719, "admin.
 
 // GetDirectoryPath returns the current path of a directory.
 func (c *Client) GetDirectoryPath(ctx context.Context, directory model.InodeID) (string, error) {
+	if directory == model.RootDirectory {
+		return "", nil
+	}
 	reply, err := callGateway(ctx, c, "", directoryPathMethod, &model.FileRef{Inode: directory})
 	if err != nil {
 		return "", err

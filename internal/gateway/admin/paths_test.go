@@ -35,6 +35,30 @@ func TestSyncFollowsASymlinkInItsPath(t *testing.T) {
 	f.requireCommandError("leads out of the mount", "sync", f.Hosts[0].MountPath+"/outside/doc")
 }
 
+func TestCommandsResolveDotsAndSlashesAfterASymlink(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, smallCluster)
+	f.runScript(0, "mkdir -p claims/2027; ln -s claims/2027 current")
+	for path, expected := range map[string]string{"": `"/current"`, "/": `"/claims/2027"`, "/.": `"/claims/2027"`, "/..": `"/claims"`, "/../index": `"/claims/index"`} {
+		require.Contains(t, f.requireCommand("sync", f.Hosts[0].MountPath+"/current"+path), expected)
+	}
+}
+
+func TestCommandsFollowTheRenameOfTheWorkingDirectory(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, smallCluster)
+	other, err := f.AddHost(t.Context())
+	require.NoError(t, err)
+	output := f.runScript(0, `mkdir -p open/case; cd open/case; mv "$3/open" "$3/closed"; "$1" sync letter --cluster "$2"`, f.Config.Binary, f.InfoPath(), other.MountPath)
+	require.Contains(t, output, `"/closed/case/letter"`)
+}
+
+func TestCommandsRefuseAPathInAnotherCluster(t *testing.T) {
+	t.Parallel()
+	f, other := startFixture(t, smallCluster), startFixture(t, smallCluster)
+	f.requireCommandError("another cluster", "restore", other.Hosts[0].MountPath, "--at", f.markTime())
+}
+
 func TestSyncWaitsForAFileThatMovesDuringIt(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, smallCluster)

@@ -249,3 +249,6 @@ func isOutcomeUnknown(err error) bool {
 	code := status.GetCode(err)
 	return code == status.Unavailable || code == status.Internal
 }
+
+// GetAuthorityPEM returns the certificate authorities of the cluster.
+func (c *Client) GetAuthorityPEM() []byte { return c.router.Credentials().AuthorityPEM() }

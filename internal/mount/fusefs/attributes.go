@@ -28,9 +28,6 @@ func (n *node) fillAttributes(out *fuse.Attr) {
 		Ino: getInodeNumber(stat.Inode), Size: stat.Size, Blocks: (stat.Size + 511) / 512, Blksize: preferredTransferBytes,
 		Mode: typeByKind[stat.Kind] | attributes.Mode, Nlink: 1 + uint32(stat.ExtraLinkCount), Owner: fuse.Owner{Uid: attributes.UID, Gid: attributes.GID},
 	}
-	if n.id == fuse.FUSE_ROOT_ID { // Commands find a mounted subdirectory by this number.
-		out.Ino = uint64(stat.Inode)
-	}
 	out.Atime, out.Atimensec = splitTime(attributes.AccessTime)
 	out.Mtime, out.Mtimensec = splitTime(attributes.ModifyTime)
 	out.Ctime, out.Ctimensec = splitTime(stat.ChangeTime)

@@ -53,6 +53,9 @@ func copyValue(target, value []byte) (uint32, fuse.Status) {
 }
 
 func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, target []byte) (uint32, fuse.Status) {
+	if name == addressAttribute {
+		return fs.encodeAddress(header.NodeId, target)
+	}
 	if !strings.HasPrefix(name, userNamespace) {
 		return 0, fuse.ENOTSUP
 	}
