@@ -38,26 +38,6 @@ func TestKnownBugTemporaryFileLosesToEarlierPutWithLateEvent(t *testing.T) {
 	devclustertest.ExpectViolation(t, "K29", f.compareMounts(tree{"doc": "file"}))
 }
 
-func TestKnownBugRenameDuringExportDeletesOldKeyFirst(t *testing.T) {
-	f := startMinimalCluster(t)
-	holdWrites := func(key string) {
-		f.applyToGateways(control.Rule{Action: control.Hold, Operations: writeOperations, KeyPrefix: f.bucket.Prefix + key})
-	}
-	f.runTool("sync", f.directory)
-	holdWrites("")
-	f.hosts[0].writeFile("old", "file")
-	f.waitForHeldRequests(true)
-	require.NoError(t, f.hosts[0].Rename("old", "new"))
-	holdWrites("new")
-	var violation error
-	for start := time.Now(); violation == nil && time.Since(start) < conditionTimeout; time.Sleep(pollInterval) {
-		if len(f.readAllVersions()["old"]) > 0 && f.compareBucket(tree{}) == nil {
-			violation = errors.New("the old key was exported and deleted, and the new key does not exist")
-		}
-	}
-	devclustertest.ExpectViolation(t, "K29", violation)
-}
-
 func TestKnownBugRenameOfLargeDirectoryRestoresDeletedObject(t *testing.T) {
 	f := startMinimalCluster(t)
 	f.importObject("case/erased", "erased")

@@ -22,6 +22,8 @@ const (
 
 // Upload describes one attempt to write a revision to the bucket.
 type Upload struct {
+	// File is the entry that Snapshot was read from.
+	File     model.FileRef
 	Key      string
 	Snapshot *model.Snapshot
 	// Origin, if set, is the version whose content headers, user metadata, tags, storage class and

@@ -105,7 +105,7 @@ func New(config Config, dependencies Dependencies) *Service {
 		idleScanLimiter: rate.NewLimiter(idleScanRate, 1),
 		auditedVersions: otter.Must(&otter.Options[uint64, struct{}]{MaximumSize: 100_000}),
 	}
-	s.store = newStore(dependencies.Bucket, dependencies.Content, &s.ownVersions, s.engine.GetSourceSize)
+	s.store = newStore(dependencies.Bucket, dependencies.Content, &s.ownVersions, newUploadMonitor(s))
 	s.engine.Store, s.peerCopies = s.store, peercopy.New(node.ID(), node.Router(), node.Mux(), dependencies.Content.Upload)
 	s.engine.ImportKeys = s.importKeys
 	s.engine.QueueImport = func(key engine.KeyHints) {

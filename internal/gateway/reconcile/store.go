@@ -19,9 +19,8 @@ type store struct {
 	*bucket.Client
 	upload      peercopy.UploadFunc
 	ownVersions *ownVersions
-	// getSourceSize is engine.Engine.GetSourceSize.
-	getSourceSize func(ctx context.Context, key string) (uint64, error)
-	deletes       *workqueue.Batcher[deletion, bucket.DeleteResult]
+	uploads     *uploadMonitor
+	deletes     *workqueue.Batcher[deletion, bucket.DeleteResult]
 }
 
 type deletion struct {
@@ -29,8 +28,8 @@ type deletion struct {
 	condition bucket.Condition
 }
 
-func newStore(client *bucket.Client, contentService *content.Service, versions *ownVersions, getSourceSize func(context.Context, string) (uint64, error)) *store {
-	s := &store{Client: client, upload: contentService.Upload, ownVersions: versions, getSourceSize: getSourceSize}
+func newStore(client *bucket.Client, contentService *content.Service, versions *ownVersions, uploads *uploadMonitor) *store {
+	s := &store{Client: client, upload: contentService.Upload, ownVersions: versions, uploads: uploads}
 	s.deletes = workqueue.NewBatcher(deleteBatchDelay, bucket.MaxDeletionCount, s.sendDeletions)
 	return s
 }
@@ -48,11 +47,8 @@ func (s store) withPeerCopies(peers *peercopy.Service, isShared func(key string)
 }
 
 func (s *store) Upload(ctx context.Context, upload *content.Upload) (model.ObjectRef, error) {
-	// A newer revision of a similar size does not end an upload, or a busy file would never be exported.
-	upload.IsObsolete = func(ctx context.Context) bool {
-		size, err := s.getSourceSize(ctx, upload.Key)
-		return err == nil && size <= upload.Snapshot.Stat.Size/2
-	}
+	upload.IsObsolete = func(ctx context.Context) bool { return s.uploads.isObsolete(ctx, upload) }
+	defer s.uploads.finishUpload(upload)
 	object, err := s.upload(ctx, upload)
 	if err == nil {
 		s.ownVersions.addVersion(upload.Key, object.Version)

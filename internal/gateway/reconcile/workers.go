@@ -56,9 +56,12 @@ func newWorkers() *workers {
 	})
 	w := &workers{
 		interactivePool: newPool(interactiveConcurrency), importPool: importPool, movePool: newPool(maxMoveConcurrency),
-		exportPools: [...]*workqueue.Pool[job]{newPool(smallExportConcurrency), newPool(largeExportConcurrency), newPool(largeExportConcurrency)},
-		backlog:     admission.NewBacklog(),
-		lastWrites:  otter.Must(&otter.Options[string, bucketWrite]{MaximumSize: 10_000}),
+		backlog:    admission.NewBacklog(),
+		lastWrites: otter.Must(&otter.Options[string, bucketWrite]{MaximumSize: 10_000}),
+	}
+	w.exportPools[admission.ClassSmall] = newPool(smallExportConcurrency)
+	for class := admission.ClassMedium; class < admission.ClassCount; class++ {
+		w.exportPools[class] = newPool(largeExportConcurrency)
 	}
 	w.moveLimit = workqueue.NewAdaptiveLimit(initialMoveConcurrency, maxMoveConcurrency, func(limit int) {
 		w.movePool.SetLimit(limit)

@@ -6,6 +6,7 @@ import (
 	"container/list"
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,12 +19,12 @@ import (
 // neither the exports nor the saves of small files.
 type SizeClass uint8
 
-// The size classes.
+// The size classes. ClassLarge is the first of four, so that a save waits for no file of over 16 times its size below 4 TiB.
 const (
 	ClassSmall SizeClass = iota
 	ClassMedium
 	ClassLarge
-	ClassCount
+	ClassCount = ClassLarge + 4
 )
 
 const (
@@ -41,17 +42,15 @@ const (
 )
 
 // minCapacities holds the backlog that each class accepts whatever its recent rate.
-var minCapacities = [ClassCount]uint64{128 << 20, 256 << 20, 4 * maxCost}
+var minCapacities = [ClassCount]uint64{128 << 20, 256 << 20, 4 * maxCost, 4 * maxCost, 4 * maxCost, 4 * maxCost}
+
+// maxFileSizes holds the largest file of each class but the last.
+var maxFileSizes = [ClassCount - 1]uint64{content.MaxSmallFileBytes, 64 << 20, 1 << 30, 16 << 30, 256 << 30}
 
 // Classify returns the class of a file of fileSize bytes.
 func Classify(fileSize uint64) SizeClass {
-	switch {
-	case fileSize <= content.MaxSmallFileBytes:
-		return ClassSmall
-	case fileSize <= 64<<20:
-		return ClassMedium
-	}
-	return ClassLarge
+	class, _ := slices.BinarySearch(maxFileSizes[:], fileSize)
+	return SizeClass(class)
 }
 
 func getCost(fileSize uint64) uint64 { return min(max(fileSize, minCost), maxCost) }

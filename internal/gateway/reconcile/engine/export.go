@@ -256,7 +256,7 @@ func (e *Engine) sendWrite(ctx context.Context, state keyState, source *namespac
 		return keytable.Version{ID: marker}, err
 	}
 	upload := NewUpload(state.Name, source, state.Record.Intent.Nonce, state.Record.GetCurrent().ID)
-	upload.Condition, upload.Confirm = condition, confirmTerm
+	upload.File, upload.Condition, upload.Confirm = source.File, condition, confirmTerm
 	object, err := e.Store.Upload(ctx, upload)
 	return keytable.NewVersion(&object), err
 }

@@ -71,7 +71,15 @@ func getExportSources(view *statemachine.View, query *KeyLocations) (*ExportSour
 	return reply, nil
 }
 
-// ApplyExport moves the inode's reference to the exported version. If the inode has left, or
+// acceptsForwardedExport reports whether entry, which was renamed during export, can use it as the source of its own export.
+func acceptsForwardedExport(txn *statemachine.Txn, entry *namespace.Entry, export *keytable.Export) bool {
+	key := namespace.LoadParent(txn, entry).GetKey(entry.GetRef().Location.Name, model.KindFile)
+	hasOwnVersion := entry.Sync.Source != nil && entry.Sync.Source.Key == key
+	return !hasOwnVersion && !entry.Unsaved && export.Revision > entry.Stat.ImportRevision && export.Change > entry.Sync.Change &&
+		(export.Change < entry.Change || export.Change == entry.Change && export.Revision == entry.Stat.Revision)
+}
+
+// ApplyExport moves the inode's reference to the exported version, and follows its renames. If the inode is gone, or
 // refers to a newer version, the version is released instead.
 func (keyTablePeer) ApplyExport(txn *statemachine.Txn, export *keytable.Export) []keytable.Notice {
 	object := &export.Object
@@ -80,8 +88,16 @@ func (keyTablePeer) ApplyExport(txn *statemachine.Txn, export *keytable.Export) 
 		_, component := keymap.SplitKey(object.Key)
 		_, entry = findComponentEntry(txn, export.File.Location.Directory, component)
 	}
-	if entry == nil || entry.Stat.Inode != export.File.Inode || entry.State != namespace.EntryLive ||
-		export.Change < entry.Sync.Change && txn.ClusterVersion >= 3 {
+	if entry == nil || entry.Stat.Inode != export.File.Inode {
+		location, isRenamed := namespace.FindRenameTarget(txn, export.File.Inode)
+		if isRenamed && txn.ClusterVersion >= 3 && keytable.ForwardExport(txn, export, location) {
+			return nil
+		}
+		entry = nil
+	} else if export.ForwardCount > 0 && !acceptsForwardedExport(txn, entry, export) {
+		entry = nil
+	}
+	if entry == nil || entry.State != namespace.EntryLive || export.Change < entry.Sync.Change && txn.ClusterVersion >= 3 {
 		owner := &keytable.Owner{Inode: export.File.Inode, Change: export.Change, Revision: export.Revision}
 		return []keytable.Notice{{Key: object.Key, Released: object.Version, Owner: owner}}
 	}

@@ -154,6 +154,8 @@ type Export struct {
 	Revision model.Revision
 	Object   model.ObjectRef
 	Class    Class
+	// ForwardCount is the number of renames that File has followed.
+	ForwardCount uint8
 }
 
 // ExportBatch is the payload of the message that carries exports.

@@ -443,8 +443,8 @@ func (z *DueSaves) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -462,6 +462,7 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint8(o, uint8(z.Class))
+	o = msgp.AppendUint8(o, z.ForwardCount)
 	return
 }
 
@@ -518,6 +519,14 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ForwardCount, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ForwardCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -532,7 +541,7 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Export) Msgsize() (s int) {
-	s = 1 + z.File.Msgsize() + msgp.Uint64Size + z.Revision.Msgsize() + z.Object.Msgsize() + msgp.Uint8Size
+	s = 1 + z.File.Msgsize() + msgp.Uint64Size + z.Revision.Msgsize() + z.Object.Msgsize() + msgp.Uint8Size + msgp.Uint8Size
 	return
 }
 

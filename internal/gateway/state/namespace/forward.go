@@ -66,6 +66,12 @@ func getForward(reader kv.Reader, inode model.InodeID) (Forward, bool) {
 	return Forward{RemovalReason: RemovalDeleted}, false
 }
 
+// FindRenameTarget returns the location to which this shard last saw inode renamed.
+func FindRenameTarget(reader kv.Reader, inode model.InodeID) (location model.Location, isKnown bool) {
+	forward, _ := getForward(reader, inode)
+	return forward.Location, forward.RemovalReason == RemovalRenamed
+}
+
 func putForward(txn *statemachine.Txn, inode model.InodeID, forward *Forward) {
 	kv.SetRecord(txn, kv.MakeKey(tableForward, GetGeneration(txn), uint64(inode)), forward)
 }

@@ -1,0 +1,65 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
+)
+
+func TestLargeFileThatIsRenamedDuringEachUploadIsExported(t *testing.T) {
+	const size = 20 << 20
+	f := startMinimalCluster(t)
+	f.applyToGateways(control.Rule{Action: control.Delay, Delay: 5 * time.Second, Operations: []string{"UploadPart"}, KeyPrefix: f.bucket.Prefix})
+	f.hosts[0].runScript(fmt.Sprintf("mkdir 0 1; truncate -s %d 0/0", size))
+	path, renameCount := "0/0", 0
+	f.waitUntil(func() error {
+		renameCount++
+		file, target := f.hosts[0].openFile(path, os.O_WRONLY), fmt.Sprint(renameCount%2, "/", renameCount)
+		require.NoError(t, errors.Join(file.WriteRange(0, []byte(target)), file.Close(), f.hosts[0].Rename(path, target)))
+		path = target
+		time.Sleep(time.Second) // Each name lasts long enough for its upload to start.
+		if len(f.readAllVersions()) == 0 {
+			return fmt.Errorf("the bucket has no version after %d renames", renameCount)
+		}
+		return nil
+	})
+	f.setStoreFaults(control.Faults{})
+	f.waitForTree(tree{"0/": "", "1/": "", path: path + strings.Repeat("\x00", size-len(path))})
+}
+
+func TestRenameDuringExportKeepsTheOldKeyUntilTheNewOneExists(t *testing.T) {
+	f := startMinimalCluster(t)
+	holdWrites := func(key string) {
+		f.applyToGateways(control.Rule{Action: control.Hold, Operations: writeOperations, KeyPrefix: f.bucket.Prefix + key})
+	}
+	f.runTool("sync", f.directory)
+	holdWrites("")
+	f.hosts[0].writeFile("old", "file")
+	f.waitForHeldRequests(true)
+	require.NoError(t, f.hosts[0].Rename("old", "new"))
+	holdWrites("new")
+	// The export and the delete of another file take longer than a delete of the old key would.
+	f.hosts[0].writeFile("other", "file")
+	f.waitForObject("other", "file")
+	require.NoError(t, f.hosts[0].Unlink("other"))
+	f.waitUntil(func() error { return f.compareBucket(tree{"old": "file"}) })
+	f.setStoreFaults(control.Faults{})
+	f.waitForTree(tree{"new": "file"})
+}
+
+func TestHugeSparseFilesDoNotBlockTheSaveOfALargeFile(t *testing.T) {
+	f := startMinimalCluster(t)
+	f.applyToGateways(control.Rule{Action: control.Hold, Operations: []string{"UploadPart"}, KeyPrefix: f.bucket.Prefix + "huge"})
+	countUploads := f.startRequestCounter("CreateMultipartUpload")
+	f.hosts[0].runScript("truncate -s 64G huge{1,2,3,4}")
+	f.waitForFirstRequest(func() int { return countUploads() / 4 })
+	f.hosts[0].runScript("truncate -s 65M large; rm huge*")
+	f.waitForTree(tree{"large": strings.Repeat("\x00", 65<<20)})
+}
