@@ -3,28 +3,47 @@ package test
 import (
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"github.com/stretchr/testify/require"
 )
 
-func TestKnownBugMaintenancePageIsNotImported(t *testing.T) {
+// serveMaintenancePage answers as a web server does that has one static file for every path.
+func serveMaintenancePage(writer http.ResponseWriter, request *http.Request) {
+	if request.Method != http.MethodGet && request.Method != http.MethodHead {
+		writer.WriteHeader(http.StatusMethodNotAllowed)
+		return
+	}
+	writer.Header().Set("ETag", `"65a1b2c3-56"`)
+	_, _ = io.WriteString(writer, "<html>Maintenance</html>")
+}
+
+func TestMaintenancePageIsNotImported(t *testing.T) {
 	const outageDuration = 3 * time.Second
 	f, proxy := startProxiedCluster(t)
 	f.importObject("journal", "first")
 	f.runTool("sync", f.directory)
-	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method != http.MethodGet && request.Method != http.MethodHead {
-			writer.WriteHeader(http.StatusMethodNotAllowed)
-			return
-		}
-		writer.Header().Set("ETag", `"65a1b2c3-56"`)
-		_, _ = io.WriteString(writer, "<html>Maintenance</html>")
-	})
+	proxy.setHandler(serveMaintenancePage)
 	timer := time.AfterFunc(outageDuration, proxy.resetHandler)
 	defer timer.Stop()
 	f.hosts[0].runScript("exec 3<>journal; cat <&3; printf ' second' >&3")
 	proxy.resetHandler()
-	devclustertest.ExpectViolation(t, "upgrade/02", f.syncAndCompare(tree{"journal": "first second"}))
+	require.NoError(t, f.syncAndCompare(tree{"journal": "first second"}))
+}
+
+// The page has a request id, as one does that the proxy fetches from another bucket.
+func TestMaintenancePageRemovesNoGateway(t *testing.T) {
+	f, proxy := startProxiedCluster(t)
+	f.runTool("sync", f.directory)
+	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("X-Amz-Request-Id", "1")
+		serveMaintenancePage(writer, request)
+	})
+	proxy.waitForRequests(f, 3, func(request *http.Request) bool { return strings.Contains(request.URL.Path, "/removed/") })
+	proxy.resetHandler()
+	require.True(t, f.cluster.Gateways[0].IsRunning())
+	f.hosts[0].writeFile("doc", "saved")
+	f.waitForTree(tree{"doc": "saved"})
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -57,13 +58,23 @@ func (s *Server) WatchRemoval(ctx context.Context) error {
 		checks.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, removalDelay)
 			defer cancel()
-			if _, err := s.Bucket.Head(ctx, formatRemovalKey(s.Node.Router().Credentials().Identity().Issuer, s.Node.ID()), ""); err == nil {
+			if s.isRemovalAnnounced(ctx) {
 				return shard.ErrRemoved
 			}
 			return nil
 		})
 	}
 	return checks.Wait()
+}
+
+// isRemovalAnnounced confirms the HEAD with a listing, because a proxy can answer every HEAD with the headers of one object.
+func (s *Server) isRemovalAnnounced(ctx context.Context) bool {
+	key := formatRemovalKey(s.Node.Router().Credentials().Identity().Issuer, s.Node.ID())
+	if _, err := s.Bucket.Head(ctx, key, ""); err != nil {
+		return false
+	}
+	page, err := s.Bucket.List(ctx, bucket.ListRequest{Prefix: key})
+	return err == nil && slices.ContainsFunc(page.Versions, func(version bucket.Version) bool { return version.Key == key })
 }
 
 // stopLostGateways includes those of an interrupted run.

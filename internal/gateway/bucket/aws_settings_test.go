@@ -44,7 +44,7 @@ func TestFIPSEndpointIsResolved(t *testing.T) {
 }
 
 func TestServiceEndpointIsReachedWithCABundleThroughProxy(t *testing.T) {
-	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.Header().Set("ETag", `"1"`) }))
+	server := httptest.NewTLSServer(addRequestID(func(writer http.ResponseWriter, _ *http.Request) { writer.Header().Set("ETag", `"1"`) }))
 	defer server.Close()
 	var tunnelCount atomic.Int32
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -28,12 +28,20 @@ func makeTestConfig(endpoint string) Config {
 
 // openMockClient returns a client whose store and queue are handler.
 func openMockClient(t testing.TB, handler http.HandlerFunc) (*Client, *httptest.Server) {
-	server := httptest.NewServer(handler)
+	server := httptest.NewServer(addRequestID(handler))
 	t.Cleanup(server.Close)
 	client, err := Open(t.Context(), makeTestConfig(server.URL))
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	return client, server
+}
+
+// addRequestID gives each response of handler the header that a store sends.
+func addRequestID(handler http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("X-Amz-Request-Id", "1")
+		handler(writer, request)
+	}
 }
 
 func writeError(writer http.ResponseWriter, httpStatus int, code, message string) {

@@ -179,6 +179,9 @@ func (e *endpoint) exchange(ctx context.Context, request *request, now, timeout 
 	connection.serverTime = e.observeDate(response.header.Get("Date"))
 	skew := connection.serverTime.bootTime.Add(now).Sub(signingTime)
 	if response.httpStatus < http.StatusMultipleChoices && !hasEmbeddedError(request, response) {
+		if isProxyPage(request, response) {
+			return nil, newProxyPageError(request, response)
+		}
 		return response, nil
 	}
 	failure := decodeResponseError(request, response)

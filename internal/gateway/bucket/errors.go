@@ -34,10 +34,12 @@ type Error struct {
 	isOutcomeUnknown bool
 	// isWriteRefused means that the store refused a request that can create a version.
 	isWriteRefused bool
-	// isFromProxy means that the response lacks the marks of an S3 error, so it says nothing about the key.
+	// isFromProxy means that the response lacks the marks of an S3 response, so it says nothing about the key.
 	isFromProxy bool
-	status      status.Error
-	cause       error
+	// pageHeader is that of such a response with a successful status.
+	pageHeader http.Header
+	status     status.Error
+	cause      error
 }
 
 func (e *Error) Error() string { return e.status.Message }

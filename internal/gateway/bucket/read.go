@@ -36,6 +36,9 @@ func (c *Client) Head(ctx context.Context, key string, version model.VersionID) 
 	if listed == nil || listed.IsDeleteMarker {
 		return nil, status.Errorf(status.NotFound, "key %q has no object with version %q", key, version)
 	}
+	if object = decodeListedObject(err, listed); object != nil {
+		return object, nil
+	}
 	if !isRefused(err) {
 		return nil, status.Errorf(status.Unavailable, "version %q of key %q is listed, but: %v", listed.Version, key, err)
 	}
@@ -59,9 +62,6 @@ func (c *Client) sendHead(ctx context.Context, key string, version model.Version
 	object := decodeObject(key, response.header)
 	if err := c.rejectDirectory(ctx, object); err != nil {
 		return nil, err
-	}
-	if object.ETag == "" && response.header.Get("X-Amz-Request-Id") == "" {
-		return nil, newTransportError(request, true, errors.New("response has no ETag or request id"))
 	}
 	return object, nil
 }
