@@ -51,9 +51,40 @@ os.close(doc)
 require_equal(read_file(remote + "doc"), b"BBB")`
 }
 
-func TestUnlockDoesNotPublishRewriteThatAnotherThreadBegan(t *testing.T) {
-	if violation := useSharedCluster(t).findViolation("AAA", formatInterleavedRewrite(`run_threads(lambda: os.write(doc, b"B"))`)); violation != nil {
+func TestUnlockSavesRewriteThatAnotherThreadBegan(t *testing.T) {
+	if violation := useSharedCluster(t).findViolation("BBA", formatInterleavedRewrite(`run_threads(lambda: os.write(doc, b"B"))`)); violation != nil {
 		t.Fatal(violation)
+	}
+}
+
+func TestUnlockWaitsForRewriteThatAnotherThreadContinues(t *testing.T) {
+	for name, unlock := range map[string]string{"unlock": "fcntl.flock(lock, fcntl.LOCK_UN)", "close": "os.close(lock)"} {
+		t.Run(name, func(t *testing.T) {
+			useSharedCluster(t).runPython(`
+def finish_rewrite():
+    for _ in range(20):
+        time.sleep(0.02)
+        os.write(doc, b"B")
+        write_times.append(time.monotonic())
+    os.close(doc)
+
+while True:
+    write_file(local + "doc", b"A" * 22)
+    lock, doc = os.open(local + "lock", os.O_RDWR | os.O_CREAT), os.open(local + "doc", os.O_WRONLY)
+    run_threads(lambda: os.write(doc, b"B"))
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    os.write(doc, b"B")
+    write_times, writer = [time.monotonic()], threading.Thread(target=finish_rewrite)
+    writer.start()
+    ` + unlock + `
+    with open(remote + "lock") as next_lock:
+        fcntl.flock(next_lock, fcntl.LOCK_EX)
+        content = read_file(remote + "doc")
+    writer.join()
+    if all(later - earlier < 1 for earlier, later in zip(write_times, write_times[2:])):  # After 1 s, a rewrite counts as finished.
+        break
+require_equal(content, b"B" * 22)`)
+		})
 	}
 }
 

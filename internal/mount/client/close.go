@@ -176,6 +176,7 @@ func (h *Handle) Release(description Description) (isLast bool) {
 	c, file := h.client, h.file
 	var unlocks []model.Lock
 	var guarded []*Handle
+	weakened := map[process.Thread]uint64{}
 	file.mutex.Lock()
 	for _, holder := range file.holders {
 		if holder.handle == h && holder.description == description && (len(holder.ranges) > 0 || holder.isUncertain) {
@@ -184,6 +185,7 @@ func (h *Handle) Release(description Description) (isLast bool) {
 			}
 			for thread, sequence := range holder.listWeakened(model.Lock{End: model.LockEnd}) {
 				guarded = append(guarded, c.guards.listGuarded(thread, sequence)...)
+				weakened[thread] = max(weakened[thread], sequence)
 			}
 			holder.isReleasing, holder.guardedAtClose, holder.killedCloser = true, guarded, h.killedCloser
 			unlocks = append(unlocks, model.Lock{Owner: uint64(holder.owner), Flock: holder.isFlock, End: model.LockEnd})
@@ -212,7 +214,7 @@ func (h *Handle) Release(description Description) (isLast bool) {
 		removeIfLast()
 		return isLast
 	}
-	c.startDeferredClose(&deferredClose{file: ref, isSaving: isSaving, guarded: h.listOtherFiles(guarded)}, func(ctx context.Context) (err error) {
+	c.startDeferredClose(&deferredClose{file: ref, isSaving: isSaving, guarded: h.listOtherFiles(guarded, weakened)}, func(ctx context.Context) (err error) {
 		for _, unlock := range unlocks {
 			for _, saved := range slices.Concat(guarded, []*Handle{h}) {
 				saved.interruptIfMapperKilled()
@@ -229,10 +231,10 @@ func (h *Handle) Release(description Description) (isLast bool) {
 	return isLast
 }
 
-// listOtherFiles returns the files of the handles other than h.
-func (h *Handle) listOtherFiles(handles []*Handle) (files []model.FileRef) {
+// listOtherFiles returns the files of the handles other than h. It omits those whose writes the end of weakened waits for.
+func (h *Handle) listOtherFiles(handles []*Handle, weakened map[process.Thread]uint64) (files []model.FileRef) {
 	for _, other := range handles {
-		if other != h {
+		if other != h && !other.hasUnlockedRewrite(weakened) {
 			files = append(files, other.GetFileRef())
 		}
 	}

@@ -125,6 +125,7 @@ type Handle struct {
 	// rewriteDeadline, on clock.Now, postpones the save of O_APPEND writes that follow a truncation under a lock. Otherwise it is 0.
 	rewriteDeadline time.Duration
 	unlockedRun     unlockedRun
+	saveCount       uint64
 	// recentReads lists the latest reads of a writable handle, oldest first.
 	recentReads []handleRead
 	// staleReads omits the bytes that have been read again or changed.

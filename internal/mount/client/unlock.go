@@ -17,7 +17,7 @@ func (h *Handle) saveGuardedHandles(ctx context.Context, holder *lockHolder, wea
 	var closed []*Handle
 	for thread, sequence := range weakened {
 		guarded = append(guarded, slices.DeleteFunc(h.client.guards.listGuarded(thread, sequence), func(other *Handle) bool {
-			return other.file != h.file && other.isRewrittenByAnotherTask(thread, sequence)
+			return other.file != h.file && other.awaitRewriteOfAnotherTask(ctx, thread, sequence)
 		})...)
 		closed = append(closed, h.client.listPendingCloses(sequence)...)
 	}

@@ -1,6 +1,18 @@
 package client
 
-import "duplexfs.dev/duplexfs/internal/mount/process"
+import (
+	"context"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/mount/process"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+const (
+	// An unlockedRun without a write during maxIdlePollCount intervals counts as finished. A pause of the mount is one interval.
+	rewritePollInterval = 5 * time.Millisecond
+	maxIdlePollCount    = 200
+)
 
 // unlockedRun describes the unsaved writes of a handle if they are consecutive, and a thread without a lock made the
 // first. A runtime such as Go's can continue them in a thread that holds the lock of an unrelated task, whose unlock
@@ -31,10 +43,37 @@ func (h *Handle) extendUnlockedRun(thread process.Thread, offset, length uint64)
 }
 
 // isRewrittenByAnotherTask reports whether the unsaved writes of h are an unlockedRun that precedes the grant with
-// sequence, and that locker has not made alone.
+// sequence, and that locker has not made alone. It requires file.mutex.
 func (h *Handle) isRewrittenByAnotherTask(locker process.Thread, sequence uint64) bool {
-	h.file.mutex.Lock()
-	defer h.file.mutex.Unlock()
 	run := h.unlockedRun
 	return run.end != 0 && run.sequence < sequence && run.thread != locker && h.state.IsRewriting() && !h.hasMappedStores
+}
+
+// awaitRewriteOfAnotherTask delays an unlock while h isRewrittenByAnotherTask and the writes continue, for at most a quarter
+// of the timeout. It reports whether h was saved meanwhile, so that its later changes are not those of locker.
+func (h *Handle) awaitRewriteOfAnotherTask(ctx context.Context, locker process.Thread, sequence uint64) (isSaved bool) {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	saveCount, deadline := h.saveCount, clock.Now()+h.client.config.Timeout/4
+	for idleCount := 0; idleCount < maxIdlePollCount && clock.Now() < deadline && h.isRewrittenByAnotherTask(locker, sequence); idleCount++ {
+		end := h.unlockedRun.end
+		h.file.mutex.Unlock()
+		_ = clock.Sleep(ctx, rewritePollInterval) // The save that follows reports the end of ctx.
+		if h.file.mutex.Lock(); h.unlockedRun.end != end {
+			idleCount = 0
+		}
+	}
+	return h.saveCount != saveCount
+}
+
+// hasUnlockedRewrite reports whether the end of the grants in weakened, a result of listWeakened, would wait for the writes of h.
+func (h *Handle) hasUnlockedRewrite(weakened map[process.Thread]uint64) bool {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	for locker, sequence := range weakened {
+		if h.isRewrittenByAnotherTask(locker, sequence) {
+			return true
+		}
+	}
+	return false
 }

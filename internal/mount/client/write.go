@@ -273,6 +273,7 @@ func (h *Handle) forgetWriters() {
 	}
 	h.appendTimer, h.writers, h.isStreaming, h.hasMappedStores = nil, nil, false, false
 	h.rewriteDeadline, h.unlockedRun = 0, unlockedRun{}
+	h.saveCount++
 }
 
 // resolveSegments turns the extents that refer to a segment into inline extents, in place.
