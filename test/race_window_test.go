@@ -128,6 +128,19 @@ func TestLargePutAfterItsRaceWindowLeavesNoConflictCopy(t *testing.T) {
 	f.waitForTree(tree{"doc": object})
 }
 
+// A save of cluster version 2 has no confirmations, so a PUT of any size over it is judged like this one.
+func TestLargePutAfterRestartLeavesNoConflictCopy(t *testing.T) {
+	f := startMinimalCluster(t, "--race-window=1s", "--race-window-per-mib=100ms")
+	f.hosts[0].writeFile("doc", "file")
+	f.waitForConfirmedAge("doc", 1800*time.Millisecond)
+	f.restartFirstGateway()
+	f.runTool("sync", f.directory)
+	time.Sleep(10 * time.Second) // The window is 1.9 s, and the store's clock has a resolution of 1 s.
+	object := generateContent(1, 9<<20)
+	f.putObject("doc", object)
+	require.NoError(t, f.syncAndCompare(tree{"doc": object}))
+}
+
 func TestNewLeaderFinishesTheConfirmationsOfASave(t *testing.T) {
 	f := startMinimalCluster(t)
 	f.applyToGateways(control.Rule{Action: control.Fail, Operations: []string{"HeadObject"}, KeyPrefix: f.bucket.Prefix + "doc"})

@@ -18,17 +18,6 @@ func (f *fixture) syncAndCompare(expected tree) error {
 	return f.compareBothSides(expected)
 }
 
-func TestKnownBugEditOfMovedObjectKeepsPutToItsFormerName(t *testing.T) {
-	f := useSharedCluster(t)
-	f.importObject("doc", "first")
-	require.NoError(t, f.hosts[0].Rename("doc", "doc.work"))
-	f.putObject("doc", "second")
-	f.runTool("sync", f.directory)
-	f.hosts[0].writeFile("doc.work", "first, edited")
-	require.NoError(t, f.hosts[0].Rename("doc.work", "doc"))
-	devclustertest.ExpectViolation(t, "record/05", f.syncAndCompare(tree{"doc": "first, edited", "doc.conflict": "second"}))
-}
-
 func TestKnownBugRotationReplacesLogThatWasCopiedInPlace(t *testing.T) {
 	f := useSharedCluster(t)
 	f.hosts[0].runScript("printf Monday > log; mv log log.1; printf Tuesday > log")
@@ -68,4 +57,36 @@ func TestRenameOfUploadWithUnchangedSizeTakesTheName(t *testing.T) {
 	f.runTool("sync", f.directory)
 	f.hosts[0].runScript("mv incoming doc")
 	require.NoError(t, f.syncAndCompare(tree{"doc": header + "new scan"}))
+}
+
+func TestObjectThatIsMovedAwayAndBackKeepsPutToItsFormerName(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ beforePut, afterPut, expected string }{
+		"edited":        {"mv doc work", "printf +edit >> work; mv work doc", "first+edit"},
+		"unchanged":     {"mv doc work", "stat doc; sleep 1.5; mv work doc", "first"},
+		"linked":        {"ln doc work", "printf +edit >> work; mv work doc", "first+edit"},
+		"another shard": {"mkdir sub; mv doc sub/work", "printf +edit >> sub/work; mv sub/work doc; rmdir sub", "first+edit"},
+		"vacated":       {"mv doc work", "printf +edit >> work; rm doc; mv work doc", "first+edit"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.importObject("doc", "first")
+			f.hosts[0].runScript(test.beforePut)
+			f.putObject("doc", "second")
+			f.runTool("sync", f.directory)
+			f.hosts[0].runScript(test.afterPut)
+			f.waitForTree(tree{"doc": test.expected, "doc.conflict": "second"})
+		})
+	}
+}
+
+func TestSwapOfObjectsLeavesNoConflictCopy(t *testing.T) {
+	f := useSharedCluster(t)
+	f.importObject("left", "first")
+	f.importObject("right", "second")
+	for range 3 {
+		f.hosts[0].runScript("mv left work; mv right left; printf + >> work; mv work right")
+		f.runTool("sync", f.directory)
+	}
+	f.waitForTree(tree{"left": "second+", "right": "first++"})
 }

@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
 )
 
 func TestRefusedExportReadsOldVersionsConcurrently(t *testing.T) {
@@ -55,4 +58,19 @@ func TestPermanentDeleteOfOldVersionRecoversNoUpload(t *testing.T) {
 	f.deleteVersionPermanently("doc", versionIDs[0])
 	f.runTool("sync", f.directory)
 	require.NoError(t, f.syncAndCompare(tree{"doc": "revision 6"}))
+}
+
+func TestUploadThatBothSidesDeletedStaysDeleted(t *testing.T) {
+	f := startMinimalCluster(t)
+	f.importObject("doc", "first")
+	f.runTool("sync", f.directory)
+	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
+	_, err := f.bucket.PutMultipart(t.Context(), "doc", []byte("second"), func() {})
+	require.NoError(t, err)
+	f.deleteObject("doc")
+	f.hosts[0].runScript("rm -f doc")
+	f.waitForClusterStatus(func(status *admin.Status) bool { return status.ExportBacklog == 0 })
+	f.setStoreFaults(control.Faults{})
+	f.waitForQueuedEvents(0)
+	require.NoError(t, f.syncAndCompare(tree{}))
 }

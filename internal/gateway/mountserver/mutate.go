@@ -72,7 +72,9 @@ func (c *call) runMutation(ctx context.Context, m *mutation) (*protocol.FileRepl
 			}
 		case result.Unordered != nil:
 			origin.Attempt = result.NextAttempt
-			origin.Order, err = ClockReader{c.Node}.OrderWrites(ctx, result.Unordered)
+			var order *namespace.WriteOrder
+			order, err = ClockReader{c.Node}.OrderWrites(ctx, result.Unordered)
+			origin.AddOrder(order)
 		case result.Reply.Outcome == protocol.OutcomeLate && id.IsValidAt(result.Reply.Clock): // the result of an earlier call
 			origin.Attempt = result.NextAttempt
 		case result.Code == status.OK:

@@ -91,6 +91,7 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 	defer cancelExports()
 	transitions, lateOutcomes := newTransitionBatcher(ctx, leader, leader.Shard), newTransitionBatcher(exportContext, s.node, leader.Shard)
 	t.engine.Caller, t.transitions = leader, transitions
+	t.engine.Term, t.engine.TermStart = leader.Term, clock.Now()
 	t.engine.ApplyTransition = func(_ context.Context, transition keytable.Transition) (bool, error) {
 		var interval time.Duration
 		if t.scheduler.canPace(transition.Key) {

@@ -39,6 +39,8 @@ type modelVersion struct {
 	number int
 	// isLate marks a gateway write that took effect after the gateway could stop waiting for it.
 	isLate bool
+	// precedesRefusedDelete marks a version that existed when the store refused a delete of the gateway, and is newer than its base.
+	precedesRefusedDelete bool
 	// exportTime is when a gateway write first made the bytes current at the key, or 0.
 	exportTime time.Duration
 }
@@ -196,6 +198,9 @@ func (b *modelBucket) writeConditionally(name, key string, condition bucket.Cond
 	apply := func() error {
 		current := b.findVersion(key, "")
 		if current == nil && condition.ETag != "" || current != nil && current.ETag != condition.ETag {
+			if etag == "" {
+				b.recordRefusedDelete(key, condition.ETag)
+			}
 			return errConditionFailed
 		}
 		// No client of S3 can stop a late write whose condition holds again. The final state shows its repair.
@@ -233,6 +238,14 @@ func (b *modelBucket) writeConditionally(name, key string, condition bucket.Cond
 		return model.ObjectRef{}, err
 	}
 	return written, nil
+}
+
+func (b *modelBucket) recordRefusedDelete(key, etag string) {
+	isAboveBase := false
+	for _, version := range slices.Backward(b.histories[key]) {
+		version.precedesRefusedDelete = version.precedesRefusedDelete || isAboveBase
+		isAboveBase = isAboveBase || version.ETag == etag
+	}
 }
 
 // appendWriteActions appends one action for each of writes, which applies and removes it.

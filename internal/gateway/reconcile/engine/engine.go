@@ -56,6 +56,9 @@ type Engine struct {
 	Clock      Clock
 	Defaults   Defaults
 	RaceWindow RaceWindow
+	// Term is the one that Caller is bound to, or 0. TermStart is a time of Clock after its beginning.
+	Term      uint64
+	TermStart time.Duration
 	// LookupName, if not nil, finds the directories whose permissions replace Defaults.
 	LookupName NameLookup
 	// ApplyTransition runs keytable.Apply through Caller, possibly in a batch. An Outcome holds in any

@@ -180,6 +180,12 @@ func needsWrite(state keyState, source *namespace.ExportSource) bool {
 // writeKey records an intent, makes one conditional write, and records its outcome if that is known.
 func (e *Engine) writeKey(ctx context.Context, state keyState, source *namespace.ExportSource) error {
 	record, stat := &state.Record, &source.Snapshot.Stat
+	if source.File.Inode == 0 && !strings.HasSuffix(state.Name, "/") {
+		// After a refused delete, the marker of an object client cannot be told from that of a repeated request.
+		if _, err := e.Store.Head(ctx, state.Name, ""); status.Is(err, status.NotFound) {
+			return status.Errorf(status.Stale, "key %q is already deleted", state.Name)
+		}
+	}
 	intent := &keytable.Intent{MarkCount: record.Mark.Count, File: source.File, Change: source.Change, Revision: stat.Revision, Size: stat.Size}
 	if intent.Nonce = e.GenerateNonce(); source.File.Inode != 0 {
 		intent.ID = formatExportID(state.Name, intent.Nonce)

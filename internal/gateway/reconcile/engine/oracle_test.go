@@ -40,7 +40,7 @@ type oracle struct {
 	racingTokens map[string]bool
 	// racingETags holds the bytes of the exports that a PUT replaced within their window, after a copy in place.
 	racingETags map[string]bool
-	// creations holds the bucket's versionCount at the creation of the file of each token, and imports the
+	// creations holds the bucket's versionCount at the creation or first rename of the file of each token, and imports the
 	// object write that a lookup last found at each path.
 	creations                        map[string]int
 	imports                          map[string]*modelVersion
@@ -92,6 +92,21 @@ func (o *oracle) recordReplacement(current *modelVersion, isPlainPut bool) {
 	}
 	if !isInWindow || !isPlainPut || o.foreignVersions[current] {
 		o.replacedObjects[token] = true
+	}
+}
+
+// recordAmbiguousUploads permits each upload below a marker that caused the refusal of a delete. If a load balancer
+// had repeated that delete, the gateway would have seen the same responses, and the upload would have to survive.
+func (o *oracle) recordAmbiguousUploads() {
+	for _, history := range o.world.bucket.histories {
+		isBelowMarker := false
+		for _, version := range history {
+			if !keytable.IsMultipartETag(version.ETag) {
+				isBelowMarker = version.IsDeleteMarker && version.precedesRefusedDelete
+			} else if isBelowMarker && version.exportTime == 0 {
+				o.ambiguousTokens[version.token] = true
+			}
+		}
 	}
 }
 
@@ -231,6 +246,7 @@ func (w *world) checkConvergence() {
 	if expected := convertToTree(w.readBucket()); !maps.Equal(tree, expected) {
 		w.reportViolation("the mount has %v, and the bucket has %v", tree, expected)
 	}
+	o.recordAmbiguousUploads()
 	tokens := slices.Collect(maps.Values(tree))
 	for _, token := range slices.Sorted(maps.Keys(o.saved)) {
 		isPresent, isReplaced := slices.Contains(tokens, token), o.replacedFiles[token] || o.replacedObjects[token]

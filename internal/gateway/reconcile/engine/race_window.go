@@ -100,5 +100,9 @@ func (e *Engine) judgeSuccessor(save *keytable.ExportedSave, export, successor h
 		return false, 0
 	}
 	// A step of the store's clock between the two writes changes interval, but not the age of successor.
-	return false, window + max(0, e.Store.GetTime().Sub(successor.writeTime)) + namespace.WriteTimeResolution
+	bootWindow = window + max(0, e.Store.GetTime().Sub(successor.writeTime)) + namespace.WriteTimeResolution
+	if save.Term < e.Term && e.Clock.Now()-e.TermStart >= bootWindow {
+		return false, 0 // The export was visible before this term began.
+	}
+	return false, bootWindow
 }

@@ -61,6 +61,7 @@ func TestRacesFollowTheConflictRule(t *testing.T) {
 		{"equal bytes below a save", "list .; PUT a", "save a; REPEAT a", "a=2 a.conflict=3"},
 		{"equal bytes below a delete", "list .; PUT a", "remove a; REPEAT a", "a=2"},
 		{"multipart upload below a save", "list .; PUT a; save a", "MULTIPART a", "a=2 a.conflict=3"},
+		{"upload that both sides deleted", "list .; PUT a", "DELETE a; MULTIPART a; remove a", ""},
 		{"copy of an export is imported", "list .; save a", "COPY a b; COPY a a", "a=3 b=2"},
 		{"swap of files", "list .; PUT a; PUT b", "rename a c; rename b a; rename c b", "a=2 b=1"},
 		{"swap of directories", "PUT d/a; PUT e/a; PUT e/s/b", "rename d f; rename e d; rename f e", "d/a=2 d/s/b=3 e/a=1"},

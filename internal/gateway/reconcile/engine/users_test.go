@@ -178,10 +178,12 @@ func (m mount) runFileOperation(verb, path, targetPath string) error {
 			// An import can have replaced the source since its lookup.
 			if err == nil && reply.Outcome == protocol.OutcomeApplied && path != targetPath &&
 				reply.Snapshot.Stat.Inode == inode && reply.Snapshot.Stat.Revision == file.Stat.Revision {
-				if createdCount, wasCreated := m.oracle.creations[m.bucket.readToken(file.Extents)]; wasCreated {
+				token := m.bucket.readToken(file.Extents)
+				if createdCount, wasCreated := m.oracle.creations[token]; wasCreated {
 					m.oracle.recordRename(createdCount, targetPath)
 				} else if isSourceImported {
 					m.oracle.recordRename(versionCount, targetPath)
+					m.oracle.creations[token] = m.bucket.versionCount
 				}
 			}
 		}
@@ -275,7 +277,8 @@ func runMutation[Command any](m mount, operation statemachine.Command[Command, n
 				err = m.engine.ListDirectory(background, origin.PreparedDirectory)
 			}
 		case result.Unordered != nil:
-			origin.Attempt, origin.Order = result.NextAttempt, m.orderWrites(result.Unordered)
+			origin.Attempt = result.NextAttempt
+			origin.AddOrder(m.orderWrites(result.Unordered))
 		case result.Step == namespace.StepRetry && result.Code == status.OK:
 			origin.Attempt, *location = result.NextAttempt, result.Reply.Location
 		default:

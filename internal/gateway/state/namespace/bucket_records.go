@@ -107,7 +107,7 @@ type ExportSource struct {
 	Snapshot      model.Snapshot
 	Sync          EntrySync
 	NeedsMetadata bool
-	// Began is that of a file that is not a conflict copy. Superseded is the object write that it has been ordered against.
+	// Began is the FirstMove, or else the Began, of a file that is not a conflict copy. Superseded is the object write that it has been ordered against.
 	Began      *Stamp
 	Superseded *Stamp
 }
@@ -155,7 +155,7 @@ func NewExportSource(entry *Entry) *ExportSource {
 		Sync: entry.Sync, NeedsMetadata: entry.NeedsMetadata,
 	}
 	if entry.Conflict == nil && entry.Stat.Kind != model.KindDirectory {
-		source.Began = entry.Began
+		source.Began = cmp.Or(entry.FirstMove, entry.Began)
 	}
 	if write := entry.getObjectWrite(); write != nil {
 		source.Superseded = &write.Stamp

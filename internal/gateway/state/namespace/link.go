@@ -72,7 +72,7 @@ func linkFile(txn *statemachine.Txn, command *LinkCommand) (*Result, error) {
 	source.Stat.ChangeTime = txn.Time
 	putInode(txn, source)
 
-	added := &Entry{location: request.Location, Began: source.Began, FirstStamp: source.getImportStamp()}
+	added := &Entry{location: request.Location, Began: source.Began, FirstMove: source.FirstMove, FirstStamp: source.getImportStamp()}
 	copyInode(txn, added, source)
 	added.Sync.Replaced = cmp.Or(source.Sync.Replaced, source.Sync.Source)
 	// An export in progress can belong to an earlier link with this name, so equal values of Change must mean equal content.
@@ -90,10 +90,11 @@ func linkFile(txn *statemachine.Txn, command *LinkCommand) (*Result, error) {
 func settleLinkRace(txn *statemachine.Txn, directory *Directory, added *Entry, read protocol.LastRead) {
 	write := getVacantWrite(txn, directory, added.location)
 	rename := &PendingRename{Entry: *added, Command: RenameCommand{Request: protocol.RenameRequest{LastRead: read}}}
-	if judgeRename(txn, rename, nil, write) != verdictReplace {
+	if verdict, _ := judgeRename(txn, rename, nil, write); verdict != verdictReplace {
 		write.preserve(txn, directory, added.location.Name)
 	}
 	added.supersede(write)
+	added.stampFirstMove(txn)
 	added.Sync.PathImportIndex = read.PathImportIndex
 }
 
@@ -138,7 +139,7 @@ func copyInode(txn *statemachine.Txn, target, source *Entry) {
 	target.location, target.entryIndexes, target.State, target.Extents = own.location, own.entryIndexes, own.State, own.Extents
 	target.Change, target.Sync, target.Conflict, target.NeedsMetadata, target.Provisional = own.Change, own.Sync, own.Conflict, false, nil
 	target.Began, target.Imported, target.Superseded, target.Stat.ImportIndex = own.Began, own.Imported, own.Superseded, own.Stat.ImportIndex
-	if target.FirstStamp = own.FirstStamp; own.Stat.Revision == source.Stat.Revision {
+	if target.FirstStamp, target.FirstMove = own.FirstStamp, own.FirstMove; own.Stat.Revision == source.Stat.Revision {
 		target.Provisional = own.Provisional
 	}
 }

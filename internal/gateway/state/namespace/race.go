@@ -20,6 +20,7 @@ import (
 //   - So it does if the process that replaces it last read the name before the object write.
 //   - Content that an object client wrote has no such time. Its rename can have begun at any time since
 //     its import, within maxRenameDuration. If it replaces an object write of that interval, the object becomes a conflict copy.
+//     From its second rename on, that interval begins at the first (Entry.FirstMove), even if the content was edited since.
 //
 // A name moves with its directory, and a vacant one expires. The export covers both, with keytable.LastImport
 // and EntrySync.PathImportIndex.
@@ -51,10 +52,11 @@ func settleRenameRace(txn *statemachine.Txn, directory *Directory, rename *Pendi
 	} else {
 		write = getVacantWrite(txn, directory, request.Target)
 	}
-	verdict, name := judgeRename(txn, rename, target, write), request.Target.Name
+	verdict, unordered := judgeRename(txn, rename, target, write)
+	name := request.Target.Name
 	if verdict == verdictUnordered {
 		result := newFailure(statemachine.NewPending(0, "the rename is not ordered against an import yet"))
-		result.Unordered = new(source.makeWritePair(write))
+		result.Unordered = unordered
 		decideRename(txn, rename, result)
 		return true
 	}
@@ -62,8 +64,9 @@ func settleRenameRace(txn *statemachine.Txn, directory *Directory, rename *Pendi
 	if source.Creator = 0; !HasRounds(txn) {
 		source.Began, write = nil, nil
 	} else if source.Conflict != nil {
-		source.Began = makeStamp(txn)
+		source.Began, source.FirstMove = makeStamp(txn), nil
 	}
+	source.stampFirstMove(txn)
 	switch verdict {
 	case verdictCopyFile:
 		source.supersede(nil)
@@ -80,16 +83,17 @@ func settleRenameRace(txn *statemachine.Txn, directory *Directory, rename *Pendi
 }
 
 // judgeRename returns the verdict on rename. write and target, which may be nil, are those of its target name.
-func judgeRename(txn *statemachine.Txn, rename *PendingRename, target *Entry, write *ObjectWrite) raceVerdict {
+// unordered is set for verdictUnordered.
+func judgeRename(txn *statemachine.Txn, rename *PendingRename, target *Entry, write *ObjectWrite) (_ raceVerdict, unordered *WritePair) {
 	source, request := &rename.Entry, &rename.Command.Request
 	isOwnImport := write != nil && source.Began != nil && write.Stamp.Inode != 0 && txn.ClusterVersion >= 3 &&
 		source.getImportStamp() != nil && *source.getImportStamp() == write.Stamp
 	switch {
 	case write == nil, source.Began == nil && write.Object != nil && source.Sync.RefersTo(write.Object.Key, write.Object.Version),
 		isOwnImport && source.Stat.Revision == source.Stat.ImportRevision:
-		return verdictReplace
+		return verdictReplace, nil
 	case !HasRounds(txn):
-		return judgeReplayedRename(txn, rename, target)
+		return judgeReplayedRename(txn, rename, target), new(source.makeWritePair(write))
 	}
 	// To rename a conflict copy is to resolve it.
 	isObjectOlder := source.Conflict != nil || isOwnImport
@@ -97,25 +101,30 @@ func judgeRename(txn *statemachine.Txn, rename *PendingRename, target *Entry, wr
 		isObjectOlder = isObjectOlder || source.Began.Round == 0 && write.Stamp.Round == 0 ||
 			request.EarlierImport.Inode == source.Stat.Inode && request.EarlierImport.ImportIndex == write.Stamp.Index
 	} else { // Only an object that the rename itself removes, and that its host has not seen earlier, can have landed during it.
-		isObjectOlder = isObjectOlder || txn.ClusterVersion < 3 || !target.IsVisible() || target.Imported == nil || write.Object == nil ||
+		isObjectOlder = isObjectOlder || txn.ClusterVersion < 3 || source.FirstMove != nil || !target.IsVisible() || target.Imported == nil || write.Object == nil ||
 			request.EarlierImport.IndexBeforeCall == write.Stamp.Index || request.LastRead.Exists && !write.followsRead(request.LastRead)
 	}
 	if !isObjectOlder {
-		pair, order := source.makeWritePair(write), rename.Command.Origin.Order
 		var isKnown bool
-		if isObjectOlder, isKnown = pair.OrderLogically(); !isKnown && order == nil {
-			return verdictUnordered
-		} else if !isKnown {
-			isObjectOlder = order.Pair == pair && order.IsObjectOlder
+		pair := source.makeWritePair(write)
+		if isObjectOlder, isKnown = rename.orderPair(pair); !isKnown {
+			return verdictUnordered, &pair
 		}
 	}
 	switch {
 	case !isObjectOlder && target.IsVisible() && source.Began != nil:
-		return verdictCopyFile
+		return verdictCopyFile, nil
 	case !isObjectOlder, write.followsRead(request.LastRead):
-		return verdictCopyObject
+		return verdictCopyObject, nil
+	case source.needsMoveOrder(write, request.LastRead):
+		pair := WritePair{Object: write.Stamp, File: *source.FirstMove}
+		if precedesMove, isKnown := rename.orderPair(pair); !isKnown {
+			return verdictUnordered, &pair
+		} else if !precedesMove {
+			return verdictCopyObject, nil
+		}
 	}
-	return verdictReplace
+	return verdictReplace, nil
 }
 
 // makeWritePair returns the pair that orders write against the rename of e.
@@ -167,16 +176,16 @@ func (e *Entry) supersede(write *ObjectWrite) {
 
 // stampImport records that the content of e is an object write.
 func (e *Entry) stampImport(txn *statemachine.Txn) {
-	e.Creator, e.Began, e.FirstStamp, e.Imported, e.Superseded = 0, nil, nil, makeStamp(txn), nil
+	e.Creator, e.Began, e.FirstMove, e.FirstStamp, e.Imported, e.Superseded = 0, nil, nil, nil, makeStamp(txn), nil
 	e.Imported.Inode, e.Stat.ImportIndex = e.Stat.Inode, e.getObjectWrite().getIndex()
 	requestRounds(txn)
 }
 
 // AddCopiedRevision is AddImportedRevision for an object with the bytes that e already has. They keep the time at which they were written.
 func (e *Entry) AddCopiedRevision(txn *statemachine.Txn, object *model.ObjectRef) {
-	began, imported := e.Began, e.getImportStamp()
+	began, firstMove, imported := e.Began, e.FirstMove, e.getImportStamp()
 	e.AddImportedRevision(txn, object)
-	if e.Began = began; began == nil {
+	if e.Began, e.FirstMove = began, firstMove; began == nil && firstMove == nil {
 		e.FirstStamp = imported
 	}
 }

@@ -33,6 +33,8 @@ type WritePair struct {
 type WriteOrder struct {
 	Pair          WritePair
 	IsObjectOlder bool
+	// Previous is the answer before this one for the same request, or nil.
+	Previous *WriteOrder
 }
 
 // ClockQuery asks the leader of the shard of Stamp for a ClockReading. Peer is a node id, or 0.

@@ -445,8 +445,8 @@ func (z *Rounds) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteOrder) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Pair.Object.MarshalMsg(o)
@@ -461,6 +461,15 @@ func (z *WriteOrder) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Pair.IsFileImported)
 	o = msgp.AppendBool(o, z.IsObjectOlder)
+	if z.Previous == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Previous.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Previous")
+			return
+		}
+	}
 	return
 }
 
@@ -523,6 +532,25 @@ func (z *WriteOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Previous = nil
+		} else {
+			if z.Previous == nil {
+				z.Previous = new(WriteOrder)
+			}
+			bts, err = z.Previous.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Previous")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -538,6 +566,11 @@ func (z *WriteOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteOrder) Msgsize() (s int) {
 	s = 1 + 1 + z.Pair.Object.Msgsize() + z.Pair.File.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	if z.Previous == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Previous.Msgsize()
+	}
 	return
 }
 

@@ -73,6 +73,8 @@ type Entry struct {
 	FormerInode model.InodeID
 	// MovedObject identifies the version in another directory that the content last referred to. Open handles can still need it.
 	MovedObject uint64
+	// FirstMove is the first rename or link of content that an object client wrote. See first_move.go.
+	FirstMove *Stamp
 
 	location model.Location
 	// stored is that of the record in the state, or zero.

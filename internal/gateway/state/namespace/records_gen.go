@@ -313,8 +313,8 @@ func (z *Displacement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o, err = z.Stat.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stat")
@@ -453,6 +453,15 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.MovedObject)
+	if z.FirstMove == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.FirstMove.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstMove")
+			return
+		}
+	}
 	return
 }
 
@@ -832,6 +841,25 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.FirstMove = nil
+		} else {
+			if z.FirstMove == nil {
+				z.FirstMove = new(Stamp)
+			}
+			bts, err = z.FirstMove.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FirstMove")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -895,6 +923,11 @@ func (z *Entry) Msgsize() (s int) {
 		s += z.FirstStamp.Msgsize()
 	}
 	s += z.FormerInode.Msgsize() + msgp.Uint64Size
+	if z.FirstMove == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.FirstMove.Msgsize()
+	}
 	return
 }
 
