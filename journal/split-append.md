@@ -7,9 +7,13 @@ mount/01 = history/11, found by the independent tests of the mount and of histor
 **Fix.** For a request of at least 256 bytes, the mount reads the call's length from `/proc/TID/syscall`. If more follows, the first request keeps the handle's operation mutex
 until the last, or for 2 s without another. `O_SYNC` saves after the last.
 
-**Still open.** A request has neither the call's length nor its buffer count, so a call stays unprotected if the mount may not trace its caller, or if it comes from io_uring or `io_submit`:
-`TestKnownAppendByIOSubmitIsSplit`.
+The length is unknown if the mount may not trace the caller, and for io_uring and `io_submit`. A request of a full 256 pages then counts as continued, until a shorter one,
+the thread's `fsync` or `close`, 2 s without another, or 10 s in all.
+
+**Still open.** A request has no buffer count, so a call of unknown length with over 256 short buffers can be split: `TestKnownAppendByIOSubmitIsSplit`.
+So can a synchronous one, each of whose requests may be the last.
 
 **Cost.** One read of `/proc` per such append, and one of the caller's memory for `writev`. The time was not measured.
+An append of unknown length that ends with a full request is published up to 2 s late, and a series of them up to 12 s.
 
-**Tests.** `TestAppendOfSeveralRequestsIsNotSplit`, `TestAppendThatEndsAtBadAddressKeepsItsWrittenBytes`.
+**Tests.** `TestLargeAppendOfUnknownLengthIsNotSplit`, `TestAppendOfSeveralRequestsIsNotSplit`, `TestAppendThatEndsAtBadAddressKeepsItsWrittenBytes`.

@@ -68,3 +68,33 @@ print(ctypes.CDLL(None).writev(descriptor, vectors, 600))
 os.close(descriptor)`))
 	require.Equal(t, count, f.hosts[1].runScript("wc -c < log"))
 }
+
+func TestLargeAppendOfUnknownLengthIsNotSplit(t *testing.T) {
+	t.Run("untraceable", func(t *testing.T) {
+		f := startClusterWithoutTracing(t)
+		f.hosts[0].runScript("chmod 777 .")
+		require.NoError(t, f.checkConcurrentAppends([]int{0, 0}, 2500000, 6, `os.setuid(1001)
+def append_record(descriptor, letter): return os.write(descriptor, letter * 2500000)`))
+	})
+	t.Run("ring", func(t *testing.T) {
+		skipWithoutRings(t)
+		require.NoError(t, useSharedCluster(t).checkConcurrentAppends([]int{0, 0}, 2500000, 6, ringDefinitions+`
+ring = Ring()
+def append_record(descriptor, letter): return ring.write_bytes(descriptor, letter * 2500000, 0)`))
+	})
+}
+
+func TestAppendOfUnknownLengthThatFillsItsLastRequestIsPublished(t *testing.T) {
+	f := startClusterWithoutTracing(t)
+	f.runPython(`
+directories = [os.open(path, os.O_DIRECTORY) for path in (local, remote)]
+os.chmod(local, 0o777)
+os.setuid(1001)
+descriptor, aligned_buffer = os.open("log", os.O_WRONLY | os.O_APPEND | os.O_CREAT, dir_fd=directories[0]), mmap.mmap(-1, 1 << 20)
+os.write(descriptor, aligned_buffer)
+os.fsync(descriptor)
+require_equal(os.stat("log", dir_fd=directories[1]).st_size, 1 << 20)
+os.write(descriptor, aligned_buffer)
+while os.stat("log", dir_fd=directories[1]).st_size != 2 << 20:
+    time.sleep(0.05)`)
+}

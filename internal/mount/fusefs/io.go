@@ -90,7 +90,7 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 	}
 	isComplete, isSynchronous := true, opened.isDirect && input.Flags&syscall.O_DSYNC != 0
 	if err == nil && isAppend(input, opened) {
-		isComplete, err = opened.handle.Append(caller, data, func() uint64 { return getCallLength(input) })
+		isComplete, err = opened.handle.Append(caller, data, func() uint64 { return getAppendLength(input, isSynchronous) })
 	} else if err == nil {
 		err = fs.writeAtOffset(input, opened, caller, data)
 		isComplete = isSynchronous && opened.finishSynchronousPiece(input)
@@ -144,6 +144,16 @@ func getCallLength(input *fuse.WriteIn) uint64 {
 	return getThread(&input.InHeader).GetWriteLength()
 }
 
+// getAppendLength is getCallLength that expects a successor of a full request whose call is unknown. A
+// synchronous request can be the last, so it must be saved before its reply.
+func getAppendLength(input *fuse.WriteIn, isSynchronous bool) uint64 {
+	length := getCallLength(input)
+	if length == 0 && !isSynchronous && int(input.Size) > fusedev.MaxTransferBytes-os.Getpagesize() {
+		return client.UnknownLength
+	}
+	return length
+}
+
 // finishDirectWrite precedes the reply to a direct WRITE. counts is the handle's value before it.
 func (fs *fileSystem) finishDirectWrite(input *fuse.WriteIn, opened *description, counts filestate.AdvanceCounts) {
 	end := input.Offset + uint64(input.Size)
@@ -192,6 +202,7 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse
 
 func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
 	opened, thread := fs.getDescription(input.Fh), getThread(&input.InHeader)
+	opened.handle.EndAppendCall(thread)
 	fs.dropWriterPages(thread, opened.isSibling)
 	defer fs.announceAdvances(opened, thread)
 	return fs.convertError(opened.recordFencing(&input.InHeader, opened.handle.Sync(thread)))
@@ -202,6 +213,7 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 	if answerProbe(caller.Thread, opened) {
 		return fuse.OK
 	}
+	opened.handle.EndAppendCall(caller.Thread)
 	if canSave, canUnlock := opened.handle.PredictClose(); canSave || canUnlock {
 		fs.dropWriterPages(caller.Thread, func(other *node) bool { return canUnlock || opened.isSibling(other) })
 		defer fs.announceAdvances(opened, caller.Thread)
