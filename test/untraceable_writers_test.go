@@ -36,3 +36,12 @@ func TestKillOfUntraceableWriterLeavesPreviousRevision(t *testing.T) {
 	f.overwriteHalf("exited", "threading.Thread(target=os._exit, args=[0]).start(); time.sleep(60)")
 	f.waitForTree(tree{"killed": "AAAA", "killed.conflict": "BBAA", "terminated": "AAAA", "terminated.conflict": "BBAA", "exited": "BBAA"})
 }
+
+func TestCrashOfUntraceableWriterLeavesPreviousRevision(t *testing.T) {
+	f := startClusterWithoutTracing(t)
+	// PR_SET_DUMPABLE restores the state of a program that its user has started.
+	const prelude = "import resource; resource.setrlimit(resource.RLIMIT_CORE, (0, 0)); ctypes.CDLL(None).prctl(4, ctypes.c_long(1)); "
+	f.overwriteHalf("faulted", prelude+"ctypes.string_at(1)")
+	f.overwriteHalf("aborted", prelude+"os.abort()")
+	f.waitForTree(tree{"faulted": "AAAA", "faulted.conflict": "BBAA", "aborted": "AAAA", "aborted.conflict": "BBAA"})
+}

@@ -99,7 +99,17 @@ func (t Thread) isExiting() bool { return bytes.HasPrefix(t.readFile("statm"), [
 
 // IsKilled reports whether t is exiting because of a signal.
 func (t Thread) IsKilled() bool {
-	return t.isExiting() && (isCausedBySignal(unix.WaitStatus(t.readStatNumber(exitCodeIndex))) || t.hasFatalSignalPending())
+	return t.isExiting() && (isCausedBySignal(unix.WaitStatus(t.readStatNumber(exitCodeIndex))) || t.hasFatalSignalPending() || t.hasCrashedThread())
+}
+
+// hasCrashedThread recognizes a crash of a process whose exit code the mount may not read. The kernel
+// sets the flag before it applies RLIMIT_CORE, but not for a process that has changed its user without execve.
+func (t Thread) hasCrashedThread() bool {
+	const dumpedCore = 0x200 // PF_DUMPCORE
+	return slices.ContainsFunc(t.listDirectory("task", 0), func(name string) bool {
+		id, _ := strconv.ParseUint(name, 10, 32)
+		return Thread(id).readStatNumber(flagsIndex)&dumpedCore != 0
+	})
 }
 
 // isCausedBySignal includes the status with which a runtime such as the JVM exits from its own handler of a termination signal.
