@@ -28,7 +28,7 @@ os.close(descriptor)`, definitions, index, len(hosts), recordCount, 'a'+index, r
 		})
 	}
 	require.NoError(f.t, appenders.Wait())
-	log, err := f.hosts[2].ReadFile("log")
+	log, err := f.hosts[len(f.hosts)-1].ReadFile("log")
 	require.NoError(f.t, err)
 	require.Len(f.t, log, len(hosts)*recordCount*recordBytes)
 	for offset := 0; offset < len(log); offset += recordBytes {
