@@ -40,7 +40,7 @@ func TestKillOfUntraceableWriterLeavesPreviousRevision(t *testing.T) {
 func TestCrashOfUntraceableWriterLeavesPreviousRevision(t *testing.T) {
 	f := startClusterWithoutTracing(t)
 	// PR_SET_DUMPABLE restores the state of a program that its user has started.
-	const prelude = "import resource; resource.setrlimit(resource.RLIMIT_CORE, (0, 0)); ctypes.CDLL(None).prctl(4, ctypes.c_long(1)); "
+	const prelude = "RLIMIT_CORE = PR_SET_DUMPABLE = 4; libc = ctypes.CDLL(None); libc.setrlimit(RLIMIT_CORE, bytes(16)); libc.prctl(PR_SET_DUMPABLE, ctypes.c_long(1)); "
 	f.overwriteHalf("faulted", prelude+"ctypes.string_at(1)")
 	f.overwriteHalf("aborted", prelude+"os.abort()")
 	f.waitForTree(tree{"faulted": "AAAA", "faulted.conflict": "BBAA", "aborted": "AAAA", "aborted.conflict": "BBAA"})
