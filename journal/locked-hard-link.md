@@ -10,9 +10,9 @@ A lookup of another link no longer changes the name that a host's handles use.
 **Failed attempt.** eb411bf left the inode with the written name if that was locked. The independent check of the request record showed that handles of the other
 names then read and overwrote the PUT (record/01), lost their locks (record/02), or had a save discarded (record/08). A host has one name for all its handles of an inode.
 
-**Still open.** A descriptor that was opened through the separated name belongs to the other names. Its saves go there, and its later locks do not cover the
-separated name. `TestKnownBugOldDescriptorOfSeparatedNameLocksTheOtherName` shows that.
+**Old descriptors.** One that was opened through the separated name belongs to the other names, so its later locks would not cover its own.
+The inode counts its separations. If that count has changed at a grant, the mount looks up the opened name, and undoes the lock with `EIO` unless that still has the inode.
 
-**Cost.** One more read of the entry for each lock request. The time was not measured.
+**Cost.** One more read of the entry for each lock request. The time was not measured. After a separation, a descriptor whose own name was renamed or removed also gets `EIO`.
 
 **Tests.** `TestPutOnHardLinkLeavesTheLockWithItsName`, `TestPutOnLockedHardLinkDuringExportOfTheOtherName`, and those of `test/separated_link_test.go`.

@@ -11,25 +11,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
-	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
-
-func TestKnownBugOldDescriptorOfSeparatedNameLocksTheOtherName(t *testing.T) {
-	f := useSharedCluster(t)
-	f.importObject("doc", "base")
-	f.hosts[0].runScript("ln doc other")
-	f.waitForObject("other", "base")
-	file := f.hosts[0].openFile("doc", os.O_RDONLY)
-	f.importObject("doc", "object")
-	require.NoError(t, file.Lock(fileagent.Lock{Kind: fileagent.Flock, IsShared: true}))
-	var violation error
-	if err := f.hosts[2].openFile("doc", os.O_RDWR).Lock(nonBlockingFlock); err == nil {
-		violation = errors.New("host 2 has an exclusive lock on doc, on which host 0 has a shared one")
-	} else {
-		require.ErrorIs(t, err, syscall.EWOULDBLOCK)
-	}
-	devclustertest.ExpectViolation(t, "locks/15", violation)
-}
 
 func TestKnownFlockOutlastsItsLastClose(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})

@@ -39,15 +39,17 @@ func TestHandleOfHardLinkIgnoresPutOnLockedName(t *testing.T) {
 	}
 }
 
+var separationByName = map[string]func(*fixture){
+	"put": func(f *fixture) { f.importObject("doc", "object") },
+	"delete": func(f *fixture) {
+		f.deleteObject("doc")
+		f.waitForAbsence(2, "doc")
+		f.hosts[2].writeFile("doc", "new")
+	},
+}
+
 func TestLocksCoverBothNamesOfSeparatedLinkUntilReleased(t *testing.T) {
-	for name, separate := range map[string]func(*fixture){
-		"put": func(f *fixture) { f.importObject("doc", "object") },
-		"delete": func(f *fixture) {
-			f.deleteObject("doc")
-			f.waitForAbsence(2, "doc")
-			f.hosts[2].writeFile("doc", "new")
-		},
-	} {
+	for name, separate := range separationByName {
 		t.Run(name, func(t *testing.T) {
 			f := useSharedCluster(t)
 			f.createLinkedFile()
@@ -66,6 +68,23 @@ func TestLocksCoverBothNamesOfSeparatedLinkUntilReleased(t *testing.T) {
 			}
 			require.NoError(t, <-result)
 			require.NoError(t, errors.Join(other.Lock(nonBlockingFlock), waiter.Unlock(exclusiveFlock), doc.Lock(nonBlockingFlock)))
+		})
+	}
+}
+
+func TestOldDescriptorOfSeparatedNameCannotLock(t *testing.T) {
+	for name, separate := range separationByName {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.createLinkedFile()
+			doc, other := f.hosts[0].openFile("doc", os.O_RDWR), f.hosts[0].openFile("other", os.O_RDWR)
+			separate(f)
+			require.NoError(t, f.hosts[2].openFile("doc", os.O_RDWR).Lock(nonBlockingFlock))
+			for _, lock := range []fileagent.Lock{exclusiveFlock, {Kind: fileagent.POSIX}} {
+				require.ErrorIs(t, doc.Lock(lock), syscall.EIO)
+				remote := f.hosts[1].openFile("other", os.O_RDWR)
+				require.NoError(t, errors.Join(remote.Lock(lock), remote.Unlock(lock), other.Lock(lock), other.Unlock(lock)))
+			}
 		})
 	}
 }

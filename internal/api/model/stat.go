@@ -68,6 +68,8 @@ type Stat struct {
 	UnmergeableRevision Revision
 	// FormerInode is the hard-linked inode from which an object write separated the name, or 0.
 	FormerInode InodeID
+	// SeparationCount is the number of names that object writes and deletes have separated from the inode.
+	SeparationCount uint32
 }
 
 // Snapshot is one revision with its content.

@@ -259,8 +259,8 @@ func (z *Snapshot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Stat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
@@ -308,6 +308,7 @@ func (z *Stat) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "FormerInode")
 		return
 	}
+	o = msgp.AppendUint32(o, z.SeparationCount)
 	return
 }
 
@@ -448,6 +449,14 @@ func (z *Stat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SeparationCount, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SeparationCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -462,6 +471,6 @@ func (z *Stat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Stat) Msgsize() (s int) {
-	s = 1 + z.Inode.Msgsize() + msgp.Uint8Size + z.Attributes.Msgsize() + msgp.Int64Size + msgp.Uint64Size + z.Revision.Msgsize() + z.AppendBase.Msgsize() + z.ImportRevision.Msgsize() + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + z.CreationRevision.Msgsize() + z.UnmergeableRevision.Msgsize() + z.FormerInode.Msgsize()
+	s = 3 + z.Inode.Msgsize() + msgp.Uint8Size + z.Attributes.Msgsize() + msgp.Int64Size + msgp.Uint64Size + z.Revision.Msgsize() + z.AppendBase.Msgsize() + z.ImportRevision.Msgsize() + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + z.CreationRevision.Msgsize() + z.UnmergeableRevision.Msgsize() + z.FormerInode.Msgsize() + msgp.Uint32Size
 	return
 }

@@ -22,7 +22,7 @@ func newSnapshot(revision model.Revision, content string) model.Snapshot {
 
 func newTestHandle(base model.Snapshot) *Handle {
 	host := &Client{files: map[model.InodeID]*file{}}
-	return host.addHandle(model.FileRef{}, &base, nil, 0, OpenOptions{})
+	return host.addHandle(model.FileRef{}, model.Location{}, &base, nil, 0, OpenOptions{})
 }
 
 func renderExtents(extents model.Extents, size uint64) []byte {

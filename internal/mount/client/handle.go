@@ -79,6 +79,9 @@ type Handle struct {
 	isAppender    bool
 	// rotation is nil unless h is a reader of a name to which this host has renamed a file.
 	rotation *rotation
+	// openLocation is the name that was opened, which had the file while its Stat.SeparationCount was separationCount.
+	openLocation    model.Location
+	separationCount atomic.Uint32
 	// openSequence is that of the newest lock grant before the open began.
 	openSequence uint64
 	// needsExport means, under strict consistency, that a save is not known to be in the bucket.
@@ -139,6 +142,7 @@ func (c *Client) OpenFile(ref model.FileRef, lookedUp *model.Stat, options OpenO
 	var held *lease
 	var snapshot *model.Snapshot
 	var err error
+	openLocation := ref.Location
 	if options.Write {
 		if held, err = c.authorizeChange(ctx, options.Thread); err != nil {
 			return nil, err
@@ -162,7 +166,7 @@ func (c *Client) OpenFile(ref model.FileRef, lookedUp *model.Stat, options OpenO
 	if err := c.awaitExport(ctx, ref); err != nil {
 		return nil, err
 	}
-	handle := c.addHandle(ref, snapshot, held, openSequence, options)
+	handle := c.addHandle(ref, openLocation, snapshot, held, openSequence, options)
 	checkAccess := func() error {
 		if options.CheckAccess == nil {
 			return nil
@@ -209,14 +213,14 @@ func (c *Client) CreateFile(location model.Location, attributes model.Attributes
 	}
 	created := model.FileRef{Location: reply.Location, Inode: reply.Snapshot.Stat.Inode}
 	c.sightings.recordCreation(created, startTime)
-	handle := c.addHandle(created, &reply.Snapshot, held, openSequence, options)
+	handle := c.addHandle(created, created.Location, &reply.Snapshot, held, openSequence, options)
 	if err := handle.recordCreation(options.Exclusive); err != nil {
 		return nil, err
 	}
 	return handle, nil
 }
 
-func (c *Client) addHandle(ref model.FileRef, snapshot *model.Snapshot, held *lease, openSequence uint64, options OpenOptions) *Handle {
+func (c *Client) addHandle(ref model.FileRef, openLocation model.Location, snapshot *model.Snapshot, held *lease, openSequence uint64, options OpenOptions) *Handle {
 	opener := options.Thread.GetProcess()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -228,6 +232,9 @@ func (c *Client) addHandle(ref model.FileRef, snapshot *model.Snapshot, held *le
 	handle := &Handle{
 		client: c, file: shared, opener: opener, user: options.User, onChange: options.OnChange,
 		openSequence: openSequence, writeLease: held, referenceCount: 1, openTime: clock.Now(), isAppender: options.Write && options.Append,
+	}
+	if handle.openLocation = openLocation; openLocation == ref.Location {
+		handle.separationCount.Store(snapshot.Stat.SeparationCount)
 	}
 	if held == nil {
 		handle.rotation = c.rotations.findRotation(ref.Location)

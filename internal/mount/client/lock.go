@@ -127,6 +127,8 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 			err = h.checkNamelessGrant(holder, reply)
 		} else if !wasLocked && h.state.IsExcludedFrom(&reply.Snapshot.Stat) {
 			err = errFileReplaced
+		} else if len(weakened) == 0 {
+			err = h.checkSeparation(&reply.Snapshot.Stat)
 		}
 	}
 	granted, err := h.finishLockRequest(holder, request, options, reply, err)

@@ -170,7 +170,14 @@ func leaveInode(txn *statemachine.Txn, entry *Entry) bool {
 
 // SeparateName gives entry, which may be nil, an inode of its own. An object client changes one key.
 func SeparateName(txn *statemachine.Txn, entry *Entry) {
-	if entry != nil && leaveInode(txn, entry) {
+	if entry == nil {
+		return
+	}
+	for _, other := range listOtherNames(txn, entry) {
+		other.Stat.SeparationCount++
+		PutEntry(txn, other)
+	}
+	if leaveInode(txn, entry) {
 		DeleteEntry(txn, entry)
 		entry.Stat.FormerInode = entry.Stat.Inode
 		entry.Stat.Inode, entry.Stat.ExtraLinkCount = allocateInode(txn, 0), 0
