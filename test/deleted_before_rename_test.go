@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 
@@ -22,4 +23,28 @@ func TestRenameDoesNotRestoreDeletedObject(t *testing.T) {
 	require.ErrorIs(t, f.hosts[0].Rename("single", "renamed"), syscall.ENOENT)
 	f.setStoreFaults(control.Faults{})
 	f.waitForTree(tree{"moved/sub/kept": "case/sub/kept"})
+}
+
+func TestRenameOfLargeDirectoryDoesNotRestoreDeletedObject(t *testing.T) {
+	f := startMinimalCluster(t)
+	f.importObject("case/sub/erased", "erased")
+	f.importObject("case/sub/kept", "kept")
+	expected := tree{"moved/sub/erased.conflict": "erased", "moved/sub/kept": "kept"}
+	for index := range 1001 { // more than one page
+		f.putObject(fmt.Sprint("case/other", index), "")
+		expected[fmt.Sprint("moved/other", index)] = ""
+	}
+	f.runTool("sync", f.directory)
+	f.setStoreFaults(control.Faults{
+		Rules: []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix}, // the scan
+			{Action: control.Throttle, Operations: []string{"HeadObject"}, KeyPrefix: f.bucket.Prefix + "case/sub/"}},
+		Feed: control.FeedFaults{Stalled: true},
+	})
+	f.deleteObject("case/sub/erased")
+	require.NoError(t, f.hosts[0].Rename("case", "interim"))
+	f.deleteObject("case/sub/kept") // The file has left this key.
+	require.NoError(t, f.hosts[0].Rename("interim", "moved"))
+	f.setStoreFaults(control.Faults{})
+	f.runTool("sync", f.directory)
+	f.waitForTree(expected)
 }

@@ -1,8 +1,6 @@
 package test
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -36,26 +34,4 @@ func TestKnownBugTemporaryFileLosesToEarlierPutWithLateEvent(t *testing.T) {
 	f.runTool("sync", f.directory)
 	require.NoError(t, f.hosts[0].Rename("doc.tmp", "doc"))
 	devclustertest.ExpectViolation(t, "K29", f.compareMounts(tree{"doc": "file"}))
-}
-
-func TestKnownBugRenameOfLargeDirectoryRestoresDeletedObject(t *testing.T) {
-	f := startMinimalCluster(t)
-	f.importObject("case/erased", "erased")
-	for index := range 1001 { // more than one page
-		f.putObject(fmt.Sprint("case/kept", index), "")
-	}
-	f.runTool("sync", f.directory)
-	f.setStoreFaults(control.Faults{
-		Rules: []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix}}, // the scan
-		Feed:  control.FeedFaults{Stalled: true},
-	})
-	f.deleteObject("case/erased")
-	require.NoError(t, f.hosts[0].Rename("case", "moved"))
-	f.setStoreFaults(control.Faults{})
-	f.runTool("sync", f.directory)
-	var violation error
-	if _, err := f.bucket.GetObject(t.Context(), "moved/erased", ""); err == nil {
-		violation = errors.New("an object that was deleted before the rename exists under the new prefix")
-	}
-	devclustertest.ExpectViolation(t, "sync/21", violation)
 }

@@ -62,6 +62,9 @@ func (e *Engine) ExportKey(ctx context.Context, key *Key) error {
 		if err != nil {
 			return err
 		}
+		if err := e.dropIfDeletedBeforeRename(ctx, source); err != nil {
+			return err
+		}
 		if err := e.preserveUnseenImport(ctx, state, source); err != nil {
 			return err
 		}

@@ -1,20 +1,27 @@
 package engine
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"strings"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
 // maxRenameCheckCount bounds the directories, and the entries of each, that the check of one rename visits.
 const maxRenameCheckCount = 1000
 
+// deferredCheckTimeout replaces the timeout of the caller in deferDeleteCheck, which sends no request to the store.
+const deferredCheckTimeout = 10 * time.Second
+
 // ImportDeletesOfSource imports the deletes of the file at location, or of the files below that directory, with one request.
 // After a rename their events would find no entry, and the move would restore the objects. A directory with
-// more than one page of keys is not checked, since its rename must take constant time.
+// more than one page of keys is checked during its move, since its rename must take constant time.
 func (e *Engine) ImportDeletesOfSource(ctx context.Context, location model.Location) error {
 	entry, err := e.GetSummary(ctx, location)
 	if entry == nil {
@@ -39,15 +46,17 @@ func (e *Engine) importDeletesBelow(ctx context.Context, root model.InodeID) err
 		return err
 	}
 	page, err := e.Store.List(ctx, bucket.ListRequest{Prefix: directory.Prefix})
-	if err != nil || page.IsTruncated {
+	if err != nil {
 		return err
+	} else if page.IsTruncated {
+		return e.deferDeleteCheck(ctx, directory)
 	}
 	isListed := make(map[string]bool, len(page.Versions))
 	for index := range page.Versions {
 		isListed[page.Versions[index].Key] = true
 	}
 	var missingKeys []string
-	for ids, index := []model.InodeID{root}, 0; index < min(len(ids), maxRenameCheckCount); index++ {
+	for ids, index := []model.InodeID{root}, 0; index < len(ids); index++ {
 		summaries, err := bucketsync.ListSummaries.Call(ctx, e.Caller, ids[index].Home(), &bucketsync.SummaryQuery{Directory: ids[index], Limit: maxRenameCheckCount})
 		if err != nil {
 			return err
@@ -59,8 +68,49 @@ func (e *Engine) importDeletesBelow(ctx context.Context, root model.InodeID) err
 				missingKeys = append(missingKeys, source.Key)
 			}
 		}
+		if max(len(ids), len(summaries.Entries), len(missingKeys)) >= maxRenameCheckCount {
+			if err := e.deferDeleteCheck(ctx, directory); err != nil {
+				return err
+			}
+			break
+		}
 	}
 	return e.runConcurrently(ctx, len(missingKeys), metadataConcurrency, func(ctx context.Context, index int) error {
 		return e.importIfDifferent(ctx, missingKeys[index], false)
 	})
+}
+
+// deferDeleteCheck follows a response of the store, and leaves the keys below directory to dropIfDeletedBeforeRename.
+// It waits for the next second of the store's clock, so that the time of a delete marker orders it against the rename.
+func (e *Engine) deferDeleteCheck(ctx context.Context, directory *namespace.Directory) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), deferredCheckTimeout)
+	defer cancel()
+	storeTime := e.Store.GetTime()
+	renameTime := storeTime.Truncate(namespace.WriteTimeResolution).Add(namespace.WriteTimeResolution)
+	if err := e.Clock.Sleep(ctx, renameTime.Sub(storeTime)); err != nil {
+		return err
+	}
+	unchecked := []namespace.UncheckedPrefix{{Prefix: directory.Prefix, RenameTime: renameTime.UnixNano()}}
+	_, err := bucketsync.AddUncheckedPrefixes.Call(ctx, e.Caller, directory.ID.Home(), &namespace.PrefixUpdate{Directory: directory.ID, UncheckedPrefixes: unchecked})
+	return err
+}
+
+// dropIfDeletedBeforeRename replaces source by a conflict copy, and then fails with errChanged, if its former key was
+// deleted before source.RenameTime. The content is kept because only the store's clock shows that order.
+func (e *Engine) dropIfDeletedBeforeRename(ctx context.Context, source *namespace.ExportSource) error {
+	if source.RenameTime == 0 {
+		return nil
+	}
+	former := source.Sync.Source
+	if current, err := e.headListedObject(ctx, former.Key, ""); current != nil || err != nil {
+		return err
+	}
+	history, err := e.readHistory(ctx, former.Key, former.Version)
+	isEarlierDelete := func(item historyItem) bool { return item.isMarker && item.writeTime.UnixNano() < source.RenameTime }
+	if err != nil || !slices.ContainsFunc(history[:max(0, findHistoryIndex(history, former.Version))], isEarlierDelete) {
+		return err
+	}
+	request := &namespace.DeletedVersions{File: source.File, Objects: []model.ObjectRef{*former}}
+	_, err = bucketsync.DropMovedFile.Call(ctx, e.Caller, source.File.Location.Directory.Home(), request)
+	return cmp.Or(err, errChanged)
 }

@@ -69,6 +69,8 @@ func Register(registry *statemachine.Registry) {
 
 	GetExportSource.Handle(registry, getExportSource)
 	GetExportSources.Handle(registry, getExportSources)
+	AddUncheckedPrefixes.Handle(registry, addUncheckedPrefixes)
+	DropMovedFile.Handle(registry, dropMovedFile)
 	MarkEntry.Handle(registry, markLocation)
 	AddSubdirectories.Handle(registry, addSubdirectories)
 	ApplyListings.Handle(registry, applyListings)

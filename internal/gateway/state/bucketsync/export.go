@@ -57,7 +57,9 @@ func getExportSource(view *statemachine.View, query *KeyLocation) (*namespace.Ex
 	if !entry.IsVisible() || entry.Unsaved {
 		return &namespace.ExportSource{}, nil
 	}
-	return namespace.NewExportSource(entry), nil
+	source := namespace.NewExportSource(entry)
+	source.RenameTime = findRenameTime(directory, entry, query.Key)
+	return source, nil
 }
 
 func getExportSources(view *statemachine.View, query *KeyLocations) (*ExportSources, error) {

@@ -42,10 +42,7 @@ func importVersion(txn *statemachine.Txn, directory *namespace.Directory, locati
 	if entry.IsVisible() && !entry.Unsaved {
 		preserveUnexportedContent(txn, directory, entry, request)
 		if !isFile {
-			entry.Sync, entry.NeedsMetadata = namespace.EntrySync{}, false
-			namespace.DropDeletedEntry(txn, entry)
-			namespace.TouchDirectory(txn, directory, entry)
-			namespace.QueueEmptyCheck(txn, directory.ID, namespace.ObjectSide)
+			dropDeletedFile(txn, directory, entry)
 		}
 	}
 	if isFile {
@@ -54,6 +51,14 @@ func importVersion(txn *statemachine.Txn, directory *namespace.Directory, locati
 		namespace.PutEntry(txn, entry)
 	}
 	return true
+}
+
+// dropDeletedFile removes entry, whose object a client has deleted.
+func dropDeletedFile(txn *statemachine.Txn, directory *namespace.Directory, entry *namespace.Entry) {
+	entry.Sync, entry.NeedsMetadata = namespace.EntrySync{}, false
+	namespace.DropDeletedEntry(txn, entry)
+	namespace.TouchDirectory(txn, directory, entry)
+	namespace.QueueEmptyCheck(txn, directory.ID, namespace.ObjectSide)
 }
 
 // hasPreviousVersion reports whether the content of entry is the version that request follows.

@@ -38,6 +38,7 @@ func updatePrefix(txn *statemachine.Txn, update *namespace.PrefixUpdate) {
 	walk := &WalkInfo{Prefix: update.Prefix, PreviousPrefix: directory.Prefix}
 	directory.Prefix, directory.Sync.Order = update.Prefix, update.Order
 	directory.Sync.WalkCount++
+	mergeUncheckedPrefixes(directory, update.UncheckedPrefixes)
 	directory.Sync.Coverage = namespace.CoverageAll // the renamed ancestor had CoverageSubtree
 	namespace.SetListed(txn, directory)
 	namespace.PutDirectory(txn, directory)

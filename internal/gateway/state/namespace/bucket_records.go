@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple EntrySync FormerFile DirectorySync PrefixOrder PrefixUpdate ExportSource DirectoryList Metadata DirectoryPage
-//msgp:vartuple DirectoryRecords
+//msgp:vartuple DirectoryRecords UncheckedPrefix
 //msgp:replace model.User with:uint32
 //msgp:replace protocol.AttributeMask with:uint8
 
@@ -85,6 +85,15 @@ type DirectorySync struct {
 	VacantWriteEra uint64
 	// VacantWriteOwner, if not 0, is a removed directory whose rows in that table this one has taken over.
 	VacantWriteOwner model.InodeID
+	// UncheckedPrefixes has the newest first.
+	UncheckedPrefixes []UncheckedPrefix
+}
+
+// UncheckedPrefix says that the directory with Prefix was renamed without a complete check for deleted keys.
+type UncheckedPrefix struct {
+	Prefix string
+	// RenameTime is a whole second of the store's clock, in Unix nanoseconds, between the start of the call and its effect.
+	RenameTime int64
 }
 
 // PrefixOrder orders the updates of one directory's prefix, which can come from several parents.
@@ -98,6 +107,8 @@ type PrefixUpdate struct {
 	Directory model.InodeID
 	Prefix    string
 	Order     PrefixOrder
+	// UncheckedPrefixes are those of the parent.
+	UncheckedPrefixes []UncheckedPrefix
 }
 
 // ExportSource is the entry at the path of a key. File.Inode is 0 if no saved entry is there.
@@ -110,6 +121,8 @@ type ExportSource struct {
 	// Began is the FirstMove, or else the Began, of a file that is not a conflict copy. Superseded is the object write that it has been ordered against.
 	Began      *Stamp
 	Superseded *Stamp
+	// RenameTime is that of the UncheckedPrefix that the file is moving from, or 0.
+	RenameTime int64
 }
 
 // DirectoryList is a list of directories.
@@ -169,6 +182,8 @@ func MakePrefixUpdate(parent *Directory, entry *Entry) *PrefixUpdate {
 		Directory: entry.Stat.Inode,
 		Prefix:    parent.GetKey(entry.location.Name, model.KindDirectory),
 		Order:     PrefixOrder{RenameCount: entry.RenameCount, ParentWalkCount: parent.Sync.WalkCount},
+
+		UncheckedPrefixes: parent.Sync.UncheckedPrefixes,
 	}
 }
 

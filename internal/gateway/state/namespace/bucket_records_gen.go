@@ -230,8 +230,8 @@ func (z *DirectoryRecords) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DirectorySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint8(o, uint8(z.Coverage))
 	// array header, size 2
 	o = append(o, 0x92)
@@ -246,6 +246,13 @@ func (z *DirectorySync) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "VacantWriteOwner")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UncheckedPrefixes)))
+	for za0001 := range z.UncheckedPrefixes {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.UncheckedPrefixes[za0001].Prefix)
+		o = msgp.AppendInt64(o, z.UncheckedPrefixes[za0001].RenameTime)
 	}
 	return
 }
@@ -353,6 +360,53 @@ func (z *DirectorySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UncheckedPrefixes")
+			return
+		}
+		if cap(z.UncheckedPrefixes) >= int(zb0004) {
+			z.UncheckedPrefixes = (z.UncheckedPrefixes)[:zb0004]
+		} else {
+			z.UncheckedPrefixes = make([]UncheckedPrefix, zb0004)
+		}
+		for za0001 := range z.UncheckedPrefixes {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UncheckedPrefixes", za0001)
+				return
+			}
+			for zb0005 > 0 {
+				z.UncheckedPrefixes[za0001].Prefix, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UncheckedPrefixes", za0001, "Prefix")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.UncheckedPrefixes[za0001].RenameTime, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UncheckedPrefixes", za0001, "RenameTime")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -367,7 +421,10 @@ func (z *DirectorySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DirectorySync) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.Uint64Size + z.VacantWriteOwner.Msgsize()
+	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.Uint64Size + z.VacantWriteOwner.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.UncheckedPrefixes {
+		s += 1 + msgp.StringPrefixSize + len(z.UncheckedPrefixes[za0001].Prefix) + msgp.Int64Size
+	}
 	return
 }
 
@@ -638,8 +695,8 @@ func (z *EntrySync) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExportSource) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -675,6 +732,7 @@ func (z *ExportSource) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt64(o, z.RenameTime)
 	return
 }
 
@@ -765,6 +823,14 @@ func (z *ExportSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RenameTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RenameTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -790,6 +856,7 @@ func (z *ExportSource) Msgsize() (s int) {
 	} else {
 		s += z.Superseded.Msgsize()
 	}
+	s += msgp.Int64Size
 	return
 }
 
@@ -1028,8 +1095,8 @@ func (z PrefixOrder) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PrefixUpdate) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Directory")
@@ -1040,6 +1107,13 @@ func (z *PrefixUpdate) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Order.RenameCount)
 	o = msgp.AppendUint64(o, z.Order.ParentWalkCount)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UncheckedPrefixes)))
+	for za0001 := range z.UncheckedPrefixes {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.UncheckedPrefixes[za0001].Prefix)
+		o = msgp.AppendInt64(o, z.UncheckedPrefixes[za0001].RenameTime)
+	}
 	return
 }
 
@@ -1102,6 +1176,53 @@ func (z *PrefixUpdate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UncheckedPrefixes")
+			return
+		}
+		if cap(z.UncheckedPrefixes) >= int(zb0003) {
+			z.UncheckedPrefixes = (z.UncheckedPrefixes)[:zb0003]
+		} else {
+			z.UncheckedPrefixes = make([]UncheckedPrefix, zb0003)
+		}
+		for za0001 := range z.UncheckedPrefixes {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UncheckedPrefixes", za0001)
+				return
+			}
+			for zb0004 > 0 {
+				z.UncheckedPrefixes[za0001].Prefix, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UncheckedPrefixes", za0001, "Prefix")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.UncheckedPrefixes[za0001].RenameTime, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UncheckedPrefixes", za0001, "RenameTime")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1116,6 +1237,62 @@ func (z *PrefixUpdate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PrefixUpdate) Msgsize() (s int) {
-	s = 1 + z.Directory.Msgsize() + msgp.StringPrefixSize + len(z.Prefix) + 1 + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Directory.Msgsize() + msgp.StringPrefixSize + len(z.Prefix) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.UncheckedPrefixes {
+		s += 1 + msgp.StringPrefixSize + len(z.UncheckedPrefixes[za0001].Prefix) + msgp.Int64Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z UncheckedPrefix) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Prefix)
+	o = msgp.AppendInt64(o, z.RenameTime)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *UncheckedPrefix) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Prefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Prefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RenameTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RenameTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z UncheckedPrefix) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Prefix) + msgp.Int64Size
 	return
 }

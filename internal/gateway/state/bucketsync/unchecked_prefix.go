@@ -1,0 +1,67 @@
+package bucketsync
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+// The rename of a large directory cannot check each key for a delete. It records a namespace.UncheckedPrefix
+// instead, which the walk passes to all subdirectories, and the move of each file makes that check.
+
+// maxUncheckedPrefixCount bounds the renames of a directory and its ancestors that it remembers.
+const maxUncheckedPrefixCount = 4
+
+var (
+	// AddUncheckedPrefixes records the UncheckedPrefixes of an update, and ignores its Prefix and Order.
+	AddUncheckedPrefixes = statemachine.NewCommand[namespace.PrefixUpdate, wire.Empty](477, "namespace.add_unchecked_prefixes")
+	// DropMovedFile replaces a file by a conflict copy, if its source is still one of Objects.
+	DropMovedFile = statemachine.NewCommand[namespace.DeletedVersions, wire.Empty](478, "namespace.drop_moved_file")
+)
+
+func addUncheckedPrefixes(txn *statemachine.Txn, update *namespace.PrefixUpdate) (*wire.Empty, error) {
+	directory, err := namespace.LoadDirectory(txn, update.Directory)
+	if err == nil {
+		mergeUncheckedPrefixes(directory, update.UncheckedPrefixes)
+		namespace.PutDirectory(txn, directory)
+	}
+	return nil, err
+}
+
+func mergeUncheckedPrefixes(directory *namespace.Directory, additions []namespace.UncheckedPrefix) {
+	prefixes := directory.Sync.UncheckedPrefixes
+	for _, addition := range additions {
+		if !slices.Contains(prefixes, addition) {
+			prefixes = append(prefixes, addition)
+		}
+	}
+	slices.SortStableFunc(prefixes, func(a, b namespace.UncheckedPrefix) int { return cmp.Compare(b.RenameTime, a.RenameTime) })
+	directory.Sync.UncheckedPrefixes = prefixes[:min(len(prefixes), maxUncheckedPrefixCount)]
+}
+
+// findRenameTime returns the namespace.ExportSource.RenameTime of entry, which is in directory and has key.
+func findRenameTime(directory *namespace.Directory, entry *namespace.Entry, key string) int64 {
+	if source := entry.Sync.Source; source != nil && source.Key != key && entry.Conflict == nil && !entry.IsDirectory() {
+		for _, unchecked := range directory.Sync.UncheckedPrefixes {
+			if strings.HasPrefix(source.Key, unchecked.Prefix) && !strings.HasPrefix(key, unchecked.Prefix) {
+				return unchecked.RenameTime
+			}
+		}
+	}
+	return 0
+}
+
+func dropMovedFile(txn *statemachine.Txn, request *namespace.DeletedVersions) (*wire.Empty, error) {
+	entry := namespace.LoadReferencedEntry(txn, request.File)
+	if entry != nil && entry.State == namespace.EntryLive && entry.Sync.Source != nil && slices.Contains(request.Objects, *entry.Sync.Source) {
+		directory := namespace.LoadParent(txn, entry)
+		namespace.SeparateName(txn, entry)
+		namespace.DisplaceToConflictCopy(txn, directory, entry, namespace.CauseObjectDelete)
+		dropDeletedFile(txn, directory, entry)
+	}
+	return nil, nil
+}
