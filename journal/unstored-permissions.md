@@ -29,4 +29,5 @@ Opening a private directory copies the imported objects that have inherited from
 Tests: `test/unstored_permissions_test.go`.
 
 Open: the cluster is lost before the check. That takes a loss within about 10 s of the `chmod` or rename (6 h if its gateway has crashed meanwhile), or a version that is deleted by id
-(`TestKnownBugKeptPermissionsAreLostBeforeTheNextCheck`). An archived object cannot be copied, so the check only logs it.
+(`TestKnownBugKeptPermissionsAreLostBeforeTheNextCheck`). An archived object cannot be copied, so the check only logs it, and `drain` lists it.
+`recover` has [its own check](recovery-of-permissions.md).

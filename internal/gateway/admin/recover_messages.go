@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple recoveryRequest recoveryReply inspectedKey exportOrder exportResult RecoveredSave UndeletedKey
+//msgp:vartuple recoveryRequest recoveryReply inspectedKey exportOrder permissionOrder exportResult RecoveredSave UndeletedKey
 //msgp:replace statemachine.ShardID with:uint32
 
 // recoveryStep is one step of Client.Recover on one shard. Each can be repeated.
@@ -27,6 +27,7 @@ const (
 	stepExport
 	stepDelete
 	stepKeepRacedSaves
+	stepStorePermissions
 	stepClear
 	stepResetKeyRecords
 	stepResume
@@ -48,6 +49,8 @@ type recoveryRequest struct {
 	Orders   []exportOrder
 	Rows     []namespace.ReportRow
 	Removed  []uint64
+
+	PermissionOrders []permissionOrder
 }
 
 type recoveryReply struct {
@@ -62,6 +65,8 @@ type recoveryReply struct {
 	Results   []exportResult
 	Undeleted []UndeletedKey
 	Rows      []namespace.ReportRow
+	// PermissionOrders continue those of the request.
+	PermissionOrders []permissionOrder
 }
 
 // inspectedKey is the current version of a key, and what the key's record knows about it.
@@ -87,6 +92,18 @@ type exportOrder struct {
 	Replaceable *model.ObjectRef
 	// NeedsBackup means that Replaceable must be copied to a conflict key first.
 	NeedsBackup bool
+}
+
+// permissionOrder names the entries after the name After in Directory, whose own entry is at Location.
+type permissionOrder struct {
+	Directory model.InodeID
+	Location  model.Location
+	Prefix    string
+	After     string
+	// Inherited has the permissions from which the entries would inherit after the recovery, or is nil for the defaults.
+	Inherited *model.Attributes
+	// NeedsMarker means that Inherited belongs to Directory itself.
+	NeedsMarker bool
 }
 
 type exportResult struct {

@@ -485,10 +485,132 @@ func (z *inspectedKey) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *permissionOrder) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o, err = z.Directory.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Directory")
+		return
+	}
+	o, err = z.Location.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Location")
+		return
+	}
+	o = msgp.AppendString(o, z.Prefix)
+	o = msgp.AppendString(o, z.After)
+	if z.Inherited == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Inherited.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Inherited")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.NeedsMarker)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *permissionOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Directory.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Directory")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Location.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Location")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Prefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Prefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.After, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Inherited = nil
+		} else {
+			if z.Inherited == nil {
+				z.Inherited = new(model.Attributes)
+			}
+			bts, err = z.Inherited.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Inherited")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NeedsMarker, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsMarker")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *permissionOrder) Msgsize() (s int) {
+	s = 1 + z.Directory.Msgsize() + z.Location.Msgsize() + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.After)
+	if z.Inherited == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Inherited.Msgsize()
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *recoveryReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendBytes(o, z.Cursor)
 	o, err = z.Suspension.MarshalMsg(o)
 	if err != nil {
@@ -537,6 +659,14 @@ func (z *recoveryReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Rows[za0005].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Rows", za0005)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PermissionOrders)))
+	for za0006 := range z.PermissionOrders {
+		o, err = z.PermissionOrders[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PermissionOrders", za0006)
 			return
 		}
 	}
@@ -715,6 +845,27 @@ func (z *recoveryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PermissionOrders")
+			return
+		}
+		if cap(z.PermissionOrders) >= int(zb0008) {
+			z.PermissionOrders = (z.PermissionOrders)[:zb0008]
+		} else {
+			z.PermissionOrders = make([]permissionOrder, zb0008)
+		}
+		for za0006 := range z.PermissionOrders {
+			bts, err = z.PermissionOrders[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PermissionOrders", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -749,14 +900,18 @@ func (z *recoveryReply) Msgsize() (s int) {
 	for za0005 := range z.Rows {
 		s += z.Rows[za0005].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0006 := range z.PermissionOrders {
+		s += z.PermissionOrders[za0006].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendBytes(o, z.Cursor)
@@ -800,6 +955,14 @@ func (z *recoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Removed)))
 	for za0006 := range z.Removed {
 		o = msgp.AppendUint64(o, z.Removed[za0006])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PermissionOrders)))
+	for za0007 := range z.PermissionOrders {
+		o, err = z.PermissionOrders[za0007].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PermissionOrders", za0007)
+			return
+		}
 	}
 	return
 }
@@ -979,6 +1142,27 @@ func (z *recoveryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PermissionOrders")
+			return
+		}
+		if cap(z.PermissionOrders) >= int(zb0010) {
+			z.PermissionOrders = (z.PermissionOrders)[:zb0010]
+		} else {
+			z.PermissionOrders = make([]permissionOrder, zb0010)
+		}
+		for za0007 := range z.PermissionOrders {
+			bts, err = z.PermissionOrders[za0007].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PermissionOrders", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1013,7 +1197,10 @@ func (z *recoveryRequest) Msgsize() (s int) {
 	for za0005 := range z.Rows {
 		s += z.Rows[za0005].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Removed) * (msgp.Uint64Size))
+	s += msgp.ArrayHeaderSize + (len(z.Removed) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0007 := range z.PermissionOrders {
+		s += z.PermissionOrders[za0007].Msgsize()
+	}
 	return
 }
 

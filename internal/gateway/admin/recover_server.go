@@ -58,6 +58,8 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 		reply.Results, err = s.exportEntries(ctx, caller, request.Orders)
 	case step == stepDelete:
 		reply.Undeleted, err = s.deleteVersions(ctx, request.Obsolete)
+	case step == stepStorePermissions:
+		reply.PermissionOrders, err = s.runPermissionOrders(ctx, caller, request.PermissionOrders)
 	case step == stepStoreReport:
 		err = storeReportRows(ctx, caller, request.Rows...)
 	case step == stepReadReport:

@@ -62,7 +62,7 @@ func (r *restorer) isMarkerKnownAt(ctx context.Context, prefix string, moment ti
 
 // findInheritedPermissions returns what key inherited if it was first written at creationTime, or nil if the bucket no longer tells.
 func (r *restorer) findInheritedPermissions(ctx context.Context, key string, creationTime time.Time) (*model.Attributes, error) {
-	defaults, err := r.Syncer.FindDefaults(ctx, "")
+	defaults, err := r.findRootDefaults(ctx, creationTime)
 	if err != nil {
 		return nil, err
 	}

@@ -45,6 +45,9 @@ func (s *Server) serveRestore(ctx context.Context, conn *rpc.Conn, request *rest
 	} else {
 		versions, err = r.selectVersion(ctx, request.Key)
 	}
+	if err == nil && request.IsSubtree && request.Key == "" && len(versions) > 0 {
+		err = r.restoreRoot(ctx)
+	}
 	if r.reply.FoundCount = len(versions); err == nil {
 		err = r.restoreDirectories(ctx, versions)
 	}

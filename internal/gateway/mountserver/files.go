@@ -3,7 +3,6 @@ package mountserver
 import (
 	"cmp"
 	"context"
-	"log/slog"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
@@ -52,13 +51,11 @@ func (c *call) saveFile(ctx context.Context, request *protocol.SaveRequest) (*pr
 func (c *call) setAttributes(ctx context.Context, request *protocol.SetAttributesRequest) (*protocol.FileReply, error) {
 	command := &namespace.SetAttributesCommand{Request: *request}
 	c.restrictAttributes(&command.Request.Attributes)
-	reply, err := c.runMutation(ctx, &mutation{operation: namespace.SetAttributes.ID, command: command})
-	if err == nil && request.File.Inode == model.RootDirectory && request.Mask&protocol.SetPermissions != 0 {
-		if err := c.Syncer.StoreRootPermissions(ctx); err != nil {
-			slog.Warn("cannot store the permissions of the root directory in the bucket; duplexfs drain stores them", "error", err)
-		}
+	change := &mutation{operation: namespace.SetAttributes.ID, command: command}
+	if request.File.Inode == model.RootDirectory && request.Mask&protocol.SetPermissions != 0 {
+		return c.changeRootPermissions(ctx, change)
 	}
-	return reply, err
+	return c.runMutation(ctx, change)
 }
 
 func (c *call) removeName(ctx context.Context, request *protocol.RemoveRequest) (*protocol.FileReply, error) {

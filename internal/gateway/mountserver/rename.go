@@ -36,6 +36,9 @@ func (c *call) renameEntry(ctx context.Context, request *protocol.RenameRequest)
 		recall := &dirlease.Recall{Shard: request.Target.Directory.Home(), Directory: replaced}
 		_, err = membership.CallShard(ctx, c.Node.Router(), recall.Shard, recallReplaced, recall)
 	}
+	if err == nil && request.Source.Directory != request.Target.Directory {
+		c.storeMovedPermissions(ctx, &reply.Snapshot.Stat)
+	}
 	return reply, err
 }
 

@@ -45,6 +45,10 @@ type Syncer interface {
 	// ReadRootPermissions returns what StoreRootPermissions last wrote to the bucket, or nil.
 	ReadRootPermissions(ctx context.Context) (*model.Attributes, error)
 	StoreRootPermissions(ctx context.Context) error
+	// StoreFirstRootPermissions stores permissions unless the bucket has any for the root directory.
+	StoreFirstRootPermissions(ctx context.Context, permissions model.Attributes) error
+	// StoreDirectoryPermissions schedules a marker for directory if it would inherit permissions that expose it.
+	StoreDirectoryPermissions(ctx context.Context, directory model.InodeID) error
 	// Admit waits while shard, which this node leads, has no contact with the bucket.
 	Admit(ctx context.Context, shard statemachine.ShardID) error
 	// AdmitExport is Admit for a change of a file of fileSize bytes. It also waits while the export

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -61,6 +62,9 @@ func (s *Service) checkPermissions(ctx context.Context, id model.InodeID, isLoca
 		defer cancel()
 		_ = s.AwaitExport(ctx, file) // The key stays marked, and is reported if it is stuck.
 	}}
+	check.ReportArchived = func(key string) {
+		slog.Warn("the permissions of an archived object cannot be stored in it", "key", key)
+	}
 	return check.CheckTree(ctx, id)
 }
 
@@ -76,7 +80,11 @@ func (s *Service) checkChangedDirectories(ctx context.Context) {
 }
 
 // checkAllPermissions runs on the root's shard. It stores kept permissions before the version that has them can expire.
-func (t *term) checkAllPermissions(ctx context.Context) (err error) {
+func (t *term) checkAllPermissions(ctx context.Context) error {
+	root, err := t.service.engine.GetSummary(ctx, model.RootRef.Location)
+	if root != nil && t.service.engine.Defaults.NeedsProtection(root) && root.Stat.PermissionSource == model.PermissionsOwn {
+		err = t.service.StoreFirstRootPermissions(ctx, root.Stat.Attributes) // Cluster version 2 did not store them.
+	}
 	interval := t.service.config.PermissionCheckInterval
 	for delay := min(interval, firstFullCheckDelay); err == nil && clock.Sleep(ctx, delay) == nil; delay = interval {
 		err = t.service.checkPermissions(ctx, model.RootDirectory, false)

@@ -1,17 +1,19 @@
 package reconcile
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
-// rootKey has the permissions of the root directory, which has no marker.
-const rootKey = bucket.ReservedPrefix + "root"
+// RootKey has the permissions of the root directory, which has no marker.
+const RootKey = bucket.ReservedPrefix + "root"
 
 // RestoreDirectory is RestorePrefix, but the last directory gets permissions if it is missing.
 func (s *Service) RestoreDirectory(ctx context.Context, prefix string, permissions model.Attributes) error {
@@ -25,7 +27,7 @@ func (s *Service) ReadRootPermissions(ctx context.Context) (*model.Attributes, e
 }
 
 func (s *Service) headRoot(ctx context.Context) (permissions *model.Attributes, etag string, err error) {
-	object, err := s.bucket.Head(ctx, rootKey, "")
+	object, err := s.bucket.Head(ctx, RootKey, "")
 	switch {
 	case status.Is(err, status.NotFound):
 		return nil, "", nil
@@ -50,18 +52,47 @@ func (s *Service) StoreRootPermissions(ctx context.Context) error {
 		if root == nil || root.Stat.PermissionSource != model.PermissionsOwn || stored != nil && *stored == root.Stat.Attributes.GetPermissions() {
 			return err
 		}
-		metadata := &bucket.Metadata{}
-		metadata.SetAttributes(model.KindFile, root.Stat.Attributes)
-		if _, err := s.bucket.Put(ctx, rootKey, metadata, bucket.Condition{ETag: etag}, []byte(rand.Text())); !status.Is(err, status.Stale) {
+		if err := s.putRoot(ctx, root.Stat.Attributes, etag); !status.Is(err, status.Stale) {
 			return err
 		}
 	}
 }
 
+func (s *Service) putRoot(ctx context.Context, permissions model.Attributes, etag string) error {
+	metadata := &bucket.Metadata{}
+	metadata.SetAttributes(model.KindFile, permissions)
+	_, err := s.bucket.Put(ctx, RootKey, metadata, bucket.Condition{ETag: etag}, []byte(rand.Text()))
+	return err
+}
+
+// StoreFirstRootPermissions stores permissions unless the bucket has any for the root directory.
+func (s *Service) StoreFirstRootPermissions(ctx context.Context, permissions model.Attributes) error {
+	if stored, _, err := s.headRoot(ctx); err != nil || stored != nil {
+		return err
+	}
+	return engine.IgnoreStale(s.putRoot(ctx, permissions, ""))
+}
+
+// SetRootPermissions changes the root directory, and returns once the hosts and the bucket have the change.
+func (s *Service) SetRootPermissions(ctx context.Context, permissions model.Attributes) error {
+	change := &namespace.Annotation{Location: model.RootRef.Location, Permissions: &permissions}
+	if _, err := namespace.ApplyAnnotation.Call(ctx, s.node, model.RootParent.Home(), change); err != nil {
+		return err
+	}
+	return cmp.Or(s.StoreRootPermissions(ctx), s.awaitDirectoryAttributes(ctx, model.RootRef))
+}
+
+// StoreDirectoryPermissions schedules a marker for directory id if it would inherit permissions that expose it.
+func (s *Service) StoreDirectoryPermissions(ctx context.Context, id model.InodeID) error {
+	_, err := (&engine.PermissionCheck{Engine: s.engine}).CheckPath(ctx, id)
+	return engine.IgnoreStale(err)
+}
+
 // StorePermissions schedules the export of the permissions that a new cluster could not derive from the current objects.
-func (s *Service) StorePermissions(ctx context.Context) error {
+// It calls reportArchived, concurrently, for each object that cannot be copied.
+func (s *Service) StorePermissions(ctx context.Context, reportArchived func(key string)) error {
 	if err := s.StoreRootPermissions(ctx); err != nil {
 		return err
 	}
-	return (&engine.PermissionCheck{Engine: s.engine}).CheckTree(ctx, model.RootDirectory)
+	return (&engine.PermissionCheck{Engine: s.engine, ReportArchived: reportArchived}).CheckTree(ctx, model.RootDirectory)
 }

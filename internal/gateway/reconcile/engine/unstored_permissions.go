@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"log/slog"
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
@@ -32,15 +31,17 @@ type PermissionCheck struct {
 	*Engine
 	// IsLocal stops at subdirectories with their own permissions, which a change above them does not affect.
 	IsLocal bool
-	// OnlyExposed skips archived objects, and files that a new cluster would not expose.
+	// OnlyExposed skips a file that a new cluster would not expose.
 	OnlyExposed bool
 	// AwaitExport, if not nil, follows each scheduled export, and so bounds their number.
 	AwaitExport func(context.Context, model.FileRef)
+	// ReportArchived, if not nil, receives each key whose object lacks its permissions and cannot be copied.
+	ReportArchived func(key string)
 }
 
 // CheckTree checks directory id, its ancestors, and the imported entries below it.
 func (c *PermissionCheck) CheckTree(ctx context.Context, id model.InodeID) error {
-	defaults, err := c.checkPath(ctx, id)
+	defaults, err := c.CheckPath(ctx, id)
 	for pending := []inheritingDirectory{{id, defaults}}; err == nil && len(pending) > 0; {
 		start := max(0, len(pending)-permissionBatchLength)
 		children := make([][]inheritingDirectory, len(pending)-start)
@@ -53,8 +54,8 @@ func (c *PermissionCheck) CheckTree(ctx context.Context, id model.InodeID) error
 	return IgnoreStale(err)
 }
 
-// checkPath checks the directories from the root to id, and returns the defaults that a new cluster would use in id.
-func (c *PermissionCheck) checkPath(ctx context.Context, id model.InodeID) (Defaults, error) {
+// CheckPath checks the directories from the root to id, and returns the defaults that a new cluster would use in id.
+func (c *PermissionCheck) CheckPath(ctx context.Context, id model.InodeID) (Defaults, error) {
 	directory, err := c.GetCurrentDirectory(ctx, id)
 	if err != nil {
 		return Defaults{}, err
@@ -89,7 +90,7 @@ func (c *PermissionCheck) checkDirectory(ctx context.Context, directory inheriti
 		for index := range page.Entries {
 			entry, defaults := &page.Entries[index], directory.defaults
 			isDirectory := entry.Stat.Kind == model.KindDirectory
-			if defaults.needsStoredPermissions(entry) && (isDirectory || !c.OnlyExposed || isExposedBy(entry.Stat.Attributes, defaults.File)) {
+			if defaults.NeedsProtection(entry) || !c.OnlyExposed && defaults.needsStoredPermissions(entry) {
 				candidates, defaults = append(candidates, entry), c.Defaults.InheritFrom(entry.Stat.Attributes)
 			}
 			if isDirectory && (!c.IsLocal || entry.Stat.PermissionSource != model.PermissionsOwn) {
@@ -119,6 +120,11 @@ func (d Defaults) needsStoredPermissions(entry *bucketsync.EntrySummary) bool {
 	return !entry.NeedsMetadata && current != inherited && (isKept || isExposedBy(current, inherited))
 }
 
+// NeedsProtection is needsStoredPermissions, but false for a file that d would not expose.
+func (d Defaults) NeedsProtection(entry *bucketsync.EntrySummary) bool {
+	return d.needsStoredPermissions(entry) && (entry.Stat.Kind == model.KindDirectory || isExposedBy(entry.Stat.Attributes, d.File))
+}
+
 // isExposedBy reports whether next lets a user read, or a user other than its owner write or search, whom current does not.
 func isExposedBy(current, next model.Attributes) bool {
 	other := current.Mode & 0o7
@@ -145,8 +151,10 @@ func (c *PermissionCheck) storeEntryPermissions(ctx context.Context, entry *buck
 		object != nil && (object.Refusal != nil || object.Metadata.FindMissingAttributes()&protocol.SetPermissions == 0) {
 		return err
 	}
-	if c.OnlyExposed && object != nil && object.Metadata.IsArchived() { // The copy would be a stuck key, which only a drain should cause.
-		slog.Warn("the permissions of an archived object cannot be stored in it", "key", object.Key)
+	if object != nil && object.Metadata.IsArchived() { // The copy would be a stuck key.
+		if c.ReportArchived != nil {
+			c.ReportArchived(object.Key)
+		}
 		return nil
 	}
 	request := &namespace.Metadata{File: model.FileRef{Location: entry.Location, Inode: entry.Stat.Inode}, Revision: entry.Stat.Revision}

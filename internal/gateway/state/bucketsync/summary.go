@@ -25,7 +25,15 @@ func getSummary(view *statemachine.View, location *model.Location) (*EntrySummar
 }
 
 func listSummaries(view *statemachine.View, query *SummaryQuery) (*EntrySummaries, error) {
+	return ReadSummaries(view, query), nil
+}
+
+// ReadSummaries answers query.
+func ReadSummaries(view *statemachine.View, query *SummaryQuery) *EntrySummaries {
 	summaries, visitCount := &EntrySummaries{}, 0
+	if query.Directory == model.RootParent { // The scan skips the empty name.
+		summaries.addEntry(namespace.LoadEntry(view, model.RootRef.Location))
+	}
 	namespace.ScanEntries(view, query.Directory, query.After, func(location model.Location, value []byte) bool {
 		if !query.OnlyDirectories || kv.DecodeRecord[namespace.EntryHeader](value).Stat.Kind == model.KindDirectory {
 			summaries.addEntry(namespace.DecodeEntry(location, value))
@@ -35,5 +43,5 @@ func listSummaries(view *statemachine.View, query *SummaryQuery) (*EntrySummarie
 		}
 		return visitCount < query.Limit
 	})
-	return summaries, nil
+	return summaries
 }

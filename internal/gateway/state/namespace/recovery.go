@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
@@ -27,7 +29,7 @@ var (
 	ResetKeyRecords = statemachine.NewCommand[Clearing, Clearing](728, "namespace.reset_key_records")
 	// StoreAnnotations keeps annotations where Clear does not delete them.
 	StoreAnnotations = statemachine.NewCommand[AnnotationList, wire.Empty](711, "namespace.store_annotations")
-	// ApplyAnnotation annotates the entry at a location, unless it is absent or has annotations.
+	// ApplyAnnotation annotates the entry at a location, unless it is absent. Extended attributes and a conflict that it has stay.
 	ApplyAnnotation = statemachine.NewCommand[Annotation, wire.Empty](712, "namespace.apply_annotation")
 	// StoreReportRows keeps parts of the report where Clear does not delete them.
 	StoreReportRows = statemachine.NewCommand[ReportRows, wire.Empty](713, "namespace.store_report_rows")
@@ -53,7 +55,9 @@ func (e *Entry) MakeAnnotation(path string) Annotation {
 	return Annotation{Path: path, ExtendedAttributes: e.ExtendedAttributes, Conflict: e.Conflict}
 }
 
-func (a *Annotation) hasContent() bool { return len(a.ExtendedAttributes) > 0 || a.Conflict != nil }
+func (a *Annotation) hasContent() bool {
+	return len(a.ExtendedAttributes) > 0 || a.Conflict != nil || a.Permissions != nil
+}
 
 // counterTables hold the highest inode and lease numbers that a shard has allocated or seen.
 var counterTables = []byte{tableInodeCounter, tableLeaseCounter, tableCreatedDirectory, tableRegisteredLease}
@@ -115,9 +119,15 @@ func ListAnnotations(reader kv.Reader) (annotations []Annotation) {
 }
 
 func applyAnnotation(txn *statemachine.Txn, annotation *Annotation) (*wire.Empty, error) {
-	if entry := LoadEntry(txn, annotation.Location); entry != nil && entry.State == EntryLive && len(entry.ExtendedAttributes) == 0 && entry.Conflict == nil {
-		entry.ExtendedAttributes, entry.Conflict = annotation.ExtendedAttributes, annotation.Conflict
-		entry.Stat.HasExtendedAttributes = len(entry.ExtendedAttributes) > 0
+	if entry := LoadEntry(txn, annotation.Location); entry != nil && entry.State == EntryLive {
+		if len(entry.ExtendedAttributes) == 0 && entry.Conflict == nil {
+			entry.ExtendedAttributes, entry.Conflict = annotation.ExtendedAttributes, annotation.Conflict
+			entry.Stat.HasExtendedAttributes = len(entry.ExtendedAttributes) > 0
+		}
+		if annotation.Permissions != nil {
+			protocol.SetPermissions.Copy(&entry.Stat.Attributes, annotation.Permissions)
+			entry.Stat.PermissionSource, entry.Stat.ChangeTime = model.PermissionsOwn, txn.Time
+		}
 		PutEntry(txn, entry)
 		if entry.IsDirectory() {
 			txn.Emit(DirectoryChanged{Inode: entry.Stat.Inode})

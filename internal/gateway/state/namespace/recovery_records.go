@@ -23,6 +23,8 @@ type Annotation struct {
 	Conflict           *Conflict
 	// Location is set for ApplyAnnotation.
 	Location model.Location
+	// Permissions, if not nil, replace those of the entry.
+	Permissions *model.Attributes
 }
 
 // AnnotationList is the request of StoreAnnotations. An annotation without content is deleted.

@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Annotation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, z.Path)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ExtendedAttributes)))
 	for za0001 := range z.ExtendedAttributes {
@@ -34,6 +34,15 @@ func (z *Annotation) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Location")
 		return
+	}
+	if z.Permissions == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Permissions.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Permissions")
+			return
+		}
 	}
 	return
 }
@@ -103,6 +112,25 @@ func (z *Annotation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Permissions = nil
+		} else {
+			if z.Permissions == nil {
+				z.Permissions = new(model.Attributes)
+			}
+			bts, err = z.Permissions.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Permissions")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -127,6 +155,11 @@ func (z *Annotation) Msgsize() (s int) {
 		s += z.Conflict.Msgsize()
 	}
 	s += z.Location.Msgsize()
+	if z.Permissions == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Permissions.Msgsize()
+	}
 	return
 }
 

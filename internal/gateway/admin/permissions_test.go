@@ -1,0 +1,103 @@
+package admin_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+)
+
+func startFixtureAsRoot(t *testing.T, config devcluster.Config) *fixture {
+	if t.Parallel(); os.Geteuid() != 0 {
+		t.Skip("only root can change owners")
+	}
+	return startFixture(t, config)
+}
+
+func (f *fixture) requirePermissions(expected map[string]string) {
+	f.t.Helper()
+	actual := map[string]string{}
+	for path := range expected {
+		actual[path] = f.runScript(0, `stat -c '%u %a' "$1"`, path)
+	}
+	require.Equal(f.t, expected, actual)
+}
+
+func (f *fixture) putArchivedObject(key string) {
+	_, err := f.bucket.Put(f.t.Context(), key, &bucket.Metadata{Headers: map[string]string{"x-amz-storage-class": "GLACIER"}}, bucket.Condition{}, []byte("body"))
+	require.NoError(f.t, err)
+}
+
+func TestRecoveryKeepsPermissionsThatNoObjectStores(t *testing.T) {
+	f := startFixtureAsRoot(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
+	f.runScript(0, "mkdir -m 700 opened closed; chown 1001:1001 . opened closed; chmod 751 .")
+	for _, key := range []string{"opened/doc", "opened/year/doc"} {
+		f.putObject(key, "private")
+	}
+	unchanged := f.putObject("closed/doc", "private")
+	f.putArchivedObject("opened/archived")
+	_, err := f.bucket.Delete(t.Context(), reconcile.RootKey, bucket.Condition{Unconditional: true}) // as in cluster version 2
+	require.NoError(t, err)
+	f.requireCommand("sync", "/")
+	f.requireCommand("node", "wait")
+	f.runScript(0, "ls -lR >/dev/null; chmod 755 opened")
+	f.requireCommand("sync", "/")
+	f.loseMajority()
+	require.Contains(t, f.requireCommand("recover", "--lost", "2,3"), "opened/archived")
+	f.requirePermissions(map[string]string{
+		".": "1001 751", "opened": "1001 755", "opened/doc": "1001 600", "opened/archived": "1001 600",
+		"opened/year": "1001 700", "opened/year/doc": "1001 600", "closed/doc": "1001 600",
+	})
+	require.Equal(t, "private", f.runScript(0, "cat opened/doc"))
+	current, err := f.bucket.Head(t.Context(), unchanged.Key, "")
+	require.NoError(t, err)
+	require.Equal(t, unchanged.Version, current.Version)
+}
+
+func TestDrainListsAnArchivedObjectThatLacksItsPermissions(t *testing.T) {
+	f := startFixtureAsRoot(t, smallCluster)
+	f.runScript(0, "mkdir -m 700 opened")
+	f.putArchivedObject("opened/archived")
+	f.requireCommand("sync", "/")
+	f.runScript(0, "stat opened/archived; chmod 755 opened")
+	require.Equal(t, []string{"opened/archived"}, getReport[admin.Status](f, "drain").Archived.Keys)
+	f.requireCommand("sync", "/")
+}
+
+func TestRestoreUsesTheFormerPermissionsOfTheRoot(t *testing.T) {
+	t.Parallel()
+	for name, variant := range map[string]struct{ setup, directory, file string }{
+		"own":     {"chown 1001:1001 .; chmod 750 .", "1001 750", "1001 640"},
+		"default": {"", "0 755", "0 644"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixtureAsRoot(t, smallCluster)
+			f.runScript(0, variant.setup)
+			f.markTime()
+			f.putObject("year/doc", "private")
+			moment := f.markTime()
+			f.runScript(0, "chmod -R 777 .")
+			f.requireCommand("restore", "/", "--at", moment, "--dry-run")
+			require.Equal(t, "777", f.runScript(0, "stat -c %a ."))
+			f.requireCommand("restore", "/", "--at", moment)
+			f.requirePermissions(map[string]string{".": variant.directory, "year": variant.directory, "year/doc": variant.file})
+		})
+	}
+}
+
+func TestRestoreKeepsTheInheritedPermissionsOfAMovedDirectory(t *testing.T) {
+	f := startFixtureAsRoot(t, smallCluster)
+	f.runScript(0, "mkdir -m 755 archive; mkdir -m 700 inbox; chown 1001:1001 inbox")
+	f.putObject("inbox/case/scan", "private")
+	f.requireCommand("sync", "/")
+	f.runScript(0, "echo private >inbox/case/notes; mv inbox/case archive")
+	moment := f.markTime()
+	f.runScript(0, "rm -r archive/case")
+	f.requireCommand("restore", "archive", "--at", moment)
+	f.requirePermissions(map[string]string{"archive/case": "1001 700", "archive/case/scan": "1001 600"})
+}

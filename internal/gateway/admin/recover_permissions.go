@@ -1,0 +1,179 @@
+package admin
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/shard"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+// A recovery clears every entry, so it first stores the permissions whose loss would expose a file. This is
+// engine.PermissionCheck for suspended shards. See journal/recovery-of-permissions.md.
+
+const permissionPageLength = 256
+
+// storePermissions visits the directories from the root down. It follows deleteObsolete, so each key is final.
+func (p *exportPlan) storePermissions(ctx context.Context) error {
+	pending, isVisited := map[statemachine.ShardID][]permissionOrder{}, map[model.InodeID]bool{}
+	addOrder := func(order permissionOrder) {
+		if order.After != "" || !isVisited[order.Directory] {
+			isVisited[order.Directory], order.Prefix = true, p.tree.getPrefix(order.Directory)
+			pending[order.Directory.Home()] = append(pending[order.Directory.Home()], order)
+		}
+	}
+	addReply := func(_ *recoveryRequest, reply *recoveryReply) {
+		for _, order := range reply.PermissionOrders {
+			// A shard that is behind can have the old entry of a renamed directory.
+			if node := p.tree[order.Directory]; order.After != "" || node != nil && node.location == order.Location {
+				addOrder(order)
+			}
+		}
+	}
+	makeRequest := func(orders []permissionOrder) recoveryRequest {
+		return recoveryRequest{Step: stepStorePermissions, PermissionOrders: orders}
+	}
+	for addOrder(permissionOrder{Directory: model.RootParent}); len(pending) > 0; {
+		orders := pending
+		pending = map[statemachine.ShardID][]permissionOrder{}
+		if err := sendBatches(ctx, p.recovery, orders, makeRequest, addReply); err != nil {
+			return err
+		}
+		if len(pending) == 0 { // The remaining directories have lost their entries.
+			for id := range p.tree {
+				addOrder(permissionOrder{Directory: id})
+			}
+		}
+	}
+	return nil
+}
+
+// runPermissionOrders returns the orders for the next pages and for the subdirectories.
+func (s *Server) runPermissionOrders(ctx context.Context, caller shard.RecoveryCaller, orders []permissionOrder) (next []permissionOrder, err error) {
+	var mutex sync.Mutex
+	var files []unstoredPermissions
+	if err := runConcurrently(ctx, orders, func(ctx context.Context, order *permissionOrder) error {
+		page, hasMarker := &bucketsync.EntrySummaries{}, false
+		if err := readUncleared(ctx, caller.Leader, func(view *statemachine.View) {
+			marker := namespace.LoadMarker(view, order.Directory)
+			hasMarker = marker != nil && !marker.NeedsMetadata
+			page = bucketsync.ReadSummaries(view, &bucketsync.SummaryQuery{Directory: order.Directory, After: order.After, Limit: permissionPageLength})
+		}); err != nil {
+			return err
+		}
+		exposed, children := s.selectExposedEntries(order, page)
+		mutex.Lock()
+		files, next = append(files, exposed...), append(next, children...)
+		mutex.Unlock()
+		if !order.NeedsMarker || hasMarker {
+			return nil
+		}
+		return s.storeDirectoryPermissions(ctx, caller, order)
+	}); err != nil {
+		return nil, err
+	}
+	return next, runConcurrently(ctx, files, func(ctx context.Context, file *unstoredPermissions) error {
+		return s.storeKeyPermissions(ctx, caller, file)
+	})
+}
+
+// unstoredPermissions are those of the entry at location, which the object at key can lack.
+type unstoredPermissions struct {
+	key         string
+	location    model.Location
+	permissions model.Attributes
+}
+
+func (s *Server) selectExposedEntries(order *permissionOrder, page *bucketsync.EntrySummaries) (files []unstoredPermissions, next []permissionOrder) {
+	defaults := s.Syncer.GetDefaults()
+	if order.Inherited != nil {
+		defaults = defaults.InheritFrom(*order.Inherited)
+	}
+	for _, entry := range page.Entries {
+		permissions, isUnstored := entry.Stat.Attributes.GetPermissions(), defaults.NeedsProtection(&entry)
+		if entry.Stat.Kind == model.KindDirectory {
+			child := permissionOrder{Directory: entry.Stat.Inode, Location: entry.Location, Inherited: order.Inherited, NeedsMarker: isUnstored}
+			if isUnstored {
+				child.Inherited = &permissions
+			}
+			next = append(next, child)
+		} else if isUnstored {
+			files = append(files, unstoredPermissions{order.Prefix + keymap.DecodeName(entry.Location.Name), entry.Location, permissions})
+		}
+	}
+	if page.Next != "" {
+		next = append(next, permissionOrder{Directory: order.Directory, After: page.Next, Inherited: order.Inherited})
+	}
+	return files, next
+}
+
+func (s *Server) storeDirectoryPermissions(ctx context.Context, caller shard.RecoveryCaller, order *permissionOrder) error {
+	if order.Directory == model.RootDirectory {
+		return s.Syncer.StoreFirstRootPermissions(ctx, *order.Inherited)
+	}
+	// A marker would restore a directory whose keys have all been deleted or moved.
+	if page, err := s.Bucket.List(ctx, bucket.ListRequest{Prefix: order.Prefix, Limit: 1}); err != nil && !isKeyRefused(err) {
+		return err
+	} else if err == nil && len(page.Versions) == 0 && !page.IsTruncated {
+		return nil
+	}
+	return s.storeKeyPermissions(ctx, caller, &unstoredPermissions{key: order.Prefix, permissions: *order.Inherited})
+}
+
+// storeKeyPermissions reports a key that the store refuses. The entry of such a file gets its permissions from an annotation.
+func (s *Server) storeKeyPermissions(ctx context.Context, caller shard.RecoveryCaller, unstored *unstoredPermissions) error {
+	refusal := s.addPermissions(ctx, unstored.key, unstored.permissions)
+	if !isKeyRefused(refusal) {
+		return refusal
+	}
+	var annotations []namespace.Annotation
+	if err := readUncleared(ctx, caller.Leader, func(view *statemachine.View) {
+		if entry := namespace.LoadEntry(view, unstored.location); entry != nil {
+			prefix, _ := keymap.SplitKey(unstored.key)
+			annotations = []namespace.Annotation{entry.MakeAnnotation(prefix + unstored.location.Name)}
+			annotations[0].Permissions = &unstored.permissions
+		}
+	}); err != nil {
+		return err
+	}
+	if err := storeAnnotations(ctx, caller, annotations...); err != nil {
+		return err
+	}
+	save := RecoveredSave{Key: unstored.key, RefusalCause: "the object lacks its permissions: " + refusal.Error()}
+	return storeReportRows(ctx, caller, makeExceptionRow("permissions "+unstored.key, save))
+}
+
+// addPermissions copies the object at key onto itself, with those of permissions that it lacks. It creates an absent marker.
+func (s *Server) addPermissions(ctx context.Context, key string, permissions model.Attributes) error {
+	for {
+		current, err := s.headCurrent(ctx, key)
+		if err != nil {
+			return err
+		}
+		source := &namespace.ExportSource{Sync: namespace.EntrySync{Host: causeRecovery}}
+		switch stat := &source.Snapshot.Stat; {
+		case current.Refusal != nil || current.Metadata.FindMissingAttributes()&protocol.SetPermissions == 0:
+			return current.Refusal
+		case current.Version != "":
+			stat.Kind, stat.Attributes = current.GetAttributes(permissions)
+			setSourceVersion(source, &current.ObjectRef)
+		case strings.HasSuffix(key, "/"):
+			stat.Kind, stat.Attributes = model.KindDirectory, permissions
+			stat.Attributes.ModifyTime = time.Now().UnixNano()
+		default:
+			return nil
+		}
+		if _, err := s.replaceVersion(ctx, key, source, current); !status.Is(err, status.Stale) {
+			return err
+		}
+	}
+}
