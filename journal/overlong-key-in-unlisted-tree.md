@@ -6,8 +6,9 @@ Case: sync/10. Found by the independent test of synchronization.
 
 **Cause.** The check of key lengths failed with `Unlisted` on entries without metadata. The retry took the tree for prepared, and skipped the check.
 
-**Fix.** That scan does not ask for metadata.
+**Fix.** That scan does not ask for metadata. The test then still failed in 1 of 25 runs: the bound on a tree's key lengths rises by one message
+for each level, and the rename read it too early. A rename that has to import its tree now always scans it.
 
-**Cost.** None was measured.
+**Cost.** That scan, which was not measured.
 
 **Test.** `TestRenameOfUnlistedTreeRefusesKeyAboveTheLimit`.

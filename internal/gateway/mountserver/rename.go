@@ -73,16 +73,17 @@ func (c *call) prepareDirectoryRename(ctx context.Context, id model.InodeID, tar
 	if err != nil {
 		return err
 	}
-	if err := c.Syncer.ImportSubtree(ctx, id); err != nil {
-		return err
-	}
 	directory, err := c.getDirectory(ctx, namespace.Origin{}, id)
 	if err != nil {
 		return err
 	}
+	if err := c.Syncer.ImportSubtree(ctx, id); err != nil {
+		return err
+	}
+	wasImported := directory.Sync.Coverage&namespace.CoverageSubtree != 0 // Otherwise updates of SuffixBound can be in transit.
 	// SuffixBound can lag behind keys of up to a quarter of the limit; longer ones update it at once.
 	prefix := parent.GetKey(target.Name, model.KindDirectory)
-	if len(prefix)+max(directory.SuffixBound, directory.KeyLimit/4) <= directory.KeyLimit*3/4 {
+	if wasImported && len(prefix)+max(directory.SuffixBound, directory.KeyLimit/4) <= directory.KeyLimit*3/4 {
 		return nil
 	}
 	return c.checkSubtreeKeys(ctx, &namespace.Directory{ID: id, Prefix: prefix, KeyLimit: directory.KeyLimit})
