@@ -80,6 +80,9 @@ func sendMutation[Request any](ctx context.Context, c *Client, held *lease,
 	if rename, isRename := any(request).(*protocol.RenameRequest); isRename {
 		shards = slices.Compact(append(shards, rename.Target.Directory.Home()))
 	}
+	if removed := c.findRemovedDirectory(request); removed != 0 && !slices.Contains(shards, removed.Home()) {
+		shards = append(shards, removed.Home())
+	}
 	_, isLockRequest := any(request).(*protocol.LockRequest)
 	needsTrust := !isLockRequest && !failpoint.IsDisabled(failpoint.Fencing)
 	callDeadline := clock.Now() + c.config.Timeout
@@ -120,6 +123,18 @@ func sendMutation[Request any](ctx context.Context, c *Client, held *lease,
 		return nil, err
 	}
 	return reply, nil
+}
+
+// findRemovedDirectory returns the cached directory that request would remove or replace, or 0.
+func (c *Client) findRemovedDirectory(request any) model.InodeID {
+	var stat model.Stat
+	switch request := request.(type) {
+	case *protocol.RemoveRequest:
+		stat, _, _ = c.directories.Get(request.Location)
+	case *protocol.RenameRequest:
+		stat, _, _ = c.directories.Get(request.Target)
+	}
+	return stat.Inode
 }
 
 // getChangeDeadline returns the time on clock.Now before which neither held nor any of its locks expires.

@@ -189,6 +189,8 @@ type Removal struct {
 	ID     model.RequestID
 	// IsPrune marks the removal of an implicit directory whose last key was deleted.
 	IsPrune bool
+	// Late is the result of a request whose deadline had passed on the directory's home.
+	Late *Result
 }
 
 // PendingRename is a rename on its way from the source shard to the target shard.

@@ -1086,8 +1086,8 @@ func (z Reclamation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Removal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Directory")
@@ -1109,6 +1109,15 @@ func (z *Removal) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsPrune)
+	if z.Late == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Late.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Late")
+			return
+		}
+	}
 	return
 }
 
@@ -1172,6 +1181,25 @@ func (z *Removal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Late = nil
+		} else {
+			if z.Late == nil {
+				z.Late = new(Result)
+			}
+			bts, err = z.Late.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Late")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1193,6 +1221,11 @@ func (z *Removal) Msgsize() (s int) {
 		s += z.Rename.Msgsize()
 	}
 	s += z.ID.Msgsize() + msgp.BoolSize
+	if z.Late == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Late.Msgsize()
+	}
 	return
 }
 

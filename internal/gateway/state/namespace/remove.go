@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"cmp"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
@@ -77,6 +79,10 @@ func decideRemoval(txn *statemachine.Txn, removal *Removal) {
 	id := removal.Directory.Inode
 	directory, err := LoadDirectory(txn, id)
 	removal.Removed = err == nil && directory.Listed && (!removal.IsPrune || LoadMarker(txn, id) == nil)
+	if txn.ClusterVersion >= 3 {
+		removal.Late = checkDeadline(txn, &removal.ID)
+		removal.Removed = removal.Removed && removal.Late == nil
+	}
 	var hidden []*Entry
 	ScanEntries(txn, id, "", func(location model.Location, value []byte) bool {
 		entry := DecodeEntry(location, value)
@@ -104,7 +110,7 @@ func finishRemoval(txn *statemachine.Txn, removal *Removal) {
 	entry := LoadEntry(txn, removal.Directory.Location)
 	parent := LoadParent(txn, entry)
 	txn.Raise(statemachine.Signal(entry.Stat.Inode))
-	result := newFailure(errNotEmpty)
+	result := cmp.Or(removal.Late, newFailure(errNotEmpty))
 	if removal.Removed {
 		txn.Emit(DirectoryChanged{Inode: entry.Stat.Inode})
 		unlinkEntry(txn, parent, entry, removal.ID.Epoch, removal.getReplacer())
