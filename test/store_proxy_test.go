@@ -27,6 +27,12 @@ func startProxiedCluster(t *testing.T, gatewayArguments ...string) (*fixture, *s
 	// The first process has no feed, because the queue would give events to its last receive after it has ended.
 	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append([]string{"--queue-url="}, longLease...)})
 	f.runTool("sync", f.directory)
+	return f, f.startStoreProxy(gatewayArguments...)
+}
+
+// startStoreProxy restarts the first gateway behind a new proxy, with the feed and with gatewayArguments.
+func (f *fixture) startStoreProxy(gatewayArguments ...string) *storeProxy {
+	t := f.t
 	target, err := url.Parse(f.cluster.Info.S3Endpoint)
 	require.NoError(t, err)
 	proxy := &storeProxy{store: &httputil.ReverseProxy{
@@ -42,7 +48,7 @@ func startProxiedCluster(t *testing.T, gatewayArguments ...string) (*fixture, *s
 	gateway := f.cluster.Gateways[0]
 	gateway.Args = slices.Concat(gateway.Args, []string{"--s3-endpoint", server.URL, "--queue-url", f.cluster.Info.QueueURL}, gatewayArguments)
 	f.restartFirstGateway()
-	return f, proxy
+	return proxy
 }
 
 func (p *storeProxy) setHandler(handler http.HandlerFunc) { p.handler.Store(&handler) }

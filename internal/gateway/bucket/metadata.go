@@ -68,6 +68,8 @@ type Metadata struct {
 type Object struct {
 	model.ObjectRef
 	LastModified time.Time
+	// IsReplica means that LastModified is that of the source in another bucket. It is not set in a listing.
+	IsReplica bool
 	// Metadata and TagCount are not set in a listing.
 	Metadata Metadata
 	TagCount int
@@ -230,6 +232,7 @@ func decodeObject(key string, header http.Header) *Object {
 	object := &Object{ObjectRef: model.ObjectRef{Key: key, Version: getVersionID(header), ETag: quoteETag(header.Get("Etag"))}}
 	object.Size, _ = strconv.ParseUint(header.Get("Content-Length"), 10, 64)
 	object.LastModified, _ = http.ParseTime(header.Get("Last-Modified"))
+	object.IsReplica = header.Get("X-Amz-Replication-Status") == "REPLICA"
 	if strings.HasSuffix(key, "/") && len(object.ETag) == sealedETagLength { // MinIO's listings and writes report only its end
 		object.ETag = `"` + object.ETag[sealedETagLength-plainETagLength+1:]
 	}

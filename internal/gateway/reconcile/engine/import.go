@@ -140,6 +140,9 @@ func (e *Engine) deliverVersion(ctx context.Context, state keyState, object *buc
 	}
 	if object != nil {
 		request.Version, request.WriteTime, request.StoreTime = keytable.NewVersion(&object.ObjectRef), object.LastModified.UnixNano(), e.Store.GetTime().UnixNano()
+		if object.IsReplica { // It can have arrived just now, so its age counts as 0.
+			request.StoreTime = request.WriteTime
+		}
 		if err := e.setImportAttributes(ctx, request, object); err != nil {
 			return err
 		}
