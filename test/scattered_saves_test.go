@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
@@ -38,26 +36,19 @@ print(len(os.listdir()) - 1)'`)
 	devclustertest.LogViolation(t, "record/07", violation)
 }
 
-func TestKnownBugNewLinksMakeScatteredSaveTooLarge(t *testing.T) {
+func TestScatteredSaveSucceedsAfterItsFileHasGainedLinks(t *testing.T) {
 	f := useSharedCluster(t)
-	output := f.hosts[0].runScript(`head -c 256000 /dev/urandom > records; python3 -c '
-import errno, os
-descriptor = os.open("records", os.O_RDWR)
-for index in range(16000):
-    os.pwrite(descriptor, b"X", index * 16)
-for index in range(9):
-    os.link("records", f"link{index}")
-try:
+	f.hosts[0].runScript("export other=" + f.hosts[1].directory + "; " + formatPython(`
+for name, linker in [("first", "."), ("second", os.environ["other"])]:
+    expected = bytearray(os.urandom(256000))
+    with open(name, "wb") as file:
+        file.write(expected)
+    descriptor = os.open(name, os.O_RDWR)
+    for offset in range(0, len(expected), 16):
+        os.pwrite(descriptor, b"X", offset)
+        expected[offset] = ord("X")
+    for index in range(9):
+        os.link(f"{linker}/{name}", f"{linker}/{name}{index}")
     os.fsync(descriptor)
-except OSError as error:
-    print(errno.errorcode[error.errno])
-for index in range(9):
-    os.unlink(f"link{index}")
-os.fsync(descriptor)'`)
-	var violation error
-	if code := strings.TrimSpace(output); code != "" {
-		require.Equal(t, "EFBIG", code)
-		violation = fmt.Errorf("the fsync of 16,000 accepted writes gave %s", code)
-	}
-	devclustertest.ExpectViolation(t, "extent limit of hard links", violation)
+    assert open(os.environ["other"] + f"/{name}8", "rb").read() == expected`))
 }

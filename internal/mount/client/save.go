@@ -137,6 +137,7 @@ func (h *Handle) submitDraft(ctx context.Context, completeRequest func(*protocol
 		case errors.Is(err, errLeaseReplaced):
 		case status.Is(err, status.TooLarge) && inlineLimit > 0:
 			inlineLimit = 0
+		case status.Is(err, status.TooLarge) && h.compactForNewLinks(ctx):
 		case status.Is(err, status.BaseRequired) && !needsBase:
 			if needsBase = rebaseCount == maxRebaseCount || !h.rebaseLockedWrites(ctx, request); !needsBase {
 				rebaseCount++

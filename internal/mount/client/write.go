@@ -289,13 +289,39 @@ func (f *file) resolveSegments(extents model.Extents) model.Extents {
 	return extents
 }
 
+// countExcessExtents returns by how many extents the draft exceeds its share of maxExtentCount. It requires file.mutex.
+func (h *Handle) countExcessExtents() int {
+	extents, _ := h.state.Content()
+	return len(extents) - len(h.state.Base().Extents) - maxExtentCount/(1+int(h.file.Newest.ExtraLinkCount))
+}
+
+// compactForNewLinks shortens a draft whose file has gained names since its writes, and reports whether it did. It requires h.operation.
+func (h *Handle) compactForNewLinks(ctx context.Context) (isCompacted bool) {
+	if _, err := h.fetchSnapshot(ctx, false); err != nil {
+		return false
+	}
+	for previousCount := math.MaxInt; ; isCompacted = true {
+		h.file.mutex.Lock()
+		excessCount := h.countExcessExtents()
+		h.file.mutex.Unlock()
+		if excessCount <= 0 {
+			return isCompacted
+		}
+		if excessCount >= previousCount || h.compactExtents() != nil {
+			return false
+		}
+		previousCount = excessCount
+	}
+}
+
 // compactExtents bounds the memory and the request size of a draft under scattered writes.
 func (h *Handle) compactExtents() error {
 	h.file.mutex.Lock()
 	var start, end, dataBytes uint64
 	nameCount := 1 + int(h.file.Newest.ExtraLinkCount)
-	if extents, _ := h.state.Content(); len(extents) > len(h.state.Base().Extents)+maxExtentCount/nameCount {
-		start, end = h.state.FindDensestRange(compactedExtentCount / nameCount)
+	if excessCount := h.countExcessExtents(); excessCount > 0 {
+		extents, _ := h.state.Content()
+		start, end = h.state.FindDensestRange(min(max(excessCount, compactedExtentCount/nameCount), compactedExtentCount))
 		for _, extent := range extents.Clip(start, end) {
 			dataBytes += extent.Length
 		}
