@@ -3,9 +3,12 @@ package test
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
 func TestStaleReaderThatCreatesSymlinkKeepsThePut(t *testing.T) {
@@ -111,4 +114,22 @@ func TestCurrentReaderThatReplacesDirectoryLeavesNoConflictCopy(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCurrentReaderLeavesNoConflictCopyAfterRestartOfMount(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: longLease})
+	reader, mount := f.startProcess(0), f.cluster.Hosts[0]
+	f.importObject("read", "object")
+	f.importObject("unread", "object")
+	reader.requireContent("read", "object")
+	for range 2 {
+		mount.Kill()
+		require.NoError(t, mount.Restart(t.Context()))
+	}
+	f.hosts[0] = f.startProcess(0)
+	for _, name := range []string{"read", "unread"} {
+		reader.writeFile(filepath.Join(reader.directory, name), "edit") // The working directory stays on the first mount.
+	}
+	f.waitForTree(tree{"read": "edit", "unread": "edit"})
 }

@@ -57,12 +57,18 @@ type processReads struct {
 	// filter is a Bloom filter of the keys that values had no room for. They count as read
 	// before every object write, which can cause a needless conflict copy but loses nothing.
 	filter *[readFilterBytes]byte
-	// isIncomplete means that the process has read files through an earlier mount, so that any key counts as in filter.
+	// isIncomplete means that an earlier mount has not logged all reads of the process, so that any key counts as in filter.
 	isIncomplete bool
+	// unloggedRecords holds the changes of values that the registry does not have yet.
+	unloggedRecords []byte
 }
 
 func (p *processReads) setValue(key, value uint64) {
-	if _, exists := p.values[key]; !exists && len(p.values) == maxExactKeyCount {
+	previous, exists := p.values[key]
+	if exists && previous == value {
+		return
+	}
+	if !exists && len(p.values) == maxExactKeyCount {
 		if p.filter == nil {
 			p.filter = new([readFilterBytes]byte)
 		}
@@ -71,7 +77,7 @@ func (p *processReads) setValue(key, value uint64) {
 		}
 		clear(p.values)
 	}
-	p.values[key] = value
+	p.values[key], p.unloggedRecords = value, appendReadRecord(p.unloggedRecords, key, value)
 }
 
 func (p *processReads) getValue(key uint64) (value uint64, exists bool) {
@@ -87,13 +93,13 @@ func (n *namedStat) getImportIndex(revision model.Revision) uint64 {
 	return n.stat.ImportIndex
 }
 
-// OpenReaderRegistry learns which processes have read files through an earlier mount on mountDirectory.
+// OpenReaderRegistry learns what the running processes have read through an earlier mount on mountDirectory.
 func (c *Client) OpenReaderRegistry(mountDirectory string) error {
 	c.reads.mutex.Lock()
 	defer c.reads.mutex.Unlock()
-	earlierReaders, err := c.reads.registry.Open(mountDirectory)
-	for _, reader := range earlierReaders {
-		c.reads.addReader(reader).isIncomplete = true
+	logsByReader, err := c.reads.registry.Open(mountDirectory)
+	for reader, log := range logsByReader {
+		c.reads.addReader(reader).replayLog(log)
 	}
 	return err
 }
@@ -106,7 +112,6 @@ func (r *readHistory) addReader(reader process.Thread) *processReads {
 	}
 	if r.readers[reader] == nil {
 		r.readers[reader] = &processReads{values: map[uint64]uint64{}}
-		r.registry.AddReader(reader)
 	}
 	return r.readers[reader]
 }
@@ -123,8 +128,10 @@ func (r *readHistory) recordRead(reader process.Thread, file *namedStat, pathKey
 	if _, exists := reads.values[pathKeys[0]]; !exists || file.stat.ImportIndex != 0 {
 		reads.setValue(pathKeys[0], file.getImportIndex(revision))
 	}
-	reads.setValue(maphash.Comparable(locationSeed, file.stat.Inode), uint64(revision))
-	reads.setValue(maphash.Comparable(locationSeed, file.location), file.getImportIndex(revision))
+	reads.setValue(makeInodeKey(file.stat.Inode), uint64(revision))
+	reads.setValue(makeLocationKey(file.location), file.getImportIndex(revision))
+	r.registry.AppendToLog(reader, reads.unloggedRecords)
+	reads.unloggedRecords = reads.unloggedRecords[:0]
 }
 
 // getLastRead describes what reader has seen of the name at location. file is ignored unless it describes that name.
@@ -135,16 +142,16 @@ func (r *readHistory) getLastRead(reader process.Thread, location model.Location
 	if reads == nil {
 		return read
 	}
-	read.ImportIndex, read.Exists = reads.getValue(maphash.Comparable(locationSeed, location))
+	read.ImportIndex, read.Exists = reads.getValue(makeLocationKey(location))
 	if importIndex, exists := reads.getValue(pathKey); exists {
 		read.Exists, read.PathImportIndex = true, &importIndex
 	}
 	if file != nil && file.location == location {
 		if !read.Exists && file.stat.FormerInode != 0 {
-			_, read.Exists = reads.getValue(maphash.Comparable(locationSeed, file.stat.FormerInode))
+			_, read.Exists = reads.getValue(makeInodeKey(file.stat.FormerInode))
 		}
 		// Revision 0 of a file without an import is an evicted key, which says nothing about the name.
-		if revision, exists := reads.getValue(maphash.Comparable(locationSeed, file.stat.Inode)); exists && (revision > 0 || file.stat.ImportRevision > 0) {
+		if revision, exists := reads.getValue(makeInodeKey(file.stat.Inode)); exists && (revision > 0 || file.stat.ImportRevision > 0) {
 			read.Exists, read.ImportIndex = true, max(read.ImportIndex, file.getImportIndex(model.Revision(revision)))
 		}
 	}
@@ -181,7 +188,7 @@ func (r *readHistory) dropEndedReaders() (hasReaders bool) {
 
 // extendPathKey returns the key of the path of name in the directory with parentKey.
 func extendPathKey(parentKey uint64, name string) uint64 {
-	return maphash.Comparable(locationSeed, [2]uint64{parentKey, maphash.String(locationSeed, name)})
+	return hashReadKey('p', parentKey, name)
 }
 
 // makeAncestorKey returns the key that records a read below the directory with pathKey.
