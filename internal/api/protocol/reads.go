@@ -63,6 +63,8 @@ type GetFileRequest struct {
 	ExtendedAttributes bool
 	// Holder, unless 0, reserves holds on the reply's chunks. The host must name them in a PinChunksRequest.
 	Holder model.LeaseEpoch
+	// IncludesEntryChanges makes the times of a directory cover every change of its entries that preceded the call.
+	IncludesEntryChanges bool
 }
 
 // Outcome says what a call did.

@@ -355,8 +355,8 @@ func (z *FileReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GetFileRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -370,6 +370,7 @@ func (z *GetFileRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Holder")
 		return
 	}
+	o = msgp.AppendBool(o, z.IncludesEntryChanges)
 	return
 }
 
@@ -422,6 +423,14 @@ func (z *GetFileRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IncludesEntryChanges, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IncludesEntryChanges")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -436,7 +445,7 @@ func (z *GetFileRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GetFileRequest) Msgsize() (s int) {
-	s = 1 + z.File.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Holder.Msgsize()
+	s = 1 + z.File.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Holder.Msgsize() + msgp.BoolSize
 	return
 }
 

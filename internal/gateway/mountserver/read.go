@@ -93,6 +93,9 @@ func (c *call) getFile(ctx context.Context, request *protocol.GetFileRequest) (*
 			result, err = namespace.FindFile(ctx, c.term.leader, query)
 		}
 	}
+	if err == nil && request.IncludesEntryChanges && result.Reply.Snapshot.Stat.Kind == model.KindDirectory {
+		err = c.applyEntryChanges(ctx, &result.Reply)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -61,7 +61,9 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 	stat, err := target.stat, error(nil)
 	switch {
 	case stat.Kind == model.KindDirectory:
-		stat, err = fs.getDirectoryStat(&target)
+		if stat, err = fs.getDirectoryStat(&target); err == nil && getThread(&input.InHeader).PeekCall().MayBeStat() {
+			fs.refreshEntryChangeTime(input.NodeId)
+		}
 	case recordSizeProbe(&input.InHeader):
 	case target.handle != nil:
 		handle := fs.selectHandle(input, &target)

@@ -31,6 +31,7 @@ const maxBackgroundCount = 1024
 
 type fileSystem struct {
 	fuse.RawFileSystem
+	aliases      aliasTable
 	client       *client.Client
 	device       *fusedev.Device
 	errorLogging rate.Sometimes

@@ -90,6 +90,7 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.O
 	if code := fs.checkSquashedAccess(&input.InHeader, input.NodeId, fuse.R_OK); !code.Ok() {
 		return code
 	}
+	fs.device.InvalidateAttributes(input.NodeId) // The first fstat must get current times.
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	fs.descriptionCount++
@@ -138,6 +139,9 @@ func (fs *fileSystem) readPage(id uint64, opened *listing) (page *protocol.ReadD
 			request.Limit = trimmedPageLength
 		}
 		page, err = fs.client.ReadDirectory(request)
+		for index := 0; err == nil && index < len(page.Entries); index++ {
+			fs.aliases.recordName(model.Location{Directory: last.Directory, Name: page.Entries[index].Name}, page.Entries[index].Inode)
+		}
 		return err
 	})
 	if errors.Is(err, errPruned) {

@@ -47,9 +47,20 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 			Thread: thread, User: model.MakeUser(header.Uid), NeedsContent: isRetry, IsRevalidation: known != nil, Cached: cached,
 			MayCreate: mayCreate && !fs.client.IsReadOnly(),
 		})
+		if plain, isFound := fs.findPlainName(location, err); isFound {
+			location = plain
+			stat, content, err = fs.client.LookupContent(location, isRetry)
+		}
 		return err
 	})
+	if err == nil {
+		fs.aliases.recordName(location, stat.Inode)
+	}
+	var entryChangeTime int64
 	if stat.Kind == model.KindDirectory {
+		if isInStatOf(thread, name) {
+			entryChangeTime = fs.client.FetchEntryChangeTime(model.FileRef{Location: location, Inode: stat.Inode})
+		}
 		fs.followReplacedDirectory(location, &stat)
 		fs.pruneMovedDirectory(location, stat.Inode)
 	}
@@ -83,6 +94,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	selected := fs.selectNode(location, &stat, thread, isRetry)
 	selected.fallback, selected.lookupThread, selected.lookupTime = content, thread, clock.Now()
 	selected.prepared, selected.isLookupForOpen = prepared, isForOpen
+	fs.recordEntryChange(selected.id, entryChangeTime)
 	fs.fillEntry(out, selected, thread)
 	return fuse.OK
 }

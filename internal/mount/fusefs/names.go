@@ -116,18 +116,27 @@ func (fs *fileSystem) removeName(header *fuse.InHeader, name string, isDirectory
 		return code
 	}
 	location := fs.makeLocation(header.NodeId, name)
+	err := fs.removeLocation(header, location, isDirectory)
+	if plain, isFound := fs.findPlainName(location, err); isFound {
+		err = fs.removeLocation(header, plain, isDirectory)
+	}
+	return fs.convertError(err)
+}
+
+func (fs *fileSystem) removeLocation(header *fuse.InHeader, location model.Location, isDirectory bool) error {
 	fs.mutex.Lock()
 	defer fs.beginDirectoryChange(fs.entries[location])()
 	fs.mutex.Unlock()
 	changeTime, err := fs.client.RemoveEntry(getThread(header), &protocol.RemoveRequest{Location: location, IsDirectory: isDirectory, User: model.MakeUser(header.Uid)})
 	if err != nil {
-		return fs.convertError(err)
+		return err
 	}
+	fs.aliases.recordVacatedName(location)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	delete(fs.entries, location)
 	fs.recordEntryChange(header.NodeId, changeTime)
-	return fuse.OK
+	return nil
 }
 
 func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName, targetName string) fuse.Status {
@@ -139,7 +148,12 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 		return code
 	}
 	return fs.convertError(fs.runAtName(input.Newdir, targetName, header, func(target model.Location) error {
-		return fs.renameEntry(input, fs.makeLocation(input.NodeId, sourceName), target)
+		source := fs.makeLocation(input.NodeId, sourceName)
+		err := fs.renameEntry(input, source, target)
+		if plain, isFound := fs.findPlainName(source, err); isFound {
+			return fs.renameEntry(input, plain, target)
+		}
+		return err
 	}))
 }
 
@@ -162,6 +176,7 @@ func (fs *fileSystem) renameEntry(input *fuse.RenameIn, source, target model.Loc
 	if delete(fs.entries, target); moved != nil && moved.lookupCount > 0 {
 		fs.setEntry(target, moved)
 	}
+	fs.aliases.recordVacatedName(source)
 	fs.recordEntryChange(input.NodeId, changeTime)
 	fs.recordEntryChange(input.Newdir, changeTime)
 	return nil

@@ -132,6 +132,27 @@ func (c Call) ParsePath() (path PathArgument, hasPath bool) {
 	return path, false
 }
 
+// MayBeStat reports whether c is unknown, or stat or fstat in any of their forms.
+func (c Call) MayBeStat() bool {
+	switch c.getNativeNumber() {
+	case legacyStat, legacyLstat, unix.SYS_FSTAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX:
+		return true
+	}
+	return c == Call{}
+}
+
+// ReadStatPath returns the path of the stat for whose lookup t waits, or "" for any other or an unknown call.
+func (t Thread) ReadStatPath() string {
+	call := t.PeekCall()
+	if call == (Call{}) && t != 0 && mayTrace {
+		call, _ = t.awaitCall()
+	}
+	if path, hasPath := call.ParsePath(); hasPath && call.MayBeStat() {
+		return t.ReadPath(path)
+	}
+	return ""
+}
+
 // ParseRename returns the arguments of rename, renameat and renameat2.
 func (c Call) ParseRename() (source, target PathArgument, isRename bool) {
 	if c[0] == legacyRename && runtime.GOARCH == "amd64" {

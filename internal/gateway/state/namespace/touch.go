@@ -83,16 +83,24 @@ func applyTouch(txn *statemachine.Txn, touch *Touch) {
 	if entry == nil {
 		return
 	}
-	if touch.Time > cmp.Or(entry.TouchTime, entry.Stat.ChangeTime) {
-		modifyTime := max(touch.Time, entry.Stat.ChangeTime+1)
-		entry.TouchTime, entry.Stat.Attributes.ModifyTime, entry.Stat.ChangeTime = touch.Time, modifyTime, modifyTime
+	if entry.ApplyTouchTime(touch.Time) {
 		PutEntry(txn, entry)
-		txn.Emit(DirectoryChanged{Inode: entry.Stat.Inode, ModifyTime: modifyTime})
+		txn.Emit(DirectoryChanged{Inode: entry.Stat.Inode, ModifyTime: entry.Stat.ChangeTime})
 	}
 	if entry.Stat.Inode != model.RootDirectory {
 		parent := LoadParent(txn, entry)
 		recordDescendant(txn, parent, measureSuffix(parent, entry)-suffixBoundStep+touch.SuffixBound)
 	}
+}
+
+// ApplyTouchTime advances the times of the directory e, unless they already cover touchTime, and reports whether it did.
+func (e *Entry) ApplyTouchTime(touchTime int64) bool {
+	if touchTime <= cmp.Or(e.TouchTime, e.Stat.ChangeTime) {
+		return false
+	}
+	modifyTime := max(touchTime, e.Stat.ChangeTime+1)
+	e.TouchTime, e.Stat.Attributes.ModifyTime, e.Stat.ChangeTime = touchTime, modifyTime, modifyTime
+	return true
 }
 
 func confirmTouch(txn *statemachine.Txn, touch *Touch) {

@@ -1,0 +1,26 @@
+package test
+
+import "testing"
+
+func TestDirectoryTimesShowAnotherHostsChangeAtOnceAndThenStay(t *testing.T) {
+	skipUnlessRoot(t)
+	f := useSharedCluster(t)
+	f.hosts[0].runScript("export other=" + f.hosts[1].directory + "; " + formatPython(`
+def get_times(directory):
+    status = os.stat(directory)
+    return status.st_mtime_ns, status.st_ctime_ns
+def get_times_after_open(directory):
+    return get_times(os.open(directory, os.O_RDONLY))
+times_by_name = {}
+for index, read_times in enumerate([get_times, get_times_after_open] * 4):
+    name = str(index)
+    os.mkdir(name)
+    times_by_name[name] = read_times(name)
+    for entry in "abc":
+        os.symlink("target", os.path.join(os.environ["other"], name, entry))
+        previous, times_by_name[name] = times_by_name[name], read_times(name)
+        assert times_by_name[name] > previous, f"{read_times.__name__} shows no change for {name}/{entry}"
+time.sleep(3)
+for name, expected in times_by_name.items():
+    assert get_times(name) == expected, f"the times of {name} changed without a change of its entries"`))
+}
