@@ -107,6 +107,9 @@ func (fs *fileSystem) findSuccessor(lost *node, creator *fuse.InHeader) (locatio
 	}
 	err = fs.runAtName(fs.getNodeID(lost.location.Directory), lost.location.Name, creator, func(current model.Location) (err error) {
 		if location = current; creator != nil {
+			if err := fs.checkReplacedAncestors(lost.id, creator); err != nil {
+				return err
+			}
 			request := &protocol.CreateRequest{Location: location, Kind: model.KindDirectory, Attributes: lost.stat.Attributes}
 			if stat, err = fs.client.CreateEntry(getThread(creator), request); !status.Is(err, status.AlreadyExists) {
 				return err
@@ -115,6 +118,9 @@ func (fs *fileSystem) findSuccessor(lost *node, creator *fuse.InHeader) (locatio
 		stat, err = fs.client.LookupName(location)
 		return err
 	})
+	if err == nil {
+		err = fs.checkReplacedAncestors(lost.id, nil)
+	}
 	return location, stat, err
 }
 
@@ -125,6 +131,7 @@ func (fs *fileSystem) replaceDirectory(lost *node, location model.Location, stat
 	if target == nil || target.stat.Inode != lost.stat.Inode {
 		return
 	}
+	fs.recordReplacedAncestor(target)
 	target.stat = *stat
 	fs.bindNode(target)
 	fs.setEntry(location, target)

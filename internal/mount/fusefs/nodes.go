@@ -82,6 +82,8 @@ type node struct {
 	entryChangeTime int64
 	// boundDirectories lists the directories that directoryBindings maps to the node, oldest first.
 	boundDirectories []model.InodeID
+	// replacedAncestors is empty unless the node is a pruned directory.
+	replacedAncestors []replacedAncestor
 }
 
 // getRef prefers the location of the handle, which follows other hosts' renames.
