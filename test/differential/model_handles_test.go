@@ -32,6 +32,8 @@ type revision struct {
 	isUnordered bool
 	// replacesTruncation means that the content was made from a revision before the previous one.
 	replacesTruncation bool
+	// hasHiddenWrites means that another process on the host opened the file for reading before the save.
+	hasHiddenWrites bool
 	// isMapped means that the kernel has written whole pages.
 	isMapped bool
 	// mayBeLocked and mayBeUnlocked are both true if the rules do not say whether a lock holder wrote.
@@ -91,6 +93,8 @@ func (h *handle) isOverwriting() bool {
 }
 
 func (h *handle) isRewriting() bool { return h.isOverwriting() || h.base > 0 && h.isUnordered }
+
+func (h *handle) belongsTo(p *process) bool { return h.opener == p || slices.Contains(h.writers, p) }
 
 func (h *handle) isStale() bool {
 	return h.base < len(h.file.revisions)-1 || h.isUnknown || h.isLagging || h.conflictCopy != nil

@@ -111,6 +111,7 @@ func (m *model) applyOperation(o operation) prediction {
 	case "reopen":
 		m.rejectIf(h.file.remover != nil) // A removed file has no newest revision.
 		m.caller.descriptors[o.NewID] = m.openHandle(h.file, unix.O_RDONLY)
+		m.recordHiddenWrites(h.file)
 	case "dup":
 		m.caller.descriptors[o.NewID] = h
 	case "close":
@@ -169,12 +170,23 @@ func (m *model) openPath(o operation) (errno string) {
 	}
 	h := m.openHandle(m.files[o.Path], o.Flags)
 	m.caller.descriptors[o.NewID], h.isCreator, h.expectsEmpty = h, isNew, isNew
+	if !h.isWritable() {
+		m.recordHiddenWrites(h.file)
+	}
 	if o.Flags&unix.O_TRUNC != 0 {
 		m.resizeHandle(h, 0)
 		m.recordUse(h)
 		h.writers = nil // O_TRUNC is not a write.
 	}
 	return ""
+}
+
+// recordHiddenWrites follows a read-only open of f.
+func (m *model) recordHiddenWrites(f *file) {
+	for _, h := range f.handles {
+		isHidden := h.written != 0 && h.conflictCopy == nil && h.base > 0 && (h.getBaseContent() != "" || h.isUnordered)
+		h.hasHiddenWrites = h.hasHiddenWrites || isHidden && h.opener.host == m.caller.host && !h.belongsTo(m.caller)
+	}
 }
 
 func (m *model) applyToPath(o operation) prediction {
@@ -242,6 +254,7 @@ func (m *model) removePath(path string) {
 		removed.remover = m.caller
 		m.rejectIf(slices.ContainsFunc(removed.handles, func(h *handle) bool { return h.isRotated && h.isAppending })) // Do these appends precede the removal?
 		for _, h := range removed.handles {                                                                            // A save need not reach another host before the removal.
+			h.isRotated = h.isRotated || h.hasHiddenWrites && !h.belongsTo(m.caller)
 			h.isUnknown = h.isUnknown || h.isLagging && h.isRemovedByOtherHost()
 		}
 		delete(m.files, path)

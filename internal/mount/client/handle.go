@@ -123,6 +123,8 @@ type Handle struct {
 	awaitsRead bool
 	// killedCloser made the latest close while the file was locked, or is 0 if that process was not killed.
 	killedCloser process.Thread
+	// hasHiddenWrites means that another process has opened the file for reading, and could not see the unsaved writes.
+	hasHiddenWrites bool
 	// hasMappedStores means that the unsaved changes include stores to a shared mapping.
 	hasMappedStores bool
 	// rewriteDeadline, on clock.Now, postpones the save of O_APPEND writes that follow a truncation under a lock. Otherwise it is 0.

@@ -196,6 +196,7 @@ func (c *Client) RemoveEntry(thread process.Thread, request *protocol.RemoveRequ
 		}
 	}
 	c.describeRotation(request)
+	c.keepHiddenWrites(thread, request.Location)
 	c.followAppendsAt(request.Location)
 	reply, err := c.sendRemoval(thread, request)
 	if err != nil {
@@ -225,6 +226,9 @@ func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequ
 		return 0, err
 	}
 	request.EarlierImport = c.sightings.findEarlierImport(request.Source, request.Target)
+	if request.Source != request.Target {
+		c.keepHiddenWrites(thread, request.Target)
+	}
 	c.followAppendsAt(request.Target)
 	reply, err := mutateAs(c, thread, mountrpc.Rename, request, &request.ID)
 	if err != nil {

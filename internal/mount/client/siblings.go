@@ -105,6 +105,9 @@ func (h *Handle) joinWriters(ctx context.Context, options OpenOptions) error {
 	}
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
+	if !options.Write {
+		h.recordHiddenWrites()
+	}
 	if options.Truncate {
 		h.state.Resize(0, time.Now().UnixNano())
 		h.watchRewriter(h.opener)

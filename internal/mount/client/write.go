@@ -272,7 +272,7 @@ func (h *Handle) forgetWriters() {
 		h.appendTimer.Stop()
 	}
 	h.appendTimer, h.writers, h.isStreaming, h.hasMappedStores = nil, nil, false, false
-	h.rewriteDeadline, h.unlockedRun = 0, unlockedRun{}
+	h.rewriteDeadline, h.unlockedRun, h.hasHiddenWrites = 0, unlockedRun{}, false
 	h.saveCount++
 }
 

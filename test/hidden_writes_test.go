@@ -1,0 +1,39 @@
+package test
+
+import "testing"
+
+func TestWritesThatAReaderCouldNotSeeSurviveTheRemoval(t *testing.T) {
+	for name, variant := range map[string]struct {
+		script   string
+		expected tree
+	}{
+		"rotated":  {"mv log old; cp old archive; rm old", tree{"archive": "start ", "old.conflict": "start payment"}},
+		"copied":   {"cp log archive; rm log", tree{"archive": "start ", "log.conflict": "start payment"}},
+		"replaced": {"sed -i s/start/begin/ log", tree{"log": "begin ", "log.conflict": "start payment"}},
+		"unread":   {"rm log; touch archive", tree{"archive": ""}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.runPython(`
+import subprocess
+def write_log():
+    log = os.open(local + "log", os.O_WRONLY | os.O_CREAT)
+    os.write(log, b"start ")
+    os.fsync(log)
+    os.write(log, b"payment")
+    os.write(ready_pipe[1], b".")
+    os.read(resume_pipe[0], 1)
+    os.close(log)
+
+ready_pipe, resume_pipe = os.pipe(), os.pipe()
+logger = start_process(write_log)
+os.read(ready_pipe[0], 1)
+try:
+    subprocess.run(["sh", "-ec", "` + variant.script + `"], cwd=local, check=True)
+finally:
+    os.write(resume_pipe[1], b".")
+join_processes([logger])`)
+			f.waitForTree(variant.expected)
+		})
+	}
+}
