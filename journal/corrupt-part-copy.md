@@ -1,6 +1,6 @@
 # SeaweedFS corrupted large encrypted files
 
-- **Case:** clients/16. **Found by** the second independent test of clients.
+- **Cases:** clients/16, upgrade/03. **Found by** the second independent test of clients, and that of upgrades.
 - **Symptom:** a rename of 80 MiB gave other bytes, and an append made a file unreadable on both sides.
 - **Cause:** its UploadPartCopy from an SSE-S3 object gives wrong bytes, and the gateway trusted it.
 - **Fix:** the probe copies an encrypted part and reads it back. If that fails, encrypted files are downloaded and uploaded.

@@ -39,6 +39,9 @@ type DeleteResult struct {
 // current object is absent or has another ETag.
 func (c *Client) Delete(ctx context.Context, key string, condition Condition) (model.VersionID, error) {
 	capabilities, err := c.GetCapabilities()
+	if err == nil && c.isMarkerKey(key) {
+		err = c.CheckMarkerDelete()
+	}
 	if err != nil {
 		return "", err
 	}
@@ -136,7 +139,8 @@ func (c *Client) DeleteObjects(ctx context.Context, deletions []Deletion, issued
 	var singleIndexes []int
 	batchResults := make(map[string]*DeleteResult, len(deletions))
 	for index, deletion := range deletions {
-		if key := c.config.Prefix + deletion.Key; capabilities.ConditionalBatchDelete && isXMLSafe(key) {
+		isRefused := c.isMarkerKey(deletion.Key) && !capabilities.DeletesMarkers || c.checkLiteralKey(deleteObject, deletion.Key) != nil
+		if key := c.config.Prefix + deletion.Key; capabilities.ConditionalBatchDelete && isXMLSafe(key) && !isRefused {
 			batch = append(batch, Deletion{key, deletion.ETag})
 			batchResults[key] = &results[index]
 		} else {

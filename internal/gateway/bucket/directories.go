@@ -13,25 +13,48 @@ import (
 
 // This file makes a store without Capabilities.FlatKeys answer as a flat one would.
 
-const prefixCheckConcurrency = 16
+const (
+	prefixCheckConcurrency = 16
+	// directoryETag is the ETag of SeaweedFS's own directories.
+	directoryETag = `""`
+)
 
-// findFirstKey returns the first current key with prefix, if there is one.
-func (c *Client) findFirstKey(ctx context.Context, prefix string) (key string, isFound bool, err error) {
+func (c *Client) isMarkerKey(key string) bool { return strings.HasSuffix(c.config.Prefix+key, "/") }
+
+// findFirstObject returns the first item that ListObjectsV2 has for prefix, or nil.
+func (c *Client) findFirstObject(ctx context.Context, prefix string) (*Version, error) {
 	for query := (ListRequest{Prefix: prefix, Limit: 1}); ; {
 		page, err := c.listObjects(ctx, query)
 		switch {
 		case err != nil:
-			return "", false, err
+			return nil, err
 		case len(page.Versions) > 0:
-			return page.Versions[0].Key, true, nil
+			return &page.Versions[0], nil
 		case !page.IsTruncated:
-			return "", false, nil
+			return nil, nil
 		}
 		query.ContinuationToken = page.NextContinuationToken
 	}
 }
 
-// rejectDirectory returns status.NotFound if object is one of the store's own directories.
+// hasObjects reports whether a current object has prefix.
+func (c *Client) hasObjects(ctx context.Context, prefix string) (bool, error) {
+	first, err := c.findFirstObject(ctx, prefix)
+	if err != nil || c.hasOrderedListings() || first != nil && c.isMarkerKey(first.Key) {
+		return first != nil, err
+	}
+	isFound := false
+	err = c.scanItems(ctx, VersionsRequest{Prefix: prefix}, func(item *listedItem) error {
+		if isFound = item.isCurrent(); isFound {
+			return errScanDone
+		}
+		return nil
+	})
+	return isFound, ignoreScanDone(err)
+}
+
+// rejectDirectory returns status.NotFound if object is one of the store's own directories. It gives a
+// directory marker the ETag that listings and writes report, which on MinIO with encryption is not that of HEAD.
 func (c *Client) rejectDirectory(ctx context.Context, object *Object) error {
 	if object.Size > 0 || object.Version != NullVersion {
 		return nil
@@ -39,40 +62,71 @@ func (c *Client) rejectDirectory(ctx context.Context, object *Object) error {
 	if capabilities, _ := c.GetCapabilities(); capabilities.FlatKeys {
 		return nil
 	}
-	key, isFound, err := c.findFirstKey(ctx, object.Key)
-	if err == nil && (!isFound || key != object.Key) {
+	first, err := c.findFirstObject(ctx, object.Key)
+	if err == nil && (first == nil || first.Key != object.Key || object.ETag == directoryETag) {
 		return status.Errorf(status.NotFound, "%q is a directory of the store and not an object", object.Key)
+	}
+	if err == nil && c.isMarkerKey(object.Key) && c.hasOrderedListings() {
+		object.ETag = first.ETag
 	}
 	return err
 }
 
-// isBlockedByDirectory reports whether key is an absent directory marker for which If-None-Match
-// fails only because the store has a directory of its own there.
-func (c *Client) isBlockedByDirectory(ctx context.Context, key string, condition Condition) bool {
-	if capabilities, _ := c.GetCapabilities(); capabilities.FlatKeys || condition.Unconditional || condition.ETag != "" || !strings.HasSuffix(key, "/") {
-		return false
+// sendWrite sends request under condition. A store with directories compares conditions with the ETag of its HEAD response,
+// also where rejectDirectory corrects that response. There a refused write is repeated, on condition of that ETag.
+func (c *Client) sendWrite(ctx context.Context, request *request, condition Condition) (*response, error) {
+	repetition := *request
+	repetition.headers = slices.Clone(request.headers)
+	request.addCondition(condition)
+	response, writeErr := c.store.send(ctx, request)
+	key := request.subject
+	if capabilities, _ := c.GetCapabilities(); capabilities.FlatKeys || !status.Is(writeErr, status.Stale) || condition.Unconditional {
+		return response, writeErr
 	}
-	_, err := c.Head(ctx, key, "")
-	return status.Is(err, status.NotFound)
+	head, err := c.store.send(ctx, c.newRequest(headObject, key))
+	if err != nil {
+		return nil, writeErr
+	}
+	current, headETag := decodeObject(key, head.header), head.header.Get("Etag")
+	if err = c.rejectDirectory(ctx, current); status.Is(err, status.NotFound) {
+		current.ETag, headETag, err = "", directoryETag, nil
+	}
+	if err != nil || current.ETag != condition.ETag || headETag == condition.ETag {
+		return nil, writeErr
+	}
+	condition.ETag = headETag
+	repetition.addCondition(condition)
+	return c.store.send(ctx, &repetition)
 }
 
-// listWithoutDirectories corrects two effects: starting after "d" skips "d/", and a directory stays a
-// common prefix after its last key is deleted.
-func (c *Client) listWithoutDirectories(ctx context.Context, query ListRequest) (*Page, error) {
+// listAfter corrects that starting after "d" skips "d/".
+func (c *Client) listAfter(ctx context.Context, query ListRequest) (*Page, error) {
 	startAfter := query.StartAfter
 	if last, width := utf8.DecodeLastRuneInString(startAfter); width > 0 && last > 0 && last != '/' {
 		query.StartAfter = startAfter[:len(startAfter)-width] + string([]rune{last - 1, utf8.MaxRune})
 	}
 	page, err := c.listObjects(ctx, query)
+	if err == nil {
+		page.Versions = slices.DeleteFunc(page.Versions, func(version Version) bool { return startAfter != "" && version.Key == startAfter })
+	}
+	return page, err
+}
+
+// listWithoutDirectories corrects that a directory stays a common prefix after its last key is deleted.
+func (c *Client) listWithoutDirectories(ctx context.Context, query ListRequest) (*Page, error) {
+	listPage := c.listAfter
+	if !c.hasOrderedListings() {
+		listPage = c.listObjectsInOrder
+	}
+	page, err := listPage(ctx, query)
 	if err != nil {
 		return nil, err
 	}
-	page.Versions = slices.DeleteFunc(page.Versions, func(version Version) bool { return startAfter != "" && version.Key == startAfter })
 	var group errgroup.Group
 	group.SetLimit(prefixCheckConcurrency)
 	for index, prefix := range page.Prefixes {
 		group.Go(func() error {
-			_, isFound, err := c.findFirstKey(ctx, prefix)
+			isFound, err := c.hasObjects(ctx, prefix)
 			if !isFound {
 				page.Prefixes[index] = ""
 			}

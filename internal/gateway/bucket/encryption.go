@@ -1,15 +1,10 @@
 package bucket
 
 import (
-	"bytes"
-	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
-
-	"duplexfs.dev/duplexfs/internal/api/model"
-	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 const (
@@ -78,49 +73,4 @@ func (c *Client) ShareEncryption(own, replaced *Metadata) {
 		}
 	}
 	target.Headers = headers
-}
-
-// CanCopyParts reports whether UploadPartCopy from source gives the right bytes in an upload with metadata.
-func (c *Client) CanCopyParts(ctx context.Context, source *model.ObjectRef, metadata *Metadata) (bool, error) {
-	if capabilities, _ := c.GetCapabilities(); capabilities.CopiesEncryptedParts {
-		return true, nil
-	}
-	if metadata.IsEncrypted() || c.config.Encryption.Method != "" {
-		return false, nil
-	}
-	object, err := c.Head(ctx, source.Key, source.Version)
-	if status.Is(err, status.NotFound) {
-		return false, nil // the read reports the loss
-	}
-	return err == nil && object.Refusal == nil && !object.Metadata.IsEncrypted(), err
-}
-
-// copiesEncryptedParts is also true of a store that refuses the encryption that the test asks for.
-func (p *prober) copiesEncryptedParts(ctx context.Context) (bool, error) {
-	metadata := &Metadata{Headers: map[string]string{encryptionHeader: "AES256"}}
-	source, err := p.replaceObject(ctx, metadata)
-	if isRefused(err) || status.Is(err, status.Unsupported) {
-		return true, nil
-	} else if err != nil {
-		return false, err
-	}
-	_, expected, err := p.client.Get(ctx, p.key, source.Version)
-	if err != nil {
-		return false, err
-	}
-	upload, err := p.client.CreateUpload(ctx, p.key, metadata)
-	if err != nil {
-		return false, err
-	}
-	var written model.ObjectRef
-	part, err := upload.CopyPart(ctx, 1, &source, 0, source.Size)
-	if err == nil {
-		written, err = upload.Complete(ctx, []Part{part}, Condition{ETag: source.ETag})
-	}
-	if err != nil {
-		_ = upload.Abort(ctx) // the bucket's lifecycle rule removes what is left
-		return false, err
-	}
-	_, actual, err := p.client.Get(ctx, p.key, written.Version)
-	return err == nil && bytes.Equal(expected, actual), nil // a corrupt version can fail every read
 }

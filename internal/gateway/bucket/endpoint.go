@@ -101,10 +101,14 @@ func (e *endpoint) sendForXML(ctx context.Context, request *request, result any)
 	if err != nil {
 		return nil, err
 	}
+	return response, decodeXML(request, response, result)
+}
+
+func decodeXML(request *request, response *response, result any) error {
 	if err := xml.Unmarshal(response.body, result); err != nil {
-		return nil, newTransportError(request, true, fmt.Errorf("decode the response: %w", err))
+		return newTransportError(request, true, fmt.Errorf("decode the response: %w", err))
 	}
-	return response, nil
+	return nil
 }
 
 func (e *endpoint) sendOnce(ctx context.Context, request *request, timeout time.Duration) (*response, error) {

@@ -39,7 +39,7 @@ func TestDeleteWithoutStoreConditionKeepsRacingPut(t *testing.T) {
 	client, err := bucket.Open(t.Context(), config)
 	require.NoError(t, err)
 	defer client.Close()
-	client.SetCapabilities(bucket.Capabilities{})
+	client.SetCapabilities(bucket.Capabilities{OrderedListings: true, UntaggedKeyMarkers: true})
 
 	results, err := client.DeleteObjects(t.Context(), []bucket.Deletion{{Key: "d/a", ETag: base.ETag}}, 0)
 	require.NoError(t, err)

@@ -8,7 +8,10 @@ import (
 	"strconv"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
+
+const maxPageLength = 1000
 
 // ListRequest asks for one page of current objects.
 type ListRequest struct {
@@ -39,6 +42,8 @@ type Version struct {
 	IsDeleteMarker bool
 }
 
+func (v *Version) isCurrent() bool { return v.IsLatest && !v.IsDeleteMarker }
+
 // Page is one page of a listing. It can be empty although IsTruncated is set.
 type Page struct {
 	// Versions is in byte order of the keys, and newest first within a key.
@@ -49,6 +54,14 @@ type Page struct {
 	NextContinuationToken string
 	NextKeyMarker         string
 	NextVersionMarker     model.VersionID
+
+	hadCacheTag bool
+}
+
+// hasOrderedListings is true before the probe.
+func (c *Client) hasOrderedListings() bool {
+	capabilities := c.capabilities.Load()
+	return capabilities == nil || capabilities.OrderedListings
 }
 
 // List calls ListObjectsV2.
@@ -63,8 +76,8 @@ func (c *Client) listObjects(ctx context.Context, query ListRequest) (*Page, err
 	request := c.newListRequest(listObjects, query.Prefix, query.Delimiter, query.Limit)
 	request.addQuery("list-type", "2")
 	request.addQuery("continuation-token", query.ContinuationToken)
-	if query.StartAfter != "" {
-		request.addQuery("start-after", c.config.Prefix+query.StartAfter)
+	if query.StartAfter != "" && query.ContinuationToken == "" {
+		return c.fetchPageAfter(ctx, request, "start-after", query.StartAfter)
 	}
 	return c.fetchPage(ctx, request)
 }
@@ -72,7 +85,14 @@ func (c *Client) listObjects(ctx context.Context, query ListRequest) (*Page, err
 // ListVersions calls ListObjectVersions. A page can end inside a key, except the empty one, which is the
 // marker of Config.Prefix: as a KeyMarker it would restart the listing.
 func (c *Client) ListVersions(ctx context.Context, query VersionsRequest) (*Page, error) {
+	isProbed := c.capabilities.Load() != nil
+	if !c.hasOrderedListings() {
+		return c.listVersionsInOrder(ctx, query)
+	}
 	first, err := c.listVersions(ctx, query, query.KeyMarker != "" || query.VersionMarker != "")
+	if err == nil && !isProbed && (first.IsTruncated || slices.ContainsFunc(first.Versions, func(version Version) bool { return version.Version == NullVersion })) {
+		return nil, status.Errorf(status.Unavailable, "the listing of %q cannot be trusted before bucket %q is probed", query.Prefix, c.config.Bucket)
+	}
 	if err != nil || !first.IsTruncated || first.NextKeyMarker != "" {
 		return first, err
 	}
@@ -87,12 +107,12 @@ func (c *Client) ListVersions(ctx context.Context, query VersionsRequest) (*Page
 func (c *Client) listVersions(ctx context.Context, query VersionsRequest, hasMarker bool) (*Page, error) {
 	request := c.newListRequest(listObjectVersions, query.Prefix, query.Delimiter, query.Limit)
 	request.addSubresource("versions")
-	if hasMarker {
-		request.addQuery("key-marker", c.config.Prefix+query.KeyMarker)
-		request.addQuery("version-id-marker", string(query.VersionMarker))
+	if !hasMarker {
+		return c.fetchPage(ctx, request)
 	}
-	page, err := c.fetchPage(ctx, request)
-	if err == nil && hasMarker && page.IsTruncated && page.NextKeyMarker == query.KeyMarker && page.NextVersionMarker == query.VersionMarker {
+	request.addQuery("version-id-marker", string(query.VersionMarker))
+	page, err := c.fetchPageAfter(ctx, request, "key-marker", query.KeyMarker)
+	if err == nil && page.IsTruncated && page.NextKeyMarker == query.KeyMarker && page.NextVersionMarker == query.VersionMarker {
 		return nil, newTransportError(request, true, errors.New("truncated page has the marker of its request"))
 	}
 	return page, err
@@ -100,8 +120,21 @@ func (c *Client) listVersions(ctx context.Context, query VersionsRequest, hasMar
 
 // ScanHistory visits the versions and delete markers of key, newest first, until visit returns false.
 func (c *Client) ScanHistory(ctx context.Context, key string, visit func(*Version) bool) error {
+	if c.hasOrderedListings() {
+		return c.scanHistoryUnder(ctx, key, key, visit)
+	}
+	return ignoreScanDone(c.scanKey(ctx, key, func(item *listedItem) error {
+		if !visit(&item.Version) {
+			return errScanDone
+		}
+		return nil
+	}))
+}
+
+// scanHistoryUnder is ScanHistory for a key that is the first in the listing of prefix.
+func (c *Client) scanHistoryUnder(ctx context.Context, prefix, key string, visit func(*Version) bool) error {
 	// The first page is small because it also holds the keys that have key as a prefix.
-	query := VersionsRequest{Prefix: key, Limit: 16}
+	query := VersionsRequest{Prefix: prefix, Limit: 16}
 	for {
 		page, err := c.listVersions(ctx, query, query.KeyMarker != "" || query.VersionMarker != "")
 		if err != nil {
@@ -119,7 +152,7 @@ func (c *Client) ScanHistory(ctx context.Context, key string, visit func(*Versio
 		if !page.IsTruncated {
 			return nil
 		}
-		query = VersionsRequest{Prefix: key, KeyMarker: page.NextKeyMarker, VersionMarker: page.NextVersionMarker, Limit: min(8*query.Limit, 1000)}
+		query = VersionsRequest{Prefix: prefix, KeyMarker: page.NextKeyMarker, VersionMarker: page.NextVersionMarker, Limit: min(8*query.Limit, maxPageLength)}
 	}
 }
 
@@ -146,6 +179,7 @@ func (c *Client) fetchPage(ctx context.Context, request *request) (*Page, error)
 	if err != nil {
 		return nil, newTransportError(request, true, fmt.Errorf("decode the listing: %w", err))
 	}
+	page.removeCacheTag()
 	slices.Sort(page.Prefixes) // a store with directories sorts them without their slash
 	return page, nil
 }

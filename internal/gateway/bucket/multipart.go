@@ -117,10 +117,12 @@ func (u *MultipartUpload) Complete(ctx context.Context, parts []Part, condition 
 	request := u.newRequest(completeUpload)
 	request.body = [][]byte{body}
 	request.addHeader("content-type", "application/xml")
-	request.addCondition(condition)
 	request.extraTimeout = time.Duration(len(parts)) * completionTimeoutPerPart
 	var result struct{ ETag string }
-	response, err := u.client.store.sendForXML(ctx, request, &result)
+	response, err := u.client.sendWrite(ctx, request, condition)
+	if err == nil {
+		err = decodeXML(request, response, &result)
+	}
 	if err != nil {
 		return model.ObjectRef{}, err
 	}

@@ -3,6 +3,7 @@ package bucket
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -22,12 +23,41 @@ func isOverwritable(source *model.ObjectRef) bool {
 	return (source.Version == "" || source.Version == NullVersion) && source.ETag != ""
 }
 
+// readOverwritable sends the read of source, and returns status.DataLoss if its version id now names other bytes.
+// SeaweedFS compares If-Match with the current version, so a refusal is checked against the ETag of the version itself.
+func (c *Client) readOverwritable(ctx context.Context, read *request, source *model.ObjectRef) error {
+	conditional := *read
+	conditional.headers = append(slices.Clone(read.headers), field{"if-match", source.ETag})
+	if _, err := c.store.send(ctx, &conditional); !status.Is(err, status.Stale) {
+		return err
+	}
+	overwritten := status.Errorf(status.DataLoss, "the unversioned object %q was overwritten", source.Key)
+	if isLost, err := c.isOverwritten(ctx, source); isLost {
+		return overwritten
+	} else if err != nil {
+		return err
+	}
+	response, err := c.store.send(ctx, read)
+	if err == nil && decodeObject(source.Key, response.header).ETag != source.ETag {
+		return overwritten
+	}
+	return err
+}
+
+func (c *Client) isOverwritten(ctx context.Context, source *model.ObjectRef) (bool, error) {
+	object, err := c.Head(ctx, source.Key, source.Version)
+	if status.Is(err, status.NotFound) {
+		return true, nil
+	}
+	return err == nil && object.ETag != source.ETag, err
+}
+
 // classifyCopyError returns status.DataLoss if the failed condition of a copy was that on source, and otherwise copyErr.
 func (c *Client) classifyCopyError(ctx context.Context, source *model.ObjectRef, copyErr error) error {
 	if !status.Is(copyErr, status.Stale) || !isOverwritable(source) {
 		return copyErr
 	}
-	if object, err := c.Head(ctx, source.Key, source.Version); status.Is(err, status.NotFound) || err == nil && object.ETag != source.ETag {
+	if isLost, _ := c.isOverwritten(ctx, source); isLost {
 		return NewRefusalError(status.DataLoss, fmt.Sprintf("the unversioned object %q was overwritten", source.Key))
 	}
 	return copyErr

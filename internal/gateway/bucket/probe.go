@@ -44,10 +44,22 @@ type Capabilities struct {
 	CopiesEncryptedParts bool
 	// LiteralKeys is false for a store that takes a key for a path, with a backslash as a separator.
 	LiteralKeys bool
+	// LiteralMarkers is false for a store that takes a key with markerSuffix for a directory marker.
+	LiteralMarkers bool
+	// DeletesMarkers means that DeleteObject removes a directory marker.
+	DeletesMarkers bool
+	// ListsBelowObjects means that listings have the key "a/b" even if the key "a" has a version.
+	ListsBelowObjects bool
+	// CopiesGzipBodies means that server-side copies give the right bytes of a gzip body with a text type.
+	CopiesGzipBodies bool
+	// OrderedListings means that a page has every key up to its last one; see ordered_listing.go.
+	OrderedListings bool
+	// UntaggedKeyMarkers means that NextKeyMarker is a key; see cache_tag.go.
+	UntaggedKeyMarkers bool
 }
 
 // allCapabilities are those of Amazon S3, which a Client without Config.RequireProbe assumes.
-var allCapabilities = Capabilities{true, true, true, true, true, true, true, true, true, true}
+var allCapabilities = Capabilities{true, true, true, true, true, true, true, true, true, true, true, true, true, true, true, true}
 
 // GetCapabilities returns the result of Probe. While a required probe is outstanding or versioning is
 // suspended, it and every write also return status.Unavailable.
@@ -77,7 +89,8 @@ func (c *Client) Probe(ctx context.Context) error {
 	}
 	p := &prober{client: &Client{config: c.config, store: c.store, bucketPath: c.bucketPath}, key: probePrefix + rand.Text() + "/object"}
 	p.client.capabilities.Store(&allCapabilities)
-	defer p.removeVersions(ctx)
+	defer p.removeVersions(ctx, p.key)
+	defer p.removeVersions(ctx, p.getMarkerKey())
 	found, err := p.findCapabilities(ctx)
 	if status.Is(err, status.PermissionDenied) && !c.store.signer.avoidsQuery.Swap(true) {
 		found, err = p.findCapabilities(ctx)
@@ -122,16 +135,29 @@ func (p *prober) findCapabilities(ctx context.Context) (found Capabilities, err 
 	}
 	for result, test := range map[*bool]func(context.Context) (bool, error){
 		&found.HeadCountsTags: p.isTagCountReported, &found.FlatKeys: p.hasFlatKeys, &found.UploadsRankByStart: p.ranksUploadsByStart,
-		&found.LiteralKeys: p.hasLiteralKeys,
+		&found.LiteralKeys: p.hasLiteralKeys, &found.OrderedListings: p.hasOrderedListings,
+		&found.UntaggedKeyMarkers: p.hasUntaggedKeyMarkers,
 	} {
 		if *result, err = retryTest(ctx, func() (bool, error) { return test(ctx) }); err != nil {
 			return found, err
 		}
 	}
-	// Exports work without this capability, so a test that keeps failing must not stop the gateway.
-	found.CopiesEncryptedParts, err = retryTest(ctx, func() (bool, error) { return p.copiesEncryptedParts(ctx) })
-	if failure, isFailure := errors.AsType[*Error](err); IsTransient(err) && (!isFailure || failure.HTTPStatus != http.StatusInternalServerError) {
+	if _, err = retryTest(ctx, func() (bool, error) { return true, p.testMarkers(ctx, &found) }); err != nil {
 		return found, err
+	}
+	if found.ListsBelowObjects = found.FlatKeys; !found.FlatKeys {
+		if found.ListsBelowObjects, err = retryTest(ctx, func() (bool, error) { return p.listsBelowObjects(ctx) }); err != nil {
+			return found, err
+		}
+	}
+	// Exports work without these capabilities, so a test that keeps failing must not stop the gateway.
+	for result, test := range map[*bool]func(context.Context) (bool, error){
+		&found.CopiesEncryptedParts: p.copiesEncryptedParts, &found.CopiesGzipBodies: p.copiesGzipBodies,
+	} {
+		*result, err = retryTest(ctx, func() (bool, error) { return test(ctx) })
+		if failure, isFailure := errors.AsType[*Error](err); IsTransient(err) && (!isFailure || failure.HTTPStatus != http.StatusInternalServerError) {
+			return found, err
+		}
 	}
 	return found, nil
 }
@@ -200,7 +226,10 @@ type probeWrite func(ctx context.Context, current *model.ObjectRef, condition Co
 // replaceObject writes new bytes to the scratch key. It adds a condition only if the bucket policy
 // requires one, because the store's conditions are still untested.
 func (p *prober) replaceObject(ctx context.Context, metadata *Metadata) (model.ObjectRef, error) {
-	body := []byte(rand.Text())
+	return p.replaceBody(ctx, metadata, []byte(rand.Text()))
+}
+
+func (p *prober) replaceBody(ctx context.Context, metadata *Metadata, body []byte) (model.ObjectRef, error) {
 	written, err := p.client.Put(ctx, p.key, metadata, Condition{Unconditional: true}, body)
 	if !status.Is(err, status.PermissionDenied) {
 		return written, err
@@ -340,17 +369,17 @@ func (p *prober) deleteObjects(ctx context.Context, _ *model.ObjectRef, conditio
 	return results[0].Err
 }
 
-// removeVersions deletes the scratch key. Without permission to delete versions it leaves a delete marker.
-func (p *prober) removeVersions(ctx context.Context) {
+// removeVersions deletes a scratch key. Without permission to delete versions it leaves a delete marker.
+func (p *prober) removeVersions(ctx context.Context, key string) {
 	var versions []model.VersionID
-	err := p.client.ScanHistory(ctx, p.key, func(version *Version) bool {
+	err := p.client.ScanHistory(ctx, key, func(version *Version) bool {
 		versions = append(versions, version.Version)
 		return true
 	})
 	for index := len(versions) - 1; index >= 0 && err == nil; index-- {
-		err = p.client.removeVersion(ctx, p.key, versions[index])
+		err = p.client.removeVersion(ctx, key, versions[index])
 	}
 	if err != nil {
-		slog.Info("the probe object's versions remain in the bucket", "key", p.key, "error", err)
+		slog.Info("the probe object's versions remain in the bucket", "key", key, "error", err)
 	}
 }

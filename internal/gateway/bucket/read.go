@@ -90,14 +90,11 @@ func (c *Client) ReadRange(ctx context.Context, source *model.ObjectRef, offset 
 	if offset != 0 || uint64(len(destination)) != source.Size {
 		request.addHeader("range", formatRange(offset, uint64(len(destination))))
 	}
-	if isOverwritable(source) {
-		request.addHeader("if-match", source.ETag)
-	}
 	request.destination = destination
-	_, err := c.store.send(ctx, request)
-	if status.Is(err, status.Stale) {
-		return status.Errorf(status.DataLoss, "the unversioned object %q was overwritten", source.Key)
+	if isOverwritable(source) {
+		return c.readOverwritable(ctx, request, source)
 	}
+	_, err := c.store.send(ctx, request)
 	return err
 }
 

@@ -87,12 +87,7 @@ func (c *Client) Put(ctx context.Context, key string, metadata *Metadata, condit
 	request.addHeader("x-amz-sdk-checksum-algorithm", "CRC32C")
 	c.addMetadata(request, metadata)
 	request.addEncryption(c.config.Encryption)
-	request.addCondition(condition)
-	response, err := c.store.send(ctx, request)
-	if status.Is(err, status.Stale) && c.isBlockedByDirectory(ctx, key, condition) {
-		condition.Unconditional = true
-		return c.Put(ctx, key, metadata, condition, body...)
-	}
+	response, err := c.sendWrite(ctx, request, condition)
 	if err != nil {
 		return model.ObjectRef{}, err
 	}
@@ -119,9 +114,11 @@ func (c *Client) Copy(ctx context.Context, key string, source *model.ObjectRef, 
 		c.addMetadata(request, metadata)
 	}
 	request.addEncryption(c.config.Encryption)
-	request.addCondition(condition)
 	var result struct{ ETag string }
-	response, err := c.store.sendForXML(ctx, request, &result)
+	response, err := c.sendWrite(ctx, request, condition)
+	if err == nil {
+		err = decodeXML(request, response, &result)
+	}
 	if err != nil {
 		return model.ObjectRef{}, c.classifyCopyError(ctx, source, err)
 	}

@@ -53,7 +53,7 @@ func (s *Service) Upload(ctx context.Context, upload *Upload) (written model.Obj
 	}
 	size := upload.getSize()
 	source := findUnchangedObject(upload.Snapshot)
-	isCopy := upload.IsSingleCopy() && capabilities.ConditionalCopy
+	isCopy := upload.IsSingleCopy() && capabilities.CanCopyObjects()
 	metadata, err := s.buildMetadata(ctx, upload, source, !isCopy)
 	if err != nil {
 		return model.ObjectRef{}, err
@@ -80,7 +80,7 @@ func (s *Service) Upload(ctx context.Context, upload *Upload) (written model.Obj
 	}
 }
 
-// IsSingleCopy reports whether one CopyObject can make the upload, on a store with Capabilities.ConditionalCopy.
+// IsSingleCopy reports whether one CopyObject can make the upload, on a store with Capabilities.CanCopyObjects.
 func (u *Upload) IsSingleCopy() bool {
 	return findUnchangedObject(u.Snapshot) != nil && u.getSize() <= maxCopyBytes
 }

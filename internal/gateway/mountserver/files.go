@@ -22,11 +22,29 @@ func (c *call) createEntry(ctx context.Context, request *protocol.CreateRequest)
 		default: // Only the command can give a final answer, because the request may be a repetition.
 		}
 	}
+	if request.Kind == model.KindDirectory {
+		if err := c.checkDirectoryName(ctx, request.Location); err != nil {
+			return nil, err
+		}
+	}
 	command := &namespace.CreateCommand{Request: *request}
 	c.restrictAttributes(&command.Request.Attributes)
 	return c.runMutation(ctx, &mutation{
 		operation: namespace.Create.ID, command: command, admission: admitWithBucket, names: []model.Location{request.Location},
 	})
+}
+
+// checkDirectoryName is Syncer.CheckDirectoryName, but tells a host nothing about a directory that it may not use.
+func (c *call) checkDirectoryName(ctx context.Context, location model.Location) error {
+	if err := c.Syncer.Admit(ctx, c.term.leader.Shard); err != nil {
+		return err
+	}
+	nameErr := c.Syncer.CheckDirectoryName(ctx, location)
+	if nameErr == nil {
+		return nil
+	}
+	_, err := c.getDirectory(ctx, makeOrigin(c.identity), location.Directory)
+	return cmp.Or(err, nameErr)
 }
 
 func (c *call) saveFile(ctx context.Context, request *protocol.SaveRequest) (*protocol.FileReply, error) {
@@ -65,7 +83,10 @@ func (c *call) removeName(ctx context.Context, request *protocol.RemoveRequest) 
 	return c.runMutation(ctx, &mutation{
 		operation: namespace.Remove.ID, command: &namespace.RemoveCommand{Request: *request}, names: []model.Location{request.Location},
 		prepare: func(ctx context.Context, directory model.InodeID) error {
-			return c.Syncer.ListDirectory(ctx, directory, false)
+			if err := c.Syncer.ListDirectory(ctx, directory, false); err != nil {
+				return err
+			}
+			return c.Syncer.CheckDirectoryRemoval(ctx, directory)
 		},
 	})
 }

@@ -47,6 +47,8 @@ func (s *fakeSyncer) CheckName(ctx context.Context, _ model.Location) error {
 func (*fakeSyncer) CheckRenameSource(context.Context, model.Location)               {}
 func (*fakeSyncer) Admit(context.Context, statemachine.ShardID) error               { return nil }
 func (*fakeSyncer) AdmitExport(context.Context, statemachine.ShardID, uint64) error { return nil }
+func (*fakeSyncer) CheckDirectoryRemoval(context.Context, model.InodeID) error      { return nil }
+func (*fakeSyncer) CheckDirectoryName(context.Context, model.Location) error        { return nil }
 func (s *fakeSyncer) NeedsCheck(model.Location) bool                                { return s.isStale.Load() }
 
 func (s *fakeSyncer) NoteListing(directory model.InodeID) bool {

@@ -80,6 +80,9 @@ func (c *call) prepareDirectoryRename(ctx context.Context, id model.InodeID, tar
 	if err := c.Syncer.ImportSubtree(ctx, id); err != nil {
 		return err
 	}
+	if err := cmp.Or(c.Syncer.CheckDirectoryRemoval(ctx, id), c.Syncer.CheckDirectoryName(ctx, target)); err != nil {
+		return err
+	}
 	wasImported := directory.Sync.Coverage&namespace.CoverageSubtree != 0 // Otherwise updates of SuffixBound can be in transit.
 	// SuffixBound can lag behind keys of up to a quarter of the limit; longer ones update it at once.
 	prefix := parent.GetKey(target.Name, model.KindDirectory)

@@ -24,6 +24,10 @@ type Syncer interface {
 	PreparePage(ctx context.Context, request *protocol.ReadDirectoryRequest) error
 	// CheckRenameSource imports the deletes of the objects that a rename of location would move, as far as it can in bounded time.
 	CheckRenameSource(ctx context.Context, location model.Location)
+	// CheckDirectoryRemoval fails with status.Unsupported if the store cannot follow the removal or rename of directory, which is imported.
+	CheckDirectoryRemoval(ctx context.Context, directory model.InodeID) error
+	// CheckDirectoryName fails with status.Unsupported if the store would not list a new directory at location.
+	CheckDirectoryName(ctx context.Context, location model.Location) error
 	// NoteOpen schedules a rate-limited check of a name that is in use, which heals a lost event.
 	// It does not block, and reports false if the caller must use CheckName instead.
 	NoteOpen(location model.Location) bool

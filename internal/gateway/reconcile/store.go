@@ -38,7 +38,7 @@ func newStore(client *bucket.Client, contentService *content.Service, versions *
 func (s store) withPeerCopies(peers *peercopy.Service, isShared func(key string) bool) *store {
 	uploadLocally := s.upload
 	s.upload = func(ctx context.Context, upload *content.Upload) (model.ObjectRef, error) {
-		if capabilities, _ := s.GetCapabilities(); capabilities.ConditionalCopy && upload.IsSingleCopy() && isShared(upload.Key) {
+		if capabilities, _ := s.GetCapabilities(); capabilities.CanCopyObjects() && upload.IsSingleCopy() && isShared(upload.Key) {
 			return peers.Copy(ctx, upload)
 		}
 		return uploadLocally(ctx, upload)

@@ -49,7 +49,7 @@ func (s *Service) serveImportPoll(_ context.Context, request *SubtreeRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	job := t.imports.joinJob(t.leader.Context(), &t.engine, request.Directory)
+	job := t.imports.joinJob(t.leader.Context(), t.newSubtreeImport, request.Directory)
 	if job == nil {
 		return nil, errTermEnded
 	}
@@ -62,8 +62,17 @@ func (s *Service) serveImportPoll(_ context.Context, request *SubtreeRequest) (*
 	}
 }
 
+// newSubtreeImport repeats the listings while the feed is stale, since only events keep a listed directory complete.
+func (t *term) newSubtreeImport() *engine.SubtreeImport {
+	subtree := t.engine.NewSubtreeImport()
+	if t.service.health.Feed.IsStale() {
+		subtree.RefreshDirectory = func(ctx context.Context, id model.InodeID) error { return t.service.ListDirectory(ctx, id, true) }
+	}
+	return subtree
+}
+
 // joinJob returns the import of directory, which it starts if necessary, or nil once ctx has ended.
-func (j *importJobs) joinJob(ctx context.Context, procedures *engine.Engine, directory model.InodeID) *importJob {
+func (j *importJobs) joinJob(ctx context.Context, newImport func() *engine.SubtreeImport, directory model.InodeID) *importJob {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	if ctx.Err() != nil {
@@ -74,7 +83,7 @@ func (j *importJobs) joinJob(ctx context.Context, procedures *engine.Engine, dir
 		return job
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	job := &importJob{SubtreeImport: procedures.NewSubtreeImport(), done: make(chan struct{})}
+	job := &importJob{SubtreeImport: newImport(), done: make(chan struct{})}
 	job.idleTimer = time.AfterFunc(importIdleTimeout, func() {
 		j.removeJob(directory, job)
 		cancel()

@@ -31,6 +31,9 @@ const (
 // SubtreeImport is one import of a subtree. It lists each unlisted directory without a delimiter,
 // in key ranges that split while there is spare concurrency.
 type SubtreeImport struct {
+	// RefreshDirectory, if not nil, compares a listed directory with the bucket. The import then trusts no earlier listing.
+	RefreshDirectory func(ctx context.Context, id model.InodeID) error
+
 	engine *Engine
 	// spareWorkers bounds the goroutines of the import, other than the caller's.
 	spareWorkers *semaphore.Weighted
@@ -54,9 +57,14 @@ func (s *SubtreeImport) GetKeyCount() uint64 { return s.keyCount.Load() }
 func (s *SubtreeImport) Run(ctx context.Context, id model.InodeID) error {
 	directory, err := s.engine.GetCurrentDirectory(ctx, id)
 	switch {
-	case err != nil || directory.Covers(namespace.CoverageSubtree):
+	case err != nil || directory.Covers(namespace.CoverageSubtree) && s.RefreshDirectory == nil:
 		return IgnoreStale(err)
 	case directory.Listed:
+		if s.RefreshDirectory != nil {
+			if err := s.RefreshDirectory(ctx, id); err != nil {
+				return err
+			}
+		}
 		err = s.visitSubdirectories(ctx, id, s.Run)
 	default:
 		if err = s.coverEvents(ctx, id); err == nil {

@@ -1,0 +1,31 @@
+package reconcile
+
+import (
+	"context"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+)
+
+// CheckDirectoryRemoval implements mountserver.Syncer.
+func (s *Service) CheckDirectoryRemoval(ctx context.Context, directory model.InodeID) error {
+	if refusal := s.bucket.CheckMarkerDelete(); refusal != nil {
+		return s.engine.RejectMarkers(ctx, directory, refusal)
+	}
+	return nil
+}
+
+// CheckDirectoryName implements mountserver.Syncer.
+func (s *Service) CheckDirectoryName(ctx context.Context, location model.Location) error {
+	if capabilities, err := s.bucket.GetCapabilities(); err != nil || capabilities.ListsBelowObjects {
+		return err
+	}
+	if entry, err := s.engine.GetSummary(ctx, location); entry != nil || err != nil { // The mutation reports a name that is in use.
+		return engine.IgnoreStale(err)
+	}
+	directory, err := s.engine.GetCurrentDirectory(ctx, location.Directory)
+	if err != nil {
+		return engine.IgnoreStale(err)
+	}
+	return s.bucket.CheckDirectoryKey(ctx, directory.GetKey(location.Name, model.KindFile))
+}

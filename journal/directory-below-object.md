@@ -1,0 +1,8 @@
+# MinIO did not list a directory that replaced a file
+
+- **Case:** K22. **Found by** the run of the end-to-end tests on MinIO.
+- **Symptom:** after `rm out; mkdir out`, no listing of the bucket had the files in `out/`.
+- **Cause:** MinIO does not descend below a key that has a version, whatever the prefix of the listing.
+- **Fix:** the probe detects it, and `mkdir` and the rename of a directory to such a name fail with `ENOTSUP`. Keys that object clients write there stay hidden, since no request lists them.
+- **Cost:** one LIST per `mkdir` on MinIO, and that refusal.
+- **Tests:** `TestDirectoryThatWouldNotBeListedIsRefusedOnMinIO`, `TestKnownBugObjectHidesItsPrefixOnMinIO`.
