@@ -202,7 +202,9 @@ func (n *node) recordReply(thread process.Thread) {
 	if n.replyThread != thread && now-n.replyTime < maxReplyDelay {
 		thread = 0
 	}
-	n.replyTime, n.replyThread = now, thread
+	modifyTime := n.stat.Attributes.ModifyTime
+	n.hasOlderReply = n.hasOlderReply || n.replyTime != 0 && modifyTime != n.repliedModifyTime
+	n.replyTime, n.replyThread, n.repliedModifyTime = now, thread, modifyTime
 	n.kernelSize.includeSize(n.stat.Size)
 	n.recordPermissions(n.stat.Attributes)
 }

@@ -37,6 +37,9 @@ type node struct {
 	// replyTime is when stat was last sent to the kernel, on clock.Now, and replyThread to whom.
 	replyTime   time.Duration
 	replyThread process.Thread
+	// repliedModifyTime is that of the latest reply. hasOlderReply means that the kernel may have kept another.
+	repliedModifyTime int64
+	hasOlderReply     bool
 	// invalidationTime is when the kernel last had reason to discard a reply, or 0.
 	invalidationTime time.Duration
 	// resizeTime is when a reply first carried the current size, or 0.

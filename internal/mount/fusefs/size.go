@@ -79,6 +79,9 @@ func (fs *fileSystem) bindHandle(opened *description, truncates bool) {
 	if isSecondary := len(target.descriptions) > 0; !isSecondary && (watch.hasChanged.Load() || isOutdated) {
 		watch.hasChanged.Store(true)
 		fs.device.InvalidateAttributes(target.id)
+	} else if !isSecondary && target.hasOlderReply { // An earlier invalidation can have preceded the kernel's inode.
+		target.hasOlderReply, target.invalidationTime = false, clock.Now()
+		fs.device.InvalidateAttributes(target.id)
 	}
 	target.hasPages = target.hasPages && hasSameContent(stat, target.stat)
 	target.handle, target.watch, target.stat, target.replacementCount = handle, watch, stat, 0
