@@ -101,3 +101,16 @@ func TestRestoreKeepsTheInheritedPermissionsOfAMovedDirectory(t *testing.T) {
 	f.requireCommand("restore", "archive", "--at", moment)
 	f.requirePermissions(map[string]string{"archive/case": "1001 700", "archive/case/scan": "1001 600"})
 }
+
+func TestRestoreIgnoresAWiderMarkerThatFollowedTheFile(t *testing.T) {
+	f := startFixtureAsRoot(t, smallCluster)
+	f.runScript(0, "mkdir -m 700 inbox; chown 1001:1001 inbox")
+	f.markTime()
+	f.putObject("inbox/case/scan", "private")
+	f.markTime()
+	f.runScript(0, "stat inbox/case/scan; chmod 755 inbox inbox/case")
+	moment := f.markTime()
+	f.runScript(0, "rm inbox/case/scan")
+	f.requireCommand("restore", "inbox/case/scan", "--at", moment)
+	f.requirePermissions(map[string]string{"inbox/case/scan": "1001 600"})
+}

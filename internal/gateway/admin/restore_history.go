@@ -62,14 +62,30 @@ func (r *restorer) isMarkerKnownAt(ctx context.Context, prefix string, moment ti
 
 // findInheritedPermissions returns what key inherited if it was first written at creationTime, or nil if the bucket no longer tells.
 func (r *restorer) findInheritedPermissions(ctx context.Context, key string, creationTime time.Time) (*model.Attributes, error) {
+	atCreation, err := r.inheritFromMarkers(ctx, key, creationTime, creationTime)
+	if err != nil {
+		return nil, err
+	}
+	// A key of an existing bucket is imported at its first use. That time is unknown, so the narrower result counts.
+	atFirstUse, err := r.inheritFromMarkers(ctx, key, creationTime, r.request.Time)
+	if defaults := r.Syncer.GetDefaults(); atCreation == nil || atFirstUse == nil || *atCreation == defaults.File || *atCreation == defaults.Directory ||
+		!engine.IsExposedBy(*atCreation, *atFirstUse) {
+		return atFirstUse, err
+	}
+	atCreation.Mode &= atFirstUse.Mode | ^uint32(0o077)
+	return atCreation, nil
+}
+
+// inheritFromMarkers is findInheritedPermissions where a directory without a marker at creationTime has that of importTime.
+func (r *restorer) inheritFromMarkers(ctx context.Context, key string, creationTime, importTime time.Time) (*model.Attributes, error) {
 	defaults, err := r.findRootDefaults(ctx, creationTime)
 	if err != nil {
 		return nil, err
 	}
 	for _, prefix := range slices.Backward(listAncestors(key)) {
 		marker, err := r.findVersionAt(ctx, prefix, creationTime)
-		if err == nil && marker == nil { // A key of an existing bucket is imported at its first use.
-			marker, err = r.findVersionAt(ctx, prefix, r.request.Time)
+		if err == nil && marker == nil {
+			marker, err = r.findVersionAt(ctx, prefix, importTime)
 		}
 		if err != nil {
 			return nil, err

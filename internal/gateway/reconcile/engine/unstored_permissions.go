@@ -117,16 +117,16 @@ func (d Defaults) needsStoredPermissions(entry *bucketsync.EntrySummary) bool {
 		}
 	}
 	isKept := entry.Stat.PermissionSource == model.PermissionsOwn || entry.Sync.HasUnreadPredecessor
-	return !entry.NeedsMetadata && current != inherited && (isKept || isExposedBy(current, inherited))
+	return !entry.NeedsMetadata && current != inherited && (isKept || IsExposedBy(current, inherited))
 }
 
 // NeedsProtection is needsStoredPermissions, but false for a file that d would not expose.
 func (d Defaults) NeedsProtection(entry *bucketsync.EntrySummary) bool {
-	return d.needsStoredPermissions(entry) && (entry.Stat.Kind == model.KindDirectory || isExposedBy(entry.Stat.Attributes, d.File))
+	return d.needsStoredPermissions(entry) && (entry.Stat.Kind == model.KindDirectory || IsExposedBy(entry.Stat.Attributes, d.File))
 }
 
-// isExposedBy reports whether next lets a user read, or a user other than its owner write or search, whom current does not.
-func isExposedBy(current, next model.Attributes) bool {
+// IsExposedBy reports whether next lets a user read, or a user other than its owner write or search, whom current does not.
+func IsExposedBy(current, next model.Attributes) bool {
 	other := current.Mode & 0o7
 	group, owner := other, other
 	if next.GID == current.GID {

@@ -75,6 +75,9 @@ func preserveUnexportedContent(txn *statemachine.Txn, directory *namespace.Direc
 	cause := namespace.CauseObjectWrite
 	if !request.Version.Exists() {
 		cause = namespace.CauseObjectDelete
+	} else if isRead := request.Mode != keytable.ImportListed && request.Mode != keytable.ImportTrusted; isRead &&
+		request.Missing&protocol.SetMode == 0 && entry.Stat.Kind == model.KindFile {
+		entry.RestrictToImport(txn, request.Attributes.Mode)
 	}
 	namespace.DisplaceToConflictCopy(txn, directory, entry, cause)
 }

@@ -48,6 +48,7 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 	if entry.IsDirectory() && request.Mask&protocol.SetModifyTime != 0 {
 		supersedeTouches(txn, entry)
 	}
+	entry.restrictSuperseded(txn, request.Mask)
 	entry.ReportInheritanceChange(txn, previous)
 	previous.AccessTime = attributes.AccessTime
 	if previous != *attributes {

@@ -11,6 +11,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 )
@@ -34,6 +35,7 @@ const (
 // name, and schedules its export.
 func createConflictCopy(txn *statemachine.Txn, directory *Directory, name string, content *model.Snapshot, writer Author, cause string) *Entry {
 	entry := NewEntry(txn, model.Location{Directory: directory.ID}, content.Stat.Kind, 0, content.Stat.Attributes)
+	entry.restrictToWinner(txn, directory, name)
 	entry.location = chooseConflictLocation(txn, directory, name, entry.Stat.Inode, writer.host)
 	addRevision(txn, entry, 0, slices.Clone(content.Extents), content.Stat.Size)
 	entry.Conflict = newConflict(txn, directory, name, writer.host, cause)
@@ -41,6 +43,30 @@ func createConflictCopy(txn *statemachine.Txn, directory *Directory, name string
 	TouchDirectory(txn, directory, entry)
 	txn.Emit(describeConflict(directory, entry))
 	return entry
+}
+
+// restrictToWinner applies restrictCopyMode to e, which becomes a conflict copy of name.
+func (e *Entry) restrictToWinner(txn *statemachine.Txn, directory *Directory, name string) {
+	winner := getEntryRecord(txn, model.Location{Directory: directory.ID, Name: name})
+	if !winner.IsVisible() || winner.NeedsMetadata {
+		winner = nil
+	}
+	if e.Stat.Kind == model.KindFile && e.Stat.ExtraLinkCount == 0 {
+		e.Stat.Attributes.Mode = restrictCopyMode(txn, e.Stat.Attributes.Mode, winner)
+	}
+}
+
+// restrictSuperseded applies the change of the attributes in mask to the object write that can still become a conflict copy of e.
+func (e *Entry) restrictSuperseded(txn *statemachine.Txn, mask protocol.AttributeMask) {
+	if write := e.Superseded; write != nil && write.Kind == model.KindFile && mask&protocol.SetPermissions != 0 {
+		(mask & (protocol.SetUID | protocol.SetGID)).Copy(&write.Attributes, &e.Stat.Attributes)
+		write.Attributes.Mode = restrictCopyMode(txn, write.Attributes.Mode, e)
+	}
+}
+
+// RestrictToImport precedes DisplaceToConflictCopy for an object write that states mode.
+func (e *Entry) RestrictToImport(txn *statemachine.Txn, mode uint32) {
+	e.Stat.Attributes.Mode = restrictCopyMode(txn, e.Stat.Attributes.Mode, &Entry{Stat: model.Stat{Attributes: model.Attributes{Mode: mode}}})
 }
 
 func newConflict(txn *statemachine.Txn, directory *Directory, name, host, cause string) *Conflict {
