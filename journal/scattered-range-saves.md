@@ -6,10 +6,12 @@ record/07, found by the independent check of the request record. 30 lock holders
 
 **Fix.** One `Overlay`. In one run of the case, no call failed. The fix has no known cost.
 
+In that run, 8 saves became conflict copies because others overtook them 16 times. One save succeeds in each round, so N concurrent saves need up to N rounds.
+A save now retries for three quarters of the mount's timeout, and only then becomes a copy. Such an `fsync` can take that long.
+
 **Still open.**
 
-- A save that others overtake 16 times becomes a conflict copy: 8 of the 30 in that run.
 - The mount limits a draft's extents by the number of names at each write. Links that are added later can make its `fsync` fail with `EFBIG` until they are removed.
   A check in `link` would not help, because no gateway knows the draft.
 
-**Tests.** `TestRebaseBuildsTheExtentListOnce`, and the expected failures in `test/scattered_saves_test.go`.
+**Tests.** `TestRebaseBuildsTheExtentListOnce`, `TestConcurrentRangeSavesMerge`, and the expected failure in `test/scattered_saves_test.go`.

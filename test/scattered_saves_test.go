@@ -1,16 +1,14 @@
 package test
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
-// Every fsync must succeed. The known bug is that some of the saves become conflict copies.
-func TestKnownBugConcurrentRangeSavesMakeConflictCopies(t *testing.T) {
+func TestConcurrentRangeSavesMerge(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: longLease})
 	output := f.hosts[0].runScript(`python3 -c '
 import fcntl, multiprocessing, os
@@ -28,12 +26,8 @@ with open("records", "wb") as file:
     file.write(b"." * writer_count * range_size)
 with context.Pool(writer_count) as pool:
     pool.map(update_range, range(writer_count), 1)
-print(len(os.listdir()) - 1)'`)
-	var violation error
-	if copyCount := strings.TrimSpace(output); copyCount != "0" {
-		violation = fmt.Errorf("saves of disjoint locked ranges made %s conflict copies", copyCount)
-	}
-	devclustertest.LogViolation(t, "record/07", violation)
+print(os.listdir(), open("records", "rb").read() == b"X." * (writer_count * range_size // 2))'`)
+	require.Equal(t, "['records'] True", output)
 }
 
 func TestScatteredSaveSucceedsAfterItsFileHasGainedLinks(t *testing.T) {

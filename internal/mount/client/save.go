@@ -22,8 +22,8 @@ const (
 	maxBaseExtentCount = 1024
 	// After its directory has vanished more than maxRestoreCount times, a conflict copy goes to the root.
 	maxRestoreCount = 8
-	// maxRebaseCount bounds the retries of a save that other lock holders keep overtaking.
-	maxRebaseCount = 16
+	// minRebaseCount retries of a save that other lock holders overtake are permitted however long they take.
+	minRebaseCount = 16
 )
 
 var errLeaseReplaced = errors.New("the save was refused under a lease that has a successor")
@@ -120,6 +120,8 @@ func (h *Handle) saveLocally() {
 func (h *Handle) submitDraft(ctx context.Context, completeRequest func(*protocol.SaveRequest)) (*protocol.SaveRequest, error) {
 	inlineLimit, needsBase := h.client.buffers.getInlineLimit(), false
 	var copyDirectory model.InodeID // replaces a directory that is gone
+	// Each rebase follows the save of another lock holder. The rest of the timeout remains for a conflict copy.
+	rebaseDeadline := clock.Now() + h.client.config.Timeout*3/4
 	for restoreCount, rebaseCount := 0, 0; ; {
 		request, err := h.prepareSave(ctx, inlineLimit, needsBase)
 		if request == nil { // a handle that has just failed has no request either
@@ -139,9 +141,8 @@ func (h *Handle) submitDraft(ctx context.Context, completeRequest func(*protocol
 			inlineLimit = 0
 		case status.Is(err, status.TooLarge) && h.compactForNewLinks(ctx):
 		case status.Is(err, status.BaseRequired) && !needsBase:
-			if needsBase = rebaseCount == maxRebaseCount || !h.rebaseLockedWrites(ctx, request); !needsBase {
-				rebaseCount++
-			}
+			needsBase = rebaseCount >= minRebaseCount && clock.Now() > rebaseDeadline || !h.rebaseLockedWrites(ctx, request)
+			rebaseCount++
 			if h.writeLease.isFenced() { // The gateway takes a removal under the earlier lease for another host's.
 				if _, err := h.fetchSnapshot(ctx, false); err != nil {
 					return nil, err

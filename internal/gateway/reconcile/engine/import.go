@@ -146,6 +146,9 @@ func (e *Engine) deliverVersion(ctx context.Context, state keyState, object *buc
 		if err := e.setImportAttributes(ctx, request, object); err != nil {
 			return err
 		}
+		if !state.Record.Base.Exists() && !request.Mode.IsRecovery() {
+			request.Writer = e.identifyWriter(ctx, object)
+		}
 	}
 	isAccepted, err := e.applyImport(ctx, state, request)
 	if err != nil {

@@ -27,6 +27,23 @@ func (e *Engine) IsOwnWrite(ctx context.Context, object *bucket.Object, nonce ui
 	return e.isOriginalExport(ctx, object.Key, keytable.NewVersion(&object.ObjectRef), exportMetadata{id, replaced})
 }
 
+// identifyWriter examines the source of a newly discovered file. A failed request gives keytable.WriterUnknown.
+func (e *Engine) identifyWriter(ctx context.Context, object *bucket.Object) keytable.Writer {
+	id, replaced := parseExportMetadata(object)
+	if id == "" || isMarker(object) {
+		return keytable.WriterObjectClient
+	}
+	if reply, err := e.getRecord(ctx, object.Key); err != nil {
+		return keytable.WriterUnknown
+	} else if record := &reply.Record; record.History != nil && record.History.Inode != 0 && record.Base.ID == object.Version {
+		return keytable.WriterObjectClient // A directory move has copied the discovered version before its first stat.
+	}
+	if isOriginal, _ := e.isOriginalExport(ctx, object.Key, keytable.NewVersion(&object.ObjectRef), exportMetadata{id, replaced}); !isOriginal {
+		return keytable.WriterUnknown
+	}
+	return keytable.WriterGateway
+}
+
 // isOriginalExport is false if version has the metadata export only because an object client copied it.
 func (e *Engine) isOriginalExport(ctx context.Context, key string, version keytable.Version, export exportMetadata) (bool, error) {
 	history, err := e.readHistory(ctx, key, version.ID, export.replaced)

@@ -111,6 +111,7 @@ func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, locat
 		entry.AddCopiedRevision(txn, object)
 	} else {
 		entry.AddImportedRevision(txn, object)
+		entry.Writer = request.Writer
 	}
 	if isRevived {
 		entry.ExcludeOlderHandles(txn, attributes)

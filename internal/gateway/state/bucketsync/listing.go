@@ -156,6 +156,9 @@ func setMetadata(txn *statemachine.Txn, batch *MetadataBatch) (*wire.Empty, erro
 				continue
 			}
 		}
+		if entry.Stat.Revision == metadata.Revision {
+			entry.Writer = metadata.Writer
+		}
 		if metadata.IsUnreadable {
 			markUnreadable(txn, entry)
 			continue

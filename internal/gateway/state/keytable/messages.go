@@ -95,6 +95,17 @@ const (
 	ImportUnseen
 )
 
+// Writer says which side wrote an imported version. A recovery or a new cluster imports earlier exports.
+type Writer uint8
+
+// The writers.
+const (
+	WriterObjectClient Writer = iota
+	// WriterUnknown has the metadata of an export, which an object client can have copied.
+	WriterUnknown
+	WriterGateway
+)
+
 // Import delivers a version, or the absence of a key, to the entry at the key's path.
 type Import struct {
 	// Key is set by the key table.
@@ -128,6 +139,8 @@ type Import struct {
 	Stamp []byte `msg:"-"`
 	// IsUnreadable means that the store withholds the metadata of Version, so Missing says nothing about it.
 	IsUnreadable bool
+	// Writer is determined only if the key has no base.
+	Writer Writer
 }
 
 // ImportBatch is the payload of the message that carries imports.

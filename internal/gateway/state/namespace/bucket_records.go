@@ -5,12 +5,14 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 )
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple EntrySync FormerFile DirectorySync PrefixOrder PrefixUpdate ExportSource DirectoryList Metadata DirectoryPage
 //msgp:vartuple DirectoryRecords UncheckedPrefix
 //msgp:replace model.User with:uint32
+//msgp:replace keytable.Writer with:uint8
 //msgp:replace protocol.AttributeMask with:uint8
 
 // EntrySync relates an inode to the bucket. It moves with the inode.
@@ -140,6 +142,7 @@ type Metadata struct {
 	WriteTime int64
 	// IsUnreadable replaces Kind and Attributes, which the store has withheld.
 	IsUnreadable bool
+	Writer       keytable.Writer
 }
 
 // DirectoryPage asks for up to Limit directories with ids above After.

@@ -3,6 +3,7 @@ package namespace
 import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 )
 
 // A program can also make a temporary file by renaming or linking an object. Entry.FirstMove is that time.
@@ -16,7 +17,17 @@ func (e *Entry) stampFirstMove(txn *statemachine.Txn) {
 
 // needsMoveOrder reports whether write must be kept unless it preceded e.FirstMove. read is that of the renaming process.
 func (e *Entry) needsMoveOrder(write *ObjectWrite, read protocol.LastRead) bool {
-	if e.FirstMove == nil || e.Conflict != nil || write.Object == nil || read.Exists && !write.followsRead(read) {
+	return e.FirstMove != nil && e.canDropUnseen(write, read)
+}
+
+// lacksOrder reports whether write must be kept because e can be a temporary file whose creation a recovery has forgotten.
+func (e *Entry) lacksOrder(write *ObjectWrite, read protocol.LastRead) bool {
+	return e.Writer != keytable.WriterObjectClient && e.canDropUnseen(write, read)
+}
+
+// canDropUnseen reports whether write has bytes of an object client that neither e nor the process with read has had.
+func (e *Entry) canDropUnseen(write *ObjectWrite, read protocol.LastRead) bool {
+	if e.Conflict != nil || write.IsExport || write.Object == nil || read.Exists && !write.followsRead(read) {
 		return false
 	}
 	imported := e.getImportStamp()

@@ -64,7 +64,7 @@ func settleRenameRace(txn *statemachine.Txn, directory *Directory, rename *Pendi
 	if source.Creator = 0; !HasRounds(txn) {
 		source.Began, write = nil, nil
 	} else if source.Conflict != nil {
-		source.Began, source.FirstMove = makeStamp(txn), nil
+		source.Began, source.FirstMove, source.Writer = makeStamp(txn), nil, keytable.WriterObjectClient
 	}
 	source.stampFirstMove(txn)
 	switch verdict {
@@ -98,7 +98,7 @@ func judgeRename(txn *statemachine.Txn, rename *PendingRename, target *Entry, wr
 	// To rename a conflict copy is to resolve it.
 	isObjectOlder := source.Conflict != nil || isOwnImport
 	if source.Began != nil {
-		isObjectOlder = isObjectOlder || source.Began.Round == 0 && write.Stamp.Round == 0 ||
+		isObjectOlder = isObjectOlder || precedesWithoutRounds(txn, &write.Stamp, source.Began) ||
 			request.EarlierImport.Inode == source.Stat.Inode && request.EarlierImport.ImportIndex == write.Stamp.Index
 	} else { // Only an object that the rename itself removes, and that its host has not seen earlier, can have landed during it.
 		isObjectOlder = isObjectOlder || txn.ClusterVersion < 3 || source.FirstMove != nil || !target.IsVisible() || target.Imported == nil || write.Object == nil ||
@@ -114,7 +114,7 @@ func judgeRename(txn *statemachine.Txn, rename *PendingRename, target *Entry, wr
 	switch {
 	case !isObjectOlder && target.IsVisible() && source.Began != nil:
 		return verdictCopyFile, nil
-	case !isObjectOlder, write.followsRead(request.LastRead):
+	case !isObjectOlder, write.followsRead(request.LastRead), source.lacksOrder(write, request.LastRead):
 		return verdictCopyObject, nil
 	case source.needsMoveOrder(write, request.LastRead):
 		pair := WritePair{Object: write.Stamp, File: *source.FirstMove}
@@ -153,7 +153,7 @@ func (w *ObjectWrite) getIndex() uint64 {
 }
 
 func (w *ObjectWrite) followsRead(read protocol.LastRead) bool {
-	return read.Exists && read.ImportIndex < w.getIndex()
+	return read.Exists && read.ImportIndex < w.getIndex() && !w.IsExport
 }
 
 // getObjectWrite returns the last object write of the name of e, or nil.
@@ -161,7 +161,7 @@ func (e *Entry) getObjectWrite() *ObjectWrite {
 	if e.Imported == nil {
 		return e.Superseded
 	}
-	write := &ObjectWrite{Stamp: *e.Imported, Kind: e.Stat.Kind, Attributes: e.Stat.Attributes, NeedsMetadata: e.NeedsMetadata}
+	write := &ObjectWrite{Stamp: *e.Imported, Kind: e.Stat.Kind, Attributes: e.Stat.Attributes, NeedsMetadata: e.NeedsMetadata, IsExport: e.Writer == keytable.WriterGateway}
 	if source := e.Sync.Source; source != nil && source.Size > 0 && e.Sync.Revision <= e.Stat.ImportRevision {
 		write.Object = source
 	}
@@ -178,13 +178,16 @@ func (e *Entry) supersede(write *ObjectWrite) {
 func (e *Entry) stampImport(txn *statemachine.Txn) {
 	e.Creator, e.Began, e.FirstMove, e.FirstStamp, e.Imported, e.Superseded = 0, nil, nil, nil, makeStamp(txn), nil
 	e.Imported.Inode, e.Stat.ImportIndex = e.Stat.Inode, e.getObjectWrite().getIndex()
+	e.Writer = keytable.WriterObjectClient
 	requestRounds(txn)
 }
 
 // AddCopiedRevision is AddImportedRevision for an object with the bytes that e already has. They keep the time at which they were written.
 func (e *Entry) AddCopiedRevision(txn *statemachine.Txn, object *model.ObjectRef) {
 	began, firstMove, imported := e.Began, e.FirstMove, e.getImportStamp()
+	writer := min(e.Writer, keytable.WriterUnknown)
 	e.AddImportedRevision(txn, object)
+	e.Writer = writer
 	if e.Began, e.FirstMove = began, firstMove; began == nil && firstMove == nil {
 		e.FirstStamp = imported
 	}
@@ -249,7 +252,7 @@ func preserveUnreadObject(txn *statemachine.Txn, directory *Directory, entry *En
 		return
 	}
 	isAppend := request.BaseSize > 0 && request.Retained == request.BaseSize && (len(request.Writes) == 0 || request.Writes[0].Offset >= request.BaseSize)
-	if write := entry.getObjectWrite(); !isAppend && write.preserve(txn, directory, entry.location.Name) {
+	if write := entry.getObjectWrite(); !isAppend && write.followsRead(request.LastRead) && write.preserve(txn, directory, entry.location.Name) {
 		entry.supersede(write)
 		PutEntry(txn, entry)
 	}

@@ -13,6 +13,8 @@ type ObjectWrite struct {
 	Kind          model.Kind
 	Attributes    model.Attributes
 	NeedsMetadata bool
+	// IsExport means that a gateway wrote the version, before a recovery or in an earlier cluster.
+	IsExport bool
 }
 
 // RemovedDirectory has the fields of DirectorySync that outlive a directory.

@@ -147,8 +147,8 @@ func (z *ClockReading) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ObjectWrite) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Stamp.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stamp")
@@ -174,6 +174,7 @@ func (z *ObjectWrite) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.NeedsMetadata)
+	o = msgp.AppendBool(o, z.IsExport)
 	return
 }
 
@@ -237,6 +238,14 @@ func (z *ObjectWrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsExport, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsExport")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -257,7 +266,7 @@ func (z *ObjectWrite) Msgsize() (s int) {
 	} else {
 		s += z.Object.Msgsize()
 	}
-	s += z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.BoolSize
+	s += z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -53,3 +53,9 @@ func judgeReplayedRename(txn *statemachine.Txn, rename *PendingRename, target *E
 	}
 	return verdictCopyFile
 }
+
+// precedesWithoutRounds reports whether imported and created are both stamps of the first release, and the clock of
+// any gateway puts imported first. Cluster version 2 assumed that order.
+func precedesWithoutRounds(txn *statemachine.Txn, imported, created *Stamp) bool {
+	return imported.Round == 0 && created.Round == 0 && (txn.ClusterVersion < 3 || time.Duration(created.Time-imported.Time) > maxClockSkew)
+}

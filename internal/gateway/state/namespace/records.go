@@ -5,10 +5,12 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 )
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:replace model.User with:uint32
+//msgp:replace keytable.Writer with:uint8
 //msgp:vartuple EntryHeader Entry Stamp WrittenRange Provisional Conflict Displacement Directory Forward LeaseRecord
 //msgp:replace statemachine.ShardID with:uint32
 
@@ -75,6 +77,8 @@ type Entry struct {
 	MovedObject uint64
 	// FirstMove is the first rename or link of content that an object client wrote. See first_move.go.
 	FirstMove *Stamp
+	// Writer is that of the import that the content is or was edited from. If it can be a gateway, the true Began is unknown.
+	Writer keytable.Writer
 
 	location model.Location
 	// stored is that of the record in the state, or zero.
