@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -44,4 +45,15 @@ func TestProgramThatRenamesReadsAndRemovesItsOwnLogLeavesNoCopy(t *testing.T) {
 	f := useSharedCluster(t)
 	f.hosts[0].runScript(`exec 3>> log; echo 0 >&3; mv log renamed; cat renamed; echo 1 >&3; echo 2 >> renamed; rm renamed; echo 3 >&3`)
 	require.NoError(t, f.compareMounts(tree{}))
+}
+
+func TestLogRotationThatTakesOverOneMinuteKeepsLines(t *testing.T) {
+	f := useSharedCluster(t)
+	f.hosts[0].runScript("echo 0 > log")
+	log := f.hosts[1].openFile("log", appendFlags)
+	f.hosts[0].runScript("mv log rotated; cat rotated > archive")
+	require.NoError(t, errors.Join(log.WriteAll([]byte("1\n")), log.Close()))
+	time.Sleep(time.Minute)
+	f.hosts[0].runScript("rm rotated")
+	require.Equal(t, "0 1", f.hosts[1].runScript("cat * | sort | xargs"))
 }

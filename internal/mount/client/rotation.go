@@ -8,15 +8,10 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/mount/process"
-	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
-const (
-	// rotationWindow is the most time between the last read of a rotated log and its removal.
-	rotationWindow = time.Minute
-	// rotationCount is how many of the latest renames are remembered.
-	rotationCount = 4096
-)
+// rotationCount is how many of the latest renames are remembered.
+const rotationCount = 4096
 
 // rotations supplies RemoveRequest.Rotated: how far this host has read the files that it renamed.
 type rotations struct {
@@ -28,15 +23,9 @@ type rotations struct {
 
 type rotation struct {
 	file     model.FileRef
-	lastRead atomic.Pointer[timedPosition]
+	lastRead atomic.Pointer[protocol.ReadPosition]
 	// startTime precedes the rename, on clock.Now.
 	startTime time.Duration
-}
-
-type timedPosition struct {
-	protocol.ReadPosition
-	// time is on clock.Now.
-	time time.Duration
 }
 
 // markRotatedAppenders follows a rename or a read by thread. It skips the handles that were opened before minOpenTime.
@@ -78,7 +67,7 @@ func (r *rotations) findRotation(location model.Location) *rotation {
 // recordRead assumes that the reader continues to the end of the revision that stat describes. r may be nil.
 func (r *rotation) recordRead(stat *model.Stat) {
 	if r != nil && r.file.Inode == stat.Inode {
-		r.lastRead.Store(&timedPosition{protocol.ReadPosition{Inode: stat.Inode, Revision: stat.Revision, Size: stat.Size}, clock.Now()})
+		r.lastRead.Store(&protocol.ReadPosition{Inode: stat.Inode, Revision: stat.Revision, Size: stat.Size})
 	}
 }
 
@@ -92,10 +81,10 @@ func (r *rotation) recordSave(request *protocol.SaveRequest, saved *model.Stat) 
 	}
 }
 
-// describeRotation completes request if this host has renamed the file, and read it within rotationWindow.
+// describeRotation completes request if this host has renamed the file, and then read it.
 func (c *Client) describeRotation(request *protocol.RemoveRequest) {
 	r := c.rotations.findRotation(request.Location)
-	if r == nil || r.lastRead.Load() == nil || clock.Now()-r.lastRead.Load().time >= rotationWindow {
+	if r == nil || r.lastRead.Load() == nil {
 		return
 	}
 	if file := c.findFile(r.file.Inode); file != nil { // A timer must not save the program's own lines beyond the position.
@@ -103,5 +92,5 @@ func (c *Client) describeRotation(request *protocol.RemoveRequest) {
 			_ = appender.Save() // its own fsync or close reports the error
 		}
 	}
-	request.Rotated = &r.lastRead.Load().ReadPosition
+	request.Rotated = r.lastRead.Load()
 }
