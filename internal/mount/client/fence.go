@@ -200,7 +200,7 @@ func (h *Handle) failFencedSave(request *protocol.SaveRequest) {
 func (c *Client) replaceLease(ctx context.Context, expired *lease) error {
 	// This also waits for noteFencing, so the losses are known before any process obtains the successor.
 	neverSaved := c.listHandles(func(handle *Handle) bool {
-		return handle.state.NeedsSave() && handle.file.IsNeverSaved() && handle.writeLease.getActive() == expired && !expired.heldLock.Load()
+		return handle.needsFirstSave() && handle.writeLease.getActive() == expired && !expired.heldLock.Load()
 	})
 	if _, err := c.acquireLease(ctx); err != nil {
 		return err
@@ -212,6 +212,9 @@ func (c *Client) replaceLease(ctx context.Context, expired *lease) error {
 	}
 	return nil
 }
+
+// needsFirstSave reports whether h has changes of a never-saved file. It requires file.mutex.
+func (h *Handle) needsFirstSave() bool { return h.state.NeedsSave() && h.file.IsNeverSaved() }
 
 // resumeFile restores, in the background, the name that h's never-saved file loses with expired.
 func (h *Handle) resumeFile(expired *lease) {

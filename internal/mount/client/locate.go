@@ -72,6 +72,8 @@ func (c *Client) updateLocations(ctx context.Context) error {
 					traced.file.Location = reply.Location
 				} else if traced.err != nil || traced.isUndecided || !isGone(err) {
 					return cmp.Or(traced.err, err)
+				} else if !traced.isUnlinked && len(open.listHandles((*Handle).needsFirstSave)) > 0 {
+					return nil // The entry can be suspended, and traced.file lacks the name under which it resumes.
 				}
 			} else if traced.isAbsent {
 				locateTime = math.MaxInt64 // An inode without an entry never moves again.

@@ -207,7 +207,8 @@ func (c *Client) requestLock(ctx context.Context, held *lease, request *protocol
 			reply, err = mutate(c.getContext(), c, held, mountrpc.SetLock, request, &request.ID)
 		}
 	}
-	if interrupt == nil || !isOutcomeUnknown(err) {
+	isRefusedWaiter := admitted != nil && err != nil && !isOutcomeUnknown(err) && !held.isFenced()
+	if interrupt == nil || !isOutcomeUnknown(err) && !isRefusedWaiter {
 		return reply, err
 	}
 	request.Cancel = true
@@ -217,7 +218,7 @@ func (c *Client) requestLock(ctx context.Context, held *lease, request *protocol
 			return nil, ErrInterrupted
 		}
 	}
-	if isOutcomeUnknown(err) {
+	if isOutcomeUnknown(err) || isRefusedWaiter {
 		c.abandonLockRequest(held, request)
 	}
 	return reply, err

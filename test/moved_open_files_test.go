@@ -1,0 +1,65 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
+)
+
+func TestNewFilesThatAreRenamedDuringPauseOfTheirHostKeepTheirContent(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Stores: 1})
+	const fileCount = 48
+	f.hosts[1].runScript(fmt.Sprintf("mkdir -p {0..%d}/out", fileCount-1))
+	var files []*fileagent.File
+	for index := range fileCount {
+		files = append(files, f.hosts[0].startWrite(fmt.Sprint(index, "/scan"), os.O_WRONLY|os.O_CREATE, "content"))
+	}
+	expected, waitForExpiry := tree{}, f.watchLease()
+	f.cluster.Hosts[0].Pause()
+	defer f.cluster.Hosts[0].Resume()
+	pinTimer := time.NewTimer(chunkref.PinInterval) // The mount then locates its files as soon as it resumes.
+	for index := range fileCount {
+		source, target := fmt.Sprint(index, "/scan"), fmt.Sprint(index, "/out/document")
+		if err := f.hosts[1].Rename(source, target); err != nil {
+			require.ErrorIs(t, err, syscall.ENOENT, "only the expiry of the lease can prevent the rename")
+			target, expected[fmt.Sprint(index, "/out/")] = source, ""
+		}
+		expected[target] = "content"
+	}
+	waitForExpiry()
+	<-pinTimer.C
+	f.cluster.Hosts[0].Resume()
+	f.hosts[0].runScript("touch probe; rm probe")
+	for _, file := range files {
+		require.NoError(t, file.Close())
+	}
+	f.waitForTree(expected)
+}
+
+func TestFailedWaitForLockOfFileThatLeftThePrefixHoldsNothing(t *testing.T) {
+	f := startSmallCluster(t)
+	f.hosts[0].runScript("mkdir -p archive west/{0..79}; touch west/claim")
+	west := f.addRestrictedHost(pki.Identity{Prefix: f.directory + "/west/"})
+	for index := range 80 { // The host then renews its locks on every shard.
+		require.NoError(t, west.openFile(fmt.Sprint(index, "/lock"), os.O_RDWR|os.O_CREATE).Lock(exclusiveFlock))
+	}
+	holder, waiter := f.hosts[0].openFile("west/claim", os.O_RDONLY), west.openFile("claim", os.O_RDONLY)
+	require.NoError(t, holder.Lock(exclusiveFlock))
+	result := make(chan error, 1)
+	// An exclusive request could be granted by a direct handover that was planned before the rename.
+	go func() { result <- waiter.Lock(fileagent.Lock{Kind: fileagent.Flock, IsShared: true}) }()
+	f.waitForLockWaiters(1)
+	require.NoError(t, f.hosts[0].Rename("west/claim", "archive/claim"))
+	require.NoError(t, holder.Unlock(exclusiveFlock))
+	require.ErrorIs(t, <-result, syscall.EACCES)
+	f.waitUntil(func() error { return holder.Lock(nonBlockingFlock) })
+}
