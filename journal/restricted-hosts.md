@@ -3,8 +3,8 @@
 From the independent test of the guards.
 
 **guards/03.** A host lost its edit of a file that was moved into its prefix and then replaced. Its handle still referred to the old key, which the gateway
-permitted only while the current revision did. The entry now keeps a hash of that version, at 9 bytes per moved file. If the base is refused all the same, after
-a second move or a delete, the mount salvages the written bytes as for a deleted base; that path has no test. Test: `TestPrefixHostKeepsItsEditOfAFileThatWasMovedIn`.
+permitted only while the current revision did. The entry now keeps a hash of that version, at 9 bytes per moved file.
+[A later fix](moved-file-removed.md) covers a second move and a delete. Test: `TestPrefixHostKeepsItsEditOfAFileThatWasMovedIn`.
 
 **guards/15.** SeaweedFS resolves `west/..\east\secret` to `east/secret`. The probe now detects such a store, and the gateway sends it no request for a key
 with a backslash or a `.` or `..` component. A file with such a name is a stuck key there. Test: `TestBackslashReachesNoOtherKeyOnAStoreThatResolvesIt`.
@@ -19,6 +19,3 @@ No fix was attempted for these, for lack of time.
 | Case | Effect | Test |
 |---|---|---|
 | guards/05 | The gateway itself checks no mode, so a modified client on a squashed host reads root's files | `TestKnownBugGatewayServesAPrivateFileOfRootToASquashedHost` |
-| guards/07 | `EACCES` in a directory that was just moved into the prefix | `TestKnownBugPrefixHostIsRefusedInADirectoryThatWasMovedIn` |
-| guards/06 | The audit log has the old path during a move, no user for a file's creation, and no record of attributes that a save sets | `TestKnownBugAuditLogLacksTheUserOfACreate` |
-| guards/17 | Setuid survives `fallocate`, and a write through a descriptor that is older than the `chmod` | `TestKnownBugSetuidSurvivesAHolePunchedByAnotherUser` |

@@ -19,6 +19,9 @@ import (
 // minLeaseDuration leaves a host time to renew across a leader change.
 const minLeaseDuration = 2 * time.Second
 
+// maxLeaseDuration keeps the deadlines that are multiples of a lease far from an overflow.
+const maxLeaseDuration = 30 * 24 * time.Hour
+
 // Config describes one gateway. AddFlags documents the fields.
 type Config struct {
 	Node              shard.Config
@@ -48,6 +51,9 @@ func AddFlags(flags *pflag.FlagSet, c *Config) {
 func (c *Config) validate() error {
 	if c.LeaseDuration < minLeaseDuration {
 		return fmt.Errorf("--lease %v is below the minimum of %v", c.LeaseDuration, minLeaseDuration)
+	}
+	if c.LeaseDuration > maxLeaseDuration {
+		return fmt.Errorf("--lease %v is above the maximum of %v", c.LeaseDuration, maxLeaseDuration)
 	}
 	return c.Sync.Validate()
 }

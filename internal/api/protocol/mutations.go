@@ -21,6 +21,8 @@ type CreateRequest struct {
 	Resumable bool
 	User      model.User
 	LastRead  LastRead
+	// RestoresDirectory says that Attributes are those of a former directory at Location, so root squashing keeps their owner.
+	RestoresDirectory bool
 }
 
 // SaveRequest publishes the changes that a handle made to revision Base.

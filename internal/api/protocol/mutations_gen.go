@@ -113,8 +113,8 @@ func (z AttributeMask) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -144,6 +144,7 @@ func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "LastRead")
 		return
 	}
+	o = msgp.AppendBool(o, z.RestoresDirectory)
 	return
 }
 
@@ -232,6 +233,14 @@ func (z *CreateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RestoresDirectory, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RestoresDirectory")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -246,7 +255,7 @@ func (z *CreateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CreateRequest) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.Location.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.SymlinkTarget) + msgp.BoolSize + msgp.Uint32Size + z.LastRead.Msgsize()
+	s = 1 + z.ID.Msgsize() + z.Location.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.SymlinkTarget) + msgp.BoolSize + msgp.Uint32Size + z.LastRead.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -3,6 +3,7 @@ package bucket
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"mime"
 	"net/http"
 	"path"
@@ -182,7 +183,7 @@ func parseUint32(text string, base int, fallback uint32) uint32 {
 		return fallback
 	}
 	number, err := strconv.ParseUint(text, base, 32)
-	if err != nil {
+	if err != nil || number == math.MaxUint32 { // Linux refuses every change of an inode with that user or group id.
 		return fallback
 	}
 	return uint32(number)

@@ -78,6 +78,12 @@ func (s *Server) auditChange(command command, result *namespace.Result) {
 	default:
 		return
 	}
-	s.AuditLog.RecordChange(action, slog.String("host", origin.Host), slog.String("uid", user.String()), slog.String("path", path), detail,
-		slog.Uint64("shard", uint64(result.Reply.Location.Directory.Home())))
+	recordChange := func(action string, detail slog.Attr) {
+		s.AuditLog.RecordChange(action, slog.String("host", origin.Host), slog.String("uid", user.String()), slog.String("path", path), detail,
+			slog.Uint64("shard", uint64(result.Reply.Location.Directory.Home())))
+	}
+	recordChange(action, detail)
+	if save, isSave := command.(*namespace.SaveCommand); isSave && save.Request.Mask != 0 && !save.Request.Provisional {
+		recordChange("set attributes", slog.Attr{})
+	}
 }

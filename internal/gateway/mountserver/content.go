@@ -9,6 +9,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
@@ -32,7 +33,7 @@ func (s *Server) readExtent(ctx context.Context, conn *rpc.Conn, request *protoc
 	return &protocol.Bytes{Data: data}, err
 }
 
-// authorizeObject permits an object inside the host's prefix, or one that file refers or last referred to
+// authorizeObject permits an object inside the host's prefix, or one that a file refers or referred to
 // because it was moved there. object may be nil.
 func (s *Server) authorizeObject(ctx context.Context, identity pki.Identity, file model.FileRef, object *model.ObjectRef) error {
 	if object == nil || strings.HasPrefix(object.Key, identity.Prefix) {
@@ -43,13 +44,29 @@ func (s *Server) authorizeObject(ctx context.Context, identity pki.Identity, fil
 	}
 	query := &namespace.FileQuery{Origin: makeOrigin(identity), File: file}
 	result, err := namespace.FindFile(ctx, s.Node, query)
-	if err != nil || result.MovedObject == namespace.HashObject(object) {
+	switch status.GetCode(err) {
+	case status.OK:
+		hasObject := func(extent model.Extent) bool { return extent.Object != nil && *extent.Object == *object }
+		if result.MovedObject == namespace.HashObject(object) || slices.ContainsFunc(result.Reply.Snapshot.Extents, hasObject) {
+			return nil
+		}
+	case status.NotFound:
+	default:
 		return err
 	}
-	if !slices.ContainsFunc(result.Reply.Snapshot.Extents, func(extent model.Extent) bool { return extent.Object != nil && *extent.Object == *object }) {
-		return status.Errorf(status.PermissionDenied, "key %q is outside prefix %q of host %q", object.Key, identity.Prefix, identity.Name)
+	return s.authorizeRetiredObject(ctx, identity, query.File.Location.Directory.Home(), object)
+}
+
+// authorizeRetiredObject asks every shard, starting at first, because the file can have had other directories.
+func (s *Server) authorizeRetiredObject(ctx context.Context, identity pki.Identity, first statemachine.ShardID, object *model.ObjectRef) error {
+	query, shardCount := &namespace.RetiredObjectQuery{Hash: namespace.HashObject(object), Prefix: identity.Prefix}, s.Node.ShardCount()
+	for offset := range shardCount {
+		shard := statemachine.ShardID((int(first)-1+offset)%shardCount + 1)
+		if _, err := namespace.FindRetiredObject.Call(ctx, s.Node, shard, query); !status.Is(err, status.NotFound) {
+			return err
+		}
 	}
-	return nil
+	return status.Errorf(status.PermissionDenied, "key %q is outside prefix %q of host %q", object.Key, identity.Prefix, identity.Name)
 }
 
 func (s *Server) writeChunk(ctx context.Context, conn *rpc.Conn, request *protocol.WriteChunkRequest) (*chunkref.Ref, error) {

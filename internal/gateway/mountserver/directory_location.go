@@ -8,6 +8,9 @@ import (
 )
 
 func (c *call) locateDirectory(ctx context.Context, request *protocol.ReadDirectoryRequest) (*model.Location, error) {
+	if err := c.preparePrefixCheck(ctx, request.Directory); err != nil {
+		return nil, err
+	}
 	directory, err := c.getDirectory(ctx, makeOrigin(c.identity), request.Directory)
 	if err != nil {
 		return nil, err

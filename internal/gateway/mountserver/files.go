@@ -28,7 +28,11 @@ func (c *call) createEntry(ctx context.Context, request *protocol.CreateRequest)
 		}
 	}
 	command := &namespace.CreateCommand{Request: *request}
-	c.restrictAttributes(&command.Request.Attributes)
+	if request.RestoresDirectory && request.Kind == model.KindDirectory {
+		c.restrictFormerAttributes(&command.Request.Attributes, request.Kind)
+	} else {
+		c.restrictAttributes(&command.Request.Attributes)
+	}
 	return c.runMutation(ctx, &mutation{
 		operation: namespace.Create.ID, command: command, admission: admitWithBucket, names: []model.Location{request.Location},
 	})
@@ -59,7 +63,7 @@ func (c *call) saveFile(ctx context.Context, request *protocol.SaveRequest) (*pr
 	}
 	if request.BaseSnapshot != nil {
 		base := *request.BaseSnapshot
-		c.restrictAttributes(&base.Stat.Attributes)
+		c.restrictFormerAttributes(&base.Stat.Attributes, model.KindFile)
 		command.Request.BaseSnapshot = &base
 	}
 	c.beginHandover(request)

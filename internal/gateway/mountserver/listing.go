@@ -21,6 +21,9 @@ type sharedPage struct {
 }
 
 func (c *call) readDirectory(ctx context.Context, request *protocol.ReadDirectoryRequest) (*protocol.ReadDirectoryReply, error) {
+	if err := c.preparePrefixCheck(ctx, request.Directory); err != nil {
+		return nil, err
+	}
 	query := namespace.DirectoryQuery{Origin: makeOrigin(c.identity), Request: *request}
 	if request.Limit == 0 || request.Limit > protocol.MaxListedEntryCount {
 		query.Request.Limit = protocol.MaxListedEntryCount

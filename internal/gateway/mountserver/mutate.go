@@ -134,6 +134,9 @@ func (c *call) checkNames(ctx context.Context, names []model.Location) error {
 func (c *call) proposeMutation(ctx context.Context, m *mutation) (*namespace.Result, error) {
 	origin, id, location := m.command.GetHeader()
 	home := location.Directory.Home()
+	if err := c.refreshMutationPrefixes(ctx, m, location.Directory); err != nil {
+		return nil, err
+	}
 	if save, isSave := m.command.(*namespace.SaveCommand); isSave {
 		if err := c.confirmForeignChunks(ctx, &save.Request); err != nil {
 			return nil, err

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"strings"
-	"syscall"
 	"unicode/utf8"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
@@ -37,11 +36,8 @@ func (c *call) restorePrefix(ctx context.Context, request *protocol.RestorePrefi
 	if request.Permissions == nil {
 		return nil, c.Syncer.RestorePrefix(ctx, prefix)
 	}
-	// A directory of root stays root's on a squashed host, which must neither gain it nor pass on its group.
 	permissions := request.Permissions.GetPermissions()
-	if permissions.Mode &= 0o7777; c.identity.RootSquash && permissions.GID == 0 {
-		permissions.Mode &^= syscall.S_ISGID
-	}
+	c.restrictFormerAttributes(&permissions, model.KindDirectory)
 	return nil, c.Syncer.RestoreDirectory(ctx, prefix, permissions)
 }
 

@@ -23,6 +23,9 @@ func (c *call) leasePage(ctx context.Context, request *protocol.PageRequest) (*p
 	if c.isFeedStale() {
 		return &protocol.Page{}, nil
 	}
+	if err := c.preparePrefixCheck(ctx, request.Directory); err != nil {
+		return nil, err
+	}
 	var page *protocol.Page
 	lease, err := c.term.leader.ReadWithLease(ctx, request.Duration, func(view *statemachine.View) {
 		page = namespace.ReadPage(view, new(makeOrigin(c.identity)), request)

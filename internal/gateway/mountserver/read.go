@@ -65,6 +65,9 @@ func (c *call) findName(ctx context.Context, location model.Location, checkBucke
 // findEntry asks the namespace first, which also authorizes the request, and then the bucket if needed.
 // An import during that check can leave the entry with placeholder permissions again, which no host may see.
 func (c *call) findEntry(ctx context.Context, location model.Location, checkBucket, needsContent bool) (*namespace.Result, error) {
+	if err := c.preparePrefixCheck(ctx, location.Directory); err != nil {
+		return nil, err
+	}
 	skipsBucket := location.Directory == model.RootParent || !keymap.IsCanonical(location.Name)
 	query := &namespace.FileQuery{Origin: makeOrigin(c.identity), File: model.FileRef{Location: location}, IsStat: !needsContent}
 	query.Origin.NamesChecked = skipsBucket
@@ -86,6 +89,9 @@ func (c *call) findEntry(ctx context.Context, location model.Location, checkBuck
 }
 
 func (c *call) getFile(ctx context.Context, request *protocol.GetFileRequest) (*protocol.FileReply, error) {
+	if err := c.preparePrefixCheck(ctx, request.File.Location.Directory); err != nil {
+		return nil, err
+	}
 	query := &namespace.FileQuery{Origin: makeOrigin(c.identity), File: request.File, IsStat: !request.Content}
 	result, err := namespace.FindFile(ctx, c.term.leader, query)
 	if err == nil && request.File.Inode != model.RootDirectory && (request.CheckBucket || c.Syncer.NeedsCheck(query.File.Location) || isUnreadableDirectory(&result.Reply.Snapshot.Stat)) {

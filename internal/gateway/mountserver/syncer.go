@@ -42,6 +42,8 @@ type Syncer interface {
 	AwaitLinkExports(ctx context.Context, file model.FileRef) error
 	// AwaitName returns once the keys of request reflect every change that preceded the call.
 	AwaitName(ctx context.Context, request *protocol.AwaitNameRequest) error
+	// RefreshPrefix returns once the prefix of directory reflects every rename that returned before the call.
+	RefreshPrefix(ctx context.Context, directory model.InodeID) error
 	// RestorePrefix creates the implicit directories that are missing on the path to prefix.
 	RestorePrefix(ctx context.Context, prefix string) error
 	// RestoreDirectory is RestorePrefix, but the last directory gets permissions if it is missing.

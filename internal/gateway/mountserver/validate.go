@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"syscall"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -34,6 +35,18 @@ func (c *call) restrictAttributes(attributes *model.Attributes) {
 	attributes.Mode &= 0o7777
 	if c.identity.RootSquash {
 		attributes.UID, attributes.GID = cmp.Or(attributes.UID, anonymousID), cmp.Or(attributes.GID, anonymousID)
+	}
+}
+
+// restrictFormerAttributes is restrictAttributes for a conflict copy or a restored directory. What belonged to root
+// stays root's, because a squashed host must not gain it. It cannot pass on root's user or group.
+func (c *call) restrictFormerAttributes(attributes *model.Attributes, kind model.Kind) {
+	attributes.Mode &= 0o7777
+	if c.identity.RootSquash && attributes.GID == 0 {
+		attributes.Mode &^= syscall.S_ISGID
+	}
+	if c.identity.RootSquash && attributes.UID == 0 && kind == model.KindFile {
+		attributes.Mode &^= syscall.S_ISUID
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +16,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 // The gateways keep each chunk that a host has written or pinned until it releases the chunk, so that a
@@ -141,10 +143,15 @@ func (c *Client) listChunks() (refs []chunkref.Ref) {
 	return refs
 }
 
-// salvageWrites follows a save that needs a conflict copy and has failed with cause, because a chunk
-// is gone. If that belongs to the base, the written bytes still become a copy. It requires h.operation.
+// salvageWrites follows a save that needs a conflict copy and has failed with cause, because a chunk is gone or
+// an object is refused. If that belongs to the base, the written bytes still become a copy. It requires h.operation.
 func (h *Handle) salvageWrites(ctx context.Context, request *protocol.SaveRequest, cause error) {
-	request.BaseSnapshot.Extents = slices.DeleteFunc(request.BaseSnapshot.Extents, func(extent model.Extent) bool { return extent.Chunk != nil })
+	request.BaseSnapshot.Extents = slices.DeleteFunc(request.BaseSnapshot.Extents, func(extent model.Extent) bool {
+		if status.Is(cause, status.PermissionDenied) {
+			return extent.Object != nil && !strings.HasPrefix(extent.Object.Key, h.client.terms.Prefix)
+		}
+		return extent.Chunk != nil
+	})
 	request.Unfinished, request.LacksBase, request.Unlock = true, true, nil
 	if err := h.sendSave(ctx, request); err == nil || isOutcomeUnknown(err) {
 		h.file.mutex.Lock()

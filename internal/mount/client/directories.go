@@ -14,8 +14,12 @@ import (
 
 // IsPruned reports whether a directory is gone because its last key was deleted, as opposed to
 // renamed or removed by a file program. The gateways forget a removal with its forwarding record.
-// With isRoot any removal counts, because the programs on a mount cannot reach its root by a new lookup.
+// With isRoot any removal counts, and a rename out of the host's prefix, because the programs on a mount cannot
+// reach its root by a new lookup.
 func (c *Client) IsPruned(directory model.FileRef, isRoot bool) (bool, error) {
+	if isRoot && c.terms.Prefix != "" && c.isOutsidePrefix(directory.Inode) {
+		return true, nil
+	}
 	_, err := c.GetStat(directory)
 	if !status.Is(err, status.NotFound) {
 		return false, err
@@ -27,6 +31,11 @@ func (c *Client) IsPruned(directory model.FileRef, isRoot bool) (bool, error) {
 		return true, nil
 	}
 	return false, err
+}
+
+func (c *Client) isOutsidePrefix(directory model.InodeID) bool {
+	_, err := call(c.getContext(), c, mountrpc.LocateDirectory, &protocol.ReadDirectoryRequest{Directory: directory})
+	return status.Is(err, status.PermissionDenied)
 }
 
 // ResolveRoot makes the directory that now has the path of Subdirectory the Root. With creates it
@@ -76,7 +85,7 @@ func (c *Client) getRootPermissions() *model.Attributes {
 // restoreDirectory returns the directory at the last known path of lost, and creates it if necessary.
 // Without such a path it returns the root.
 func (c *Client) restoreDirectory(ctx context.Context, held *lease, lost model.InodeID) (model.InodeID, error) {
-	request, isKnown := &protocol.CreateRequest{Kind: model.KindDirectory}, false
+	request, isKnown := &protocol.CreateRequest{Kind: model.KindDirectory, RestoresDirectory: true}, false
 	if frontEnd := c.frontEnd.Load(); frontEnd != nil {
 		request.Location, request.Attributes, isKnown = (*frontEnd).DescribeDirectory(lost)
 	}

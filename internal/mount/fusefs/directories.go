@@ -67,7 +67,7 @@ func (fs *fileSystem) runAtName(parent uint64, name string, creator *fuse.InHead
 	for count := 0; ; count++ {
 		location := fs.makeLocation(parent, name)
 		err := operate(location)
-		if !status.Is(err, status.Stale) || count == maxSuccessorCount {
+		if !status.Is(err, status.Stale) && !isRootRefused(parent, err) || count == maxSuccessorCount {
 			return err
 		}
 		if err := fs.followDirectory(parent, creator); err != nil {
@@ -77,6 +77,11 @@ func (fs *fileSystem) runAtName(parent uint64, name string, creator *fuse.InHead
 			return err
 		}
 	}
+}
+
+// isRootRefused reports whether err for node id can mean that the mounted directory was renamed out of the host's prefix.
+func isRootRefused(id uint64, err error) bool {
+	return id == fuse.FUSE_ROOT_ID && status.Is(err, status.PermissionDenied)
 }
 
 // followDirectory binds node id to the successor of its directory, if that was pruned. It fails with
@@ -111,6 +116,7 @@ func (fs *fileSystem) findSuccessor(lost *node, creator *fuse.InHeader) (locatio
 				return err
 			}
 			request := &protocol.CreateRequest{Location: location, Kind: model.KindDirectory, Attributes: lost.stat.Attributes}
+			request.User, request.RestoresDirectory = model.MakeUser(creator.Uid), true
 			if stat, err = fs.client.CreateEntry(getThread(creator), request); !status.Is(err, status.AlreadyExists) {
 				return err
 			}
@@ -162,7 +168,7 @@ func (fs *fileSystem) getDirectoryStat(target *node) (model.Stat, error) {
 	if stat.Inode == target.stat.Inode || fs.convertError(err) == fuse.EIO {
 		return stat, err
 	}
-	if stat, err = fs.followMovedDirectory(target); !status.Is(err, status.NotFound) {
+	if stat, err = fs.followMovedDirectory(target); !status.Is(err, status.NotFound) && !isRootRefused(target.id, err) {
 		return stat, err
 	}
 	followErr := fs.followDirectory(target.id, nil)

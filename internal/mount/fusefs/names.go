@@ -34,7 +34,7 @@ func (fs *fileSystem) recordEntryChange(parent uint64, changeTime int64) {
 
 // addName answers a request for which create adds name to header's node.
 func (fs *fileSystem) addName(header *fuse.InHeader, name string, out *fuse.EntryOut, create func(model.Location) (model.Stat, error)) fuse.Status {
-	if code := fs.checkSquashedEntryChange(header, header.NodeId, name); !code.Ok() {
+	if code := fs.checkSquashedAccess(header, header.NodeId, fuse.W_OK|fuse.X_OK); !code.Ok() {
 		return code
 	}
 	return fs.convertError(fs.runAtName(header.NodeId, name, header, func(location model.Location) error {
@@ -88,6 +88,9 @@ func (fs *fileSystem) Mknod(_ <-chan struct{}, input *fuse.MknodIn, name string,
 
 func (fs *fileSystem) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	source := fs.copyNode(input.Oldnodeid)
+	if code := fs.checkSquashedLink(&input.InHeader, &source.stat); !code.Ok() {
+		return code
+	}
 	defer fs.device.InvalidateAttributes(source.id) // the new name has another node
 	return fs.addName(&input.InHeader, name, out, func(location model.Location) (model.Stat, error) {
 		return fs.client.LinkFile(getThread(&input.InHeader), &protocol.LinkRequest{File: source.getRef(), Location: location, User: model.MakeUser(input.Uid)})

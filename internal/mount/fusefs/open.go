@@ -206,7 +206,7 @@ func (fs *fileSystem) addDescription(target *node, handle *client.Handle, watch 
 
 func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	header := &input.InHeader
-	if code := fs.checkSquashedEntryChange(header, input.NodeId, name); !code.Ok() {
+	if code := fs.checkSquashedAccess(header, input.NodeId, fuse.W_OK|fuse.X_OK); !code.Ok() {
 		return code
 	}
 	options := newOpenOptions(header, input.Flags)

@@ -74,7 +74,7 @@ func (fs *fileSystem) checkSquashedAccess(header *fuse.InHeader, id uint64, mask
 	return fuse.OK
 }
 
-// checkSquashedEntryChange covers the creation, removal and replacement of name.
+// checkSquashedEntryChange covers the removal and replacement of name.
 func (fs *fileSystem) checkSquashedEntryChange(header *fuse.InHeader, parent uint64, name string) fuse.Status {
 	if code := fs.checkSquashedAccess(header, parent, fuse.W_OK|fuse.X_OK); !code.Ok() || !fs.client.IsRootSquashed() {
 		return code
@@ -82,9 +82,21 @@ func (fs *fileSystem) checkSquashedEntryChange(header *fuse.InHeader, parent uin
 	uid := fs.getCaller(header).Uid
 	fs.mutex.Lock()
 	directory, existing := fs.nodes[parent].stat.Attributes, fs.entries[fs.makeLocation(parent, name)]
-	isProtected := directory.Mode&syscall.S_ISVTX != 0 && directory.UID != uid && existing != nil && existing.stat.Attributes.UID != uid
+	isProtected := directory.Mode&syscall.S_ISVTX != 0 && directory.UID != uid && existing != nil && !existing.isDetached && existing.stat.Attributes.UID != uid
 	fs.mutex.Unlock()
 	if isProtected {
+		return fuse.EPERM
+	}
+	return fuse.OK
+}
+
+// checkSquashedLink is the rule of the kernel's fs.protected_hardlinks.
+func (fs *fileSystem) checkSquashedLink(header *fuse.InHeader, source *model.Stat) fuse.Status {
+	attributes := source.Attributes
+	if attributes.UID == fs.getCaller(header).Uid || !fs.hasSquashedCapability(header, attributes, unix.CAP_FOWNER, unix.CAP_DAC_OVERRIDE) {
+		return fuse.OK
+	}
+	if source.Kind != model.KindFile || model.ClearPrivileges(attributes.Mode) != attributes.Mode || !fs.isPermittedByMode(header, attributes, fuse.R_OK|fuse.W_OK) {
 		return fuse.EPERM
 	}
 	return fuse.OK

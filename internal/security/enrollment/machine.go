@@ -126,6 +126,9 @@ func deleteTokens(txn *statemachine.Txn, matches func(*tokenRecord) bool) {
 
 func applyAddToken(txn *statemachine.Txn, token *tokenRecord) (*wire.Empty, error) {
 	deleteTokens(txn, func(other *tokenRecord) bool { return other.ExpiresAt <= getUnixTime(txn) })
+	if txn.ClusterVersion < 3 { // Replicas of version 2 do not store it.
+		token.Creator = Grant{}
+	}
 	if key := makeKey(tableTokens, token.ID); txn.Get(key) == nil {
 		kv.SetRecord(txn, key, token)
 	}
@@ -137,6 +140,9 @@ func applyRedeemToken(txn *statemachine.Txn, request *joinRequest) (*Holder, err
 	token := kv.GetRecord[tokenRecord](txn, makeKey(tableTokens, request.Secret))
 	if token == nil || token.ExpiresAt <= getUnixTime(txn) {
 		return nil, errInvalidToken
+	}
+	if creator := membership.LoadTopology(txn).GetMember(token.Creator.NodeID); creator != nil && creator.State == membership.StateRemoved {
+		return nil, status.Errorf(status.PermissionDenied, "the token is revoked because gateway %d, which created it, was removed", creator.ID)
 	}
 	keyID := hashToID(request.PublicKey)
 	if existing := kv.GetRecord[Holder](txn, makeKey(tableHolders, keyID)); existing != nil {
@@ -234,6 +240,10 @@ func applyRevoke(txn *statemachine.Txn, request *RevokeRequest) (*Inventory, err
 	}
 	for index := range holders {
 		holders[index].IsRevoked = true
+		revoked := &holders[index].Grant
+		deleteTokens(txn, func(token *tokenRecord) bool {
+			return token.Creator.Role == revoked.Role && token.Creator.Name == revoked.Name
+		})
 		kv.SetRecord(txn, makeKey(tableHolders, holders[index].KeyID), &holders[index])
 	}
 	return &Inventory{Holders: holders}, nil

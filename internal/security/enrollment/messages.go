@@ -85,6 +85,8 @@ type tokenRecord struct {
 	Grant         Grant
 	RemainingUses int
 	ExpiresAt     int64 // Unix seconds
+	// Creator has the role, name and node id of the certificate that requested the token.
+	Creator Grant
 }
 
 type joinRequest struct {

@@ -935,8 +935,8 @@ func (z *rotation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *tokenRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, z.ID)
 	o, err = z.Grant.MarshalMsg(o)
 	if err != nil {
@@ -945,6 +945,11 @@ func (z *tokenRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt(o, z.RemainingUses)
 	o = msgp.AppendInt64(o, z.ExpiresAt)
+	o, err = z.Creator.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Creator")
+		return
+	}
 	return
 }
 
@@ -989,6 +994,14 @@ func (z *tokenRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Creator.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Creator")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1003,6 +1016,6 @@ func (z *tokenRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *tokenRecord) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.ID) + z.Grant.Msgsize() + msgp.IntSize + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(z.ID) + z.Grant.Msgsize() + msgp.IntSize + msgp.Int64Size + z.Creator.Msgsize()
 	return
 }

@@ -149,7 +149,9 @@ func (s *service) createToken(ctx context.Context, c call, request *TokenRequest
 	}
 	token := &Token{Role: grant.Role, authority: pki.GetFingerprint(c.current.Certificate)}
 	_, _ = rand.Read(token.secret[:]) // never fails
-	record := &tokenRecord{hashToID(token.secret[:]), grant, request.UseCount, time.Now().Unix() + request.LifetimeSeconds}
+	identity := c.conn.Identity()
+	creator := Grant{Role: identity.Role, Name: identity.Name, NodeID: identity.NodeID}
+	record := &tokenRecord{hashToID(token.secret[:]), grant, request.UseCount, time.Now().Unix() + request.LifetimeSeconds, creator}
 	if _, err := addToken.Call(ctx, c.leader, statemachine.SystemShard, record); err != nil {
 		return nil, err
 	}

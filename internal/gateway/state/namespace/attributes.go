@@ -36,7 +36,7 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 		return result, nil
 	}
 	if request.Extended != nil {
-		if err := changeExtendedAttribute(entry, request.Extended); err != nil {
+		if err := changeExtendedAttribute(txn, entry, request.Extended); err != nil {
 			return nil, err
 		}
 	}
@@ -60,7 +60,7 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 	return newChangeResult(protocol.OutcomeApplied, file.directory, entry), nil
 }
 
-func changeExtendedAttribute(entry *Entry, change *protocol.AttributeChange) error {
+func changeExtendedAttribute(txn *statemachine.Txn, entry *Entry, change *protocol.AttributeChange) error {
 	name := change.Attribute.Name
 	count := len(entry.ExtendedAttributes)
 	list := slices.DeleteFunc(entry.ExtendedAttributes, func(attribute model.ExtendedAttribute) bool { return attribute.Name == name })
@@ -72,9 +72,13 @@ func changeExtendedAttribute(entry *Entry, change *protocol.AttributeChange) err
 	case !change.Remove:
 		list = append(list, change.Attribute)
 	}
-	byteCount := 0
+	byteCount, listByteCount := 0, 0
 	for _, attribute := range list {
 		byteCount += len(attribute.Name) + len(attribute.Value)
+		listByteCount += len(attribute.Name) + 1 // listxattr terminates each name
+	}
+	if len(list) > count && txn.ClusterVersion >= 3 {
+		byteCount = max(byteCount, listByteCount)
 	}
 	if byteCount > maxExtendedAttributeBytes {
 		return status.Errorf(status.NoSpace, "extended attributes would have %d bytes; the limit is %d", byteCount, maxExtendedAttributeBytes)

@@ -15,7 +15,7 @@ func setExtents(txn *statemachine.Txn, entry *Entry, extents model.Extents) {
 		chunkref.Release(txn, ref)
 	}
 	if txn.ClusterVersion >= 3 {
-		entry.recordMovedObject(extents)
+		entry.recordMovedObject(txn, extents)
 	}
 	entry.Extents = extents
 }

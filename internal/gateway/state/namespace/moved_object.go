@@ -7,8 +7,28 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple RetiredObjectQuery
+
+const (
+	tableRetiredObject      = 0x63 // former Entry.MovedObject, prefix of the entry's directory: inode
+	tableRetiredObjectIndex = 0x64 // the count of retired objects; index modulo retiredObjectCount: key in tableRetiredObject
+	retiredObjectCount      = 16384
+)
+
+// RetiredObjectQuery is the request of FindRetiredObject.
+type RetiredObjectQuery struct {
+	Hash   uint64
+	Prefix string
+}
+
+// FindRetiredObject fails with status.NotFound unless Hash was the MovedObject of an entry below Prefix.
+var FindRetiredObject = statemachine.NewQuery[RetiredObjectQuery, wire.Empty](563, "namespace.find_retired_object")
 
 // HashObject returns the value of Entry.MovedObject for object. A host must not be able to find a collision.
 func HashObject(object *model.ObjectRef) uint64 {
@@ -17,15 +37,63 @@ func HashObject(object *model.ObjectRef) uint64 {
 }
 
 // recordMovedObject runs before e gets extents.
-func (e *Entry) recordMovedObject(extents model.Extents) {
-	hasObject := func(extent model.Extent) bool { return extent.Object != nil }
-	previousIndex, nextIndex := slices.IndexFunc(e.Extents, hasObject), slices.IndexFunc(extents, hasObject)
-	if previousIndex < 0 || nextIndex < 0 {
+func (e *Entry) recordMovedObject(txn *statemachine.Txn, extents model.Extents) {
+	previous, next := findFirstObject(e.Extents), findFirstObject(extents)
+	if previous == nil && e.MovedObject == 0 {
 		return
 	}
-	previous := e.Extents[previousIndex].Object
-	previousPrefix, _ := keymap.SplitKey(previous.Key)
-	if nextPrefix, _ := keymap.SplitKey(extents[nextIndex].Object.Key); nextPrefix != previousPrefix {
-		e.MovedObject = HashObject(previous)
+	directory, err := LoadDirectory(txn, e.location.Directory)
+	if err != nil {
+		return
 	}
+	if previous != nil {
+		nextPrefix := directory.Prefix
+		if next != nil {
+			nextPrefix, _ = keymap.SplitKey(next.Key)
+		}
+		if previousPrefix, _ := keymap.SplitKey(previous.Key); previousPrefix != nextPrefix {
+			e.retireMovedObject(txn, directory)
+			e.MovedObject = HashObject(previous)
+		}
+	}
+	if len(extents) == 0 { // This precedes each removal of an entry.
+		e.retireMovedObject(txn, directory)
+	}
+}
+
+func findFirstObject(extents model.Extents) *model.ObjectRef {
+	for index := range extents {
+		if object := extents[index].Object; object != nil {
+			return object
+		}
+	}
+	return nil
+}
+
+// retireMovedObject transfers e.MovedObject to tableRetiredObject, where it replaces the oldest record.
+func (e *Entry) retireMovedObject(txn *statemachine.Txn, directory *Directory) {
+	if e.MovedObject == 0 {
+		return
+	}
+	indexKey := kv.MakeKey(tableRetiredObjectIndex, kv.Increment(txn, []byte{tableRetiredObjectIndex})%retiredObjectCount)
+	if oldest := txn.Get(indexKey); oldest != nil {
+		txn.Delete(slices.Clone(oldest))
+	}
+	key := makeRetiredObjectKey(e.MovedObject, directory.Prefix)
+	txn.Set(indexKey, key)
+	kv.SetUint64(txn, key, uint64(e.Stat.Inode))
+	e.MovedObject = 0
+}
+
+func makeRetiredObjectKey(hash uint64, prefix string) []byte {
+	return append(kv.MakeKey(tableRetiredObject, hash), prefix...)
+}
+
+func findRetiredObject(view *statemachine.View, query *RetiredObjectQuery) (*wire.Empty, error) {
+	err := errNotFound
+	kv.ScanPrefix(view, makeRetiredObjectKey(query.Hash, query.Prefix), func(_, _ []byte) bool {
+		err = nil
+		return false
+	})
+	return &wire.Empty{}, err
 }

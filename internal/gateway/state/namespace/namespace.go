@@ -149,6 +149,7 @@ func Register(registry *statemachine.Registry) {
 	GetFile.Handle(registry, getFile)
 	ScanDirectory.Handle(registry, scanDirectory)
 	GetDirectory.Handle(registry, describeDirectory)
+	FindRetiredObject.Handle(registry, findRetiredObject)
 	AwaitResult.Handle(registry, awaitResult)
 	AwaitLock.Handle(registry, awaitLock)
 	PlanHandover.Handle(registry, planHandover)

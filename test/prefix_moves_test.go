@@ -1,0 +1,80 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+)
+
+func TestPrefixHostKeepsItsEditOfAMovedFileThatIsReplaced(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		isExported bool
+		script     string
+	}{
+		"removed":                 {true, "rm new/scan"},
+		"removed before export":   {false, "rm new/scan"},
+		"rewritten before export": {false, "echo other > new/scan"},
+		"replaced by a rename":    {true, "echo other > other; mv other new/scan"},
+		"directory removed":       {true, "rm -r new"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startSmallCluster(t)
+			content := generateContent(1, 8<<20)
+			f.hosts[0].runScript("mkdir intake west")
+			f.importObject("intake/scan", content)
+			host := f.addRestrictedHost(pki.Identity{Prefix: f.directory + "/west/"})
+			f.runTool("sync", f.directory)
+			release := f.holdExports("west/")
+			f.hosts[0].runScript("mv intake west/new")
+			reader, writer := host.openFile("new/scan", os.O_RDONLY), host.startWrite("new/scan", os.O_WRONLY, "edit")
+			if scenario.isExported {
+				release()
+				f.runTool("sync", f.directory)
+			}
+			f.hosts[0].runScript("cd west; " + scenario.script)
+			release()
+			require.NoError(t, writer.Close())
+			requireHandleContent(t, reader, content)
+			requireHandleContent(t, host.openFile(host.runScript("ls new/scan.conflict-*"), os.O_RDONLY), "edit"+content[4:])
+		})
+	}
+}
+
+func TestPrefixMountFollowsItsPathAfterARename(t *testing.T) {
+	f := startSmallCluster(t)
+	f.hosts[0].runScript("mkdir -p claims/west/inner; echo first > claims/west/inner/doc")
+	host := f.addRestrictedHost(pki.Identity{Prefix: f.directory + "/claims/west/"})
+	require.Equal(t, "first", host.runScript("cat inner/doc"))
+	for _, renamed := range []string{"claims/west", "claims"} {
+		f.hosts[0].runScript(fmt.Sprintf("mv %s %[1]s.old; mkdir -p claims/west/inner; echo %[1]s > claims/west/inner/doc", renamed))
+		require.Equal(t, "inner\n"+renamed, host.runScript("ls; cat inner/doc"))
+	}
+	f.hosts[0].runScript("mv claims/west archive")
+	require.Empty(t, host.runScript("ls; echo last > doc"))
+	require.Equal(t, "inner\nlast", f.hosts[0].runScript("ls archive; cat claims/west/doc"))
+}
+
+func TestPrefixAppliesOnceADirectoryRenameReturns(t *testing.T) {
+	f := startSmallCluster(t)
+	f.hosts[0].runScript("mkdir west; for index in {0..9}; do mkdir -p $index/a/b/c/d; echo body > $index/a/b/c/d/doc; done")
+	host := f.addRestrictedHost(pki.Identity{Prefix: f.directory + "/west/"})
+	f.hosts[0].runScript(`python3 - "` + host.directory + `" <<'END'
+import os, sys
+for name in map(str, range(10)):
+    os.rename(name, f"west/{name}")
+    directory = os.open(f"{sys.argv[1]}/{name}/a/b/c/d", os.O_RDONLY)
+    assert os.listdir(directory) == ["doc"]
+    assert open(f"{sys.argv[1]}/{name}/a/b/c/d/doc").read() == "body\n"
+    os.mkdir("inside", dir_fd=directory)
+    os.rename(f"west/{name}", name)
+    try:
+        os.mkdir("outside", dir_fd=directory)
+    except PermissionError:
+        continue
+    sys.exit("mkdir succeeded outside the prefix")
+END`)
+}
