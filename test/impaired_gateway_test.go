@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -186,4 +187,20 @@ func TestStatusReportsLateImports(t *testing.T) {
 	report := f.waitForClusterProblem("imports are")
 	require.Equal(t, "no", report.InSync.Value)
 	require.NotContains(t, report.FormatHealth(), "change feed")
+}
+
+func TestGatewayWithSlowBucketRequestsHandsOverItsShards(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Hosts: 1, Stores: 1})
+	f.waitForClusterStatus(func(report *admin.Status) bool { return report.Nodes[2].LeaderCount > 0 })
+	delay := control.Rule{Action: control.Delay, Delay: 6 * time.Second, AccessKeys: []string{f.cluster.Gateways[2].AccessKey}}
+	f.setStoreFaults(control.Faults{Rules: []control.Rule{delay}})
+	f.waitForClusterProblem("gateway 3 has no contact")
+	f.waitForShardHandover(2)
+	for start := time.Now(); time.Since(start) < 3*delay.Delay; time.Sleep(time.Second) {
+		f.waitForClusterStatus(func(report *admin.Status) bool {
+			require.NotEqual(t, "up", report.Nodes[2].Health, "a late answer has ended the impairment")
+			return true
+		})
+	}
+	f.exchangeFiles(tree{}, "during")
 }

@@ -10,19 +10,27 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestSnapshotFromAfterARemovalWaitsForJoin(t *testing.T) {
+func TestSnapshotFromAfterARemovalWaitsForJoin(t *testing.T) { checkSnapshotWaitsForJoin(t, "remove") }
+
+func TestSnapshotFromAfterADrainWaitsForJoin(t *testing.T) { checkSnapshotWaitsForJoin(t, "drain") }
+
+// checkSnapshotWaitsForJoin takes the snapshot after `duplexfs node action` has left gateway 1 with all replicas.
+func checkSnapshotWaitsForJoin(t *testing.T, action string) {
 	s, gateway := newSite(t)
 	first := s.operator
 	s.waitUntilHealthy()
 	s.addGateway()
 	s.waitUntilHealthy()
-	first.mustRun("", "node", "remove", "2")
+	first.mustRun("", "node", action, "2")
 	s.waitUntilHealthy()
 	gateway.terminate(syscall.SIGTERM)
 	first.copyDirectory("data", "data-backup")
 	first.copyDirectory("tls", "tls-backup")
 	gateway = first.startDaemon("gateway")
 	s.waitUntilHealthy()
+	if action == "drain" {
+		first.mustRun("", "node", "remove", "2")
+	}
 	third, thirdGateway := s.addGateway()
 	fourth, fourthGateway := s.addGateway()
 	s.waitUntilHealthy()

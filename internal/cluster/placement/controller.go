@@ -178,12 +178,16 @@ func (c *controller) applyObservations(topology *membership.Topology) {
 	}
 	impairCutLinks(topology, c.listCutLinks())
 	var latencies []PeerLatency
+	var slowDisks []membership.NodeID
 	newest, leaders := make([]ShardReport, len(topology.Shards)), make([]membership.NodeID, len(topology.Shards))
 	for node, observed := range c.observations {
 		if observed.report == nil {
 			continue
 		}
 		latencies = append(latencies, observed.report.Latencies...)
+		if observed.report.IsDiskSlowAgain {
+			slowDisks = append(slowDisks, node)
+		}
 		for _, shard := range observed.report.Shards {
 			if int(shard.Shard) < len(newest) && shard.Term > newest[shard.Shard].Term {
 				newest[shard.Shard], leaders[shard.Shard], topology.Shards[shard.Shard].Voters = shard, node, shard.Voters
@@ -196,6 +200,6 @@ func (c *controller) applyObservations(topology *membership.Topology) {
 			located.Leader = elected
 		}
 	}
-	c.slowNodes.markMembers(topology, latencies, clock.Now())
+	c.slowNodes.markMembers(topology, latencies, clock.Now(), slowDisks...)
 	c.weights.weighShards(topology, newest, clock.Now())
 }

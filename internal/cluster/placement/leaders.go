@@ -85,21 +85,26 @@ func shiftLeadership(topology *membership.Topology) bool {
 	return false
 }
 
-// listEligibleLeaders returns the live voters that keep their replica. Impaired and slow nodes are
-// included only if no other node qualifies.
+// listEligibleLeaders returns the live voters that keep their replica. Slow nodes, and after them
+// impaired ones, are included only if no other node qualifies.
 func listEligibleLeaders(topology *membership.Topology, shard *membership.Placement) []membership.NodeID {
-	var healthy, impaired []membership.NodeID
+	var healthy, slow, impaired []membership.NodeID
 	for _, id := range shard.Voters {
 		switch {
 		case !topology.IsUp(id) || !slices.Contains(shard.Replicas, id):
-		case topology.GetMember(id).IsImpaired || topology.GetMember(id).IsSlow:
+		case topology.GetMember(id).IsImpaired:
 			impaired = append(impaired, id)
+		case topology.GetMember(id).IsSlow:
+			slow = append(slow, id)
 		default:
 			healthy = append(healthy, id)
 		}
 	}
-	if len(healthy) == 0 {
-		return impaired
+	if len(healthy) > 0 {
+		return healthy
 	}
-	return healthy
+	if len(slow) > 0 {
+		return slow
+	}
+	return impaired
 }

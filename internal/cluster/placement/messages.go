@@ -30,6 +30,8 @@ type NodeReport struct {
 	IsSlow bool
 	// Unreachable lists the nodes that are up, and to which the node has failed to connect for a few seconds.
 	Unreachable []uint64
+	// IsDiskSlowAgain is replication.Runtime.IsDiskSlowAgain.
+	IsDiskSlowAgain bool
 }
 
 // PeerLatency is the average round trip from the reporting node to Node.

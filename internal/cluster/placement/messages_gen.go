@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.TopologyVersion)
 	o = msgp.AppendBool(o, z.IsImpaired)
 	o = msgp.AppendInt(o, z.UndrainedCount)
@@ -36,6 +36,7 @@ func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.Unreachable {
 		o = msgp.AppendUint64(o, z.Unreachable[za0003])
 	}
+	o = msgp.AppendBool(o, z.IsDiskSlowAgain)
 	return
 }
 
@@ -169,6 +170,14 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsDiskSlowAgain, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDiskSlowAgain")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -187,7 +196,7 @@ func (z *NodeReport) Msgsize() (s int) {
 	for za0001 := range z.Shards {
 		s += z.Shards[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Latencies) * (16 + msgp.Uint64Size + msgp.DurationSize)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size))
+	s += msgp.ArrayHeaderSize + (len(z.Latencies) * (16 + msgp.Uint64Size + msgp.DurationSize)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size)) + msgp.BoolSize
 	return
 }
 

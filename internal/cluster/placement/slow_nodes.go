@@ -18,7 +18,7 @@ const (
 	nodesPerSlowNode = 5
 	// A node can be slow only while it leads, so each relapse multiplies recoveryDelay by 4.
 	relapseWindow   = 30 * time.Second
-	maxRelapseCount = 2
+	maxRelapseCount = 4
 )
 
 type slowNodeDetector map[membership.NodeID]*slowNodeState
@@ -32,8 +32,8 @@ type slowNodeState struct {
 }
 
 // markMembers updates Member.IsSlow. A slow node sees all its peers as slow, so the latency of a
-// node is the median of what its peers observe.
-func (d slowNodeDetector) markMembers(topology *membership.Topology, observed []PeerLatency, now time.Duration) {
+// node is the median of what its peers observe. The nodes in slowDisks are outliers at any latency.
+func (d slowNodeDetector) markMembers(topology *membership.Topology, observed []PeerLatency, now time.Duration, slowDisks ...membership.NodeID) {
 	samples := map[membership.NodeID][]time.Duration{}
 	for _, latency := range observed {
 		samples[latency.Node] = append(samples[latency.Node], latency.RoundTrip)
@@ -52,7 +52,7 @@ func (d slowNodeDetector) markMembers(topology *membership.Topology, observed []
 		if member.IsSlow {
 			delay = recoveryDelay << (2 * state.relapseCount)
 		}
-		switch isOutlier := latencies[member.ID] > limit; {
+		switch isOutlier := latencies[member.ID] > limit || slices.Contains(slowDisks, member.ID); {
 		case isOutlier == member.IsSlow:
 			state.isPending = false
 		case !state.isPending:

@@ -115,6 +115,9 @@ func (r *replica) transferIfDiskIsSlow() {
 	} else if r.hardState.Commit == r.dispatchedIndex || !runtime.isWriteStalled() && runtime.writer.lastDuration < degradedWriteDuration {
 		current.degradedTicks = max(0, current.degradedTicks-1)
 	} else if current.degradedTicks++; current.degradedTicks > maxDegradedTicks || runtime.isWriteStalled() {
+		if current.degradedTicks > maxDegradedTicks {
+			runtime.storageHealth.recordDegradation(runtime.now)
+		}
 		current.degradedTicks = 0
 		runtime.writer.slowUntil = runtime.now + slowDiskPenalty
 		r.transferToAny()

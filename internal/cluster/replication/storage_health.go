@@ -2,6 +2,7 @@ package replication
 
 import (
 	"sync/atomic"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
@@ -9,11 +10,29 @@ import (
 // maxStalledTicks is the time for which a disk read or an applier may make no progress.
 const maxStalledTicks = 50
 
+// degradationMemory exceeds the longest time for which the controller keeps shards from a slow node.
+const degradationMemory = time.Hour
+
 // storageHealth detects the disk faults that do not delay the log: its recycled segments need no
 // space, and it does not read.
 type storageHealth struct {
 	oldReadTicks int
 	isStalled    atomic.Bool
+	// degradationTime is when slow syncs last caused a handover, or 0.
+	degradationTime time.Duration
+	slowAgainUntil  atomic.Int64
+}
+
+func (h *storageHealth) recordDegradation(now time.Duration) {
+	if age := now - h.degradationTime; h.degradationTime != 0 && age >= slowDiskPenalty && age < degradationMemory {
+		h.slowAgainUntil.Store(int64(now + slowDiskPenalty))
+	}
+	h.degradationTime = now
+}
+
+// IsDiskSlowAgain reports whether slow syncs have just made this node hand over groups that it got back after such a handover.
+func (rt *Runtime) IsDiskSlowAgain() bool {
+	return int64(clock.Now()) < rt.storageHealth.slowAgainUntil.Load()
 }
 
 func (rt *Runtime) tickStorageHealth() {

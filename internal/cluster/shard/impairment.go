@@ -67,7 +67,7 @@ func (n *Node) abortBlockedCalls(ctx context.Context) error {
 }
 
 // handOverAroundCutLinks makes the transfers that applyPlacement cannot, because this node is cut
-// off from the controller or from the expected leader. Another voter then passes the shard on.
+// off from the controller or from the expected leader, or that one has a slow disk. Another voter then passes the shard on.
 func (n *Node) handOverAroundCutLinks(ctx context.Context) error {
 	for clock.Sleep(ctx, linkCheckInterval) == nil {
 		lacksController := n.getPollAge() >= maxPollSilence
@@ -76,7 +76,7 @@ func (n *Node) handOverAroundCutLinks(ctx context.Context) error {
 		}
 		topology := n.router.Topology()
 		member := topology.GetMember(n.ID())
-		if member != nil && (member.IsDown && lacksController || member.IsImpaired && len(n.listUnreachablePeers()) > 0) {
+		if member != nil && (member.IsDown && lacksController || member.IsImpaired) {
 			for _, group := range n.runtime.GetStatus() {
 				n.transferToReachableVoter(topology, group)
 			}

@@ -159,7 +159,7 @@ func (n *Node) servePoll(ctx context.Context, conn *rpc.Conn, request *placement
 func (n *Node) serveFetchReport(context.Context, *rpc.Conn, *wire.Empty) (*placement.NodeReport, error) {
 	topology := n.router.Topology()
 	report := &placement.NodeReport{TopologyVersion: topology.Version, IsImpaired: n.isLocallyImpaired() || n.isStopping.Load(), IsSlow: n.IsSlow()}
-	report.Unreachable = n.listUnreachablePeers()
+	report.Unreachable, report.IsDiskSlowAgain = n.listUnreachablePeers(), n.runtime.IsDiskSlowAgain()
 	for node, roundTrip := range n.runtime.GetPeerLatencies() {
 		report.Latencies = append(report.Latencies, placement.PeerLatency{Node: node, RoundTrip: roundTrip})
 	}

@@ -121,7 +121,7 @@ func (o *Overview) addReachableNode(node NodeOverview, member *membership.Member
 	}
 	if report.IsSlow {
 		node.Health = "slow"
-		o.AddProblem(true, "gateway %d is slow: it answers its peers much later than the others do", node.ID)
+		o.AddProblem(true, "gateway %d is slow: it answers its peers, or writes to its disk, much later than the others do", node.ID)
 	}
 	o.Nodes = append(o.Nodes, node)
 }

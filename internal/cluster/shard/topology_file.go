@@ -88,7 +88,7 @@ func (n *Node) findNewerTopology(ctx context.Context, stored *membership.Topolog
 		slog.Warn("ignoring the topology in --tls-dir", "error", err)
 		newest = stored
 	}
-	if stored.GetMember(n.ID()) != nil && len(listOtherNodes(stored, n.ID()))+len(listOtherNodes(newest, n.ID())) == 0 {
+	if stored.GetMember(n.ID()) != nil && canServeAlone(stored, n.ID()) && canServeAlone(newest, n.ID()) {
 		fetched, err := n.fetchJoinTopology(ctx, stored)
 		if err != nil {
 			return nil, err
@@ -108,7 +108,7 @@ func (n *Node) fetchJoinTopology(ctx context.Context, stored *membership.Topolog
 	if len(addresses) == 0 {
 		return nil, nil
 	}
-	slog.Warn("--data-dir knows no other node, so it can be an old copy: waiting for a node of --join", "addresses", addresses)
+	slog.Warn("--data-dir knows no other replica, so it can be an old copy: waiting for a node of --join", "addresses", addresses)
 	connectCtx := ctx
 	isUnknown := func(address string) bool {
 		return !slices.ContainsFunc(stored.Members, func(member membership.Member) bool { return member.Address == address })
@@ -136,6 +136,13 @@ func listVoters(topology *membership.Topology) map[statemachine.ShardID][]member
 		voters[statemachine.ShardID(shard)] = located.Voters
 	}
 	return voters
+}
+
+// canServeAlone reports whether no node other than id has a replica. The others can be drained, or about to be removed.
+func canServeAlone(topology *membership.Topology, id membership.NodeID) bool {
+	return !slices.ContainsFunc(listOtherNodes(topology, id), func(other membership.NodeID) bool {
+		return topology.Version == 0 || topology.CountReplicas(other) > 0
+	})
 }
 
 func listOtherNodes(topology *membership.Topology, id membership.NodeID) []membership.NodeID {

@@ -61,7 +61,7 @@ func (m *Monitor) pauseQueueWhileDegraded(ctx context.Context) {
 	}
 }
 
-// IsBucketUnreachable reports whether the bucket has been silent for maxBucketSilence.
+// IsBucketUnreachable reports whether the bucket has been silent, or has answered only late, for maxBucketSilence.
 func (m *Monitor) IsBucketUnreachable() bool { return m.isBucketUnreachable.Load() }
 
 // HasBucketContact reports whether the bucket has answered a request of the last maxBucketSilence.
@@ -76,7 +76,7 @@ func (m *Monitor) monitorBucket(ctx context.Context) {
 	defer probes.Wait()
 	// Counting ticks instead of time keeps a process that was paused from blaming the bucket.
 	const tick = 500 * time.Millisecond
-	var silence, lastContact time.Duration
+	var silence, refusalTime, lastContact time.Duration
 	for clock.Sleep(ctx, tick) == nil {
 		if silence += tick; m.bucket.GetLastContact() != lastContact {
 			silence, lastContact = tick, m.bucket.GetLastContact()
@@ -88,7 +88,10 @@ func (m *Monitor) monitorBucket(ctx context.Context) {
 				_, _ = m.bucket.Head(ctx, bucket.ReservedPrefix+"contact", "") // any answer updates GetLastContact
 			})
 		}
-		if isUnreachable := silence >= maxBucketSilence; m.isBucketUnreachable.Swap(isUnreachable) != isUnreachable {
+		if refusalTime += tick; m.HasBucketContact() { // Late answers end the silence, and admit no change.
+			refusalTime = 0
+		}
+		if isUnreachable := max(silence, refusalTime) >= maxBucketSilence; m.isBucketUnreachable.Swap(isUnreachable) != isUnreachable {
 			slog.Warn("contact with the bucket changed", "reachable", !isUnreachable)
 		}
 		m.node.SetImpaired(m.IsBucketUnreachable() || m.AreDownloadsFailing() || m.AreUploadsFailing())
