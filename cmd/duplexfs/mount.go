@@ -117,6 +117,7 @@ func runMount(ctx context.Context, directory string, options *mountFlags) error 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go enrollment.RunRenewal(ctx, router)
+	go router.PollTopology(ctx)
 	return serveMount(ctx, host, directory, process.Host{Name: credentials.Identity().Name, GetAuthorityPEM: credentials.AuthorityPEM}, options)
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -90,6 +91,11 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 		return err
 	}
 	enrollment.Serve(node, settings)
+	node.DebugMux().HandleFunc("GET /debug/bucket-probe", func(writer http.ResponseWriter, _ *http.Request) {
+		if _, err := client.GetCapabilities(); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		}
+	})
 
 	group, ctx := errgroup.WithContext(ctx)
 	// The other services outlive the node, which uses them while it hands over its shards.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
@@ -19,7 +20,8 @@ const (
 	// MaxShardCount limits the number of data shards.
 	MaxShardCount = 1 << 10
 
-	refreshInterval = 500 * time.Millisecond
+	refreshInterval      = 500 * time.Millisecond
+	topologyPollInterval = 15 * time.Second
 )
 
 // FetchTopology returns a node's copy of the Topology, or one with version 0 if it has no newer one.
@@ -188,4 +190,16 @@ func (r *Router) requestRefresh() {
 		_ = clock.Sleep(r.ctx, refreshInterval)
 		r.isRefreshing.Store(false)
 	}()
+}
+
+// PollTopology keeps the Topology of an idle process current until ctx ends. Otherwise only a failed call fetches it,
+// and by then every known node can be gone.
+func (r *Router) PollTopology(ctx context.Context) {
+	for clock.Sleep(ctx, topologyPollInterval) == nil {
+		pollCtx, cancel := context.WithTimeout(ctx, topologyPollInterval)
+		if fetched, err := CallShard(pollCtx, r, statemachine.SystemShard, FetchTopology, &TopologyRequest{r.Topology().Version}); err == nil {
+			r.OfferTopology(fetched)
+		}
+		cancel()
+	}
 }

@@ -65,6 +65,9 @@ func (d slowNodeDetector) markMembers(topology *membership.Topology, observed []
 			if state.relapseCount = min(state.relapseCount+1, maxRelapseCount); state.recoveryTime == 0 || now-state.recoveryTime > relapseWindow {
 				state.relapseCount = 0
 			}
+			if slices.Contains(slowDisks, member.ID) { // The node reports its disk only after a relapse.
+				state.relapseCount = max(state.relapseCount, 1)
+			}
 		}
 	}
 }

@@ -246,6 +246,8 @@ func (s *Server) compareContent(ctx context.Context, extents model.Extents, obje
 			return StateSynchronized, nil
 		case status.Is(err, status.DataLoss):
 			return StateUnreadable, nil
+		case isKeyRefused(err):
+			return StateRefused, nil
 		case !isEqual:
 			return StateCorrupt, err
 		}

@@ -36,6 +36,7 @@ const (
 	StateImporting    State = "importing"    // the file side lacks a change of the bucket
 	StateCorrupt      State = "corrupt"      // both sides name one version, but the bytes differ
 	StateUnreadable   State = "unreadable"   // the file's bytes no longer exist
+	StateRefused      State = "refused"      // the store does not let the gateway read the bytes
 )
 
 // PathStatus compares one path with its key.

@@ -116,6 +116,7 @@ func Register(config Config) {
 	rpc.Handle(s.Node.Mux(), mountrpc.WatchSave, allowedRoles, s.watchSave)
 	rpc.Handle(s.Node.Mux(), mountrpc.WriteChunk, allowedRoles, requireConnection(s, s.writeChunk))
 	rpc.Handle(s.Node.Mux(), mountrpc.PinChunks, allowedRoles, requireConnection(s, s.pinChunks))
+	s.Node.Mux().ReserveCapacity(mountrpc.AcquireLease.ID, mountrpc.RenewLease.ID, mountrpc.TraceFiles.ID, mountrpc.PinChunks.ID)
 	s.Node.Mux().LimitHostConcurrency(mountrpc.ReadDirectory.ID, maxListingsPerHost)
 	s.Node.Mux().LimitHostConcurrency(mountrpc.LeasePage.ID, maxReadsPerHost)
 	s.Node.Mux().LimitHostConcurrency(mountrpc.ReadExtent.ID, maxReadsPerHost)

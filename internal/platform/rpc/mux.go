@@ -32,6 +32,7 @@ type handler struct {
 	roles           pki.Role
 	hostConcurrency atomic.Int32 // 0 is unlimited
 	ignoresRefusal  atomic.Bool
+	hasReserve      atomic.Bool
 	requestCount    prometheus.Counter
 	newRequest      func() wire.Message
 	serve           func(context.Context, *Conn, wire.Message) (wire.Message, error)
@@ -65,6 +66,22 @@ func Handle[Request, Response any](mux *Mux, method Method[Request, Response], r
 // The others wait. It keeps one host's expensive calls from taking all CPU or memory.
 func (m *Mux) LimitHostConcurrency(id MethodID, limit int32) {
 	m.handlers[id].Load().hostConcurrency.Store(limit)
+}
+
+// ReserveCapacity lets calls of the registered methods ids exceed the limits of a peer by a quarter, so that
+// its other calls cannot starve them. Their handlers must not block for long.
+func (m *Mux) ReserveCapacity(ids ...MethodID) {
+	for _, id := range ids {
+		m.handlers[id].Load().hasReserve.Store(true)
+	}
+}
+
+func (m *Mux) addReserve(id MethodID, limits peerLimits, role pki.Role) peerLimits {
+	if found, err := m.getHandler(id, role); err == nil && found.hasReserve.Load() {
+		limits.callCount += limits.callCount / 4
+		limits.callBytes += limits.callBytes / 4
+	}
+	return limits
 }
 
 func (m *Mux) addHandler(id MethodID, added *handler) {

@@ -30,7 +30,7 @@ func (c *Conn) admitRequest(header frameHeader, payload []byte) error {
 		c.mutex.Unlock()
 		return fmt.Errorf("call id %d is in use", header.callID)
 	}
-	if !c.account.tryReserve(header.length, c.limits) {
+	if !c.account.tryReserve(header.length, c.mux.addReserve(header.method, c.limits, c.identity.Role)) {
 		c.mutex.Unlock()
 		if c.writer.queuedBytes.Load() > int64(2*c.limits.callBytes) {
 			return errSendQueueFull // the peer sends requests and reads no responses

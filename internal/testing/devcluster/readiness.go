@@ -5,14 +5,16 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
 const (
-	startTimeout = 3 * time.Minute
-	probeTimeout = 5 * time.Second
+	startTimeout       = 3 * time.Minute
+	probeTimeout       = 5 * time.Second
+	bucketProbeTimeout = 20 * time.Second
 )
 
 // waitUntilReady polls checkReady. It fails at once, with the end of the log, if one of processes exits.
@@ -39,6 +41,21 @@ func waitUntilReady(ctx context.Context, subject string, processes []*Process, c
 
 // CheckReady returns nil if a node reports that it is healthy and that every shard has a leader.
 func (p *Process) CheckReady(ctx context.Context) error { return p.checkEndpoint(ctx, "/readyz") }
+
+// WaitForBucketProbes returns once each gateway has probed the bucket, or after bucketProbeTimeout. A fault
+// of the store that begins earlier keeps that gateway from accepting any change.
+func (c *Cluster) WaitForBucketProbes(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, bucketProbeTimeout)
+	defer cancel()
+	for _, gateway := range c.Gateways {
+		for {
+			err := gateway.checkEndpoint(ctx, "/debug/bucket-probe")
+			if err == nil || !strings.Contains(err.Error(), http.StatusText(http.StatusServiceUnavailable)) || clock.Sleep(ctx, pollInterval) != nil {
+				break
+			}
+		}
+	}
+}
 
 func (p *Process) checkHealthy(ctx context.Context) error { return p.checkEndpoint(ctx, "/healthz") }
 

@@ -85,5 +85,6 @@ func Start(t testing.TB, config devcluster.Config) *devcluster.Cluster {
 		}
 		require.NoError(t, cluster.Stop())
 	})
+	cluster.WaitForBucketProbes(t.Context())
 	return cluster
 }
