@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/progress"
 	"duplexfs.dev/duplexfs/internal/security/enrollment"
@@ -74,6 +75,15 @@ func revokeCertificate(ctx context.Context, call systemCall, isSerial bool) erro
 	revoked, err := enrollment.Revoke.Call(ctx, call.client, statemachine.SystemShard, request)
 	if err != nil {
 		return err
+	}
+	serials := strings.Fields(request.Serial)
+	for _, holder := range revoked.Holders {
+		for _, certificate := range holder.Certificates {
+			serials = append(serials, certificate.Serial)
+		}
+	}
+	if err := admin.NewClient(call.client.Router).StoreRevocations(ctx, serials); err != nil {
+		return fmt.Errorf("the certificate is revoked, but duplexfs recover could undo that; repeat the command to record it in the bucket: %w", err)
 	}
 	if len(revoked.Holders) == 0 {
 		fmt.Fprintf(os.Stderr, "Serial %s is revoked, but the cluster has never seen that certificate.\n", request.Serial)

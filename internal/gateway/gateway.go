@@ -91,6 +91,7 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 		return err
 	}
 	enrollment.Serve(node, settings)
+	client.AwaitRemovalChecks()
 	node.DebugMux().HandleFunc("GET /debug/bucket-probe", func(writer http.ResponseWriter, _ *http.Request) {
 		if _, err := client.GetCapabilities(); err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)

@@ -37,3 +37,18 @@ func TestRecoveredClusterKeepsCertificatesAndRefusesLostGateways(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "before", string(content))
 }
+
+func TestRecoveryRepeatsARevocationThatTheSurvivorLacks(t *testing.T) {
+	s, founderGateway := newSite(t)
+	_, secondGateway := s.addGateway()
+	survivor, survivorGateway := s.addGateway()
+	s.addHost("revoked")
+	s.waitUntilHealthy()
+	survivorGateway.terminate(syscall.SIGTERM)
+	s.operator.mustRun("", "certificate", "revoke", "revoked")
+	founderGateway.terminate(syscall.SIGKILL)
+	secondGateway.terminate(syscall.SIGKILL)
+	survivor.startDaemon("gateway")
+	survivor.mustRun("", "recover", "--lost", "1,2")
+	require.Regexp(t, `(?m)^revoked .* true$`, survivor.mustRun("", "certificate", "list"))
+}

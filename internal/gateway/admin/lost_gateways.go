@@ -31,7 +31,7 @@ const (
 
 // formatRemovalKey includes the name of the certificate authority, because a later cluster on the bucket reuses node ids.
 func formatRemovalKey(authorityName string, node membership.NodeID) string {
-	return fmt.Sprintf("%sremoved/%s-%d", bucket.ReservedPrefix, strings.ReplaceAll(authorityName, " ", "-"), node)
+	return fmt.Sprintf("%s%s-%d", bucket.RemovalPrefix, strings.ReplaceAll(authorityName, " ", "-"), node)
 }
 
 // announceRemovals covers both authorities of a rotation.

@@ -124,6 +124,7 @@ func (c *Client) Recover(ctx context.Context, options RecoveryOptions) error {
 		{"restoring quorums", false, func() error { return run.restoreQuorums(ctx, plan) }},
 		{"suspending shards", false, func() error { return run.callShards(ctx, recoveryRequest{Step: stepSuspend}, nil) }},
 		{"stopping the lost gateways", false, func() error { return run.stopLostGateways(ctx) }},
+		{"repeating revocations", false, func() error { return run.repeatRevocations(ctx) }},
 		{"waiting for leases to expire", false, func() (err error) {
 			if err = run.callShards(ctx, recoveryRequest{Step: stepAwaitLeases}, run.addSuspension); err == nil {
 				report, err = run.readReport(ctx)
@@ -295,7 +296,7 @@ func (r *RecoveryReport) Print(output io.Writer) {
 		fmt.Fprintf(output, "The cluster serves again. Saves that were exported from the surviving replicas: %d.\n", r.ExportedCount)
 	}
 	if r.SystemShard != nil {
-		fmt.Fprintf(output, "\nCertificates, tokens and revocations are complete until %s. Repeat any later change to them.\n", formatTime(r.SystemShard.CompleteUntil))
+		fmt.Fprintf(output, "\nCertificates and tokens are complete until %s. Repeat any later change to them, except a certificate revoke that succeeded.\n", formatTime(r.SystemShard.CompleteUntil))
 	}
 	if len(r.DoubtfulClusterChanges) > 0 {
 		fmt.Fprintln(output, "The audit logs have these.\nTIME\tOPERATOR\tOPERATION\tREQUEST")

@@ -1,12 +1,14 @@
 package admin_test
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
@@ -21,6 +23,23 @@ func TestRecoveryNamesARevocationThatTheSurvivorLacks(t *testing.T) {
 	f.Gateways[2].Kill()
 	require.NoError(t, f.Gateways[0].Restart(t.Context()))
 	require.Regexp(t, `enrollment\.revoke .*3fa2190c`, f.requireCommand("recover", "--lost", "2,3", "--audit-logs", auditLog))
+}
+
+func TestLostGatewaysAcceptNoSaveBeforeTheyHaveCheckedForTheirRemoval(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1, MountArgs: []string{"--timeout", "15s"}})
+	f.requireCommand("node", "wait")
+	lost := []*devcluster.Process{f.Gateways[1], f.Gateways[2], f.Hosts[0]}
+	for _, process := range lost {
+		process.Pause()
+	}
+	f.requireCommand("recover", "--lost", "2,3")
+	f.Gateways[0].Kill()
+	f.setStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Throttle, KeyPrefix: ".duplexfs/removed/"}}})
+	for _, process := range lost {
+		process.Resume()
+	}
+	require.Error(t, os.WriteFile(filepath.Join(f.Hosts[0].MountPath, "doc"), []byte("saved"), 0o644))
 }
 
 // An injected partition would let the refusal in a handshake through, so the two sides take turns to run.

@@ -17,6 +17,8 @@ type recoveryStep uint8
 const (
 	stepSuspend recoveryStep = iota
 	stepAnnounceRemovals
+	stepStoreRevocations
+	stepListRevocations
 	stepAwaitLeases
 	stepScanDirectories
 	stepInspectMarkedKeys
@@ -64,6 +66,7 @@ type recoveryReply struct {
 	// Results has one element for each of recoveryRequest.Orders.
 	Results   []exportResult
 	Undeleted []UndeletedKey
+	Serials   []string
 	Rows      []namespace.ReportRow
 	// PermissionOrders continue those of the request.
 	PermissionOrders []permissionOrder

@@ -609,8 +609,8 @@ func (z *permissionOrder) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendBytes(o, z.Cursor)
 	o, err = z.Suspension.MarshalMsg(o)
 	if err != nil {
@@ -654,19 +654,23 @@ func (z *recoveryReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Undeleted[za0004].Key)
 		o = msgp.AppendString(o, z.Undeleted[za0004].Cause)
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Serials)))
+	for za0005 := range z.Serials {
+		o = msgp.AppendString(o, z.Serials[za0005])
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Rows)))
-	for za0005 := range z.Rows {
-		o, err = z.Rows[za0005].MarshalMsg(o)
+	for za0006 := range z.Rows {
+		o, err = z.Rows[za0006].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Rows", za0005)
+			err = msgp.WrapError(err, "Rows", za0006)
 			return
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.PermissionOrders)))
-	for za0006 := range z.PermissionOrders {
-		o, err = z.PermissionOrders[za0006].MarshalMsg(o)
+	for za0007 := range z.PermissionOrders {
+		o, err = z.PermissionOrders[za0007].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "PermissionOrders", za0006)
+			err = msgp.WrapError(err, "PermissionOrders", za0007)
 			return
 		}
 	}
@@ -827,18 +831,18 @@ func (z *recoveryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0007 uint32
 		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Rows")
+			err = msgp.WrapError(err, "Serials")
 			return
 		}
-		if cap(z.Rows) >= int(zb0007) {
-			z.Rows = (z.Rows)[:zb0007]
+		if cap(z.Serials) >= int(zb0007) {
+			z.Serials = (z.Serials)[:zb0007]
 		} else {
-			z.Rows = make([]namespace.ReportRow, zb0007)
+			z.Serials = make([]string, zb0007)
 		}
-		for za0005 := range z.Rows {
-			bts, err = z.Rows[za0005].UnmarshalMsg(bts)
+		for za0005 := range z.Serials {
+			z.Serials[za0005], bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Rows", za0005)
+				err = msgp.WrapError(err, "Serials", za0005)
 				return
 			}
 		}
@@ -848,18 +852,39 @@ func (z *recoveryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0008 uint32
 		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "Rows")
+			return
+		}
+		if cap(z.Rows) >= int(zb0008) {
+			z.Rows = (z.Rows)[:zb0008]
+		} else {
+			z.Rows = make([]namespace.ReportRow, zb0008)
+		}
+		for za0006 := range z.Rows {
+			bts, err = z.Rows[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rows", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
 			err = msgp.WrapError(err, "PermissionOrders")
 			return
 		}
-		if cap(z.PermissionOrders) >= int(zb0008) {
-			z.PermissionOrders = (z.PermissionOrders)[:zb0008]
+		if cap(z.PermissionOrders) >= int(zb0009) {
+			z.PermissionOrders = (z.PermissionOrders)[:zb0009]
 		} else {
-			z.PermissionOrders = make([]permissionOrder, zb0008)
+			z.PermissionOrders = make([]permissionOrder, zb0009)
 		}
-		for za0006 := range z.PermissionOrders {
-			bts, err = z.PermissionOrders[za0006].UnmarshalMsg(bts)
+		for za0007 := range z.PermissionOrders {
+			bts, err = z.PermissionOrders[za0007].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "PermissionOrders", za0006)
+				err = msgp.WrapError(err, "PermissionOrders", za0007)
 				return
 			}
 		}
@@ -897,12 +922,16 @@ func (z *recoveryReply) Msgsize() (s int) {
 		s += 1 + msgp.StringPrefixSize + len(z.Undeleted[za0004].Key) + msgp.StringPrefixSize + len(z.Undeleted[za0004].Cause)
 	}
 	s += msgp.ArrayHeaderSize
-	for za0005 := range z.Rows {
-		s += z.Rows[za0005].Msgsize()
+	for za0005 := range z.Serials {
+		s += msgp.StringPrefixSize + len(z.Serials[za0005])
 	}
 	s += msgp.ArrayHeaderSize
-	for za0006 := range z.PermissionOrders {
-		s += z.PermissionOrders[za0006].Msgsize()
+	for za0006 := range z.Rows {
+		s += z.Rows[za0006].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0007 := range z.PermissionOrders {
+		s += z.PermissionOrders[za0007].Msgsize()
 	}
 	return
 }

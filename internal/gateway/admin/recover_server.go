@@ -35,6 +35,10 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 		}
 	case step == stepAnnounceRemovals:
 		err = s.announceRemovals(ctx, request.Removed)
+	case step == stepStoreRevocations:
+		err = s.storeRevocations(ctx, request.Keys)
+	case step == stepListRevocations:
+		reply.Serials, reply.Cursor, err = s.listRevocations(ctx, request.Cursor)
 	case step == stepScanDirectories:
 		err = readUncleared(ctx, leader, func(view *statemachine.View) { reply.Remainder = *namespace.ScanDirectories(view, request.Cursor) })
 		reply.Cursor = reply.Remainder.Next

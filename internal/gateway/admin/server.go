@@ -27,6 +27,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
+	"duplexfs.dev/duplexfs/internal/security/enrollment"
 )
 
 const (
@@ -88,6 +89,7 @@ func NewClient(router *membership.Router) *Client {
 	registry := statemachine.NewRegistry()
 	state.Register(registry)
 	membership.Register(registry)
+	enrollment.Register(registry)
 	return &Client{router, shard.Client{Router: router, Registry: registry}}
 }
 

@@ -44,6 +44,8 @@ type endpoint struct {
 	lastContact atomic.Int64
 	transfers   [transferKindCount]transferState
 	hedgeLimit  *rate.Limiter
+	// awaitsRemovalCheck is set by Client.AwaitRemovalChecks.
+	awaitsRemovalCheck atomic.Bool
 	// countsMetadataPrefix is set once the store has refused metadata that Amazon S3 accepts. MinIO counts userPrefix in each name.
 	countsMetadataPrefix atomic.Bool
 }
@@ -126,7 +128,7 @@ func (e *endpoint) sendOnce(ctx context.Context, request *request, timeout time.
 	end := clock.Now()
 	request.operation.duration.Observe((end - start).Seconds())
 	if failure == nil {
-		e.recordContact(start)
+		e.recordContact(request, failure, start)
 		transfer.recordAnswer()
 		return response, nil
 	}
@@ -135,7 +137,7 @@ func (e *endpoint) sendOnce(ctx context.Context, request *request, timeout time.
 		transfer.recordAnswer()
 	}
 	if code != status.Unavailable && code != status.PermissionDenied && code != status.InvalidArgument {
-		e.recordContact(start)
+		e.recordContact(request, failure, start)
 	}
 	if code != status.NotFound && code != status.Stale && ctx.Err() == nil {
 		requestErrors.WithLabelValues(request.operation.name).Inc()
@@ -145,7 +147,12 @@ func (e *endpoint) sendOnce(ctx context.Context, request *request, timeout time.
 
 // recordContact takes the start of an answered request. Its end proves nothing, because a process that
 // was paused reads old responses.
-func (e *endpoint) recordContact(start time.Duration) {
+func (e *endpoint) recordContact(request *request, failure *Error, start time.Duration) {
+	previous := time.Duration(e.lastContact.Load())
+	provesMembership := failure != nil && failure.status.Code == status.NotFound && strings.HasPrefix(request.subject, RemovalPrefix)
+	if e.awaitsRemovalCheck.Load() && (previous == 0 || start-previous >= MaxContactAge) && !provesMembership {
+		return
+	}
 	for last := e.lastContact.Load(); last < int64(start) && !e.lastContact.CompareAndSwap(last, int64(start)); {
 		last = e.lastContact.Load()
 	}

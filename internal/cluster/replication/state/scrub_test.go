@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -38,6 +39,14 @@ func TestOpenFindsCorruptionInDataThatNothingReads(t *testing.T) {
 
 			_, _, err = Open(t.Context(), config)
 			require.ErrorIs(t, err, ErrCorrupted)
+
+			require.NoError(t, os.Truncate(paths[0], int64(len(content)/2)))
+			_, _, err = Open(t.Context(), config)
+			require.ErrorIs(t, err, ErrCorrupted)
+
+			require.NoError(t, os.Remove(paths[0]))
+			_, _, err = Open(t.Context(), config)
+			require.True(t, errors.Is(err, ErrCorrupted) || errors.Is(err, os.ErrNotExist), "%v", err)
 		})
 	}
 }

@@ -94,7 +94,10 @@ func Open(ctx context.Context, config Config) (*Store, map[uint32]Metadata, erro
 		// Pebble does not mark every failure to parse its own files as corruption.
 		return nil, nil, fmt.Errorf("%w: %w", ErrCorrupted, err)
 	}
-	partitions, err := store.listPartitions()
+	var partitions map[uint32]Metadata
+	if err = store.checkBlobCount(); err == nil {
+		partitions, err = store.listPartitions()
+	}
 	if err == nil {
 		err = store.scrubNext(openScrubBytes)
 	}

@@ -18,7 +18,7 @@ import (
 )
 
 // maxBucketSilence is the time without a response after which the bucket is unreachable.
-const maxBucketSilence = 5 * time.Second
+const maxBucketSilence = bucket.MaxContactAge
 
 // probeSilence is the time without a response after which the monitor sends its own requests.
 const probeSilence = 2 * time.Second

@@ -1,0 +1,62 @@
+package admin
+
+import (
+	"context"
+	"strings"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/security/enrollment"
+)
+
+// revocationPrefix has an empty object for each revoked serial, which outlives a majority of the system shard.
+const revocationPrefix = bucket.ReservedPrefix + "revoked/"
+
+// StoreRevocations records serials in the bucket, so that Recover revokes them again.
+func (c *Client) StoreRevocations(ctx context.Context, serials []string) error {
+	request := recoveryRequest{Shard: model.RootDirectory.Home(), Step: stepStoreRevocations, Keys: serials}
+	return (&recovery{Client: c}).callShard(ctx, request, nil)
+}
+
+func (s *Server) storeRevocations(ctx context.Context, serials []string) error {
+	return runConcurrently(ctx, serials, func(ctx context.Context, serial *string) error {
+		_, err := s.Bucket.Put(ctx, revocationPrefix+*serial, nil, bucket.Condition{})
+		return engine.IgnoreStale(err)
+	})
+}
+
+func (s *Server) listRevocations(ctx context.Context, cursor []byte) (serials []string, next []byte, err error) {
+	page, err := s.Bucket.List(ctx, bucket.ListRequest{Prefix: revocationPrefix, ContinuationToken: string(cursor)})
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, version := range page.Versions {
+		serials = append(serials, strings.TrimPrefix(version.Key, revocationPrefix))
+	}
+	if page.IsTruncated {
+		next = []byte(page.NextContinuationToken)
+	}
+	return serials, next, nil
+}
+
+// repeatRevocations skips the certificate of a surviving gateway, which the system shard refuses to revoke.
+func (r *recovery) repeatRevocations(ctx context.Context) error {
+	var serials []string
+	request := recoveryRequest{Shard: model.RootDirectory.Home(), Step: stepListRevocations}
+	if err := r.callShard(ctx, request, func(_ *recoveryRequest, reply *recoveryReply) { serials = append(serials, reply.Serials...) }); err != nil {
+		return err
+	}
+	for _, serial := range serials {
+		if serial == "" || r.router.Topology().IsRevoked(serial) {
+			continue
+		}
+		_, err := enrollment.Revoke.Call(ctx, r.caller, statemachine.SystemShard, &enrollment.RevokeRequest{Serial: serial})
+		if err != nil && !status.Is(err, status.InvalidArgument) {
+			return err
+		}
+	}
+	return nil
+}
