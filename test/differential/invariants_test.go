@@ -14,10 +14,10 @@ import (
 //
 //  1. Errors and listings are those of the local file system.
 //  2. A read returns whole cells that were written to that file, at that offset.
-//  3. A thread reads what it has written through the same open, at least until the next lock call. If one
-//     has followed the open, another thread's use also ends that.
+//  3. A thread reads what it has written through the same open, at least until the next grant of a lock. If one
+//     has followed the open, another thread's use also ends that. Neither does while only that open has changed the file.
 //  4. A written cell ends up in its file or a conflict copy, unless a later call could have replaced it.
-//     If a lock call has followed its open, a truncation can take effect as late as the next write through that.
+//     If the grant of a lock has followed its open, a truncation can take effect as late as the next write through that.
 
 // writtenCell is one cell of a successful write. The offset of an append is unknown.
 type writtenCell struct {
@@ -32,7 +32,7 @@ type openFile struct {
 	isAppender bool
 	// truncatedSize is the least size that was set since the last write.
 	truncatedSize int
-	// mayAdvance is set once a lock call has followed the open.
+	// mayAdvance is set once the grant of a lock has followed the open.
 	mayAdvance bool
 }
 
@@ -46,6 +46,8 @@ type invariantChecker struct {
 	descriptors map[int]*openFile
 	allCells    []*writtenCell
 	lastReads   map[*[]*writtenCell]string
+	// changers holds the open behind each write and truncation.
+	changers []*openFile
 }
 
 var errnoPattern = regexp.MustCompile(`^E(NOENT|EXIST|AGAIN|IO|STALE|INVAL|ACCES|NODEV|NOLCK)$|^no result|Error`)
@@ -72,7 +74,7 @@ func (c *invariantChecker) checkCall(o operation, result string) (violation stri
 	const endOfFile = 1 << 30
 	opened := c.descriptors[o.Descriptor]
 	for _, cell := range c.allCells {
-		cell.isRecent = cell.isRecent && (cell.writer != opened || cell.thread == o.Thread || !opened.mayAdvance)
+		cell.isRecent = cell.isRecent && (cell.writer != opened || cell.thread == o.Thread || !opened.mayAdvance || !c.mayConflict(opened))
 	}
 	switch o.Call {
 	case "open":
@@ -81,13 +83,15 @@ func (c *invariantChecker) checkCall(o operation, result string) (violation stri
 		}
 		if c.descriptors[o.NewID] = (&openFile{c.files[o.Path], o.Flags&unix.O_APPEND != 0, endOfFile, false}); o.Flags&unix.O_TRUNC != 0 {
 			c.descriptors[o.NewID].truncatedSize = 0
+			c.changers = append(c.changers, c.descriptors[o.NewID])
 			replaceCells(*c.files[o.Path], 0, endOfFile)
 		}
 	case "dup":
 		c.descriptors[o.NewID] = opened
 	case "reopen":
-		c.descriptors[o.NewID] = &openFile{cells: opened.cells}
+		c.descriptors[o.NewID] = &openFile{cells: opened.cells, truncatedSize: endOfFile}
 	case "write", "store":
+		c.changers = append(c.changers, opened)
 		if opened.mayAdvance && opened.truncatedSize < endOfFile {
 			replaceCells(*opened.cells, opened.truncatedSize, endOfFile)
 		}
@@ -100,8 +104,10 @@ func (c *invariantChecker) checkCall(o operation, result string) (violation stri
 		}
 	case "ftruncate":
 		opened.truncatedSize = min(opened.truncatedSize, o.Length)
+		c.changers = append(c.changers, opened)
 		replaceCells(*opened.cells, o.Length, endOfFile)
 	case "truncate":
+		c.changers = append(c.changers, &openFile{cells: c.files[o.Path]})
 		replaceCells(*c.files[o.Path], o.Length, endOfFile)
 	case "rename":
 		moved := c.files[o.Path]
@@ -110,11 +116,14 @@ func (c *invariantChecker) checkCall(o operation, result string) (violation stri
 	case "unlink":
 		delete(c.files, o.Path)
 	case "flock", "setlk", "ofd-setlk":
+		if o.Mode == unlocked {
+			break
+		}
 		for _, other := range c.descriptors {
 			other.mayAdvance = true
 		}
 		for _, cell := range c.allCells {
-			cell.isRecent = false
+			cell.isRecent = cell.isRecent && !c.mayConflict(cell.writer)
 		}
 	case "read", "load":
 		c.lastReads[opened.cells] = result
@@ -123,6 +132,11 @@ func (c *invariantChecker) checkCall(o operation, result string) (violation stri
 		return c.checkSurvival(strings.Split(strings.Trim(result, "[]"), "]["))
 	}
 	return ""
+}
+
+// mayConflict reports whether another open has changed the file of opened.
+func (c *invariantChecker) mayConflict(opened *openFile) bool {
+	return slices.ContainsFunc(c.changers, func(other *openFile) bool { return other != opened && other.cells == opened.cells })
 }
 
 func replaceCells(cells []*writtenCell, start, end int) {

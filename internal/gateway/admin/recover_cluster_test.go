@@ -56,3 +56,18 @@ func TestLostGatewaysExitWithoutReachingTheRecoveredCluster(t *testing.T) {
 	require.Eventually(t, func() bool { return !f.Gateways[1].IsRunning() && !f.Gateways[2].IsRunning() }, conditionTimeout, 10*time.Millisecond)
 	require.Contains(t, f.Gateways[1].ReadLogTail(20), "removed from the cluster")
 }
+
+func TestRecoveryStopsLostGatewaysThatRunBehindAPartition(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1, FaultInjection: true})
+	f.requireCommand("node", "wait")
+	survivingSide := []*devcluster.Process{f.Gateways[0], {Name: "admin"}}
+	for _, gateway := range f.Gateways[1:] {
+		require.NoError(t, gateway.SetBlockedPeers(t.Context(), survivingSide, survivingSide))
+	}
+	f.requireCommand("recover", "--lost", "2,3")
+	require.Eventually(t, func() bool { return !f.Gateways[1].IsRunning() && !f.Gateways[2].IsRunning() }, 10*time.Second, 10*time.Millisecond)
+	f.runScript(0, "until echo saved >doc; do sleep 0.1; done")
+	f.requireCommand("sync", "doc")
+	require.Equal(t, map[string]string{"doc": "saved"}, f.readObjects(""))
+}

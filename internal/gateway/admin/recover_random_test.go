@@ -3,6 +3,7 @@ package admin_test
 import (
 	"cmp"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -23,6 +24,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 var recoverySeed = flag.Uint64("recovery-seed", 0, "seed of the randomized recovery tests; 0 chooses one")
@@ -154,6 +156,15 @@ func (f *fixture) readLatestRevisions() map[int]int {
 	return revisions
 }
 
+func findLostRevisions(before, after map[int]int) (err error) {
+	for document, revision := range before {
+		if after[document] < revision {
+			err = errors.Join(err, fmt.Errorf("document %d has revision %d, expected at least %d", document, after[document], revision))
+		}
+	}
+	return err
+}
+
 func TestRecoveryDuringRandomChangesKeepsEveryDocumentOfTheBucket(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {
@@ -195,17 +206,23 @@ func TestRecoveryDuringRandomChangesKeepsEveryDocumentOfTheBucket(t *testing.T) 
 			if testCase.isOutdated {
 				require.NoError(t, f.Gateways[0].Restart(t.Context()))
 			}
+			f.denyExports("t/") // shards that keep their majority would change the bucket while it is read
+			f.waitForStatusText("shards without a leader")
+			beforeRecovery := f.readLatestRevisions()
 			// Shards that keep their majority export until they are suspended. This run suspends them, and fails at its first write.
 			f.denyExports(".duplexfs/removed/")
 			f.requireCommandError("run duplexfs recover again", "recover", "--lost", testCase.lost)
-			before := f.readLatestRevisions()
+			atSuspension := f.readLatestRevisions()
 			f.setStoreFaults(control.Faults{})
 
 			report := getReport[admin.RecoveryReport](f, "recover", "--lost", testCase.lost)
-			t.Logf("documents in the bucket: %d, exported: %d, exceptions: %d, undeleted: %d", len(before), report.ExportedCount, len(report.Exceptions), len(report.UndeletedKeys))
+			t.Logf("documents in the bucket: %d, exported: %d, exceptions: %d, undeleted: %d", len(atSuspension), report.ExportedCount, len(report.Exceptions), len(report.UndeletedKeys))
 			after := f.readLatestRevisions()
-			for document, revision := range before {
-				assert.GreaterOrEqual(t, after[document], revision, "revision of document %d", document)
+			assert.NoError(t, findLostRevisions(atSuspension, after))
+			if violation := findLostRevisions(beforeRecovery, after); testCase.gatewayCount > 3 { // Some shards keep their majority.
+				devclustertest.LogViolation(t, "missing-rename", violation)
+			} else {
+				assert.NoError(t, violation)
 			}
 			t.Logf("documents after the recovery: %d", len(after))
 		})

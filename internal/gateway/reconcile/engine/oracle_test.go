@@ -84,8 +84,10 @@ func (o *oracle) recordReplacement(current *modelVersion, isPlainPut bool) {
 	isUnconfirmed := w.raceWindow.Fixed > 0 && (record.Intent != nil || record.Save != nil && !record.Save.IsConfirmed())
 	o.ambiguousTokens[token] = o.ambiguousTokens[token] || isInWindow || isUnconfirmed || current.isLate
 	// Until its repair, a late write stands for the version that it hides.
-	for history := w.bucket.histories[current.Key]; len(history) > 1 && history[0].isLate; history = history[1:] {
-		o.replacedObjects[history[1].token], o.ambiguousTokens[history[1].token] = true, true
+	history := w.bucket.histories[current.Key]
+	if older := history[slices.Index(history, current)+1:]; current.isLate && len(older) > 0 {
+		o.recordReplacement(older[0], isPlainPut)
+		o.ambiguousTokens[older[0].token] = true
 	}
 	if isInWindow && isPlainPut && o.foreignVersions[current] {
 		o.racingETags[current.ETag] = true

@@ -55,7 +55,12 @@ type Config struct {
 
 	// ConvergenceTimeout is how long a write may take to reach the other side.
 	ConvergenceTimeout time.Duration
-	// DropsLateActions makes an action that cannot start in time count as nothing, instead of as failed.
+	// SampleTimeout, if set, replaces ConvergenceTimeout for the writes that are sampled during the load.
+	SampleTimeout time.Duration
+	// ReportIncident, if set, is called at the end of each failed action, and with a nil err for each
+	// sampled write whose visibility took longer than bench.ConvergenceLimit.
+	ReportIncident func(duration time.Duration, err error)
+	// DropsLateActions makes an action that cannot start in time count as dropped, instead of as failed.
 	DropsLateActions bool
 	// DuringLoad, if set, runs beside the load. Its context ends with the schedule.
 	DuringLoad func(ctx context.Context) error

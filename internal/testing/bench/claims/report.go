@@ -63,6 +63,7 @@ type Report struct {
 	WriteRequestsPerSave float64            `json:"bucket_writes_per_save"`
 	ReadRequestsPerPut   float64            `json:"bucket_heads_and_lists_per_put"`
 
+	DroppedActions    int64   `json:"dropped_actions,omitempty"`
 	FinalChecks       int     `json:"final_checks"`
 	FinalCheckSeconds float64 `json:"final_check_seconds"`
 	*bench.Problems
@@ -86,7 +87,7 @@ func (r *Results) BuildReport() *Report {
 		Timeline:          r.summarizeTimeline(),
 		Actions:           map[string]bench.Latency{}, Cores: map[string]float64{}, CPUPerOperation: map[string]float64{},
 		PrivateMiB: r.Usage.PrivateMiB, PeakResidentMiB: r.Usage.PeakResidentMiB,
-		BucketRequests: r.BucketRequests, FinalChecks: r.FinalChecks, Problems: &r.Problems,
+		BucketRequests: r.BucketRequests, FinalChecks: r.FinalChecks, DroppedActions: r.DroppedActions, Problems: &r.Problems,
 	}
 	var counts [actionKindCount]int64
 	var operationCount, actionCount int64
@@ -154,6 +155,7 @@ func (r *Report) listMissedLimits() []string {
 	checkLimit("overrun_ms", float64(r.OverrunMs), time.Second.Milliseconds())
 	checkLimit("violations", float64(r.Violations), 0)
 	checkLimit("failed_operations", float64(r.FailedOperations), 0)
+	checkLimit("dropped_actions", float64(r.DroppedActions), 0)
 	return missed
 }
 

@@ -36,6 +36,7 @@ type Results struct {
 	MountCount        int
 	PreparedDocuments int
 	FinalChecks       int
+	DroppedActions    int64
 	Elapsed           time.Duration
 	FinalCheckTime    time.Duration
 	FeedDelay         time.Duration
@@ -185,6 +186,7 @@ func MergeResults(parts []*Results) (*Results, error) {
 func (r *Results) addResults(part *Results) {
 	r.MountCount += part.MountCount
 	r.FinalChecks += part.FinalChecks
+	r.DroppedActions += part.DroppedActions
 	r.Elapsed = max(r.Elapsed, part.Elapsed)
 	r.FinalCheckTime = max(r.FinalCheckTime, part.FinalCheckTime)
 	r.Problems.Merge(&part.Problems)

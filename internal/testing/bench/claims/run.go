@@ -193,12 +193,20 @@ func (g *generator) runAction(ctx context.Context, next action) {
 	}
 	if err := g.withExecution(ctx, next, (*execution).measureAction); err != nil && ctx.Err() == nil {
 		g.results.Problems.AddFailure(err)
+		g.reportIncident(next, err)
+	}
+}
+
+func (g *generator) reportIncident(finished action, err error) {
+	if g.config.ReportIncident != nil {
+		g.config.ReportIncident(g.getElapsed()-finished.offset, err)
 	}
 }
 
 func (e *execution) measureAction() error {
 	if e.queueDelay > maxQueueDelay {
 		if e.config.DropsLateActions {
+			atomic.AddInt64(&e.results.DroppedActions, 1)
 			return nil
 		}
 		return fmt.Errorf("overloaded: %s did not start within %v of its schedule", actionDefinitions[e.kind].name, maxQueueDelay)

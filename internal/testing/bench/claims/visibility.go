@@ -1,6 +1,7 @@
 package claims
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -22,8 +23,13 @@ func (e *execution) sampleVisibility(side side, check func(probe *execution) err
 		return false
 	}
 	g.probes.Go(func() {
-		err := bench.WaitUntil(ctx, time.Now().Add(g.config.ConvergenceTimeout), func() error { return g.withExecution(ctx, probe, check) })
-		g.results.recordVisibility(side, probe.offset, g.getElapsed()-probe.offset)
+		timeout := cmp.Or(g.config.SampleTimeout, g.config.ConvergenceTimeout)
+		err := bench.WaitUntil(ctx, time.Now().Add(timeout), func() error { return g.withExecution(ctx, probe, check) })
+		delay := g.getElapsed() - probe.offset
+		g.results.recordVisibility(side, probe.offset, delay)
+		if delay > bench.ConvergenceLimit {
+			g.reportIncident(probe, nil)
+		}
 		if err != nil && ctx.Err() == nil {
 			g.results.Problems.AddViolation("P3", err)
 		}

@@ -229,6 +229,12 @@ func TestEachDefectViolatesItsPromise(t *testing.T) {
 			b.addFailure("host-kill", "h0").IsDisconnected = true
 			b.Faults[0].End = time.Second
 		}},
+		{"client is disconnected after it has used the restarted mount", racePath, Availability, func(b *builder) {
+			b.now = time.Minute
+			b.addOperation(history.File, history.Inspect, history.Stat).Client = "h0/writer"
+			b.addFailure("host-kill", "h0").IsDisconnected = true
+			b.Faults[0].End = time.Second
+		}},
 		{"write fails through a handle that was fenced long ago", racePath, "", func(b *builder) {
 			b.now = time.Minute
 			b.addFailure("host-pause", "h0").OpenCall = time.Millisecond

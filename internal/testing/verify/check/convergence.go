@@ -101,9 +101,9 @@ func (c *checker) canFaultFail(operation *history.Operation) bool {
 	}
 	return slices.ContainsFunc(c.Faults, func(fault history.Fault) bool {
 		switch {
-		case operation.IsDisconnected && fault.KillsMount(operation.GetHost()):
+		case operation.IsDisconnected && fault.KillsMount(operation.GetHost()) && !c.hasAttachedSince(operation, fault.End):
 			return fault.Start < operation.Return // A client keeps its descriptor of the root until a call fails.
-		case strings.HasPrefix(fault.Name, "feed-"), fault.IsClockJump(), fault.Name == history.LocklessPause && operation.IsHostLockless,
+		case !fault.CanBlockCalls(), fault.Name == history.LocklessPause && operation.IsHostLockless,
 			!fault.Overlaps(start, operation.Return+leaseDuration):
 			return false
 		case hasReachedTimeout, fault.Name == "gateway-full-disk", fault.KillsMount(operation.GetHost()):
@@ -113,6 +113,13 @@ func (c *checker) canFaultFail(operation *history.Operation) bool {
 		default:
 			return strings.HasPrefix(fault.Name, "host-") || fault.CanFailGateway()
 		}
+	})
+}
+
+// hasAttachedSince reports whether the client of operation had already used a mount that served after start.
+func (c *checker) hasAttachedSince(operation *history.Operation, start time.Duration) bool {
+	return !operation.HasOldHandles && slices.ContainsFunc(c.Operations, func(other *history.Operation) bool {
+		return other.Client == operation.Client && other.IsAcknowledged() && other.Call > start && other.Return < operation.Call
 	})
 }
 

@@ -245,6 +245,9 @@ const External = "external"
 // IsClockJump reports whether the fault only shifts a wall clock, on which no promise depends.
 func (f Fault) IsClockJump() bool { return strings.HasSuffix(f.Name, "-clock-jump") }
 
+// CanBlockCalls reports whether the fault can delay or fail a file operation.
+func (f Fault) CanBlockCalls() bool { return !strings.HasPrefix(f.Name, "feed-") && !f.IsClockJump() }
+
 // CanFailGateway reports whether the fault can stop, stall or disconnect a gateway.
 func (f Fault) CanFailGateway() bool {
 	return f.Name == External || (strings.HasPrefix(f.Name, "gateway-") && !f.IsClockJump())

@@ -19,7 +19,7 @@ import (
 )
 
 // visibilityTimeout replaces the limit of P3 for sampled writes, because consecutive faults can keep
-// the system unhealthy for longer than that limit.
+// the system unhealthy for longer than that limit. checkIncidents applies the limit to the time between faults.
 const visibilityTimeout = 3 * time.Minute
 
 // DefaultFaults leave every mount and a majority of the gateways running, because a restart hides a leak.
@@ -79,7 +79,12 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if load.Seed == 0 && load.GeneratorCount <= 1 {
 		load.Seed = uint64(rand.Uint32())
 	}
-	load.ConvergenceTimeout = visibilityTimeout
+	incidents := &incidentLog{recorder: recorder}
+	if load.SampleTimeout = visibilityTimeout; config.Cluster != nil {
+		load.ReportIncident = incidents.addIncident
+	} else { // The times of the faults are unknown, and they can continue during the final comparison.
+		load.ConvergenceTimeout = visibilityTimeout
+	}
 	load.DuringLoad = func(schedule context.Context) error {
 		var samplers sync.WaitGroup
 		defer samplers.Wait()
@@ -109,6 +114,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if report.Violations > 0 || config.RequireNoErrors {
 		report.addFinding(report.Problems.Err())
 	}
+	report.addFinding(incidents.checkIncidents())
 	report.checkGrowth(processes, (report.PutRate+report.SaveRate)*load.Duration.Seconds()*float64(max(load.GeneratorCount, 1)))
 	if load.GeneratorIndex == 0 {
 		slog.Info("comparing both sides")

@@ -18,3 +18,8 @@ assert_equal([b"new", b"old content"], [read_descriptor(locked), read_descriptor
 
 fcntl.lockf(locked, fcntl.LOCK_SH)
 assert_equal([b"new", b"old content"], [read_descriptor(reader), read_descriptor(other_file)])
+
+# A child shares the handles that it has inherited, so its lock advances them for its parent too.
+(H0 / "f").write_bytes(b"latest")
+wait_for_child(start_child(lambda: fcntl.lockf(os.open(H1 / "f", os.O_RDONLY), fcntl.LOCK_SH)))
+assert_equal([b"latest", b"old content"], [read_descriptor(reader), read_descriptor(other_file)])

@@ -1,0 +1,54 @@
+# Review of the checks that were changed after a failure
+
+**Found by** the independent review of the checks, whose author wrote neither the checks nor the changes.
+
+## Not as strict, and tightened
+
+| Check | What it could hide | Now |
+|---|---|---|
+| Engine oracle, late writes (3760ed3, d0dd8b0) | The loss of a save in its race window, if a late write covered it | The race rule applies to the covered version |
+| `ENOTCONN` in `verify` (5e4b2eb) | Any disconnection after one kill of that mount | The kill explains it only until the client has used the new mount, or for an old handle |
+| Differential invariants (5c54b8b, ee0535f, 9153ed4) | A handle that loses its own writes at any lock or unlock. After a lock, a write through a reopened descriptor excused the loss of all earlier bytes. Failed locks never counted | Only a grant counts, and for own writes only if another open has changed the file. A reopen is no truncation |
+| Soak | A write that takes 3 minutes without a fault; failures without a cause; false `ENOENT` | 60 s between faults and at the end. Each failure needs a fault. Unchanged with `--cluster` |
+| `bench overload` (5498521) | Any number of dropped actions | Reported as `dropped_actions`, which is a missed limit |
+| `moved_directory_test.go` (f3e7352) | Everything before Linux 6.18 | It runs there, logs `ESTALE`, and requires that a retry succeeds |
+| Seeded `recover` test (2d1a8f6) | A loss between the crash and the suspension | Both snapshots. The early one binds with 3 gateways. With 5 it logs [missing-rename](missing-rename.md), which lost a document in 2 of 20 runs |
+| Lost gateways behind a partition (ac73745) | An exit later than 10 s; no service after that recovery | The deleted test is back beside its replacement |
+| `lock-scope.py` (b606cd3) | That a child's POSIX lock now advances the handles that it shares with its parent | Asserted |
+
+## Exact, but for changed behaviour
+
+| Check | What it accepts now |
+|---|---|
+| `lock_names_test.go` (4a1bc5a) | After an object delete, the inode stays with the name only while it is locked. A later lock through an old descriptor gives `EIO`. There are never two holders |
+| `TestPutOnHardLinkLeavesTheLockWithItsName` (57b9ed7) | The lock holder's racing edit goes to the other hard link instead of a conflict copy |
+| `TestRenameOverPlainNameKeepsMetadataOfMovedFile` (09d02f2) | Its two PUTs were swapped. The former order makes a needless conflict copy in 3 of 4 runs: `mv` of an object over a newer one that the host first saw in the last second |
+| `own-saves.py` (f833db9) | A conflict copy where ext4 mixes two rewrites |
+| `waitForRaceWindow` and the oracle's `isUnconfirmed` (09d02f2) | A needless copy after the race window, until the gateway has confirmed the save. The oracle became stricter about losses |
+| `TestUnlockSavesRewriteThatAnotherThreadBegan` (bc16d82) | An unlock publishes a rewrite that another thread has paused for 1 s |
+| `last_import_test.go` (324e51d) | One row per removed key, without expiry |
+
+## Still weaker than the promise
+
+- The oracle lets object readers see a late export (K8), which no client of S3 can prevent.
+- The tests of K14 and clients/04 only log their bugs, so neither notices a fix. The variants with a fixed order still assert.
+- The differential model was fitted to the mount (88f28cb, 0dde466, 1f9cb47, 28c2395, b5ffdae). Only the invariants judge the programs that it rejects,
+  and they do not check the survival of writes to a removed file. `removed_files_test.go` has fixed cases of that.
+- Under a lock on any file, an earlier truncation takes effect with its handle's next write, and replaces another writer's save without a copy.
+  [mount.md](../docs/mount.md) says so. Without this exemption, seed 1297 of the invariants fails.
+- `recordAmbiguousUploads` permits only a needless copy. The test for a loss precedes it.
+
+## As strict
+
+The fault windows of 52b9fbf and d13a3c4 (the recorded partition is real, and no fault excuses a wrong answer); the goroutine limit of 27125f1 (16 more, but from an earlier
+baseline); `deleted_versions_test.go` (the cached case has its own test); `reservations_test.go` (deleted with the mechanism; `absent_host_test.go` now permits no loss);
+the former expected-failure tests of KMS copies, renames during exports and maintenance pages. The remaining `t.Skip` calls need root, io_uring or the simulated store,
+or discard a generated input.
+
+## Found with more seeds
+
+CI runs 5,000 seeds of each engine simulation. With 45,000, the unchanged oracle reports 10 violations:
+
+- 6 lose an upload that ranks between a `chmod`'s export and its repetition by a load balancer, such as seed 20709.
+- Seed 19967 with clock steps makes a needless copy after such a repetition.
+- By their traces, 3 lose nothing: 41985 with late writes and 41717 with locks (a PUT over a late delete marker), and 28556 with clock steps (equal bytes survive).
