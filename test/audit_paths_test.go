@@ -32,5 +32,6 @@ for index in range(10):
 	for index := range 10 {
 		requireRecord("delete", fmt.Sprint("closed", index))
 	}
+	requireRecord("create", "open")
 	requireRecord("set attributes", "open")
 }

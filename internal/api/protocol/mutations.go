@@ -90,6 +90,8 @@ type SaveRequest struct {
 	IgnoresForwarding bool
 	// LacksDirectory says that File.Location.Directory is the mount's root, because the file's directory cannot be restored.
 	LacksDirectory bool
+	// ClearsPrivileges says that a process without CAP_FSETID has changed the content. See model.ClearPrivileges.
+	ClearsPrivileges bool
 }
 
 // LastRead describes what the calling process last read under the name that it changes.
@@ -133,6 +135,8 @@ type SetAttributesRequest struct {
 	RequiredOwner model.User
 	// PathImportIndex, if set, changes no attribute. It is the LastRead.PathImportIndex of the path that a directory rename will give File.
 	PathImportIndex *uint64
+	// ClearsPrivileges replaces Attributes.Mode, which can be outdated, with model.ClearPrivileges of the current mode.
+	ClearsPrivileges bool
 }
 
 // RemoveRequest removes a name.

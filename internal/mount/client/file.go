@@ -46,7 +46,20 @@ func (f *file) applyAttributes(request *protocol.SetAttributesRequest) model.Sta
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.ApplyAttributes(request)
+	for _, handle := range f.handles {
+		// The chmod of another user does not cover unsaved bytes, which that user cannot have seen.
+		if request.Mask&protocol.SetMode != 0 && !request.ClearsPrivileges && request.User == handle.unprivilegedWriter {
+			handle.unprivilegedWriter = 0
+		}
+	}
 	return f.GetVisibleStat(f.Newest)
+}
+
+// RecordUnprivilegedWriter precedes a change of content by a process of user that lacks CAP_FSETID.
+func (h *Handle) RecordUnprivilegedWriter(user model.User) {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	h.unprivilegedWriter = user
 }
 
 func (c *Client) findFile(inode model.InodeID) *file {

@@ -135,6 +135,8 @@ type Handle struct {
 	recentReads []handleRead
 	// staleReads omits the bytes that have been read again or changed.
 	staleReads model.Ranges[*staleRead]
+	// unprivilegedWriter, if not 0, makes saves clear setuid and setgid. It requires file.mutex.
+	unprivilegedWriter model.User
 }
 
 // OpenFile opens the newest revision of a file. If the caller has just looked it up, it passes the
@@ -196,7 +198,7 @@ func (c *Client) CreateFile(location model.Location, attributes model.Attributes
 		return nil, err
 	}
 	request := &protocol.CreateRequest{Location: location, Kind: model.KindFile, Attributes: attributes, Exclusive: true, Resumable: !options.Exclusive}
-	request.LastRead = c.getLastReadOfName(options.Thread, location)
+	request.User, request.LastRead = options.User, c.getLastReadOfName(options.Thread, location)
 	if request.ID, err = held.takeSlot(ctx); err != nil {
 		return nil, err
 	}

@@ -210,7 +210,7 @@ func (h *Handle) newSaveRequest(needsBase bool) *protocol.SaveRequest {
 	defer h.file.mutex.Unlock()
 	request := h.state.NewSaveRequest(needsBase)
 	if h.isSaving = request != nil; h.isSaving {
-		request.LastRead = lastRead
+		request.LastRead, request.ClearsPrivileges = lastRead, h.unprivilegedWriter != 0
 		if base := &h.state.Base().Stat; base.Revision == base.ImportRevision && base.Revision > 0 {
 			request.OpenTime = h.shardOpenTime
 		}

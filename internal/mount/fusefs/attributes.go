@@ -165,6 +165,7 @@ func newAttributeRequest(input *fuse.SetAttrIn, current *model.Stat) *protocol.S
 		request.Mask, request.Attributes.Mode = protocol.SetMode, mode
 	} else if input.Valid&fuse.FATTR_KILL_SUIDGID != 0 {
 		request = cmp.Or(newPrivilegeRemoval(current), request)
+		request.ClearsPrivileges = true
 	}
 	if uid, isSet := input.GetUID(); isSet {
 		request.Mask, request.Attributes.UID = request.Mask|protocol.SetUID, uid
@@ -184,18 +185,17 @@ func newAttributeRequest(input *fuse.SetAttrIn, current *model.Stat) *protocol.S
 
 // newPrivilegeRemoval returns the request that clears setuid and setgid, or nil if neither applies.
 func newPrivilegeRemoval(stat *model.Stat) *protocol.SetAttributesRequest {
-	mode := stat.Attributes.Mode &^ syscall.S_ISUID
-	if mode&syscall.S_IXGRP != 0 {
-		mode &^= syscall.S_ISGID
-	}
+	mode := model.ClearPrivileges(stat.Attributes.Mode)
 	if mode == stat.Attributes.Mode {
 		return nil
 	}
-	return &protocol.SetAttributesRequest{Mask: protocol.SetMode, Attributes: model.Attributes{Mode: mode}}
+	return &protocol.SetAttributesRequest{Mask: protocol.SetMode, Attributes: model.Attributes{Mode: mode}, ClearsPrivileges: true}
 }
 
-func (fs *fileSystem) removePrivileges(header *fuse.InHeader, stat model.Stat) (err error) {
-	if request := newPrivilegeRemoval(&stat); request != nil {
+// removePrivileges clears the bits that handle knows of at once, and those of a later chmod with its save.
+func (fs *fileSystem) removePrivileges(header *fuse.InHeader, handle *client.Handle) (err error) {
+	handle.RecordUnprivilegedWriter(model.MakeUser(header.Uid))
+	if request := newPrivilegeRemoval(new(handle.GetStat())); request != nil {
 		_, err = fs.setAttributes(header, request)
 	}
 	return err
@@ -234,9 +234,15 @@ func (fs *fileSystem) setAttributes(header *fuse.InHeader, request *protocol.Set
 // published at once.
 func (fs *fileSystem) truncateFile(input *fuse.SetAttrIn, target *node, size uint64) (stat model.Stat, err error) {
 	caller, thread := newCaller(&input.InHeader, input.LockOwner), getThread(&input.InHeader)
+	setSize := func(handle *client.Handle) error {
+		if input.Valid&fuse.FATTR_KILL_SUIDGID != 0 || fs.isSquashed(&input.InHeader) {
+			handle.RecordUnprivilegedWriter(model.MakeUser(input.Caller.Uid))
+		}
+		return handle.SetSize(caller, size)
+	}
 	if id, isSet := input.GetFh(); isSet {
 		opened := fs.getDescription(id)
-		err = opened.recordFencing(&input.InHeader, opened.handle.SetSize(caller, size))
+		err = opened.recordFencing(&input.InHeader, setSize(opened.handle))
 		return opened.handle.GetStat(), err
 	}
 	handle := target.handle
@@ -246,7 +252,7 @@ func (fs *fileSystem) truncateFile(input *fuse.SetAttrIn, target *node, size uin
 		}
 		defer handle.Release(0)
 	}
-	if err = handle.SetSize(caller, size); err == nil {
+	if err = setSize(handle); err == nil {
 		err = handle.Sync(thread)
 	}
 	return handle.GetStat(), err

@@ -85,8 +85,8 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 		fs.limitPageCopies()
 	}
 	var err error
-	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
-		err = fs.removePrivileges(&input.InHeader, opened.handle.GetStat())
+	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 || fs.isSquashed(&input.InHeader) {
+		err = fs.removePrivileges(&input.InHeader, opened.handle)
 	}
 	isComplete, isSynchronous := true, opened.isDirect && input.Flags&syscall.O_DSYNC != 0
 	if err == nil && isAppend(input, opened) {
@@ -182,6 +182,12 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse
 	opened := fs.getDescription(input.Fh)
 	handle, end := opened.handle, input.Offset+input.Length
 	caller := newCaller(&input.InHeader, 0)
+	// This request has no flag for a caller without CAP_FSETID.
+	if fs.isSquashed(&input.InHeader) || input.Uid != 0 && !caller.Thread.IsCapable(unix.CAP_FSETID, 0, 0) {
+		if err := fs.removePrivileges(&input.InHeader, handle); err != nil {
+			return fs.convertError(err)
+		}
+	}
 	var err error
 	switch input.Mode &^ unix.FALLOC_FL_KEEP_SIZE {
 	case 0:

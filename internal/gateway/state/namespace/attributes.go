@@ -40,6 +40,9 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 			return nil, err
 		}
 	}
+	if request.ClearsPrivileges {
+		request.Mask, request.Attributes.Mode = request.Mask|protocol.SetMode, model.ClearPrivileges(entry.Stat.Attributes.Mode)
+	}
 	previous, attributes := entry.Stat.Attributes, &entry.Stat.Attributes
 	request.Mask.Copy(attributes, &request.Attributes)
 	if request.Mask&protocol.SetPermissions != 0 {

@@ -212,6 +212,9 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 		recordTruncation(txn, entry)
 	}
 	request.Mask.Copy(&entry.Stat.Attributes, &request.Attributes)
+	if request.ClearsPrivileges {
+		entry.Stat.Attributes.Mode = model.ClearPrivileges(entry.Stat.Attributes.Mode)
+	}
 	entry.Stat.Attributes.ModifyTime = modifyTime
 	if isMergeable {
 		entry.MergeFloor, entry.Written, entry.Stat.UnmergeableRevision = floor, written, unmergeable
