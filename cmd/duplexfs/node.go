@@ -4,14 +4,19 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
+	"slices"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/progress"
+	"duplexfs.dev/duplexfs/internal/security/enrollment"
 )
 
 func init() {
@@ -86,10 +91,43 @@ func trackRemaining(call systemCall, run func(report func(remaining int)) error)
 	return run(func(remaining int) { bar.Set(int64(min(total-remaining, total-1))) })
 }
 
+// waitForRegistrations waits for the gateways that have joined and are starting. It only names one that takes
+// longer than registrationTimeout, since the operator may start that one later.
+func waitForRegistrations(ctx context.Context, call systemCall) error {
+	const registrationTimeout = 15 * time.Second
+	for start := time.Now(); ; {
+		inventory, err := enrollment.FetchInventory(ctx, call.client)
+		if err == nil {
+			err = call.client.FetchLeaderTopology(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		index := slices.IndexFunc(inventory.Holders, func(holder enrollment.Holder) bool {
+			return holder.Grant.NodeID != 0 && holder.IsValid(time.Now().Unix()) && call.client.Topology().GetMember(holder.Grant.NodeID) == nil
+		})
+		if index < 0 {
+			return nil
+		}
+		if time.Since(start) > registrationTimeout {
+			fmt.Fprintf(os.Stderr, "%s has joined and is not counted: start it, or revoke its certificate.\n", inventory.Holders[index].Grant.Name)
+			return nil
+		}
+		if err := clock.Sleep(ctx, 200*time.Millisecond); err != nil {
+			return fmt.Errorf("%s has joined and has not started: %w", inventory.Holders[index].Grant.Name, err)
+		}
+	}
+}
+
 func waitForShards(ctx context.Context, call systemCall) error {
 	var overview *shard.Overview
 	if err := trackRemaining(call, func(report func(int)) (err error) {
-		overview, err = call.client.WaitUntilHealthy(ctx, report)
+		if overview, err = call.client.WaitUntilHealthy(ctx, report); err == nil {
+			err = waitForRegistrations(ctx, call)
+		}
+		if err == nil && len(overview.Nodes) != len(call.client.Topology().ListNodes()) {
+			overview, err = call.client.WaitUntilHealthy(ctx, report)
+		}
 		return err
 	}); err != nil {
 		return err

@@ -132,3 +132,14 @@ func TestGatewayIsHealthyAfterItsPeersWereReplacedInItsAbsence(t *testing.T) {
 	s.waitUntil(func() bool { return s.listNodes().Nodes[0].State == "drained" })
 	s.operator.mustRun("", "node", "wait", "--timeout", "60s")
 }
+
+func TestWaitIncludesAGatewayThatHasJoinedAndIsStillStarting(t *testing.T) {
+	s, _ := newSite(t)
+	s.waitUntilHealthy()
+	second := s.newMachine()
+	second.mustRun(s.operator.mustRun("", "token", "create", "--role", "node"), "join", s.operator.address, "--dir", second.directory, "--advertise", second.address)
+	_, err := s.operator.runCommand("", "node", "wait", "--timeout", "3s")
+	require.Error(t, err)
+	second.startDaemon("gateway")
+	s.waitUntil(func() bool { return s.waitUntilHealthy().ReplicaCount == 2 })
+}

@@ -197,9 +197,16 @@ func (r *Router) requestRefresh() {
 func (r *Router) PollTopology(ctx context.Context) {
 	for clock.Sleep(ctx, topologyPollInterval) == nil {
 		pollCtx, cancel := context.WithTimeout(ctx, topologyPollInterval)
-		if fetched, err := CallShard(pollCtx, r, statemachine.SystemShard, FetchTopology, &TopologyRequest{r.Topology().Version}); err == nil {
-			r.OfferTopology(fetched)
-		}
+		_ = r.FetchLeaderTopology(pollCtx) // The next poll repeats it.
 		cancel()
 	}
+}
+
+// FetchLeaderTopology is RefreshTopology from the leader of the system shard.
+func (r *Router) FetchLeaderTopology(ctx context.Context) error {
+	fetched, err := CallShard(ctx, r, statemachine.SystemShard, FetchTopology, &TopologyRequest{r.Topology().Version})
+	if err == nil {
+		r.OfferTopology(fetched)
+	}
+	return err
 }
