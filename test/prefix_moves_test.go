@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 func TestPrefixHostKeepsItsEditOfAMovedFileThatIsReplaced(t *testing.T) {
@@ -77,4 +78,22 @@ for name in map(str, range(10)):
         continue
     sys.exit("mkdir succeeded outside the prefix")
 END`)
+}
+
+func TestKnownBugPrefixHostSavesOnlyItsWritesToARefusedVersion(t *testing.T) {
+	f := startSmallCluster(t)
+	f.hosts[0].runScript("mkdir intake west east")
+	f.importObject("intake/scan", generateContent(1, 8<<20))
+	host := f.addRestrictedHost(pki.Identity{Prefix: f.directory + "/west/"})
+	f.runTool("sync", f.directory)
+	release := f.holdExports("west/")
+	f.hosts[0].runScript("mv intake west/new")
+	writer := host.startWrite("new/scan", os.O_WRONLY, "edit")
+	release()
+	f.runTool("sync", f.directory)
+	f.hosts[0].runScript("mv west/new east/")
+	f.runTool("sync", f.directory)
+	f.hosts[0].runScript("rm east/new/scan; mv east/new west/") // The version has left its entry outside the prefix.
+	devclustertest.ExpectViolation(t, "guards/03", writer.Close())
+	require.Equal(t, "edit", host.runScript("tr -d '\\0' < new/scan.conflict-*"))
 }
