@@ -15,6 +15,7 @@
 | Seeded `recover` test (2d1a8f6) | A loss between the crash and the suspension | Both snapshots. The early one binds with 3 gateways. With 5 it logs [missing-rename](missing-rename.md), which lost a document in 2 of 20 runs |
 | Lost gateways behind a partition (ac73745) | An exit later than 10 s; no service after that recovery | The deleted test is back beside its replacement |
 | `lock-scope.py` (b606cd3) | That a child's POSIX lock now advances the handles that it shares with its parent | Asserted |
+| `TestGatewayWhoseDiskIsSlowWheneverItLeadsIsMarkedSlow` (2f0451d) | A slow gateway that never hands over a shard | The handover is required again. The mark is required only by the fourth one |
 
 ## Exact, but for changed behaviour
 
@@ -52,3 +53,6 @@ CI runs 5,000 seeds of each engine simulation. With 45,000, the unchanged oracle
 - 6 lose an upload that ranks between a `chmod`'s export and its repetition by a load balancer, such as seed 20709.
 - Seed 19967 with clock steps makes a needless copy after such a repetition.
 - By their traces, 3 lose nothing: 41985 with late writes and 41717 with locks (a PUT over a late delete marker), and 28556 with clock steps (equal bytes survive).
+
+CI runs 300 differential seeds. Seed 3971 of the invariants shows [append-reader](append-reader.md). Among 2,000 seeds of the model, 993 (an empty conflict copy)
+and 1187 (an old size after an unlock by `close`) fail in every run. Whether the model or the mount is wrong there was not traced.

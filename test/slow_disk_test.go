@@ -49,8 +49,9 @@ func TestGatewayWhoseDiskIsSlowWheneverItLeadsIsMarkedSlow(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{Hosts: 1, Stores: 1})
 	f.startLogWrites()
 	require.NoError(t, f.cluster.Gateways[2].SetDiskFault(disk.Faults{Delay: 50 * time.Millisecond}))
+	f.waitForShardHandover(2)
 	// On a busy machine the gateway can stay too far behind to get any shard back, and then needs no mark.
-	handoverCount, wasLeader, isSlow := 0, false, false
+	handoverCount, wasLeader, isSlow := 1, false, false
 	for start := time.Now(); !isSlow && time.Since(start) < 2*time.Minute; time.Sleep(200 * time.Millisecond) {
 		node := f.waitForClusterStatus(func(*admin.Status) bool { return true }).Nodes[2]
 		if wasLeader && node.LeaderCount == 0 {
