@@ -56,7 +56,7 @@ func (c *Client) hasObjects(ctx context.Context, prefix string) (bool, error) {
 // rejectDirectory returns status.NotFound if object is one of the store's own directories. It gives a
 // directory marker the ETag that listings and writes report, which on MinIO with encryption is not that of HEAD.
 func (c *Client) rejectDirectory(ctx context.Context, object *Object) error {
-	if object.Size > 0 || object.Version != NullVersion {
+	if object.Size > 0 && !c.isMarkerKey(object.Key) || object.Version != NullVersion {
 		return nil
 	}
 	if capabilities, _ := c.GetCapabilities(); capabilities.FlatKeys {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/xml"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -104,13 +103,6 @@ func (e *endpoint) sendForXML(ctx context.Context, request *request, result any)
 		return nil, err
 	}
 	return response, decodeXML(request, response, result)
-}
-
-func decodeXML(request *request, response *response, result any) error {
-	if err := xml.Unmarshal(response.body, result); err != nil {
-		return newTransportError(request, true, fmt.Errorf("decode the response: %w", err))
-	}
-	return nil
 }
 
 func (e *endpoint) sendOnce(ctx context.Context, request *request, timeout time.Duration) (*response, error) {

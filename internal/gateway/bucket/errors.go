@@ -1,7 +1,6 @@
 package bucket
 
 import (
-	"encoding/xml"
 	"errors"
 	"fmt"
 	"net/http"
@@ -72,6 +71,16 @@ func IsWriteConflict(err error) bool {
 	return ok && failure.isWriteRefused && (failure.HTTPStatus == http.StatusConflict || failure.ServiceCode == "ConditionalRequestConflict")
 }
 
+// RemoveRefusedStorageClass selects the default storage class if writeErr refuses that of m, and reports whether it did.
+// A store can report the name of a remote tier as the class.
+func (m *Metadata) RemoveRefusedStorageClass(writeErr error) bool {
+	if failure, ok := errors.AsType[*Error](writeErr); !ok || failure.ServiceCode != "InvalidStorageClass" || m.Headers[storageClassHeader] == "" {
+		return false
+	}
+	delete(m.Headers, storageClassHeader)
+	return true
+}
+
 // NewRefusalError returns the error of a write that was sent and refused.
 func NewRefusalError(code status.Code, message string) error {
 	return &Error{isWriteRefused: true, status: status.Error{Code: code, Message: message}}
@@ -121,7 +130,7 @@ type errorDocument struct {
 
 func decodeResponseError(request *request, response *response) *Error {
 	var document errorDocument
-	if xml.Unmarshal(response.body, &document) != nil {
+	if unmarshalXML(response.body, &document) != nil {
 		document.Code = gjson.GetBytes(response.body, "__type").String()
 		document.Message = gjson.GetBytes(response.body, "message").String()
 	}

@@ -51,26 +51,31 @@ func (s *Service) Upload(ctx context.Context, upload *Upload) (written model.Obj
 	if err != nil {
 		return model.ObjectRef{}, err
 	}
-	size := upload.getSize()
 	source := findUnchangedObject(upload.Snapshot)
 	isCopy := upload.IsSingleCopy() && capabilities.CanCopyObjects()
 	metadata, err := s.buildMetadata(ctx, upload, source, !isCopy)
 	if err != nil {
 		return model.ObjectRef{}, err
 	}
-	defer func() {
-		if err == nil {
-			s.bucket.PutLongTags(ctx, &written, metadata)
-		}
-	}()
-	switch {
+	written, err = s.writeVersion(ctx, upload, metadata, isCopy)
+	if metadata.RemoveRefusedStorageClass(err) {
+		written, err = s.writeVersion(ctx, upload, metadata, isCopy)
+	}
+	if err == nil {
+		s.bucket.PutLongTags(ctx, &written, metadata)
+	}
+	return written, err
+}
+
+func (s *Service) writeVersion(ctx context.Context, upload *Upload, metadata *bucket.Metadata, isCopy bool) (model.ObjectRef, error) {
+	switch capabilities, _ := s.bucket.GetCapabilities(); {
 	case isCopy:
 		condition, err := upload.renewCondition(ctx)
 		if err != nil {
 			return model.ObjectRef{}, err
 		}
-		return s.bucket.Copy(ctx, upload.Key, source, metadata, condition)
-	case size <= maxPutBytes:
+		return s.bucket.Copy(ctx, upload.Key, findUnchangedObject(upload.Snapshot), metadata, condition)
+	case upload.getSize() <= maxPutBytes:
 		return s.putObject(ctx, upload, metadata)
 	case !capabilities.ConditionalComplete:
 		return model.ObjectRef{}, status.Errorf(status.Unsupported,
