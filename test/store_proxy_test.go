@@ -48,6 +48,7 @@ func (f *fixture) startStoreProxy(gatewayArguments ...string) *storeProxy {
 	gateway := f.cluster.Gateways[0]
 	gateway.Args = slices.Concat(gateway.Args, []string{"--s3-endpoint", server.URL, "--queue-url", f.cluster.Info.QueueURL}, gatewayArguments)
 	f.restartFirstGateway()
+	f.cluster.WaitForBucketProbes(t.Context())
 	return proxy
 }
 

@@ -125,12 +125,16 @@ func (r *Router) OfferTopology(topology *Topology) {
 // Connect waits until r knows the topology. It fails when ctx ends, or at once if most addresses
 // refuse the certificate or the protocol version.
 func (r *Router) Connect(ctx context.Context) error {
+	var previousErr error
 	for attempt := 0; r.ShardCount() == 0; attempt++ {
 		err := r.RefreshTopology(ctx)
 		if r.ShardCount() > 0 {
 			break
 		}
-		if !isRetryable(err) {
+		if ctx.Err() != nil && previousErr != nil { // The interrupted attempt has not asked every node.
+			return newTimeoutError(ctx.Err(), previousErr)
+		}
+		if previousErr = err; !isRetryable(err) {
 			return err
 		}
 		if err := r.waitForRetry(ctx, attempt, err); err != nil {

@@ -32,6 +32,8 @@ type fixture struct {
 	*devcluster.Cluster
 	t      *testing.T
 	bucket *bucket.Client
+	// programTimeout is the time after which runProgram kills its process.
+	programTimeout time.Duration
 }
 
 func startFixture(t *testing.T, config devcluster.Config) *fixture {
@@ -43,11 +45,11 @@ func startFixture(t *testing.T, config devcluster.Config) *fixture {
 	})
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
-	return &fixture{cluster, t, client}
+	return &fixture{cluster, t, client, conditionTimeout}
 }
 
 func (f *fixture) runProgram(name string, arguments ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(f.t.Context(), conditionTimeout)
+	ctx, cancel := context.WithTimeout(f.t.Context(), f.programTimeout)
 	defer cancel()
 	var stderr bytes.Buffer
 	command := exec.CommandContext(ctx, name, arguments...)

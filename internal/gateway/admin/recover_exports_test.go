@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -101,6 +102,7 @@ func TestRecoveryMovesSubdirectoriesThatTheWalkHasNotReached(t *testing.T) {
 	f := startFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
 	f.runScript(0, `mkdir -p t/current/reports; echo old >t/current/reports/doc`)
 	require.NoError(t, unix.Setxattr(filepath.Join(f.Hosts[0].MountPath, "t/current/reports/doc"), "user.case", []byte("17"), 0))
+	f.programTimeout = 5 * time.Minute // for a recovery that moves 18,000 objects
 	f.delayWalk("t/current/")
 	f.runScript(0, `mv t/current t/previous; mkdir -p t/current/reports; echo new >t/current/reports/doc`)
 	f.loseMajority()
