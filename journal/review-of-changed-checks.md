@@ -56,3 +56,5 @@ CI runs 5,000 seeds of each engine simulation. With 45,000, the unchanged oracle
 
 CI runs 300 differential seeds. Seed 3971 of the invariants shows [append-reader](append-reader.md). Among 2,000 seeds of the model, 993 (an empty conflict copy)
 and 1187 (an old size after an unlock by `close`) fail in every run. Whether the model or the mount is wrong there was not traced.
+Seed 4748 of the invariants shows [repeated-truncation](repeated-truncation.md). Seed 3996 once gave a mixed or short read beside another handle's
+truncation and append, and passed 3 further runs.
