@@ -14,6 +14,6 @@ the thread's `fsync` or `close`, 2 s without another, or 10 s in all.
 So can a synchronous one, each of whose requests may be the last.
 
 **Cost.** One read of `/proc` per such append, and one of the caller's memory for `writev`. The time was not measured.
-An append of unknown length that ends with a full request is published up to 2 s late, and a series of them up to 12 s.
+An append of unknown length that ends with a full request is published up to 2 s late, and a series of them up to 12 s. That exceeds the promised 250 ms, and is accepted because a split record is worse.
 
 **Tests.** `TestLargeAppendOfUnknownLengthIsNotSplit`, `TestAppendOfSeveralRequestsIsNotSplit`, `TestAppendThatEndsAtBadAddressKeepsItsWrittenBytes`.

@@ -250,6 +250,9 @@ func (c *Client) addHandle(ref model.FileRef, openLocation model.Location, snaps
 	defer shared.mutex.Unlock()
 	shared.recordStat(ref.Location, &snapshot.Stat)
 	handle.state = shared.Open(*snapshot, options.Write, handle.notifyChange)
+	if options.Truncate {
+		handle.state.MarkEmptied()
+	}
 	shared.handles = append(shared.handles, handle)
 	return handle
 }

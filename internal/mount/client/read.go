@@ -111,6 +111,7 @@ func (h *Handle) readContent(buffer []byte, offset uint64) (int, error) {
 		return 0, nil
 	}
 	h.state.ObservePreview(end)
+	h.state.RecordContentRead()
 	h.rotation.recordRead(&h.state.Base().Stat)
 	maxWindow := uint64(min(maxPrefetchCount*largeBlockBytes, c.config.CacheBytes*3/4))
 	if size > 2*largeBlockBytes {

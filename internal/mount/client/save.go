@@ -72,6 +72,7 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *protocol.LockRequest)
 	h.interruptIfWriterKilled()
 	h.file.mutex.Lock()
 	h.state.DropOvertakenTruncation()
+	h.state.SeparateFromUnreadBase()
 	h.file.mutex.Unlock()
 	if err := h.withdrawTruncation(ctx); err != nil {
 		return false, err

@@ -1,6 +1,7 @@
 package filestate
 
 import (
+	"cmp"
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -23,7 +24,8 @@ func (h *Handle) ExtendTo(newer *model.Snapshot) {
 		return
 	}
 	h.replaceEmptyDraft(newer, &h.advanceCounts.Extensions)
-	h.hasForeignExtension = h.emptyDraft != nil
+	h.hasForeignExtension, h.unreadDraft = h.emptyDraft != nil, cmp.Or(h.unreadDraft, h.emptyDraft)
+	h.mayReplaceUnread = false
 }
 
 // replaceEmptyDraft is replaceDraft that keeps a create or a truncation to 0 for restoreEmptyDraft.
@@ -61,6 +63,7 @@ type AdvanceOptions struct {
 // Advance moves h and its changes to newer, the newest revision when a lock was granted or a save
 // was merged. It stays behind if its next save could then replace bytes that its user has not seen.
 func (h *Handle) Advance(newer *model.Snapshot, options AdvanceOptions) {
+	h.keepUnreadDraft()
 	if h.emptyDraft = nil; h.lineage == Merged {
 		h.lineage = Diverged
 	}

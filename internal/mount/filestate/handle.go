@@ -47,6 +47,12 @@ type Handle struct {
 	emptyDraft *draft
 	// hasForeignExtension means that emptyDraft precedes bytes that may come from another process.
 	hasForeignExtension bool
+	// unreadDraft is the first emptyDraft since the last read or save, or nil. See unread.go.
+	unreadDraft *draft
+	// mayReplaceUnread means that an Advance has followed the latest ExtendTo.
+	mayReplaceUnread bool
+	// wasEmptied follows MarkEmptied or a truncation to 0.
+	wasEmptied bool
 	// isRotated means that an unrelated process has renamed the file under this appender.
 	isRotated bool
 
@@ -134,6 +140,7 @@ func (h *Handle) Resize(size uint64, modifyTime int64) {
 	if size == 0 && !h.hasForeignExtension { // This mixes nothing, and follows the saves of its own process.
 		h.emptyDraft = nil
 	}
+	h.wasEmptied = h.wasEmptied || size == 0
 	h.restoreEmptyDraft(size)
 	h.beginChange(h.getPhaseAfterResize(size), modifyTime)
 	h.setSize(size)

@@ -94,7 +94,7 @@ func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileR
 		h.freezeConflictedPreviews(&saved)
 	}
 	h.freezePreviews()
-	if h.draft, h.revokedCopyMode = newDraft(saved), 0; h.condition == interrupted {
+	if h.draft, h.unreadDraft, h.revokedCopyMode = newDraft(saved), nil, 0; h.condition == interrupted {
 		h.condition = usable
 	}
 }
