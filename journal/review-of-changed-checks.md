@@ -37,6 +37,9 @@
   and they do not check the survival of writes to a removed file. `removed_files_test.go` has fixed cases of that.
 - Under a lock on any file, an earlier truncation takes effect with its handle's next write, and replaces another writer's save without a copy.
   [mount.md](../docs/mount.md) says so. Without this exemption, seed 1297 of the invariants fails.
+- The commands of `TestRecoveryMovesSubdirectoriesThatTheWalkHasNotReached` have 5 minutes instead of 1 (51c30c3). That hides only a slow `recover`, which no promise bounds.
+- Tests wait for the gateways' probe of the bucket (51c30c3). That hides that a store fault during a gateway's start keeps it from accepting changes.
+  P7 permits the refusal, and `verify` does not wait.
 - `recordAmbiguousUploads` permits only a needless copy. The test for a loss precedes it.
 
 ## As strict
