@@ -1,8 +1,10 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -73,4 +75,40 @@ func TestUploadThatBothSidesDeletedStaysDeleted(t *testing.T) {
 	f.setStoreFaults(control.Faults{})
 	f.waitForQueuedEvents(0)
 	require.NoError(t, f.syncAndCompare(tree{}))
+}
+
+func TestUploadThatBeginsBetweenTwoDeliveriesOfAnExportIsKept(t *testing.T) {
+	f, proxy := startProxiedCluster(t)
+	f.importObject("doc", "file")
+	firstDelivered, uploadStarted := make(chan struct{}), make(chan struct{})
+	var isRepeated atomic.Bool
+	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+		if isRequestTo(request, http.MethodPut, "doc") && request.Header.Get("X-Amz-Copy-Source") != "" && !isRepeated.Swap(true) {
+			proxy.store.ServeHTTP(httptest.NewRecorder(), request)
+			close(firstDelivered)
+			select {
+			case <-uploadStarted:
+			case <-t.Context().Done():
+			}
+		}
+		proxy.store.ServeHTTP(writer, request)
+	})
+	require.NoError(t, f.hosts[0].Chmod("doc", 0o600))
+	select {
+	case <-firstDelivered:
+	case <-time.After(conditionTimeout):
+		require.FailNow(t, "the gateway sent no CopyObject")
+	}
+	_, err := f.bucket.PutMultipart(t.Context(), "doc", []byte("upload"), func() {
+		close(uploadStarted)
+		f.runTool("sync", f.directory)
+	})
+	require.NoError(t, err)
+	f.waitUntil(func() error {
+		if f.compareBothSides(tree{"doc": "file", "doc.conflict": "upload"}) == nil {
+			return nil
+		}
+		current, err := f.bucket.GetObject(t.Context(), "doc", "") // It is the upload if the second delivery had expired.
+		return errors.Join(err, compareContent("upload", current))
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -124,7 +125,7 @@ func (b *modelBucket) Head(_ context.Context, key string, id model.VersionID) (o
 // ReadRange returns a hash of the ETag, which stands for the bytes.
 func (b *modelBucket) ReadRange(_ context.Context, source *model.ObjectRef, _ uint64, destination []byte) error {
 	return b.serveRequest("GET", func() error {
-		digest := sha256.Sum256([]byte(source.ETag))
+		digest := sha256.Sum256([]byte(trimPartCount(source.ETag)))
 		copy(destination, digest[:])
 		return nil
 	})
@@ -185,19 +186,34 @@ func (b *modelBucket) listPage(query bucket.VersionsRequest, onlyCurrent bool) (
 
 func (b *modelBucket) Upload(_ context.Context, upload *content.Upload) (model.ObjectRef, error) {
 	token := b.readToken(upload.Snapshot.Extents)
-	return b.writeConditionally("PUT", upload.Key, upload.Condition, token, b.world.oracle.getETag(token), upload.UserMetadata)
+	etag, startCount := b.world.oracle.getETag(token), math.MaxInt
+	if b.world.exportsInParts && token != "" {
+		if err := b.serveRequest("CREATE", func() error { startCount = b.versionCount; return nil }); err != nil {
+			return model.ObjectRef{}, err
+		}
+		etag = trimPartCount(etag) + "-1"
+	}
+	return b.writeConditionally("PUT", upload.Key, upload.Condition, token, etag, upload.UserMetadata, startCount)
 }
 
 func (b *modelBucket) Delete(_ context.Context, key string, condition bucket.Condition) (model.VersionID, error) {
-	marker, err := b.writeConditionally("DELETE", key, condition, "", "", nil)
+	marker, err := b.writeConditionally("DELETE", key, condition, "", "", nil, math.MaxInt)
 	return marker.Version, err
 }
 
-func (b *modelBucket) writeConditionally(name, key string, condition bucket.Condition, token, etag string, metadata map[string]string) (model.ObjectRef, error) {
+// trimPartCount returns the part of etag that stands for the bytes.
+func trimPartCount(etag string) string {
+	digest, _, _ := strings.Cut(etag, "-")
+	return digest
+}
+
+// writeConditionally also fails if key has gained a version since the bucket had startCount versions.
+func (b *modelBucket) writeConditionally(name, key string, condition bucket.Condition, token, etag string, metadata map[string]string, startCount int) (model.ObjectRef, error) {
 	var written model.ObjectRef
 	apply := func() error {
 		current := b.findVersion(key, "")
-		if current == nil && condition.ETag != "" || current != nil && current.ETag != condition.ETag {
+		isOutranked := len(b.histories[key]) > 0 && b.histories[key][0].number > startCount
+		if isOutranked || current == nil && condition.ETag != "" || current != nil && current.ETag != condition.ETag {
 			if etag == "" {
 				b.recordRefusedDelete(key, condition.ETag)
 			}

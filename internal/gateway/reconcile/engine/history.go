@@ -198,7 +198,10 @@ func (e *Engine) isShadowedBy(ctx context.Context, state keyState, above history
 	if isRetry, err := e.isRetryBelowLateWrite(ctx, state, suspect, above.ID); err != nil || isRetry {
 		return false, err
 	}
-	return e.isOriginalExport(ctx, state.Name, above.Version, export)
+	if isOriginal, err := e.isOriginalExport(ctx, state.Name, above.Version, export); err != nil || isOriginal || !isMultipartETag(suspect.ETag) || suspect.ETag == above.ETag {
+		return isOriginal, err
+	}
+	return e.canBeRepeatedExport(ctx, state.Name, above.Version, export)
 }
 
 func (e *Engine) recoverVersion(ctx context.Context, key *Key, version model.VersionID, mode keytable.ImportMode) error {

@@ -132,6 +132,9 @@ func (o *oracle) listFileTokens(shard statemachine.ShardID, includesBusy bool) m
 	kv.ScanPrefix(o.world.simulator.States[shard], []byte{entryTable}, func(_, value []byte) bool {
 		if entry := kv.DecodeRecord[namespace.Entry](value); entry.State == namespace.EntryLive || includesBusy && entry.State == namespace.EntryBusy {
 			tokens[entry.Stat.Inode] = o.world.bucket.readToken(entry.Extents)
+			if entry.Stat.ExtraLinkCount > 0 { // The token can outlive its replacement at one of the names.
+				o.ambiguousTokens[tokens[entry.Stat.Inode]] = true
+			}
 		}
 		return true
 	})
@@ -263,7 +266,7 @@ func (w *world) checkConvergence() {
 		}
 	}
 	for _, etag := range slices.Sorted(maps.Keys(o.racingETags)) {
-		hasETag := func(token string) bool { return o.etags[token] == etag }
+		hasETag := func(token string) bool { return trimPartCount(o.etags[token]) == trimPartCount(etag) }
 		if !slices.ContainsFunc(tokens, hasETag) && !slices.ContainsFunc(slices.Collect(maps.Keys(o.replacedFiles)), hasETag) {
 			w.reportViolation("the bytes with ETag %s are lost; the mount has %v", etag, tree)
 		}

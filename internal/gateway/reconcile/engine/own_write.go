@@ -66,6 +66,16 @@ func (e *Engine) isOriginalExport(ctx context.Context, key string, version keyta
 	return true, nil
 }
 
+// canBeRepeatedExport reports whether a load balancer can have created version by sending export again.
+// The condition of an export holds twice if it keeps the ETag, as that of a chmod does.
+func (e *Engine) canBeRepeatedExport(ctx context.Context, key string, version keytable.Version, export exportMetadata) (bool, error) {
+	if export.replaced == "" {
+		return false, nil
+	}
+	replaced, err := e.headListedObject(ctx, key, export.replaced)
+	return replaced != nil && replaced.ETag == version.ETag, err
+}
+
 // findExport returns the oldest version in history with the export id, or the zero Version.
 func (e *Engine) findExport(ctx context.Context, key string, history []historyItem, id string) (keytable.Version, error) {
 	e.prefetchExportMetadata(ctx, key, history, func(int) bool { return true })

@@ -99,7 +99,7 @@ func generateScenario(random *rand.Rand, extraVerbs string) scenario {
 	for range 2 + random.IntN(9) {
 		next := operation(pickOne(verbs))
 		isKey := next.isObjectSide()
-		if next == "rename" || next == "COPY" {
+		if next == "rename" || next == "COPY" || next == "link" {
 			next += operation(" " + pickPath(isKey))
 		}
 		s.program = append(s.program, next+operation(" "+pickPath(isKey)))
@@ -131,6 +131,30 @@ func TestRandomSchedulesWithLateWritesKeepPromises(t *testing.T) {
 	checkRandomSchedules(t, func(random *rand.Rand) scenario {
 		s := generateScenario(random, "")
 		s.usersFirst, s.lateWritePercent = false, 40
+		return s
+	})
+}
+
+func TestRandomSchedulesWithEditsOfObjectsKeepPromises(t *testing.T) {
+	checkRandomSchedules(t, func(random *rand.Rand) scenario {
+		s := generateScenario(random, "EDIT EDIT EDIT wait")
+		s.raceWindow, s.lateWritePercent = defaultRaceWindow, 20*random.IntN(2)
+		return s
+	})
+}
+
+func TestRandomSchedulesWithHardLinksKeepPromises(t *testing.T) {
+	checkRandomSchedules(t, func(random *rand.Rand) scenario {
+		s := generateScenario(random, "link link link rename")
+		s.raceWindow = defaultRaceWindow
+		return s
+	})
+}
+
+func TestRandomSchedulesWithMultipartExportsKeepPromises(t *testing.T) {
+	checkRandomSchedules(t, func(random *rand.Rand) scenario {
+		s := generateScenario(random, "wait")
+		s.raceWindow, s.exportsInParts = defaultRaceWindow, true
 		return s
 	})
 }

@@ -24,6 +24,7 @@ const hostName = "h1"
 //	REPEAT     a PUT with the bytes of the current or last version
 //	MULTIPART  an upload that began before the current version was written, and so ranks below it
 //	COPY       a server-side copy, which keeps the gateway's metadata
+//	EDIT       a PUT of new bytes with the metadata of the current version
 //	STEP       moves the store's clock ahead by an hour; its key is unused
 //
 // Among the lower-case verbs, these need an explanation:
@@ -83,6 +84,8 @@ func (w *world) runObjectOperation(verb, source, key string) {
 		return
 	case verb == "COPY" && original != nil:
 		etag, metadata = original.ETag, original.Metadata.User
+	case verb == "EDIT" && original != nil:
+		metadata = original.Metadata.User
 	case verb == "REPEAT":
 		for _, version := range history {
 			etag = cmp.Or(etag, version.ETag)
@@ -167,6 +170,12 @@ func (m mount) runFileOperation(verb, path, targetPath string) error {
 		request := protocol.SetAttributesRequest{ID: m.newID(), File: model.FileRef{Location: location, Inode: inode}, Mask: protocol.SetMode}
 		request.Attributes.Mode = file.Stat.Attributes.Mode + 1
 		_, err = runMutation(m, namespace.SetAttributes, namespace.SetAttributesCommand{Request: request})
+	case verb == "link":
+		request := protocol.LinkRequest{File: model.FileRef{Location: location, Inode: inode}}
+		if request.Location, _, err = m.lookupPath(targetPath); err == nil {
+			request.ID, m.oracle.hasRename = m.newID(), true
+			_, err = runMutation(m, namespace.Link, namespace.LinkCommand{Request: request})
+		}
 	case verb == "rename":
 		request := protocol.RenameRequest{Source: location}
 		if request.Target, _, err = m.lookupPath(targetPath); err == nil {

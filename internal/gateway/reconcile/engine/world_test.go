@@ -119,6 +119,8 @@ type task struct {
 type settings struct {
 	trustsEvents bool
 	raceWindow   engine.RaceWindow
+	// exportsInParts makes the export of each file a multipart upload.
+	exportsInParts bool
 }
 
 func newWorld(settings settings) *world {
