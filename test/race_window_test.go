@@ -7,9 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
@@ -37,11 +34,7 @@ func (f *fixture) copyInPlace(key string) {
 // sendCopyInPlace replaces the user metadata of key, as a scanner does.
 func (f *fixture) sendCopyInPlace(key string) {
 	f.t.Helper()
-	_, err := f.bucket.SDK.CopyObject(f.t.Context(), &s3.CopyObjectInput{
-		Bucket: f.bucket.Bucket, Key: f.bucket.GetFullKey(key), CopySource: aws.String(*f.bucket.Bucket + "/" + *f.bucket.GetFullKey(key)),
-		MetadataDirective: types.MetadataDirectiveReplace, Metadata: map[string]string{"scanned": "clean"},
-	})
-	require.NoError(f.t, err)
+	require.NoError(f.t, f.bucket.CopyInPlace(f.t.Context(), key))
 }
 
 func TestPutThatSpansDelayedExportKeepsTheSave(t *testing.T) {
@@ -72,6 +65,19 @@ func TestPutThatSpansInPlaceCopyKeepsTheSave(t *testing.T) {
 		f.copyInPlace("doc")
 	})
 	f.waitForTree(tree{"doc": object, "doc.conflict": "file"})
+}
+
+func TestCopyOfMultipartExportWithinItsRaceWindowLeavesNoConflictCopy(t *testing.T) {
+	f := startMinimalCluster(t, "--race-window=60s")
+	saved := generateContent(1, 9<<20)
+	edited := saved[:5<<20] + "edit" + saved[5<<20+4:]
+	f.hosts[0].writeFile("copied", saved)
+	f.hosts[0].writeFile("edited", saved)
+	f.runTool("sync", f.directory)
+	f.sendCopyInPlace("copied")
+	f.putObject("edited", edited)
+	f.runTool("sync", f.directory)
+	f.waitForTree(tree{"copied": saved, "edited": edited, "edited.conflict": saved})
 }
 
 func TestUploadThatBeginsDuringMultipartExportKeepsTheSave(t *testing.T) {

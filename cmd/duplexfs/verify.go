@@ -54,7 +54,7 @@ Faults:
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "time under load and faults in each run")
 	flags.DurationVar(&options.ThinkTime, "think-time", 40*time.Millisecond, "mean delay of each client between its actions")
 	flags.DurationVar(&options.ConvergenceTimeout, "convergence-timeout", check.ConvergenceLimit, "time that both sides have to converge after the load")
-	flags.StringSliceVar(&options.Workloads, "workloads", workload.ListDefaultNames(), "workloads to run; large-tree runs only if named")
+	flags.StringSliceVar(&options.Workloads, "workloads", workload.ListDefaultNames(), "workloads to run; large-tree and race-variants run only if named")
 	flags.DurationVar(&options.IdleTime, "idle-time", 0, "time after the load for which some handles stay open and unused (default: 0s or 5m, by seed)")
 	flags.BoolVar(&options.RequireNoErrors, "require-no-errors", false, "treat each failed file operation as a violation")
 	flags.BoolVar(&options.IsStrict, "strict", false, "use mounts with --consistency=strict, and check P4 across both sides")

@@ -84,6 +84,15 @@ func TestPromisesHoldOnExistingCluster(t *testing.T) {
 	requireSuccess(t, Run(t.Context(), config))
 }
 
+func TestVariantsOfRacesKeepTheConflictRule(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig(t, 1, "none")
+	config.Workloads = []string{"race-variants"}
+	report := Run(t.Context(), config)
+	require.True(t, report.IsSuccessful(), formatReport(report))
+	require.Positive(t, report.CheckCounts[check.Durability])
+}
+
 func TestBuildWithoutSafetyMechanismIsCaught(t *testing.T) {
 	t.Parallel()
 	// A seed fixes the faults but not the timing, so detection by one run is likely but not certain.

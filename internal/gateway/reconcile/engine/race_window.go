@@ -70,7 +70,8 @@ func (e *Engine) checkRaceWindow(ctx context.Context, state keyState, current *b
 				return err
 			}
 		}
-		if !followsSave(object, record.Save) && !namesReplacedVersion(object, history[exportIndex].ID) {
+		isSuspect := (isRacing || bootWindow > 0) && !followsSave(object, record.Save) && !namesReplacedVersion(object, history[exportIndex].ID)
+		if isSuspect && !e.isCopyOfBase(ctx, state, object) {
 			request.IsRacing, request.RaceWindow = request.IsRacing || isRacing, max(request.RaceWindow, bootWindow)
 		}
 		if request.IsRacing || object == current || !e.canBeCopyOfBase(ctx, state, object) {

@@ -7,8 +7,13 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 )
 
-// comparedBlockBytes is the length of the first and of the last block by which two versions are compared.
-const comparedBlockBytes = 64 << 10
+const (
+	// comparedBlockBytes is the length of the first and of the last block, which canBeCopyOfBase compares.
+	comparedBlockBytes = 64 << 10
+	// maxVerifiedCopyBytes bounds the time for which isCopyOfBase delays an import.
+	maxVerifiedCopyBytes = 64 << 20
+	verifiedBlockBytes   = 1 << 20
+)
 
 // canBeCopyOfBase reports whether object, which may be nil, can have the bytes of the base of state. Unequal ETags do not
 // decide that, since a copy gets a new one if either version is a multipart upload or is encrypted with a key of KMS.
@@ -24,10 +29,26 @@ func (e *Engine) canBeCopyOfBase(ctx context.Context, state keyState, object *bu
 		return isMultipartETag(object.ETag) || isMultipartETag(base.ETag)
 	}
 	length := min(base.Size, comparedBlockBytes)
-	baseBlock, objectBlock := make([]byte, length), make([]byte, length)
-	isBlockDifferent := func(offset uint64) bool {
-		return e.Store.ReadRange(ctx, base.MakeRef(state.Name), offset, baseBlock) == nil &&
-			e.Store.ReadRange(ctx, &object.ObjectRef, offset, objectBlock) == nil && !bytes.Equal(baseBlock, objectBlock)
+	canBeEqual := func(offset uint64) bool {
+		isEqual, err := e.compareWithBase(ctx, state, object, offset, length)
+		return isEqual || err != nil
 	}
-	return !isBlockDifferent(0) && (length == base.Size || !isBlockDifferent(base.Size-length))
+	return canBeEqual(0) && (length == base.Size || canBeEqual(base.Size-length))
+}
+
+// isCopyOfBase reports whether all bytes of object, which may be nil, were read and equal those of the base of state.
+func (e *Engine) isCopyOfBase(ctx context.Context, state keyState, object *bucket.Object) bool {
+	isEqual := object != nil && object.Size == state.Record.Base.Size && object.Size <= maxVerifiedCopyBytes
+	for offset := uint64(0); isEqual && offset < object.Size; offset += verifiedBlockBytes {
+		isEqual, _ = e.compareWithBase(ctx, state, object, offset, min(verifiedBlockBytes, object.Size-offset))
+	}
+	return isEqual
+}
+
+func (e *Engine) compareWithBase(ctx context.Context, state keyState, object *bucket.Object, offset, length uint64) (isEqual bool, err error) {
+	baseBlock, objectBlock := make([]byte, length), make([]byte, length)
+	if err = e.Store.ReadRange(ctx, state.Record.Base.MakeRef(state.Name), offset, baseBlock); err == nil {
+		err = e.Store.ReadRange(ctx, &object.ObjectRef, offset, objectBlock)
+	}
+	return err == nil && bytes.Equal(baseBlock, objectBlock), err
 }

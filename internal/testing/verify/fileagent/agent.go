@@ -125,6 +125,11 @@ func (a *Agent) Open(path string, flags int) (*File, error) {
 	return &File{agent: a, path: path, descriptor: output.Result}, nil
 }
 
+// Link calls link(2).
+func (a *Agent) Link(oldPath, newPath string) error {
+	return a.executeCall(request{Call: callLink, Path: oldPath, NewPath: newPath})
+}
+
 // Rename calls rename(2).
 func (a *Agent) Rename(oldPath, newPath string) error {
 	return a.executeCall(request{Call: callRename, Path: oldPath, NewPath: newPath})

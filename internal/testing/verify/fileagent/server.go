@@ -36,6 +36,7 @@ const (
 	callFlock    systemCall = "flock"
 	callFcntl    systemCall = "fcntl"
 	callRename   systemCall = "rename"
+	callLink     systemCall = "link"
 	callUnlink   systemCall = "unlink"
 	callMkdir    systemCall = "mkdir"
 	callChmod    systemCall = "chmod"
@@ -148,6 +149,8 @@ func (s *server) executeRequest(input *request, output *response) (err error) {
 		err = unix.FcntlFlock(uintptr(input.Descriptor), input.Flags, &input.Lock)
 	case callRename:
 		err = unix.Renameat(s.root, input.Path, s.root, input.NewPath)
+	case callLink:
+		err = unix.Linkat(s.root, input.Path, s.root, input.NewPath, 0)
 	case callUnlink:
 		err = unix.Unlinkat(s.root, input.Path, input.Flags)
 	case callMkdir:

@@ -49,11 +49,7 @@ func (c *Client) GetFullKey(key string) *string { return aws.String(c.Prefix + k
 
 // PutObject returns the id of the new version.
 func (c *Client) PutObject(ctx context.Context, key string, body []byte, options ...func(*s3.Options)) (string, error) {
-	output, err := c.SDK.PutObject(ctx, &s3.PutObjectInput{Bucket: c.Bucket, Key: c.GetFullKey(key), Body: bytes.NewReader(body)}, options...)
-	if err != nil {
-		return "", err
-	}
-	return aws.ToString(output.VersionId), nil
+	return c.PutWithMetadata(ctx, key, body, nil, options...)
 }
 
 // PutMultipart uploads body as one part, and calls beforeCompletion before it completes the upload.

@@ -25,6 +25,7 @@ type target struct {
 	size int
 	// temporaryDirectory holds the temporary file of a replacement. The default is the directory of path.
 	temporaryDirectory string
+	variant            raceVariant
 }
 
 func newTarget(path string) target { return target{document: path, path: path} }
@@ -55,6 +56,9 @@ func (c *client) startOperation(kind history.Kind, target target) *history.Opera
 
 func (c *client) startWrite(target target, method history.Method) (*history.Operation, []byte) {
 	id, size := c.recorder.AllocateWriteID(), target.size
+	if size == 0 && c.side == history.File {
+		size = target.variant.fileSize
+	}
 	if size == 0 {
 		size = c.drawSize()
 	}
@@ -130,6 +134,12 @@ func (c *objectClient) readDocument(target target) *history.Operation {
 }
 
 func (c *objectClient) writeDocument(target target, method history.Method, beforeSave func()) *history.Operation {
+	var metadata map[string]string
+	if method == history.Put && target.variant.keepsMetadata {
+		ctx, cancel := context.WithTimeout(context.Background(), objectRequestTimeout)
+		defer cancel()
+		metadata, _ = c.bucket.GetMetadata(ctx, target.path) // An absent key has none.
+	}
 	if method == history.Put {
 		beforeSave()
 	}
@@ -137,7 +147,7 @@ func (c *objectClient) writeDocument(target target, method history.Method, befor
 	return c.executeRequest(operation, func(ctx context.Context) (string, error) {
 		switch method {
 		case history.Put:
-			return c.bucket.PutObject(ctx, target.path, data)
+			return c.bucket.PutWithMetadata(ctx, target.path, data, metadata)
 		case history.SlowPut:
 			return c.bucket.PutSlowly(ctx, target.path, data, func() {
 				beforeSave()

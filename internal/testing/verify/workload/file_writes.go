@@ -41,7 +41,20 @@ func (c *fileClient) writeDocument(target target, method history.Method, beforeS
 		beforeSave, afterBackup = afterBackup, beforeSave
 	}
 	saveFile := func() error { return c.saveFile(write, path, data, beforeSave) }
-	renameFile := func() error { return c.agent.Rename(path, target.path) }
+	renameFile := func() error {
+		if copier := target.variant.temporaryCopier; copier != nil && !c.copyInPlace(copier, path) {
+			// The copy can still land, so the file keeps its name and becomes a document of its own.
+			write.Method, write.Document, write.Path, write.TemporaryDirectory = history.Create, path, path, ""
+			return nil
+		}
+		if target.variant.linksTemporary {
+			if err := c.moveByLink(path, path+"-link"); err != nil {
+				return err
+			}
+			path += "-link"
+		}
+		return c.agent.Rename(path, target.path)
+	}
 	createBackup := func() error {
 		defer afterBackup()
 		return ignoreAbsence(c.agent.Rename(target.path, write.GetBackupPath()))

@@ -66,12 +66,13 @@ type race struct {
 	interleaving  interleaving
 	// waitsForVisibility delays each step until the other side shows the preceding write.
 	waitsForVisibility bool
+	variant            raceVariant
 }
 
 // requiredRaces start every run, so that even a short one has a stale save and a shadowed upload.
 var requiredRaces = []race{
-	{&objectPut, mutationKind{history.File, history.Edit}, objectPut, nested, false},
-	{&objectPut, mutationKind{history.Object, history.Multipart}, mutationKind{history.File, history.Replace}, nested, true},
+	{&objectPut, mutationKind{history.File, history.Edit}, objectPut, nested, false, raceVariant{}},
+	{&objectPut, mutationKind{history.Object, history.Multipart}, mutationKind{history.File, history.Replace}, nested, true, raceVariant{}},
 }
 
 func (g *clientGroup) drawRace() race {
@@ -79,7 +80,7 @@ func (g *clientGroup) drawRace() race {
 	scenario := race{
 		chooseElement(random, nil, &fileCreation, &fileCreation, &objectPut, &objectPut),
 		chooseElement(random, mutationKinds...), chooseElement(random, mutationKinds...),
-		chooseElement(random, nested, nested, sequential, concurrent, afterStaleRead), random.IntN(3) == 0,
+		chooseElement(random, nested, nested, sequential, concurrent, afterStaleRead), random.IntN(3) == 0, raceVariant{},
 	}
 	for _, kind := range []*mutationKind{&scenario.first, &scenario.second} {
 		if scenario.initial == nil && (kind.method == history.Truncate || kind.method == history.Edit) {
@@ -110,6 +111,7 @@ func newRaceStep(side history.Side, methods ...history.Method) func(*clientGroup
 func (g *clientGroup) runRace(scenario race) {
 	target := newTarget(g.allocatePath(history.Race))
 	target.temporaryDirectory = chooseElement(g.files[0].random, "", "race")
+	target.variant = scenario.variant
 	runStep := func(clientIndex int, kind mutationKind) {
 		mutation := g.runMutation(clientIndex, kind, target, g.files[clientIndex].delaySave)
 		if scenario.waitsForVisibility {

@@ -87,7 +87,9 @@ var loopsByName = map[string]func(w *Workload, host int, name string){
 		w.addGroupLoop(host, name, (*clientGroup).runNextRace)
 		w.addGroupLoop(host, name, (*clientGroup).runNextRace)
 	},
-	"tree":        func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runTree) },
+	"tree":           func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runTree) },
+	raceVariantsName: func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runRaceVariant) },
+
 	largeTreeName: (*Workload).addLargeTree,
 	"idle":        (*Workload).addIdleHandles,
 	"listing":     func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runListing) },
@@ -129,9 +131,9 @@ func ListNames() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(loopsByName)), func(name string) bool { return name == string(history.Database) && database.LinkedDriver == nil })
 }
 
-// ListDefaultNames omits the workload that multiplies the time of a run.
+// ListDefaultNames omits the workloads that multiply the time or the disk use of a run.
 func ListDefaultNames() []string {
-	return slices.DeleteFunc(ListNames(), func(name string) bool { return name == largeTreeName })
+	return slices.DeleteFunc(ListNames(), func(name string) bool { return name == largeTreeName || name == raceVariantsName })
 }
 
 // Start starts the client processes and creates the initial files.
