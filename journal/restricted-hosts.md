@@ -11,11 +11,4 @@ with a backslash or a `.` or `..` component. A file with such a name is a stuck 
 
 **guards/05.** The mount squashed only uid 0, and the kernel lets any process with `CAP_DAC_OVERRIDE` pass. The mount now checks such callers too, which costs
 reads of `/proc` on squashed hosts. Test: `TestSquashedHostIgnoresCapabilities`.
-
-## Open
-
-No fix was attempted for these, for lack of time.
-
-| Case | Effect | Test |
-|---|---|---|
-| guards/05 | The gateway itself checks no mode, so a modified client on a squashed host reads root's files | `TestKnownBugGatewayServesAPrivateFileOfRootToASquashedHost` |
+The gateway has [its own checks](root-squash-on-the-gateway.md).

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
 )
 
 func TestAttributeChangeThroughLosingHandleLeavesTheWinner(t *testing.T) {
@@ -32,15 +32,33 @@ os.close(descriptor)`, variant.save)))
 			}
 			require.NoError(t, script.finishScript())
 			f.waitForTree(tree{"doc": "private", "doc.conflict": "public"})
-			if name == "racing" { // The save and the change can both precede the import.
-				devclustertest.LogViolation(t, "clients/04", compareContent("600", []byte(f.hosts[1].runScript("stat -c %a doc"))))
-				return
-			}
 			require.Equal(t, "600", f.hosts[1].runScript("stat -c %a doc"))
 			require.NotEqual(t, "1000", f.hosts[1].runScript("stat -c %Y doc"))
 			require.Equal(t, variant.copyMode+" 1000", f.hosts[1].runScript("stat -c '%a %Y' doc.conflict*"))
 		})
 	}
+}
+
+func TestAttributeChangeAfterASaveLeavesAPutThatWasNotImported(t *testing.T) {
+	f := startMinimalCluster(t, "--export-delay=20s")
+	f.hosts[0].runScript("umask 077; printf base > doc")
+	f.runTool("sync", f.directory)
+	script := f.startSuspendedScript(formatPython(`
+descriptor = os.open("doc", os.O_WRONLY | os.O_TRUNC)
+os.write(descriptor, b"public")
+suspend()
+os.fsync(descriptor)
+os.fchmod(descriptor, 0o744)
+assert os.fstat(descriptor).st_mode & 0o777 == 0o744
+os.close(descriptor)`))
+	f.waitForQueuedEvents(0)
+	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
+	f.putObject("doc", "private")
+	require.NoError(t, script.finishScript())
+	f.setStoreFaults(control.Faults{})
+	f.runTool("sync", f.directory)
+	f.waitForTree(tree{"doc": "private", "doc.conflict": "public"})
+	require.Equal(t, "600\n744", f.hosts[0].runScript("stat -c %a doc doc.conflict*"))
 }
 
 func TestChmodOfNeverSavedFileAppliesAtOnce(t *testing.T) {

@@ -65,6 +65,7 @@ func TestPrefixIsEnforcedOnKnownInodeNumbers(t *testing.T) {
 
 func TestReadOnlyAndRootSquashAreEnforced(t *testing.T) {
 	c := startCluster(t)
+	newHost(t, c, pki.Identity{Name: "owner"}).setMode(model.RootRef, 0o777)
 	directory, file := newHost(t, c, pki.Identity{Name: "squashed", RootSquash: true}).createTree("tree")
 	h := newHost(t, c, pki.Identity{Name: "reader", ReadOnly: true})
 	assertChangesRefused(h, status.ReadOnly, file)

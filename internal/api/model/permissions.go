@@ -18,3 +18,15 @@ func (a Attributes) GetInheritedPermissions(kind Kind) Attributes {
 	}
 	return inherited
 }
+
+// The kinds of access, as bits of one class of a mode.
+const (
+	AccessSearch uint32 = 1 << iota
+	AccessWrite
+	AccessRead
+)
+
+// PermitsNonRoot reports whether some user other than root, and outside group 0, can get all of access.
+func (a Attributes) PermitsNonRoot(access uint32) bool {
+	return a.UID != 0 || a.Mode&access == access || a.GID != 0 && a.Mode>>3&access == access
+}

@@ -70,6 +70,9 @@ type Stat struct {
 	FormerInode InodeID
 	// SeparationCount is the number of names that object writes and deletes have separated from the inode.
 	SeparationCount uint32
+	// SquashedBaseLimit exceeds each revision that a host with root squashing can have opened for writing,
+	// if the permissions have since excluded such hosts.
+	SquashedBaseLimit Revision
 }
 
 // Snapshot is one revision with its content.

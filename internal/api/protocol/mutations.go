@@ -137,6 +137,9 @@ type SetAttributesRequest struct {
 	PathImportIndex *uint64
 	// ClearsPrivileges replaces Attributes.Mode, which can be outdated, with model.ClearPrivileges of the current mode.
 	ClearsPrivileges bool
+	// SavedRevision, if not 0, is the last save of the calling handle. If an import has made that a conflict copy,
+	// the request changes the copy, with OutcomeConflict, or nothing if that is gone, with OutcomeUnlinked.
+	SavedRevision model.Revision
 }
 
 // RemoveRequest removes a name.
@@ -152,6 +155,8 @@ type RemoveRequest struct {
 	KeepsOwnSaves bool
 	// RequiresExport makes the request fail with status.WouldBlock if the bucket lacks a change of the file.
 	RequiresExport bool
+	// RequiredOwner is that of SetAttributesRequest, for a sticky directory.
+	RequiredOwner model.User
 }
 
 // ReadPosition says that a host has read the first Size bytes of Revision, or of an extension of it.
@@ -173,6 +178,9 @@ type RenameRequest struct {
 	User          model.User
 	// RequiresExport is that of RemoveRequest, for the file at Target.
 	RequiresExport bool
+	// These are RemoveRequest.RequiredOwner for the entries at Source and Target.
+	RequiredSourceOwner model.User
+	RequiredTargetOwner model.User
 }
 
 // EarlierImport states that the host had seen the object write ImportIndex before it created Inode.

@@ -646,8 +646,8 @@ func (z *ReadPosition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RemoveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -679,6 +679,7 @@ func (z *RemoveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, uint32(z.User))
 	o = msgp.AppendBool(o, z.KeepsOwnSaves)
 	o = msgp.AppendBool(o, z.RequiresExport)
+	o = msgp.AppendUint32(o, uint32(z.RequiredOwner))
 	return
 }
 
@@ -796,6 +797,18 @@ func (z *RemoveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RequiredOwner")
+				return
+			}
+			z.RequiredOwner = model.User(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -816,15 +829,15 @@ func (z *RemoveRequest) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Rotated.Inode.Msgsize() + z.Rotated.Revision.Msgsize() + msgp.Uint64Size
 	}
-	s += msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *RenameRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -857,6 +870,8 @@ func (z *RenameRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.EarlierImport.IndexBeforeCall)
 	o = msgp.AppendUint32(o, uint32(z.User))
 	o = msgp.AppendBool(o, z.RequiresExport)
+	o = msgp.AppendUint32(o, uint32(z.RequiredSourceOwner))
+	o = msgp.AppendUint32(o, uint32(z.RequiredTargetOwner))
 	return
 }
 
@@ -971,6 +986,30 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RequiredSourceOwner")
+				return
+			}
+			z.RequiredSourceOwner = model.User(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RequiredTargetOwner")
+				return
+			}
+			z.RequiredTargetOwner = model.User(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -985,7 +1024,7 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenameRequest) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.Source.Msgsize() + z.Target.Msgsize() + msgp.BoolSize + z.LastRead.Msgsize() + 1 + z.EarlierImport.Inode.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize
+	s = 1 + z.ID.Msgsize() + z.Source.Msgsize() + z.Target.Msgsize() + msgp.BoolSize + z.LastRead.Msgsize() + 1 + z.EarlierImport.Inode.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
@@ -1449,8 +1488,8 @@ func (z *SaveRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SetAttributesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1484,6 +1523,11 @@ func (z *SetAttributesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, *z.PathImportIndex)
 	}
 	o = msgp.AppendBool(o, z.ClearsPrivileges)
+	o, err = z.SavedRevision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SavedRevision")
+		return
+	}
 	return
 }
 
@@ -1602,6 +1646,14 @@ func (z *SetAttributesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.SavedRevision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SavedRevision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1628,6 +1680,6 @@ func (z *SetAttributesRequest) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint64Size
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + z.SavedRevision.Msgsize()
 	return
 }

@@ -36,6 +36,9 @@ func (s *Server) readExtent(ctx context.Context, conn *rpc.Conn, request *protoc
 // authorizeObject permits an object inside the host's prefix, or one that a file refers or referred to
 // because it was moved there. object may be nil.
 func (s *Server) authorizeObject(ctx context.Context, identity pki.Identity, file model.FileRef, object *model.ObjectRef) error {
+	if object != nil && identity.RootSquash && isGuessable(object) {
+		return new(makeOrigin(identity)).NewSquashError()
+	}
 	if object == nil || strings.HasPrefix(object.Key, identity.Prefix) {
 		return nil
 	}

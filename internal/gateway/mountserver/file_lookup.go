@@ -41,7 +41,7 @@ func (c *call) lookupFile(ctx context.Context, request *protocol.FileLookupReque
 		isChecked = c.Syncer.CheckResolvedName(checkCtx, lookup.Location, request.Prefix) == nil
 		entry, err = lookupName(ctx, lookup)
 	}
-	if err != nil || isPredicted && entry.Snapshot.Stat.Kind == model.KindDirectory {
+	if err != nil || isPredicted && entry.Snapshot.Stat.Kind == model.KindDirectory || lookup.Content && entry.Found && !entry.HasExtents {
 		return &protocol.FileLookupReply{}, err
 	}
 	found := protocol.FileRevision{Inode: entry.Snapshot.Stat.Inode, Revision: entry.Snapshot.Stat.Revision}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
@@ -27,6 +28,9 @@ func (c *call) readDirectory(ctx context.Context, request *protocol.ReadDirector
 	query := namespace.DirectoryQuery{Origin: makeOrigin(c.identity), Request: *request}
 	if request.Limit == 0 || request.Limit > protocol.MaxListedEntryCount {
 		query.Request.Limit = protocol.MaxListedEntryCount
+	}
+	if _, err := c.authorizeDirectory(ctx, &query.Origin, request.Directory, model.AccessRead); err != nil {
+		return nil, err
 	}
 	reply, err := c.readSharedPage(ctx, query)
 	isAuthorized := err == nil || status.Is(err, status.Unlisted)

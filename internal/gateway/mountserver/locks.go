@@ -25,6 +25,11 @@ func (c *call) setLock(ctx context.Context, request *protocol.LockRequest) (*pro
 	if err := checkLock(&request.Lock, model.LockExclusive); err != nil {
 		return nil, err
 	}
+	if c.identity.RootSquash && request.Lock.Mode != model.LockNone && !request.Cancel {
+		if _, err := c.getFile(ctx, &protocol.GetFileRequest{File: request.File, Content: true}); status.Is(err, status.PermissionDenied) {
+			return nil, err
+		}
+	}
 	m := &mutation{
 		operation: namespace.SetLock.ID, command: c.newLockCommand(request),
 		admission: admitWithBucket, isReadOnly: request.Lock.Mode != model.LockExclusive,
@@ -53,6 +58,9 @@ func (c *call) addContent(ctx context.Context, request *protocol.LockRequest, re
 	case status.Is(err, status.NotFound):
 		return &protocol.FileReply{Outcome: protocol.OutcomeUnlinked, IsEarlyGrant: reply.IsEarlyGrant}, nil
 	case err != nil:
+		return nil, err
+	}
+	if err := c.withholdContent(ctx, &result.Reply, true); err != nil {
 		return nil, err
 	}
 	trimReply(&result.Reply, true, false)

@@ -137,6 +137,9 @@ func (c *call) proposeMutation(ctx context.Context, m *mutation) (*namespace.Res
 	if err := c.refreshMutationPrefixes(ctx, m, location.Directory); err != nil {
 		return nil, err
 	}
+	if err := c.authorizeNames(ctx, m.command); err != nil {
+		return nil, err
+	}
 	if save, isSave := m.command.(*namespace.SaveCommand); isSave {
 		if err := c.confirmForeignChunks(ctx, &save.Request); err != nil {
 			return nil, err

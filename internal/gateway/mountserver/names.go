@@ -33,6 +33,11 @@ func (c *call) restorePrefix(ctx context.Context, request *protocol.RestorePrefi
 	if err := cmp.Or(checkWritable(c.identity), origin.CheckPrefix(prefix)); err != nil {
 		return nil, err
 	}
+	if origin.IsSquashed {
+		if _, err := c.authorizePath(ctx, &origin, prefix, 0); err != nil {
+			return nil, err
+		}
+	}
 	if request.Permissions == nil {
 		return nil, c.Syncer.RestorePrefix(ctx, prefix)
 	}

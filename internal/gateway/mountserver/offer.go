@@ -105,7 +105,8 @@ func (s *Server) previewSave(
 	if planned.lease = lease; lease.ID == 0 {
 		return
 	}
-	if waiter := term.waiters.findWaiter(handover); waiter != nil && waiter.address != "" && strings.HasPrefix(planned.holderPrefix, waiter.conn.Identity().Prefix) {
+	if waiter := term.waiters.findWaiter(handover); waiter != nil && waiter.address != "" && !waiter.conn.Identity().RootSquash &&
+		strings.HasPrefix(planned.holderPrefix, waiter.conn.Identity().Prefix) {
 		reply.SuccessorID, reply.SuccessorAddress = handover.WaiterID, waiter.address
 		go s.offerLock(term.leader.Context(), waiter.conn, &protocol.LockOffer{WaiterID: handover.WaiterID, Tag: tag, Grant: handover.Grant})
 	}

@@ -20,7 +20,7 @@ func (c *call) leasePage(ctx context.Context, request *protocol.PageRequest) (*p
 		return nil, status.Errorf(status.InvalidArgument, "a lease of %d entries for %v exceeds the limit of %d entries for %v",
 			request.Limit, request.Duration, protocol.MaxLeasedEntryCount, statemachine.MaxReadLease)
 	}
-	if c.isFeedStale() {
+	if c.isFeedStale() || c.identity.RootSquash { // Each lookup of a squashed host needs a check.
 		return &protocol.Page{}, nil
 	}
 	if err := c.preparePrefixCheck(ctx, request.Directory); err != nil {

@@ -53,6 +53,9 @@ func (c *call) describeName(ctx context.Context, request *protocol.LookupRequest
 	if reply.Found {
 		c.term.progress.applyProgress(&result.Reply.Snapshot.Stat)
 		trimReply(&result.Reply, request.Content, false)
+		if err := c.withholdContent(ctx, &result.Reply, false); err != nil {
+			return nil, err
+		}
 		reply.Snapshot, reply.HasExtents = result.Reply.Snapshot, result.Reply.HasExtents
 	}
 	return reply, nil
@@ -71,6 +74,9 @@ func (c *call) findEntry(ctx context.Context, location model.Location, checkBuck
 	skipsBucket := location.Directory == model.RootParent || !keymap.IsCanonical(location.Name)
 	query := &namespace.FileQuery{Origin: makeOrigin(c.identity), File: model.FileRef{Location: location}, IsStat: !needsContent}
 	query.Origin.NamesChecked = skipsBucket
+	if _, err := c.authorizeDirectory(ctx, &query.Origin, location.Directory, model.AccessSearch); err != nil {
+		return nil, err
+	}
 	home := location.Directory.Home()
 	result, err := namespace.Lookup.Call(ctx, c.term.leader, home, query)
 	needsCheck := status.Is(err, status.Unlisted)
@@ -107,6 +113,9 @@ func (c *call) getFile(ctx context.Context, request *protocol.GetFileRequest) (*
 	}
 	c.term.progress.applyProgress(&result.Reply.Snapshot.Stat)
 	trimReply(&result.Reply, request.Content, request.ExtendedAttributes)
+	if err := c.withholdContent(ctx, &result.Reply, request.Content); err != nil {
+		return nil, err
+	}
 	return &result.Reply, c.holdChunks(ctx, request.Holder, result.Reply.Snapshot.Extents)
 }
 
@@ -123,6 +132,16 @@ func trimReply(reply *protocol.FileReply, keepContent, keepExtendedAttributes bo
 	if !keepExtendedAttributes {
 		reply.ExtendedAttributes = nil
 	}
+}
+
+// withholdContent removes from reply what authorizeContent refuses. With isRequired it returns that refusal instead.
+func (c *call) withholdContent(ctx context.Context, reply *protocol.FileReply, isRequired bool) error {
+	err := c.authorizeContent(ctx, new(makeOrigin(c.identity)), reply.Location.Directory, &reply.Snapshot.Stat)
+	if isRequired || !status.Is(err, status.PermissionDenied) {
+		return err
+	}
+	reply.Snapshot.Extents, reply.HasExtents, reply.ExtendedAttributes = nil, false, nil
+	return nil
 }
 
 func (c *call) awaitExport(ctx context.Context, request *protocol.GetFileRequest) (*wire.Empty, error) {

@@ -155,5 +155,5 @@ func requireConnection[Request, Response any](s *Server, serve func(context.Cont
 }
 
 func makeOrigin(identity pki.Identity) namespace.Origin {
-	return namespace.Origin{Host: identity.Name, Prefix: identity.Prefix}
+	return namespace.Origin{Host: identity.Name, Prefix: identity.Prefix, IsSquashed: identity.RootSquash}
 }

@@ -44,6 +44,8 @@ type Syncer interface {
 	AwaitName(ctx context.Context, request *protocol.AwaitNameRequest) error
 	// RefreshPrefix returns once the prefix of directory reflects every rename that returned before the call.
 	RefreshPrefix(ctx context.Context, directory model.InodeID) error
+	// GetPrefix returns the prefix of the current path of directory.
+	GetPrefix(ctx context.Context, directory model.InodeID) (string, error)
 	// RestorePrefix creates the implicit directories that are missing on the path to prefix.
 	RestorePrefix(ctx context.Context, prefix string) error
 	// RestoreDirectory is RestorePrefix, but the last directory gets permissions if it is missing.

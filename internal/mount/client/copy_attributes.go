@@ -15,7 +15,7 @@ import (
 // If isApplied is false and err is nil, the change belongs to the file.
 func (h *Handle) SetCopyAttributes(thread process.Thread, request *protocol.SetAttributesRequest) (isApplied bool, err error) {
 	h.file.mutex.Lock()
-	mayHaveLost := (h.state.IsConflicted() || h.state.HasWrites()) && !h.state.IsLocal()
+	mayHaveLost := (h.state.IsConflicted() || h.state.HasWrites() || h.state.GetSavedRevision() != 0) && !h.state.IsLocal()
 	h.file.mutex.Unlock()
 	if !mayHaveLost || request.Extended != nil || !h.isDescribedByCall(thread) {
 		return false, nil
@@ -28,7 +28,13 @@ func (h *Handle) SetCopyAttributes(thread process.Thread, request *protocol.SetA
 	}
 	h.file.mutex.Lock()
 	isConflicted, target := h.state.IsConflicted(), h.state.Target()
+	if !isConflicted && !h.state.HasWrites() {
+		request.SavedRevision = h.state.GetSavedRevision()
+	}
 	h.file.mutex.Unlock()
+	if request.SavedRevision != 0 {
+		return true, h.setSavedAttributes(ctx, thread, request)
+	}
 	if isConflicted {
 		request.File = target
 		if _, err = mutateAs(h.client, thread, mountrpc.SetAttributes, request, &request.ID); err == nil {
@@ -48,11 +54,7 @@ func (h *Handle) SetCopyAttributes(thread process.Thread, request *protocol.SetA
 
 // predictConflict reports whether the unsaved writes of h have lost a race, and the file has the owner that request requires.
 func (h *Handle) predictConflict(ctx context.Context, request *protocol.SetAttributesRequest) (bool, error) {
-	before := h.GetStat().Attributes
-	after := before
-	request.Mask.Copy(&after, &request.Attributes)
-	grantsAccess := after.Mode&^before.Mode != 0 || after.UID != before.UID || after.GID != before.GID
-	reply, err := call(ctx, h.client, mountrpc.GetFile, &protocol.GetFileRequest{File: h.GetFileRef(), CheckBucket: grantsAccess})
+	reply, err := call(ctx, h.client, mountrpc.GetFile, &protocol.GetFileRequest{File: h.GetFileRef(), CheckBucket: h.grantsAccess(request)})
 	if isGone(err) {
 		return false, nil
 	} else if err != nil {
@@ -64,4 +66,28 @@ func (h *Handle) predictConflict(ctx context.Context, request *protocol.SetAttri
 	canMerge := h.state.Phase() == filestate.Appended || h.isLocked() || h.client.guards.isGuarded(h)
 	hasOwner := request.RequiredOwner == 0 || request.RequiredOwner == model.MakeUser(newest.Attributes.UID)
 	return hasOwner && (newest.ImportRevision > base || newest.Revision > base && newest.Size > 0 && !canMerge), nil
+}
+
+// grantsAccess reports whether request can give the file of h to more users.
+func (h *Handle) grantsAccess(request *protocol.SetAttributesRequest) bool {
+	before := h.GetStat().Attributes
+	after := before
+	request.Mask.Copy(&after, &request.Attributes)
+	return after.Mode&^before.Mode != 0 || after.UID != before.UID || after.GID != before.GID
+}
+
+// setSavedAttributes applies request to the inode that has request.SavedRevision. A PUT that has not been imported yet can have displaced that.
+func (h *Handle) setSavedAttributes(ctx context.Context, thread process.Thread, request *protocol.SetAttributesRequest) error {
+	if h.grantsAccess(request) {
+		if _, err := call(ctx, h.client, mountrpc.GetFile, &protocol.GetFileRequest{File: request.File, CheckBucket: true}); err != nil && !isGone(err) {
+			return err
+		}
+	}
+	stat, err := h.client.SetAttributes(thread, request)
+	if err == nil && stat.Inode != request.File.Inode {
+		h.file.mutex.Lock()
+		defer h.file.mutex.Unlock()
+		h.state.SetCopyAttributes(request)
+	}
+	return err
 }

@@ -288,6 +288,9 @@ func (h *Handle) isSavedByRename(ancestry []process.Thread) bool {
 func (c *Client) SetAttributes(thread process.Thread, request *protocol.SetAttributesRequest) (model.Stat, error) {
 	file := c.findFile(request.File.Inode)
 	reply, err := mutateAs(c, thread, mountrpc.SetAttributes, request, &request.ID)
+	if err == nil && reply.Outcome != protocol.OutcomeApplied { // The request has reached a conflict copy instead of the file.
+		return reply.Snapshot.Stat, nil
+	}
 	if file != nil && request.Extended == nil && (err == nil || isGone(err)) {
 		if stat := file.applyAttributes(request); err != nil {
 			return stat, nil // an open file without a name keeps its attributes on this host only

@@ -56,6 +56,8 @@ type Handle struct {
 	// isRotated means that an unrelated process has renamed the file under this appender.
 	isRotated bool
 
+	// savedRevision is the revision of the file that h has last published, or 0.
+	savedRevision model.Revision
 	// creationRevision is that of the base at the open. h never reaches a revision with another.
 	creationRevision model.Revision
 

@@ -75,6 +75,7 @@ func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileR
 		}
 	}
 	if saved.Stat.Inode == h.file.Ref.Inode {
+		h.savedRevision = saved.Stat.Revision
 		if h.file.RecordStat(reply.Location, &saved.Stat); !request.Locked {
 			h.file.unlockedRevision = saved.Stat.Revision
 		}
@@ -97,6 +98,14 @@ func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileR
 	if h.draft, h.unreadDraft, h.revokedCopyMode = newDraft(saved), nil, 0; h.condition == interrupted {
 		h.condition = usable
 	}
+}
+
+// GetSavedRevision returns the revision of the base of h if h has published it, and 0 otherwise.
+func (h *Handle) GetSavedRevision() model.Revision {
+	if h.savedRevision != h.base.Stat.Revision {
+		return 0
+	}
+	return h.savedRevision
 }
 
 // followSave advances h, if it should, to the revision that saver has published with request.

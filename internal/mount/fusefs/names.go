@@ -115,7 +115,7 @@ func (fs *fileSystem) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name strin
 }
 
 func (fs *fileSystem) removeName(header *fuse.InHeader, name string, isDirectory bool) fuse.Status {
-	if code := fs.checkSquashedEntryChange(header, header.NodeId, name); !code.Ok() {
+	if code := fs.checkSquashedAccess(header, header.NodeId, fuse.W_OK|fuse.X_OK); !code.Ok() {
 		return code
 	}
 	location := fs.makeLocation(header.NodeId, name)
@@ -130,7 +130,9 @@ func (fs *fileSystem) removeLocation(header *fuse.InHeader, location model.Locat
 	fs.mutex.Lock()
 	defer fs.beginDirectoryChange(fs.entries[location])()
 	fs.mutex.Unlock()
-	changeTime, err := fs.client.RemoveEntry(getThread(header), &protocol.RemoveRequest{Location: location, IsDirectory: isDirectory, User: model.MakeUser(header.Uid)})
+	request := &protocol.RemoveRequest{Location: location, IsDirectory: isDirectory, User: model.MakeUser(header.Uid), RequiredOwner: fs.getRequiredOwner(header, header.NodeId, location)}
+	changeTime, err := fs.client.RemoveEntry(getThread(header), request)
+	err = convertOwnerError(err, request.RequiredOwner)
 	if err != nil {
 		return err
 	}
@@ -147,7 +149,7 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 	if input.Flags&^unix.RENAME_NOREPLACE != 0 {
 		return fuse.EINVAL
 	}
-	if code := cmp.Or(fs.checkSquashedEntryChange(header, input.NodeId, sourceName), fs.checkSquashedEntryChange(header, input.Newdir, targetName)); !code.Ok() {
+	if code := cmp.Or(fs.checkSquashedAccess(header, input.NodeId, fuse.W_OK|fuse.X_OK), fs.checkSquashedAccess(header, input.Newdir, fuse.W_OK|fuse.X_OK)); !code.Ok() {
 		return code
 	}
 	return fs.convertError(fs.runAtName(input.Newdir, targetName, header, func(target model.Location) error {
@@ -170,7 +172,12 @@ func (fs *fileSystem) renameEntry(input *fuse.RenameIn, source, target model.Loc
 		fs.dropWriterPages(getThread(&input.InHeader), func(other *node) bool { return other.stat.Inode == moved.stat.Inode })
 		defer fs.announceAdvances(&description{node: moved}, getThread(&input.InHeader))
 	}
-	changeTime, err := fs.client.RenameEntry(getThread(&input.InHeader), &protocol.RenameRequest{Source: source, Target: target, NoReplace: input.Flags != 0, User: model.MakeUser(input.Uid)})
+	request := &protocol.RenameRequest{
+		Source: source, Target: target, NoReplace: input.Flags != 0, User: model.MakeUser(input.Uid),
+		RequiredSourceOwner: fs.getRequiredOwner(&input.InHeader, input.NodeId, source), RequiredTargetOwner: fs.getRequiredOwner(&input.InHeader, input.Newdir, target),
+	}
+	changeTime, err := fs.client.RenameEntry(getThread(&input.InHeader), request)
+	err = convertOwnerError(err, max(request.RequiredSourceOwner, request.RequiredTargetOwner))
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"errors"
+	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -62,6 +63,34 @@ func (fs *fileSystem) checkAccess(header *fuse.InHeader, attributes model.Attrib
 		return errAccessDenied
 	}
 	return nil
+}
+
+// getRequiredOwner returns the user who must own the entry at location if the caller of header takes it from the directory parent, or 0.
+// The kernel has applied the sticky bit to the inode of its lookup, which another host can have replaced since.
+func (fs *fileSystem) getRequiredOwner(header *fuse.InHeader, parent uint64, location model.Location) model.User {
+	directory, uid := fs.copyNode(parent).stat.Attributes, fs.getCaller(header).Uid
+	if directory.Mode&syscall.S_ISVTX == 0 || uid == 0 || uid == directory.UID {
+		return 0
+	}
+	checked := model.Attributes{UID: uid}
+	fs.mutex.Lock()
+	if known := fs.entries[location]; known != nil {
+		checked = known.stat.Attributes
+	}
+	fs.mutex.Unlock()
+	// In a user namespace, CAP_FOWNER covers only some owners.
+	if checked.UID != uid && !fs.client.IsRootSquashed() && getThread(header).IsCapable(unix.CAP_FOWNER, checked.UID, checked.GID) {
+		uid = checked.UID
+	}
+	return model.MakeUser(uid)
+}
+
+// convertOwnerError returns errNotOwner for the refusal of a request with a required owner, and otherwise err.
+func convertOwnerError(err error, required model.User) error {
+	if required != 0 && status.Is(err, status.PermissionDenied) {
+		return errNotOwner
+	}
+	return err
 }
 
 // needsOwnership reports whether only the file's owner may make the change.

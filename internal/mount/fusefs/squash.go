@@ -2,7 +2,6 @@ package fusefs
 
 import (
 	"slices"
-	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -70,22 +69,6 @@ func (fs *fileSystem) checkSquashedAccess(header *fuse.InHeader, id uint64, mask
 	attributes := fs.copyNode(id).stat.Attributes
 	if !fs.isPermittedByMode(header, attributes, mask) && fs.hasSquashedCapability(header, attributes, unix.CAP_DAC_OVERRIDE, unix.CAP_DAC_READ_SEARCH) {
 		return fuse.EACCES
-	}
-	return fuse.OK
-}
-
-// checkSquashedEntryChange covers the removal and replacement of name.
-func (fs *fileSystem) checkSquashedEntryChange(header *fuse.InHeader, parent uint64, name string) fuse.Status {
-	if code := fs.checkSquashedAccess(header, parent, fuse.W_OK|fuse.X_OK); !code.Ok() || !fs.client.IsRootSquashed() {
-		return code
-	}
-	uid := fs.getCaller(header).Uid
-	fs.mutex.Lock()
-	directory, existing := fs.nodes[parent].stat.Attributes, fs.entries[fs.makeLocation(parent, name)]
-	isProtected := directory.Mode&syscall.S_ISVTX != 0 && directory.UID != uid && existing != nil && !existing.isDetached && existing.stat.Attributes.UID != uid
-	fs.mutex.Unlock()
-	if isProtected {
-		return fuse.EPERM
 	}
 	return fuse.OK
 }

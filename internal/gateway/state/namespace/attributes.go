@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -26,8 +27,17 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 		PutEntry(txn, entry)
 		return newResult(protocol.OutcomeExisted, entry), nil
 	}
-	if owner := model.MakeUser(entry.Stat.Attributes.UID); request.RequiredOwner != 0 && request.RequiredOwner != owner {
-		return nil, status.Errorf(status.PermissionDenied, "the owner of the file is %s, not %s", owner, request.RequiredOwner)
+	outcome := protocol.OutcomeApplied
+	if displaced := entry.Displaced; displaced != nil && request.SavedRevision != 0 && request.SavedRevision == displaced.Revision {
+		if file, err = resolveFile(txn, &command.Origin, displaced.Copy); err != nil {
+			return nil, err
+		} else if file.entry == nil {
+			return newResult(protocol.OutcomeUnlinked, nil), nil
+		}
+		entry, outcome = file.entry, protocol.OutcomeConflict
+	}
+	if err := cmp.Or(entry.checkOwner(request.RequiredOwner), checkSquashedChange(command, entry)); err != nil {
+		return nil, err
 	}
 	if entry.IsUnreadable() && request.Mask&protocol.SetPermissions != 0 { // the stored permissions would replace the change
 		return nil, errUnreadable
@@ -60,7 +70,7 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 		entry.Stat.ChangeTime = txn.Time
 		putInode(txn, entry)
 	}
-	return newChangeResult(protocol.OutcomeApplied, file.directory, entry), nil
+	return newChangeResult(outcome, file.directory, entry), nil
 }
 
 func changeExtendedAttribute(txn *statemachine.Txn, entry *Entry, change *protocol.AttributeChange) error {

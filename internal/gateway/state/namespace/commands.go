@@ -29,6 +29,8 @@ type Origin struct {
 	Order *WriteOrder
 	// HasAwaitedExport answers status.NeedsExport.
 	HasAwaitedExport bool
+	// IsSquashed means that the host's certificate denies it the rights of root.
+	IsSquashed bool
 }
 
 // CreateCommand is the request of Create.

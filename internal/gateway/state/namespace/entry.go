@@ -67,6 +67,7 @@ func ScanEntries(reader kv.Reader, directory model.InodeID, after string, visit 
 
 // PutEntry stores entry at entry.location.
 func PutEntry(txn *statemachine.Txn, entry *Entry) {
+	entry.recordSquashedBase()
 	recordVisibleChange(txn, entry)
 	source, extents := entry.Sync.Source, entry.Extents
 	if len(extents) > maxEmbeddedExtents {

@@ -53,6 +53,8 @@ func linkFile(txn *statemachine.Txn, command *LinkCommand) (*Result, error) {
 		err = errNotFound
 	case existing.IsVisible():
 		err = errExists
+	case source.excludesWriter(&command.Origin):
+		err = command.Origin.NewSquashError()
 	case source.IsUnreadable():
 		err = errUnreadable
 	case source.IsDirectory() || source.Unsaved:

@@ -14,6 +14,9 @@ import (
 func removeName(txn *statemachine.Txn, command *RemoveCommand) (*Result, error) {
 	request := &command.Request
 	directory, entry, err := findExistingName(txn, &command.Origin, request.Location)
+	if err == nil {
+		err = entry.checkOwner(request.RequiredOwner)
+	}
 	switch {
 	case err != nil:
 		return nil, err

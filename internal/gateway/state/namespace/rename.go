@@ -23,6 +23,9 @@ import (
 func beginRename(txn *statemachine.Txn, command *RenameCommand) (*Result, error) {
 	request := &command.Request
 	directory, entry, err := findExistingName(txn, &command.Origin, request.Source)
+	if err == nil {
+		err = entry.checkOwner(request.RequiredSourceOwner)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -34,6 +37,8 @@ func beginRename(txn *statemachine.Txn, command *RenameCommand) (*Result, error)
 		return &Result{Reply: newResult(protocol.OutcomeApplied, entry).Reply, Prefix: directory.Prefix, SourcePrefix: directory.Prefix}, nil
 	case entry.Stat.ExtraLinkCount > 0 && request.Source.Directory != request.Target.Directory:
 		return nil, errCrossDirectory
+	case entry.IsDirectory() && request.Source.Directory != request.Target.Directory && entry.excludesWriter(&command.Origin):
+		return nil, command.Origin.NewSquashError()
 	}
 	if result := requirePreparation(&command.Origin, entry); result != nil {
 		return result, nil
@@ -92,6 +97,9 @@ func checkRenameTarget(txn *statemachine.Txn, rename *PendingRename) (*Directory
 		err = errNotDirectory
 	case request.RequiresExport && hasUnexportedChange(directory, target):
 		err = errNotExported
+	}
+	if err == nil && target.IsVisible() {
+		err = target.checkOwner(request.RequiredTargetOwner)
 	}
 	return directory, target, err
 }

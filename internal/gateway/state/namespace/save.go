@@ -45,6 +45,9 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 			file = resumed
 		}
 	}
+	if err := restrictSquashedSave(command, file.entry); err != nil {
+		return nil, err
+	}
 	outcome := classifySave(txn, &file, request)
 	if len(request.Writes) > 0 && (outcome == protocol.OutcomeMerged || outcome == protocol.OutcomeApplied && request.Retained > 0) {
 		if err := checkExtentLimit(txn, &command.Origin, file.entry, len(request.Writes), 0); err != nil {
@@ -211,6 +214,7 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 	if len(writes) == 0 {
 		recordTruncation(txn, entry)
 	}
+	restrictSquashedMask(command, entry)
 	request.Mask.Copy(&entry.Stat.Attributes, &request.Attributes)
 	if request.ClearsPrivileges {
 		entry.Stat.Attributes.Mode = model.ClearPrivileges(entry.Stat.Attributes.Mode)
@@ -221,6 +225,7 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 		recordWrittenRanges(txn, entry, writes)
 	}
 	CommitChange(txn, file.directory, entry, Author{command.Origin.Host, request.User})
+	extendSquashedBase(txn, &command.Origin, entry)
 	return nil
 }
 
@@ -320,5 +325,7 @@ func saveConflictCopy(txn *statemachine.Txn, command *SaveCommand, file *resolut
 	if winner != nil && winner.Stat.ImportRevision <= request.Base && txn.ClusterVersion >= 3 { // Only a chown can have changed these.
 		((protocol.SetUID | protocol.SetGID) &^ request.Mask).Copy(&content.Stat.Attributes, &winner.Stat.Attributes)
 	}
-	return createConflictCopy(txn, directory, request.File.Location.Name, &content, Author{command.Origin.Host, request.User}, cause), nil
+	duplicate := createConflictCopy(txn, directory, request.File.Location.Name, &content, Author{command.Origin.Host, request.User}, cause)
+	extendSquashedBase(txn, &command.Origin, duplicate)
+	return duplicate, nil
 }

@@ -1,0 +1,21 @@
+# The gateway did not enforce root squashing
+
+- **Case:** guards/05. **Found by** the independent test of the guards.
+- **Symptom:** a program that spoke the mount protocol with a `--root-squash` certificate read and changed files that only root may use.
+- **Cause:** only the mount checked modes.
+- **Fix:** such a host can assert any user but root, so the gateway refuses what no such user, outside group 0, could do.
+
+| Request | Check |
+|---|---|
+| Lookup, listing, or change of a name | The directory's mode and sticky bit, and the search permission of each ancestor inside the host's prefix |
+| Content, extended attributes and locks | Some permission on the file. Chunk and version ids are not guessable, so a reply without extents grants no read |
+| Save | Write permission, in the command. `Stat.SquashedBaseLimit` admits the revisions that were writable, so an open handle can still save. It never merges with what root wrote later |
+| Attributes | No change of the mode or owner of root's file, except the removal of setuid and setgid |
+
+- **Rejected:** the rule of NFS, which fails the save of an open file after a `chmod`.
+- **Cost:** a squashed host gets no leased pages and no direct lock handover, and each of its calls by name costs one or two more queries. Members of group 0 lose that group's rights there.
+  A reader of root's file gets `EACCES` instead of newer revisions once the file or its directory becomes private.
+- **Tests:** `test/guards/squash_test.go`, `TestSquashedHostSavesWhatItOpenedBeforeRootTookTheFile`.
+
+Open: the gateway has no record of open handles. So a modified client can claim that a file or a directory in use was removed, and thereby add a conflict copy or a
+subdirectory to a directory of root (`TestKnownBugSquashedHostAddsNamesToADirectoryOfRoot`). It can also read a file that it may only write or execute.

@@ -1,0 +1,112 @@
+package guards
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+)
+
+func startSquashedHost(t *testing.T) (owner, squashed *host) {
+	c := startCluster(t)
+	return newHost(t, c, pki.Identity{Name: "owner"}), newHost(t, c, pki.Identity{Name: "squashed", RootSquash: true})
+}
+
+func (h *host) newModeChange(file model.FileRef, mode uint32) *protocol.SetAttributesRequest {
+	return &protocol.SetAttributesRequest{ID: h.nextID(), File: file, Mask: protocol.SetMode, Attributes: model.Attributes{Mode: mode}}
+}
+
+func (h *host) setMode(file model.FileRef, mode uint32) {
+	mustCall(h, mountrpc.SetAttributes, h.newModeChange(file, mode))
+}
+
+func (h *host) newSaveFrom(file model.FileRef, base model.Revision) *protocol.SaveRequest {
+	save := h.newSave(file, model.Extent{Length: 4, Data: []byte("edit")})
+	save.Base = base
+	return save
+}
+
+func TestSquashedHostGetsNoContentOfAPrivateFileOfRoot(t *testing.T) {
+	owner, h := startSquashedHost(t)
+	directory, file := owner.createTree("tree")
+	require.NotEmpty(t, mustCall(h, mountrpc.GetFile, &protocol.GetFileRequest{File: file, Content: true}).Snapshot.Extents)
+	owner.setMode(file, 0o640)
+	secret := &protocol.AttributeChange{Attribute: model.ExtendedAttribute{Name: "user.secret", Value: []byte("value")}}
+	mustCall(owner, mountrpc.SetAttributes, &protocol.SetAttributesRequest{ID: owner.nextID(), File: file, Extended: secret})
+
+	reply := mustCall(h, mountrpc.GetFile, &protocol.GetFileRequest{File: file, ExtendedAttributes: true})
+	require.Empty(t, reply.Snapshot.Extents)
+	require.Empty(t, reply.ExtendedAttributes)
+	require.Empty(t, mustCall(h, mountrpc.Lookup, &protocol.LookupRequest{Location: file.Location, Content: true}).Snapshot.Extents)
+	lookup := &protocol.FileLookupRequest{Shard: directory.Inode.Home(), Location: file.Location, NeedsBytes: true}
+	require.Empty(t, mustCall(h, mountrpc.LookupFile, lookup).Entry.Snapshot.Extents)
+	assertRefused(h, status.PermissionDenied, mountrpc.GetFile, &protocol.GetFileRequest{File: file, Content: true})
+	assertRefused(h, status.PermissionDenied, mountrpc.SetLock, h.newLock(file, model.LockShared))
+	for _, object := range []model.ObjectRef{{}, {Version: "null"}, {Version: "null", ETag: "*"}} {
+		object.Key, object.Size = "tree/file", 100
+		assertRefused(h, status.PermissionDenied, mountrpc.ReadExtent, &protocol.ReadExtentRequest{File: file, Extent: model.Extent{Length: 4, Object: &object}})
+	}
+}
+
+func TestSquashedHostReachesNothingBelowAPrivateDirectoryOfRoot(t *testing.T) {
+	owner, h := startSquashedHost(t)
+	private, _ := owner.createTree("private")
+	inner := owner.createEntry(private.Inode, "inner", model.KindDirectory)
+	file := owner.createEntry(inner.Inode, "file", model.KindFile)
+	owner.setMode(inner, 0o777)
+	mustCall(h, mountrpc.ReadDirectory, &protocol.ReadDirectoryRequest{Directory: inner.Inode})
+	owner.setMode(private, 0o700)
+	for _, directory := range []model.InodeID{private.Inode, inner.Inode} {
+		assertRefused(h, status.PermissionDenied, mountrpc.ReadDirectory, &protocol.ReadDirectoryRequest{Directory: directory})
+		assertRefused(h, status.PermissionDenied, mountrpc.Lookup, &protocol.LookupRequest{Location: model.Location{Directory: directory, Name: "file"}})
+	}
+	assertRefused(h, status.PermissionDenied, mountrpc.GetFile, &protocol.GetFileRequest{File: file, Content: true})
+	assertRefused(h, status.PermissionDenied, mountrpc.RestorePrefix, &protocol.RestorePrefixRequest{Prefix: "private/new/"})
+	assertChangesRefused(h, status.PermissionDenied, file)
+}
+
+func TestSquashedHostChangesNoFileOfRoot(t *testing.T) {
+	owner, h := startSquashedHost(t)
+	directory, file := owner.createTree("tree")
+	owner.setMode(file, 0o600)
+	assertChangesRefused(h, status.PermissionDenied, file)
+	owner.setMode(file, 0o644)
+	assertRefused(h, status.PermissionDenied, mountrpc.Save, h.newSaveFrom(file, 1))
+	assertRefused(h, status.PermissionDenied, mountrpc.SetAttributes, h.newModeChange(directory, 0o777))
+
+	owner.setMode(directory, 0o1777)
+	own := h.createEntry(directory.Inode, "own", model.KindFile)
+	assertRefused(h, status.PermissionDenied, mountrpc.Remove, &protocol.RemoveRequest{ID: h.nextID(), Location: file.Location, RequiredOwner: model.MakeUser(0)})
+	assertRefused(h, status.PermissionDenied, mountrpc.Rename, &protocol.RenameRequest{ID: h.nextID(), Source: own.Location, Target: file.Location})
+	assertRefused(h, status.PermissionDenied, mountrpc.Rename, &protocol.RenameRequest{ID: h.nextID(), Source: file.Location, Target: own.Location})
+	assertRefused(h, status.PermissionDenied, mountrpc.Link, &protocol.LinkRequest{ID: h.nextID(), File: file, Location: model.Location{Directory: directory.Inode, Name: "link"}})
+
+	owner.setMode(file, 0o4777)
+	assertRefused(h, status.PermissionDenied, mountrpc.SetAttributes, h.newModeChange(file, 0o6777))
+	save := h.newSaveFrom(file, 1)
+	save.Mask, save.Attributes = protocol.SetPermissions, model.Attributes{Mode: 0o4700, UID: 1001, GID: 1001}
+	require.Equal(t, model.Attributes{Mode: 0o777}, mustCall(h, mountrpc.Save, save).Snapshot.Stat.Attributes.GetPermissions())
+}
+
+func TestKnownBugSquashedHostAddsNamesToADirectoryOfRoot(t *testing.T) {
+	owner, h := startSquashedHost(t)
+	directory, file := owner.createTree("tree")
+	file.Inode += 1000
+	save, create := h.newSaveFrom(file, 1), h.newCreate(directory.Inode, "added", model.KindDirectory)
+	save.BaseSnapshot, create.RestoresDirectory = &model.Snapshot{}, true
+	_, saveErr := callGateway(h, time.Minute, mountrpc.Save, save)
+	_, createErr := callGateway(h, time.Minute, mountrpc.Create, create)
+	var violation error
+	if saveErr == nil || createErr == nil {
+		violation = errors.New("the host added a name to a directory with owner 0 and mode 0755")
+	}
+	devclustertest.ExpectViolation(t, "guards/05", violation)
+}

@@ -1,0 +1,29 @@
+package test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
+)
+
+func TestSquashedHostSavesWhatItOpenedBeforeRootTookTheFile(t *testing.T) {
+	f := startSmallCluster(t)
+	f.hosts[0].runScript("mkdir -m 777 work; umask 0; echo -n base | tee work/edited work/raced work/log")
+	host := f.addRestrictedHost(pki.Identity{RootSquash: true})
+	edited, raced := host.startWrite("work/edited", os.O_WRONLY, "1"), host.startWrite("work/raced", os.O_WRONLY, "1")
+	log := host.openFile("work/log", os.O_WRONLY|os.O_APPEND)
+	f.hosts[0].runScript("chmod 700 work; chmod 600 work/*; echo -n secret > work/raced; echo -n secret >> work/log")
+	for _, file := range []*fileagent.File{edited, raced, log} {
+		for _, digit := range []string{"2", "3"} {
+			require.NoError(t, file.WriteAll([]byte(digit)))
+			require.NoError(t, file.Sync())
+		}
+		require.NoError(t, file.Close())
+	}
+	require.Equal(t, "123e secret 123e basesecret base23",
+		f.hosts[0].runScript("cd work; echo $(cat edited) $(cat raced) $(cat raced.conflict-*) $(cat log) $(cat log.conflict-*)"))
+}
