@@ -144,15 +144,31 @@ func (c *Client) awaitLease(ctx context.Context, held *lease, isSettled func() b
 	return nil
 }
 
+// AwaitContact fails unless the host has a valid lease within timeout.
+func (c *Client) AwaitContact(timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(c.ctx, timeout)
+	defer cancel()
+	_, err := c.awaitTrustedLease(ctx)
+	return err
+}
+
 // authorizeChange returns the lease under which thread may change something.
 func (c *Client) authorizeChange(ctx context.Context, thread process.Thread) (*lease, error) {
+	current, err := c.awaitTrustedLease(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return current, c.checkLostLocks(thread)
+}
+
+func (c *Client) awaitTrustedLease(ctx context.Context) (*lease, error) {
 	current := c.lease.Load()
 	for ; !current.isTrusted(); current = c.lease.Load() {
 		if err := c.awaitLease(ctx, current, func() bool { return current.isTrusted() || c.lease.Load() != current }); err != nil {
 			return nil, err
 		}
 	}
-	return current, c.checkLostLocks(thread)
+	return current, nil
 }
 
 func (c *Client) acquireLease(ctx context.Context) (*protocol.Lease, error) {

@@ -66,7 +66,7 @@ func (b *directoryBindings) unbindNode(target *node) {
 func (fs *fileSystem) runAtName(parent uint64, name string, creator *fuse.InHeader, operate func(model.Location) error) error {
 	for count := 0; ; count++ {
 		location := fs.makeLocation(parent, name)
-		err := operate(location)
+		err := fs.runQueuedCall(parent, func() error { return operate(location) })
 		if !status.Is(err, status.Stale) && !isRootRefused(parent, err) || count == maxSuccessorCount {
 			return err
 		}
@@ -164,7 +164,11 @@ func (fs *fileSystem) followReplacedDirectory(location model.Location, stat *mod
 
 // getDirectoryStat returns the last known attributes while the directory is pruned.
 func (fs *fileSystem) getDirectoryStat(target *node) (model.Stat, error) {
-	stat, err := fs.client.LookupName(target.location) // only a lookup renews the lease
+	var stat model.Stat
+	err := fs.runQueuedCall(target.id, func() (err error) {
+		stat, err = fs.client.LookupName(target.location) // only a lookup renews the lease
+		return err
+	})
 	if stat.Inode == target.stat.Inode || fs.convertError(err) == fuse.EIO {
 		return stat, err
 	}

@@ -1,0 +1,10 @@
+# The timeouts of calls in one directory added up
+
+- **Case:** outages/12. **Found by** the independent test of outages.
+- **Symptom:** without gateways, the last of 12 creates in one directory failed after 126 s, with `--timeout=5s`.
+- **Cause:** the kernel holds the directory's lock for each create, and each request got a whole timeout.
+- **Fix:** a request within 1 s of a timeout in its directory fails unless the host has a lease within 0.1 s.
+- **Failed attempt:** shortening only lookups and changes. The kernel also asks for the attributes of the directory under its lock.
+- **Not done:** timeouts still add up while the lease is valid, as when only the bucket or one shard is unavailable.
+- **Cost:** a program that repeats a call at once gets its later errors sooner.
+- **Test:** `TestTimeoutsOfCallsInOneDirectoryDoNotAddUp`.
