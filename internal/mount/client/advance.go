@@ -226,8 +226,11 @@ func (h *Handle) Use(thread process.Thread) error {
 		return nil
 	}
 	ctx := h.client.getContext()
-	h.awaitClosedHandles(ctx)
+	_ = h.awaitClosedHandles(ctx)
 	h.saveSiblings(ctx)
+	if err := h.awaitDelayedWriteBacks(ctx); err != nil {
+		return err
+	}
 	held := h.client.guards.findNewGrant(thread, h)
 	if held == nil {
 		return nil
@@ -253,7 +256,7 @@ func (h *Handle) UseIfDescribed(thread process.Thread) error {
 	if held := h.client.guards.findNewGrant(thread, h); held != nil && held.sequence > h.openSequence && h.isDescribedByCall(thread) {
 		return h.Use(thread)
 	}
-	h.awaitClosedHandles(h.client.getContext())
+	_ = h.awaitClosedHandles(h.client.getContext())
 	return nil
 }
 

@@ -59,7 +59,7 @@ func (h *Handle) Flush(caller Caller) error {
 		h.interruptIfKilled(caller.Thread, closer, isHolder)
 	}
 	if isDirty {
-		h.awaitClosedHandles(ctx)
+		_ = h.awaitClosedHandles(ctx)
 		h.recordSaver(caller.Thread)
 	}
 	if isHolder {
@@ -69,10 +69,13 @@ func (h *Handle) Flush(caller Caller) error {
 			h.continueUnlock(unlock)
 		}
 		if err = cmp.Or(err, h.checkUsable(ctx)); err != nil {
+			if !caller.Thread.IsKilled() { // See isRewrittenBySurvivor.
+				h.recordCloseFailure(caller.Thread)
+			}
 			return err
 		}
 	}
-	err := h.saveAtClose(ctx, closer)
+	err := h.saveAtClose(ctx, caller.Thread, closer)
 	if isOutcomeUnknown(err) {
 		c.pendingCloses.Store(h, c.guards.sequence.Load())
 	}
@@ -90,26 +93,35 @@ func (c *Client) listPendingCloses(sequence uint64) (handles []*Handle) {
 	return handles
 }
 
-func (h *Handle) saveAtClose(ctx context.Context, closer writer) error {
+func (h *Handle) saveAtClose(ctx context.Context, thread process.Thread, closer writer) error {
 	h.file.mutex.Lock()
 	phase, isWriter, hasFailed, isEmpty := h.state.Phase(), h.isChangedBy(closer), h.state.Failure() != nil, h.file.Newest.Size == 0
+	needsRetry := h.closeFailure != noCloseFailure
+	hasDelayedStores := len(h.overdueWriteBacks.delayed) > 0 && closer.process == h.opener
 	h.file.mutex.Unlock()
 	// The last close would publish the truncation after the process has ended, when its ancestors are unknown.
 	if phase == filestate.Durable && closer.process == h.opener && h.client.checkLostLocks(closer.process) != nil {
 		h.file.mutex.Lock()
 		defer h.file.mutex.Unlock()
 		h.state.Fail(errLockLost)
+		h.closeFailure = reportedCloseFailure
 		return errLockLost
 	}
+	var err error
+	// Fencing discards the truncation. The close of a fork does not wait for the lease, because the opener's usually follows.
+	if phase == filestate.Durable && (closer.process == h.opener || h.writeLease.isFenced() || !h.opener.IsRunning()) {
+		err = h.checkUsable(ctx)
+	}
 	switch {
-	case hasFailed, isWriter && phase > filestate.Durable:
-		return h.saveChanges(ctx)
+	case err != nil:
+	case hasFailed, hasDelayedStores, (isWriter || needsRetry) && phase > filestate.Durable:
+		err = h.saveChanges(ctx)
 	// The kernel reports the last close only after close has returned, too late to wait for an export.
 	case h.client.config.Strict && (phase == filestate.Bare || phase == filestate.Durable) &&
 		!process.MayHaveDescriptor(uint64(h.GetFileRef().Inode), h.opener, closer.process):
-		return h.saveChanges(ctx)
+		err = h.saveChanges(ctx)
 	case phase == filestate.Bare && (isWriter || closer.process == h.opener):
-		return h.saveProvisionally(ctx, closer.process)
+		err = h.saveProvisionally(ctx, closer.process)
 	case phase == filestate.Touched && isEmpty:
 		return h.saveModifyTime(ctx)
 	case h.needsExport.Load(): // The append timer or another handle has saved h, or an fsync has timed out.
@@ -117,7 +129,10 @@ func (h *Handle) saveAtClose(ctx context.Context, closer writer) error {
 		defer h.operation.Unlock()
 		return h.awaitOwnExport(ctx)
 	}
-	return nil
+	if err != nil {
+		h.recordCloseFailure(thread)
+	}
+	return err
 }
 
 // isChangedBy reports whether h has unsaved changes of closer. It requires file.mutex.
@@ -205,8 +220,10 @@ func (h *Handle) Release(description Description) (isLast bool) {
 		return lost.handle == h && (isLast || lost.holder != nil && lost.holder.description == description)
 	})
 
+	var saveErr error
 	removeIfLast := func() {
 		if isLast {
+			h.reportLostChanges(saveErr)
 			c.removeHandle(h)
 		}
 	}
@@ -224,7 +241,8 @@ func (h *Handle) Release(description Description) (isLast bool) {
 			}
 		}
 		if isSaving {
-			return h.saveLastChanges(ctx)
+			saveErr = h.saveLastChanges(ctx)
+			return saveErr
 		}
 		return err
 	}, removeIfLast)
@@ -353,10 +371,11 @@ func (c *Client) awaitSavesOf(ctx context.Context, isSelected func(model.FileRef
 	})
 }
 
-// awaitClosedHandles waits for the saves of h's file that earlier last closes have started. They report their own errors.
-func (h *Handle) awaitClosedHandles(ctx context.Context) {
+// awaitClosedHandles waits for the saves of h's file that earlier last closes have started.
+// Only an fsync reports its timeout: other calls continue with the newest saved revision.
+func (h *Handle) awaitClosedHandles(ctx context.Context) error {
 	inode := h.GetFileRef().Inode
-	_ = h.client.awaitSavesOf(ctx, func(saved model.FileRef) bool { return saved.Inode == inode })
+	return h.client.awaitSavesOf(ctx, func(saved model.FileRef) bool { return saved.Inode == inode })
 }
 
 func (h *Handle) awaitFileCloses(ctx context.Context) error {

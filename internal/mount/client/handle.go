@@ -123,6 +123,10 @@ type Handle struct {
 	awaitsRead bool
 	// killedCloser made the latest close while the file was locked, or is 0 if that process was not killed.
 	killedCloser process.Thread
+	closeFailure closeFailure
+	// siblingFailure is the result of the next TakeSiblingFailure.
+	siblingFailure    error
+	overdueWriteBacks overdueWriteBacks
 	// hasHiddenWrites means that another process has opened the file for reading, and could not see the unsaved writes.
 	hasHiddenWrites bool
 	// hasMappedStores means that the unsaved changes include stores to a shared mapping.

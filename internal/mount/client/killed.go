@@ -61,6 +61,9 @@ func (h *Handle) interruptChangesOf(killed writer, mayShareMapping bool) {
 	if h.isChangedBy(killed) || h.hasMappedStores && mayShareMapping || len(h.writers) == 0 && h.opener == killed.process {
 		h.state.Interrupt()
 	}
+	if len(h.overdueWriteBacks.delayed) > 0 && (mayShareMapping || h.opener == killed.process) {
+		h.overdueWriteBacks.isInterrupted = true
+	}
 }
 
 // interruptIfOpenerKilled covers a mapping whose descriptor is closed, which ends without a Flush.

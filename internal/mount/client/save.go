@@ -34,7 +34,7 @@ func (h *Handle) Save() error { return h.Sync(h.opener) }
 // Sync is the fsync of thread, which publishes the unsaved changes atomically. It also saves the bytes
 // of other handles that h can read.
 func (h *Handle) Sync(thread process.Thread) (err error) {
-	h.awaitClosedHandles(h.client.getContext())
+	err = h.awaitClosedHandles(h.client.getContext())
 	h.recordSaver(thread)
 	for _, writer := range h.listVisibleWriters() {
 		err = cmp.Or(err, writer.saveChanges(h.client.getContext()))
@@ -57,6 +57,7 @@ func (h *Handle) prepareOperation(ctx context.Context) error {
 	if err := h.resolveSave(ctx); isOutcomeUnknown(err) {
 		return err
 	}
+	h.applyDelayedWriteBacks(ctx)
 	return h.checkUsable(ctx)
 }
 

@@ -29,7 +29,7 @@ func (h *Handle) isOwnerLocking() bool {
 
 // isClosing reports whether the last close of h has returned, but its changes are not yet saved or abandoned.
 func (h *Handle) isClosing() bool {
-	return h.referenceCount == 0 && h.state.IsDirty() && (!h.state.IsLocal() || h.state.NeedsSave())
+	return h.referenceCount == 0 && (h.state.IsDirty() || len(h.overdueWriteBacks.delayed) > 0) && (!h.state.IsLocal() || h.state.NeedsSave())
 }
 
 // isBehind reports whether a save of other shows h more appends. Its own save merges it with newer revisions.
@@ -91,7 +91,7 @@ func (h *Handle) PrepareRead(end uint64) error {
 
 // joinWriters shows a new handle the unsaved bytes that are visible on this host, or truncates it after them.
 func (h *Handle) joinWriters(ctx context.Context, options OpenOptions) error {
-	h.awaitClosedHandles(ctx)
+	_ = h.awaitClosedHandles(ctx)
 	if !options.Write {
 		defer h.recordOpen()
 	}

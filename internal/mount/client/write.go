@@ -135,7 +135,8 @@ func (h *Handle) changeContent(caller Caller, offset, length uint64, change func
 		h.recordSaver(caller.Thread)
 		h.saveSiblings(ctx)
 	}
-	err := cmp.Or(h.Use(caller.Thread), h.savePreviewedWriter(ctx, offset), h.client.limitBuffers(ctx))
+	useErr, previewErr := h.Use(caller.Thread), h.savePreviewedWriter(ctx, offset)
+	err := cmp.Or(useErr, previewErr, h.client.limitBuffers(ctx))
 	changer := writer{cmp.Or(caller.Thread.GetProcess(), h.opener), caller.Owner}
 	h.operation.Lock()
 	defer h.operation.Unlock()
@@ -149,6 +150,13 @@ func (h *Handle) changeContent(caller Caller, offset, length uint64, change func
 	if isOutcomeUnknown(err) && caller != (Caller{}) { // The kernel does not repeat a write-back.
 		h.addGap(gap{offset, length})
 		return err
+	}
+	if isOutcomeUnknown(err) && previewErr == nil {
+		if isKept, isDelayed := h.keepOverdueWriteBack(change); isDelayed {
+			return nil
+		} else if isKept {
+			err = nil
+		}
 	}
 	if err == nil {
 		h.recordWriter(changer, offset == AppendOffset)
@@ -182,6 +190,7 @@ func (h *Handle) recordWriter(changer writer, isAppend bool) {
 		h.state.AdoptConflictedPreview()
 	}
 	h.state.EndPreview()
+	h.closeFailure = noCloseFailure
 	if h.state.Phase() <= filestate.Durable { // Like O_TRUNC, a truncation to 0 does not make its process a writer of later bytes.
 		h.writers = nil
 	}
@@ -273,6 +282,7 @@ func (h *Handle) forgetWriters() {
 	}
 	h.appendTimer, h.writers, h.isStreaming, h.hasMappedStores = nil, nil, false, false
 	h.rewriteDeadline, h.unlockedRun, h.hasHiddenWrites = 0, unlockedRun{}, false
+	h.closeFailure, h.overdueWriteBacks.count = noCloseFailure, 0
 	h.saveCount++
 }
 

@@ -24,6 +24,7 @@ func (h *Handle) WriteBack(pages, previous []byte, offset uint64) error {
 	if len(changed) > 0 {
 		first, last = changed[0][0], changed[len(changed)-1][1]
 	}
+	pages = slices.Clone(pages) // keepOverdueWriteBack can delay the change beyond the request that owns the buffer.
 	return h.changeContent(Caller{}, offset+uint64(first), uint64(last-first), func(ctx context.Context) error {
 		runs, content := h.listWrittenRuns(changed, offset, len(pages)), pages
 		if !slices.Equal(runs, changed) && h.peekContent(previous, offset) == nil {

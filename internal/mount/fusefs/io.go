@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"cmp"
 	"math"
 	"os"
 	"syscall"
@@ -211,7 +212,7 @@ func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status 
 	opened.handle.EndAppendCall(thread)
 	fs.dropWriterPages(thread, opened.isSibling)
 	defer fs.announceAdvances(opened, thread)
-	return fs.convertError(opened.recordFencing(&input.InHeader, opened.handle.Sync(thread)))
+	return fs.convertError(cmp.Or(opened.recordFencing(&input.InHeader, opened.handle.Sync(thread)), opened.handle.TakeSiblingFailure()))
 }
 
 func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {

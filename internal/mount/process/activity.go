@@ -97,6 +97,9 @@ func (t Thread) readStatNumber(index int) uint64 {
 // isExiting reports whether t has no memory any more.
 func (t Thread) isExiting() bool { return bytes.HasPrefix(t.readFile("statm"), []byte("0 ")) }
 
+// CanReceiveResult reports whether the current request of t returns to its program, unlike one that an exit makes.
+func (t Thread) CanReceiveResult() bool { return !t.isExiting() }
+
 // IsKilled reports whether t is exiting because of a signal.
 func (t Thread) IsKilled() bool {
 	return t.isExiting() && (isCausedBySignal(unix.WaitStatus(t.readStatNumber(exitCodeIndex))) || t.hasFatalSignalPending() || t.hasCrashedThread())
