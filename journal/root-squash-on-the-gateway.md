@@ -8,7 +8,7 @@
 | Request | Check |
 |---|---|
 | Lookup, listing, or change of a name | The directory's mode and sticky bit, and the search permission of each ancestor inside the host's prefix |
-| Content, extended attributes and locks | Some permission on the file. Chunk and version ids are not guessable, so a reply without extents grants no read |
+| Content, extended attributes and locks | Some permission on the file. A read needs the chunk id or the version id from the extents |
 | Save | Write permission, in the command. `Stat.SquashedBaseLimit` admits the revisions that were writable, so an open handle can still save. It never merges with what root wrote later |
 | Attributes | No change of the mode or owner of root's file, except the removal of setuid and setgid |
 
@@ -19,3 +19,4 @@
 
 Open: the gateway has no record of open handles. So a modified client can claim that a file or a directory in use was removed, and thereby add a conflict copy or a
 subdirectory to a directory of root (`TestKnownBugSquashedHostAddsNamesToADirectoryOfRoot`). It can also read a file that it may only write or execute.
+The check of reads relies on version ids that cannot be guessed, and those of the simulated store are not random.

@@ -96,6 +96,16 @@ func TestInheritedPermissionsReachTheBucketWithoutADrain(t *testing.T) {
 	})
 }
 
+func TestObjectInAnArchiveTierIsNotCopiedForItsPermissions(t *testing.T) {
+	f, proxy := startProxiedCluster(t)
+	proxy.addResponseHeader("opened/doc", "X-Amz-Archive-Status", "ARCHIVE_ACCESS")
+	f.hosts[0].runScript("mkdir -m 700 opened")
+	f.importObject("opened/doc", "body")
+	f.hosts[0].runScript("chmod 755 opened")
+	require.Contains(t, f.runTool("drain"), "opened/doc")
+	require.Len(t, f.readAllVersions()["opened/doc"], 1)
+}
+
 func TestKnownBugKeptPermissionsAreLostBeforeTheNextCheck(t *testing.T) {
 	f := startSmallCluster(t)
 	f.overwritePrivateFile("overwritten")

@@ -74,6 +74,8 @@ type Object struct {
 	// Metadata and TagCount are not set in a listing.
 	Metadata Metadata
 	TagCount int
+	// IsInArchiveTier means that Intelligent-Tiering has archived the object, which keeps its storage class.
+	IsInArchiveTier bool
 	// Refusal is the error of a HEAD that the store refused for this object alone. Metadata is then unknown.
 	Refusal error
 }
@@ -238,6 +240,7 @@ func decodeObject(key string, header http.Header) *Object {
 		object.ETag = `"` + object.ETag[sealedETagLength-plainETagLength+1:]
 	}
 	object.Metadata.ContentType = header.Get("Content-Type")
+	object.IsInArchiveTier = header.Get("X-Amz-Archive-Status") != ""
 	object.TagCount = int(parseUint32(header.Get("X-Amz-Tagging-Count"), 10, 0))
 	for name, values := range header {
 		if userName, isUser := strings.CutPrefix(name, "X-Amz-Meta-"); isUser {

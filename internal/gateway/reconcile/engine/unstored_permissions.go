@@ -151,7 +151,7 @@ func (c *PermissionCheck) storeEntryPermissions(ctx context.Context, entry *buck
 		object != nil && (object.Refusal != nil || object.Metadata.FindMissingAttributes()&protocol.SetPermissions == 0) {
 		return err
 	}
-	if object != nil && object.Metadata.IsArchived() { // The copy would be a stuck key.
+	if object != nil && (object.Metadata.IsArchived() || object.IsInArchiveTier) { // The copy would be a stuck key.
 		if c.ReportArchived != nil {
 			c.ReportArchived(object.Key)
 		}
