@@ -94,8 +94,10 @@ func (h *Handle) resizeFile(caller Caller, size uint64, canShrink bool) error {
 		}
 		h.file.mutex.Lock()
 		defer h.file.mutex.Unlock()
-		if canShrink || size > h.state.Size() {
+		if canShrink {
 			h.state.Resize(size, time.Now().UnixNano())
+		} else {
+			h.state.Extend(size, time.Now().UnixNano())
 		}
 		return nil
 	})

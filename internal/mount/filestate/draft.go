@@ -211,11 +211,16 @@ func (d *draft) rebaseOnto(newer model.Snapshot) draft {
 	if d.phase != Appended && d.size > d.retained {
 		result.setSize(max(result.size, d.size))
 	}
+	d.copyAttributesTo(&result)
+	return result
+}
+
+// copyAttributesTo gives the unsaved attributes of d to result, if that has changes.
+func (d *draft) copyAttributesTo(result *draft) {
 	if result.IsDirty() {
 		result.isTimeExplicit = d.isTimeExplicit
 		result.modifyTime, result.deferredMask, result.deferredAttributes = d.modifyTime, d.deferredMask, d.deferredAttributes
 	}
-	return result
 }
 
 // replaceBaseExtents switches to another description of the base's bytes.

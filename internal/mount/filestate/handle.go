@@ -67,6 +67,8 @@ type Handle struct {
 	// changeIndex is file.changeCount after the handle's latest change.
 	changeIndex   uint64
 	advanceCounts AdvanceCounts
+	// resizes is empty unless the latest Resize left a truncation without writes. Invariant: the sizes increase.
+	resizes []resize
 }
 
 // AdvanceCounts counts the times that a handle's content changed other than by its own writes.
@@ -138,6 +140,21 @@ func (h *Handle) Write(write model.Extent, isAppend bool, modifyTime int64) {
 
 // Resize is O_TRUNC and ftruncate.
 func (h *Handle) Resize(size uint64, modifyTime int64) {
+	h.changeSize(size, modifyTime)
+	h.recordResize()
+}
+
+// Extend is fallocate. Unlike Resize, it removes no byte that another handle has written beyond size.
+func (h *Handle) Extend(size uint64, modifyTime int64) {
+	if size > h.size {
+		h.DropOvertakenTruncation()
+	}
+	if size > h.size {
+		h.changeSize(size, modifyTime)
+	}
+}
+
+func (h *Handle) changeSize(size uint64, modifyTime int64) {
 	h.DropOvertakenTruncation()
 	if size == 0 && !h.hasForeignExtension { // This mixes nothing, and follows the saves of its own process.
 		h.emptyDraft = nil

@@ -128,15 +128,7 @@ func (h *Handle) followSave(saver *Handle, request *protocol.SaveRequest, saved 
 		}
 	default:
 		// h has a truncation that saver did not see. It does not remove bytes that were written later.
-		rebased, emptyDraft := h.rebaseOnto(*saved), h.findEmptyDraft()
-		if h.changeIndex < saver.changeIndex && h.isTruncated() {
-			for _, write := range request.Writes {
-				rebased.addWrite(write, request.Append)
-			}
-			if saver.isTruncated() || !saver.HasWrites() {
-				rebased.setSize(request.Size)
-			}
-		}
+		rebased, emptyDraft := h.rebaseResizes(saver, request, saved), h.findEmptyDraft()
 		if h.replaceDraft(rebased, &h.advanceCounts.Replacements); h.HasWrites() {
 			h.emptyDraft = emptyDraft
 		}

@@ -126,3 +126,6 @@ unrestricted mapped store keeps the previewed bytes of a conflicting writer with
 lock does not mix the last handle of a removed file with an earlier save:
   t0 open 2 a CREAT|WRONLY; t0 write 2 J 0; t0 close 2; t0 open 3 a RDWR; t1 open 4 a RDWR; t0 write 3 QQQ 3; t1 write 4 e 0; t1 unlink a;
   t0 close 3; t1 fsync 4; t1 write 4 HH 3; t1 ofd-setlk 4 shared 5 2; t1 read 4
+fstat follows the save at the close of a lock file:
+  t0 open 2 a CREAT|WRONLY; t0 write 2 VVV 0; t0 fsync 2; t0 open 3 b CREAT|WRONLY; t0 fsync 3; t0 flock 3 shared; t0 open 4 a RDWR;
+  t0 write 2 qq 2; t0 close 3; t0 fstat 4
