@@ -54,6 +54,7 @@ func (h *Handle) Flush(caller Caller) error {
 	})
 	if isFileLocked {
 		h.recordCloser(caller.Thread, holder)
+		h.notifyGuardedWriters()
 	}
 	if isHolder || isRewriting {
 		h.interruptIfKilled(caller.Thread, closer, isHolder)
@@ -266,6 +267,27 @@ func (h *Handle) notifyWriters() {
 		if other != h && other.state.IsWritable() {
 			other.notifyChange()
 		}
+	}
+}
+
+// notifyGuardedWriters is notifyWriters for each handle that the end of h's locks would save.
+func (h *Handle) notifyGuardedWriters() {
+	var guarded []*Handle
+	h.file.mutex.Lock()
+	for _, holder := range h.file.holders {
+		if holder.handle == h {
+			for thread, sequence := range holder.listWeakened(model.Lock{End: model.LockEnd}) {
+				guarded = append(guarded, h.client.guards.listGuarded(thread, sequence)...)
+			}
+		}
+	}
+	h.file.mutex.Unlock()
+	for _, saved := range guarded {
+		saved.file.mutex.Lock()
+		if saved.state.IsDirty() {
+			saved.notifyWriters()
+		}
+		saved.file.mutex.Unlock()
 	}
 }
 
