@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
@@ -25,12 +26,13 @@ print(newer_mapping[:].decode(), older_mapping[:].decode())' %q`, f.hosts[1].dir
 	devclustertest.ExpectViolation(t, "K19", compareContent("newer older", []byte(output)))
 }
 
-func TestKnownReaderOfRemovedFileMissesTheLastAppend(t *testing.T) {
-	f := useSharedCluster(t)
+func TestKnownBugReaderOfRemovedFileMissesLargeUnexportedAppend(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
+	f.holdExports("log")
 	f.hosts[1].writeFile("log", "first\n")
 	reader := f.hosts[0].openFile("log", os.O_RDONLY)
-	f.hosts[1].runScript("echo last >> log; rm log")
+	f.hosts[1].runScript("head -c 1M /dev/zero >> log; rm log; sleep 0.1")
 	content, err := reader.ReadToEnd(0)
 	require.NoError(t, err)
-	devclustertest.ExpectViolation(t, "K20", compareContent("first\nlast\n", content))
+	devclustertest.ExpectViolation(t, "K20", compareContent("first\n"+string(make([]byte, 1<<20)), content))
 }

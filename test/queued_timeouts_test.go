@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 // The kernel runs the creates one after another. With a whole timeout of 2 s for each, they would need over 120 s.
@@ -17,4 +19,19 @@ run_threads(*[lambda index=index: require_equal(get_errno(os.open, str(index), o
 	require.NoError(t, program.finishScript())
 	setPartitioned(false)
 	f.waitUntil(func() error { return f.hosts[0].WriteFile("after", nil) })
+}
+
+func TestKnownBugTimeoutsInOneDirectoryAddUpWhileTheLeaseIsValid(t *testing.T) {
+	f, setPartitioned := startClusterWithShortTimeout(t, []string{"--lease=5m"})
+	program := f.startSuspendedPython(`
+suspend_program()
+start_time = time.monotonic()
+run_threads(*[lambda index=index: get_errno(os.open, str(index), os.O_CREAT) for index in range(8)])
+assert time.monotonic() - start_time < 12, "the timeouts add up"`)
+	setPartitioned(true)
+	violation := program.finishScript()
+	if setPartitioned(false); violation != nil {
+		require.ErrorContains(t, violation, "the timeouts add up")
+	}
+	devclustertest.LogViolation(t, "outages/12", violation)
 }

@@ -65,6 +65,8 @@ type GetFileRequest struct {
 	Holder model.LeaseEpoch
 	// IncludesEntryChanges makes the times of a directory cover every change of its entries that preceded the call.
 	IncludesEntryChanges bool
+	// RemovedTail lets a recently unlinked file be answered with OutcomeUnlinked, its last revision, and one or more of its last extents.
+	RemovedTail bool
 }
 
 // Outcome says what a call did.

@@ -355,8 +355,8 @@ func (z *FileReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GetFileRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -371,6 +371,7 @@ func (z *GetFileRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IncludesEntryChanges)
+	o = msgp.AppendBool(o, z.RemovedTail)
 	return
 }
 
@@ -431,6 +432,14 @@ func (z *GetFileRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RemovedTail, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RemovedTail")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -445,7 +454,7 @@ func (z *GetFileRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GetFileRequest) Msgsize() (s int) {
-	s = 1 + z.File.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Holder.Msgsize() + msgp.BoolSize
+	s = 1 + z.File.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Holder.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

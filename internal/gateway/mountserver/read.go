@@ -98,7 +98,7 @@ func (c *call) getFile(ctx context.Context, request *protocol.GetFileRequest) (*
 	if err := c.preparePrefixCheck(ctx, request.File.Location.Directory); err != nil {
 		return nil, err
 	}
-	query := &namespace.FileQuery{Origin: makeOrigin(c.identity), File: request.File, IsStat: !request.Content}
+	query := &namespace.FileQuery{Origin: makeOrigin(c.identity), File: request.File, IsStat: !request.Content, RemovedTail: request.RemovedTail}
 	result, err := namespace.FindFile(ctx, c.term.leader, query)
 	if err == nil && request.File.Inode != model.RootDirectory && (request.CheckBucket || c.Syncer.NeedsCheck(query.File.Location) || isUnreadableDirectory(&result.Reply.Snapshot.Stat)) {
 		if err = c.Syncer.CheckName(ctx, query.File.Location); err == nil {

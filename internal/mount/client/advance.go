@@ -99,6 +99,10 @@ func (h *Handle) followAppends(ctx context.Context) error {
 	snapshot, err := h.fetchSnapshot(ctx, false)
 	if snapshot != nil && snapshot.Stat.Revision > h.GetStat().Revision {
 		err = h.client.awaitExport(ctx, h.GetFileRef())
+	} else if err == nil {
+		var last *model.Snapshot
+		last, err = h.fetchRemovedTail(ctx)
+		snapshot = cmp.Or(last, snapshot)
 	}
 	if err != nil {
 		return err

@@ -124,6 +124,8 @@ type Handle struct {
 	// killedCloser made the latest close while the file was locked, or is 0 if that process was not killed.
 	killedCloser process.Thread
 	closeFailure closeFailure
+	// isTailChecked means that fetchRemovedTail has nothing more for h.
+	isTailChecked bool
 	// siblingFailure is the result of the next TakeSiblingFailure.
 	siblingFailure    error
 	overdueWriteBacks overdueWriteBacks

@@ -127,6 +127,8 @@ type FileQuery struct {
 	File   model.FileRef
 	// IsStat permits a reply without extents.
 	IsStat bool
+	// RemovedTail is that of protocol.GetFileRequest.
+	RemovedTail bool
 }
 
 // DirectoryQuery is the request of ReadDirectory and GetDirectory.

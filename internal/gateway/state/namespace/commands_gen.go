@@ -356,8 +356,8 @@ func (z *FenceOutcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FileQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Origin.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Origin")
@@ -369,6 +369,7 @@ func (z *FileQuery) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsStat)
+	o = msgp.AppendBool(o, z.RemovedTail)
 	return
 }
 
@@ -405,6 +406,14 @@ func (z *FileQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RemovedTail, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RemovedTail")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -419,7 +428,7 @@ func (z *FileQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FileQuery) Msgsize() (s int) {
-	s = 1 + z.Origin.Msgsize() + z.File.Msgsize() + msgp.BoolSize
+	s = 1 + z.Origin.Msgsize() + z.File.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -148,10 +148,11 @@ func commitEntry(txn *statemachine.Txn, directory *Directory, entry *Entry, writ
 // replacer is the inode that takes the name, or 0.
 func unlinkEntry(txn *statemachine.Txn, directory *Directory, entry *Entry, remover model.LeaseEpoch, replacer model.InodeID) {
 	onEntryUnlinked(txn, directory, entry, getRemovalCause(replacer))
+	tail := newRemovedTail(txn, directory, entry)
 	setExtents(txn, entry, nil)
 	DeleteEntry(txn, entry)
 	if entry.Stat.ChangeTime = txn.Time; !leaveInode(txn, entry) {
-		putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalUnlinked, Remover: remover, Replacer: replacer})
+		putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalUnlinked, Remover: remover, Replacer: replacer, Tail: tail})
 	}
 }
 

@@ -64,6 +64,9 @@ func getFile(view *statemachine.View, query *FileQuery) (*Result, error) {
 	if redirect := file.getRedirect(); err != nil || redirect != nil {
 		return redirect, err
 	}
+	if tail := file.forward.Tail; query.RemovedTail && tail != nil && tail.isWithinPrefix(query.Origin.Prefix) {
+		return &Result{Reply: protocol.FileReply{Outcome: protocol.OutcomeUnlinked, Location: query.File.Location, Snapshot: tail.Snapshot, HasExtents: true}}, nil
+	}
 	if file.entry == nil && file.forward.RemovalReason == RemovalUnlinked {
 		return nil, &status.Error{Code: status.NotFound, Message: "the file was unlinked", Detail: uint64(file.forward.Remover)}
 	}

@@ -11,7 +11,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:replace model.User with:uint32
 //msgp:replace keytable.Writer with:uint8
-//msgp:vartuple EntryHeader Entry Stamp WrittenRange Provisional Conflict Displacement Directory Forward LeaseRecord
+//msgp:vartuple EntryHeader Entry Stamp WrittenRange Provisional Conflict Displacement Directory Forward RemovedTail LeaseRecord
 //msgp:replace statemachine.ShardID with:uint32
 
 // EntryState says whether an entry can be used.
@@ -188,6 +188,16 @@ type Forward struct {
 	Remover model.LeaseEpoch
 	// Replacer is the inode that a file program renamed over this one, or 0.
 	Replacer model.InodeID
+	// Tail is nil unless the last save before the removal only appended.
+	Tail *RemovedTail
+}
+
+// RemovedTail is the end of a removed file.
+type RemovedTail struct {
+	// Key is that of the file's last name.
+	Key string
+	// Snapshot has the last revision, without the extents before some offset.
+	Snapshot model.Snapshot
 }
 
 // LeaseRecord is a host lease as each shard knows it.
