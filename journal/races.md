@@ -133,7 +133,7 @@ neither delay nor refuse. The key is now in the state in which the first PUT had
 | Export nothing more until the outcome is known | A request that never arrived has no outcome, so the key would never converge. |
 | Make each later ETag unique | It covers only the gateway's own writes, and not absence. |
 | Copy from a staging version, and delete that to revoke | Three requests per export, and a copy that has started can have read its source. |
-| Export everything as a multipart upload, and abort it to revoke | The only request with a revocable id. It triples the writes, from about $1,300 to $3,900 a day at 1x, and ETags stop being MD5 digests. Large files work so already. Deletes remain. |
+| Export everything as a multipart upload, and abort it to revoke | [Tried](revocable-exports.md). The only request with a revocable id. It triples the writes, from about $1,300 to $3,900 a day at 1x, and ETags stop being MD5 digests. Large files work so already. Deletes remain. |
 
 What the gateway can revoke is its own send buffer, so its connections now close with a reset.
 Amazon documents a 409 for a conditional write during which a conflicting operation occurs. If that holds for every intervening write, the case cannot arise there.

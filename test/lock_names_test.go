@@ -118,7 +118,7 @@ func TestPutOnHardLinkLeavesTheLockWithItsName(t *testing.T) {
 	f.importObject("doc", "object")
 	require.ErrorIs(t, f.hosts[1].openFile("doc", os.O_RDWR).Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
 	require.NoError(t, errors.Join(file.WriteAll([]byte("EDIT")), file.Close()))
-	f.waitForTree(tree{"doc": "object", "doc.bak": "EDIT"})
+	f.waitForTree(tree{"doc": "object", "doc.conflict": "EDIT", "doc.bak": "base"})
 }
 
 func TestPutOnLockedHardLinkDuringExportOfTheOtherName(t *testing.T) {

@@ -88,3 +88,27 @@ func TestOldDescriptorOfSeparatedNameCannotLock(t *testing.T) {
 		})
 	}
 }
+
+func TestSaveThroughSeparatedNameBecomesConflictCopy(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		separation, beforeSave string
+		expected               tree
+	}{
+		"put":           {"put", "true", tree{"doc": "object", "other": "base"}},
+		"delete":        {"delete", "true", tree{"doc": "new", "other": "base"}},
+		"removed link":  {"put", "rm other", tree{"doc": "object"}},
+		"replaced link": {"put", "printf next > next; mv next other", tree{"doc": "object", "other": "next"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.createLinkedFile()
+			file := f.hosts[0].startWrite("doc", os.O_WRONLY, "ED")
+			separationByName[test.separation](f)
+			f.hosts[0].runScript(test.beforeSave)
+			require.NoError(t, errors.Join(file.Sync(), file.WriteAll([]byte("I")), file.Close()))
+			test.expected["doc.conflict"] = "EDIe"
+			f.waitForTree(test.expected)
+		})
+	}
+}

@@ -92,6 +92,9 @@ type SaveRequest struct {
 	LacksDirectory bool
 	// ClearsPrivileges says that a process without CAP_FSETID has changed the content. See model.ClearPrivileges.
 	ClearsPrivileges bool
+	// OpenLocation, if set, is the name that the handle opened. It had File while its Stat.SeparationCount was SeparationCount.
+	OpenLocation    *model.Location
+	SeparationCount uint32
 }
 
 // LastRead describes what the calling process last read under the name that it changes.

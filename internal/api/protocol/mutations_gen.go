@@ -1031,8 +1031,8 @@ func (z *RenameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 32
-	o = append(o, 0xdc, 0x0, 0x20)
+	// array header, size 34
+	o = append(o, 0xdc, 0x0, 0x22)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1125,6 +1125,16 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IgnoresForwarding)
 	o = msgp.AppendBool(o, z.LacksDirectory)
 	o = msgp.AppendBool(o, z.ClearsPrivileges)
+	if z.OpenLocation == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.OpenLocation.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "OpenLocation")
+			return
+		}
+	}
+	o = msgp.AppendUint32(o, z.SeparationCount)
 	return
 }
 
@@ -1445,6 +1455,33 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.OpenLocation = nil
+		} else {
+			if z.OpenLocation == nil {
+				z.OpenLocation = new(model.Location)
+			}
+			bts, err = z.OpenLocation.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OpenLocation")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SeparationCount, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SeparationCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1482,6 +1519,12 @@ func (z *SaveRequest) Msgsize() (s int) {
 		s += z.Handover.Msgsize()
 	}
 	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	if z.OpenLocation == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.OpenLocation.Msgsize()
+	}
+	s += msgp.Uint32Size
 	return
 }
 

@@ -24,6 +24,7 @@ func (h *Handle) belongsTo(id process.Thread) bool {
 
 // keepHiddenWrites precedes the removal or replacement of the file at location by thread.
 func (c *Client) keepHiddenWrites(thread process.Thread, location model.Location) {
+	c.keepSeparatedWrites(location)
 	for _, handle := range c.listHandles(func(h *Handle) bool {
 		return h.hasHiddenWrites && h.file.Ref.Location == location && !h.file.IsUnlinked
 	}) {

@@ -213,6 +213,7 @@ func (h *Handle) newSaveRequest(needsBase bool) *protocol.SaveRequest {
 	request := h.state.NewSaveRequest(needsBase)
 	if h.isSaving = request != nil; h.isSaving {
 		request.LastRead, request.ClearsPrivileges = lastRead, h.unprivilegedWriter != 0
+		h.describeOpenName(request)
 		if base := &h.state.Base().Stat; base.Revision == base.ImportRevision && base.Revision > 0 {
 			request.OpenTime = h.shardOpenTime
 		}

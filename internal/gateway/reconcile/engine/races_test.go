@@ -69,6 +69,7 @@ func TestRacesWithExportedFilesFollowTheConflictRule(t *testing.T) {
 		{"PUT after the window", "save d/a; wait .; elect .; chmod d/a; PUT d/a", "d/a=3"},
 		{"PUT in the window of a directory move", "rename d e; PUT e/a", "e/a=2 e/a.conflict=1"},
 		{"PUT after the window of a directory move", "rename d e; wait .; PUT e/a", "e/a=2"},
+		{"PUT of equal bytes during a temporary file", "save d/a; save t; wait .; REPEAT d/a; rename t d/a", "d/a=4 d/a.conflict=3"},
 		{"equal bytes in the window", "save d/a; REPEAT d/a", "d/a=3"},
 		{"delete in the window", "save d/a; DELETE d/a", ""},
 		{"upload that outlasts the tombstone", "remove d/a; " + longTime + "MULTIPART d/a", "d/= d/a=2"},

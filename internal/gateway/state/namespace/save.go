@@ -48,6 +48,10 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 	if err := restrictSquashedSave(command, file.entry); err != nil {
 		return nil, err
 	}
+	if isOpenNameSeparated(txn, file.entry, request) {
+		withdrawProvisional(txn, file.entry, request)
+		file = redirectToOpenName(request)
+	}
 	outcome := classifySave(txn, &file, request)
 	if len(request.Writes) > 0 && (outcome == protocol.OutcomeMerged || outcome == protocol.OutcomeApplied && request.Retained > 0) {
 		if err := checkExtentLimit(txn, &command.Origin, file.entry, len(request.Writes), 0); err != nil {
@@ -304,6 +308,8 @@ func saveConflictCopy(txn *statemachine.Txn, command *SaveCommand, file *resolut
 		cause = CauseKilledWriter
 	case winner == nil && file.forward.RemovalReason == RemovalUnlinked:
 		cause = CauseFileRemoval
+	case winner == nil && isSeparatedByWrite(txn, request):
+		cause = CauseObjectWrite
 	case winner == nil:
 		cause = CauseObjectDelete
 	case request.Base < winner.Stat.ImportRevision:
