@@ -34,6 +34,9 @@ func (c *call) leasePage(ctx context.Context, request *protocol.PageRequest) (*p
 		return &protocol.Page{}, err
 	}
 	page.Lease.ID = lease.ID
+	if request.Start == "" && page.IsExhaustive { // The host can crash before it reports its use of the page.
+		c.Syncer.NoteListing(request.Directory)
+	}
 	for index := range page.Entries {
 		c.term.progress.applyProgress(&page.Entries[index].Snapshot.Stat)
 	}

@@ -166,6 +166,14 @@ func TestReportOfUsedNamesSchedulesChecksOnlyInsideThePrefix(t *testing.T) {
 	}
 }
 
+func TestPageOfWholeDirectorySchedulesItsCheck(t *testing.T) {
+	f := newFixture(t)
+	directory := f.createFile().Directory
+	require.True(t, f.leasePage(directory).IsExhaustive)
+	_, isScheduled := f.syncer.usedNames.Load(model.Location{Directory: directory})
+	require.True(t, isScheduled)
+}
+
 func TestRequestsBeyondThePageLimitsAreRefused(t *testing.T) {
 	f := newFixture(t)
 	_, lengthErr := tryCall(f, mountrpc.LeasePage, &protocol.PageRequest{Shard: 1, Limit: protocol.MaxLeasedEntryCount + 1})

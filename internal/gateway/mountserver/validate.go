@@ -105,6 +105,9 @@ func (c *call) checkSave(ctx context.Context, request *protocol.SaveRequest) err
 		return status.Errorf(status.TooLarge, "a save has more than %d inline bytes", model.MaxInlineBytes)
 	}
 	err := cmp.Or(c.checkLocation(request.File.Location), checkLock(request.Unlock, model.LockShared))
+	if err == nil && request.OpenLocation != nil {
+		err = c.checkLocation(*request.OpenLocation)
+	}
 	if err == nil && request.BaseSnapshot != nil {
 		err = c.checkExtents(ctx, request.File, request.BaseSnapshot.Extents, math.MaxInt64)
 	}

@@ -27,7 +27,7 @@ func (h *Handle) checkSeparation(stat *model.Stat) error {
 
 // describeOpenName lets the gateway detect that request races with the separation of the name that h opened. It requires file.mutex.
 func (h *Handle) describeOpenName(request *protocol.SaveRequest) {
-	if request.File.Inode == h.file.Ref.Inode {
+	if request.File.Inode == h.file.Ref.Inode && h.openLocation.Name != "" {
 		request.OpenLocation, request.SeparationCount = new(h.openLocation), h.separationCount.Load()
 	}
 }
