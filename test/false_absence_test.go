@@ -54,6 +54,7 @@ func TestStoreWithoutRequestIDsIsServed(t *testing.T) {
 	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
 		proxy.store.ServeHTTP(&headerEditor{writer, func(header http.Header) { header.Del("X-Amz-Request-Id") }}, request)
 	})
+	f.restartFirstGateway()
 	f.importObject("deleted", "object")
 	f.hosts[0].writeFile("saved", "file")
 	f.deleteObject("deleted")

@@ -17,6 +17,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 // Gateways that an operator takes for lost can be running behind a partition. They serve only while they reach the
@@ -31,7 +32,7 @@ const (
 
 // formatRemovalKey includes the name of the certificate authority, because a later cluster on the bucket reuses node ids.
 func formatRemovalKey(authorityName string, node membership.NodeID) string {
-	return fmt.Sprintf("%s%s-%d", bucket.RemovalPrefix, strings.ReplaceAll(authorityName, " ", "-"), node)
+	return fmt.Sprintf("%sremoved/%s-%d", bucket.ReservedPrefix, strings.ReplaceAll(authorityName, " ", "-"), node)
 }
 
 // announceRemovals covers both authorities of a rotation.
@@ -70,7 +71,11 @@ func (s *Server) WatchRemoval(ctx context.Context) error {
 // isRemovalAnnounced confirms the HEAD with a listing, because a proxy can answer every HEAD with the headers of one object.
 func (s *Server) isRemovalAnnounced(ctx context.Context) bool {
 	key := formatRemovalKey(s.Node.Router().Credentials().Identity().Issuer, s.Node.ID())
+	start := clock.Now()
 	if _, err := s.Bucket.Head(ctx, key, ""); err != nil {
+		if status.Is(err, status.NotFound) {
+			s.Bucket.RecordRemovalCheck(start)
+		}
 		return false
 	}
 	page, err := s.Bucket.List(ctx, bucket.ListRequest{Prefix: key})

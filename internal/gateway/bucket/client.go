@@ -137,16 +137,15 @@ func parseHTTPURL(flagName, value string) (*url.URL, error) {
 // GetPrefix returns the served prefix: "" or "a/b/".
 func (c *Client) GetPrefix() string { return c.config.Prefix }
 
-const (
-	// MaxContactAge is the age of GetLastContact at which a gateway stops accepting changes.
-	MaxContactAge = 5 * time.Second
-	// RemovalPrefix has a key for each gateway that a recovery has declared lost.
-	RemovalPrefix = ReservedPrefix + "removed/"
-)
+// MaxContactAge is the age of GetLastContact at which a gateway stops accepting changes.
+const MaxContactAge = 5 * time.Second
 
-// AwaitRemovalChecks lets GetLastContact begin, or resume after MaxContactAge, only with a request that finds a key
-// below RemovalPrefix absent. A recovery can have removed the gateway meanwhile.
+// AwaitRemovalChecks lets GetLastContact begin, or resume after MaxContactAge, only with RecordRemovalCheck.
+// A recovery can have removed the gateway meanwhile.
 func (c *Client) AwaitRemovalChecks() { c.store.awaitsRemovalCheck.Store(true) }
+
+// RecordRemovalCheck takes the clock.Now() at the start of a check that found the gateway not removed.
+func (c *Client) RecordRemovalCheck(start time.Duration) { c.store.advanceContact(start) }
 
 // GetLastContact returns the clock.Now() at the start of the last request that showed the store to be serving,
 // or 0 if there was none or writes are refused; see GetCapabilities.

@@ -120,7 +120,7 @@ func (e *endpoint) sendOnce(ctx context.Context, request *request, timeout time.
 	end := clock.Now()
 	request.operation.duration.Observe((end - start).Seconds())
 	if failure == nil {
-		e.recordContact(request, failure, start)
+		e.recordContact(start)
 		transfer.recordAnswer()
 		return response, nil
 	}
@@ -129,7 +129,7 @@ func (e *endpoint) sendOnce(ctx context.Context, request *request, timeout time.
 		transfer.recordAnswer()
 	}
 	if code != status.Unavailable && code != status.PermissionDenied && code != status.InvalidArgument {
-		e.recordContact(request, failure, start)
+		e.recordContact(start)
 	}
 	if code != status.NotFound && code != status.Stale && ctx.Err() == nil {
 		requestErrors.WithLabelValues(request.operation.name).Inc()
@@ -139,12 +139,13 @@ func (e *endpoint) sendOnce(ctx context.Context, request *request, timeout time.
 
 // recordContact takes the start of an answered request. Its end proves nothing, because a process that
 // was paused reads old responses.
-func (e *endpoint) recordContact(request *request, failure *Error, start time.Duration) {
-	previous := time.Duration(e.lastContact.Load())
-	provesMembership := failure != nil && failure.status.Code == status.NotFound && strings.HasPrefix(request.subject, RemovalPrefix)
-	if e.awaitsRemovalCheck.Load() && (previous == 0 || start-previous >= MaxContactAge) && !provesMembership {
-		return
+func (e *endpoint) recordContact(start time.Duration) {
+	if previous := time.Duration(e.lastContact.Load()); !e.awaitsRemovalCheck.Load() || previous != 0 && start-previous < MaxContactAge {
+		e.advanceContact(start)
 	}
+}
+
+func (e *endpoint) advanceContact(start time.Duration) {
 	for last := e.lastContact.Load(); last < int64(start) && !e.lastContact.CompareAndSwap(last, int64(start)); {
 		last = e.lastContact.Load()
 	}
