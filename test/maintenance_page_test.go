@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 // serveMaintenancePage answers as a web server does that has one static file for every path.
@@ -46,4 +49,22 @@ func TestMaintenancePageRemovesNoGateway(t *testing.T) {
 	require.True(t, f.cluster.Gateways[0].IsRunning())
 	f.hosts[0].writeFile("doc", "saved")
 	f.waitForTree(tree{"doc": "saved"})
+}
+
+func TestKnownBugMaintenancePageWithARequestIDIsImported(t *testing.T) {
+	f, proxy := startProxiedCluster(t)
+	f.importObject("journal", "first")
+	f.runTool("sync", f.directory)
+	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("X-Amz-Request-Id", "1")
+		serveMaintenancePage(writer, request)
+	})
+	timer := time.AfterFunc(3*time.Second, proxy.resetHandler)
+	defer timer.Stop()
+	var violation error
+	if content := f.hosts[0].runScript("exec 3<>journal; cat <&3 || true"); content != "first" {
+		violation = fmt.Errorf("the file has %q", content)
+	}
+	proxy.resetHandler()
+	devclustertest.LogViolation(t, "upgrade/02", violation)
 }
