@@ -101,9 +101,16 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 	group, ctx := errgroup.WithContext(ctx)
 	// The other services outlive the node, which uses them while it hands over its shards.
 	serviceCtx, stopServices := context.WithCancel(context.WithoutCancel(ctx))
+	nodeCtx, stopNode := context.WithCancel(serviceCtx)
+	group.Go(func() error {
+		defer stopNode()
+		<-ctx.Done()
+		syncer.FlushUsedNames(nodeCtx)
+		return nil
+	})
 	group.Go(func() error {
 		defer stopServices()
-		return node.Run(ctx)
+		return node.Run(nodeCtx)
 	})
 	group.Go(func() error { return probeBucket(ctx, client) })
 	group.Go(func() error { return adminServer.WatchRemoval(ctx) })

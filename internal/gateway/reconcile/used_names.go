@@ -31,6 +31,7 @@ const (
 	// checkLifetime is how long reads share one check while the feed is stale. Without it, each
 	// holder of a popular lock would wait for bucket requests of its own.
 	checkLifetime = 5 * time.Second
+	flushTimeout  = 5 * time.Second
 )
 
 // usedNames is the queue of locations whose check is due after usedNameDelay. A location without a
@@ -184,4 +185,19 @@ func (s *Service) checkListing(ctx context.Context, id model.InodeID, repair *en
 		return nil, err
 	}
 	return s.engine.ListKeylessSubdirectories(ctx, id)
+}
+
+// FlushUsedNames makes one attempt at each queued check, which the end of the process would drop. It takes at most flushTimeout.
+func (s *Service) FlushUsedNames(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
+	defer cancel()
+	s.usedNames.mutex.Lock()
+	queue := s.usedNames.queue
+	s.usedNames.mutex.Unlock()
+	var workers errgroup.Group
+	workers.SetLimit(usedNameConcurrency)
+	for index := 0; index < len(queue) && ctx.Err() == nil && s.health.HasBucketContact(); index++ {
+		workers.Go(func() error { return s.checkUsedName(ctx, queue[index].location) })
+	}
+	_ = workers.Wait() // The next lookup queues a failed check again.
 }

@@ -1,0 +1,45 @@
+package test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+)
+
+// startClusterWithQueuedCheck returns a cluster that has lost the event of the PUT of "new" to doc, which a host has looked up since.
+func startClusterWithQueuedCheck(t *testing.T) *fixture {
+	f := startClusterWithoutScan(t)
+	f.importObject("doc", "old")
+	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
+	f.putObject("doc", "new")
+	f.setStoreFaults(control.Faults{})
+	f.hosts[0].runScript("stat doc")
+	return f
+}
+
+// waitForMeasuredFeed ends the time after a start in which each lookup checks the bucket.
+func (f *fixture) waitForMeasuredFeed() {
+	f.t.Helper()
+	f.waitForClusterStatus(func(report *admin.Status) bool { return report.ImportLagSeconds > 0 })
+}
+
+func TestGatewayChecksUsedNamesBeforeItStops(t *testing.T) {
+	f := startClusterWithQueuedCheck(t)
+	f.cluster.Gateways[0].Stop()
+	require.NoError(t, f.cluster.Gateways[0].Restart(t.Context()))
+	f.waitForMeasuredFeed()
+	f.hosts[0].requireContent("doc", "new")
+}
+
+func TestKnownBugGatewayCrashDropsTheCheckOfALostEvent(t *testing.T) {
+	f := startClusterWithQueuedCheck(t)
+	deadline := time.Now().Add(time.Minute)
+	f.restartFirstGateway()
+	time.Sleep(time.Until(deadline)) // A lookup would queue another check.
+	devclustertest.LogViolation(t, "outages/05", compareContent("new", []byte(f.hosts[0].runScript("cat doc"))))
+}
