@@ -156,6 +156,9 @@ func (s *Service) syncDirectory(ctx context.Context, group *errgroup.Group, id m
 		if page, err = bucketsync.ListSummaries.Call(ctx, s.node, id.Home(), &query); err != nil {
 			return err
 		}
+		if len(page.Entries) == 0 && page.Next == "" {
+			return engine.IgnoreStale(s.finishEmptyCheck(ctx, directory))
+		}
 		for _, entry := range page.Entries {
 			syncEntry := func() error {
 				return s.AwaitExport(ctx, model.FileRef{Location: entry.Location, Inode: entry.Stat.Inode})
@@ -179,13 +182,20 @@ func (s *Service) syncDirectory(ctx context.Context, group *errgroup.Group, id m
 }
 
 // awaitDeletes waits for the deletion of each key that has no entry and is at or below the path of prefix.
+// It imports the keys below prefix that have no base.
 func (s *Service) awaitDeletes(ctx context.Context, prefix string) error {
 	if prefix != "" {
 		if err := s.awaitDelete(ctx, prefix[:len(prefix)-1]); err != nil {
 			return err
 		}
 	}
-	return s.engine.VisitKeys(ctx, prefix, syncConcurrency, s.awaitDelete)
+	return s.engine.VisitKeys(ctx, prefix, syncConcurrency, func(ctx context.Context, key string) error {
+		// A walk misses the new keys of an emptied directory that is pruned during it.
+		if err := s.engine.ImportIfUnknown(ctx, key); err != nil {
+			return err
+		}
+		return s.awaitDelete(ctx, key)
+	})
 }
 
 func (s *Service) awaitDelete(ctx context.Context, key string) error {

@@ -36,6 +36,11 @@ func (s *Service) awaitMarkerIfEmpty(ctx context.Context, directory *namespace.D
 	if err := s.ListDirectory(ctx, directory.ID, false); err != nil {
 		return err
 	}
+	return s.finishEmptyCheck(ctx, directory)
+}
+
+// finishEmptyCheck runs the pending empty check of a listed directory, and waits for the export of its marker.
+func (s *Service) finishEmptyCheck(ctx context.Context, directory *namespace.Directory) error {
 	if err := s.removeIfEmpty(ctx, directory.Location.Directory, directory.ID); err != nil {
 		return err
 	}

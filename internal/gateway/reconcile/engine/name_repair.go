@@ -72,3 +72,15 @@ func (r *Repair) AuditKey(ctx context.Context, key string) error {
 	}
 	return r.ImportKeys(ctx, new(suspectFinder).appendSuspects(nil, page, r.NeedsAudit))
 }
+
+// ImportIfUnknown imports key, which a listing has shown, if its record has no base and no write in progress.
+func (e *Engine) ImportIfUnknown(ctx context.Context, key string) error {
+	if IsReserved(key) {
+		return nil
+	}
+	reply, err := e.getRecord(ctx, key)
+	if err != nil || reply.Record.Base.Exists() || reply.Record.Intent != nil {
+		return err
+	}
+	return e.ImportKeys(ctx, []KeyHints{forceKey(key)})
+}

@@ -1,0 +1,9 @@
+# `sync` returned early for a directory that had just been emptied
+
+- **Case:** procedures/12, procedures/13. **Found by** the independent test of the operator's procedures.
+- **Symptom:** after `sync`, the mount lacked a new key of that prefix, or the bucket lacked the directory's marker.
+- **Cause:** the periodic empty check pruned the directory after its parent's comparison, or created the marker after the call.
+- **Fix:** the final listing imports each key that has no base. The walk runs the pending check of each empty directory, and waits for its marker.
+- **Cost:** one more query for each key, and one commit for each empty directory.
+- **Limit:** without a `sync`, a `recover` within those 2 s still drops the empty directory.
+- **Tests:** `TestSyncImportsKeyThatItsWalkHasMissed`, `TestSyncExportsTheMarkerOfAnEmptiedDirectory`.

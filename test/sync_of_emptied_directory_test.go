@@ -1,0 +1,36 @@
+package test
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
+)
+
+func TestSyncExportsTheMarkerOfAnEmptiedDirectory(t *testing.T) {
+	f := useSharedCluster(t)
+	f.importObject("inbox/job", "body")
+	require.NoError(t, f.hosts[0].Unlink("inbox/job"))
+	f.runTool("sync", f.directory)
+	require.NoError(t, f.compareBucket(tree{"inbox/": ""}))
+}
+
+// The walk misses a prefix whose emptied directory is pruned during it. The proxy has that effect without the timing.
+func TestSyncImportsKeyThatItsWalkHasMissed(t *testing.T) {
+	f, proxy := startProxiedCluster(t)
+	f.waitForMeasuredFeed()
+	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
+	var isWritten atomic.Bool
+	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+		query := request.URL.Query()
+		if query.Get("prefix") == f.bucket.Prefix && !query.Has("delimiter") && query.Get("max-keys") != "1" && !isWritten.Swap(true) {
+			f.putObject("spool/job", "body")
+		}
+		proxy.store.ServeHTTP(writer, request)
+	})
+	f.runTool("sync", f.directory)
+	f.hosts[0].requireContent("spool/job", "body")
+}
