@@ -1,6 +1,10 @@
 package test
 
-import "testing"
+import (
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+)
 
 func TestDirectoryTimesShowAnotherHostsChangeAtOnceAndThenStay(t *testing.T) {
 	skipUnlessRoot(t)
@@ -23,4 +27,14 @@ for index, read_times in enumerate([get_times, get_times_after_open] * 4):
 time.sleep(3)
 for name, expected in times_by_name.items():
     assert get_times(name) == expected, f"the times of {name} changed without a change of its entries"`))
+}
+
+func TestKnownBugDirectoryTimesAreLateThroughAnOlderDescriptor(t *testing.T) {
+	f := useSharedCluster(t)
+	output := f.hosts[0].runScript("export other=" + f.hosts[1].directory + "; " + formatPython(`
+descriptor = os.open(".", os.O_RDONLY)
+previous = os.stat(descriptor).st_mtime_ns
+os.symlink("target", os.environ["other"] + "/entry")
+print("current" if os.stat(descriptor).st_mtime_ns > previous else "late")`))
+	devclustertest.LogViolation(t, "known/04", compareContent("current", []byte(output)))
 }

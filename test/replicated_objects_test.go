@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
@@ -17,6 +18,11 @@ import (
 )
 
 func TestReplicaThatArrivesBeforeRenameInUnlistedDirectoryIsKept(t *testing.T) {
+	t.Run("lookup", func(t *testing.T) { checkRenameOverReplica(t, false) })
+	t.Run("listing", func(t *testing.T) { checkRenameOverReplica(t, true) })
+}
+
+func checkRenameOverReplica(t *testing.T, listsDirectory bool) {
 	skipOnExternalStore(t)
 	t.Parallel()
 	layer := simdata.Layer{Count: 1, SizeDivisor: 1}
@@ -39,7 +45,11 @@ func TestReplicaThatArrivesBeforeRenameInUnlistedDirectoryIsKept(t *testing.T) {
 	})
 	root := (&fixture{t: t}).startProcessOnMount(cluster.Info.Mounts[0].Path)
 	root.writeFile("doc.tmp", "file")
+	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
 	f.putObject("doc", "object")
+	if listsDirectory {
+		root.runScript("ls '" + unlisted + "'")
+	}
 	require.NoError(t, root.Rename("doc.tmp", unlisted+"/doc"))
 	require.Equal(t, "object file", root.runScript("cd '"+unlisted+"'; echo $(cat doc) $(cat doc.conflict-*)"))
 }

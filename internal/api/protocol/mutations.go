@@ -103,6 +103,9 @@ type LastRead struct {
 	ImportIndex uint64
 	// PathImportIndex is the ImportIndex of its last read at the same path, in any directory that had that path, or nil.
 	PathImportIndex *uint64
+	// Inode, if not 0, has or had the name, and Revision is what the process last read of it under any name.
+	Inode    model.InodeID
+	Revision model.Revision
 }
 
 // AttributeMask selects fields of model.Attributes.

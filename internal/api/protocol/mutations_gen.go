@@ -328,14 +328,24 @@ func (z *EarlierImport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LastRead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBool(o, z.Exists)
 	o = msgp.AppendUint64(o, z.ImportIndex)
 	if z.PathImportIndex == nil {
 		o = msgp.AppendNil(o)
 	} else {
 		o = msgp.AppendUint64(o, *z.PathImportIndex)
+	}
+	o, err = z.Inode.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Inode")
+		return
+	}
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
 	}
 	return
 }
@@ -384,6 +394,22 @@ func (z *LastRead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Inode.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inode")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Revision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -404,6 +430,7 @@ func (z *LastRead) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint64Size
 	}
+	s += z.Inode.Msgsize() + z.Revision.Msgsize()
 	return
 }
 

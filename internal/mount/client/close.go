@@ -52,6 +52,7 @@ func (h *Handle) Flush(caller Caller) error {
 	c.forgetLostLocks(func(lost lostLock) bool {
 		return lost.handle == h && lost.holder != nil && lost.holder.owner == caller.Owner
 	})
+	h.recordInheritedRead(closer.process)
 	if isFileLocked {
 		h.recordCloser(caller.Thread, holder)
 		h.notifyGuardedWriters()

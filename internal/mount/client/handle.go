@@ -86,6 +86,8 @@ type Handle struct {
 	openSequence uint64
 	// needsExport means, under strict consistency, that a save is not known to be in the bucket.
 	needsExport atomic.Bool
+	// isRead means that the read history counts h as read.
+	isRead atomic.Bool
 
 	// appendCall holds operation, or is nil.
 	appendCall atomic.Pointer[appendCall]
@@ -222,6 +224,7 @@ func (c *Client) CreateFile(location model.Location, attributes model.Attributes
 		return nil, err
 	}
 	created := model.FileRef{Location: reply.Location, Inode: reply.Snapshot.Stat.Inode}
+	c.settleLastRead(options.Thread, location, request.LastRead, reply)
 	c.sightings.recordCreation(created, startTime)
 	handle := c.addHandle(created, created.Location, &reply.Snapshot, held, openSequence, options)
 	if err := handle.recordCreation(options.Exclusive); err != nil {

@@ -166,6 +166,7 @@ func (c *Client) CreateEntry(thread process.Thread, request *protocol.CreateRequ
 	if err != nil {
 		return model.Stat{}, err
 	}
+	c.settleLastRead(thread, request.Location, request.LastRead, reply)
 	return reply.Snapshot.Stat, c.awaitNames(reply.Snapshot.Stat.Kind, request.Location)
 }
 
@@ -239,6 +240,7 @@ func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequ
 		c.markRotatedAppenders(thread, stat.Inode, 0)
 		c.rotations.recordRename(model.FileRef{Location: reply.Location, Inode: stat.Inode}, startTime)
 	}
+	c.settleLastRead(thread, request.Target, request.LastRead, reply)
 	c.expireFilesAt(request.Target)
 	c.observeStat(reply.Location, stat)
 	return stat.ChangeTime, c.awaitNames(stat.Kind, reply.Location, request.Source)

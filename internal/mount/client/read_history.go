@@ -1,12 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"hash/maphash"
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
@@ -22,7 +22,6 @@ const (
 	readFilterBytes  = 4 << 20
 	// readerSweepInterval is far below the time after which the kernel reuses a process id.
 	readerSweepInterval = time.Second
-	lookupSlotCount     = 4096
 )
 
 var locationSeed = maphash.MakeSeed()
@@ -30,8 +29,8 @@ var locationSeed = maphash.MakeSeed()
 // readHistory remembers which object write each running process last saw under each name, so that
 // the gateway can keep a later one that the process replaces.
 type readHistory struct {
-	// lookups carries the lookup of a rename's target to that rename. It is direct-mapped.
-	lookups [lookupSlotCount]atomic.Pointer[namedStat]
+	// lookups carries the lookup of a rename's target to that rename.
+	lookups recentLookups
 
 	mutex    sync.Mutex
 	registry process.ReaderRegistry
@@ -153,18 +152,15 @@ func (r *readHistory) getLastRead(reader process.Thread, location model.Location
 		// Revision 0 of a file without an import is an evicted key, which says nothing about the name.
 		if revision, exists := reads.getValue(makeInodeKey(file.stat.Inode)); exists && (revision > 0 || file.stat.ImportRevision > 0) {
 			read.Exists, read.ImportIndex = true, max(read.ImportIndex, file.getImportIndex(model.Revision(revision)))
+			read.Inode, read.Revision = file.stat.Inode, model.Revision(revision)
 		}
 	}
 	return read
 }
 
-func (r *readHistory) getLookupSlot(location model.Location) *atomic.Pointer[namedStat] {
-	return &r.lookups[maphash.Comparable(locationSeed, location)%lookupSlotCount]
-}
-
 func (r *readHistory) recordLookup(location model.Location, stat *model.Stat) {
-	if stat.ImportIndex != 0 {
-		r.getLookupSlot(location).Store(&namedStat{location, *stat})
+	if stat.ImportIndex != 0 || stat.ImportRevision != 0 {
+		r.lookups.addLookup(&namedStat{location, *stat})
 	}
 }
 
@@ -216,35 +212,42 @@ func (c *Client) listPathKeys(location model.Location) []uint64 {
 
 // getLastReadOfName returns the LastRead of a create, a rename or a link to location by thread.
 func (c *Client) getLastReadOfName(thread process.Thread, location model.Location) protocol.LastRead {
-	return c.reads.getLastRead(thread.GetProcess(), location, c.getPathKey(location), c.reads.getLookupSlot(location).Load())
+	reader, file := thread.GetProcess(), c.reads.lookups.findLookup(location)
+	if file != nil {
+		c.recordInheritedReads(reader, &file.stat)
+	}
+	return c.reads.getLastRead(reader, location, c.getPathKey(location), file)
 }
 
 // getLastRead returns the LastRead of a save of h. It must not be called under file.mutex.
-func (h *Handle) getLastRead() protocol.LastRead {
+func (h *Handle) getLastRead() protocol.LastRead { return h.getLastReadBy(h.opener) }
+
+func (h *Handle) getLastReadBy(reader process.Thread) protocol.LastRead {
 	h.file.mutex.Lock()
 	location, file := h.state.Target().Location, namedStat{h.file.NewestLocation, h.file.Newest}
 	h.file.mutex.Unlock()
-	return h.client.reads.getLastRead(h.opener, location, h.client.getPathKey(location), &file)
+	return h.client.reads.getLastRead(reader, location, h.client.getPathKey(location), &file)
 }
 
-// recordBaseRead notes that the opener has seen the base of h. If it has read an earlier object write of the name,
+// recordBaseRead notes that reader has seen the base of h. If it has read an earlier object write of the name,
 // that happens only if isCertain returns true. It reports whether it has recorded the read.
-func (h *Handle) recordBaseRead(isCertain func() bool) bool {
+func (h *Handle) recordBaseRead(reader process.Thread, isCertain func() bool) bool {
+	h.isRead.Store(true)
 	h.file.mutex.Lock()
 	file, revision := &namedStat{h.file.NewestLocation, h.file.Newest}, h.state.Base().Stat.Revision
 	h.file.mutex.Unlock()
 	reads, pathKeys := &h.client.reads, h.client.listPathKeys(file.location)
-	if last := reads.getLastRead(h.opener, file.location, pathKeys[0], file); last.Exists && last.ImportIndex < file.getImportIndex(revision) && !isCertain() {
+	if last := reads.getLastRead(reader, file.location, pathKeys[0], file); last.Exists && last.ImportIndex < file.getImportIndex(revision) && !isCertain() {
 		return false
 	}
-	reads.recordRead(h.opener, file, pathKeys, revision)
+	reads.recordRead(reader, file, pathKeys, revision)
 	return true
 }
 
 // recordOpen counts a read-only open as a read, because the page cache hides reads, unless that
 // would outdate what the opener has read before.
 func (h *Handle) recordOpen() {
-	awaitsRead := !h.recordBaseRead(func() bool { return false })
+	awaitsRead := !h.recordBaseRead(h.opener, func() bool { return false })
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
 	h.awaitsRead = awaitsRead
@@ -258,7 +261,9 @@ func (h *Handle) RecordRead(thread process.Thread, start, end uint64, fillsPages
 	h.awaitsRead = h.awaitsRead && !isNew
 	h.file.mutex.Unlock()
 	if isNew {
-		h.recordBaseRead(func() bool { return !fillsPages || !h.state.IsWritable() || thread.IsCallingRead() })
+		for _, reader := range slices.Compact([]process.Thread{h.opener, cmp.Or(thread.GetProcess(), h.opener)}) {
+			h.recordBaseRead(reader, func() bool { return !fillsPages || !h.state.IsWritable() || thread.IsCallingRead() })
+		}
 	}
 }
 
@@ -267,4 +272,17 @@ func (h *Handle) AwaitsRead() bool {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
 	return h.awaitsRead
+}
+
+// settleLastRead follows the reply to a request of thread with read. If that has put another inode at location, the unread
+// import of read.Inode has a conflict copy, and needs no second one under the name of a backup.
+func (c *Client) settleLastRead(thread process.Thread, location model.Location, read protocol.LastRead, reply *protocol.FileReply) {
+	file := c.reads.lookups.findLookup(location)
+	if file == nil || file.stat.Inode != read.Inode || read.Revision >= file.stat.ImportRevision || reply.Location != location || reply.Snapshot.Stat.Inode == read.Inode {
+		return
+	}
+	reader := thread.GetProcess()
+	c.reads.mutex.Lock()
+	defer c.reads.mutex.Unlock()
+	c.reads.addReader(reader).setValue(makeInodeKey(read.Inode), uint64(file.stat.ImportRevision))
 }

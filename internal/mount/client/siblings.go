@@ -94,6 +94,8 @@ func (h *Handle) joinWriters(ctx context.Context, options OpenOptions) error {
 	_ = h.awaitClosedHandles(ctx)
 	if !options.Write {
 		defer h.recordOpen()
+	} else {
+		h.client.recordInheritedReads(h.opener, new(h.GetStat()))
 	}
 	if r := h.rotation; r != nil { // The open of an appender can end after the rename that it overlaps.
 		h.client.markRotatedAppenders(h.opener, r.file.Inode, r.startTime)

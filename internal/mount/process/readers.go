@@ -100,3 +100,8 @@ func (r *ReaderRegistry) RemoveReader(reader Thread) {
 func (r *ReaderRegistry) getPath(reader Thread) string {
 	return fmt.Sprint(r.pathPrefix, uint32(reader))
 }
+
+// MayHaveOwnDescriptor is false only if the process t is known to have no descriptor of inode.
+func (t Thread) MayHaveOwnDescriptor(inode uint64) bool {
+	return inspectWithTimeout(func() bool { return t.mayHaveDescriptor(inode, 0) })
+}

@@ -144,7 +144,7 @@ func (d Defaults) makeMetadata(entry *bucketsync.EntrySummary, object *bucket.Ob
 	isDirectory := entry.Stat.Kind == model.KindDirectory
 	if object != nil && isMarker(object) == isDirectory {
 		metadata.Kind, metadata.Attributes = d.getAttributes(object)
-		metadata.Missing = object.Metadata.FindMissingAttributes()
+		metadata.Missing, metadata.IsReplica = object.Metadata.FindMissingAttributes(), object.IsReplica
 	} else if isDirectory {
 		metadata.Attributes = d.Directory
 	}

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
@@ -15,7 +18,7 @@ func findUnorderedImport(record *keytable.Record, source *namespace.ExportSource
 		return nil
 	}
 	stamp := kv.DecodeRecord[namespace.Stamp](record.LastImport.Stamp)
-	if source.Superseded != nil && *source.Superseded == *stamp {
+	if stamp.IsSameImport(source.Superseded) {
 		return nil
 	}
 	return stamp
@@ -39,7 +42,21 @@ func (e *Engine) preserveUnseenImport(ctx context.Context, state keyState, sourc
 	if object == nil {
 		return err // A lifecycle rule can have expired the version.
 	}
-	return cmp.Or(e.deliverVersion(ctx, state, object, &keytable.Import{Mode: keytable.ImportUnseen}), errChanged)
+	return cmp.Or(e.deliverVersion(ctx, state, e.restrictToOwner(object, stamp.Owner), &keytable.Import{Mode: keytable.ImportUnseen}), errChanged)
+}
+
+// restrictToOwner returns object with permissions for its stored owner only, or else for owner or root. Its directories
+// no longer protect it, and it must inherit nothing from those that have its path now.
+func (e *Engine) restrictToOwner(object *bucket.Object, owner model.User) *bucket.Object {
+	kind, attributes := e.Defaults.getAttributes(object)
+	if object.Metadata.FindMissingAttributes()&protocol.SetUID != 0 {
+		attributes.UID = uint32(max(owner, 1) - 1)
+	}
+	attributes.Mode &= 0o700
+	restricted := *object
+	restricted.Metadata.User = nil // Other items could leave no room for the attributes.
+	restricted.Metadata.SetAttributes(kind, attributes)
+	return &restricted
 }
 
 // isImportOlder reports whether stamp precedes began, which is nil for content that no file program wrote.

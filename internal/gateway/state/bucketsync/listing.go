@@ -174,6 +174,9 @@ func setMetadata(txn *statemachine.Txn, batch *MetadataBatch) (*wire.Empty, erro
 		if entry.IsDirectory() {
 			endUnreadableState(entry)
 		}
+		if metadata.IsReplica && entry.Imported != nil {
+			entry.Imported.Age = 0
+		}
 		if metadata.Kind != 0 {
 			entry.Stat.Kind = metadata.Kind
 			entry.ApplyMetadata(&metadata)

@@ -46,6 +46,8 @@ type EntrySync struct {
 	KeepsPermissions bool
 	// PathImportIndex is the protocol.LastRead.PathImportIndex of the process that gave the inode its path.
 	PathImportIndex *uint64
+	// HasImportCopy means that the moved write of the entry has a conflict copy.
+	HasImportCopy bool
 }
 
 // FormerFile is what a name keeps of the file that a program has unlinked or renamed away.
@@ -143,6 +145,8 @@ type Metadata struct {
 	// IsUnreadable replaces Kind and Attributes, which the store has withheld.
 	IsUnreadable bool
 	Writer       keytable.Writer
+	// IsReplica means that the time in the listing says nothing about the arrival of the object.
+	IsReplica bool
 }
 
 // DirectoryPage asks for up to Limit directories with ids above After.

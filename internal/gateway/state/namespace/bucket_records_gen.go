@@ -432,8 +432,8 @@ func (z *DirectorySync) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendString(o, z.Host)
 	if z.Source == nil {
 		o = msgp.AppendNil(o)
@@ -480,6 +480,7 @@ func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 	} else {
 		o = msgp.AppendUint64(o, *z.PathImportIndex)
 	}
+	o = msgp.AppendBool(o, z.HasImportCopy)
 	return
 }
 
@@ -652,6 +653,14 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasImportCopy, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasImportCopy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -690,6 +699,7 @@ func (z *EntrySync) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint64Size
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -925,8 +935,8 @@ func (z *FormerFile) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -951,6 +961,7 @@ func (z *Metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.WriteTime)
 	o = msgp.AppendBool(o, z.IsUnreadable)
 	o = msgp.AppendUint8(o, uint8(z.Writer))
+	o = msgp.AppendBool(o, z.IsReplica)
 	return
 }
 
@@ -1035,6 +1046,14 @@ func (z *Metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsReplica, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsReplica")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1049,7 +1068,7 @@ func (z *Metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Metadata) Msgsize() (s int) {
-	s = 1 + z.File.Msgsize() + z.Revision.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.Uint8Size + msgp.Int64Size + msgp.BoolSize + msgp.Uint8Size
+	s = 1 + z.File.Msgsize() + z.Revision.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.Uint8Size + msgp.Int64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 

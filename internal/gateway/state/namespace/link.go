@@ -95,6 +95,9 @@ func settleLinkRace(txn *statemachine.Txn, directory *Directory, added *Entry, r
 	if verdict, _ := judgeRename(txn, rename, nil, write); verdict != verdictReplace {
 		write.preserve(txn, directory, added.location.Name)
 	}
+	if read.Inode != added.Stat.Inode {
+		preserveMovedWrite(txn, directory, added.location, nil, read)
+	}
 	added.supersede(write)
 	added.stampFirstMove(txn)
 	added.Sync.PathImportIndex = read.PathImportIndex

@@ -76,6 +76,9 @@ func settleRenameRace(txn *statemachine.Txn, directory *Directory, rename *Pendi
 	case verdictCopyObject:
 		write.preserve(txn, directory, name)
 	}
+	if request.LastRead.Inode != source.Stat.Inode {
+		preserveMovedWrite(txn, directory, request.Target, target, request.LastRead)
+	}
 	if source.supersede(write); target != nil {
 		target.supersede(nil)
 	}
@@ -207,7 +210,11 @@ func (e *Entry) EncodeImportStamp() []byte {
 	if e.Imported == nil || e.Imported.Round == 0 {
 		return nil
 	}
-	return wire.Encode(e.Imported)
+	stamp := *e.Imported
+	if !e.NeedsMetadata {
+		stamp.Owner = model.MakeUser(e.Stat.Attributes.UID)
+	}
+	return wire.Encode(&stamp)
 }
 
 // stampCreation runs before a new file or symlink is stored.
@@ -223,6 +230,7 @@ func stampCreation(txn *statemachine.Txn, directory *Directory, entry *Entry, ep
 // settleCreationRace keeps the last object write of the name of the new entry, if its creator has read only an earlier one.
 // A save would be too late: a symlink has none, and an import can replace the entry first.
 func settleCreationRace(txn *statemachine.Txn, directory *Directory, entry *Entry, read protocol.LastRead) {
+	preserveMovedWrite(txn, directory, entry.location, nil, read)
 	if entry.Sync.PathImportIndex = read.PathImportIndex; entry.Superseded.followsRead(read) {
 		entry.Superseded.preserve(txn, directory, entry.location.Name)
 	}
@@ -248,11 +256,13 @@ func stampEdit(txn *statemachine.Txn, entry *Entry, openTime *model.ShardTime) {
 
 // preserveUnreadObject runs before a save applies to entry.
 func preserveUnreadObject(txn *statemachine.Txn, directory *Directory, entry *Entry, request *protocol.SaveRequest) {
-	if !request.LastRead.Exists || request.LastRead.ImportIndex >= entry.Stat.ImportIndex {
+	isAppend := request.BaseSize > 0 && request.Retained == request.BaseSize && (len(request.Writes) == 0 || request.Writes[0].Offset >= request.BaseSize)
+	if isAppend || !request.LastRead.Exists {
 		return
 	}
-	isAppend := request.BaseSize > 0 && request.Retained == request.BaseSize && (len(request.Writes) == 0 || request.Writes[0].Offset >= request.BaseSize)
-	if write := entry.getObjectWrite(); !isAppend && write.followsRead(request.LastRead) && write.preserve(txn, directory, entry.location.Name) {
+	preserveMovedWrite(txn, directory, entry.location, entry, request.LastRead)
+	if write := entry.getObjectWrite(); request.LastRead.ImportIndex < entry.Stat.ImportIndex && write.followsRead(request.LastRead) &&
+		write.preserve(txn, directory, entry.location.Name) {
 		entry.supersede(write)
 		PutEntry(txn, entry)
 	}
@@ -306,20 +316,34 @@ func inheritVacantWrites(reader kv.Reader, directory *Directory) {
 
 // recordVacantWrite runs before a file program takes entry from its name.
 func recordVacantWrite(txn *statemachine.Txn, directory *Directory, entry *Entry) {
-	if write := entry.getObjectWrite(); write != nil && HasRounds(txn) {
-		era := getEra(txn)
-		kv.SetRecord(txn, makeVacantWriteKey(era, directory.getVacantWriteOwner(), entry.location.Name), write)
-		if directory.Sync.VacantWriteEra != era {
-			directory.Sync.VacantWriteEra = era
-			PutDirectory(txn, directory)
-		}
+	putVacantWrite(txn, directory, entry.location.Name, entry.getObjectWrite())
+	if txn.ClusterVersion >= 3 {
+		putVacantWrite(txn, directory, entry.location.Name+movedWriteSuffix, entry.getMovedWrite())
+	}
+}
+
+func putVacantWrite(txn *statemachine.Txn, directory *Directory, name string, write *ObjectWrite) {
+	if write == nil || !HasRounds(txn) {
+		return
+	}
+	era, row := getEra(txn), *write
+	row.Directory = directory.ID
+	kv.SetRecord(txn, makeVacantWriteKey(era, directory.getVacantWriteOwner(), name), &row)
+	if directory.Sync.VacantWriteEra != era {
+		directory.Sync.VacantWriteEra = era
+		PutDirectory(txn, directory)
 	}
 }
 
 // getVacantWrite returns the last object write of a name without an entry, or nil.
 func getVacantWrite(reader kv.Reader, directory *Directory, location model.Location) *ObjectWrite {
 	if value := findVacantRecord(reader, directory.Sync.VacantWriteEra, directory.getVacantWriteOwner(), location.Name); value != nil {
-		return kv.DecodeRecord[ObjectWrite](value)
+		write := kv.DecodeRecord[ObjectWrite](value)
+		if directory.Sync.VacantWriteOwner != 0 && write.Directory != directory.ID { // The removed directory no longer protects it.
+			write.Attributes.Mode &= 0o700
+			write.NeedsMetadata = false
+		}
+		return write
 	}
 	return nil
 }

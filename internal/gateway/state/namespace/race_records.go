@@ -15,6 +15,10 @@ type ObjectWrite struct {
 	NeedsMetadata bool
 	// IsExport means that a gateway wrote the version, before a recovery or in an earlier cluster.
 	IsExport bool
+	// Directory is the directory that recorded a row of tableVacantWrite, or 0.
+	Directory model.InodeID
+	// Revision is the ImportRevision of a moved write, whose Stamp has only Inode.
+	Revision model.Revision
 }
 
 // RemovedDirectory has the fields of DirectorySync that outlive a directory.

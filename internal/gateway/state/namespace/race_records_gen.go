@@ -147,8 +147,8 @@ func (z *ClockReading) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ObjectWrite) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Stamp.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stamp")
@@ -175,6 +175,16 @@ func (z *ObjectWrite) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.NeedsMetadata)
 	o = msgp.AppendBool(o, z.IsExport)
+	o, err = z.Directory.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Directory")
+		return
+	}
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
+	}
 	return
 }
 
@@ -246,6 +256,22 @@ func (z *ObjectWrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Directory.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Directory")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Revision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -266,7 +292,7 @@ func (z *ObjectWrite) Msgsize() (s int) {
 	} else {
 		s += z.Object.Msgsize()
 	}
-	s += z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s += z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.BoolSize + msgp.BoolSize + z.Directory.Msgsize() + z.Revision.Msgsize()
 	return
 }
 

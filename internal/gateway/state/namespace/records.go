@@ -102,6 +102,8 @@ type Stamp struct {
 	Age time.Duration
 	// Inode is set for an import, and distinguishes the imports of one command.
 	Inode model.InodeID
+	// Owner is that of the imported file. Only EncodeImportStamp sets it.
+	Owner model.User
 }
 
 // WrittenRange is a range that a lock holder's save changed.

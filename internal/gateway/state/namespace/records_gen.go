@@ -1610,8 +1610,8 @@ func (z *RemovedTail) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Stamp) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendInt64(o, z.Time)
@@ -1625,6 +1625,7 @@ func (z *Stamp) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Inode")
 		return
 	}
+	o = msgp.AppendUint32(o, uint32(z.Owner))
 	return
 }
 
@@ -1713,6 +1714,18 @@ func (z *Stamp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Owner")
+				return
+			}
+			z.Owner = model.User(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1727,7 +1740,7 @@ func (z *Stamp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Stamp) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.DurationSize + z.Inode.Msgsize()
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.DurationSize + z.Inode.Msgsize() + msgp.Uint32Size
 	return
 }
 

@@ -85,3 +85,8 @@ func (p *WritePair) OrderByAge(objectClock, fileClock *ClockReading) bool {
 	// Otherwise the ages decide. As for leases, the rates of two clocks may differ by 10%.
 	return objectAge/10*9 > fileClock.Uptime-p.File.Uptime+int64(p.File.Age)
 }
+
+// IsSameImport reports whether s and other, which may be nil, identify one import.
+func (s *Stamp) IsSameImport(other *Stamp) bool {
+	return other != nil && s.Shard == other.Shard && s.Term == other.Term && s.Index == other.Index && s.Inode == other.Inode
+}

@@ -1,0 +1,31 @@
+package client
+
+import (
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/mount/process"
+)
+
+// The page cache hides the reads of a process that has inherited a descriptor. It counts as a reader
+// when it closes the descriptor, or still has it when it is about to replace the file.
+
+// recordInheritedRead notes that the process reader can have read the base of h, unless it has a read of its own.
+func (h *Handle) recordInheritedRead(reader process.Thread) {
+	if reader != h.opener && reader != 0 && h.isRead.Load() && !h.getLastReadBy(reader).Exists {
+		h.recordBaseRead(reader, func() bool { return false })
+	}
+}
+
+// recordInheritedReads runs before the process reader replaces the file with stat.
+func (c *Client) recordInheritedReads(reader process.Thread, stat *model.Stat) {
+	file := c.findFile(stat.Inode)
+	if file == nil {
+		return
+	}
+	outdated := file.listHandles(func(h *Handle) bool { return h.opener != reader && h.state.Base().Stat.Revision < stat.ImportRevision })
+	if len(outdated) == 0 || !reader.MayHaveOwnDescriptor(uint64(stat.Inode)) {
+		return
+	}
+	for _, handle := range outdated {
+		handle.recordInheritedRead(reader)
+	}
+}
