@@ -3,8 +3,9 @@
 - **Case:** calls/01. **Found by** the independent test of system calls.
 - **Symptom:** two programs that each held a lock on a file of their own rewrote one mapped file. It got bytes of both, with no conflict copy.
 - **Cause:** a store of an equal byte is undetectable. The changed bytes were disjoint, so the saves merged.
-- **Fix:** a whole dirty page counts as written, unless its writer holds an exclusive lock on a part of some file.
+- **Fix:** a whole dirty page counts as written, unless its writer holds an exclusive lock on that file or on a part of another, or also writes through a second descriptor.
 - **Failed attempt:** exempting only locks on the mapped file gave conflict copies to programs that lock records in an index file (`TestSharing/record-locks`).
+  Exempting only byte-range locks made a sole `flock` holder conflict with its own second descriptor (retest-mount/03).
 - **Open:** rewriters that each hold a byte-range lock on an unrelated file send the same pages as the holders of adjacent records, whose saves must merge.
-- **Cost:** mapped records that share a page and have a lock file each get conflict copies. A store saves at least a page.
+- **Cost:** mapped records that share a page and have a lock file each get conflict copies. So does a later write through a second descriptor to an unsaved page that was already written back without an exemption.
 - **Tests:** `TestMappedRewritesUnderUnrelatedLocksAreNotMixed`, `TestKnownBugMappedRewritesUnderUnrelatedRecordLocksAreMixed`.

@@ -1,6 +1,10 @@
 package test
 
-import "testing"
+import (
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+)
 
 func TestWritesThatAReaderCouldNotSeeSurviveTheRemoval(t *testing.T) {
 	for name, variant := range map[string]struct {
@@ -36,4 +40,19 @@ join_processes([logger])`)
 			f.waitForTree(variant.expected)
 		})
 	}
+}
+
+func TestKnownBugHiddenWriteThatIsSavedBeforeTheRemovalIsLost(t *testing.T) {
+	devclustertest.ExpectViolation(t, "retest-mount/06", useSharedCluster(t).findViolation("True", `
+def archive_table():
+    write_file(local + "archive", read_file(local + "table"))
+    os.fsync(table)
+    os.unlink(local + "table")
+
+write_file(local + "table", b"old")
+table = os.open(local + "table", os.O_WRONLY)
+os.write(table, b"new")
+join_processes([start_process(archive_table)])
+os.close(table)
+print(any(read_file(remote + name) == b"new" for name in os.listdir(remote)))`))
 }

@@ -47,3 +47,21 @@ func TestKnownBugMappedRewritesUnderUnrelatedRecordLocksAreMixed(t *testing.T) {
 race_rewrites(b"BBAA", b"AACC", 1)
 print(read_file(local + "doc").decode())`))
 }
+
+func TestMappedStoreMergesWithTheHoldersSecondDescriptor(t *testing.T) {
+	for _, locked := range []string{"header", "lock"} {
+		t.Run(locked, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.runPython(`
+write_file(local + "table", b"...")
+header, record, lock = (os.open(local + name, os.O_RDWR | os.O_CREAT) for name in ("table", "table", "lock"))
+mapping = mmap.mmap(header, 1)
+fcntl.flock(` + locked + `, fcntl.LOCK_EX)
+mapping[:] = b"H"
+os.pwrite(record, b"R", 2)
+os.close(record)
+mapping.flush()`)
+			f.waitForTree(tree{"table": "H.R", "lock": ""})
+		})
+	}
+}

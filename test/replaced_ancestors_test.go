@@ -28,3 +28,14 @@ func TestPrunedWorkingDirectoryObeysItsNewAncestors(t *testing.T) {
 		})
 	}
 }
+
+func TestPrunedWorkingDirectoryFollowsAncestorsWithInheritedPermissions(t *testing.T) {
+	f := useSharedCluster(t)
+	f.hosts[0].runScript("chmod 755 .")
+	f.importObject("job/input/first", "body")
+	runLine := f.hosts[0].startShell("job/input")
+	f.pruneDirectory("job", "input/first")
+	f.hosts[0].runScript("chmod 750 .")
+	f.importObject("job/input/second", "body")
+	require.Equal(t, "body750", runLine("touch third; cat second; stat -c %a .."))
+}

@@ -62,10 +62,10 @@ func TestUnlockWaitsForRewriteThatAnotherThreadContinues(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			useSharedCluster(t).runPython(`
 def finish_rewrite():
-    for _ in range(20):
-        time.sleep(0.02)
-        os.write(doc, b"B")
-        write_times.append(time.monotonic())
+    for _ in range(2):
+        time.sleep(0.01)
+        os.write(doc, b"B" * 10)
+    write_times.append(time.monotonic())
     os.close(doc)
 
 while True:
@@ -81,11 +81,32 @@ while True:
         fcntl.flock(next_lock, fcntl.LOCK_EX)
         content = read_file(remote + "doc")
     writer.join()
-    if all(later - earlier < 1 for earlier, later in zip(write_times, write_times[2:])):  # After 1 s, a rewrite counts as finished.
+    if write_times[1] - write_times[0] < 0.25:  # The unlock waits no longer.
         break
 require_equal(content, b"B" * 22)`)
 		})
 	}
+}
+
+func TestUnlockWaitsOnlyBrieflyForALoggingThread(t *testing.T) {
+	useSharedCluster(t).runPython(`
+def measure_unlock(name):
+    def log_progress():
+        while not stop_event.wait(0.05):
+            os.write(log, b"progress")
+    write_file(local + name, b"previous")
+    log, stop_event, logger = os.open(local + name, os.O_WRONLY | os.O_TRUNC), threading.Event(), threading.Thread(target=log_progress)
+    run_threads(lambda: os.write(log, b"start"))
+    logger.start()
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    os.write(log, b"locked")
+    start_time = time.monotonic()
+    fcntl.flock(lock, fcntl.LOCK_UN)
+    stop_event.set()
+    return time.monotonic() - start_time
+
+lock = os.open(local + "lock", os.O_RDWR | os.O_CREAT)
+assert any(measure_unlock(f"log{index}") < 5 for index in range(8))`)
 }
 
 // Two tasks that a runtime runs in one thread make the calls of one task whose lock guards doc.

@@ -77,8 +77,8 @@ func (l *lockHolder) listWeakened(lock model.Lock) map[process.Thread]uint64 {
 	return sequences
 }
 
-func (l *lockHolder) hasRecordLock() bool {
-	return slices.ContainsFunc(l.ranges, func(held model.Range[grantedMode]) bool { return held.Value.grant.isRecordLock })
+func (l *lockHolder) hasExclusiveLock() bool {
+	return slices.ContainsFunc(l.ranges, func(held model.Range[grantedMode]) bool { return held.Value.mode == model.LockExclusive })
 }
 
 func (f *file) findHolder(owner Owner, isFlock bool) *lockHolder {

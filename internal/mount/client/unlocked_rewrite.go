@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// An unlockedRun without a write during maxIdlePollCount intervals counts as finished. A pause of the mount is one interval.
+	// The wait for an unlockedRun is short, because a log has the same writes. A pause of the mount is one interval.
 	rewritePollInterval = 5 * time.Millisecond
-	maxIdlePollCount    = 200
+	maxRewritePollCount = 50
 )
 
 // unlockedRun describes the unsaved writes of a handle if they are consecutive, and a thread without a lock made the
@@ -49,19 +49,16 @@ func (h *Handle) isRewrittenByAnotherTask(locker process.Thread, sequence uint64
 	return run.end != 0 && run.sequence < sequence && run.thread != locker && h.state.IsRewriting() && !h.hasMappedStores
 }
 
-// awaitRewriteOfAnotherTask delays an unlock while h isRewrittenByAnotherTask and the writes continue, for at most a quarter
-// of the timeout. It reports whether h was saved meanwhile, so that its later changes are not those of locker.
+// awaitRewriteOfAnotherTask delays an unlock while h isRewrittenByAnotherTask, for at most maxRewritePollCount
+// intervals. It reports whether h was saved meanwhile, so that its later changes are not those of locker.
 func (h *Handle) awaitRewriteOfAnotherTask(ctx context.Context, locker process.Thread, sequence uint64) (isSaved bool) {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	saveCount, deadline := h.saveCount, clock.Now()+h.client.config.Timeout/4
-	for idleCount := 0; idleCount < maxIdlePollCount && clock.Now() < deadline && h.isRewrittenByAnotherTask(locker, sequence); idleCount++ {
-		end := h.unlockedRun.end
+	saveCount := h.saveCount
+	for pollCount := 0; pollCount < maxRewritePollCount && h.isRewrittenByAnotherTask(locker, sequence); pollCount++ {
 		h.file.mutex.Unlock()
 		_ = clock.Sleep(ctx, rewritePollInterval) // The save that follows reports the end of ctx.
-		if h.file.mutex.Lock(); h.unlockedRun.end != end {
-			idleCount = 0
-		}
+		h.file.mutex.Lock()
 	}
 	return h.saveCount != saveCount
 }

@@ -46,8 +46,8 @@ func (h *Handle) WriteBack(pages, previous []byte, offset uint64) error {
 func (h *Handle) listWrittenRuns(changed [][2]int, offset uint64, length int) [][2]int {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	// Unchanged bytes must neither conflict with the records of other lock holders, nor undo a truncation.
-	if h.isUnderRecordLock() || h.state.HasTruncatingSibling() {
+	// Unchanged bytes must neither conflict with the records of other lock holders or the program's own writes, nor undo a truncation.
+	if h.isUnderRecordLock() || slices.ContainsFunc(h.file.handles, h.isWritingRelative) || h.state.HasTruncatingSibling() {
 		return joinRuns(changed, maxChangedRunCount)
 	}
 	getIndex := func(position uint64) int { return int(min(max(position, offset)-offset, uint64(length))) }
@@ -63,11 +63,16 @@ func (h *Handle) listWrittenRuns(changed [][2]int, offset uint64, length int) []
 	return [][2]int{{start, end}}
 }
 
-// isUnderRecordLock reports whether a grant with isRecordLock is held through h, by its opener on
-// its file, or by a thread that has used h. It requires file.mutex.
+// isWritingRelative reports whether h's opener or a descendant has opened other, and changes it without a mapping. It requires file.mutex.
+func (h *Handle) isWritingRelative(other *Handle) bool {
+	return other != h && other.state.HasWrites() && !other.hasMappedStores && other.opener.IsDescendantOf(h.opener)
+}
+
+// isUnderRecordLock reports whether an exclusive lock on h's file is held through h or by its opener,
+// or a grant with isRecordLock by a thread that has used h. It requires file.mutex.
 func (h *Handle) isUnderRecordLock() bool {
 	return h.client.guards.hasRecordLock(h) || slices.ContainsFunc(h.file.holders, func(holder *lockHolder) bool {
-		return (holder.handle == h || holder.process == h.opener) && holder.hasRecordLock()
+		return (holder.handle == h || holder.process == h.opener) && holder.hasExclusiveLock()
 	})
 }
 

@@ -112,7 +112,10 @@ func (fs *fileSystem) findSuccessor(lost *node, creator *fuse.InHeader) (locatio
 	}
 	err = fs.runAtName(fs.getNodeID(lost.location.Directory), lost.location.Name, creator, func(current model.Location) (err error) {
 		if location = current; creator != nil {
-			if err := fs.checkReplacedAncestors(lost.id, creator); err != nil {
+			if refusal := fs.checkReplacedAncestors(lost.id, lost.stat.Attributes, creator); refusal != nil {
+				if stat, err = fs.client.LookupName(location); status.Is(err, status.NotFound) {
+					return refusal
+				}
 				return err
 			}
 			request := &protocol.CreateRequest{Location: location, Kind: model.KindDirectory, Attributes: lost.stat.Attributes}
@@ -125,7 +128,7 @@ func (fs *fileSystem) findSuccessor(lost *node, creator *fuse.InHeader) (locatio
 		return err
 	})
 	if err == nil {
-		err = fs.checkReplacedAncestors(lost.id, nil)
+		err = fs.checkReplacedAncestors(lost.id, stat.Attributes, nil)
 	}
 	return location, stat, err
 }

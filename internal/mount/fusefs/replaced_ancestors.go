@@ -31,8 +31,8 @@ func (fs *fileSystem) recordReplacedAncestor(ancestor *node) {
 }
 
 // checkReplacedAncestors fails with errPruned if a user of the node id may lack the permission to reach
-// its successor. It fails with errAccessDenied if creator is not nil, and may not create that.
-func (fs *fileSystem) checkReplacedAncestors(id uint64, creator *fuse.InHeader) error {
+// a directory with the attributes successor. It fails with errAccessDenied if creator is not nil, and may not create that.
+func (fs *fileSystem) checkReplacedAncestors(id uint64, successor model.Attributes, creator *fuse.InHeader) error {
 	lost, _ := fs.findNode(id)
 	for _, replaced := range lost.replacedAncestors {
 		ancestor, isKnown := fs.findNode(replaced.id)
@@ -44,13 +44,25 @@ func (fs *fileSystem) checkReplacedAncestors(id uint64, creator *fuse.InHeader) 
 		case fs.convertError(err) == fuse.ENOENT: // It is pruned again, so the caller finds no successor in it.
 		case err != nil:
 			return err
-		case !current.grantsSearchOf(replaced.previous):
+		case !current.grantsSearchOf(replaced.previous) && fs.addsRestriction(ancestor.location.Directory, current, getPermissions(successor)):
 			return errPruned
 		case creator != nil && current != replaced.previous && stat.Inode == lost.location.Directory && !fs.mayAccess(creator, stat.Attributes, fuse.W_OK):
 			return errAccessDenied
 		}
 	}
 	return nil
+}
+
+// addsRestriction reports whether a directory in parent, with the permissions ancestor, may exclude a
+// user whom parent or successor admits. Inherited permissions do not.
+func (fs *fileSystem) addsRestriction(parent model.InodeID, ancestor, successor permissions) bool {
+	found, isKnown := fs.findNode(fs.getNodeID(parent))
+	if !isKnown {
+		return true
+	}
+	stat, err := fs.client.GetStat(found.getRef())
+	successor.mode |= successor.mode & (syscall.S_IRGRP | syscall.S_IROTH) >> 2 // A listing needs no search permission.
+	return err != nil || !ancestor.grantsSearchOf(getPermissions(stat.Attributes)) || !ancestor.grantsSearchOf(successor)
 }
 
 // grantsSearchOf reports whether p is known to let everybody search whom previous does.
