@@ -42,17 +42,35 @@ join_processes([logger])`)
 	}
 }
 
-func TestKnownBugHiddenWriteThatIsSavedBeforeTheRemovalIsLost(t *testing.T) {
-	devclustertest.ExpectViolation(t, "retest-mount/06", useSharedCluster(t).findViolation("True", `
+// formatArchiver returns a program whose child reads table before a hidden write is saved, and then runs removal.
+func formatArchiver(removal string) string {
+	return `
 def archive_table():
     write_file(local + "archive", read_file(local + "table"))
     os.fsync(table)
-    os.unlink(local + "table")
+    ` + removal + `
 
 write_file(local + "table", b"old")
 table = os.open(local + "table", os.O_WRONLY)
 os.write(table, b"new")
 join_processes([start_process(archive_table)])
 os.close(table)
-print(any(read_file(remote + name) == b"new" for name in os.listdir(remote)))`))
+print(any(read_file(remote + name) == b"new" for name in os.listdir(remote)))`
+}
+
+func TestHiddenWriteThatIsSavedBeforeTheReadersUnlinkIsKept(t *testing.T) {
+	t.Run("unread", func(t *testing.T) {
+		f := useSharedCluster(t)
+		f.runPython(formatArchiver(`os.unlink(local + "table")`))
+		f.waitForTree(tree{"archive": "old", "table.conflict": "new"})
+	})
+	t.Run("read-again", func(t *testing.T) {
+		f := useSharedCluster(t)
+		f.runPython(formatArchiver(`read_file(local + "table"); os.unlink(local + "table")`))
+		f.waitForTree(tree{"archive": "old"})
+	})
+}
+
+func TestKnownBugHiddenWriteThatIsSavedBeforeTheReplacementIsLost(t *testing.T) {
+	devclustertest.ExpectViolation(t, "retest-mount/06", useSharedCluster(t).findViolation("True", formatArchiver(`os.rename(local + "archive", local + "table")`)))
 }

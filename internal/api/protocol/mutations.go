@@ -163,6 +163,8 @@ type RemoveRequest struct {
 	RequiresExport bool
 	// RequiredOwner is that of SetAttributesRequest, for a sticky directory.
 	RequiredOwner model.User
+	// IncompleteRead, if set, is what the remover has read while unsaved writes were hidden from it. A newer revision is kept as a conflict copy.
+	IncompleteRead *ReadPosition
 }
 
 // ReadPosition says that a host has read the first Size bytes of Revision, or of an extension of it.

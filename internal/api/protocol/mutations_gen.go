@@ -673,8 +673,8 @@ func (z *ReadPosition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RemoveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -707,6 +707,23 @@ func (z *RemoveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.KeepsOwnSaves)
 	o = msgp.AppendBool(o, z.RequiresExport)
 	o = msgp.AppendUint32(o, uint32(z.RequiredOwner))
+	if z.IncompleteRead == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.IncompleteRead.Inode.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "IncompleteRead", "Inode")
+			return
+		}
+		o, err = z.IncompleteRead.Revision.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "IncompleteRead", "Revision")
+			return
+		}
+		o = msgp.AppendUint64(o, z.IncompleteRead.Size)
+	}
 	return
 }
 
@@ -836,6 +853,59 @@ func (z *RemoveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.IncompleteRead = nil
+		} else {
+			if z.IncompleteRead == nil {
+				z.IncompleteRead = new(ReadPosition)
+			}
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IncompleteRead")
+				return
+			}
+			for zb0005 > 0 {
+				bts, err = z.IncompleteRead.Inode.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IncompleteRead", "Inode")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				bts, err = z.IncompleteRead.Revision.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IncompleteRead", "Revision")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.IncompleteRead.Size, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IncompleteRead", "Size")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -857,6 +927,11 @@ func (z *RemoveRequest) Msgsize() (s int) {
 		s += 1 + z.Rotated.Inode.Msgsize() + z.Rotated.Revision.Msgsize() + msgp.Uint64Size
 	}
 	s += msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
+	if z.IncompleteRead == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.IncompleteRead.Inode.Msgsize() + z.IncompleteRead.Revision.Msgsize() + msgp.Uint64Size
+	}
 	return
 }
 

@@ -186,6 +186,7 @@ func (c *Client) OpenFile(ref model.FileRef, lookedUp *model.Stat, options OpenO
 		return options.CheckAccess(handle.GetStat().Attributes)
 	}
 	if err = checkAccess(); err == nil {
+		handle.forgetIncompleteRead()
 		err = handle.joinWriters(ctx, options)
 	}
 	if err == nil && !options.Truncate { // joinWriters can have reached a newer revision.

@@ -1,7 +1,10 @@
 package client
 
 import (
+	"sync/atomic"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/mount/process"
 )
 
@@ -13,6 +16,7 @@ func (h *Handle) recordHiddenWrites() {
 	for _, other := range h.file.handles {
 		if other.state.HasWrites() && !other.state.IsVisible() && !other.state.IsConflicted() && !other.belongsTo(h.opener) {
 			other.hasHiddenWrites = true
+			h.client.incompleteReaders.getSlot(h.opener).Store(h)
 		}
 	}
 }
@@ -35,4 +39,30 @@ func (c *Client) keepHiddenWrites(thread process.Thread, location model.Location
 		}
 		handle.file.mutex.Unlock()
 	}
+}
+
+// incompleteReaders holds the latest handle of a process from which writes were hidden, also after its close. It is direct-mapped.
+type incompleteReaders [1021]atomic.Pointer[Handle]
+
+func (r *incompleteReaders) getSlot(id process.Thread) *atomic.Pointer[Handle] {
+	return &r[int(id)%len(r)]
+}
+
+// forgetIncompleteRead follows the open of h, which supersedes its opener's earlier read of the file.
+func (h *Handle) forgetIncompleteRead() {
+	slot := h.client.incompleteReaders.getSlot(h.opener)
+	if reader := slot.Load(); reader != nil && reader.opener == h.opener && reader.GetFileRef().Inode == h.GetFileRef().Inode {
+		slot.CompareAndSwap(reader, nil)
+	}
+}
+
+// findIncompleteRead returns RemoveRequest.IncompleteRead for thread.
+func (c *Client) findIncompleteRead(thread process.Thread) *protocol.ReadPosition {
+	remover := thread.GetProcess()
+	reader := c.incompleteReaders.getSlot(remover).Load()
+	if reader == nil || reader.opener != remover {
+		return nil
+	}
+	stat := reader.GetStat()
+	return &protocol.ReadPosition{Inode: stat.Inode, Revision: stat.Revision, Size: stat.Size}
 }

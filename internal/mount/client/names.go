@@ -198,6 +198,7 @@ func (c *Client) RemoveEntry(thread process.Thread, request *protocol.RemoveRequ
 	}
 	c.describeRotation(request)
 	c.keepHiddenWrites(thread, request.Location)
+	request.IncompleteRead = c.findIncompleteRead(thread)
 	c.followAppendsAt(request.Location)
 	reply, err := c.sendRemoval(thread, request)
 	if err != nil {

@@ -27,7 +27,11 @@ func removeName(txn *statemachine.Txn, command *RemoveCommand) (*Result, error) 
 	case request.RequiresExport && hasUnexportedChange(directory, entry):
 		return nil, errNotExported
 	case !entry.IsDirectory():
-		preserveUnreadAppends(txn, directory, entry, command)
+		if read := request.IncompleteRead; read != nil && read.Inode == entry.Stat.Inode && read.Revision < entry.Stat.Revision && entry.Stat.ExtraLinkCount == 0 {
+			createConflictCopy(txn, directory, entry.location.Name, &model.Snapshot{Stat: entry.Stat, Extents: entry.Extents.Clip(0, entry.Stat.Size)}, entry.Sync.getAuthor(), CauseFileRemoval)
+		} else {
+			preserveUnreadAppends(txn, directory, entry, command)
+		}
 		remover := request.ID.Epoch
 		if rotated := request.Rotated; request.KeepsOwnSaves && rotated != nil && rotated.Inode == entry.Stat.Inode {
 			remover = 0
