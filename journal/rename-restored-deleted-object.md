@@ -14,6 +14,9 @@ with the old prefix. The move of each file checks its old key, and an earlier de
 by timestamps with a resolution of 1 s. A delete of the old key just after the rename then took the name from the moved file, which the `tree` workload of
 `duplexfs verify` forbids.
 
+The first version of the wait used the time of any rename above the old key. A file that had already left that key then lost its name to a later delete, as the
+independent retest of the gateway showed (retest-gateway/04). A rename now counts only if the file had exactly that key.
+
 **Remaining.** A rename whose check fails or takes 3 s.
 
 **Cost.** One bucket request in each such rename call. Its latency was not measured. For a large directory, up to 1 s in the call and one HEAD for each file.

@@ -29,7 +29,8 @@ func TestRenameOfLargeDirectoryDoesNotRestoreDeletedObject(t *testing.T) {
 	f := startMinimalCluster(t)
 	f.importObject("case/sub/erased", "erased")
 	f.importObject("case/sub/kept", "kept")
-	expected := tree{"moved/sub/erased.conflict": "erased", "moved/sub/kept": "kept"}
+	f.importObject("case/sub/batch/manifest", "manifest")
+	expected := tree{"moved/sub/erased.conflict": "erased", "moved/sub/kept": "kept", "moved/sub/batch.1/manifest": "manifest"}
 	for index := range 1001 { // more than one page
 		f.putObject(fmt.Sprint("case/other", index), "")
 		expected[fmt.Sprint("moved/other", index)] = ""
@@ -37,10 +38,12 @@ func TestRenameOfLargeDirectoryDoesNotRestoreDeletedObject(t *testing.T) {
 	f.runTool("sync", f.directory)
 	f.setStoreFaults(control.Faults{
 		Rules: []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix}, // the scan
-			{Action: control.Throttle, Operations: []string{"HeadObject"}, KeyPrefix: f.bucket.Prefix + "case/sub/"}},
+			{Action: control.Throttle, Operations: []string{"HeadObject", "CopyObject"}, KeyPrefix: f.bucket.Prefix + "case/sub/"}},
 		Feed: control.FeedFaults{Stalled: true},
 	})
 	f.deleteObject("case/sub/erased")
+	require.NoError(t, f.hosts[0].Rename("case/sub/batch", "case/sub/batch.1"))
+	f.deleteObject("case/sub/batch/manifest") // The file has left this key.
 	require.NoError(t, f.hosts[0].Rename("case", "interim"))
 	f.deleteObject("case/sub/kept") // The file has left this key.
 	require.NoError(t, f.hosts[0].Rename("interim", "moved"))

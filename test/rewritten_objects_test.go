@@ -48,15 +48,15 @@ func TestTemporaryFileThatWasEncryptedInPlaceLosesToPut(t *testing.T) {
 
 func TestRenameOfUploadWithUnchangedSizeTakesTheName(t *testing.T) {
 	f := useSharedCluster(t)
-	header := generateContent(1, 100<<10) // The two versions differ only in their last block.
-	f.hosts[0].writeFile("incoming", header+"template")
+	padding := generateContent(1, 100<<10)
+	f.hosts[0].writeFile("incoming", padding+"template"+padding)
 	f.waitForConfirmedAge("incoming", 2100*time.Millisecond)
 	f.importObject("doc", "old scan")
-	_, err := f.bucket.PutMultipart(t.Context(), "incoming", []byte(header+"new scan"), func() {})
+	_, err := f.bucket.PutMultipart(t.Context(), "incoming", []byte(padding+"new scan"+padding), func() {})
 	require.NoError(t, err)
 	f.runTool("sync", f.directory)
 	f.hosts[0].runScript("mv incoming doc")
-	require.NoError(t, f.syncAndCompare(tree{"doc": header + "new scan"}))
+	require.NoError(t, f.syncAndCompare(tree{"doc": padding + "new scan" + padding}))
 }
 
 func TestObjectThatIsMovedAwayAndBackKeepsPutToItsFormerName(t *testing.T) {

@@ -96,9 +96,9 @@ func (e *Engine) deferDeleteCheck(ctx context.Context, directory *namespace.Dire
 }
 
 // dropIfDeletedBeforeRename replaces source by a conflict copy, and then fails with errChanged, if its former key was
-// deleted before source.RenameTime. The content is kept because only the store's clock shows that order.
+// deleted before the rename that moved it. The content is kept because only the store's clock shows that order.
 func (e *Engine) dropIfDeletedBeforeRename(ctx context.Context, source *namespace.ExportSource) error {
-	if source.RenameTime == 0 {
+	if len(source.RenameTimes) == 0 {
 		return nil
 	}
 	former := source.Sync.Source
@@ -106,9 +106,17 @@ func (e *Engine) dropIfDeletedBeforeRename(ctx context.Context, source *namespac
 		return err
 	}
 	history, err := e.readHistory(ctx, former.Key, former.Version)
-	isEarlierDelete := func(item historyItem) bool { return item.isMarker && item.writeTime.UnixNano() < source.RenameTime }
-	if err != nil || !slices.ContainsFunc(history[:max(0, findHistoryIndex(history, former.Version))], isEarlierDelete) {
+	index := findHistoryIndex(history, former.Version)
+	if err != nil || index < 0 {
 		return err
+	}
+	// The file left the key at the first rename after its version was written.
+	renameTimes := slices.DeleteFunc(slices.Clone(source.RenameTimes), func(renameTime int64) bool { return renameTime <= history[index].writeTime.UnixNano() })
+	isEarlierDelete := func(item historyItem) bool {
+		return item.isMarker && item.writeTime.UnixNano() < slices.Min(renameTimes)
+	}
+	if len(renameTimes) == 0 || !slices.ContainsFunc(history[:index], isEarlierDelete) {
+		return nil
 	}
 	request := &namespace.DeletedVersions{File: source.File, Objects: []model.ObjectRef{*former}}
 	_, err = bucketsync.DropMovedFile.Call(ctx, e.Caller, source.File.Location.Directory.Home(), request)

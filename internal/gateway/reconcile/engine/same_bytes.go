@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// comparedBlockBytes is the length of the first and of the last block, which canBeCopyOfBase compares.
+	// comparedBlockBytes is the length of the first and of the last block, which canBeCopyOfBase compares before the rest.
 	comparedBlockBytes = 64 << 10
-	// maxVerifiedCopyBytes bounds the time for which isCopyOfBase delays an import.
+	// maxVerifiedCopyBytes bounds the time for which a comparison delays an import.
 	maxVerifiedCopyBytes = 64 << 20
 	verifiedBlockBytes   = 1 << 20
 )
@@ -33,16 +33,33 @@ func (e *Engine) canBeCopyOfBase(ctx context.Context, state keyState, object *bu
 		isEqual, err := e.compareWithBase(ctx, state, object, offset, length)
 		return isEqual || err != nil
 	}
-	return canBeEqual(0) && (length == base.Size || canBeEqual(base.Size-length))
+	if base.Size > length && (!canBeEqual(0) || !canBeEqual(base.Size-length)) {
+		return false
+	}
+	isEqual, isKnown := e.compareAllWithBase(ctx, state, object)
+	return isEqual || !isKnown
 }
 
 // isCopyOfBase reports whether all bytes of object, which may be nil, were read and equal those of the base of state.
 func (e *Engine) isCopyOfBase(ctx context.Context, state keyState, object *bucket.Object) bool {
-	isEqual := object != nil && object.Size == state.Record.Base.Size && object.Size <= maxVerifiedCopyBytes
-	for offset := uint64(0); isEqual && offset < object.Size; offset += verifiedBlockBytes {
-		isEqual, _ = e.compareWithBase(ctx, state, object, offset, min(verifiedBlockBytes, object.Size-offset))
+	if object == nil || object.Size != state.Record.Base.Size {
+		return false
 	}
+	isEqual, _ := e.compareAllWithBase(ctx, state, object)
 	return isEqual
+}
+
+// compareAllWithBase requires equal sizes. isKnown is false if a read failed, or the size exceeds maxVerifiedCopyBytes.
+func (e *Engine) compareAllWithBase(ctx context.Context, state keyState, object *bucket.Object) (isEqual, isKnown bool) {
+	if object.Size > maxVerifiedCopyBytes {
+		return false, false
+	}
+	for offset := uint64(0); offset < object.Size; offset += verifiedBlockBytes {
+		if isEqual, err := e.compareWithBase(ctx, state, object, offset, min(verifiedBlockBytes, object.Size-offset)); !isEqual {
+			return false, err == nil
+		}
+	}
+	return true, true
 }
 
 func (e *Engine) compareWithBase(ctx context.Context, state keyState, object *bucket.Object, offset, length uint64) (isEqual bool, err error) {

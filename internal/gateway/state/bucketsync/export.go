@@ -58,7 +58,7 @@ func getExportSource(view *statemachine.View, query *KeyLocation) (*namespace.Ex
 		return &namespace.ExportSource{}, nil
 	}
 	source := namespace.NewExportSource(entry)
-	source.RenameTime = findRenameTime(directory, entry, query.Key)
+	source.RenameTimes = listRenameTimes(directory, entry, query.Key)
 	return source, nil
 }
 

@@ -43,16 +43,16 @@ func mergeUncheckedPrefixes(directory *namespace.Directory, additions []namespac
 	directory.Sync.UncheckedPrefixes = prefixes[:min(len(prefixes), maxUncheckedPrefixCount)]
 }
 
-// findRenameTime returns the namespace.ExportSource.RenameTime of entry, which is in directory and has key.
-func findRenameTime(directory *namespace.Directory, entry *namespace.Entry, key string) int64 {
+// listRenameTimes returns the namespace.ExportSource.RenameTimes of entry, which is in directory and has key.
+func listRenameTimes(directory *namespace.Directory, entry *namespace.Entry, key string) (renameTimes []int64) {
 	if source := entry.Sync.Source; source != nil && source.Key != key && entry.Conflict == nil && !entry.IsDirectory() {
 		for _, unchecked := range directory.Sync.UncheckedPrefixes {
-			if strings.HasPrefix(source.Key, unchecked.Prefix) && !strings.HasPrefix(key, unchecked.Prefix) {
-				return unchecked.RenameTime
+			if source.Key == unchecked.Prefix+strings.TrimPrefix(key, directory.Prefix) {
+				renameTimes = append(renameTimes, unchecked.RenameTime)
 			}
 		}
 	}
-	return 0
+	return renameTimes
 }
 
 func dropMovedFile(txn *statemachine.Txn, request *namespace.DeletedVersions) (*wire.Empty, error) {

@@ -93,7 +93,7 @@ type DirectorySync struct {
 	UncheckedPrefixes []UncheckedPrefix
 }
 
-// UncheckedPrefix says that the directory with Prefix was renamed without a complete check for deleted keys.
+// UncheckedPrefix says that a directory had Prefix when it or an ancestor was renamed without a complete check for deleted keys.
 type UncheckedPrefix struct {
 	Prefix string
 	// RenameTime is a whole second of the store's clock, in Unix nanoseconds, between the start of the call and its effect.
@@ -111,7 +111,7 @@ type PrefixUpdate struct {
 	Directory model.InodeID
 	Prefix    string
 	Order     PrefixOrder
-	// UncheckedPrefixes are those of the parent.
+	// UncheckedPrefixes follow from those of the parent.
 	UncheckedPrefixes []UncheckedPrefix
 }
 
@@ -125,8 +125,8 @@ type ExportSource struct {
 	// Began is the FirstMove, or else the Began, of a file that is not a conflict copy. Superseded is the object write that it has been ordered against.
 	Began      *Stamp
 	Superseded *Stamp
-	// RenameTime is that of the UncheckedPrefix that the file is moving from, or 0.
-	RenameTime int64
+	// RenameTimes are those of each UncheckedPrefix under which the file had the key of Sync.Source.
+	RenameTimes []int64
 }
 
 // DirectoryList is a list of directories.
@@ -185,13 +185,16 @@ func NewExportSource(entry *Entry) *ExportSource {
 
 // MakePrefixUpdate returns the update for the subdirectory entry of parent.
 func MakePrefixUpdate(parent *Directory, entry *Entry) *PrefixUpdate {
-	return &PrefixUpdate{
+	update := &PrefixUpdate{
 		Directory: entry.Stat.Inode,
 		Prefix:    parent.GetKey(entry.location.Name, model.KindDirectory),
 		Order:     PrefixOrder{RenameCount: entry.RenameCount, ParentWalkCount: parent.Sync.WalkCount},
-
-		UncheckedPrefixes: parent.Sync.UncheckedPrefixes,
 	}
+	for _, unchecked := range parent.Sync.UncheckedPrefixes {
+		unchecked.Prefix += update.Prefix[len(parent.Prefix):]
+		update.UncheckedPrefixes = append(update.UncheckedPrefixes, unchecked)
+	}
+	return update
 }
 
 // IsAfter reports whether an update with o supersedes one with other.

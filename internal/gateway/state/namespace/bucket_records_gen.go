@@ -743,7 +743,10 @@ func (z *ExportSource) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendInt64(o, z.RenameTime)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RenameTimes)))
+	for za0001 := range z.RenameTimes {
+		o = msgp.AppendInt64(o, z.RenameTimes[za0001])
+	}
 	return
 }
 
@@ -834,10 +837,23 @@ func (z *ExportSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.RenameTime, bts, err = msgp.ReadInt64Bytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "RenameTime")
+			err = msgp.WrapError(err, "RenameTimes")
 			return
+		}
+		if cap(z.RenameTimes) >= int(zb0002) {
+			z.RenameTimes = (z.RenameTimes)[:zb0002]
+		} else {
+			z.RenameTimes = make([]int64, zb0002)
+		}
+		for za0001 := range z.RenameTimes {
+			z.RenameTimes[za0001], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RenameTimes", za0001)
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -867,7 +883,7 @@ func (z *ExportSource) Msgsize() (s int) {
 	} else {
 		s += z.Superseded.Msgsize()
 	}
-	s += msgp.Int64Size
+	s += msgp.ArrayHeaderSize + (len(z.RenameTimes) * (msgp.Int64Size))
 	return
 }
 

@@ -187,6 +187,17 @@ func TestEachDefectViolatesItsPromise(t *testing.T) {
 			b.addStaleSave().Method = history.BackupReplace
 			b.addVersion(racePath, 3)
 		}},
+		{"PUT that was unlinked before a rename is kept", racePath, "", func(b *builder) {
+			save := b.addStaleSave()
+			save.Method, save.Return = history.Replace, b.addOperation(history.File, history.Delete, "").Return
+			b.addVersion(racePath, 3)
+			b.addVersion(copyPath, 2)
+		}},
+		{"PUT loses to a rename without an unlink", racePath, ConflictRule, func(b *builder) {
+			b.addStaleSave().Method = history.Replace
+			b.addVersion(racePath, 3)
+			b.addVersion(copyPath, 2)
+		}},
 		{"own host unlinks unsaved writes", racePath, "", func(b *builder) { b.addSaveAfterUnlink("h0/remover") }},
 		{"another host unlinks unsaved writes", racePath, Durability, func(b *builder) { b.addSaveAfterUnlink("h1/remover") }},
 		{"killed writer leaves a conflict copy", racePath, "", func(b *builder) {

@@ -126,10 +126,17 @@ func canLoseToSave(document *document, upload *history.Operation) bool {
 		if !save.IsBlindSave() || save.GetCompletion() < upload.Call {
 			return false
 		}
-		if save.MakesBackup() && !isVisibleOnMount(document, upload, save.Call) {
+		if (save.MakesBackup() || canFollowUnlink(document, save, upload)) && !isVisibleOnMount(document, upload, save.Call) {
 			return true
 		}
 		read := document.findLastRead(save)
 		return read != nil && (read.Value != upload.Value || !read.IsAcknowledged())
+	})
+}
+
+// canFollowUnlink reports whether a file program can have unlinked upload before the rename of save.
+func canFollowUnlink(document *document, save, upload *history.Operation) bool {
+	return save.Method == history.Replace && slices.ContainsFunc(document.mutations, func(unlink *history.Operation) bool {
+		return unlink.Side == history.File && unlink.Kind == history.Delete && unlink.GetCompletion() > upload.Call && unlink.Call < save.GetCompletion()
 	})
 }
