@@ -34,8 +34,10 @@ func TestLargeFileThatIsRenamedDuringEachUploadIsExported(t *testing.T) {
 	f.waitForTree(tree{"0/": "", "1/": "", path: path + strings.Repeat("\x00", size-len(path))})
 }
 
-func TestRenameDuringExportKeepsTheOldKeyUntilTheNewOneExists(t *testing.T) {
-	f := startMinimalCluster(t)
+// renameDuringExport renames a new file from "old" to "new" while its export is in flight. existing has the other keys of the bucket.
+func (f *fixture) renameDuringExport(existing tree) {
+	t := f.t
+	existing["old"] = "file"
 	holdWrites := func(key string) {
 		f.applyToGateways(control.Rule{Action: control.Hold, Operations: writeOperations, KeyPrefix: f.bucket.Prefix + key})
 	}
@@ -49,9 +51,20 @@ func TestRenameDuringExportKeepsTheOldKeyUntilTheNewOneExists(t *testing.T) {
 	f.hosts[0].writeFile("other", "file")
 	f.waitForObject("other", "file")
 	require.NoError(t, f.hosts[0].Unlink("other"))
-	f.waitUntil(func() error { return f.compareBucket(tree{"old": "file"}) })
+	f.waitUntil(func() error { return f.compareBucket(existing) })
 	f.setStoreFaults(control.Faults{})
 	f.waitForTree(tree{"new": "file"})
+}
+
+func TestRenameDuringExportKeepsTheOldKeyUntilTheNewOneExists(t *testing.T) {
+	startMinimalCluster(t).renameDuringExport(tree{})
+}
+
+func TestRenameDuringExportKeepsTheMetadataOfTheReplacedObject(t *testing.T) {
+	f := startMinimalCluster(t)
+	f.putObjectWithUserMetadata("new", "object", map[string]string{"claim": "4711"})
+	f.renameDuringExport(tree{"new": "object"})
+	require.Equal(t, "4711", f.headObject("new").Metadata["claim"])
 }
 
 func TestHugeSparseFilesDoNotBlockTheSaveOfALargeFile(t *testing.T) {

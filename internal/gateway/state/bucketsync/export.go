@@ -107,14 +107,17 @@ func (keyTablePeer) ApplyExport(txn *statemachine.Txn, export *keytable.Export) 
 	if previous := entry.Sync.Source; previous != nil && previous.Key != object.Key {
 		notices = append(notices, keytable.Notice{Key: previous.Key, Released: previous.Version, Class: export.Class, Owner: entry.GetSourceOwner()})
 	}
-	if key := namespace.LoadParent(txn, entry).GetKey(entry.GetRef().Location.Name, model.KindFile); key != object.Key {
+	key := namespace.LoadParent(txn, entry).GetKey(entry.GetRef().Location.Name, model.KindFile)
+	if key != object.Key {
 		notices = append(notices, keytable.Notice{Key: key, Class: export.Class})
 	}
 	if entry.NeedsMetadata && entry.Sync.HasUnreadPredecessor && entry.Sync.ImportedSource == nil {
 		entry.Sync.ImportedSource = entry.Sync.Source
 	}
 	entry.Sync.Source, entry.Sync.Change, entry.Sync.Revision = object, export.Change, export.Revision
-	entry.Sync.Replaced = nil
+	if export.ForwardCount == 0 || key == object.Key { // Otherwise the export to key must still inherit that name's metadata.
+		entry.Sync.Replaced = nil
+	}
 	entry.ReferToExport(txn, export.Revision, object)
 	namespace.PutEntry(txn, entry)
 	return notices
