@@ -39,3 +39,15 @@ func TestEveryConflictCopyIsAsPrivateAsItsFile(t *testing.T) {
 		})
 	}
 }
+
+func TestChownOfANewFileKeepsTheOwnerOfAnEarlierObject(t *testing.T) {
+	skipUnlessRoot(t)
+	f := useSharedCluster(t)
+	temporary := f.hosts[0].startWrite("temporary", os.O_WRONLY|os.O_CREATE, "edit")
+	f.putObjectWithUserMetadata("doc", "object", map[string]string{"file-permissions": "0100600", "file-owner": "1001", "file-group": "1001"})
+	f.waitForOutput(f.hosts[0], "stat -c '%u:%g %a' doc", "1001:1001 600")
+	require.NoError(t, temporary.Close())
+	f.hosts[0].runScript("rm doc; echo other > doc; chown 1002:500 doc; rm doc; mv temporary doc")
+	f.waitForOutput(f.hosts[1], "cat doc.conflict-*", "object")
+	require.Equal(t, "1001:1001 600", f.hosts[1].runScript("stat -c '%u:%g %a' doc.conflict-*"))
+}

@@ -59,7 +59,9 @@ func (e *Entry) restrictToWinner(txn *statemachine.Txn, directory *Directory, na
 // restrictSuperseded applies the change of the attributes in mask to the object write that can still become a conflict copy of e.
 func (e *Entry) restrictSuperseded(txn *statemachine.Txn, mask protocol.AttributeMask) {
 	if write := e.Superseded; write != nil && write.Kind == model.KindFile && mask&protocol.SetPermissions != 0 {
-		(mask & (protocol.SetUID | protocol.SetGID)).Copy(&write.Attributes, &e.Stat.Attributes)
+		if write.Stamp.Inode == e.Stat.Inode { // An earlier file of the name can belong to another user.
+			(mask & (protocol.SetUID | protocol.SetGID)).Copy(&write.Attributes, &e.Stat.Attributes)
+		}
 		write.Attributes.Mode = restrictCopyMode(txn, write.Attributes.Mode, e)
 	}
 }
