@@ -24,7 +24,7 @@ Unlike `drain`, these copy an object only if a new cluster would expose it, and 
 Records under `.duplexfs/` would rewrite no object, but each would have to follow renames and deletes, and a stale one would give a new key to a former owner.
 
 Cost: one more version and event for such an object, a scan of the metadata every 6 h, and a HEAD per check for each private file that was never exported by a gateway but has its permissions.
-Opening a private directory copies the imported objects that have inherited from it. Such a copy is an ordinary export, so a multipart upload that spans it can become a conflict copy.
+Opening a private directory copies the imported objects that have inherited from it. An upload that spans such a copy [gets its name back](upload-below-permission-copy.md).
 
 Tests: `test/unstored_permissions_test.go`.
 

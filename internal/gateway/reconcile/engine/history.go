@@ -12,6 +12,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/failpoint"
 )
 
@@ -148,9 +149,12 @@ func (e *Engine) auditVersions(ctx context.Context, state keyState, announced []
 		if isShadowed && err == nil {
 			mode := keytable.ImportShadowed
 			if deletion := state.Record.History.FindBurial(above.ID, suspect.ID); deletion != nil && index == 1 && !deletion.IsInferred {
-				if mode, err = e.selectBurialMode(ctx, state.Name, deletion, suspect.ID); err != nil {
-					return err
-				}
+				mode, err = e.selectBurialMode(ctx, state.Name, deletion.IsDeleteOf, suspect.ID)
+			} else if index == 1 && above.ID == state.Record.Base.ID {
+				mode, err = e.selectModeBelowBase(ctx, state, suspect.ID)
+			}
+			if err != nil {
+				return err
 			}
 			err = e.recoverVersion(ctx, state.Key, suspect.ID, mode)
 		}
@@ -161,12 +165,25 @@ func (e *Engine) auditVersions(ctx context.Context, state keyState, announced []
 	return err
 }
 
-// selectBurialMode gives suspect its name back only if it is newer than the version of deletion. If a client
+// selectModeBelowBase gives suspect its name back if the base of state, which shadows it, is a permission copy.
+func (e *Engine) selectModeBelowBase(ctx context.Context, state keyState, suspect model.VersionID) (keytable.ImportMode, error) {
+	if state.Record.Save != nil || strings.HasSuffix(state.Name, "/") { // A directory move keeps the author, but has a Save.
+		return keytable.ImportShadowed, nil
+	}
+	base, err := e.headListedObject(ctx, state.Name, state.Record.Base.ID)
+	export := DescribeExport(base)
+	if err != nil || export.Host != namespace.PermissionHost || export.UID != "" {
+		return keytable.ImportShadowed, err
+	}
+	return e.selectBurialMode(ctx, state.Name, func(version model.VersionID) bool { return version == export.Replaced }, suspect)
+}
+
+// selectBurialMode gives suspect its name back only if it is newer than the version that isReplaced selects. If a client
 // has permanently deleted that version, suspect can be any older one.
-func (e *Engine) selectBurialMode(ctx context.Context, key string, deletion *keytable.Deletion, suspect model.VersionID) (keytable.ImportMode, error) {
+func (e *Engine) selectBurialMode(ctx context.Context, key string, isReplaced func(model.VersionID) bool, suspect model.VersionID) (keytable.ImportMode, error) {
 	mode, isBelowSuspect := keytable.ImportShadowed, false
 	err := e.Store.ScanHistory(ctx, key, func(version *bucket.Version) bool {
-		if isBelowSuspect && deletion.IsDeleteOf(version.Version) {
+		if isBelowSuspect && isReplaced(version.Version) {
 			mode = keytable.ImportRestored
 		}
 		isBelowSuspect = isBelowSuspect || version.Version == suspect

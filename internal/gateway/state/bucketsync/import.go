@@ -66,10 +66,15 @@ func hasPreviousVersion(entry *namespace.Entry, request *keytable.Import) bool {
 	return entry.Sync.RefersTo(request.Key, request.Previous) && entry.Sync.Revision == entry.Stat.Revision
 }
 
+// hasPermissionCopy reports whether entry has an object client's version of key, to which the gateway only adds permissions.
+func hasPermissionCopy(txn *statemachine.Txn, entry *namespace.Entry, key string) bool {
+	return txn.ClusterVersion >= 3 && entry.Stat.ExtraLinkCount == 0 && entry.Sync.IsPermissionCopy(key, &entry.Stat)
+}
+
 // preserveUnexportedContent makes a conflict copy of entry unless its content is the version that
 // the object client meant to replace.
 func preserveUnexportedContent(txn *statemachine.Txn, directory *namespace.Directory, entry *namespace.Entry, request *keytable.Import) {
-	if !request.IsRacing && hasPreviousVersion(entry, request) {
+	if !request.IsRacing && (hasPreviousVersion(entry, request) || hasPermissionCopy(txn, entry, request.Key)) {
 		return
 	}
 	cause := namespace.CauseObjectWrite
@@ -153,6 +158,11 @@ func mayReplaceUnreadObject(directory *namespace.Directory, replaced *namespace.
 func recoverVersion(txn *statemachine.Txn, directory *namespace.Directory, location model.Location, entry *namespace.Entry, request *keytable.Import) {
 	if request.Mode == keytable.ImportRestored && !entry.IsVisible() {
 		namespace.CommitChange(txn, directory, replaceContent(txn, directory, location, entry, request), namespace.BucketAuthor)
+		return
+	}
+	if request.Mode == keytable.ImportRestored && !request.IsUnreadable && hasPermissionCopy(txn, entry, request.Key) && hasPreviousVersion(entry, request) {
+		namespace.ReleaseSource(txn, entry)
+		namespace.CommitChange(txn, directory, replaceContent(txn, directory, location, entry, request), namespace.PermissionAuthor)
 		return
 	}
 	attributes, _ := resolveImportedAttributes(txn, directory, location, entry, request)

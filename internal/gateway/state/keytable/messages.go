@@ -87,7 +87,7 @@ const (
 	// ImportShadowed is a version that a gateway write replaced unknowingly. It becomes a conflict copy.
 	ImportShadowed
 	// ImportRestored is a version that a gateway delete removed unknowingly. It gets its name back
-	// if that is free.
+	// if that is free. So does a version below a permission copy, if the file is unchanged.
 	ImportRestored
 	// ImportTrusted comes from the event of a new key, without a HEAD. Its kind and attributes are defaults.
 	ImportTrusted

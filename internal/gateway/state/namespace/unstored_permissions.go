@@ -9,11 +9,22 @@ import (
 // ExportPermissions has the effect of a chmod to the current mode, if the File of its request still has the Revision.
 var ExportPermissions = statemachine.NewCommand[Metadata, wire.Empty](377, "namespace.export_permissions")
 
+// PermissionAuthor is the author of a permission copy: an export that only adds permissions to the version of an object client.
+var PermissionAuthor = Author{host: PermissionHost}
+
+// PermissionHost is the host of PermissionAuthor. A mount with that name differs in that its changes have a user.
+const PermissionHost = "gateway"
+
+// IsPermissionCopy reports whether the pending or last export to key of the file with stat is a permission copy.
+func (s *EntrySync) IsPermissionCopy(key string, stat *model.Stat) bool {
+	return s.getAuthor() == PermissionAuthor && s.Source != nil && s.Source.Key == key && stat.Revision == stat.ImportRevision
+}
+
 func exportPermissions(txn *statemachine.Txn, request *Metadata) (*wire.Empty, error) {
 	entry := LoadReferencedEntry(txn, request.File)
 	if entry != nil && entry.State == EntryLive && !entry.NeedsMetadata && entry.Stat.Revision == request.Revision {
 		entry.Stat.PermissionSource = model.PermissionsOwn
-		CommitChange(txn, LoadParent(txn, entry), entry, Author{host: "gateway"})
+		CommitChange(txn, LoadParent(txn, entry), entry, PermissionAuthor)
 		if entry.IsDirectory() {
 			txn.Emit(DirectoryChanged{Inode: entry.Stat.Inode})
 		}
