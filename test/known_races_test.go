@@ -23,6 +23,7 @@ func TestKnownBugPutSlowerThanItsRaceWindowDropsTheSave(t *testing.T) {
 
 func TestKnownBugTemporaryFileLosesToEarlierPutWithLateEvent(t *testing.T) {
 	f := startMinimalCluster(t)
+	f.waitForMeasuredFeed() // until then a create lists its key
 	f.importObject("doc", "base")
 	f.setStoreFaults(control.Faults{
 		Rules: []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix}}, // the scan

@@ -17,6 +17,11 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
+const (
+	maxSurvivorAttemptCount = 3
+	survivorRetryDelay      = 500 * time.Millisecond
+)
+
 var (
 	listSurvivorsMethod = rpc.NewMethod[wire.Empty, survivorList](700, "shard.list_survivors")
 	forceQuorumMethod   = rpc.NewMethod[Survivor, wire.Empty](701, "shard.force_quorum")
@@ -65,6 +70,12 @@ const survivorTimeout = 5 * time.Second
 func (c Client) PlanQuorums(ctx context.Context, lost []membership.NodeID) (*QuorumPlan, error) {
 	known := c.Topology()
 	replies := membership.CallNodes(ctx, c.Router, known.ListNodes(), survivorTimeout, listSurvivorsMethod, &wire.Empty{})
+	for index := range replies { // One slow handshake must not suggest that a gateway is lost.
+		for attempt := 1; attempt < maxSurvivorAttemptCount && replies[index].Err != nil && !slices.Contains(lost, replies[index].Node); attempt++ {
+			time.Sleep(survivorRetryDelay)
+			replies[index] = membership.CallNodes(ctx, c.Router, []membership.NodeID{replies[index].Node}, survivorTimeout, listSurvivorsMethod, &wire.Empty{})[0]
+		}
+	}
 	for _, reply := range replies {
 		if reply.Err == nil {
 			c.OfferTopology(reply.Response.Topology)

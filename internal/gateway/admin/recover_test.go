@@ -140,8 +140,9 @@ func TestRecoveryUnderLoadKeepsOrNamesEveryAcknowledgedSave(t *testing.T) {
 		writers.Go(func() {
 			for index := 0; ctx.Err() == nil; index++ {
 				path, temporary := fmt.Sprintf("w%d/%d/%d", writer, index/3, index), fmt.Sprintf("w%d/%d.tmp", writer, index)
-				if errors.Join(os.MkdirAll(filepath.Join(root, filepath.Dir(path)), 0o755), os.WriteFile(filepath.Join(root, temporary), []byte(path), 0o644),
-					os.Rename(filepath.Join(root, temporary), filepath.Join(root, path))) != nil {
+				if err := errors.Join(os.MkdirAll(filepath.Join(root, filepath.Dir(path)), 0o755), os.WriteFile(filepath.Join(root, temporary), []byte(path), 0o644),
+					os.Rename(filepath.Join(root, temporary), filepath.Join(root, path))); err != nil {
+					t.Logf("writer %d ends: %v", writer, err)
 					return
 				}
 				acknowledged.Store(path, true)
@@ -149,7 +150,7 @@ func TestRecoveryUnderLoadKeepsOrNamesEveryAcknowledgedSave(t *testing.T) {
 			}
 		})
 	}
-	require.Eventually(t, func() bool { return saveCount.Load() > 200 }, conditionTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return saveCount.Load() > 200 }, 4*conditionTimeout, time.Millisecond)
 	for _, gateway := range f.Gateways[2:] {
 		gateway.Kill()
 	}

@@ -103,6 +103,7 @@ func (r *run) executeInDirectory(ctx context.Context) (err error) {
 	if r.cluster, err = devcluster.Start(ctx, config); err != nil {
 		return fmt.Errorf("start cluster: %w", err)
 	}
+	r.cluster.WaitForBucketProbes(ctx)
 	err = errors.Join(r.checkCluster(ctx, &r.cluster.Info), r.cluster.Stop())
 	for _, process := range r.cluster.ListProcesses() {
 		r.report.checkLogForPanic(process.LogPath)
