@@ -1,6 +1,6 @@
 # `recover` destroyed objects that the bucket had
 
-- **Cases:** operator/01, 02, 06, 16 and 18, and tools/09. **Found by** the independent tests of the operator's tools.
+- **Cases:** operator/01, operator/02, operator/06, operator/16, operator/18 and tools/09. **Found by** the independent tests of the operator's tools.
 - **Symptoms:** documents that were being replaced or moved had no current object afterwards, and the report named none. Names returned to older content
   without a race. A private directory got the mode of the public one that it had replaced. One archived object failed every run, with all shards suspended.
 - **Cause:** each shard decided alone, although a key's record, its file's entry and that file's ancestors can be on shards that survive from different times.

@@ -97,6 +97,7 @@ func TestLateMarkerCorrectsTheLastKeyOfALargeDirectory(t *testing.T) {
 	f.runTool("sync", f.directory)
 	f.waitForQueuedEvents(0)
 	rules := []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix}}
+	f.waitForMeasuredFeed()
 	f.setStoreFaults(control.Faults{Rules: rules, Feed: control.FeedFaults{LossRate: 1}})
 	f.putObjectWithUserMetadata("large/", "", privateMarkerMetadata)
 	f.setStoreFaults(control.Faults{Rules: rules})

@@ -112,6 +112,7 @@ func TestStepOfStoreClockDoesNotHideRacingPut(t *testing.T) {
 	const raceWindow = 8 * time.Second
 	f, clockDirectory := startClusterWithSettableClocks(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: []string{fmt.Sprint("--race-window=", raceWindow)}})
 	rules := []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix}}
+	f.waitForMeasuredFeed()
 	f.putSlowly("doc", "object", func() {
 		f.hosts[0].writeFile("doc", "file")
 		f.waitForObject("doc", "file")
