@@ -36,6 +36,7 @@ func TestRenameOfLargeDirectoryDoesNotRestoreDeletedObject(t *testing.T) {
 		expected[fmt.Sprint("moved/other", index)] = ""
 	}
 	f.runTool("sync", f.directory)
+	f.waitForMeasuredFeed() // Until then, lookups send the listings that the store holds.
 	f.setStoreFaults(control.Faults{
 		Rules: []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix}, // the scan
 			{Action: control.Throttle, Operations: []string{"HeadObject", "CopyObject"}, KeyPrefix: f.bucket.Prefix + "case/sub/"}},

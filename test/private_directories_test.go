@@ -96,6 +96,7 @@ func TestLateMarkerCorrectsTheLastKeyOfALargeDirectory(t *testing.T) {
 	require.NoError(t, uploads.Wait())
 	f.runTool("sync", f.directory)
 	f.waitForQueuedEvents(0)
+	f.waitForMeasuredFeed() // Until then, lookups send the listings that the store holds.
 	rules := []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix}}
 	f.waitForMeasuredFeed()
 	f.setStoreFaults(control.Faults{Rules: rules, Feed: control.FeedFaults{LossRate: 1}})

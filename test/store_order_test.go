@@ -27,6 +27,7 @@ func TestKeysAreNoMoreOpenThanAMarkerWhoseEventIsLate(t *testing.T) {
 	f.runTool("sync", f.directory)
 	f.waitForQueuedEvents(0)
 	private := map[string]string{"file-owner": "0", "file-group": "0", "file-permissions": "0040711"}
+	f.waitForMeasuredFeed() // Until then, lookups send the listings that the store holds.
 	// The scan must not find the markers either.
 	rules := []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix}}
 	f.waitForMeasuredFeed()
