@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
 func TestLogRotationKeepsLinesOfItsOwnHost(t *testing.T) {
@@ -47,13 +49,29 @@ func TestProgramThatRenamesReadsAndRemovesItsOwnLogLeavesNoCopy(t *testing.T) {
 	require.NoError(t, f.compareMounts(tree{}))
 }
 
-func TestLogRotationThatTakesOverOneMinuteKeepsLines(t *testing.T) {
-	f := useSharedCluster(t)
+func TestLogRotationWhoseHostIsPausedForOneMinuteKeepsLines(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
 	f.hosts[0].runScript("echo 0 > log")
 	log := f.hosts[1].openFile("log", appendFlags)
 	f.hosts[0].runScript("mv log rotated; cat rotated > archive")
 	require.NoError(t, errors.Join(log.WriteAll([]byte("1\n")), log.Close()))
+	f.cluster.Hosts[0].Pause()
 	time.Sleep(time.Minute)
+	f.cluster.Hosts[0].Resume()
 	f.hosts[0].runScript("rm rotated")
 	require.Equal(t, "0 1", f.hosts[1].runScript("cat * | sort | xargs"))
+}
+
+func TestRemovalOneMinuteAfterRenameAndReadLeavesNoCopy(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
+	f.hosts[0].runScript("for name in {0..29}; do echo a > $name; sed -i s/a/b/ $name; cat $name; done")
+	time.Sleep(time.Minute)
+	f.hosts[1].runScript("echo c | tee -a *")
+	for index := 0; ; index++ { // Each slow call on a loaded machine extends the minute.
+		if f.hosts[0].runScript(fmt.Sprintf("rm %d; find -name '%[1]d.conflict*'", index)) == "" {
+			return
+		}
+		require.Less(t, index, 29, "every removal has left a conflict copy")
+		time.Sleep(5 * time.Second)
+	}
 }

@@ -191,6 +191,7 @@ func (c *Client) keepLease() {
 	timer := time.NewTimer(interval)
 	defer timer.Stop()
 	for {
+		c.rotations.clock.setLeaseDeadline(time.Duration(c.lease.Load().trustedUntil.Load()))
 		select {
 		case <-timer.C:
 		case <-c.renewalRequest:

@@ -10,8 +10,12 @@ import (
 	"duplexfs.dev/duplexfs/internal/mount/process"
 )
 
-// rotationCount is how many of the latest renames are remembered.
-const rotationCount = 4096
+const (
+	// rotationWindow is the most time on activeClock between the last read of a rotated log and its removal.
+	rotationWindow = time.Minute
+	// rotationCount is how many of the latest renames are remembered.
+	rotationCount = 4096
+)
 
 // rotations supplies RemoveRequest.Rotated: how far this host has read the files that it renamed.
 type rotations struct {
@@ -19,13 +23,21 @@ type rotations struct {
 	byLocation map[model.Location]*rotation
 	ring       [rotationCount]*rotation
 	nextIndex  int
+	clock      activeClock
 }
 
 type rotation struct {
 	file     model.FileRef
-	lastRead atomic.Pointer[protocol.ReadPosition]
+	lastRead atomic.Pointer[timedPosition]
+	clock    *activeClock
 	// startTime precedes the rename, on clock.Now.
 	startTime time.Duration
+}
+
+type timedPosition struct {
+	protocol.ReadPosition
+	// time is on rotation.clock.
+	time time.Duration
 }
 
 // markRotatedAppenders follows a rename or a read by thread. It skips the handles that were opened before minOpenTime.
@@ -52,7 +64,7 @@ func (r *rotations) recordRename(file model.FileRef, startTime time.Duration) {
 	if oldest := r.ring[r.nextIndex]; oldest != nil && r.byLocation[oldest.file.Location] == oldest {
 		delete(r.byLocation, oldest.file.Location)
 	}
-	renamed := &rotation{file: file, startTime: startTime}
+	renamed := &rotation{file: file, startTime: startTime, clock: &r.clock}
 	r.byLocation[file.Location], r.ring[r.nextIndex] = renamed, renamed
 	r.nextIndex = (r.nextIndex + 1) % rotationCount
 }
@@ -67,7 +79,7 @@ func (r *rotations) findRotation(location model.Location) *rotation {
 // recordRead assumes that the reader continues to the end of the revision that stat describes. r may be nil.
 func (r *rotation) recordRead(stat *model.Stat) {
 	if r != nil && r.file.Inode == stat.Inode {
-		r.lastRead.Store(&protocol.ReadPosition{Inode: stat.Inode, Revision: stat.Revision, Size: stat.Size})
+		r.lastRead.Store(&timedPosition{protocol.ReadPosition{Inode: stat.Inode, Revision: stat.Revision, Size: stat.Size}, r.clock.getTime()})
 	}
 }
 
@@ -81,10 +93,10 @@ func (r *rotation) recordSave(request *protocol.SaveRequest, saved *model.Stat) 
 	}
 }
 
-// describeRotation completes request if this host has renamed the file, and then read it.
+// describeRotation completes request if this host has renamed the file, and read it within rotationWindow.
 func (c *Client) describeRotation(request *protocol.RemoveRequest) {
 	r := c.rotations.findRotation(request.Location)
-	if r == nil || r.lastRead.Load() == nil {
+	if r == nil || r.lastRead.Load() == nil || r.clock.getTime()-r.lastRead.Load().time >= rotationWindow {
 		return
 	}
 	if file := c.findFile(r.file.Inode); file != nil { // A timer must not save the program's own lines beyond the position.
@@ -92,5 +104,5 @@ func (c *Client) describeRotation(request *protocol.RemoveRequest) {
 			_ = appender.Save() // its own fsync or close reports the error
 		}
 	}
-	request.Rotated = r.lastRead.Load()
+	request.Rotated = &r.lastRead.Load().ReadPosition
 }
