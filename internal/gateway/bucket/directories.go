@@ -39,11 +39,15 @@ func (c *Client) findFirstObject(ctx context.Context, prefix string) (*Version, 
 
 // hasObjects reports whether a current object has prefix.
 func (c *Client) hasObjects(ctx context.Context, prefix string) (bool, error) {
-	first, err := c.findFirstObject(ctx, prefix)
-	if err != nil || c.hasOrderedListings() || first != nil && c.isMarkerKey(first.Key) {
+	if c.hasOrderedListings() {
+		first, err := c.findFirstObject(ctx, prefix)
 		return first != nil, err
 	}
-	isFound := false
+	// The scan comes last, because for each ListObjectVersions SeaweedFS reads all siblings of prefix.
+	isFound, err := c.isFirstObjectCurrent(ctx, prefix)
+	if err != nil || isFound {
+		return isFound, err
+	}
 	err = c.scanItems(ctx, VersionsRequest{Prefix: prefix}, func(item *listedItem) error {
 		if isFound = item.isCurrent(); isFound {
 			return errScanDone
@@ -51,6 +55,19 @@ func (c *Client) hasObjects(ctx context.Context, prefix string) (bool, error) {
 		return nil
 	})
 	return isFound, ignoreScanDone(err)
+}
+
+// isFirstObjectCurrent reports whether ListObjectsV2 of prefix starts with a marker, or with a key whose HEAD succeeds.
+// SeaweedFS also lists deleted objects from before versioning. It can omit current keys, so false does not mean that prefix is empty.
+func (c *Client) isFirstObjectCurrent(ctx context.Context, prefix string) (bool, error) {
+	page, err := c.listObjects(ctx, ListRequest{Prefix: prefix, Limit: firstScanLength})
+	if err != nil || len(page.Versions) == 0 {
+		return false, err
+	}
+	if key := page.Versions[0].Key; !c.isMarkerKey(key) {
+		_, err = c.sendHead(ctx, key, "")
+	}
+	return err == nil, nil
 }
 
 // rejectDirectory returns status.NotFound if object is one of the store's own directories. It gives a

@@ -150,12 +150,10 @@ func (p *prober) findCapabilities(ctx context.Context) (found Capabilities, err 
 			return found, err
 		}
 	}
-	// Exports work without these capabilities, so a test that keeps failing must not stop the gateway.
 	for result, test := range map[*bool]func(context.Context) (bool, error){
 		&found.CopiesEncryptedParts: p.copiesEncryptedParts, &found.CopiesGzipBodies: p.copiesGzipBodies,
 	} {
-		*result, err = retryTest(ctx, func() (bool, error) { return test(ctx) })
-		if failure, isFailure := errors.AsType[*Error](err); IsTransient(err) && (!isFailure || failure.HTTPStatus != http.StatusInternalServerError) {
+		if *result, err = p.runCopyTest(ctx, test); err != nil {
 			return found, err
 		}
 	}
