@@ -78,6 +78,9 @@ func (h *Handle) Flush(caller Caller) error {
 		}
 	}
 	err := h.saveAtClose(ctx, caller.Thread, closer)
+	if closer.process == h.opener {
+		h.followDeferredMerge(ctx)
+	}
 	if isOutcomeUnknown(err) {
 		c.pendingCloses.Store(h, c.guards.sequence.Load())
 	}

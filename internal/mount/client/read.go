@@ -104,6 +104,10 @@ func (h *Handle) PostponeRefresh() {
 func (h *Handle) readContent(buffer []byte, offset uint64) (int, error) {
 	c, file := h.client, h.file
 	file.mutex.Lock()
+	if h.state.HasLostSnapshot() {
+		file.mutex.Unlock()
+		return 0, errSnapshotLost
+	}
 	extents, size := h.state.Content()
 	end := min(offset+uint64(len(buffer)), size)
 	if offset >= end {

@@ -36,6 +36,7 @@ func (h *Handle) Save() error { return h.Sync(h.opener) }
 func (h *Handle) Sync(thread process.Thread) (err error) {
 	err = h.awaitClosedHandles(h.client.getContext())
 	h.recordSaver(thread)
+	defer h.followDeferredMerge(h.client.getContext())
 	for _, writer := range h.listVisibleWriters() {
 		err = cmp.Or(err, writer.saveChanges(h.client.getContext()))
 	}
@@ -321,5 +322,9 @@ func (h *Handle) finishSave(request *protocol.SaveRequest, reply *protocol.FileR
 	h.dropUnsavedState()
 	extents := h.state.Base().Extents
 	h.client.buffers.recordSavedBytes(h, extents.CountInlineBytes())
-	return extents.CountInlineBytes() > maxBaseInlineBytes || len(extents)/maxBaseExtentCount > previousExtentCount/maxBaseExtentCount
+	needsExtents = extents.CountInlineBytes() > maxBaseInlineBytes || len(extents)/maxBaseExtentCount > previousExtentCount/maxBaseExtentCount
+	if request.Append { // No gateway can shorten the description of content that is no revision.
+		h.state.DeferMerge(&reply.Snapshot.Stat, !needsExtents)
+	}
+	return needsExtents
 }

@@ -38,6 +38,7 @@ func (h *Handle) saveGuardedHandles(ctx context.Context, holder *lockHolder, wea
 		if isOutcomeUnknown(saveErr) {
 			return saveErr
 		}
+		other.followDeferredMerge(ctx)
 		if index < len(guarded) { // A closed handle can belong to an unrelated process.
 			err = cmp.Or(err, saveErr)
 		}
@@ -68,6 +69,7 @@ func (h *Handle) unlockRange(ctx context.Context, lock model.Lock) error {
 	file.mutex.Unlock()
 	defer h.client.holdBases(ctx, file)
 	defer file.endLockRequest(holder)
+	defer h.followDeferredMerge(ctx)
 	guardedErr := h.saveGuardedHandles(ctx, holder, weakened)
 	if isOutcomeUnknown(guardedErr) {
 		return guardedErr

@@ -9,7 +9,7 @@ import (
 
 // IsAt reports whether an Advance to revision would have no effect.
 func (h *Handle) IsAt(revision model.Revision) bool {
-	return h.isAttached() && h.base.Stat.Revision >= revision && !h.hasFrozenPreview() && h.emptyDraft == nil
+	return h.isAttached() && h.base.Stat.Revision >= revision && !h.hasFrozenPreview() && h.emptyDraft == nil && !h.hasLostSnapshot
 }
 
 // CanExtendTo reports whether newer has every byte that h has shown.
@@ -64,7 +64,8 @@ type AdvanceOptions struct {
 // was merged. It stays behind if its next save could then replace bytes that its user has not seen.
 func (h *Handle) Advance(newer *model.Snapshot, options AdvanceOptions) {
 	h.keepUnreadDraft()
-	if h.emptyDraft = nil; h.lineage == Merged {
+	h.hasLostSnapshot = h.hasLostSnapshot && h.lineage == Merged
+	if h.emptyDraft = nil; h.lineage == Merged || h.lineage == Deferred {
 		h.lineage = Diverged
 	}
 	switch base := &h.base.Stat; {
@@ -110,7 +111,7 @@ func (h *Handle) DropOvertakenTruncation() {
 
 // FollowMerge moves a writable handle without changes to newer, into which a save of its process was merged.
 func (h *Handle) FollowMerge(newer *model.Snapshot) {
-	if h.isWritable && h.hasBaseContent() && h.isAttached() && newer.Stat.Inode == h.file.Ref.Inode {
+	if h.isWritable && h.hasBaseContent() && (h.isAttached() || h.lineage == Deferred) && newer.Stat.Inode == h.file.Ref.Inode {
 		emptyDraft := h.findEmptyDraft()
 		h.Advance(newer, AdvanceOptions{})
 		if h.phase == Clean {

@@ -16,6 +16,8 @@ const (
 	Diverged
 	// Unlinked means that the Target is a conflict copy without a name.
 	Unlinked
+	// Deferred is Merged after DeferMerge. Further appends merge too.
+	Deferred
 )
 
 // condition says whether a handle's changes may be published.
@@ -51,6 +53,8 @@ type Handle struct {
 	unreadDraft *draft
 	// mayReplaceUnread means that an Advance has followed the latest ExtendTo.
 	mayReplaceUnread bool
+	// hasRead follows RecordContentRead. For hasLostSnapshot, see DeferMerge.
+	hasRead, hasLostSnapshot bool
 	// wasEmptied follows MarkEmptied or a truncation to 0.
 	wasEmptied bool
 	// isRotated means that an unrelated process has renamed the file under this appender.

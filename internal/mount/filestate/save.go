@@ -117,6 +117,8 @@ func (h *Handle) followSave(saver *Handle, request *protocol.SaveRequest, saved 
 		h.replaceEmptyDraft(saved, &h.advanceCounts.Extensions)
 	case h.IsPreviewing(saver):
 		h.EndPreview()
+	case h.HasDeferredMerge() && h.hasBaseContent() && isRelative:
+		h.FollowMerge(saved)
 	case saved.Stat.CreationRevision != h.creationRevision, !isRelative, !h.isWritable, h.HasWrites(), !h.isAttached(), saved.Stat.Revision <= h.base.Stat.Revision,
 		saved.Stat.ImportRevision > h.base.Stat.Revision && !h.hasBaseContent():
 		h.onChange()

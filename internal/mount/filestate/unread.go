@@ -23,7 +23,7 @@ func (h *Handle) keepUnreadDraft() {
 
 // RecordContentRead records that h's user has read bytes of it.
 func (h *Handle) RecordContentRead() {
-	if h.unreadDraft != nil && !h.isOverwritingExtents() {
+	if h.hasRead = true; h.unreadDraft != nil && !h.isOverwritingExtents() {
 		h.unreadDraft = nil
 	}
 }

@@ -1,0 +1,60 @@
+package test
+
+import "testing"
+
+// readingAppender has read half of doc when another host rewrites it. The append timer then saves its first append.
+const readingAppender = `
+def append_and_wait(content):
+    expected = read_file(remote + "doc") + content
+    os.write(descriptor, content)
+    while read_file(remote + "doc") != expected:
+        time.sleep(0.02)
+
+write_file(local + "doc", b"AAAA")
+descriptor = os.open(local + "doc", os.O_RDWR | os.O_APPEND)
+head = os.pread(descriptor, 2, 0)
+write_file(remote + "doc", b"BBB")
+append_and_wait(b"U")
+require_equal(head + os.pread(descriptor, 10, 2), b"AAAAU")
+`
+
+func TestTimerSaveKeepsTheSnapshotOfAnAppenderThatReads(t *testing.T) {
+	t.Parallel()
+	for name, variant := range map[string]struct{ advance, expected string }{
+		"fsync":          {"os.fsync(descriptor)", "BBBUVW"},
+		"close":          {"os.close(os.dup(descriptor))", "BBBUVW"},
+		"lock":           {"fcntl.flock(descriptor, fcntl.LOCK_SH)", "BBBUVW"},
+		"another handle": {`os.write(os.open(local + "doc", os.O_WRONLY | os.O_SYNC), b"C")`, "CBBUVW"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.runPython(readingAppender + `
+append_and_wait(b"V")
+os.write(descriptor, b"W")
+require_equal(os.pread(descriptor, 10, 0), b"AAAAUVW")
+require_equal(read_file(local + "doc"), b"BBBUVW")
+require_equal(os.fstat(descriptor).st_size, 7)
+` + variant.advance + `
+require_equal(os.pread(descriptor, 10, 0), b"` + variant.expected + `")
+require_equal(os.fstat(descriptor).st_size, 6)`)
+			f.waitForTree(tree{"doc": variant.expected})
+		})
+	}
+}
+
+func TestAppenderThatExceedsItsSnapshotLimitCannotReadBeforeItsSave(t *testing.T) {
+	useSharedCluster(t).runPython(readingAppender + `
+import errno
+appended, error_number = b"U", 0
+while not error_number and len(appended) < 1100 * 2000: # Each read saves one extent, and the limit is 1,024.
+    os.write(descriptor, b"V" * 2000)
+    appended += b"V" * 2000
+    try:
+        require_equal(os.pread(descriptor, 10, len(appended) + 3), b"V")
+        require_equal(os.pread(descriptor, 2, 2), b"AA")
+    except OSError as error:
+        error_number = error.errno
+require_equal(error_number, errno.EIO)
+os.fsync(descriptor)
+require_equal(os.pread(descriptor, 1 << 22, 0), b"BBB" + appended)`)
+}
