@@ -14,6 +14,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
@@ -43,15 +44,20 @@ func New(node *shard.Node) *Resolver {
 // never asks the bucket.
 func (r *Resolver) Resolve(ctx context.Context, prefix string) (directory model.InodeID, depth int, err error) {
 	names := keymap.EncodePrefix(prefix)
+	var parent, removed model.InodeID
 	for directory = model.RootDirectory; depth < len(names); {
 		stat, err := r.LookupName(ctx, model.Location{Directory: directory, Name: names[depth]})
 		switch {
+		case status.Is(err, status.Stale) && depth > 0 && directory != removed: // A prune recalls no lease.
+			r.cache.ApplyRecall(&dirlease.Recall{Shard: parent.Home(), Directory: directory})
+			removed, directory, depth = directory, model.RootDirectory, 0
+			continue
 		case err != nil:
 			return 0, 0, err
 		case stat.Kind != model.KindDirectory:
 			return directory, depth, nil
 		}
-		directory, depth = stat.Inode, depth+1
+		parent, directory, depth = directory, stat.Inode, depth+1
 	}
 	return directory, depth, nil
 }

@@ -148,7 +148,7 @@ func (e *Engine) GetCurrentDirectory(ctx context.Context, id model.InodeID) (*na
 		if err != nil {
 			return nil, err
 		}
-		if resolved, err := e.findDirectory(ctx, directory.Prefix); err != nil || resolved == id {
+		if resolved, err := e.findDirectory(ctx, directory.Prefix); IgnoreStale(err) != nil || resolved == id {
 			return directory, err
 		}
 		if directory, err = e.refreshPrefix(ctx, id); !status.Is(err, status.Stale) {
