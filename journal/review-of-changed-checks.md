@@ -58,6 +58,7 @@ CI runs 5,000 seeds of each engine simulation. With 45,000, the unchanged oracle
 - By their traces, 3 lose nothing: 41985 with late writes and 41717 with locks (a PUT over a late delete marker), and 28556 with clock steps (equal bytes survive).
 
 CI runs 300 differential seeds. Seed 3971 of the invariants shows [append-reader](append-reader.md). Among 2,000 seeds of the model, 993 (an empty conflict copy)
-and 1187 (an old size after an unlock by `close`) fail in every run. Whether the model or the mount is wrong there was not traced.
+and 1187 (an old size after an unlock by `close`) failed in every run. 1187 was [a bug of the mount](fstat-after-lock-close.md).
+In 993 the model is wrong: it saves a last close before that close ends a POSIX lock, and the kernel has the opposite order. So a guarded truncation loses its race.
 Seed 4748 of the invariants shows [repeated-truncation](repeated-truncation.md). Seed 3996 once gave a mixed or short read beside another handle's
 truncation and append, and passed 3 further runs.
