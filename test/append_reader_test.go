@@ -58,3 +58,27 @@ require_equal(error_number, errno.EIO)
 os.fsync(descriptor)
 require_equal(os.pread(descriptor, 1 << 22, 0), b"BBB" + appended)`)
 }
+
+func TestTimerSaveOfARewriteDoesNotAdvanceAReaderOfItsProcess(t *testing.T) {
+	t.Parallel()
+	for _, call := range []string{"fsync", "close"} {
+		t.Run(call, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.runPython(`
+write_file(remote + "doc", b"AAAA")
+reader, appender = os.open(local + "doc", os.O_RDWR), os.open(local + "doc", os.O_WRONLY | os.O_APPEND)
+head = os.pread(reader, 2, 0)
+os.ftruncate(appender, 0)
+for content, expected in ((b"BB", b"BB"), (b"C", b"BBC")):
+    os.write(appender, content)
+    while read_file(remote + "doc") != expected:
+        time.sleep(0.02)
+require_equal(head + os.pread(reader, 10, 2), b"AAAA")
+os.` + call + `(appender)
+require_equal(os.pread(reader, 10, 0), b"BBC")
+os.pwrite(reader, b"D", 0)
+os.close(reader)`)
+			f.waitForTree(tree{"doc": "DBC"})
+		})
+	}
+}

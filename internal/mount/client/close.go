@@ -212,7 +212,9 @@ func (h *Handle) Release(description Description) (isLast bool) {
 		}
 	}
 	h.referenceCount--
-	isLast = h.referenceCount == 0
+	if isLast = h.referenceCount == 0; isLast {
+		h.advancePostponedRelatives()
+	}
 	ref, isSaving := file.Ref, h.isClosing()
 	if isSaving {
 		c.pendingCloses.LoadOrStore(h, c.guards.sequence.Load())

@@ -133,6 +133,9 @@ type Handle struct {
 	overdueWriteBacks overdueWriteBacks
 	// hasHiddenWrites means that another process has opened the file for reading, and could not see the unsaved writes.
 	hasHiddenWrites bool
+	// isTimerSaving means that the append timer is saving. See postponeRelative.
+	isTimerSaving         bool
+	hasPostponedRelatives bool
 	// hasMappedStores means that the unsaved changes include stores to a shared mapping.
 	hasMappedStores bool
 	// rewriteDeadline, on clock.Now, postpones the save of O_APPEND writes that follow a truncation under a lock. Otherwise it is 0.

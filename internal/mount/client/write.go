@@ -206,6 +206,7 @@ func (h *Handle) saveAppends() {
 	defer h.operation.Unlock()
 	h.file.mutex.Lock()
 	isPostponed := clock.Now() < h.rewriteDeadline
+	h.isTimerSaving = true
 	h.file.mutex.Unlock()
 	var err error
 	if !isPostponed {
@@ -213,6 +214,7 @@ func (h *Handle) saveAppends() {
 	}
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
+	h.isTimerSaving = false
 	if (isPostponed || isOutcomeUnknown(err) || errors.Is(err, errLockLost) && h.state.NeedsSave()) && h.appendTimer != nil && h.client.ctx.Err() == nil {
 		h.appendTimer.Reset(appendSaveDelay)
 	}

@@ -15,6 +15,11 @@ func (h *Handle) DeferMerge(merged *model.Stat, canKeepBase bool) {
 	}
 }
 
+// CouldMixWith reports whether h has no changes and has been read, and newer lacks some of its bytes.
+func (h *Handle) CouldMixWith(newer *model.Stat) bool {
+	return h.hasRead && h.hasBaseContent() && h.size > 0 && newer.AppendBase > h.base.Stat.Revision
+}
+
 // HasDeferredMerge reports whether h needs an Advance when its program saves the file.
 func (h *Handle) HasDeferredMerge() bool { return h.lineage == Deferred || h.hasLostSnapshot }
 
