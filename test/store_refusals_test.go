@@ -27,6 +27,7 @@ func TestUnreadableObjectsAreDeleted(t *testing.T) {
 			writeStoreError(writer, http.StatusForbidden, "AccessDenied")
 		} else if request.URL.Query().Has("delete") && strings.Contains(string(body), "<ETag>") {
 			results := strings.NewReplacer("<Object>", "<Error><Code>AccessDenied</Code>", "</Object>", "</Error>").Replace(string(body))
+			writer.Header().Set("X-Amz-Request-Id", "1")
 			_, _ = io.WriteString(writer, results)
 		} else {
 			proxy.store.ServeHTTP(writer, request)
