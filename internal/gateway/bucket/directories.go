@@ -6,8 +6,6 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"golang.org/x/sync/errgroup"
-
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -37,18 +35,10 @@ func (c *Client) findFirstObject(ctx context.Context, prefix string) (*Version, 
 	}
 }
 
-// hasObjects reports whether a current object has prefix.
+// hasObjects reports whether a scan finds a current object with prefix.
 func (c *Client) hasObjects(ctx context.Context, prefix string) (bool, error) {
-	if c.hasOrderedListings() {
-		first, err := c.findFirstObject(ctx, prefix)
-		return first != nil, err
-	}
-	// The scan comes last, because for each ListObjectVersions SeaweedFS reads all siblings of prefix.
-	isFound, err := c.isFirstObjectCurrent(ctx, prefix)
-	if err != nil || isFound {
-		return isFound, err
-	}
-	err = c.scanItems(ctx, VersionsRequest{Prefix: prefix}, func(item *listedItem) error {
+	isFound := false
+	err := c.scanItems(ctx, VersionsRequest{Prefix: prefix}, func(item *listedItem) error {
 		if isFound = item.isCurrent(); isFound {
 			return errScanDone
 		}
@@ -139,20 +129,10 @@ func (c *Client) listWithoutDirectories(ctx context.Context, query ListRequest) 
 	if err != nil {
 		return nil, err
 	}
-	var group errgroup.Group
-	group.SetLimit(prefixCheckConcurrency)
-	for index, prefix := range page.Prefixes {
-		group.Go(func() error {
-			isFound, err := c.hasObjects(ctx, prefix)
-			if !isFound {
-				page.Prefixes[index] = ""
-			}
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+	emptyPrefixes, err := c.findEmptyPrefixes(ctx, page.Prefixes)
+	if err != nil {
 		return nil, err
 	}
-	page.Prefixes = slices.DeleteFunc(page.Prefixes, func(prefix string) bool { return prefix == "" })
+	page.Prefixes = slices.DeleteFunc(page.Prefixes, func(prefix string) bool { return slices.Contains(emptyPrefixes, prefix) })
 	return page, nil
 }

@@ -16,6 +16,7 @@ import (
 func TestPrefixWithAListedCurrentKeyNeedsNoVersionListing(t *testing.T) {
 	t.Parallel()
 	const currentVersion = "<Version><Key>%sf</Key><VersionId>1</VersionId><IsLatest>true</IsLatest></Version>"
+	const deleteMarker = "<DeleteMarker><Key>%sf</Key><VersionId>1</VersionId><IsLatest>true</IsLatest></DeleteMarker>"
 	var scanCount atomic.Int32
 	client, _ := openMockClient(t, func(writer http.ResponseWriter, request *http.Request) {
 		query, items := request.URL.Query(), ""
@@ -33,12 +34,14 @@ func TestPrefixWithAListedCurrentKeyNeedsNoVersionListing(t *testing.T) {
 			}
 			_, _ = io.WriteString(writer, "<ListBucketResult>"+items+"</ListBucketResult>")
 			return
+		case prefix == "served/" && !query.Has("delimiter"):
+			items = fmt.Sprintf(currentVersion+deleteMarker+currentVersion, "served/current/", "served/deleted/", "served/omitted/")
 		case prefix == "served/":
 			for _, name := range []string{"current", "deleted", "omitted"} {
 				items += "<CommonPrefixes><Prefix>served/" + name + "/</Prefix></CommonPrefixes>"
 			}
 		case prefix == "served/deleted/":
-			items = fmt.Sprintf("<DeleteMarker><Key>%sf</Key><VersionId>1</VersionId><IsLatest>true</IsLatest></DeleteMarker>", prefix)
+			items = fmt.Sprintf(deleteMarker, prefix)
 		case prefix == "served/omitted/":
 			items = fmt.Sprintf(currentVersion, prefix)
 		default:
