@@ -39,7 +39,7 @@
   [mount.md](../docs/mount.md) says so. Without this exemption, seed 1297 of the invariants fails.
 - The commands of `TestRecoveryMovesSubdirectoriesThatTheWalkHasNotReached` have 5 minutes instead of 1 (51c30c3). That hides only a slow `recover`, which no promise bounds.
 - Tests wait for the gateways' probe of the bucket (51c30c3). That hides that a store fault during a gateway's start keeps it from accepting changes.
-  P7 permits the refusal, and `verify` does not wait.
+  P7 permits the refusal.
 - `recordAmbiguousUploads` permits only a needless copy. The test for a loss precedes it.
 
 ## As strict

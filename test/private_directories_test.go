@@ -98,7 +98,6 @@ func TestLateMarkerCorrectsTheLastKeyOfALargeDirectory(t *testing.T) {
 	f.waitForQueuedEvents(0)
 	f.waitForMeasuredFeed() // Until then, lookups send the listings that the store holds.
 	rules := []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix}}
-	f.waitForMeasuredFeed()
 	f.setStoreFaults(control.Faults{Rules: rules, Feed: control.FeedFaults{LossRate: 1}})
 	f.putObjectWithUserMetadata("large/", "", privateMarkerMetadata)
 	f.setStoreFaults(control.Faults{Rules: rules})

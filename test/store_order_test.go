@@ -30,7 +30,6 @@ func TestKeysAreNoMoreOpenThanAMarkerWhoseEventIsLate(t *testing.T) {
 	f.waitForMeasuredFeed() // Until then, lookups send the listings that the store holds.
 	// The scan must not find the markers either.
 	rules := []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix}}
-	f.waitForMeasuredFeed()
 	f.setStoreFaults(control.Faults{Rules: rules, Feed: control.FeedFaults{LossRate: 1}})
 	f.putObjectWithUserMetadata("new/", "", private)
 	f.putObjectWithUserMetadata("existing/", "", private)

@@ -193,6 +193,13 @@ func TestEachDefectViolatesItsPromise(t *testing.T) {
 			b.addVersion(racePath, 3)
 			b.addVersion(copyPath, 2)
 		}},
+		{"PUT that was unlinked before a save began reappears", racePath, ConflictRule, func(b *builder) {
+			b.addPut(1)
+			b.addOperation(history.File, history.Delete, "")
+			b.addSave(history.Replace, 2, 0)
+			b.addVersion(racePath, 2)
+			b.addVersion(copyPath, 1)
+		}},
 		{"PUT loses to a rename without an unlink", racePath, ConflictRule, func(b *builder) {
 			b.addStaleSave().Method = history.Replace
 			b.addVersion(racePath, 3)

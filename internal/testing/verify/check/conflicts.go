@@ -134,9 +134,10 @@ func canLoseToSave(document *document, upload *history.Operation) bool {
 	})
 }
 
-// canFollowUnlink reports whether a file program can have unlinked upload before the rename of save.
+// canFollowUnlink reports whether a file program can have unlinked upload between the start of save and its rename.
 func canFollowUnlink(document *document, save, upload *history.Operation) bool {
 	return save.Method == history.Replace && slices.ContainsFunc(document.mutations, func(unlink *history.Operation) bool {
-		return unlink.Side == history.File && unlink.Kind == history.Delete && unlink.GetCompletion() > upload.Call && unlink.Call < save.GetCompletion()
+		return unlink.Side == history.File && unlink.Kind == history.Delete &&
+			unlink.GetCompletion() > max(upload.Call, save.Call) && unlink.Call < save.GetCompletion()
 	})
 }

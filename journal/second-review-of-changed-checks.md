@@ -1,0 +1,32 @@
+# Review of the checks that changed after 98dbee5
+
+**Found by** a second independent review, whose author wrote none of the changes.
+
+## Not as strict, and tightened
+
+`canFollowUnlink` (3160881) let a PUT become a conflict copy if a program had unlinked it at any time before a rename over its name.
+The conflict rule permits that only while the temporary file exists. So the checker would have accepted the return of a PUT that was removed before the save began.
+The unlink must now overlap the save. `TestEachDefectViolatesItsPromise` has that case.
+
+## Exact, but for changed behaviour
+
+| Check | What it accepts now |
+|---|---|
+| `TestPutOnHardLinkLeavesTheLockWithItsName` (ff3ccda) | A conflict copy for the racing edit, and an unchanged second link. That is the conflict rule, and stricter than before |
+| `TestUnlockWaitsForRewriteThatAnotherThreadContinues` (5f6fb41) | Its rewrite lasts 20 ms instead of 400 ms, since an unlock waits only 250 ms. A longer one is published unfinished: [clients/07](unlock-in-another-task.md) |
+| The slow log rotation (9d3c77b) | The host is paused for the minute. If the program itself waits that long before its `rm`, [later lines are removed with the file](slow-log-rotation.md) |
+| `TestStoreWithoutRequestIDsIsServed` | The gateway restarts first. A store that stops sending request ids while a gateway runs is taken for a proxy |
+
+## Longer waits before the fault
+
+| Check | What the wait hides |
+|---|---|
+| `TestRecoveryUnderLoadKeepsOrNamesEveryAcknowledgedSave` (015074c) | Only that 200 saves take between 1 and 4 minutes on a saturated machine. Workload, fault and assertions are unchanged |
+| `waitForMeasuredFeed` (8c28a1c, 015074c) | Nothing. Before that time each lookup checks the bucket, which repairs what these tests lose on purpose. Two tests called it twice |
+| `verify` waits for the bucket probes (015074c) | A refusal of changes when a store fault overlaps the first start, which P7 permits. Restarts under load do not wait |
+
+## As strict or stricter
+
+The engine's oracle exempts only files with several links, which no earlier schedule had, and only from the check for needless copies.
+It ignores the part count of an ETag only because equal bytes now have two ETags. The tests of clients/04, guards/05, K20, append-reader and repeated-truncation
+assert what they had logged or expected to fail. `TestRenameOfUploadWithUnchangedSizeTakesTheName` has its difference in the middle, where a comparison of both ends misses it.
