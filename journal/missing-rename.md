@@ -1,10 +1,19 @@
-# A rename that a lost majority had not exported can leave its file in the history (open)
+# A rename that a lost majority had not exported left its file in the history
 
-- **Found by** `TestRecoveryDuringRandomChangesKeepsEveryDocumentOfTheBucket`: up to 9 of 144 documents had no current object before `recover` began.
+- **Case:** missing-rename. **Found by** `TestRecoveryDuringRandomChangesKeepsEveryDocumentOfTheBucket`: up to 9 of 144 documents had no current object before `recover` began.
 - **Symptom:** `mv a/doc b/doc`, and another file takes `a/doc`. That one is exported first. The majority is lost before `b/doc` is exported, and no survivor has the rename.
-  The first file is then only a noncurrent version of `a/doc`. With the audit logs the report lists the rename, and `restore --version` brings the file back.
+  The first file was then only a noncurrent version of `a/doc`.
 - **Cause:** an export may replace a version that a renamed file still refers to, because the store can copy a noncurrent version.
-  Shards that keep their majority do so until `recover` suspends them, so that test reads the bucket after the suspension.
-- **Options, none built:** if the export waits for the release, one stuck key blocks another, and a swap of two names never ends. A copy before each such export would show object clients
-  files that no program made. `recover` cannot repair it, since to a survivor it looks like an ordinary replacement.
-- **Test:** `TestKnownBugMissingRenameLeavesAFileOnlyInTheHistory`.
+  Only the lost replicas knew that the version was still needed.
+- **Fix:** between its intent and its write, such an export stores a *pointer* to the version below `.duplexfs/displaced/`. The key's record lists the version, and its release
+  marks the key, whose next export removes the pointer. `recover` makes a conflict copy of each version that has a pointer, is not current, and is the source of no surviving file.
+- **Rejected:**
+  - Waiting for the release: one stuck key blocks another, and a swap of two names never ends.
+  - A copy before each such export: object clients would see files that no program made.
+  - A flag in the export's metadata: `recover` would have to list every version of the bucket, and could not tell whether the rename was exported later.
+- **Cost:** such an export takes one more PUT, and its release a HEAD, a DELETE and a commit. In a swap of two directories that applies to each file whose new key is written second.
+  A pointer whose release was lost with the majority leaves a needless conflict copy. If the store refuses the pointer, the export proceeds without it.
+- **Not covered:** a file that was renamed and then replaced under its new name, both before an export. A program has destroyed it, so its old key is deleted,
+  although the replacement can be among the missing changes. The test above logs that case with 5 gateways.
+- **Tests:** `TestRecoveryKeepsAReplacedFileWhoseRenameIsMissing`, `TestPointerEndsWithTheExportOfTheRenameUnderAnotherLeader`, `TestRefusedPointerBlocksNoExport`.
+  The engine's simulation checks that no pointer remains.

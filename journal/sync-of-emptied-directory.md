@@ -5,5 +5,5 @@
 - **Cause:** the periodic empty check pruned the directory after its parent's comparison, or created the marker after the call.
 - **Fix:** the final listing imports each key that has no base. The walk runs the pending check of each empty directory, and waits for its marker.
 - **Cost:** one more query for each key, and one commit for each empty directory.
-- **Limit:** without a `sync`, a `recover` within those 2 s still drops the empty directory.
+- **Related:** [a `recover` within those 2 s](recovery-of-emptied-directory.md).
 - **Tests:** `TestSyncImportsKeyThatItsWalkHasMissed`, `TestSyncExportsTheMarkerOfAnEmptiedDirectory`.

@@ -29,6 +29,9 @@ const (
 	stepExport
 	stepDelete
 	stepKeepRacedSaves
+	stepListDisplaced
+	stepKeepDisplaced
+	stepRemovePointers
 	stepStorePermissions
 	stepClear
 	stepResetKeyRecords
@@ -53,6 +56,7 @@ type recoveryRequest struct {
 	Removed  []uint64
 
 	PermissionOrders []permissionOrder
+	Displaced        []model.ObjectRef
 }
 
 type recoveryReply struct {
@@ -70,6 +74,7 @@ type recoveryReply struct {
 	Rows      []namespace.ReportRow
 	// PermissionOrders continue those of the request.
 	PermissionOrders []permissionOrder
+	Displaced        []model.ObjectRef
 }
 
 // inspectedKey is the current version of a key, and what the key's record knows about it.
@@ -107,6 +112,8 @@ type permissionOrder struct {
 	Inherited *model.Attributes
 	// NeedsMarker means that Inherited belongs to Directory itself.
 	NeedsMarker bool
+	// Permissions are those of the entry at Location. They are nil for a later page, and for a directory without an entry.
+	Permissions *model.Attributes
 }
 
 type exportResult struct {

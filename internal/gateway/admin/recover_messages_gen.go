@@ -487,8 +487,8 @@ func (z *inspectedKey) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *permissionOrder) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Directory")
@@ -511,6 +511,15 @@ func (z *permissionOrder) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.NeedsMarker)
+	if z.Permissions == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Permissions.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Permissions")
+			return
+		}
+	}
 	return
 }
 
@@ -582,6 +591,25 @@ func (z *permissionOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Permissions = nil
+		} else {
+			if z.Permissions == nil {
+				z.Permissions = new(model.Attributes)
+			}
+			bts, err = z.Permissions.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Permissions")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -603,14 +631,19 @@ func (z *permissionOrder) Msgsize() (s int) {
 		s += z.Inherited.Msgsize()
 	}
 	s += msgp.BoolSize
+	if z.Permissions == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Permissions.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendBytes(o, z.Cursor)
 	o, err = z.Suspension.MarshalMsg(o)
 	if err != nil {
@@ -671,6 +704,14 @@ func (z *recoveryReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.PermissionOrders[za0007].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "PermissionOrders", za0007)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Displaced)))
+	for za0008 := range z.Displaced {
+		o, err = z.Displaced[za0008].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Displaced", za0008)
 			return
 		}
 	}
@@ -891,6 +932,27 @@ func (z *recoveryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Displaced")
+			return
+		}
+		if cap(z.Displaced) >= int(zb0010) {
+			z.Displaced = (z.Displaced)[:zb0010]
+		} else {
+			z.Displaced = make([]model.ObjectRef, zb0010)
+		}
+		for za0008 := range z.Displaced {
+			bts, err = z.Displaced[za0008].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Displaced", za0008)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -933,14 +995,18 @@ func (z *recoveryReply) Msgsize() (s int) {
 	for za0007 := range z.PermissionOrders {
 		s += z.PermissionOrders[za0007].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0008 := range z.Displaced {
+		s += z.Displaced[za0008].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendBytes(o, z.Cursor)
@@ -990,6 +1056,14 @@ func (z *recoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.PermissionOrders[za0007].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "PermissionOrders", za0007)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Displaced)))
+	for za0008 := range z.Displaced {
+		o, err = z.Displaced[za0008].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Displaced", za0008)
 			return
 		}
 	}
@@ -1192,6 +1266,27 @@ func (z *recoveryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Displaced")
+			return
+		}
+		if cap(z.Displaced) >= int(zb0011) {
+			z.Displaced = (z.Displaced)[:zb0011]
+		} else {
+			z.Displaced = make([]model.ObjectRef, zb0011)
+		}
+		for za0008 := range z.Displaced {
+			bts, err = z.Displaced[za0008].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Displaced", za0008)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1229,6 +1324,10 @@ func (z *recoveryRequest) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize + (len(z.Removed) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
 	for za0007 := range z.PermissionOrders {
 		s += z.PermissionOrders[za0007].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0008 := range z.Displaced {
+		s += z.Displaced[za0008].Msgsize()
 	}
 	return
 }

@@ -62,10 +62,11 @@ func (s *Server) runPermissionOrders(ctx context.Context, caller shard.RecoveryC
 	var mutex sync.Mutex
 	var files []unstoredPermissions
 	if err := runConcurrently(ctx, orders, func(ctx context.Context, order *permissionOrder) error {
-		page, hasMarker := &bucketsync.EntrySummaries{}, false
+		page, hasMarker, awaitsMarker := &bucketsync.EntrySummaries{}, false, false
 		if err := readUncleared(ctx, caller.Leader, func(view *statemachine.View) {
 			marker := namespace.LoadMarker(view, order.Directory)
 			hasMarker = marker != nil && !marker.NeedsMetadata
+			awaitsMarker = order.Permissions != nil && namespace.AwaitsMarker(view, order.Directory)
 			page = bucketsync.ReadSummaries(view, &bucketsync.SummaryQuery{Directory: order.Directory, After: order.After, Limit: permissionPageLength})
 		}); err != nil {
 			return err
@@ -74,6 +75,9 @@ func (s *Server) runPermissionOrders(ctx context.Context, caller shard.RecoveryC
 		mutex.Lock()
 		files, next = append(files, exposed...), append(next, children...)
 		mutex.Unlock()
+		if awaitsMarker {
+			return s.storeKeyPermissions(ctx, caller, &unstoredPermissions{key: order.Prefix, permissions: *order.Permissions})
+		}
 		if !order.NeedsMarker || hasMarker {
 			return nil
 		}
@@ -101,7 +105,7 @@ func (s *Server) selectExposedEntries(order *permissionOrder, page *bucketsync.E
 	for _, entry := range page.Entries {
 		permissions, isUnstored := entry.Stat.Attributes.GetPermissions(), defaults.NeedsProtection(&entry)
 		if entry.Stat.Kind == model.KindDirectory {
-			child := permissionOrder{Directory: entry.Stat.Inode, Location: entry.Location, Inherited: order.Inherited, NeedsMarker: isUnstored}
+			child := permissionOrder{Directory: entry.Stat.Inode, Location: entry.Location, Inherited: order.Inherited, NeedsMarker: isUnstored, Permissions: &permissions}
 			if isUnstored {
 				child.Inherited = &permissions
 			}

@@ -94,6 +94,9 @@ func (p *exportPlan) exportSaves(ctx context.Context) error {
 		return err
 	}
 	pending, isOrdered := p.selectUnexportedFiles(), true
+	if err := p.keepDisplacedVersions(ctx); err != nil {
+		return err
+	}
 	for passCount := 1; len(pending) > 0; passCount++ {
 		deferred, err := p.runExportPass(ctx, pending, isOrdered)
 		if err != nil {
@@ -104,8 +107,8 @@ func (p *exportPlan) exportSaves(ctx context.Context) error {
 	return nil
 }
 
-func (p *exportPlan) getKeyShard(key string) statemachine.ShardID {
-	return keytable.GetShard(key, p.router.ShardCount())
+func (r *recovery) getKeyShard(key string) statemachine.ShardID {
+	return keytable.GetShard(key, r.router.ShardCount())
 }
 
 func (p *exportPlan) addKeys(_ *recoveryRequest, reply *recoveryReply) {

@@ -29,23 +29,31 @@ func (s *Server) keepRacedSaves(ctx context.Context, caller shard.RecoveryCaller
 		if records[*key].Mark != nil { // exportPlan handles the later change of the file
 			return nil
 		}
-		err := s.keepRacedSave(ctx, caller, *key, records[*key])
-		if isKeyRefused(err) || status.Is(err, status.NotFound) || status.Is(err, status.DataLoss) {
-			save := RecoveredSave{Key: *key, RefusalCause: "check for a racing object write: " + err.Error()}
-			return storeReportRows(ctx, caller, makeExceptionRow("race "+*key, save))
-		}
-		return err
+		return reportRefusal(ctx, caller, "race", *key, "check for a racing object write", s.keepRacedSave(ctx, caller, *key, records[*key]))
 	})
+}
+
+// reportRefusal stores err, the result of action on key, in the report if a retry would not change it. Otherwise it returns err.
+func reportRefusal(ctx context.Context, caller shard.RecoveryCaller, rowPrefix, key, action string, err error) error {
+	if isKeyRefused(err) || status.Is(err, status.NotFound) || status.Is(err, status.DataLoss) {
+		return storeReportRows(ctx, caller, makeExceptionRow(rowPrefix+" "+key, RecoveredSave{Key: key, RefusalCause: action + ": " + err.Error()}))
+	}
+	return err
 }
 
 func (s *Server) keepRacedSave(ctx context.Context, caller shard.RecoveryCaller, key string, record *keytable.Record) error {
 	if hasLost, err := s.Syncer.HasSaveLostRace(ctx, key, record); err != nil || !hasLost {
 		return err
 	}
-	prefix, component := keymap.SplitKey(key)
+	return s.copyNoncurrentVersion(ctx, caller, record.Base.MakeRef(key))
+}
+
+// copyNoncurrentVersion stores version as a conflict copy beside its key, and reports that.
+func (s *Server) copyNoncurrentVersion(ctx context.Context, caller shard.RecoveryCaller, version *model.ObjectRef) error {
+	prefix, component := keymap.SplitKey(version.Key)
 	exporter := entryExporter{
-		Server: s, caller: caller, key: key, order: &exportOrder{Location: model.Location{Name: keymap.EncodeFileName(component)}, Prefix: prefix},
+		Server: s, caller: caller, key: version.Key, order: &exportOrder{Location: model.Location{Name: keymap.EncodeFileName(component)}, Prefix: prefix},
 		directory: &namespace.Directory{Prefix: prefix, KeyLimit: keymap.MaxKeyBytes - len(s.Bucket.GetPrefix())},
 	}
-	return exporter.backUpVersion(ctx, record.Base.MakeRef(key))
+	return exporter.backUpVersion(ctx, version)
 }

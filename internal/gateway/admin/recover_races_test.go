@@ -2,6 +2,8 @@ package admin_test
 
 import (
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -76,4 +78,27 @@ func TestRecoveryCopyInAnAncestorCannotReplaceAnUnrelatedFile(t *testing.T) {
 	_, err := f.runCommand("conflicts", "resolve", report.Exceptions[0].ConflictKey, "--keep", "copy")
 	require.ErrorContains(t, err, "is from another directory")
 	require.Equal(t, "unrelated", f.runScript(0, "cat tree/index"))
+}
+
+func TestStaleReaderKeepsAPutAfterRecoveryFromAShorterLog(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
+	f.requireCommand("node", "wait")
+	f.Gateways[0].Stop()
+	f.runScript(0, "for index in {1..200}; do echo $index >counter; done; rm counter")
+	f.putObject("state", "read")
+	f.requireCommand("sync", "/")
+	path := filepath.Join(f.Hosts[0].MountPath, "state") // The root is the one directory that keeps its inode number.
+	_, err := os.ReadFile(path)
+	require.NoError(t, err)
+	f.Gateways[1].Kill()
+	f.Gateways[2].Kill()
+	require.NoError(t, f.Gateways[0].Restart(t.Context()))
+	f.requireCommand("recover", "--lost", "2,3")
+
+	f.putObject("state", "unread")
+	f.requireCommand("sync", "/")
+	require.NoError(t, os.WriteFile(path, []byte("stale"), 0o644))
+	f.requireCommand("sync", "/")
+	require.ElementsMatch(t, []string{"stale", "unread"}, slices.Collect(maps.Values(f.readObjects(""))))
 }

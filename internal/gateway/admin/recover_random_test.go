@@ -220,7 +220,7 @@ func TestRecoveryDuringRandomChangesKeepsEveryDocumentOfTheBucket(t *testing.T) 
 			after := f.readLatestRevisions()
 			assert.NoError(t, findLostRevisions(atSuspension, after))
 			if violation := findLostRevisions(beforeRecovery, after); testCase.gatewayCount > 3 { // Some shards keep their majority.
-				devclustertest.LogViolation(t, "missing-rename", violation)
+				devclustertest.LogViolation(t, "missing-replacement", violation)
 			} else {
 				assert.NoError(t, violation)
 			}

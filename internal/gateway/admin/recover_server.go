@@ -38,7 +38,7 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 	case step == stepStoreRevocations:
 		err = s.storeRevocations(ctx, request.Keys)
 	case step == stepListRevocations:
-		reply.Serials, reply.Cursor, err = s.listRevocations(ctx, request.Cursor)
+		reply.Serials, reply.Cursor, err = s.listReservedNames(ctx, revocationPrefix, request.Cursor)
 	case step == stepScanDirectories:
 		err = readUncleared(ctx, leader, func(view *statemachine.View) { reply.Remainder = *namespace.ScanDirectories(view, request.Cursor) })
 		reply.Cursor = reply.Remainder.Next
@@ -74,6 +74,14 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 		})
 	case step == stepKeepRacedSaves:
 		reply.Cursor, err = s.keepRacedSaves(ctx, caller, request.Cursor)
+	case step == stepListDisplaced:
+		reply.Displaced, reply.Cursor, err = s.readPointers(ctx, request.Cursor)
+	case step == stepKeepDisplaced:
+		err = s.keepDisplacedVersions(ctx, caller, request.Displaced)
+	case step == stepRemovePointers:
+		err = runConcurrently(ctx, request.Displaced, func(ctx context.Context, version *model.ObjectRef) error {
+			return s.Bucket.RemovePointer(ctx, version.Key, version.Version)
+		})
 	case step == stepClear || step == stepResetKeyRecords:
 		command, progress := namespace.Clear, &namespace.Clearing{Start: request.Cursor, CounterFloor: request.CounterFloor, KeepsAuditTables: true}
 		if step == stepResetKeyRecords {

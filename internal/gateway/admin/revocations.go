@@ -28,18 +28,19 @@ func (s *Server) storeRevocations(ctx context.Context, serials []string) error {
 	})
 }
 
-func (s *Server) listRevocations(ctx context.Context, cursor []byte) (serials []string, next []byte, err error) {
-	page, err := s.Bucket.List(ctx, bucket.ListRequest{Prefix: revocationPrefix, ContinuationToken: string(cursor)})
+// listReservedNames returns a page of the keys below prefix, without that prefix.
+func (s *Server) listReservedNames(ctx context.Context, prefix string, cursor []byte) (names []string, next []byte, err error) {
+	page, err := s.Bucket.List(ctx, bucket.ListRequest{Prefix: prefix, ContinuationToken: string(cursor)})
 	if err != nil {
 		return nil, nil, err
 	}
 	for _, version := range page.Versions {
-		serials = append(serials, strings.TrimPrefix(version.Key, revocationPrefix))
+		names = append(names, strings.TrimPrefix(version.Key, prefix))
 	}
 	if page.IsTruncated {
 		next = []byte(page.NextContinuationToken)
 	}
-	return serials, next, nil
+	return names, next, nil
 }
 
 // repeatRevocations skips the certificate of a surviving gateway, which the system shard refuses to revoke.

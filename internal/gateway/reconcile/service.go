@@ -93,7 +93,7 @@ func New(config Config, dependencies Dependencies) *Service {
 	s := &Service{
 		config: config, node: node, bucket: dependencies.Bucket,
 		engine: &engine.Engine{
-			Caller: node, Resolver: dependencies.Resolver, OrderWrites: dependencies.OrderWrites,
+			Caller: node, Pointers: dependencies.Bucket, Resolver: dependencies.Resolver, OrderWrites: dependencies.OrderWrites,
 			Clock: bootClock{}, Defaults: config.Defaults, GenerateNonce: rand.Uint64, TrustsEvents: config.TrustsEvents, RaceWindow: config.RaceWindow,
 			LookupName:      dependencies.Resolver.LookupName,
 			CoveredPrefixes: otter.Must(&otter.Options[string, bool]{MaximumSize: 100_000}),

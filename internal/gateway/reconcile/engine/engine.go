@@ -52,6 +52,7 @@ type Engine struct {
 	// Caller must be bound to the term of a key's shard for the procedures that take a Key.
 	Caller     statemachine.Caller
 	Store      Store
+	Pointers   PointerStore
 	Resolver   Resolver
 	Clock      Clock
 	Defaults   Defaults

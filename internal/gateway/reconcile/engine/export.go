@@ -52,6 +52,9 @@ func (e *Engine) ExportKey(ctx context.Context, key *Key) error {
 		if err != nil || state.Record.Mark == nil {
 			return err
 		}
+		if err := e.removeReleasedPointers(ctx, state); err != nil {
+			return err
+		}
 		var source *namespace.ExportSource
 		if state.Record.Mark.Class == keytable.ClassMove {
 			source, err = e.ReadMovedSource(ctx, key.Name)
@@ -194,13 +197,17 @@ func (e *Engine) writeKey(ctx context.Context, state keyState, source *namespace
 		intent.ID = formatExportID(state.Name, intent.Nonce)
 	}
 	intent.Save, intent.DetachesImport = e.newSave(state, source), findUnorderedImport(record, source) != nil
+	describeDisplacement(intent, state, source)
 	// The commit of the intent proves that this leader was entitled to write at IssuedAt.
 	condition := bucket.Condition{ETag: record.GetCurrent().ETag, IssuedAt: e.Clock.Now(), Unconditional: failpoint.IsDisabled(failpoint.ConditionalExport)}
 	err := e.advanceRecord(ctx, state, keytable.Transition{Intent: intent})
 	record.Intent = intent
 	record.Sequence++
+	if err == nil && intent.DisplacesBase {
+		err = e.Pointers.PutPointer(ctx, state.Name, record.Base.ID)
+	}
 	if IgnoreStale(err) != nil {
-		// The intent can have committed as the term ended. If this fails too, the next leader waits it out.
+		// The intent can have committed, also as the term ended. If this fails too, the next leader waits it out.
 		_ = e.finishWrite(ctx, state, &keytable.Outcome{})
 	}
 	if err != nil {

@@ -251,6 +251,9 @@ func (w *world) checkConvergence() {
 	if expected := convertToTree(w.readBucket()); !maps.Equal(tree, expected) {
 		w.reportViolation("the mount has %v, and the bucket has %v", tree, expected)
 	}
+	if len(w.pointers) > 0 {
+		w.reportViolation("the pointers %v remain", w.pointers)
+	}
 	o.recordAmbiguousUploads()
 	tokens := slices.Collect(maps.Values(tree))
 	for _, token := range slices.Sorted(maps.Keys(o.saved)) {

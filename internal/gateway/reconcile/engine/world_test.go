@@ -81,6 +81,7 @@ type world struct {
 	stateVersion   int
 	hasWalks       bool
 	hasEmptyChecks bool
+	pointers       pointerSet
 	needsScan      bool
 
 	isTracing bool
@@ -124,7 +125,7 @@ type settings struct {
 }
 
 func newWorld(settings settings) *world {
-	w := &world{chooser: defaultChooser{}, simulator: statemachine.NewSimulator(registry, shardCount), now: startUptime, settings: settings}
+	w := &world{chooser: defaultChooser{}, simulator: statemachine.NewSimulator(registry, shardCount), now: startUptime, settings: settings, pointers: pointerSet{}}
 	w.bucket, w.oracle, w.deleteNonces = newModelBucket(w), newOracle(w), map[uint64]bool{}
 	mustCall(w, namespace.CreateRoot.Operation, model.RootDirectory.Home(), &namespace.RootSettings{KeyLimit: keymap.MaxKeyBytes})
 	w.requestID.Epoch = mustCall(w, namespace.AcquireLease.Operation, 1, &namespace.LeaseRecord{Host: hostName}).Epoch
@@ -221,7 +222,8 @@ func (*world) Sleep(context.Context, time.Duration) error { return nil }
 
 func (w *world) newEngine(c caller) *engine.Engine {
 	e := &engine.Engine{
-		Caller: c, Store: w.bucket, Resolver: w, Clock: w, IsSequential: true, TrustsEvents: w.trustsEvents, RaceWindow: w.raceWindow, ImportKeys: w.importKeys,
+		Caller: c, Store: w.bucket, Pointers: w.pointers, Resolver: w, Clock: w,
+		IsSequential: true, TrustsEvents: w.trustsEvents, RaceWindow: w.raceWindow, ImportKeys: w.importKeys,
 		OrderWrites: func(_ context.Context, pair *namespace.WritePair) (*namespace.WriteOrder, error) {
 			return w.orderWrites(pair), nil
 		},

@@ -175,7 +175,8 @@ func putRecord(txn *statemachine.Txn, key string, record *Record) {
 func (r *Record) isTombstone() bool {
 	// A record with recovered versions stays, because a scan would otherwise recover them again. One with
 	// abandoned writes is a tombstone that is always renewed, so that the scan covers its prefix.
-	return !r.Base.Exists() && r.Mark == nil && r.Intent == nil && r.Delivery == nil && (r.History == nil || len(r.History.Recovered) == 0 || len(r.Abandoned) > 0)
+	return !r.Base.Exists() && r.Mark == nil && r.Intent == nil && r.Delivery == nil && len(r.Displaced) == 0 &&
+		(r.History == nil || len(r.History.Recovered) == 0 || len(r.Abandoned) > 0)
 }
 
 func describeRecord(view *statemachine.View, query *KeyQuery) (*RecordReply, error) {

@@ -35,13 +35,13 @@ func applyNotices(txn *statemachine.Txn, batch *NoticeBatch) {
 	for index := range batch.Notices {
 		notice := &batch.Notices[index]
 		record := getRecord(txn, notice.Key)
-		switch {
+		switch isDisplaced := record.releaseDisplaced(notice.Released); {
 		case notice.Released == "":
 		case notice.Released == record.Base.ID:
 			record.Released, record.IsUnlinked, record.Owner = true, notice.IsUnlinked, notice.Owner
 		case record.Delivery != nil && notice.Released == record.Delivery.Version.ID:
 			record.Delivery.Released, record.Delivery.IsUnlinked, record.Delivery.Owner = true, notice.IsUnlinked, notice.Owner
-		default:
+		case !isDisplaced:
 			continue
 		}
 		addMark(txn, record, notice)

@@ -43,6 +43,8 @@ type Transition struct {
 	// HasUpload says that a multipart upload of the key is in progress. It renews the tombstone and the
 	// deletions, whatever the Sequence.
 	HasUpload bool
+	// RemovedPointer is a DisplacedVersion that no longer has a pointer.
+	RemovedPointer model.VersionID
 }
 
 // LateWrite says that Version, which is current, is the AbandonedWrite with Nonce.

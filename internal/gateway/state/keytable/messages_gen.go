@@ -2191,8 +2191,8 @@ func (z *Statistics) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Transition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendUint64(o, z.Generation)
@@ -2237,6 +2237,11 @@ func (z *Transition) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.HasUpload)
+	o, err = z.RemovedPointer.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "RemovedPointer")
+		return
+	}
 	return
 }
 
@@ -2391,6 +2396,14 @@ func (z *Transition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.RemovedPointer.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RemovedPointer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2427,7 +2440,7 @@ func (z *Transition) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint64Size + z.LateWrite.Version.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + z.RemovedPointer.Msgsize()
 	return
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Version Record Mark Intent Delivery History Deletion AbandonedWrite ExportedSave LastImport Owner
+//msgp:vartuple Version Record Mark Intent Delivery History Deletion AbandonedWrite ExportedSave LastImport Owner DisplacedVersion
 
 // Version is an object version without its key. The zero Version means that the key is absent.
 type Version struct {
@@ -45,9 +45,18 @@ type Record struct {
 	IsUnlinked bool
 	// Owner is that of the Notice that released Base.
 	Owner *Owner
+	// Displaced lists the versions that can have a pointer in the bucket.
+	Displaced []DisplacedVersion
 
 	// unconfirmedKey is the row of the stored record in tableUnconfirmed, or nil.
 	unconfirmedKey []byte
+}
+
+// DisplacedVersion is a base that an export began to replace before its inode released it.
+type DisplacedVersion struct {
+	ID model.VersionID
+	// Invariant: if IsReleased is set, the record has a Mark.
+	IsReleased bool
 }
 
 // Owner is the inode that has the content of a version. Change and Revision are those of that content, or 0 if unknown.
@@ -112,6 +121,10 @@ type Intent struct {
 	Save *ExportedSave
 	// DetachesImport makes the write set LastImport.IsDetached.
 	DetachesImport bool
+	// DisplacesBase means that another inode than File can still refer to the base.
+	DisplacesBase bool
+	// ReturnedVersion is a DisplacedVersion whose inode is File, or empty. The write releases it.
+	ReturnedVersion model.VersionID
 }
 
 // Delivery is an Import that the namespace has not answered.

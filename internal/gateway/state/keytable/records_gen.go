@@ -404,6 +404,63 @@ func (z *Delivery) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *DisplacedVersion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	o = msgp.AppendBool(o, z.IsReleased)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DisplacedVersion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.ID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsReleased, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsReleased")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DisplacedVersion) Msgsize() (s int) {
+	s = 1 + z.ID.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ExportedSave) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 10
@@ -674,8 +731,8 @@ func (z *History) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Intent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendUint64(o, z.MarkCount)
 	o, err = z.File.MarshalMsg(o)
@@ -702,6 +759,12 @@ func (z *Intent) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.DetachesImport)
+	o = msgp.AppendBool(o, z.DisplacesBase)
+	o, err = z.ReturnedVersion.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ReturnedVersion")
+		return
+	}
 	return
 }
 
@@ -805,6 +868,22 @@ func (z *Intent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DisplacesBase, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DisplacesBase")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.ReturnedVersion.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReturnedVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -825,7 +904,7 @@ func (z *Intent) Msgsize() (s int) {
 	} else {
 		s += z.Save.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + z.ReturnedVersion.Msgsize()
 	return
 }
 
@@ -1083,8 +1162,8 @@ func (z *Owner) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Base.ID.MarshalMsg(o)
@@ -1189,6 +1268,17 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Owner", "Revision")
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Displaced)))
+	for za0002 := range z.Displaced {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Displaced[za0002].ID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Displaced", za0002, "ID")
+			return
+		}
+		o = msgp.AppendBool(o, z.Displaced[za0002].IsReleased)
 	}
 	return
 }
@@ -1517,6 +1607,53 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Displaced")
+			return
+		}
+		if cap(z.Displaced) >= int(zb0006) {
+			z.Displaced = (z.Displaced)[:zb0006]
+		} else {
+			z.Displaced = make([]DisplacedVersion, zb0006)
+		}
+		for za0002 := range z.Displaced {
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Displaced", za0002)
+				return
+			}
+			for zb0007 > 0 {
+				bts, err = z.Displaced[za0002].ID.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Displaced", za0002, "ID")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				z.Displaced[za0002].IsReleased, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Displaced", za0002, "IsReleased")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				for ; zb0007 > 0; zb0007-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1576,6 +1713,10 @@ func (z *Record) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + z.Owner.Inode.Msgsize() + msgp.Uint64Size + z.Owner.Revision.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Displaced {
+		s += 1 + z.Displaced[za0002].ID.Msgsize() + msgp.BoolSize
 	}
 	return
 }

@@ -16,6 +16,7 @@ func (t table) applyTransitions(txn *statemachine.Txn, batch *TransitionBatch) (
 	generation := getGeneration(txn)
 	var imports []Import
 	var exports []Export
+	var releases []Notice
 	for index := range batch.Transitions {
 		transition := &batch.Transitions[index]
 		key := transition.Key
@@ -43,14 +44,20 @@ func (t table) applyTransitions(txn *statemachine.Txn, batch *TransitionBatch) (
 			}
 			record.Intent = transition.Intent
 			dateReplayedSave(txn, record)
+			record.addDisplacedBase()
 			record.Sequence++
 		case transition.Outcome != nil:
 			if transition.Outcome.Nonce != record.Intent.Nonce {
 				continue
 			}
+			if version := record.Intent.ReturnedVersion; version != "" && transition.Outcome.Applied {
+				releases = append(releases, Notice{Key: key, Released: version})
+			}
 			exports = finishWrite(txn, key, record, transition.Outcome, exports)
 		case transition.LateWrite != nil:
 			adoptLateWrite(txn, key, record, transition.LateWrite)
+		case transition.RemovedPointer != "":
+			record.removeDisplaced(transition.RemovedPointer)
 		default:
 			clearMark(txn, key, record, transition.ClearMark)
 		}
@@ -65,6 +72,7 @@ func (t table) applyTransitions(txn *statemachine.Txn, batch *TransitionBatch) (
 	GroupByShard(exports,
 		func(export *Export) statemachine.ShardID { return export.File.Location.Directory.Home() },
 		func(shard statemachine.ShardID, group []Export) { exportsSent.Send(txn, shard, &ExportBatch{group}) })
+	SendNotices(txn, releases...)
 	return results, nil
 }
 

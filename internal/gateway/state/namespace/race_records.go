@@ -64,10 +64,12 @@ type ClockReading struct {
 type Rounds struct {
 	Current   uint64
 	Requested uint64
-	// Only the root's shard uses the remaining fields. Target is the highest round that any shard has requested.
+	// Only the root's shard uses the next three. Target is the highest round that any shard has requested.
 	Target           uint64
 	Announced        uint64
 	UnconfirmedCount int
+	// IndexOffset is added to each Stamp.Index on any shard. A recovery raises it, because a surviving log can be shorter than the lost one.
+	IndexOffset uint64
 }
 
 // RoundNumber is the payload of the messages about one round.

@@ -400,13 +400,14 @@ func (z RoundNumber) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Rounds) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Current)
 	o = msgp.AppendUint64(o, z.Requested)
 	o = msgp.AppendUint64(o, z.Target)
 	o = msgp.AppendUint64(o, z.Announced)
 	o = msgp.AppendInt(o, z.UnconfirmedCount)
+	o = msgp.AppendUint64(o, z.IndexOffset)
 	return
 }
 
@@ -459,6 +460,14 @@ func (z *Rounds) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IndexOffset, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IndexOffset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -473,7 +482,7 @@ func (z *Rounds) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Rounds) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.Uint64Size
 	return
 }
 

@@ -18,6 +18,8 @@ const (
 	tableAnnotation = 0x6f // path: Annotation, during a recovery
 
 	maxListedAnnotations = 64
+	// indexOffsetShift turns the step of Clearing.CounterFloor, at least 2^32, into one that exceeds every Raft index.
+	indexOffsetShift = 16
 )
 
 // The commands of `duplexfs recover`; see journal/lost-majority.md.
@@ -83,6 +85,9 @@ func clearShard(txn *statemachine.Txn, request *Clearing) (*Clearing, error) {
 	if err == nil && next == nil {
 		kv.SetUint64(txn, []byte{tableInodeCounter}, request.CounterFloor)
 		kv.SetUint64(txn, []byte{tableLeaseCounter}, request.CounterFloor)
+		if txn.ClusterVersion >= 3 {
+			updateRounds(txn, func(rounds *Rounds) { rounds.IndexOffset = request.CounterFloor << indexOffsetShift })
+		}
 		for shard := 1; shard <= txn.ShardCount; shard++ {
 			kv.SetUint64(txn, kv.MakeKey(tableCreatedDirectory, uint64(shard)), request.CounterFloor)
 			kv.SetUint64(txn, kv.MakeKey(tableRegisteredLease, uint64(shard)), request.CounterFloor)

@@ -90,3 +90,16 @@ func (r *Remainder) addEntry(entry *Entry) {
 		HasOtherNames: entry.Stat.ExtraLinkCount > 0, Sync: entry.Sync,
 	})
 }
+
+// AwaitsMarker reports whether id is an empty implicit directory that its empty check would give a marker. If that
+// check has run, its request can still be in transit.
+func AwaitsMarker(reader kv.Reader, id model.InodeID) bool {
+	directory, err := LoadDirectory(reader, id)
+	if err != nil || id == model.RootDirectory || id == model.RootParent || LoadMarker(reader, id) != nil || hasVisibleEntry(reader, id) {
+		return false
+	}
+	if check := reader.Get(kv.MakeKey(tableEmptyCheck, uint64(id))); check != nil {
+		return side(check[0]) == FileSide
+	}
+	return directory.Listed || side(directory.Sync.LastRemover) == FileSide
+}

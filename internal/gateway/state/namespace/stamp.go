@@ -19,7 +19,8 @@ const (
 )
 
 func makeStamp(txn *statemachine.Txn) *Stamp {
-	stamp := &Stamp{Shard: txn.Shard, Index: txn.Index, Term: txn.Term, Uptime: txn.Uptime, Round: getRounds(txn).Current}
+	rounds := getRounds(txn)
+	stamp := &Stamp{Shard: txn.Shard, Index: rounds.IndexOffset + txn.Index, Term: txn.Term, Uptime: txn.Uptime, Round: rounds.Current}
 	if stamp.Round == 0 {
 		stamp.Time = txn.Time
 	}

@@ -1,0 +1,41 @@
+package keytable
+
+import (
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+)
+
+// An export can replace a base that a renamed inode still refers to. The bucket then has a pointer to that version,
+// so that a recovery which lacks the rename can keep it. See journal/missing-rename.md.
+
+// maxDisplacedCount bounds Record.Displaced. The pointer of a dropped element stays in the bucket until a recovery.
+const maxDisplacedCount = 64
+
+// FindDisplaced returns the element of r.Displaced for version, or nil.
+func (r *Record) FindDisplaced(version model.VersionID) *DisplacedVersion {
+	if index := slices.IndexFunc(r.Displaced, func(displaced DisplacedVersion) bool { return displaced.ID == version }); index >= 0 {
+		return &r.Displaced[index]
+	}
+	return nil
+}
+
+// addDisplacedBase runs when r gains an intent.
+func (r *Record) addDisplacedBase() {
+	if r.Intent.DisplacesBase && r.FindDisplaced(r.Base.ID) == nil {
+		r.Displaced = appendBounded(r.Displaced, DisplacedVersion{ID: r.Base.ID, IsReleased: r.Released}, maxDisplacedCount)
+	}
+}
+
+// releaseDisplaced reports whether r.Displaced has version.
+func (r *Record) releaseDisplaced(version model.VersionID) bool {
+	displaced := r.FindDisplaced(version)
+	if displaced != nil {
+		displaced.IsReleased = true
+	}
+	return displaced != nil
+}
+
+func (r *Record) removeDisplaced(version model.VersionID) {
+	r.Displaced = slices.DeleteFunc(r.Displaced, func(displaced DisplacedVersion) bool { return displaced.ID == version })
+}
