@@ -11,8 +11,11 @@ that the process has not read, the object becomes a conflict copy.
 
 **Rejected.** Ordering against the import of the file makes a copy for each sequential `mv` of an edited object over a newer one.
 
-**Remaining.** The rename of a directory stamps none of its files. A program that later moves one of them over a PUT under the old prefix replaces it.
+**Directories.** The first fix left out the rename of a directory, which changes one entry. That rename now has a stamp, which the walk of the move stores in each imported file.
+Until then the directory's record has it, and a rename, link or export takes it from there. The walk writes each entry once more. Its speed was not measured.
+The scenario "swap of directories" of the engine had its PUTs at the time of the first rename, which nothing orders. It now lets time pass, and two new scenarios cover both orders.
 
 **Cost.** About 30 bytes for each renamed object, and a second reading of the clocks in some renames. A deliberate `mv` of such a file over a newer PUT leaves a copy, at any age.
 
-**Tests.** `TestObjectThatIsMovedAwayAndBackKeepsPutToItsFormerName`, `TestSwapOfObjectsLeavesNoConflictCopy`, and the engine's oracle.
+**Tests.** `TestObjectThatIsMovedAwayAndBackKeepsPutToItsFormerName`, `TestObjectThatMovesWithItsDirectoryKeepsPutToItsFormerName`, `TestSwapOfObjectsLeavesNoConflictCopy`,
+`TestSwapOfImportedDirectoriesLeavesNoConflictCopy`, and the engine's oracle.

@@ -10,8 +10,10 @@ Cases: procedures/18, procedures/19. Found by the independent test of the operat
 that the process has not read. If it is certain, by the oldest version with the export id, the version is no object write for a stale reader or for such a rename.
 
 **Remaining.** The file keeps the name, and the object is the copy. Case 19 still occurs for a file that an object client wrote, since the mount does not know version ids.
-A file whose directory is renamed before its first `stat` after the recovery counts as an object.
+
+**Directories.** The first fix missed a file whose directory is renamed before its first `stat`, since the move replaces the version that shows its writer. The entry now keeps that version
+until the `stat`, which costs one more HEAD. The export to a new key applies the same rule as a rename, so a swap of directories keeps the PUT too.
 
 **Cost.** One version listing at the first `stat` of each earlier export. Its rename over an older PUT leaves a needless copy.
 
-**Test.** `TestRacesAreDecidedAcrossRecovery`.
+**Tests.** `TestRacesAreDecidedAcrossRecovery`, `TestRacesOfMovedDirectoriesAreDecidedAcrossRecovery`.

@@ -17,8 +17,9 @@ by timestamps with a resolution of 1 s. A delete of the old key just after the r
 The first version of the wait used the time of any rename above the old key. A file that had already left that key then lost its name to a later delete, as the
 independent retest of the gateway showed (retest-gateway/04). A rename now counts only if the file had exactly that key.
 
-**Remaining.** A rename whose check fails or takes 3 s.
+A rename whose check failed or took 3 s still restored the object. It now records the store's time in the renamed entry, and the move makes the same check as for a large directory.
+Failing the call instead would let one key that the store does not serve block its rename.
 
 **Cost.** One bucket request in each such rename call. Its latency was not measured. For a large directory, up to 1 s in the call and one HEAD for each file.
 
-**Tests.** `TestRenameDoesNotRestoreDeletedObject`, `TestRenameOfLargeDirectoryDoesNotRestoreDeletedObject`.
+**Tests.** `TestRenameDoesNotRestoreDeletedObject`, `TestRenameOfLargeDirectoryDoesNotRestoreDeletedObject`, `TestRenameWhoseCheckTimesOutDoesNotRestoreDeletedObject`.

@@ -7,5 +7,8 @@
   the parts of the source that will get paths which the process has read, and stores it in those files. The first export to the key makes a copy unless the index is that of the last import.
   Indexes of two shards have no order, so only equality counts. `LastImport.IsDetached` spares the readers of the replacing file, who see no index.
 - **Cost:** such a rename makes one commit for each file that the process has read below the target. Other renames make none. After a restart of the mount
-  a process counts as having read every path, and only 4,096 entries are reported. Not measured.
-- **Tests:** `TestStaleReaderThatReplacesDirectoryKeepsThePut`, `TestCurrentReaderThatReplacesDirectoryLeavesNoConflictCopy`.
+  a process that had read over 20,000 files counts as having read every path. Not measured.
+- **Large trees:** the first fix reported only 4,096 entries for such a process, and dropped the PUTs of the others. The rename now says that it has left entries out, and the walk of the move
+  marks every file as read. Without the limit, each directory rename of that process would take time in proportion to the tree.
+- **Tests:** `TestStaleReaderThatReplacesDirectoryKeepsThePut`, `TestCurrentReaderThatReplacesDirectoryLeavesNoConflictCopy`,
+  `TestReaderWithIncompleteLogThatReplacesLargeDirectoryKeepsThePut`.

@@ -52,3 +52,28 @@ func TestRenameOfLargeDirectoryDoesNotRestoreDeletedObject(t *testing.T) {
 	f.runTool("sync", f.directory)
 	f.waitForTree(expected)
 }
+
+func TestRenameWhoseCheckTimesOutDoesNotRestoreDeletedObject(t *testing.T) {
+	f := startMinimalCluster(t)
+	for _, key := range []string{"case/sub/erased", "case/sub/kept", "case-erased", "case-kept"} {
+		f.importObject(key, key)
+	}
+	f.runTool("sync", f.directory)
+	f.waitForMeasuredFeed() // Until then, lookups send the requests that the store holds.
+	f.setStoreFaults(control.Faults{
+		Rules: []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix}, // the scan
+			{Action: control.Hold, Operations: []string{"HeadObject", "ListObjectsV2"}, KeyPrefix: f.bucket.Prefix + "case"}},
+		Feed: control.FeedFaults{Stalled: true},
+	})
+	f.deleteObject("case/sub/erased")
+	f.deleteObject("case-erased")
+	for _, suffix := range []string{"", "-erased", "-kept"} {
+		require.NoError(t, f.hosts[0].Rename("case"+suffix, "moved"+suffix))
+	}
+	f.deleteObject("case/sub/kept") // The file has left this key.
+	f.deleteObject("case-kept")
+	f.setStoreFaults(control.Faults{})
+	f.waitForTree(tree{
+		"moved/sub/erased.conflict": "case/sub/erased", "moved/sub/kept": "case/sub/kept", "moved-erased.conflict": "case-erased", "moved-kept": "case-kept",
+	})
+}

@@ -32,3 +32,22 @@ func TestRacesAreDecidedAcrossRecovery(t *testing.T) {
 		"state": "new state", "edited": "stale", "edited.conflict": "edited by a client",
 	}))
 }
+
+func TestRacesOfMovedDirectoriesAreDecidedAcrossRecovery(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
+	f.hosts[0].runScript("mkdir batch staging new current; for name in batch staging new current; do printf $name > $name/scan; done")
+	f.runTool("sync", f.directory)
+	f.cluster.Gateways[1].Kill()
+	f.cluster.Gateways[2].Kill()
+	f.putObject("scan", "first object")
+	f.putObject("live/scan", "second object")
+	f.runTool("recover", "--lost", "2,3")
+
+	f.waitForOutput(f.hosts[0], "touch probe && rm probe && stat -c %s scan", "12")
+	f.hosts[0].runScript("mv batch done; mv live old; mv staging live; mv current previous; mv new current")
+	f.runTool("sync", f.directory)
+	f.hosts[0].runScript("mv done/scan scan; rm -r done old previous")
+	f.waitForTree(tree{
+		"scan": "batch", "scan.conflict": "first object", "live/scan": "staging", "live/scan.conflict": "second object", "current/scan": "new",
+	})
+}

@@ -80,6 +80,39 @@ func TestObjectThatIsMovedAwayAndBackKeepsPutToItsFormerName(t *testing.T) {
 	}
 }
 
+func TestObjectThatMovesWithItsDirectoryKeepsPutToItsFormerName(t *testing.T) {
+	t.Parallel()
+	for name, moveBack := range map[string]string{
+		"file returns":         "mv work/sub/doc case/sub/doc; rm -r work",
+		"subdirectory returns": "rm -r case/sub; mv work/sub case/sub; rmdir work",
+		"directory returns":    "rm -r case; mv work case",
+		"second rename":        "mv work other; rm -r case; mv other case",
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.importObject("case/sub/doc", "first")
+			require.NoError(t, f.hosts[0].Rename("case", "work"))
+			f.runTool("sync", f.directory)
+			f.importObject("case/sub/doc", "second")
+			f.runTool("sync", f.directory)
+			f.hosts[0].runScript("printf +edit >> work/sub/doc; " + moveBack)
+			f.waitForTree(tree{"case/sub/doc": "first+edit", "case/sub/doc.conflict": "second"})
+		})
+	}
+}
+
+func TestSwapOfImportedDirectoriesLeavesNoConflictCopy(t *testing.T) {
+	f := useSharedCluster(t)
+	f.importObject("staging/doc", "first")
+	f.importObject("live/doc", "second")
+	f.runTool("sync", f.directory)
+	for range 3 {
+		f.hosts[0].runScript("mv live old; mv staging live; mv old staging")
+		f.runTool("sync", f.directory)
+	}
+	f.waitForTree(tree{"live/doc": "first", "staging/doc": "second"})
+}
+
 func TestSwapOfObjectsLeavesNoConflictCopy(t *testing.T) {
 	f := useSharedCluster(t)
 	f.importObject("left", "first")

@@ -189,6 +189,8 @@ type RenameRequest struct {
 	// These are RemoveRequest.RequiredOwner for the entries at Source and Target.
 	RequiredSourceOwner model.User
 	RequiredTargetOwner model.User
+	// HasUnreportedReads means that the process can have read any path below Target, before every object write.
+	HasUnreportedReads bool
 }
 
 // EarlierImport states that the host had seen the object write ImportIndex before it created Inode.

@@ -18,12 +18,13 @@ func (c *call) renameEntry(ctx context.Context, request *protocol.RenameRequest)
 	if err := cmp.Or(c.checkLocation(request.Source), c.checkLocation(request.Target)); err != nil {
 		return nil, err
 	}
+	command := &namespace.RenameCommand{Request: *request}
 	if _, err := c.getDirectory(ctx, makeOrigin(c.identity), request.Source.Directory); err == nil { // The mutation reports a refusal.
-		c.Syncer.CheckRenameSource(ctx, request.Source)
+		command.UncheckedTime = c.Syncer.CheckRenameSource(ctx, request.Source)
 	}
 	var replaced model.InodeID
 	reply, err := c.runMutation(ctx, &mutation{
-		operation: namespace.Rename.ID, command: &namespace.RenameCommand{Request: *request},
+		operation: namespace.Rename.ID, command: command,
 		names: []model.Location{request.Source, request.Target},
 		prepare: func(ctx context.Context, directory model.InodeID) (err error) {
 			if replaced, err = c.listReplacedDirectory(ctx, request.Target); err != nil {

@@ -23,7 +23,8 @@ type Syncer interface {
 	// PreparePage imports what a page of a listing lacks: the keys, or the attributes of their objects.
 	PreparePage(ctx context.Context, request *protocol.ReadDirectoryRequest) error
 	// CheckRenameSource imports the deletes of the objects that a rename of location would move, as far as it can in bounded time.
-	CheckRenameSource(ctx context.Context, location model.Location)
+	// It returns the namespace.RenameCommand.UncheckedTime.
+	CheckRenameSource(ctx context.Context, location model.Location) int64
 	// CheckDirectoryRemoval fails with status.Unsupported if the store cannot follow the removal or rename of directory, which is imported.
 	CheckDirectoryRemoval(ctx context.Context, directory model.InodeID) error
 	// CheckDirectoryName fails with status.Unsupported if the store would not list a new directory at location.

@@ -55,12 +55,18 @@ func (s *Service) CheckResolvedName(ctx context.Context, location model.Location
 }
 
 // CheckRenameSource implements mountserver.Syncer.
-func (s *Service) CheckRenameSource(ctx context.Context, location model.Location) {
-	ctx, cancel := context.WithTimeout(ctx, renameCheckTimeout)
+func (s *Service) CheckRenameSource(ctx context.Context, location model.Location) int64 {
+	// Without a recent response, the estimate of the store's clock can be early by its resolution.
+	earliestTime := s.engine.Store.GetTime().Add(namespace.WriteTimeResolution)
+	checkCtx, cancel := context.WithTimeout(ctx, renameCheckTimeout)
 	defer cancel()
-	if err := s.engine.ImportDeletesOfSource(ctx, location); err != nil {
-		slog.Debug("a rename proceeds without a check for deletes", "name", location.Name, "error", err)
+	err := s.engine.ImportDeletesOfSource(checkCtx, location)
+	if engine.IgnoreStale(err) == nil {
+		return 0
 	}
+	slog.Debug("the move of a renamed entry will repeat the failed check for deletes", "name", location.Name, "error", err)
+	renameTime, _ := s.engine.AwaitRenameTime(ctx, earliestTime) // The mutation reports the end of ctx.
+	return renameTime
 }
 
 // ListDirectory returns once directory is listed. With refresh it compares it with the bucket again.

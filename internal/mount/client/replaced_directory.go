@@ -14,7 +14,7 @@ import (
 
 const (
 	readReportConcurrency = 16
-	// maxAssumedReadCount bounds the work of one rename for a process that counts as having read every path.
+	// maxAssumedReadCount bounds the work of one rename for a process that counts as having read every path. The gateway's walk covers larger trees.
 	maxAssumedReadCount = 4096
 )
 
@@ -51,6 +51,7 @@ func (c *Client) reportReadsBelowTarget(thread process.Thread, request *protocol
 	}
 	reporter.group.SetLimit(readReportConcurrency)
 	err = reporter.reportDirectory(source.Inode, pathKey)
+	request.HasUnreportedReads = reporter.remainingCount == 0
 	return cmp.Or(reporter.group.Wait(), err)
 }
 

@@ -170,7 +170,7 @@ func (e *Engine) setMetadata(ctx context.Context, entries []bucketsync.EntrySumm
 		if objects[index] == nil || metadata.IsUnreadable {
 			return nil
 		}
-		metadata.Writer = e.identifyWriter(ctx, objects[index])
+		metadata.Writer = e.identifyImportWriter(ctx, &entries[index].Sync, objects[index])
 		if isPlainMarker := needsDefaults && isMarker(objects[index]); !isPlainMarker && !entries[index].Sync.HasUnreadPredecessor {
 			return nil
 		}

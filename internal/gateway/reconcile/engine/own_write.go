@@ -1,11 +1,13 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
 // Object clients copy the metadata of the versions that they read, so an export id alone does not
@@ -42,6 +44,16 @@ func (e *Engine) identifyWriter(ctx context.Context, object *bucket.Object) keyt
 		return keytable.WriterUnknown
 	}
 	return keytable.WriterGateway
+}
+
+// identifyImportWriter is identifyWriter for an entry that needs metadata. current is sync.Source, or nil if the caller has not read that.
+func (e *Engine) identifyImportWriter(ctx context.Context, sync *namespace.EntrySync, current *bucket.Object) keytable.Writer {
+	if imported := cmp.Or(sync.ImportedSource, sync.Source); imported != nil && !isVersion(current, imported) {
+		if current, _ = e.headListedObject(ctx, imported.Key, imported.Version); current == nil || current.Refusal != nil {
+			return keytable.WriterUnknown
+		}
+	}
+	return e.identifyWriter(ctx, current)
 }
 
 // isOriginalExport is false if version has the metadata export only because an object client copied it.

@@ -34,6 +34,10 @@ func (e *Engine) ImportDeletesOfSource(ctx context.Context, location model.Locat
 	if source == nil {
 		return nil
 	}
+	// The rename needs the current prefix and the pending move of a directory that the walk has not reached.
+	if _, err := e.GetCurrentDirectory(ctx, location.Directory); err != nil {
+		return err
+	}
 	if current, err := e.headListedObject(ctx, source.Key, ""); current != nil || err != nil {
 		return err
 	}
@@ -81,18 +85,23 @@ func (e *Engine) importDeletesBelow(ctx context.Context, root model.InodeID) err
 }
 
 // deferDeleteCheck follows a response of the store, and leaves the keys below directory to dropIfDeletedBeforeRename.
-// It waits for the next second of the store's clock, so that the time of a delete marker orders it against the rename.
 func (e *Engine) deferDeleteCheck(ctx context.Context, directory *namespace.Directory) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), deferredCheckTimeout)
 	defer cancel()
-	storeTime := e.Store.GetTime()
-	renameTime := storeTime.Truncate(namespace.WriteTimeResolution).Add(namespace.WriteTimeResolution)
-	if err := e.Clock.Sleep(ctx, renameTime.Sub(storeTime)); err != nil {
+	renameTime, err := e.AwaitRenameTime(ctx, e.Store.GetTime())
+	if err != nil {
 		return err
 	}
-	unchecked := []namespace.UncheckedPrefix{{Prefix: directory.Prefix, RenameTime: renameTime.UnixNano()}}
-	_, err := bucketsync.AddUncheckedPrefixes.Call(ctx, e.Caller, directory.ID.Home(), &namespace.PrefixUpdate{Directory: directory.ID, UncheckedPrefixes: unchecked})
+	unchecked := []namespace.UncheckedPrefix{{Prefix: directory.Prefix, RenameTime: renameTime}}
+	_, err = bucketsync.AddUncheckedPrefixes.Call(ctx, e.Caller, directory.ID.Home(), &namespace.PrefixUpdate{Directory: directory.ID, UncheckedPrefixes: unchecked})
 	return err
+}
+
+// AwaitRenameTime waits for the first whole second of the store's clock after storeTime, and returns it as a
+// namespace.UncheckedPrefix.RenameTime. The time of a delete marker then orders it against the rename.
+func (e *Engine) AwaitRenameTime(ctx context.Context, storeTime time.Time) (int64, error) {
+	renameTime := storeTime.Truncate(namespace.WriteTimeResolution).Add(namespace.WriteTimeResolution)
+	return renameTime.UnixNano(), e.Clock.Sleep(ctx, max(0, renameTime.Sub(e.Store.GetTime())))
 }
 
 // dropIfDeletedBeforeRename replaces source by a conflict copy, and then fails with errChanged, if its former key was

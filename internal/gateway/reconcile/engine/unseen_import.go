@@ -33,16 +33,37 @@ func (e *Engine) preserveUnseenImport(ctx context.Context, state keyState, sourc
 	if history := state.Record.History; stamp == nil || history != nil && history.Inode == source.File.Inode {
 		return nil
 	}
-	if readIndex := source.Sync.PathImportIndex; readIndex == nil || *readIndex == stamp.Index || last.IsDetached {
-		if isOlder, err := e.isImportOlder(ctx, stamp, source.Began); err != nil || isOlder {
-			return err
-		}
+	isOlder, err := e.isImportReplaceable(ctx, stamp, last.IsDetached, source)
+	if err != nil || isOlder && (source.Sync.PathImportIndex != nil || !e.canBeEarlierExport(ctx, source)) {
+		return err
 	}
 	object, err := e.headRecoveredVersion(ctx, state.Key, last.Version)
-	if object == nil {
+	if object == nil || isOlder && e.identifyWriter(ctx, object) == keytable.WriterGateway {
 		return err // A lifecycle rule can have expired the version.
 	}
 	return cmp.Or(e.deliverVersion(ctx, state, e.restrictToOwner(object, stamp.Owner), &keytable.Import{Mode: keytable.ImportUnseen}), errChanged)
+}
+
+// isImportReplaceable reports whether the stamps and the last read of source show that its writer meant to replace the import with stamp.
+func (e *Engine) isImportReplaceable(ctx context.Context, stamp *namespace.Stamp, isDetached bool, source *namespace.ExportSource) (bool, error) {
+	readIndex := source.Sync.PathImportIndex
+	isRead := readIndex != nil && *readIndex == stamp.Index
+	if readIndex != nil && !isRead && !isDetached {
+		return false, nil
+	}
+	if isOlder, err := e.isImportOlder(ctx, stamp, source.Began); !isOlder || isRead {
+		return isOlder, err
+	}
+	return e.isImportOlder(ctx, stamp, source.FirstMove)
+}
+
+// canBeEarlierExport reports whether source has moved, and can be a temporary file whose creation a recovery has forgotten.
+func (e *Engine) canBeEarlierExport(ctx context.Context, source *namespace.ExportSource) bool {
+	writer := source.Writer
+	if source.FirstMove != nil && source.NeedsMetadata {
+		writer = e.identifyImportWriter(ctx, &source.Sync, nil)
+	}
+	return source.FirstMove != nil && writer != keytable.WriterObjectClient
 }
 
 // restrictToOwner returns object with permissions for its stored owner only, or else for owner or root. Its directories

@@ -57,6 +57,7 @@ func getExportSource(view *statemachine.View, query *KeyLocation) (*namespace.Ex
 	if !entry.IsVisible() || entry.Unsaved {
 		return &namespace.ExportSource{}, nil
 	}
+	directory.ApplyPendingMove(entry)
 	source := namespace.NewExportSource(entry)
 	source.RenameTimes = listRenameTimes(directory, entry, query.Key)
 	return source, nil
@@ -111,7 +112,7 @@ func (keyTablePeer) ApplyExport(txn *statemachine.Txn, export *keytable.Export) 
 	if key != object.Key {
 		notices = append(notices, keytable.Notice{Key: key, Class: export.Class})
 	}
-	if entry.NeedsMetadata && entry.Sync.HasUnreadPredecessor && entry.Sync.ImportedSource == nil {
+	if entry.NeedsMetadata && (entry.Sync.HasUnreadPredecessor || entry.Conflict == nil) && entry.Sync.ImportedSource == nil {
 		entry.Sync.ImportedSource = entry.Sync.Source
 	}
 	entry.Sync.Source, entry.Sync.Change, entry.Sync.Revision = object, export.Change, export.Revision

@@ -51,6 +51,9 @@ func listRenameTimes(directory *namespace.Directory, entry *namespace.Entry, key
 				renameTimes = append(renameTimes, unchecked.RenameTime)
 			}
 		}
+		if unchecked := entry.Sync.UncheckedRename; unchecked != nil && source.Key == unchecked.Prefix {
+			renameTimes = append(renameTimes, unchecked.RenameTime)
+		}
 	}
 	return renameTimes
 }

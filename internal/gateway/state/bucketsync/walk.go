@@ -36,6 +36,7 @@ func updatePrefix(txn *statemachine.Txn, update *namespace.PrefixUpdate) {
 		return
 	}
 	walk := &WalkInfo{Prefix: update.Prefix, PreviousPrefix: directory.Prefix}
+	directory.StartMove(update)
 	directory.Prefix, directory.Sync.Order = update.Prefix, update.Order
 	directory.Sync.WalkCount++
 	mergeUncheckedPrefixes(directory, update.UncheckedPrefixes)
@@ -86,6 +87,7 @@ func (w *walker) advanceWalk(directory *namespace.Directory, walk *WalkInfo) boo
 	var updates []*namespace.PrefixUpdate
 	var entryKeys [][]byte
 	var previousKeys []string
+	var movedEntries []*namespace.Entry
 	namespace.ScanEntries(w.txn, directory.ID, walk.Cursor, func(location model.Location, value []byte) bool {
 		if namespace.DecodeEntryHeader(value).Stat.Kind == model.KindDirectory {
 			updates = append(updates, namespace.MakePrefixUpdate(directory, namespace.DecodeEntry(location, value)))
@@ -93,6 +95,9 @@ func (w *walker) advanceWalk(directory *namespace.Directory, walk *WalkInfo) boo
 			entryKeys = append(entryKeys, namespace.MakeEntryKey(location))
 			previousKeys = append(previousKeys, walk.PreviousPrefix+location.Name)
 			w.notices = append(w.notices, keytable.Notice{Key: directory.GetKey(location.Name, model.KindFile), Class: keytable.ClassMove})
+			if entry := namespace.DecodeEntry(location, value); directory.ApplyPendingMove(entry) {
+				movedEntries = append(movedEntries, entry)
+			}
 		}
 		walk.Cursor = location.Name
 		w.remainingCount--
@@ -102,6 +107,13 @@ func (w *walker) advanceWalk(directory *namespace.Directory, walk *WalkInfo) boo
 	kv.Prefetch(w.txn.Txn, entryKeys)
 	if model.GetPrefixShard(walk.PreviousPrefix, w.txn.ShardCount) == w.txn.Shard {
 		keytable.PrefetchRecords(w.txn, previousKeys)
+	}
+	for _, entry := range movedEntries {
+		namespace.PutEntry(w.txn, entry)
+	}
+	if w.remainingCount > 0 && directory.Sync.IsMovePending {
+		directory.Sync.IsMovePending = false
+		namespace.PutDirectory(w.txn, directory)
 	}
 	for _, update := range updates {
 		namespace.PrefixUpdated.Send(w.txn, update.Directory.Home(), update)

@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple EntrySync FormerFile DirectorySync PrefixOrder PrefixUpdate ExportSource DirectoryList Metadata DirectoryPage
-//msgp:vartuple DirectoryRecords UncheckedPrefix
+//msgp:vartuple DirectoryRecords UncheckedPrefix DirectoryMove
 //msgp:replace model.User with:uint32
 //msgp:replace keytable.Writer with:uint8
 //msgp:replace protocol.AttributeMask with:uint8
@@ -33,7 +33,7 @@ type EntrySync struct {
 	User model.User
 	// HasUnreadPredecessor means, in an entry that needs metadata, that an older version than Source can have its permissions.
 	HasUnreadPredecessor bool
-	// ImportedSource is the Source that HasUnreadPredecessor refers to, once a directory move has copied it.
+	// ImportedSource is the imported Source of an entry that needs metadata, once a directory move has copied it.
 	ImportedSource *model.ObjectRef
 	// The next two keep a stream of imports from starving the first stat of an entry that NeedsMetadata.
 	// InheritingImportCount counts the latest imports that stated no permission, and so changed none.
@@ -48,6 +48,18 @@ type EntrySync struct {
 	PathImportIndex *uint64
 	// HasImportCopy means that the moved write of the entry has a conflict copy.
 	HasImportCopy bool
+	// Move is the last rename of a directory's entry.
+	Move *DirectoryMove
+	// UncheckedRename is the last rename whose check for deletes failed. For a file its Prefix is the whole key.
+	UncheckedRename *UncheckedPrefix
+}
+
+// DirectoryMove is what the rename of a directory means for the files below it. See directory_move.go.
+type DirectoryMove struct {
+	// Stamp becomes the FirstMove of each file that has none.
+	Stamp Stamp
+	// HasUnreportedReads is that of the protocol.RenameRequest.
+	HasUnreportedReads bool
 }
 
 // FormerFile is what a name keeps of the file that a program has unlinked or renamed away.
@@ -91,6 +103,9 @@ type DirectorySync struct {
 	VacantWriteOwner model.InodeID
 	// UncheckedPrefixes has the newest first.
 	UncheckedPrefixes []UncheckedPrefix
+	// Move is the last rename of the directory or an ancestor. IsMovePending is set until the walk has applied it to every file.
+	Move          *DirectoryMove
+	IsMovePending bool
 }
 
 // UncheckedPrefix says that a directory had Prefix when it or an ancestor was renamed without a complete check for deleted keys.
@@ -113,6 +128,8 @@ type PrefixUpdate struct {
 	Order     PrefixOrder
 	// UncheckedPrefixes follow from those of the parent.
 	UncheckedPrefixes []UncheckedPrefix
+	// OwnMove and ParentMove belong to Order.RenameCount and Order.ParentWalkCount.
+	OwnMove, ParentMove *DirectoryMove
 }
 
 // ExportSource is the entry at the path of a key. File.Inode is 0 if no saved entry is there.
@@ -122,11 +139,13 @@ type ExportSource struct {
 	Snapshot      model.Snapshot
 	Sync          EntrySync
 	NeedsMetadata bool
-	// Began is the FirstMove, or else the Began, of a file that is not a conflict copy. Superseded is the object write that it has been ordered against.
+	// Began, FirstMove and Writer are those of a file that is not a conflict copy. Superseded is the object write that it has been ordered against.
 	Began      *Stamp
 	Superseded *Stamp
 	// RenameTimes are those of each UncheckedPrefix under which the file had the key of Sync.Source.
 	RenameTimes []int64
+	FirstMove   *Stamp
+	Writer      keytable.Writer
 }
 
 // DirectoryList is a list of directories.
@@ -175,7 +194,7 @@ func NewExportSource(entry *Entry) *ExportSource {
 		Sync: entry.Sync, NeedsMetadata: entry.NeedsMetadata,
 	}
 	if entry.Conflict == nil && entry.Stat.Kind != model.KindDirectory {
-		source.Began = cmp.Or(entry.FirstMove, entry.Began)
+		source.Began, source.FirstMove, source.Writer = entry.Began, entry.FirstMove, entry.Writer
 	}
 	if write := entry.getObjectWrite(); write != nil {
 		source.Superseded = &write.Stamp
@@ -189,6 +208,10 @@ func MakePrefixUpdate(parent *Directory, entry *Entry) *PrefixUpdate {
 		Directory: entry.Stat.Inode,
 		Prefix:    parent.GetKey(entry.location.Name, model.KindDirectory),
 		Order:     PrefixOrder{RenameCount: entry.RenameCount, ParentWalkCount: parent.Sync.WalkCount},
+		OwnMove:   entry.Sync.Move, ParentMove: parent.Sync.Move,
+	}
+	if unchecked := entry.Sync.UncheckedRename; unchecked != nil {
+		update.UncheckedPrefixes = append(update.UncheckedPrefixes, *unchecked)
 	}
 	for _, unchecked := range parent.Sync.UncheckedPrefixes {
 		unchecked.Prefix += update.Prefix[len(parent.Prefix):]

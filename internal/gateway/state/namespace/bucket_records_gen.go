@@ -105,6 +105,63 @@ func (z *DirectoryList) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *DirectoryMove) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Stamp.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Stamp")
+		return
+	}
+	o = msgp.AppendBool(o, z.HasUnreportedReads)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DirectoryMove) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Stamp.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stamp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasUnreportedReads, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasUnreportedReads")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DirectoryMove) Msgsize() (s int) {
+	s = 1 + z.Stamp.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *DirectoryPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -231,8 +288,8 @@ func (z *DirectoryRecords) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DirectorySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint8(o, uint8(z.Coverage))
 	// array header, size 2
 	o = append(o, 0x92)
@@ -255,6 +312,19 @@ func (z *DirectorySync) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.UncheckedPrefixes[za0001].Prefix)
 		o = msgp.AppendInt64(o, z.UncheckedPrefixes[za0001].RenameTime)
 	}
+	if z.Move == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Move.Stamp.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Move", "Stamp")
+			return
+		}
+		o = msgp.AppendBool(o, z.Move.HasUnreportedReads)
+	}
+	o = msgp.AppendBool(o, z.IsMovePending)
 	return
 }
 
@@ -408,6 +478,59 @@ func (z *DirectorySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Move = nil
+		} else {
+			if z.Move == nil {
+				z.Move = new(DirectoryMove)
+			}
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Move")
+				return
+			}
+			for zb0006 > 0 {
+				bts, err = z.Move.Stamp.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Move", "Stamp")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.Move.HasUnreportedReads, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Move", "HasUnreportedReads")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsMovePending, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsMovePending")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -426,14 +549,20 @@ func (z *DirectorySync) Msgsize() (s int) {
 	for za0001 := range z.UncheckedPrefixes {
 		s += 1 + msgp.StringPrefixSize + len(z.UncheckedPrefixes[za0001].Prefix) + msgp.Int64Size
 	}
+	if z.Move == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Move.Stamp.Msgsize() + msgp.BoolSize
+	}
+	s += msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendString(o, z.Host)
 	if z.Source == nil {
 		o = msgp.AppendNil(o)
@@ -481,6 +610,26 @@ func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, *z.PathImportIndex)
 	}
 	o = msgp.AppendBool(o, z.HasImportCopy)
+	if z.Move == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Move.Stamp.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Move", "Stamp")
+			return
+		}
+		o = msgp.AppendBool(o, z.Move.HasUnreportedReads)
+	}
+	if z.UncheckedRename == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.UncheckedRename.Prefix)
+		o = msgp.AppendInt64(o, z.UncheckedRename.RenameTime)
+	}
 	return
 }
 
@@ -661,6 +810,96 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Move = nil
+		} else {
+			if z.Move == nil {
+				z.Move = new(DirectoryMove)
+			}
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Move")
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Move.Stamp.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Move", "Stamp")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Move.HasUnreportedReads, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Move", "HasUnreportedReads")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.UncheckedRename = nil
+		} else {
+			if z.UncheckedRename == nil {
+				z.UncheckedRename = new(UncheckedPrefix)
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UncheckedRename")
+				return
+			}
+			for zb0004 > 0 {
+				z.UncheckedRename.Prefix, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UncheckedRename", "Prefix")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.UncheckedRename.RenameTime, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UncheckedRename", "RenameTime")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -675,7 +914,7 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EntrySync) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Host)
+	s = 3 + msgp.StringPrefixSize + len(z.Host)
 	if z.Source == nil {
 		s += msgp.NilSize
 	} else {
@@ -700,14 +939,24 @@ func (z *EntrySync) Msgsize() (s int) {
 		s += msgp.Uint64Size
 	}
 	s += msgp.BoolSize
+	if z.Move == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Move.Stamp.Msgsize() + msgp.BoolSize
+	}
+	if z.UncheckedRename == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.UncheckedRename.Prefix) + msgp.Int64Size
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ExportSource) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -747,6 +996,16 @@ func (z *ExportSource) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.RenameTimes {
 		o = msgp.AppendInt64(o, z.RenameTimes[za0001])
 	}
+	if z.FirstMove == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.FirstMove.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstMove")
+			return
+		}
+	}
+	o = msgp.AppendUint8(o, uint8(z.Writer))
 	return
 }
 
@@ -858,6 +1117,37 @@ func (z *ExportSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.FirstMove = nil
+		} else {
+			if z.FirstMove == nil {
+				z.FirstMove = new(Stamp)
+			}
+			bts, err = z.FirstMove.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FirstMove")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Writer")
+				return
+			}
+			z.Writer = keytable.Writer(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -884,6 +1174,12 @@ func (z *ExportSource) Msgsize() (s int) {
 		s += z.Superseded.Msgsize()
 	}
 	s += msgp.ArrayHeaderSize + (len(z.RenameTimes) * (msgp.Int64Size))
+	if z.FirstMove == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.FirstMove.Msgsize()
+	}
+	s += msgp.Uint8Size
 	return
 }
 
@@ -1144,8 +1440,8 @@ func (z PrefixOrder) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PrefixUpdate) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Directory")
@@ -1162,6 +1458,30 @@ func (z *PrefixUpdate) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendString(o, z.UncheckedPrefixes[za0001].Prefix)
 		o = msgp.AppendInt64(o, z.UncheckedPrefixes[za0001].RenameTime)
+	}
+	if z.OwnMove == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.OwnMove.Stamp.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "OwnMove", "Stamp")
+			return
+		}
+		o = msgp.AppendBool(o, z.OwnMove.HasUnreportedReads)
+	}
+	if z.ParentMove == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.ParentMove.Stamp.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ParentMove", "Stamp")
+			return
+		}
+		o = msgp.AppendBool(o, z.ParentMove.HasUnreportedReads)
 	}
 	return
 }
@@ -1272,6 +1592,96 @@ func (z *PrefixUpdate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.OwnMove = nil
+		} else {
+			if z.OwnMove == nil {
+				z.OwnMove = new(DirectoryMove)
+			}
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OwnMove")
+				return
+			}
+			for zb0005 > 0 {
+				bts, err = z.OwnMove.Stamp.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "OwnMove", "Stamp")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.OwnMove.HasUnreportedReads, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "OwnMove", "HasUnreportedReads")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.ParentMove = nil
+		} else {
+			if z.ParentMove == nil {
+				z.ParentMove = new(DirectoryMove)
+			}
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ParentMove")
+				return
+			}
+			for zb0006 > 0 {
+				bts, err = z.ParentMove.Stamp.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ParentMove", "Stamp")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.ParentMove.HasUnreportedReads, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ParentMove", "HasUnreportedReads")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1289,6 +1699,16 @@ func (z *PrefixUpdate) Msgsize() (s int) {
 	s = 1 + z.Directory.Msgsize() + msgp.StringPrefixSize + len(z.Prefix) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.UncheckedPrefixes {
 		s += 1 + msgp.StringPrefixSize + len(z.UncheckedPrefixes[za0001].Prefix) + msgp.Int64Size
+	}
+	if z.OwnMove == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.OwnMove.Stamp.Msgsize() + msgp.BoolSize
+	}
+	if z.ParentMove == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.ParentMove.Stamp.Msgsize() + msgp.BoolSize
 	}
 	return
 }

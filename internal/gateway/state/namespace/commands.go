@@ -61,6 +61,8 @@ type RemoveCommand struct {
 type RenameCommand struct {
 	Origin  Origin
 	Request protocol.RenameRequest
+	// UncheckedTime is an UncheckedPrefix.RenameTime if the check of the source for deletes has failed, and otherwise 0.
+	UncheckedTime int64
 }
 
 // LockCommand is the request of SetLock, AwaitLock and TestLock.

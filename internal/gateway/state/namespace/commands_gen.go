@@ -869,8 +869,8 @@ func (z *PendingRename) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
 	o = append(o, 0x96)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Command.Origin.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Command", "Origin")
@@ -881,6 +881,7 @@ func (z *PendingRename) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Command", "Request")
 		return
 	}
+	o = msgp.AppendInt64(o, z.Command.UncheckedTime)
 	o, err = z.Entry.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Entry")
@@ -940,6 +941,14 @@ func (z *PendingRename) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Command.Request.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Command", "Request")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Command.UncheckedTime, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Command", "UncheckedTime")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -1032,7 +1041,7 @@ func (z *PendingRename) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PendingRename) Msgsize() (s int) {
-	s = 1 + 1 + z.Command.Origin.Msgsize() + z.Command.Request.Msgsize() + z.Entry.Msgsize()
+	s = 1 + 1 + z.Command.Origin.Msgsize() + z.Command.Request.Msgsize() + msgp.Int64Size + z.Entry.Msgsize()
 	if z.Locks == nil {
 		s += msgp.NilSize
 	} else {
@@ -1311,8 +1320,8 @@ func (z *RemoveCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RenameCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Origin.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Origin")
@@ -1323,6 +1332,7 @@ func (z *RenameCommand) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Request")
 		return
 	}
+	o = msgp.AppendInt64(o, z.UncheckedTime)
 	return
 }
 
@@ -1351,6 +1361,14 @@ func (z *RenameCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UncheckedTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UncheckedTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1365,7 +1383,7 @@ func (z *RenameCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenameCommand) Msgsize() (s int) {
-	s = 1 + z.Origin.Msgsize() + z.Request.Msgsize()
+	s = 1 + z.Origin.Msgsize() + z.Request.Msgsize() + msgp.Int64Size
 	return
 }
 

@@ -70,6 +70,7 @@ func linkFile(txn *statemachine.Txn, command *LinkCommand) (*Result, error) {
 	if existing != nil {
 		putForward(txn, existing.Stat.Inode, &Forward{RemovalReason: RemovalDeleted})
 	}
+	directory.ApplyPendingMove(source)
 	source.Stat.ExtraLinkCount++
 	source.Stat.ChangeTime = txn.Time
 	putInode(txn, source)

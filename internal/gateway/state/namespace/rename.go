@@ -45,6 +45,7 @@ func beginRename(txn *statemachine.Txn, command *RenameCommand) (*Result, error)
 	}
 	rename := &PendingRename{Command: *command, Entry: *entry, Locks: locks.CopyForRename(txn, entry.Stat.Inode, request.Target.Directory), Ancestor: request.Target.Directory}
 	stampReplayedDeparture(txn, rename)
+	rename.Entry.recordDeparture(txn, directory, command)
 	dropRemovalRecord(txn, entry)
 	entry.State = EntryBusy
 	PutEntry(txn, entry)

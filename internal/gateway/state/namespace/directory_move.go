@@ -1,0 +1,58 @@
+package namespace
+
+import (
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+)
+
+// The rename of a directory gives each file below it another path, but changes only one entry. The walk carries its
+// DirectoryMove to the files. Until the walk of a directory ends, a rename, a link or an export applies it first.
+
+// recordDirectoryMove runs on the copy of a directory's entry that command takes from parent.
+func (e *Entry) recordDirectoryMove(txn *statemachine.Txn, parent *Directory, command *RenameCommand) {
+	move := &DirectoryMove{Stamp: *makeStamp(txn), HasUnreportedReads: command.Request.HasUnreportedReads}
+	if parent.Sync.IsMovePending {
+		move.Stamp = parent.Sync.Move.Stamp
+	}
+	e.Sync.Move = move
+}
+
+// StartMove runs before update replaces the Order of d.
+func (d *Directory) StartMove(update *PrefixUpdate) {
+	move := update.ParentMove
+	if update.Order.RenameCount > d.Sync.Order.RenameCount {
+		move = update.OwnMove
+	}
+	if move == nil {
+		return
+	}
+	if d.Sync.IsMovePending { // Some files still lack the earlier move.
+		move = &DirectoryMove{Stamp: d.Sync.Move.Stamp, HasUnreportedReads: move.HasUnreportedReads || d.Sync.Move.HasUnreportedReads}
+	}
+	d.Sync.Move, d.Sync.IsMovePending = move, true
+}
+
+// ApplyPendingMove gives entry, which is in d, what the walk of d has yet to store in it. It reports whether entry has changed.
+func (d *Directory) ApplyPendingMove(entry *Entry) (isChanged bool) {
+	if !d.Sync.IsMovePending || entry.Stat.Kind == model.KindDirectory {
+		return false
+	}
+	if entry.FirstMove == nil && (entry.Began == nil || entry.getImportStamp() != nil) {
+		entry.FirstMove, isChanged = new(d.Sync.Move.Stamp), true
+	}
+	if d.Sync.Move.HasUnreportedReads {
+		entry.Sync.PathImportIndex, isChanged = new(uint64(0)), true
+	}
+	return isChanged
+}
+
+// recordDeparture runs on the copy of an entry that command takes from directory.
+func (e *Entry) recordDeparture(txn *statemachine.Txn, directory *Directory, command *RenameCommand) {
+	if directory.ApplyPendingMove(e); e.IsDirectory() && txn.ClusterVersion >= 3 && HasRounds(txn) {
+		e.recordDirectoryMove(txn, directory, command)
+	}
+	key := directory.GetKey(e.location.Name, e.Stat.Kind)
+	if command.UncheckedTime != 0 && (e.IsDirectory() || e.Sync.Source != nil && e.Sync.Source.Key == key) {
+		e.Sync.UncheckedRename = &UncheckedPrefix{Prefix: key, RenameTime: command.UncheckedTime}
+	}
+}
