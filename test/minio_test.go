@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"net/http"
@@ -72,18 +73,22 @@ func (p *minIOProxy) headMarker(writer http.ResponseWriter, request *http.Reques
 	}
 }
 
-func (p *minIOProxy) putMarker(writer http.ResponseWriter, request *http.Request, key string) {
-	if request.Header.Get("If-Match") != "" && request.Header.Get("If-Match") != sealedETag {
-		writeStoreError(writer, http.StatusPreconditionFailed, "PreconditionFailed")
-		return
-	}
+func parseUserMetadata(request *http.Request) map[string]string {
 	metadata := map[string]string{}
 	for header, values := range request.Header {
 		if name, isMetadata := strings.CutPrefix(header, "X-Amz-Meta-"); isMetadata {
 			metadata[name] = values[0]
 		}
 	}
-	if _, err := p.bucket.SDK.PutObject(request.Context(), &s3.PutObjectInput{Bucket: p.bucket.Bucket, Key: &key, Metadata: metadata}); err != nil {
+	return metadata
+}
+
+func (p *minIOProxy) putMarker(writer http.ResponseWriter, request *http.Request, key string) {
+	if request.Header.Get("If-Match") != "" && request.Header.Get("If-Match") != sealedETag {
+		writeStoreError(writer, http.StatusPreconditionFailed, "PreconditionFailed")
+		return
+	}
+	if _, err := p.bucket.SDK.PutObject(request.Context(), &s3.PutObjectInput{Bucket: p.bucket.Bucket, Key: &key, Metadata: parseUserMetadata(request)}); err != nil {
 		panic(http.ErrAbortHandler)
 	}
 	writer.Header().Set("ETag", emptyETag)
@@ -116,4 +121,29 @@ func TestDirectoryThatWouldNotBeListedIsRefusedOnMinIO(t *testing.T) {
 	require.NoError(t, f.hosts[0].Mkdir("other"))
 	require.ErrorIs(t, f.hosts[0].Rename("other", "out"), syscall.ENOTSUP)
 	f.waitForTree(tree{"other/": ""})
+}
+
+// MinIO dates a PUT before it waits for the key's lock, which a conditional PUT holds. The proxy stores the same order.
+func TestPutThatMinIORanksBelowAnExportIsKept(t *testing.T) {
+	f, proxy := startProxiedCluster(t, "--queue-url=")
+	minIO := &minIOProxy{f, proxy.store}
+	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+		if !isRequestTo(request, http.MethodPut, "doc") {
+			minIO.ServeHTTP(writer, request)
+			return
+		}
+		body, _ := io.ReadAll(request.Body)
+		_, putErr := f.bucket.PutObject(t.Context(), "doc", []byte("object"))
+		output, err := f.bucket.SDK.PutObject(t.Context(), &s3.PutObjectInput{
+			Bucket: f.bucket.Bucket, Key: f.bucket.GetFullKey("doc"), Body: bytes.NewReader(body), Metadata: parseUserMetadata(request),
+		})
+		if putErr != nil || err != nil {
+			panic(http.ErrAbortHandler)
+		}
+		writer.Header().Set("ETag", *output.ETag)
+		writer.Header().Set("X-Amz-Version-Id", *output.VersionId)
+	})
+	f.restartFirstGateway()
+	f.hosts[0].writeFile("doc", "file")
+	f.waitForTree(tree{"doc": "file", "doc.conflict": "object"})
 }

@@ -80,6 +80,13 @@ func (c *Client) RanksUploadsByStart() bool {
 	return capabilities.UploadsRankByStart
 }
 
+// CanReorderWrites reports whether a PUT can rank below a write that ended before it, as on MinIO. No test
+// shows that reliably, so it is assumed of each store that differs from Amazon S3 in any capability.
+func (c *Client) CanReorderWrites() bool {
+	capabilities, _ := c.GetCapabilities()
+	return capabilities != allCapabilities
+}
+
 // Probe verifies that the bucket is versioned, and tests each condition on a scratch key, because
 // some stores ignore conditions silently. It returns
 // status.Unsupported for a bucket that cannot be served safely; other errors may be transient.

@@ -277,6 +277,8 @@ func appendWriteActions(actions []func(), writes *[]func()) []func() {
 
 func (*modelBucket) RanksUploadsByStart() bool { return true }
 
+func (*modelBucket) CanReorderWrites() bool { return false }
+
 func (b *modelBucket) GetTime() time.Time { return time.Unix(0, int64(b.world.now+b.clockOffset)) }
 
 func (b *modelBucket) ScanUploads(_ context.Context, visit func(key string) error) error {

@@ -31,6 +31,7 @@ type Store interface {
 	ScanUploads(ctx context.Context, visit func(key string) error) error
 	GetTime() time.Time
 	RanksUploadsByStart() bool
+	CanReorderWrites() bool
 	Upload(ctx context.Context, upload *content.Upload) (model.ObjectRef, error)
 	Delete(ctx context.Context, key string, condition bucket.Condition) (model.VersionID, error)
 }

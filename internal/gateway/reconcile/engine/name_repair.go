@@ -70,7 +70,7 @@ func (r *Repair) AuditKey(ctx context.Context, key string) error {
 	}); err != nil {
 		return err
 	}
-	return r.ImportKeys(ctx, new(suspectFinder).appendSuspects(nil, page, r.NeedsAudit))
+	return r.ImportKeys(ctx, r.newSuspectFinder().appendSuspects(nil, page, r.NeedsAudit))
 }
 
 // ImportIfUnknown imports key, which a listing has shown, if its record has no base and no write in progress.

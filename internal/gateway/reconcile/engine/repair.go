@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,6 +14,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
 const (
@@ -71,7 +73,7 @@ func (r *Repair) listBases(ctx context.Context, request *keytable.RangeQuery) ([
 
 // compareRange repairs the pages from query until one passes lastKey, or all if that is "".
 func (r *Repair) compareRange(ctx context.Context, query bucket.VersionsRequest, lastKey string, mayDivide bool) error {
-	var suspects suspectFinder
+	suspects := r.newSuspectFinder()
 	for lastKey == "" || query.KeyMarker <= lastKey {
 		page, err := r.Engine.Store.ListVersions(ctx, query)
 		if err != nil {
@@ -211,29 +213,38 @@ func (r *Repair) repairSubdirectories(ctx context.Context, parent string, prefix
 }
 
 // suspectFinder finds the noncurrent versions that a conditional write can have shadowed: multipart
-// uploads, and versions with the ETag of an older one.
+// uploads, versions with the ETag of an older one and, with canReorder, those that can have overlapped the next write.
 type suspectFinder struct {
-	key string
+	canReorder bool
+	key        string
+	// newerTime is the write time of the previous item of the listing.
+	newerTime time.Time
 	// newerVersions holds the oldest noncurrent version seen so far with each ETag.
 	newerVersions map[string]model.VersionID
+}
+
+func (r *Repair) newSuspectFinder() *suspectFinder {
+	return &suspectFinder{canReorder: r.Engine.Store.CanReorderWrites()}
 }
 
 func (f *suspectFinder) appendSuspects(keys []KeyHints, page *bucket.Page, needsAudit func(string, model.VersionID) bool) []KeyHints {
 	for index := range page.Versions {
 		version := &page.Versions[index]
-		if version.IsLatest || version.IsDeleteMarker || IsReserved(version.Key) {
+		canOverlap := f.canReorder && f.newerTime.Sub(version.LastModified) <= bucket.WriteLifetime+namespace.WriteTimeResolution
+		if f.newerTime = version.LastModified; version.IsLatest || version.IsDeleteMarker || IsReserved(version.Key) {
 			continue
 		}
 		if version.Key != f.key {
 			f.key, f.newerVersions = version.Key, map[string]model.VersionID{}
 		}
-		suspect := f.newerVersions[version.ETag]
+		suspects := []model.VersionID{f.newerVersions[version.ETag]}
 		f.newerVersions[version.ETag] = version.Version
-		if isMultipartETag(version.ETag) {
-			suspect = version.Version
+		if canOverlap || isMultipartETag(version.ETag) {
+			suspects = append(suspects, version.Version)
 		}
-		if suspect != "" && needsAudit(version.Key, suspect) {
-			keys = append(keys, KeyHints{version.Key, Hints{Created: []model.VersionID{suspect}}})
+		suspects = slices.DeleteFunc(suspects, func(suspect model.VersionID) bool { return suspect == "" || !needsAudit(version.Key, suspect) })
+		if len(suspects) > 0 {
+			keys = append(keys, KeyHints{version.Key, Hints{Created: suspects}})
 		}
 	}
 	return keys
