@@ -2,12 +2,8 @@ package test
 
 import (
 	"fmt"
-	"os"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
-	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
@@ -24,15 +20,4 @@ pathlib.Path(sys.argv[1]).write_bytes(b"newer")
 newer_mapping = mmap.mmap(os.open(f"/proc/self/fd/{older}", os.O_RDONLY), 0, access=mmap.ACCESS_COPY)
 print(newer_mapping[:].decode(), older_mapping[:].decode())' %q`, f.hosts[1].directory+"/doc"))
 	devclustertest.ExpectViolation(t, "K19", compareContent("newer older", []byte(output)))
-}
-
-func TestKnownBugReaderOfRemovedFileMissesLargeUnexportedAppend(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
-	f.holdExports("log")
-	f.hosts[1].writeFile("log", "first\n")
-	reader := f.hosts[0].openFile("log", os.O_RDONLY)
-	f.hosts[1].runScript("head -c 1M /dev/zero >> log; rm log; sleep 0.1")
-	content, err := reader.ReadToEnd(0)
-	require.NoError(t, err)
-	devclustertest.ExpectViolation(t, "K20", compareContent("first\n"+string(make([]byte, 1<<20)), content))
 }

@@ -2,7 +2,9 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"duplexfs.dev/duplexfs/internal/platform/pki"
@@ -32,6 +34,17 @@ func TestReaderOfRemovedFileGetsTheLastAppend(t *testing.T) {
 			f.hosts[1].runScript("name=" + name + "; " + removal)
 			f.waitForAppends(reader, "first\nlast\n")
 		}
+	}
+}
+
+func TestReaderOfRemovedFileGetsLargeUnexportedAppend(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
+	f.holdExports("log")
+	for _, length := range []int{100 << 10, 1 << 20, 9 << 20} {
+		f.hosts[1].writeFile("log", "first\n")
+		reader := f.hosts[0].openFile("log", os.O_RDONLY)
+		f.hosts[1].runScript(fmt.Sprintf("head -c %d <(yes) >> log; rm log", length))
+		f.waitForAppends(reader, "first\n"+strings.Repeat("y\n", length/2))
 	}
 }
 

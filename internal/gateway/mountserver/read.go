@@ -108,6 +108,9 @@ func (c *call) getFile(ctx context.Context, request *protocol.GetFileRequest) (*
 	if err == nil && request.IncludesEntryChanges && result.Reply.Snapshot.Stat.Kind == model.KindDirectory {
 		err = c.applyEntryChanges(ctx, &result.Reply)
 	}
+	if err == nil && result.Reply.Outcome == protocol.OutcomeUnlinked {
+		err = c.confirmRemovedTail(ctx, &result.Reply.Snapshot)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -117,6 +120,20 @@ func (c *call) getFile(ctx context.Context, request *protocol.GetFileRequest) (*
 		return nil, err
 	}
 	return &result.Reply, c.holdChunks(ctx, request.Holder, result.Reply.Snapshot.Extents)
+}
+
+// confirmRemovedTail pins the chunks of tail until the host does. If one was collected, it keeps only the extents after the last chunk.
+func (c *call) confirmRemovedTail(ctx context.Context, tail *model.Snapshot) error {
+	err := c.Chunks.Confirm(ctx, tail.Extents.ListChunks())
+	if !status.Is(err, status.DataLoss) {
+		return err
+	}
+	start := len(tail.Extents)
+	for start > 0 && tail.Extents[start-1].Chunk == nil {
+		start--
+	}
+	tail.Extents = tail.Extents[start:]
+	return nil
 }
 
 // isUnreadableDirectory selects a directory that a host can keep using without a lookup, which would read its marker again.

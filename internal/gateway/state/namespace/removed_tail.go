@@ -8,29 +8,18 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 )
 
-// The forwarding record of a removed log keeps its end for the readers on other hosts. The record holds no chunk.
+// The forwarding record of a removed log keeps its end for the readers on other hosts. It has no reference to
+// its chunks, which therefore last for chunkref.GracePeriod after the removal or the last pin.
 
-const (
-	maxTailExtentCount = 256
-	maxTailInlineBytes = 64 << 10
-)
+const maxTailExtentCount = 256
 
 // newRemovedTail returns nil unless the last revision of entry extends an earlier save.
 func newRemovedTail(txn *statemachine.Txn, directory *Directory, entry *Entry) *RemovedTail {
 	stat, extents := entry.getVisibleStat(), entry.Extents
-	if txn.ClusterVersion < 3 || stat.Kind != model.KindFile || max(stat.AppendBase, 1) >= stat.Revision {
+	if txn.ClusterVersion < 3 || stat.Kind != model.KindFile || max(stat.AppendBase, 1) >= stat.Revision || len(extents) == 0 {
 		return nil
 	}
-	start := len(extents)
-	for inlineBytes := 0; start > max(0, len(extents)-maxTailExtentCount) && extents[start-1].Chunk == nil; start-- {
-		if inlineBytes += len(extents[start-1].Data); inlineBytes > maxTailInlineBytes {
-			break
-		}
-	}
-	if start == len(extents) {
-		return nil
-	}
-	return &RemovedTail{directory.GetKey(entry.location.Name, model.KindFile), model.Snapshot{Stat: stat, Extents: extents[start:]}}
+	return &RemovedTail{directory.GetKey(entry.location.Name, model.KindFile), model.Snapshot{Stat: stat, Extents: extents[max(0, len(extents)-maxTailExtentCount):]}}
 }
 
 // isWithinPrefix reports whether a host that is confined to prefix may read all of t.
