@@ -11,12 +11,14 @@ func TestWriteAfterStaleReadInAnotherThreadKeepsBothUpdates(t *testing.T) {
 		calls    string
 		expected tree
 	}{
-		"overwritten":  {`read_in_pool(); os.pwrite(data, b"L", 0)`, tree{"data": "Rbc", "data.conflict": "Lbc"}},
-		"after-fstat":  {`read_in_pool(); os.fstat(data); os.pwrite(data, b"L", 0)`, tree{"data": "Rbc", "data.conflict": "Lbc"}},
-		"truncated":    {`read_in_pool(); os.ftruncate(data, 0); os.pwrite(data, b"L", 0)`, tree{"data": "Rbc", "data.conflict": "L"}},
-		"old-size":     {`run_threads(lambda: os.lseek(data, 0, os.SEEK_END)); os.write(data, b"L")`, tree{"data": "Rbc", "data.conflict": "RbL"}},
-		"read-again":   {`read_in_pool(); os.pread(data, 1, 0); os.pwrite(data, b"L", 0)`, tree{"data": "Lbc"}},
-		"current-byte": {`read_in_pool(); os.pwrite(data, b"L", 1)`, tree{"data": "RLc"}},
+		"overwritten":   {`read_in_pool(); os.pwrite(data, b"L", 0)`, tree{"data": "Rbc", "data.conflict": "Lbc"}},
+		"after-fstat":   {`read_in_pool(); os.fstat(data); os.pwrite(data, b"L", 0)`, tree{"data": "Rbc", "data.conflict": "Lbc"}},
+		"truncated":     {`read_in_pool(); os.ftruncate(data, 0); os.pwrite(data, b"L", 0)`, tree{"data": "Rbc", "data.conflict": "L"}},
+		"old-size":      {`run_threads(lambda: os.lseek(data, 0, os.SEEK_END)); os.write(data, b"L")`, tree{"data": "Rbc", "data.conflict": "RbL"}},
+		"read-again":    {`read_in_pool(); os.pread(data, 1, 0); os.pwrite(data, b"L", 0)`, tree{"data": "Lbc"}},
+		"reopened":      {`read_file(f"/proc/self/fd/{data}"); os.pwrite(data, b"L", 2)`, tree{"data": "RbL"}},
+		"fstat-in-pool": {`run_threads(lambda: os.fstat(data)); os.pwrite(data, b"L", 2)`, tree{"data": "Rbc", "data.conflict": "RbL"}},
+		"current-byte":  {`read_in_pool(); os.pwrite(data, b"L", 1)`, tree{"data": "RLc"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := useSharedCluster(t)

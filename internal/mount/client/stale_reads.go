@@ -49,9 +49,10 @@ func (h *Handle) NoteRead(thread process.Thread, start, end uint64) {
 	h.recentReads = append(reads, added)
 }
 
-// NoteSizeRead follows an fstat or lseek by thread, which shows that no byte follows the end.
-func (h *Handle) NoteSizeRead(thread process.Thread) {
-	if h.state.IsWritable() && thread.IsSameProcess(h.opener) {
+// NoteSizeRead follows a GETATTR of thread that returns the size of h, and so shows that no byte follows the end.
+// One without hasHandle can also be the permission check of a call such as open, which shows the program nothing.
+func (h *Handle) NoteSizeRead(thread process.Thread, hasHandle bool) {
+	if h.state.IsWritable() && h.client.guards.sequence.Load() != h.openSequence && thread.IsSameProcess(h.opener) && (hasHandle || thread.MayBeCallingStat()) {
 		h.NoteRead(thread, h.GetStat().Size, math.MaxUint64)
 	}
 }

@@ -97,6 +97,9 @@ func (fs *fileSystem) replySecondaryAttributes(input *fuse.GetAttrIn, target *no
 			}
 		}
 	}
+	if described.stat.Revision <= handle.GetStat().Revision {
+		handle.NoteSizeRead(getThread(&input.InHeader), hasHandle)
+	}
 	if isAnswered {
 		// The kernel must keep the size for lseek, and a larger one for mmap. The next cached read restores it.
 		isKept := hasHandle || handle != target.handle && described.stat.Size >= target.stat.Size

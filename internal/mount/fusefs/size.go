@@ -104,7 +104,6 @@ func refreshHandle(input *fuse.GetAttrIn, handle *client.Handle) (err error) {
 		err = cmp.Or(err, refreshErr)
 		handle.ObserveContent() // The cached read that follows may need no request.
 	}
-	handle.NoteSizeRead(thread)
 	return err
 }
 

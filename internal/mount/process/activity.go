@@ -32,6 +32,12 @@ func (t Thread) IsCallingStat() bool {
 	return number == unix.SYS_FSTAT || number == unix.SYS_NEWFSTATAT || number == unix.SYS_STATX
 }
 
+// MayBeCallingStat reports whether t is in any form of stat, or in an unknown call.
+func (t Thread) MayBeCallingStat() bool {
+	call, _ := t.awaitCall()
+	return call.MayBeStat() || call[0] == legacyStat // the number of write on i386
+}
+
 // GetCallDescriptor returns the first argument of t's system call, such as the descriptor of fstat or unix.AT_FDCWD.
 func (t Thread) GetCallDescriptor() (descriptor int, isKnown bool) { return t.getCallArgument(0) }
 
