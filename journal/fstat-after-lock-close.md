@@ -6,6 +6,10 @@
 - **Fix:** the close invalidates them, so the next use is a request, which waits for the save.
 - **Cost:** one notification for each such handle.
 - **Test:** "fstat follows the save at the close of a lock file" in `TestShrunkProgramsPass`.
-- **Open:** seed 1187 itself still fails. If another thread began the guarded rewrite without a lock, the unlock first [waits for it](unlock-in-another-task.md)
-  for about 250 ms. Calls on the host do not wait for that save, because that would block the rewriting thread, so they see the previous revision meanwhile.
-  No fix was attempted. See `TestKnownBugUnlockByCloseSavesRewriteOfAnotherThreadLate`.
+
+Seed 1187 itself had a second cause. If another thread began the guarded rewrite without a lock, the unlock first [waits for it](unlock-in-another-task.md)
+for about 250 ms. No call on the host waited for that save, because that would block the rewriting thread, so each saw the previous revision meanwhile.
+
+- **Fix:** only the calls through the rewritten handle are exempt from the wait.
+- **Cost:** other calls on that file wait up to 250 ms. If the rewriting task itself makes one, such as a `stat` by path, the unlock then publishes what it has written so far.
+- **Tests:** the two programs "... follows the save of another thread's rewrite at the close of a lock file" in `TestShrunkProgramsPass`.

@@ -24,6 +24,8 @@ type deferredClose struct {
 	isSaving bool
 	// guarded lists the files whose other handles the release of a lock may save.
 	guarded []model.FileRef
+	// rewriters lists those of the handles that the release waits for. Their own calls must not wait for it in turn.
+	rewriters []*Handle
 	// hasSuccessors means that it can start other deferred closes of the file.
 	hasSuccessors bool
 	done          chan struct{}
@@ -238,7 +240,9 @@ func (h *Handle) Release(description Description) (isLast bool) {
 		removeIfLast()
 		return isLast
 	}
-	c.startDeferredClose(&deferredClose{file: ref, isSaving: isSaving, guarded: h.listOtherFiles(guarded, weakened)}, func(ctx context.Context) (err error) {
+	pending := &deferredClose{file: ref, isSaving: isSaving}
+	pending.addGuardedHandles(h, guarded, weakened)
+	c.startDeferredClose(pending, func(ctx context.Context) (err error) {
 		for _, unlock := range unlocks {
 			for _, saved := range slices.Concat(guarded, []*Handle{h}) {
 				saved.interruptIfMapperKilled()
@@ -256,14 +260,21 @@ func (h *Handle) Release(description Description) (isLast bool) {
 	return isLast
 }
 
-// listOtherFiles returns the files of the handles other than h. It omits those whose writes the end of weakened waits for.
-func (h *Handle) listOtherFiles(handles []*Handle, weakened map[process.Thread]uint64) (files []model.FileRef) {
+// addGuardedHandles records the handles other than closed that the end of the grants in weakened can save.
+func (d *deferredClose) addGuardedHandles(closed *Handle, handles []*Handle, weakened map[process.Thread]uint64) {
 	for _, other := range handles {
-		if other != h && !other.hasUnlockedRewrite(weakened) {
-			files = append(files, other.GetFileRef())
+		if other == closed {
+			continue
+		}
+		if d.guarded = append(d.guarded, other.GetFileRef()); other.hasUnlockedRewrite(weakened) {
+			d.rewriters = append(d.rewriters, other)
 		}
 	}
-	return files
+}
+
+// maySave reports whether d can save a file that isSelected accepts.
+func (d *deferredClose) maySave(isSelected func(model.FileRef) bool) bool {
+	return d.isSaving && isSelected(d.file) || slices.ContainsFunc(d.guarded, isSelected)
 }
 
 // notifyWriters makes the next use of the file's other writable handles a request, which waits for
@@ -394,16 +405,16 @@ func (c *Client) awaitSaves(ctx context.Context, location model.Location) error 
 }
 
 func (c *Client) awaitSavesOf(ctx context.Context, isSelected func(model.FileRef) bool) error {
-	return c.awaitDeferredCloses(ctx, func(pending *deferredClose) bool {
-		return pending.isSaving && isSelected(pending.file) || slices.ContainsFunc(pending.guarded, isSelected)
-	})
+	return c.awaitDeferredCloses(ctx, func(pending *deferredClose) bool { return pending.maySave(isSelected) })
 }
 
 // awaitClosedHandles waits for the saves of h's file that earlier last closes have started.
 // Only an fsync reports its timeout: other calls continue with the newest saved revision.
 func (h *Handle) awaitClosedHandles(ctx context.Context) error {
 	inode := h.GetFileRef().Inode
-	return h.client.awaitSavesOf(ctx, func(saved model.FileRef) bool { return saved.Inode == inode })
+	return h.client.awaitDeferredCloses(ctx, func(pending *deferredClose) bool {
+		return !slices.Contains(pending.rewriters, h) && pending.maySave(func(saved model.FileRef) bool { return saved.Inode == inode })
+	})
 }
 
 func (h *Handle) awaitFileCloses(ctx context.Context) error {
