@@ -62,3 +62,14 @@ The handle now takes the bytes that it has seen as its base, under its old revis
 
 SeaweedFS lists versions by the start of their upload but makes the last to end current, so a save during a slow PUT got no conflict
 copy. `ScanHistory` now visits the current version first. MinIO needed no change.
+
+## Seeds beyond those of CI
+
+K24: six of the seeds from 300 to 1,199 failed after the fixes of other bugs.
+
+| Seeds | Wrong | Cause and change |
+|---|---|---|
+| 1187 | The mount | [fstat-after-lock-close](fstat-after-lock-close.md) |
+| 1038, 1133 | The model | It lacked the copy of a [hidden write](hidden-writes.md) that is saved before the removal. It now predicts that copy, and omits the programs in which a later read can have shown the write. |
+| 1153, 1154 | The model | It lacked the copy of a handle with `O_TRUNC` that overwrites part of an [unread save](unread-content.md) after a lock. It now predicts that copy. |
+| 993 | The model | A close that ends a POSIX lock saved two handles of one file, and the model chose their order. No rule does, so it now omits that call, like any other with two saves. |

@@ -1,10 +1,6 @@
 package test
 
-import (
-	"testing"
-
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
-)
+import "testing"
 
 func TestWritesThatAReaderCouldNotSeeSurviveTheRemoval(t *testing.T) {
 	for name, variant := range map[string]struct {
@@ -71,6 +67,75 @@ func TestHiddenWriteThatIsSavedBeforeTheReadersUnlinkIsKept(t *testing.T) {
 	})
 }
 
-func TestKnownBugHiddenWriteThatIsSavedBeforeTheReplacementIsLost(t *testing.T) {
-	devclustertest.ExpectViolation(t, "retest-mount/06", useSharedCluster(t).findViolation("True", formatArchiver(`os.rename(local + "archive", local + "table")`)))
+// savedWritePrelude has a file with a writer, whose write_table and save_table other processes can call.
+const savedWritePrelude = `
+import subprocess
+def run_shell(script):
+    subprocess.run(["sh", "-ec", script], cwd=local, check=True, stdout=subprocess.DEVNULL)
+
+def serve_requests():
+    table = os.open(local + "table", os.O_WRONLY)
+    os.close(request_pipe[1])
+    while request := os.read(request_pipe[0], 1):
+        os.write(table, b"new") if request == b"w" else os.fsync(table)
+        os.write(reply_pipe[1], b".")
+    os.close(table)
+
+def call_writer(request):
+    os.write(request_pipe[1], request)
+    os.read(reply_pipe[0], 1)
+
+write_table, save_table = lambda: call_writer(b"w"), lambda: call_writer(b"s")
+write_file(local + "table", b"old")
+request_pipe, reply_pipe = os.pipe(), os.pipe()
+writer = start_process(serve_requests)
+`
+
+func TestHiddenWriteThatIsSavedBeforeTheRemovalIsKept(t *testing.T) {
+	const copyTable, replaceTable = `write_file(local + "new", read_file(local + "table"))`, `os.rename(local + "new", local + "table")`
+	const openTable = `reader = open(local + "table", "rb", 0); write_file(local + "new", reader.read())`
+	kept, replaced := tree{"table": "old", "table.conflict": "new"}, tree{"table": "new"}
+	for name, variant := range map[string]struct {
+		program  string
+		expected tree
+	}{
+		"rename by the reader":         {`write_table(); ` + copyTable + `; save_table(); ` + replaceTable, kept},
+		"rename by another process":    {`write_table(); run_shell("cp table new"); save_table(); run_shell("cat table; mv new table")`, kept},
+		"unlink by another process":    {`write_table(); run_shell("cp table new"); save_table(); run_shell("rm table")`, tree{"new": "old", "table.conflict": "new"}},
+		"unlink of a backup":           {`write_table(); ` + copyTable + `; save_table(); run_shell("mv table old; mv new table; rm old")`, tree{"table": "old", "old.conflict": "new"}},
+		"write and save after an open": {openTable + `; write_table(); save_table(); reader.close(); ` + replaceTable, kept},
+		"unsaved write after an open":  {openTable + `; write_table(); reader.close(); ` + replaceTable + `; save_table()`, kept},
+		"read of a writable handle":    {`write_table(); write_file(local + "new", open(local + "table", "r+b", 0).read()); save_table(); ` + replaceTable, kept},
+		"open without a read":          {`write_table(); ` + copyTable + `; save_table(); open(local + "table").close(); ` + replaceTable, kept},
+		"read again by the reader":     {`write_table(); ` + copyTable + `; save_table(); ` + copyTable + `; ` + replaceTable, replaced},
+		"read again by the remover":    {`write_table(); run_shell("cat table"); save_table(); run_shell("sed -i s/old/x/ table")`, replaced},
+		"write after the close":        {copyTable + `; write_table(); save_table(); ` + replaceTable, tree{"table": "old"}},
+		"unlink of an open file":       {openTable + `; write_table(); save_table(); os.unlink(local + "table")`, tree{"new": "old"}},
+		"polled": {`write_table(); subprocess.run(["cat", local + "table"]); save_table(); subprocess.run(["cat", local + "table"]); run_shell("rm table; touch new")`,
+			tree{"new": ""}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.runPython(savedWritePrelude + variant.program + "\nos.close(request_pipe[1])\njoin_processes([writer])")
+			f.waitForTree(variant.expected)
+		})
+	}
+}
+
+func TestReaderOfSeveralFilesKeepsTheHiddenWritesOfEach(t *testing.T) {
+	f := useSharedCluster(t)
+	f.runPython(`
+def archive_tables():
+    write_file(local + "archive", b"".join(read_file(local + name) for name in names))
+    for name, table in zip(names, tables):
+        os.fsync(table)
+        os.unlink(local + name)
+
+names, tables = ("first", "second", "third"), []
+for name in names:
+    write_file(local + name, b"-")
+    tables.append(os.open(local + name, os.O_WRONLY))
+    os.write(tables[-1], name.encode())
+join_processes([start_process(archive_tables)])`)
+	f.waitForTree(tree{"archive": "---", "first.conflict": "first", "second.conflict": "second", "third.conflict": "third"})
 }

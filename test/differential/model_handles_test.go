@@ -51,7 +51,8 @@ type file struct {
 	// isRenamed, then a reader, and then a save make the file look like a rotated log, whose unread bytes survive its removal.
 	isRenamed, isArchived, hasUnreadBytes bool
 	// isReplacing means that a truncation is published with the pending O_APPEND writes.
-	isReplacing bool
+	isReplacing     bool
+	incompleteReads []*incompleteRead
 }
 
 func (f *file) getNewestContent() string { return f.revisions[len(f.revisions)-1].content }
@@ -72,6 +73,9 @@ type handle struct {
 	isCreator bool
 	// expectsEmpty means that the handle has created or truncated an empty file, and has read no byte since.
 	expectsEmpty bool
+	// wasEmptied follows O_TRUNC or a truncation to 0. hasUnreadBase means that a lock has advanced such a handle
+	// while it expected an empty file, and that it has neither read nor saved since.
+	wasEmptied, hasUnreadBase bool
 	// isAppending means that O_APPEND writes are pending: the model has published them, and the mount will within 250 ms.
 	isAppending bool
 	// isLagging means that the handle has advanced over an append, and has not shown that yet. mayLag permits a delay.
@@ -173,6 +177,7 @@ func (m *model) advanceHandle(h *handle) {
 	m.rejectIf(h.conflictCopy != nil)                                                     // Only a lock of its own is said to end the saves to the copy.
 	m.rejectIf(h.isRemovedByOtherHost() && (h.isStale() || h.expectsEmpty && h.base > 0)) // Only the host that removed a file has its newest revision.
 	if h.written == 0 && !h.isResized {
+		h.hasUnreadBase = h.hasUnreadBase || h.expectsEmpty && h.wasEmptied
 		m.resetHandle(h)
 	}
 	for _, newer := range h.file.revisions[h.base+1:] {
@@ -216,7 +221,7 @@ func (m *model) resizeHandle(h *handle, size int) {
 	m.rejectIf(h.openTime == m.time && h.hasSibling(func(other *handle) bool {
 		return other.isDirty() && other.content != "" && m.caller.isOrDescendsFrom(other.opener) && other.getBaseContent() == ""
 	}))
-	h.file.localContent = resizeContent(h.file.localContent, size)
+	h.file.localContent, h.wasEmptied = resizeContent(h.file.localContent, size), h.wasEmptied || size == 0
 	if size == len(h.content) {
 		h.expectsEmpty = h.getBaseContent() == ""
 		m.rejectIf(h.written != 0 && !slices.Contains(h.writers, m.caller)) // Has the caller written?
@@ -226,6 +231,7 @@ func (m *model) resizeHandle(h *handle, size int) {
 	m.rejectIf(h.written != 0 && h.written&makeCells(0, size) == 0 || h.content == h.getBaseContent()) // Do undone changes count?
 	h.written &= makeCells(0, size)
 	h.writers = append(h.writers, m.caller)
+	h.recordIncompleteReaders()
 	h.file.markOptionalPreviews()
 }
 
@@ -245,6 +251,7 @@ func (m *model) writeHandle(h *handle, offset int, data string) {
 		h.mayBeUnlocked = h.mayBeUnlocked || !slices.ContainsFunc(m.grants, func(held *grant) bool { return held.thread == m.thread })
 		h.file.markOptionalPreviews()
 	}
+	h.recordIncompleteReaders()
 	if h.flags&unix.O_SYNC != 0 {
 		m.saveHandle(h)
 	}
@@ -299,8 +306,14 @@ func (m *model) saveHandle(h *handle) {
 		intervening.mayBeLocked = intervening.mayBeLocked && (newer.mayBeLocked || newer.written == 0)
 		intervening.mayBeUnlocked = intervening.mayBeUnlocked || newer.mayBeUnlocked || newer.isResized || newer.isMapped
 	}
+	isMixed := h.mixesWithUnreadBase()
+	h.hasUnreadBase = false
 	switch saved := h.revision; {
 	case h.conflictCopy != nil:
+		m.saveToCopy(h)
+	case isMixed:
+		m.rejectIf(h.isResized || h.isRemovedByOtherHost() || strings.Contains(h.getBaseContent(), "_")) // Does a hole count as a saved byte?
+		h.content = h.applyWrites("")
 		m.saveToCopy(h)
 	case h.isRemovedByOtherHost():
 		m.rejectIf(h.written == 0) // Only writes are said to be kept.
@@ -317,6 +330,17 @@ func (m *model) saveHandle(h *handle) {
 		m.rejectIf(h.written == 0 && intervening.written == 0)                 // Two truncations leave nothing to keep.
 		m.saveToCopy(h)
 	}
+}
+
+// recordContentRead follows a read. One that follows an overwrite of the base is too late.
+func (h *handle) recordContentRead() {
+	h.hasUnreadBase = h.hasUnreadBase && (h.content == "" || h.written&makeCells(0, h.retainedSize) != 0)
+}
+
+// mixesWithUnreadBase reports whether a save of h would replace some, but not all, of the bytes that it has never read.
+func (h *handle) mixesWithUnreadBase() bool {
+	retained := makeCells(0, h.retainedSize)
+	return h.hasUnreadBase && h.written&retained != 0 && retained&^h.written != 0
 }
 
 func (m *model) saveToCopy(h *handle) {

@@ -111,14 +111,17 @@ func (m *model) applyOperation(o operation) prediction {
 	case "reopen":
 		m.rejectIf(h.file.remover != nil) // A removed file has no newest revision.
 		m.caller.descriptors[o.NewID] = m.openHandle(h.file, unix.O_RDONLY)
-		m.recordHiddenWrites(h.file)
+		m.recordHiddenWrites(m.caller.descriptors[o.NewID])
 	case "dup":
 		m.caller.descriptors[o.NewID] = h
 	case "close":
 		m.closeDescriptor(o.Descriptor)
 	case "read", "load":
 		h.expectsEmpty = h.expectsEmpty && h.getBaseContent() == ""
-		return m.readHandle(h)
+		m.recordHandleRead(h)
+		result := m.readHandle(h)
+		h.recordContentRead()
+		return result
 	case "fstat", "lseek":
 		return convertToSizes(m.readHandle(h))
 	case "write":
@@ -128,6 +131,8 @@ func (m *model) applyOperation(o operation) prediction {
 		seen := m.readHandle(h)
 		m.rejectIf(seen.mayLag || o.Offset+len(o.Data) > min(len(seen.local), len(seen.mount))) // SIGBUS
 		h.isMapped = true
+		h.recordContentRead()
+		m.recordHandleRead(h)
 		m.writeHandle(h, o.Offset, o.Data)
 		m.saveHandle(h)
 	case "ftruncate":
@@ -170,23 +175,13 @@ func (m *model) openPath(o operation) (errno string) {
 	}
 	h := m.openHandle(m.files[o.Path], o.Flags)
 	m.caller.descriptors[o.NewID], h.isCreator, h.expectsEmpty = h, isNew, isNew
-	if !h.isWritable() {
-		m.recordHiddenWrites(h.file)
-	}
+	m.recordHiddenWrites(h)
 	if o.Flags&unix.O_TRUNC != 0 {
 		m.resizeHandle(h, 0)
 		m.recordUse(h)
 		h.writers = nil // O_TRUNC is not a write.
 	}
 	return ""
-}
-
-// recordHiddenWrites follows a read-only open of f.
-func (m *model) recordHiddenWrites(f *file) {
-	for _, h := range f.handles {
-		isHidden := h.written != 0 && h.conflictCopy == nil && h.base > 0 && (h.getBaseContent() != "" || h.isUnordered)
-		h.hasHiddenWrites = h.hasHiddenWrites || isHidden && h.opener.host == m.caller.host && !h.belongsTo(m.caller)
-	}
 }
 
 func (m *model) applyToPath(o operation) prediction {
@@ -207,7 +202,7 @@ func (m *model) applyToPath(o operation) prediction {
 		m.resizeHandle(h, o.Length)
 		m.saveHandle(h)
 	case "unlink":
-		m.removePath(o.Path)
+		m.removePath(o.Path, false)
 	case "rename":
 		if o.NewPath == o.Path { // The kernel sends no request.
 			break
@@ -218,7 +213,7 @@ func (m *model) applyToPath(o operation) prediction {
 			h.isRotated = h.isRotated || h.isWritable() && h.flags&unix.O_APPEND != 0 && h.opener.host == m.caller.host && !isRelated
 		}
 		delete(m.files, o.Path)
-		m.removePath(o.NewPath)
+		m.removePath(o.NewPath, true)
 		m.files[o.NewPath], target.isRenamed = target, true
 	}
 	return prediction{}
@@ -247,14 +242,14 @@ func (m *model) saveBeforeRename(f *file, hasTarget bool) {
 	}
 }
 
-func (m *model) removePath(path string) {
+func (m *model) removePath(path string, isRename bool) {
 	if removed := m.files[path]; removed != nil {
 		m.requireVisibleAppends(removed)
 		m.rejectIf(removed.hasUnreadBytes || removed.isArchived && slices.ContainsFunc(removed.handles, (*handle).isWritable))
 		removed.remover = m.caller
 		m.rejectIf(slices.ContainsFunc(removed.handles, func(h *handle) bool { return h.isRotated && h.isAppending })) // Do these appends precede the removal?
-		for _, h := range removed.handles {                                                                            // A save need not reach another host before the removal.
-			h.isRotated = h.isRotated || h.hasHiddenWrites && !h.belongsTo(m.caller)
+		m.keepHiddenWrites(removed, isRename)
+		for _, h := range removed.handles { // A save need not reach another host before the removal.
 			h.isUnknown = h.isUnknown || h.isLagging && h.isRemovedByOtherHost()
 		}
 		delete(m.files, path)
@@ -265,6 +260,11 @@ func (m *model) removePath(path string) {
 func (m *model) closeDescriptor(descriptor int) {
 	h := m.caller.descriptors[descriptor]
 	m.rejectIf(h.isDirty() && h.isStale() && m.findNewGrant(h) != nil) // Is a close a use?
+	// The order of the saves of a close and of its unlock is open.
+	m.rejectIf(h.isDirty() && slices.ContainsFunc(m.grants, func(held *grant) bool {
+		return held.isWeakenedBy(h, lockOwner{process: m.caller}, allCells, unlocked) &&
+			h.hasSibling(func(other *handle) bool { return other.isDirty() && slices.Contains(held.guarded, other) })
+	}))
 	isWriter := slices.Contains(h.writers, m.caller)
 	if isWriter && (h.written != 0 || h.isAppending && h.writers[len(h.writers)-1] == m.caller) {
 		m.saveHandle(h)

@@ -163,7 +163,7 @@ type RemoveRequest struct {
 	RequiresExport bool
 	// RequiredOwner is that of SetAttributesRequest, for a sticky directory.
 	RequiredOwner model.User
-	// IncompleteRead, if set, is what the remover has read while unsaved writes were hidden from it. A newer revision is kept as a conflict copy.
+	// IncompleteRead, if set, is what the host has read while unsaved writes were hidden from the reader. A newer revision is kept as a conflict copy.
 	IncompleteRead *ReadPosition
 }
 
@@ -191,6 +191,8 @@ type RenameRequest struct {
 	RequiredTargetOwner model.User
 	// HasUnreportedReads means that the process can have read any path below Target, before every object write.
 	HasUnreportedReads bool
+	// IncompleteRead is that of RemoveRequest, for the file at Target.
+	IncompleteRead *ReadPosition
 }
 
 // EarlierImport states that the host had seen the object write ImportIndex before it created Inode.

@@ -938,8 +938,8 @@ func (z *RemoveRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RenameRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -975,6 +975,23 @@ func (z *RenameRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, uint32(z.RequiredSourceOwner))
 	o = msgp.AppendUint32(o, uint32(z.RequiredTargetOwner))
 	o = msgp.AppendBool(o, z.HasUnreportedReads)
+	if z.IncompleteRead == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.IncompleteRead.Inode.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "IncompleteRead", "Inode")
+			return
+		}
+		o, err = z.IncompleteRead.Revision.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "IncompleteRead", "Revision")
+			return
+		}
+		o = msgp.AppendUint64(o, z.IncompleteRead.Size)
+	}
 	return
 }
 
@@ -1121,6 +1138,59 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.IncompleteRead = nil
+		} else {
+			if z.IncompleteRead == nil {
+				z.IncompleteRead = new(ReadPosition)
+			}
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IncompleteRead")
+				return
+			}
+			for zb0006 > 0 {
+				bts, err = z.IncompleteRead.Inode.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IncompleteRead", "Inode")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				bts, err = z.IncompleteRead.Revision.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IncompleteRead", "Revision")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.IncompleteRead.Size, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IncompleteRead", "Size")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1136,6 +1206,11 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenameRequest) Msgsize() (s int) {
 	s = 1 + z.ID.Msgsize() + z.Source.Msgsize() + z.Target.Msgsize() + msgp.BoolSize + z.LastRead.Msgsize() + 1 + z.EarlierImport.Inode.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize
+	if z.IncompleteRead == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.IncompleteRead.Inode.Msgsize() + z.IncompleteRead.Revision.Msgsize() + msgp.Uint64Size
+	}
 	return
 }
 

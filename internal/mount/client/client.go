@@ -56,21 +56,21 @@ type Config struct {
 
 // Client is one host. It is safe for concurrent use.
 type Client struct {
-	config            Config
-	router            *membership.Router
-	terms             protocol.Lease
-	root              atomic.Pointer[model.FileRef]
-	initialRootStat   model.Stat
-	subdirectory      string
-	directories       *dirlease.Cache
-	cache             *cache
-	reads             readHistory
-	sightings         sightings
-	intents           intentTable
-	recent            recentSnapshots
-	rotations         rotations
-	incompleteReaders incompleteReaders
-	frontEnd          atomic.Pointer[FrontEnd]
+	config          Config
+	router          *membership.Router
+	terms           protocol.Lease
+	root            atomic.Pointer[model.FileRef]
+	initialRootStat model.Stat
+	subdirectory    string
+	directories     *dirlease.Cache
+	cache           *cache
+	reads           readHistory
+	sightings       sightings
+	intents         intentTable
+	recent          recentSnapshots
+	rotations       rotations
+	incompleteReads incompleteReads
+	frontEnd        atomic.Pointer[FrontEnd]
 
 	directoryRenewals directoryRenewals
 	roundTrip         roundTripEstimator

@@ -70,6 +70,7 @@ func (c *Client) findFile(inode model.InodeID) *file {
 
 // observeStat records a gateway's answer, and adds the unsaved bytes that this host can see.
 func (c *Client) observeStat(location model.Location, stat model.Stat) model.Stat {
+	c.incompleteReads.recordLocation(model.FileRef{Location: location, Inode: stat.Inode})
 	file := c.findFile(stat.Inode)
 	if file == nil {
 		return stat

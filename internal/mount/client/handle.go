@@ -121,7 +121,7 @@ type Handle struct {
 	isStreaming   bool
 	appendTimer   *time.Timer
 	readAhead     readAhead
-	// awaitsRead means that the opener has read an earlier object under the name, and not yet the base.
+	// awaitsRead means that the opener has not read the base yet, and that its read supersedes that of an earlier object or an incompleteRead.
 	awaitsRead bool
 	// killedCloser made the latest close while the file was locked, or is 0 if that process was not killed.
 	killedCloser process.Thread
@@ -133,6 +133,8 @@ type Handle struct {
 	overdueWriteBacks overdueWriteBacks
 	// hasHiddenWrites means that another process has opened the file for reading, and could not see the unsaved writes.
 	hasHiddenWrites bool
+	// incompleteRead is nil unless writes were hidden from the reads of this handle.
+	incompleteRead *incompleteRead
 	// isTimerSaving means that the append timer is saving. See postponeRelative.
 	isTimerSaving         bool
 	hasPostponedRelatives bool
@@ -189,7 +191,6 @@ func (c *Client) OpenFile(ref model.FileRef, lookedUp *model.Stat, options OpenO
 		return options.CheckAccess(handle.GetStat().Attributes)
 	}
 	if err = checkAccess(); err == nil {
-		handle.forgetIncompleteRead()
 		err = handle.joinWriters(ctx, options)
 	}
 	if err == nil && !options.Truncate { // joinWriters can have reached a newer revision.
@@ -277,6 +278,7 @@ func (c *Client) removeHandle(handle *Handle) {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
 	handle.state.Close()
+	handle.closeIncompleteRead()
 	handle.setRegistered(false)
 	handle.dropUnsavedState()
 	c.guards.removeHandle(handle)

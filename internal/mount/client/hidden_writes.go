@@ -1,7 +1,7 @@
 package client
 
 import (
-	"sync/atomic"
+	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
@@ -11,14 +11,80 @@ import (
 // Programs such as gzip and sed -i copy a file and then remove it. Their copy lacks the unsaved writes of
 // other processes, which must therefore survive that removal. See journal/hidden-writes.md.
 
-// recordHiddenWrites follows the read-only open of h. It requires file.mutex.
+func (h *Handle) hasInvisibleWrites() bool {
+	return h.state.HasWrites() && !h.state.IsVisible() && !h.state.IsConflicted()
+}
+
+// hidesWritesFrom reports whether h has unsaved writes that the handle of another process cannot show. It requires file.mutex.
+func (h *Handle) hidesWritesFrom(reader *Handle) bool {
+	return h != reader && h.hasInvisibleWrites() && !h.belongsTo(reader.opener)
+}
+
+// recordHiddenWrites follows the open of h. It requires file.mutex.
 func (h *Handle) recordHiddenWrites() {
 	for _, other := range h.file.handles {
-		if other.state.HasWrites() && !other.state.IsVisible() && !other.state.IsConflicted() && !other.belongsTo(h.opener) {
+		if !h.state.IsWritable() && other.hidesWritesFrom(h) {
 			other.hasHiddenWrites = true
-			h.client.incompleteReaders.getSlot(h.opener).Store(h)
+			h.addIncompleteRead(other, scopeAnyRemoval)
 		}
 	}
+}
+
+// recordIncompleteReaders follows a change of h. It requires file.mutex.
+func (h *Handle) recordIncompleteReaders() {
+	for _, other := range h.file.handles {
+		if !other.state.IsWritable() && !other.hasIncompleteRead() && h.hidesWritesFrom(other) {
+			other.addIncompleteRead(h, scopeReaderRename)
+		}
+	}
+}
+
+func (h *Handle) hasIncompleteRead() bool {
+	return h.incompleteRead != nil && !h.incompleteRead.isDropped.Load()
+}
+
+// addIncompleteRead records that h cannot show the writes of changed. It requires file.mutex.
+func (h *Handle) addIncompleteRead(changed *Handle, scope readScope) {
+	reads := &h.client.incompleteReads
+	if h.hasIncompleteRead() { // The writer of one handle does not know the writes of another.
+		reads.updateRecord(h.incompleteRead, func(record *incompleteRead) {
+			record.scope = max(record.scope, scope)
+			record.informedProcesses = slices.DeleteFunc(record.informedProcesses, func(id process.Thread) bool { return !changed.belongsTo(id) })
+		})
+		return
+	}
+	added := &incompleteRead{
+		file: h.file.Ref, revision: h.state.Base().Stat.Revision, reader: h.opener, scope: scope, informedProcesses: []process.Thread{changed.opener},
+	}
+	for _, changer := range changed.writers {
+		added.informedProcesses = append(added.informedProcesses, changer.process)
+	}
+	if scope == scopeAnyRemoval {
+		added.parent = getParent(h.opener)
+	}
+	h.incompleteRead = added
+	reads.addRecord(added)
+}
+
+// updateIncompleteRead follows a read of h up to end. A reader that follows the appends has missed nothing.
+func (h *Handle) updateIncompleteRead(end uint64) {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	if base := &h.state.Base().Stat; h.hasIncompleteRead() && end >= base.Size && base.Revision > h.incompleteRead.revision {
+		h.client.incompleteReads.recordRead(h.opener, h.file.Ref.Inode, base.Revision)
+	}
+	h.client.incompleteReads.updateRecord(h.incompleteRead, func(record *incompleteRead) { record.scope = max(record.scope, scopeReader) })
+	for _, other := range h.file.handles {
+		// The holders of record locks read and write one file at the same time.
+		if other.hidesWritesFrom(h) && (!h.state.IsWritable() || !h.isOwnerLocking() && !h.client.guards.isGuarded(h)) {
+			h.addIncompleteRead(other, scopeReader)
+		}
+	}
+}
+
+// closeIncompleteRead follows the last close of h. It requires file.mutex.
+func (h *Handle) closeIncompleteRead() {
+	h.client.incompleteReads.updateRecord(h.incompleteRead, func(record *incompleteRead) { record.closeTime = h.client.rotations.clock.getTime() })
 }
 
 // belongsTo reports whether the process id has opened h or has unsaved changes in it. It requires file.mutex.
@@ -26,11 +92,17 @@ func (h *Handle) belongsTo(id process.Thread) bool {
 	return id == h.opener || h.isChangedBy(writer{id, noOwner})
 }
 
-// keepHiddenWrites precedes the removal or replacement of the file at location by thread.
-func (c *Client) keepHiddenWrites(thread process.Thread, location model.Location) {
+// keepHiddenWrites precedes the unlink of location by thread, or with isRename a rename over it. It returns the
+// IncompleteRead of that request, which keeps the writes that were saved first.
+func (c *Client) keepHiddenWrites(thread process.Thread, location model.Location, isRename bool) (*protocol.ReadPosition, error) {
 	c.keepSeparatedWrites(location)
+	read, err := c.findIncompleteRead(thread, location, isRename)
+	if err != nil {
+		return nil, err
+	}
 	for _, handle := range c.listHandles(func(h *Handle) bool {
-		return h.hasHiddenWrites && h.file.Ref.Location == location && !h.file.IsUnlinked
+		isUnread := h.hasHiddenWrites || read != nil && read.Inode == h.file.Ref.Inode && h.hasInvisibleWrites()
+		return isUnread && h.file.Ref.Location == location && !h.file.IsUnlinked
 	}) {
 		remover := thread.GetProcess()
 		handle.file.mutex.Lock()
@@ -39,30 +111,5 @@ func (c *Client) keepHiddenWrites(thread process.Thread, location model.Location
 		}
 		handle.file.mutex.Unlock()
 	}
-}
-
-// incompleteReaders holds the latest handle of a process from which writes were hidden, also after its close. It is direct-mapped.
-type incompleteReaders [1021]atomic.Pointer[Handle]
-
-func (r *incompleteReaders) getSlot(id process.Thread) *atomic.Pointer[Handle] {
-	return &r[int(id)%len(r)]
-}
-
-// forgetIncompleteRead follows the open of h, which supersedes its opener's earlier read of the file.
-func (h *Handle) forgetIncompleteRead() {
-	slot := h.client.incompleteReaders.getSlot(h.opener)
-	if reader := slot.Load(); reader != nil && reader.opener == h.opener && reader.GetFileRef().Inode == h.GetFileRef().Inode {
-		slot.CompareAndSwap(reader, nil)
-	}
-}
-
-// findIncompleteRead returns RemoveRequest.IncompleteRead for thread.
-func (c *Client) findIncompleteRead(thread process.Thread) *protocol.ReadPosition {
-	remover := thread.GetProcess()
-	reader := c.incompleteReaders.getSlot(remover).Load()
-	if reader == nil || reader.opener != remover {
-		return nil
-	}
-	stat := reader.GetStat()
-	return &protocol.ReadPosition{Inode: stat.Inode, Revision: stat.Revision, Size: stat.Size}
+	return read, nil
 }

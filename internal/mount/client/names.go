@@ -197,8 +197,9 @@ func (c *Client) RemoveEntry(thread process.Thread, request *protocol.RemoveRequ
 		}
 	}
 	c.describeRotation(request)
-	c.keepHiddenWrites(thread, request.Location)
-	request.IncompleteRead = c.findIncompleteRead(thread)
+	if request.IncompleteRead, err = c.keepHiddenWrites(thread, request.Location, false); err != nil {
+		return 0, err
+	}
 	c.followAppendsAt(request.Location)
 	reply, err := c.sendRemoval(thread, request)
 	if err != nil {
@@ -229,9 +230,12 @@ func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequ
 	}
 	request.EarlierImport = c.sightings.findEarlierImport(request.Source, request.Target)
 	if request.Source != request.Target {
-		c.keepHiddenWrites(thread, request.Target)
+		if request.IncompleteRead, err = c.keepHiddenWrites(thread, request.Target, true); err != nil {
+			return 0, err
+		}
 	}
 	c.followAppendsAt(request.Target)
+	source := c.describeFormerName(request.Source)
 	reply, err := mutateAs(c, thread, mountrpc.Rename, request, &request.ID)
 	if err != nil {
 		return 0, err
@@ -239,7 +243,7 @@ func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequ
 	stat := reply.Snapshot.Stat
 	if request.Source != request.Target { // The kernel sends such a request if the two lookups gave different nodes.
 		c.markRotatedAppenders(thread, stat.Inode, 0)
-		c.rotations.recordRename(model.FileRef{Location: reply.Location, Inode: stat.Inode}, startTime)
+		c.rotations.recordRename(model.FileRef{Location: reply.Location, Inode: stat.Inode}, source, startTime)
 	}
 	c.settleLastRead(thread, request.Target, request.LastRead, reply)
 	c.expireFilesAt(request.Target)

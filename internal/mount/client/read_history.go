@@ -240,6 +240,7 @@ func (h *Handle) recordBaseRead(reader process.Thread, isCertain func() bool) bo
 	if last := reads.getLastRead(reader, file.location, pathKeys[0], file); last.Exists && last.ImportIndex < file.getImportIndex(revision) && !isCertain() {
 		return false
 	}
+	h.client.recordFormerNameRead(reader, file)
 	reads.recordRead(reader, file, pathKeys, revision)
 	return true
 }
@@ -250,17 +251,24 @@ func (h *Handle) recordOpen() {
 	awaitsRead := !h.recordBaseRead(h.opener, func() bool { return false })
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	h.awaitsRead = awaitsRead
+	base := &h.state.Base().Stat
+	if base.Size == 0 { // No read of an empty file reaches h.
+		h.client.incompleteReads.recordRead(h.opener, base.Inode, base.Revision)
+	}
+	h.awaitsRead = awaitsRead || base.Size > 0 && h.client.incompleteReads.hasOlderRead(base.Inode, base.Revision)
 }
 
 // RecordRead follows a READ request of thread for [start, end). One that fills the page cache of a writable
 // handle can also come from a store or a write, which shows the program nothing.
 func (h *Handle) RecordRead(thread process.Thread, start, end uint64, fillsPages bool) {
+	h.updateIncompleteRead(end)
 	h.file.mutex.Lock()
 	isNew := (h.state.IsWritable() || h.state.GetAdvanceCounts().Replacements > 0 || h.awaitsRead) && h.state.ShowsBase(start, end)
 	h.awaitsRead = h.awaitsRead && !isNew
+	inode, revision := h.file.Ref.Inode, h.state.Base().Stat.Revision
 	h.file.mutex.Unlock()
 	if isNew {
+		h.client.incompleteReads.recordRead(h.opener, inode, revision)
 		for _, reader := range slices.Compact([]process.Thread{h.opener, cmp.Or(thread.GetProcess(), h.opener)}) {
 			h.recordBaseRead(reader, func() bool { return !fillsPages || !h.state.IsWritable() || thread.IsCallingRead() })
 		}

@@ -28,6 +28,7 @@ type rotations struct {
 
 type rotation struct {
 	file     model.FileRef
+	source   formerName
 	lastRead atomic.Pointer[timedPosition]
 	clock    *activeClock
 	// startTime precedes the rename, on clock.Now.
@@ -55,7 +56,7 @@ func (c *Client) markRotatedAppenders(thread process.Thread, inode model.InodeID
 	}
 }
 
-func (r *rotations) recordRename(file model.FileRef, startTime time.Duration) {
+func (r *rotations) recordRename(file model.FileRef, source formerName, startTime time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.byLocation == nil {
@@ -64,7 +65,7 @@ func (r *rotations) recordRename(file model.FileRef, startTime time.Duration) {
 	if oldest := r.ring[r.nextIndex]; oldest != nil && r.byLocation[oldest.file.Location] == oldest {
 		delete(r.byLocation, oldest.file.Location)
 	}
-	renamed := &rotation{file: file, startTime: startTime, clock: &r.clock}
+	renamed := &rotation{file: file, source: source, startTime: startTime, clock: &r.clock}
 	r.byLocation[file.Location], r.ring[r.nextIndex] = renamed, renamed
 	r.nextIndex = (r.nextIndex + 1) % rotationCount
 }

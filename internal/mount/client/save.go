@@ -162,10 +162,18 @@ func (h *Handle) submitDraft(ctx context.Context, completeRequest func(*protocol
 			return nil, err
 		case err != nil:
 			return nil, err
+		case !request.SurvivesRemoval && !request.Provisional && h.needsCopyAfterRemoval():
 		default:
 			return request, nil
 		}
 	}
+}
+
+// needsCopyAfterRemoval reports whether a removal that must keep the writes of h has overtaken their save.
+func (h *Handle) needsCopyAfterRemoval() bool {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	return h.state.IsRotated() && h.state.HasWrites()
 }
 
 // rebaseLockedWrites follows the refusal to merge request, and reports whether h has advanced. The gateway remembers

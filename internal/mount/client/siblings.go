@@ -107,11 +107,10 @@ func (h *Handle) joinWriters(ctx context.Context, options OpenOptions) error {
 	}
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	if !options.Write {
-		h.recordHiddenWrites()
-	}
+	h.recordHiddenWrites()
 	if options.Truncate {
 		h.state.Resize(0, time.Now().UnixNano())
+		h.client.incompleteReads.recordRead(h.opener, h.file.Ref.Inode, h.state.Base().Stat.Revision)
 		h.watchRewriter(h.opener)
 		if held := h.client.guards.findNewGrant(options.Thread, h); held != nil { // The unlock saves it, as after ftruncate.
 			h.client.guards.recordUse(held, h)
@@ -155,6 +154,7 @@ func (h *Handle) previewWriters() {
 
 // showChanges follows a change of h. It requires file.mutex.
 func (h *Handle) showChanges() {
+	h.recordIncompleteReaders()
 	canBePreviewed, isAppender := h.canBePreviewed(), h.isUnsavedAppender()
 	for _, other := range h.file.handles {
 		if canBePreviewed {

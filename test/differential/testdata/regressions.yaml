@@ -129,3 +129,14 @@ lock does not mix the last handle of a removed file with an earlier save:
 fstat follows the save at the close of a lock file:
   t0 open 2 a CREAT|WRONLY; t0 write 2 VVV 0; t0 fsync 2; t0 open 3 b CREAT|WRONLY; t0 fsync 3; t0 flock 3 shared; t0 open 4 a RDWR;
   t0 write 2 qq 2; t0 close 3; t0 fstat 4
+fstat follows the save of another thread's rewrite at the close of a lock file:
+  t0 open 2 a CREAT|WRONLY; t0 write 2 VVV 0; t0 fsync 2; t0 open 3 b CREAT|WRONLY; t0 fsync 3; t0 thread 4; t4 write 2 aaa 2;
+  t0 flock 3 shared; t0 open 5 a RDWR; t0 write 2 qq 5; t0 close 3; t0 fstat 5
+open follows the save of another thread's rewrite at the close of a lock file:
+  t0 open 2 a CREAT|WRONLY; t0 write 2 VVV 0; t0 fsync 2; t0 open 3 b CREAT|WRONLY; t0 fsync 3; t0 thread 4; t4 write 2 aaa 2;
+  t0 flock 3 shared; t0 write 2 qq 5; t0 close 3; t1 open 5 a RDONLY; t1 read 5
+hidden write that is saved before the reader's unlink is kept:
+  t0 open 2 a CREAT|WRONLY; t0 write 2 kkkk 0; t0 fsync 2; t0 write 2 l 0; t1 open 3 a RDONLY; t0 fsync 2; t1 unlink a
+lock does not mix a truncating handle with a save that it has not read:
+  t0 open 2 a CREAT|RDONLY; t1 open 3 a RDWR|TRUNC; t1 open 4 a RDWR|TRUNC; t1 ofd-setlk 3 exclusive 0 0; t1 open 5 a TRUNC|WRONLY;
+  t1 write 5 rrrrrrr 0; t1 close 5; t1 write 4 x 4

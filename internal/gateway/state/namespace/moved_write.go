@@ -19,6 +19,9 @@ func (e *Entry) getMovedWrite() *ObjectWrite {
 		return nil
 	}
 	source, revision := e.Sync.Source, e.Stat.ImportRevision
+	if source == nil && e.Stat.Revision == revision && len(e.Extents) == 1 { // A link has no object of its own before its export.
+		source = e.Extents[0].Object
+	}
 	if source == nil || source.Size == 0 || e.Stat.AppendBase > revision || e.Writer == keytable.WriterGateway {
 		return nil
 	}

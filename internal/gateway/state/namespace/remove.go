@@ -27,9 +27,7 @@ func removeName(txn *statemachine.Txn, command *RemoveCommand) (*Result, error) 
 	case request.RequiresExport && hasUnexportedChange(directory, entry):
 		return nil, errNotExported
 	case !entry.IsDirectory():
-		if read := request.IncompleteRead; read != nil && read.Inode == entry.Stat.Inode && read.Revision < entry.Stat.Revision && entry.Stat.ExtraLinkCount == 0 {
-			createConflictCopy(txn, directory, entry.location.Name, &model.Snapshot{Stat: entry.Stat, Extents: entry.Extents.Clip(0, entry.Stat.Size)}, entry.Sync.getAuthor(), CauseFileRemoval)
-		} else {
+		if !preserveHiddenWrites(txn, directory, entry, request.IncompleteRead) {
 			preserveUnreadAppends(txn, directory, entry, command)
 		}
 		remover := request.ID.Epoch
@@ -51,6 +49,16 @@ var errNotExported = status.Errorf(status.WouldBlock, "a program keeps changing 
 
 func hasUnexportedChange(directory *Directory, entry *Entry) bool {
 	return !entry.Unsaved && !entry.Sync.HasExported(directory.GetKey(entry.location.Name, model.KindFile), entry.Change)
+}
+
+// preserveHiddenWrites precedes the removal of entry. It keeps a revision that is newer than read, which may be nil, and reports whether it did.
+func preserveHiddenWrites(txn *statemachine.Txn, directory *Directory, entry *Entry, read *protocol.ReadPosition) bool {
+	if read == nil || read.Inode != entry.Stat.Inode || read.Revision >= entry.Stat.Revision || entry.Stat.ExtraLinkCount > 0 {
+		return false
+	}
+	content := &model.Snapshot{Stat: entry.Stat, Extents: entry.Extents.Clip(0, entry.Stat.Size)}
+	createConflictCopy(txn, directory, entry.location.Name, content, entry.Sync.getAuthor(), CauseFileRemoval)
+	return true
 }
 
 // preserveUnreadAppends keeps the lines that reach a rotated log between its compression and its removal.

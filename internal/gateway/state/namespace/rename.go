@@ -74,6 +74,7 @@ func receiveRename(txn *statemachine.Txn, rename *PendingRename) {
 	case target.IsDirectory():
 		beginRemoval(txn, target, &Removal{Rename: rename, ID: rename.Command.Request.ID})
 	default:
+		preserveHiddenWrites(txn, directory, target, rename.Command.Request.IncompleteRead)
 		unlinkEntry(txn, directory, target, rename.Command.Request.ID.Epoch, rename.Entry.Stat.Inode)
 		installRename(txn, directory, rename)
 	}

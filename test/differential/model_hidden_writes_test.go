@@ -1,0 +1,86 @@
+package differential
+
+import "slices"
+
+// incompleteRead is a handle from which another process on its host has hidden writes.
+type incompleteRead struct {
+	handle *handle
+	base   int
+	// writers are those of every handle with such writes.
+	writers []*process
+	// precedesOpen means that the writes preceded the open. Otherwise they survive only a rename by the reader.
+	precedesOpen bool
+	// mayBeComplete means that a later call can have shown the writes to the reader or the remover.
+	mayBeComplete bool
+}
+
+func (h *handle) hidesWritesFrom(reader *handle) bool {
+	isHidden := h.written != 0 && h.conflictCopy == nil && h.base > 0 && (h.getBaseContent() != "" || h.isUnordered) || h.isAppending && h.file.isReplacing
+	return isHidden && h != reader && h.opener.host == reader.opener.host && !h.belongsTo(reader.opener)
+}
+
+// recordHiddenWrites follows the open of reader.
+func (m *model) recordHiddenWrites(reader *handle) {
+	m.recordFileUse(reader.file)
+	for _, h := range reader.file.handles {
+		if !reader.isWritable() && h.hidesWritesFrom(reader) {
+			h.hasHiddenWrites = h.hasHiddenWrites || h.written != 0
+			reader.addIncompleteRead(h, true)
+		}
+	}
+}
+
+// recordIncompleteReaders follows a change of h.
+func (h *handle) recordIncompleteReaders() {
+	for _, reader := range h.file.handles {
+		if !reader.isWritable() && h.hidesWritesFrom(reader) {
+			reader.addIncompleteRead(h, false)
+		}
+	}
+}
+
+// recordHandleRead precedes a read through reader, which can add a removal that keeps the writes, or end it.
+func (m *model) recordHandleRead(reader *handle) {
+	for _, h := range reader.file.handles {
+		if reader.isWritable() && h.hidesWritesFrom(reader) {
+			reader.addIncompleteRead(h, false)
+		}
+	}
+	m.recordFileUse(reader.file)
+}
+
+func (h *handle) addIncompleteRead(changed *handle, precedesOpen bool) {
+	h.file.incompleteReads = append(h.file.incompleteReads, &incompleteRead{
+		handle: h, base: h.base, writers: append(slices.Clone(changed.writers), changed.opener), precedesOpen: precedesOpen, mayBeComplete: changed.isAppending,
+	})
+}
+
+// recordFileUse precedes an open or a read of f.
+func (m *model) recordFileUse(f *file) {
+	for _, read := range f.incompleteReads {
+		isNewer := read.base < len(f.revisions)-1
+		read.mayBeComplete = read.mayBeComplete || isNewer || m.caller.hasHandle(read.handle) && !read.precedesOpen
+	}
+}
+
+// keepHiddenWrites precedes the unlink of f, or with isRename a rename over it.
+func (m *model) keepHiddenWrites(f *file, isRename bool) {
+	var isIncomplete, isOutdated bool
+	for _, read := range f.incompleteReads {
+		isReader, isNewer := read.handle.opener == m.caller, read.base < len(f.revisions)-1
+		if read.handle.opener.host != m.caller.host || !isReader && !read.precedesOpen || slices.Contains(read.writers, m.caller) {
+			continue
+		}
+		m.rejectIf(read.mayBeComplete || isNewer && slices.ContainsFunc(f.handles, func(h *handle) bool { return h.isAppending }))
+		if read.precedesOpen || isRename {
+			isIncomplete, isOutdated = true, isOutdated || isNewer
+		}
+	}
+	if isOutdated {
+		m.copies = append(m.copies, new(f.getNewestContent()))
+	}
+	for _, h := range f.handles {
+		isUnread := h.hasHiddenWrites || isIncomplete && h.hidesWritesFrom(&handle{opener: m.caller})
+		h.isRotated = h.isRotated || isUnread && !h.belongsTo(m.caller)
+	}
+}

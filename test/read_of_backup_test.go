@@ -1,0 +1,42 @@
+package test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReaderOfBackupKeepsThePutOfItsFormerName(t *testing.T) {
+	for name, replaceFile := range replaceFunctions {
+		for _, hasPut := range []bool{true, false} {
+			t.Run(name+map[bool]string{true: "/put", false: "/no put"}[hasPut], func(t *testing.T) {
+				f := useSharedCluster(t)
+				editor, expected := f.startProcess(0), tree{"doc": "edited text"}
+				f.importObject("doc", "base")
+				require.NoError(t, editor.Rename("doc", "backup"))
+				editor.requireContent("backup", "base")
+				if hasPut {
+					f.runTool("sync", f.directory)
+					f.importObject("doc", "object")
+					expected["doc.conflict"] = "object"
+				}
+				require.NoError(t, replaceFile(editor, "doc"))
+				require.NoError(t, editor.Unlink("backup"))
+				f.waitForTree(expected)
+			})
+		}
+	}
+}
+
+func TestStaleReaderThatOverwritesUnexportedLinkKeepsThePut(t *testing.T) {
+	f := startSmallCluster(t)
+	editor := f.startProcess(0)
+	f.holdExports("link")
+	f.importObject("doc", "base")
+	editor.requireContent("doc", "base")
+	f.importObject("doc", "object")
+	require.NoError(t, os.Link(f.hosts[0].directory+"/doc", f.hosts[0].directory+"/link"))
+	require.NoError(t, editor.WriteFile("link", []byte("edit")))
+	require.Equal(t, "edit\nedit\nobject", f.hosts[0].runScript("grep -h . * | sort"))
+}
