@@ -6,6 +6,10 @@
 - **Fix:** a whole dirty page counts as written, unless its writer holds an exclusive lock on that file or on a part of another, or also writes through a second descriptor.
 - **Failed attempt:** exempting only locks on the mapped file gave conflict copies to programs that lock records in an index file (`TestSharing/record-locks`).
   Exempting only byte-range locks made a sole `flock` holder conflict with its own second descriptor (retest-mount/03).
-- **Open:** rewriters that each hold a byte-range lock on an unrelated file send the same pages as the holders of adjacent records, whose saves must merge.
+- **Fix, for record locks:** rewriters that each hold a byte-range lock on a file of their own send the same pages as the holders of adjacent records, but name different lock files.
+  A save now lists those files, and the entry records the one that its latest writers had in common. Changed bytes merge only under that file.
+  Otherwise the mount compares its dirty pages with the newest revision, and repeats the save if they are unchanged.
+- **Limit:** the holders of disjoint ranges of one lock file count as the writers of different records, as the design requires.
 - **Cost:** mapped records that share a page and have a lock file each get conflict copies. So does a later write through a second descriptor to an unsaved page that was already written back without an exemption.
-- **Tests:** `TestMappedRewritesUnderUnrelatedLocksAreNotMixed`, `TestKnownBugMappedRewritesUnderUnrelatedRecordLocksAreMixed`.
+  A merge of mapped pages under different lock files takes two more requests. Each entry has two more fields.
+- **Tests:** `TestMappedRewritesUnderUnrelatedLocksAreNotMixed`, `TestMappedRecordsMergeInOnePageOnlyUnderOneLockFile`.

@@ -3,8 +3,6 @@ package test
 import (
 	"strings"
 	"testing"
-
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 // mappedRewrites lets two hosts rewrite doc from one revision, each under a lock on a file of its own.
@@ -29,23 +27,40 @@ func TestMappedRewritesUnderUnrelatedLocksAreNotMixed(t *testing.T) {
 	unchangedPages := strings.Repeat("A", 1<<16)
 	for name, contents := range map[string][2]string{
 		"interleaved":     {"BABA", "ACAC"},
+		"many-ranges":     {strings.Repeat("BA", 600), strings.Repeat("AC", 600)},
 		"adjacent":        {"BBAA", "AACC"},
 		"different-pages": {"B" + unchangedPages, unchangedPages + "C"},
 	} {
-		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			call := `race_rewrites(b"` + contents[0] + `", b"` + contents[1] + `", 0)`
-			f.runPython(mappedRewrites + strings.ReplaceAll(call, unchangedPages, `" + b"A" * 65536 + b"`))
-			f.waitForTree(tree{"doc": contents[0], "doc.conflict": contents[1]})
-		})
+		for lockName, lockLength := range map[string]string{"whole-file": "0", "record": "1"} {
+			t.Run(name+"/"+lockName, func(t *testing.T) {
+				f := useSharedCluster(t)
+				call := `race_rewrites(b"` + contents[0] + `", b"` + contents[1] + `", ` + lockLength + `)`
+				f.runPython(mappedRewrites + strings.ReplaceAll(call, unchangedPages, `" + b"A" * 65536 + b"`))
+				f.waitForTree(tree{"doc": contents[0], "doc.conflict": contents[1]})
+			})
+		}
 	}
 }
 
-// The mount receives the same pages as from the holders of two adjacent records, whose saves must merge.
-func TestKnownBugMappedRewritesUnderUnrelatedRecordLocksAreMixed(t *testing.T) {
-	devclustertest.ExpectViolation(t, "calls/01", useSharedCluster(t).findViolation("BBAA", mappedRewrites+`
-race_rewrites(b"BBAA", b"AACC", 1)
-print(read_file(local + "doc").decode())`))
+func TestMappedRecordsMergeInOnePageOnlyUnderOneLockFile(t *testing.T) {
+	for name, arguments := range map[string]string{"one-lock-file": `("index", "index"), 1`, "two-pages": `("first", "second"), 65536`} {
+		t.Run(name, func(t *testing.T) {
+			useSharedCluster(t).runPython(`
+lock_names, distance = ` + arguments + `
+write_file(local + "table", b"." * (distance + 1))
+barrier = threading.Barrier(2, timeout=120)
+def store_record(directory, index):
+    lock = os.open(directory + lock_names[index], os.O_RDWR | os.O_CREAT)
+    fcntl.lockf(lock, fcntl.LOCK_EX, 1, index)
+    mapping = mmap.mmap(os.open(directory + "table", os.O_RDWR), 0)
+    mapping[index * distance] = ord("AB"[index])
+    barrier.wait()
+    fcntl.lockf(lock, fcntl.LOCK_UN, 1, index)
+run_threads(lambda: store_record(local, 0), lambda: store_record(remote, 1))
+require_equal(read_file(local + "table"), b"A" + b"." * (distance - 1) + b"B")
+require_equal(set(os.listdir(local)), {"table", *lock_names})`)
+		})
+	}
 }
 
 func TestMappedStoreMergesWithTheHoldersSecondDescriptor(t *testing.T) {

@@ -1,5 +1,7 @@
 package model
 
+import "slices"
+
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Attributes Stat Snapshot ExtendedAttribute
 
@@ -73,6 +75,14 @@ type Stat struct {
 	// SquashedBaseLimit exceeds each revision that a host with root squashing can have opened for writing,
 	// if the permissions have since excluded such hosts.
 	SquashedBaseLimit Revision
+	// RecordLockFile, if not 0, is a file on which the writer of each revision after RecordLockBase held an exclusive lock on a part.
+	RecordLockFile InodeID
+	RecordLockBase Revision
+}
+
+// SharesRecordLock reports whether the writers of all revisions after base held a record lock on one of lockFiles.
+func (s *Stat) SharesRecordLock(lockFiles []InodeID, base Revision) bool {
+	return s.RecordLockFile != 0 && s.RecordLockBase <= base && slices.Contains(lockFiles, s.RecordLockFile)
 }
 
 // Snapshot is one revision with its content.

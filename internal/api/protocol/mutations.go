@@ -95,6 +95,10 @@ type SaveRequest struct {
 	// OpenLocation, if set, is the name that the handle opened. It had File while its Stat.SeparationCount was SeparationCount.
 	OpenLocation    *model.Location
 	SeparationCount uint32
+	// RecordLockFiles lists the files on which the users of the handle hold an exclusive lock on a part, newest lock first.
+	RecordLockFiles []model.InodeID
+	// OmitsEqualStores says that Writes has only the changed bytes of mapped pages. They merge only if model.Stat.SharesRecordLock.
+	OmitsEqualStores bool
 }
 
 // LastRead describes what the calling process last read under the name that it changes.

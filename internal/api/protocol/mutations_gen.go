@@ -1217,8 +1217,8 @@ func (z *RenameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 34
-	o = append(o, 0xdc, 0x0, 0x22)
+	// array header, size 36
+	o = append(o, 0xdc, 0x0, 0x24)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1321,6 +1321,15 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint32(o, z.SeparationCount)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RecordLockFiles)))
+	for za0001 := range z.RecordLockFiles {
+		o, err = z.RecordLockFiles[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "RecordLockFiles", za0001)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.OmitsEqualStores)
 	return
 }
 
@@ -1668,6 +1677,35 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecordLockFiles")
+			return
+		}
+		if cap(z.RecordLockFiles) >= int(zb0004) {
+			z.RecordLockFiles = (z.RecordLockFiles)[:zb0004]
+		} else {
+			z.RecordLockFiles = make([]model.InodeID, zb0004)
+		}
+		for za0001 := range z.RecordLockFiles {
+			bts, err = z.RecordLockFiles[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RecordLockFiles", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OmitsEqualStores, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OmitsEqualStores")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1710,7 +1748,11 @@ func (z *SaveRequest) Msgsize() (s int) {
 	} else {
 		s += z.OpenLocation.Msgsize()
 	}
-	s += msgp.Uint32Size
+	s += msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0001 := range z.RecordLockFiles {
+		s += z.RecordLockFiles[za0001].Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 

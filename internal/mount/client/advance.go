@@ -191,7 +191,7 @@ func (h *Handle) advanceTo(newer *model.Snapshot, wasLocked bool) error {
 // overwritesChanges reports whether newer differs from h's base in a byte that h has written.
 func (h *Handle) overwritesChanges(newer *model.Snapshot) (bool, error) {
 	h.file.mutex.Lock()
-	overlaps, base := h.state.ListOverlaps(newer), *h.state.Base()
+	overlaps, base := append(h.state.ListOverlaps(newer), h.listStoredPageOverlaps(newer)...), *h.state.Base()
 	reader := blockReader{client: h.client, file: h.state.Target()}
 	if len(overlaps) > 0 && h.state.IsLocal() {
 		base.Extents = h.file.resolveSegments(slices.Clone(base.Extents))

@@ -2,6 +2,7 @@ package client
 
 import (
 	"container/list"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -15,8 +16,8 @@ type grant struct {
 	lease  *lease
 	// sequence orders the grants of a host. firstSequence is that of the oldest grant that this one replaced.
 	sequence, firstSequence uint64
-	// isRecordLock means that the request was exclusive, and for less than the whole file.
-	isRecordLock bool
+	// recordLockFile is the locked file if the request was exclusive, and for less than the whole file. Otherwise it is 0.
+	recordLockFile model.InodeID
 	// rangeCount is guarded by the mutex of the locked file.
 	rangeCount int
 	element    *list.Element
@@ -41,7 +42,7 @@ type threadGuards struct {
 	handles map[*Handle]uint64
 }
 
-func (t *guardTable) addGrant(thread process.Thread, held *lease, lock model.Lock) *grant {
+func (t *guardTable) addGrant(thread process.Thread, held *lease, inode model.InodeID, lock model.Lock) *grant {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.threads == nil {
@@ -52,7 +53,9 @@ func (t *guardTable) addGrant(thread process.Thread, held *lease, lock model.Loc
 	}
 	sequence := t.sequence.Add(1)
 	added := &grant{thread: thread, lease: held, sequence: sequence, firstSequence: sequence}
-	added.isRecordLock = lock.Mode == model.LockExclusive && !lock.IsEntire(model.LockExclusive)
+	if lock.Mode == model.LockExclusive && !lock.IsEntire(model.LockExclusive) {
+		added.recordLockFile = inode
+	}
 	added.element = t.threads[thread].grants.PushBack(added)
 	return added
 }
@@ -132,18 +135,20 @@ func (t *guardTable) isGuarded(handle *Handle) bool {
 	return false
 }
 
-// hasRecordLock reports whether a thread that has used handle holds a grant with isRecordLock.
-func (t *guardTable) hasRecordLock(handle *Handle) bool {
+// listRecordLockFiles returns each recordLockFile among the latest maxInspectedGrantCount grants of the threads that have used handle.
+func (t *guardTable) listRecordLockFiles(handle *Handle) (files []model.InodeID) {
+	const maxInspectedGrantCount = 256
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, guards := range t.threads {
-		for element := guards.grants.Front(); element != nil && guards.handles[handle] != 0; element = element.Next() {
-			if element.Value.(*grant).isRecordLock {
-				return true
+		element := guards.grants.Back()
+		for count := 0; count < maxInspectedGrantCount && element != nil && guards.handles[handle] != 0; count, element = count+1, element.Prev() {
+			if file := element.Value.(*grant).recordLockFile; file != 0 && !slices.Contains(files, file) {
+				files = append(files, file)
 			}
 		}
 	}
-	return false
+	return files
 }
 
 func (t *guardTable) removeHandle(handle *Handle) {

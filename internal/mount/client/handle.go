@@ -140,6 +140,8 @@ type Handle struct {
 	hasPostponedRelatives bool
 	// hasMappedStores means that the unsaved changes include stores to a shared mapping.
 	hasMappedStores bool
+	// storedPages lists the pages that were written back under a record lock on another file, of which only the changed bytes count as written.
+	storedPages model.Ranges[bool]
 	// rewriteDeadline, on clock.Now, postpones the save of O_APPEND writes that follow a truncation under a lock. Otherwise it is 0.
 	rewriteDeadline time.Duration
 	unlockedRun     unlockedRun

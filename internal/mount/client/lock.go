@@ -159,7 +159,7 @@ func (h *Handle) finishLockRequest(holder *lockHolder, request *protocol.LockReq
 	}
 	// Another thread of the owner can have used and closed another description during the request.
 	holder.handle, holder.description, holder.isReleasing = h, options.Description, false
-	granted := h.client.guards.addGrant(options.Thread, holder.lease, request.Lock)
+	granted := h.client.guards.addGrant(options.Thread, holder.lease, file.Ref.Inode, request.Lock)
 	if reply.IsEarlyGrant {
 		holder.grantedWaiterID = request.WaiterID
 	}

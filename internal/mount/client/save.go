@@ -75,6 +75,9 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *protocol.LockRequest)
 	h.file.mutex.Lock()
 	h.state.DropOvertakenTruncation()
 	h.state.SeparateFromUnreadBase()
+	if !h.state.IsDirty() {
+		h.storedPages = nil
+	}
 	h.file.mutex.Unlock()
 	if err := h.withdrawTruncation(ctx); err != nil {
 		return false, err
@@ -222,6 +225,7 @@ func (h *Handle) newSaveRequest(needsBase bool) *protocol.SaveRequest {
 	request := h.state.NewSaveRequest(needsBase)
 	if h.isSaving = request != nil; h.isSaving {
 		request.LastRead, request.ClearsPrivileges = lastRead, h.unprivilegedWriter != 0
+		request.RecordLockFiles, request.OmitsEqualStores = h.client.guards.listRecordLockFiles(h), len(h.storedPages) > 0
 		h.describeOpenName(request)
 		if base := &h.state.Base().Stat; base.Revision == base.ImportRevision && base.Revision > 0 {
 			request.OpenTime = h.shardOpenTime

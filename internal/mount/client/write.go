@@ -287,6 +287,7 @@ func (h *Handle) forgetWriters() {
 	h.appendTimer, h.writers, h.isStreaming, h.hasMappedStores = nil, nil, false, false
 	h.rewriteDeadline, h.unlockedRun, h.hasHiddenWrites = 0, unlockedRun{}, false
 	h.closeFailure, h.overdueWriteBacks.count = noCloseFailure, 0
+	h.storedPages = nil
 	h.saveCount++
 }
 

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
 )
 
 // maxChangedRunCount bounds the extents that one write-back adds.
@@ -47,7 +49,11 @@ func (h *Handle) listWrittenRuns(changed [][2]int, offset uint64, length int) []
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
 	// Unchanged bytes must neither conflict with the records of other lock holders or the program's own writes, nor undo a truncation.
-	if h.isUnderRecordLock() || slices.ContainsFunc(h.file.handles, h.isWritingRelative) || h.state.HasTruncatingSibling() {
+	if h.hasExclusiveFileLock() || slices.ContainsFunc(h.file.handles, h.isWritingRelative) || h.state.HasTruncatingSibling() {
+		return joinRuns(changed, maxChangedRunCount)
+	}
+	if len(h.client.guards.listRecordLockFiles(h)) > 0 {
+		h.storedPages.SetRange(model.Range[bool]{Start: offset, End: offset + uint64(length), Value: true}, nil)
 		return joinRuns(changed, maxChangedRunCount)
 	}
 	getIndex := func(position uint64) int { return int(min(max(position, offset)-offset, uint64(length))) }
@@ -68,10 +74,22 @@ func (h *Handle) isWritingRelative(other *Handle) bool {
 	return other != h && other.state.HasWrites() && !other.hasMappedStores && other.opener.IsDescendantOf(h.opener)
 }
 
-// isUnderRecordLock reports whether an exclusive lock on h's file is held through h or by its opener,
-// or a grant with isRecordLock by a thread that has used h. It requires file.mutex.
-func (h *Handle) isUnderRecordLock() bool {
-	return h.client.guards.hasRecordLock(h) || slices.ContainsFunc(h.file.holders, func(holder *lockHolder) bool {
+// listStoredPageOverlaps returns the parts of newer that may have changed in h.storedPages, unless their writers
+// share a record lock file with h, and so have other records. It requires file.mutex.
+func (h *Handle) listStoredPageOverlaps(newer *model.Snapshot) (overlaps model.Extents) {
+	base := h.state.Base().Stat.Revision
+	if len(h.storedPages) == 0 || !h.state.HasWrites() || newer.Stat.SharesRecordLock(h.client.guards.listRecordLockFiles(h), base) {
+		return nil
+	}
+	for _, pages := range h.storedPages {
+		overlaps = append(overlaps, newer.Extents.Clip(pages.Start, pages.End)...)
+	}
+	return slices.DeleteFunc(overlaps, func(saved model.Extent) bool { return saved.Revision <= base })
+}
+
+// hasExclusiveFileLock reports whether an exclusive lock on h's file is held through h or by its opener. It requires file.mutex.
+func (h *Handle) hasExclusiveFileLock() bool {
+	return slices.ContainsFunc(h.file.holders, func(holder *lockHolder) bool {
 		return (holder.handle == h || holder.process == h.opener) && holder.hasExclusiveLock()
 	})
 }

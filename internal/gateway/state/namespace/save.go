@@ -144,6 +144,9 @@ func classifySave(txn *statemachine.Txn, file *resolution, request *protocol.Sav
 }
 
 func isDisjointFromNewer(entry *Entry, request *protocol.SaveRequest) bool {
+	if request.OmitsEqualStores && !entry.Stat.SharesRecordLock(request.RecordLockFiles, request.Base) {
+		return false // The host compares the pages, and repeats the save if nobody has changed them.
+	}
 	return request.Base >= entry.MergeFloor && !slices.ContainsFunc(entry.Written, func(written WrittenRange) bool {
 		return written.Revision > request.Base && len(request.Writes.Clip(written.Start, written.End)) > 0
 	})
@@ -213,7 +216,9 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 	}
 	floor, written, unmergeable := entry.MergeFloor, entry.Written, entry.Stat.UnmergeableRevision
 	isMergeable := request.Locked && retained == entry.Stat.Size
+	lockFile, lockBase := chooseRecordLock(&entry.Stat, request.RecordLockFiles)
 	addRevision(txn, entry, retained, writes, size)
+	entry.Stat.RecordLockFile, entry.Stat.RecordLockBase = lockFile, lockBase
 	stampEdit(txn, entry, request.OpenTime)
 	if len(writes) == 0 {
 		recordTruncation(txn, entry)
@@ -231,6 +236,17 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 	CommitChange(txn, file.directory, entry, Author{command.Origin.Host, request.User})
 	extendSquashedBase(txn, &command.Origin, entry)
 	return nil
+}
+
+// chooseRecordLock returns the RecordLockFile and RecordLockBase of the revision that follows stat, and whose writer has lockFiles.
+func chooseRecordLock(stat *model.Stat, lockFiles []model.InodeID) (model.InodeID, model.Revision) {
+	switch {
+	case len(lockFiles) == 0:
+		return 0, 0
+	case stat.SharesRecordLock(lockFiles, stat.Revision):
+		return stat.RecordLockFile, stat.RecordLockBase
+	}
+	return lockFiles[0], stat.Revision
 }
 
 // recordWrittenRanges lets saves from older revisions merge with the newest one, which made writes.
