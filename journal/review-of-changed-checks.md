@@ -51,11 +51,7 @@ or discard a generated input.
 
 ## Found with more seeds
 
-CI runs 5,000 seeds of each engine simulation. With 45,000, the unchanged oracle reports 10 violations:
-
-- 6 lose an upload that ranks between a `chmod`'s export and its repetition by a load balancer, such as seed 20709.
-- Seed 19967 with clock steps makes a needless copy after such a repetition.
-- By their traces, 3 lose nothing: 41985 with late writes and 41717 with locks (a PUT over a late delete marker), and 28556 with clock steps (equal bytes survive).
+CI runs 5,000 seeds of each engine simulation. Higher seeds found [a lost upload](upload-below-repeated-export.md) and [gaps of the oracle](engine-oracle-gaps.md).
 
 CI runs 300 differential seeds. Seed 3971 of the invariants shows [append-reader](append-reader.md). Among 2,000 seeds of the model, 993 (an empty conflict copy)
 and 1187 (an old size after an unlock by `close`) failed in every run. 1187 was [a bug of the mount](fstat-after-lock-close.md).

@@ -235,6 +235,9 @@ func (b *modelBucket) writeConditionally(name, key string, condition bucket.Cond
 		applyLater := func() { b.world.logStep("delayed %s of %s: %v", name, key, apply()) }
 		switch b.world.chooser.chooseFault(writeFaultCount, false) {
 		case 1:
+			if etag == "" {
+				b.recordRefusedDelete(key, condition.ETag)
+			}
 			return errThrottled
 		case 2:
 			_ = apply() // the reply is lost
@@ -246,7 +249,9 @@ func (b *modelBucket) writeConditionally(name, key string, condition bucket.Cond
 			b.lateWrites = append(b.lateWrites, applyLater)
 			return errTimeout
 		case repeatedWriteFault: // a load balancer loses the reply, and sends the request again
-			_ = apply()
+			if apply() == nil && etag == condition.ETag { // The second version equals an object client's copy in place.
+				b.world.oracle.ambiguousTokens[token] = true
+			}
 		}
 		return apply()
 	})

@@ -72,6 +72,10 @@ func (o *oracle) recordShadowedWrite(token string, above *modelVersion) {
 	o.saved[token], o.replacedObjects[token] = true, o.foreignVersions[above]
 	if history := o.world.bucket.histories[above.Key]; len(history) > 1 {
 		o.saved[history[1].token] = false // the upload now supersedes it in the history
+		delete(o.racingETags, history[1].ETag)
+	}
+	if o.foreignVersions[above] { // It no longer copies the export in place.
+		above.exportTime = 0
 	}
 }
 
@@ -92,8 +96,21 @@ func (o *oracle) recordReplacement(current *modelVersion, isPlainPut bool) {
 	if isInWindow && isPlainPut && o.foreignVersions[current] {
 		o.racingETags[current.ETag] = true
 	}
-	if !isInWindow || !isPlainPut || o.foreignVersions[current] {
+	// A repair that gives a key its object client's bytes back is no save.
+	isRepair := !o.hasRename && slices.ContainsFunc(history, func(version *modelVersion) bool { return version.token == token && o.foreignVersions[version] })
+	if !isInWindow || !isPlainPut || o.foreignVersions[current] || isRepair {
 		o.replacedObjects[token] = true
+	}
+}
+
+// recordRestoredBytes records that an object client writes etag to key again, while the export of those bytes is still its base or intent.
+// The new version then stands for that export, even if a racing PUT lies between them.
+func (o *oracle) recordRestoredBytes(key, etag string) {
+	record := keytable.InspectRecord(o.world.simulator.States[keytable.GetShard(key, shardCount)], key)
+	for _, version := range o.world.bucket.histories[key] {
+		if version.ETag == etag && !o.foreignVersions[version] && (record.Intent != nil || record.Base.ID == version.Version.Version) {
+			o.replacedObjects[version.token] = true
+		}
 	}
 }
 

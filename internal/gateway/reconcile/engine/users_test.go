@@ -84,6 +84,7 @@ func (w *world) runObjectOperation(verb, source, key string) {
 		return
 	case verb == "COPY" && original != nil:
 		etag, metadata = original.ETag, original.Metadata.User
+		w.oracle.recordRestoredBytes(key, etag)
 	case verb == "EDIT" && original != nil:
 		metadata = original.Metadata.User
 	case verb == "REPEAT":
@@ -94,6 +95,8 @@ func (w *world) runObjectOperation(verb, source, key string) {
 	current := b.findVersion(key, "")
 	if current != nil {
 		w.oracle.recordReplacement(current, verb == "PUT")
+	} else if len(history) > 0 && history[0].isLate {
+		w.oracle.recordReplacement(history[0], verb == "PUT")
 	}
 	delete(w.oracle.imports, key)
 	switch {

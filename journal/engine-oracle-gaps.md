@@ -1,0 +1,12 @@
+# Higher seeds of the engine's simulation
+
+**Found by** runs beyond the 5,000 seeds of CI. Each trace was read, and in each of these the oracle was wrong.
+
+| Seeds | Report | Why the product is right | The oracle now |
+|---|---|---|---|
+| 18183, 24170, 89714 | An export is lost to a PUT in its race window | A multipart upload ranks between the two. It began after the export was visible, so it replaces that | Ends the export's claim at such an upload |
+| 28556 | The same | A client wrote the export's bytes again before the gateway saw the PUT, and those are kept | Takes that version for the export |
+| 41717, 41985 | A version is lost below a late delete marker | A later write of a client replaced it | Applies the rule for late writes to markers too |
+| 103606 | A client's version is lost after its repair | The repair only restored the client's bytes at their key, and a later PUT replaced them | Gives such a repair no race window, unless a rename preceded |
+| 18931 | A needless copy of an upload below a client's delete | The gateway's own delete was throttled, which a load balancer can also report for a repeated request | Permits it, as after a failed condition |
+| 19967 | A needless copy after a repeated `chmod` | The second version equals a client's copy in place, which must be kept below a save | Permits it |
