@@ -70,6 +70,7 @@ func (p *connectionPool) popIdle() *connection {
 		return nil
 	}
 	last := p.idle[len(p.idle)-1]
+	p.idle[len(p.idle)-1] = nil // The array would retain the buffers of a closed connection.
 	p.idle = p.idle[:len(p.idle)-1]
 	return last
 }
@@ -84,7 +85,8 @@ func (p *connectionPool) release(released *connection) {
 	p.mutex.Lock()
 	p.idle = append(p.idle, released)
 	if len(p.idle) > maxIdleCount || released.idleSince.Sub(p.idle[0].idleSince) > maxIdleTime {
-		evicted, p.idle = p.idle[0], p.idle[1:]
+		evicted, p.idle[0] = p.idle[0], nil
+		p.idle = p.idle[1:]
 	}
 	p.mutex.Unlock()
 	if evicted != nil {
