@@ -104,7 +104,7 @@ func (r *replica) dispatchEntry(entry *raftpb.Entry) {
 	current := r.leadership
 	isOwnEntry := current != nil && current.term == task.term
 	switch {
-	case entry.GetType() == raftpb.EntryConfChange:
+	case entry.GetType() != raftpb.EntryNormal:
 		r.applyMembershipChange(entry)
 		task.record = wire.Encode(r.getRecord())
 	case isOwnEntry && len(entry.Data) > 0:

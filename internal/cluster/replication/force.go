@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"duplexfs.dev/duplexfs/internal/cluster/replication/state"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
@@ -34,7 +33,7 @@ func (rt *Runtime) ListLogEnds() (ends []LogEnd, err error) {
 		rt.processReadyReplicas()
 		for _, r := range rt.getReplicas() {
 			last := r.getLastPosition()
-			ends = append(ends, LogEnd{r.group, r.id, last.term, last.index, r.membership.getConfState().Voters, r.findLastCommand()})
+			ends = append(ends, LogEnd{r.group, r.id, last.term, last.index, r.membership.listVoters(0), r.findLastCommand()})
 		}
 		return nil
 	})
@@ -108,6 +107,9 @@ func (r *replica) forceEntry(entry *raftpb.Entry) {
 
 // makeForcedChange returns the next membership change that leaves r as the sole voter, or nil.
 func (r *replica) makeForcedChange() *raftpb.Entry {
+	if r.membership.isJoint() && r.leadership == nil {
+		return r.makeChangeEntry(r.membership.makeJointExit())
+	}
 	node := r.runtime.config.NodeID
 	next := membership{Target: []NodeID{node}, Members: []member{{ID: r.id, Disk: r.disk}}, LastSerial: r.membership.LastSerial + forcedGap}
 	change, remaining := &raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &r.id}, r.remotes
@@ -121,9 +123,13 @@ func (r *replica) makeForcedChange() *raftpb.Entry {
 		next.Members = append(next.Members, remote.member)
 	}
 	change.Context = wire.Encode(&next)
-	data, err := proto.Marshal(change)
+	return r.makeChangeEntry(change)
+}
+
+func (r *replica) makeChangeEntry(change raftpb.ConfChangeI) *raftpb.Entry {
+	kind, data, err := raftpb.MarshalConfChange(change)
 	r.runtime.storage.exitOnError(err)
-	return &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: data}
+	return &raftpb.Entry{Type: &kind, Data: data}
 }
 
 func (rt *Runtime) getOrCreateReplica(group GroupID) (*replica, error) {

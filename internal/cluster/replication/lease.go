@@ -33,6 +33,8 @@ type leaderLease struct {
 	// requiredCount is the quorum without the leader.
 	requiredCount int
 	supporters    []supporter
+	// outgoing is the lease in the old half of a joint configuration, or nil.
+	outgoing *leaderLease
 }
 
 func (l *leaderLease) isValid(now time.Duration) bool {
@@ -42,7 +44,7 @@ func (l *leaderLease) isValid(now time.Duration) bool {
 			count++
 		}
 	}
-	return count >= l.requiredCount
+	return count >= l.requiredCount && (l.outgoing == nil || l.outgoing.isValid(now))
 }
 
 func (r *replica) recordSupport(remote *remoteReplica, epoch uint64) {
@@ -56,14 +58,25 @@ func (r *replica) publishLeaderLease() {
 	if r.leadership == nil || r.leadership.isLeaseRevoked {
 		return
 	}
-	current := &leaderLease{term: r.leadership.term}
+	current := r.makeLeaderLease(r.membership.Outgoing)
+	if r.membership.isJoint() {
+		current.outgoing = r.makeLeaderLease(r.membership.Incoming)
+	}
+	r.leaderLease.Store(current)
+}
+
+// makeLeaderLease returns the lease among the voters other than excluded, which can be the leader.
+func (r *replica) makeLeaderLease(excluded uint64) *leaderLease {
+	lease := &leaderLease{term: r.leadership.term}
 	for _, remote := range r.remotes {
-		if !remote.IsLearner {
-			current.supporters = append(current.supporters, supporter{remote.peer, remote.supportEpoch})
+		if !remote.IsLearner && remote.ID != excluded {
+			lease.supporters = append(lease.supporters, supporter{remote.peer, remote.supportEpoch})
 		}
 	}
-	current.requiredCount = (len(current.supporters) + 1) / 2
-	r.leaderLease.Store(current)
+	if lease.requiredCount = (len(lease.supporters) + 1) / 2; excluded == r.id {
+		lease.requiredCount = len(lease.supporters)/2 + 1
+	}
+	return lease
 }
 
 // revokeLeaderLease ends the lease for the rest of the term, because successor may now win at any time.

@@ -56,12 +56,13 @@ func (m *membership) isAtTarget() bool {
 }
 
 func (m *membership) getConfState() *raftpb.ConfState {
-	state := &raftpb.ConfState{AutoLeave: new(false)}
+	state := &raftpb.ConfState{AutoLeave: new(false), Voters: m.listVoters(m.Outgoing)}
+	if m.isJoint() {
+		state.VotersOutgoing = m.listVoters(m.Incoming)
+	}
 	for _, each := range m.Members {
 		if each.IsLearner {
 			state.Learners = append(state.Learners, each.ID)
-		} else {
-			state.Voters = append(state.Voters, each.ID)
 		}
 	}
 	return state
@@ -77,7 +78,7 @@ func (rt *Runtime) SetReplicas(ctx context.Context, group GroupID, nodes []NodeI
 		isCommitted := false
 		err := rt.callOnLeader(group, func(r *replica) error {
 			next := r.membership
-			if isCommitted = slices.Equal(next.Target, nodes); !isCommitted && r.canChangeMembership() {
+			if isCommitted = slices.Equal(next.Target, nodes); !isCommitted && r.canChangeMembership() && !next.isJoint() {
 				next.Target = nodes
 				r.proposeMembership(raftpb.ConfChangeUpdateNode, r.id, &next)
 			}
@@ -97,19 +98,31 @@ func (r *replica) canChangeMembership() bool {
 }
 
 func (r *replica) proposeMembership(kind raftpb.ConfChangeType, id uint64, next *membership) {
-	err := r.raft.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &id, Context: wire.Encode(next)})
+	r.proposeChange(&raftpb.ConfChange{Type: &kind, NodeId: &id, Context: wire.Encode(next)})
+}
+
+func (r *replica) proposeChange(change raftpb.ConfChangeI) {
+	err := r.raft.ProposeConfChange(change)
 	// After a refusal the next tick tries again.
 	r.leadership.isChangingMembership = err == nil
 	r.markReady()
 }
 
-// reconcileMembership proposes the next single change towards the target. It adds before it removes,
-// except for a replica whose disk is gone.
+// reconcileMembership proposes the next change towards the target. It adds before it removes, or
+// does both in a joint configuration, except for a replica whose disk is gone.
 func (r *replica) reconcileMembership() {
 	if r.membership.isAtTarget() && !slices.ContainsFunc(r.remotes, (*remoteReplica).isReplaced) || !r.canChangeMembership() {
 		return
 	}
 	next := r.membership
+	if next.Outgoing == r.id {
+		r.transferToAny()
+		return
+	}
+	if next.isJoint() {
+		r.proposeChange(next.makeJointExit())
+		return
+	}
 	next.Members = slices.Clone(next.Members)
 	for _, remote := range r.remotes {
 		isTarget := slices.Contains(next.Target, remote.peer.node)
@@ -119,6 +132,10 @@ func (r *replica) reconcileMembership() {
 			return
 		}
 		if remote.IsLearner && r.isCaughtUp(remote) {
+			if outgoing := next.findReplacedVoter(); outgoing != 0 {
+				r.proposeChange(next.makeJointEntry(remote.ID, outgoing))
+				return
+			}
 			next.findNode(remote.peer.node).IsLearner = false
 			r.proposeMembership(raftpb.ConfChangeAddNode, remote.ID, &next)
 			return
@@ -157,12 +174,26 @@ func (r *replica) isSurplusVoter(voterIsLive bool) bool {
 	return remainingCount >= len(r.membership.Target) && liveCount > remainingCount/2
 }
 
-func (r *replica) applyMembershipChange(entry *raftpb.Entry) {
+func decodeChange(entry *raftpb.Entry) (*raftpb.ConfChangeV2, error) {
+	if entry.GetType() == raftpb.EntryConfChangeV2 {
+		change := &raftpb.ConfChangeV2{}
+		return change, proto.Unmarshal(entry.GetData(), change)
+	}
 	change := &raftpb.ConfChange{}
-	r.runtime.storage.exitOnError(proto.Unmarshal(entry.GetData(), change))
+	err := proto.Unmarshal(entry.GetData(), change)
+	return change.AsV2(), err
+}
+
+func (r *replica) applyMembershipChange(entry *raftpb.Entry) {
+	change, err := decodeChange(entry)
+	r.runtime.storage.exitOnError(err)
+	kind, id := raftpb.ConfChangeRemoveNode, r.membership.Outgoing
+	if !change.LeaveJoint() {
+		kind, id = change.Changes[0].GetType(), change.Changes[0].GetNodeId()
+	}
 	r.raft.ApplyConfChange(change)
 	r.setMembership(*kv.DecodeRecord[membership](change.Context))
-	if id := change.GetNodeId(); change.GetType() == raftpb.ConfChangeRemoveNode && id != r.id {
+	if kind == raftpb.ConfChangeRemoveNode && id != r.id {
 		r.formerMembers = append(r.formerMembers, id)
 	}
 	// With the commit index on disk, a restart cannot return to a configuration whose members are deleted.
@@ -172,8 +203,7 @@ func (r *replica) applyMembershipChange(entry *raftpb.Entry) {
 		// Followers keep the old quorum until they learn of the commit.
 		r.sendsProbes = true
 		r.stepLocal(raftpb.MsgBeat)
-		slog.Info("membership changed", "group", r.group, "change", change.GetType().String(),
-			"member", getNodeID(change.GetNodeId()), "target", r.membership.Target)
+		slog.Info("membership changed", "group", r.group, "change", kind.String(), "member", getNodeID(id), "target", r.membership.Target)
 	}
 }
 

@@ -19,6 +19,8 @@ type membership struct {
 	Target     []uint64
 	Members    []member
 	LastSerial uint64
+	// Incoming and Outgoing are 0 except in a joint configuration. Each is then a voter in only one of its halves.
+	Incoming, Outgoing uint64
 }
 
 // replicaRecord is stored atomically with the applied state of a replica.

@@ -727,8 +727,8 @@ func (z member) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *membership) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Target)))
 	for za0001 := range z.Target {
 		o = msgp.AppendUint64(o, z.Target[za0001])
@@ -742,6 +742,8 @@ func (z *membership) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBool(o, z.Members[za0002].IsLearner)
 	}
 	o = msgp.AppendUint64(o, z.LastSerial)
+	o = msgp.AppendUint64(o, z.Incoming)
+	o = msgp.AppendUint64(o, z.Outgoing)
 	return
 }
 
@@ -838,6 +840,22 @@ func (z *membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Incoming, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incoming")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Outgoing, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Outgoing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -852,7 +870,7 @@ func (z *membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *membership) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Target) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Members) * (19 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize)) + msgp.Uint64Size
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Target) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Members) * (19 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

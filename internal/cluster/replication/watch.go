@@ -104,7 +104,7 @@ func (r *replica) preparePreview(stored *StoredEntry) {
 	}
 	for _, proposal := range slices.Concat(r.leadership.proposed...) {
 		if bytes.Contains(proposal.command, stored.tag) {
-			stored.Voters, stored.Done = r.membership.getConfState().GetVoters(), proposal.Done()
+			stored.Voters, stored.Done = r.membership.listVoters(0), proposal.Done()
 			return
 		}
 	}
