@@ -204,3 +204,25 @@ func TestGatewayWithSlowBucketRequestsHandsOverItsShards(t *testing.T) {
 	}
 	f.exchangeFiles(tree{}, "during")
 }
+
+func TestGatewayThatCannotListHandsOverItsShards(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Hosts: 1, Stores: 1})
+	rule := control.Rule{Action: control.Deny, Operations: []string{"ListObjectsV2", "ListObjectVersions"}, AccessKeys: []string{f.cluster.Gateways[2].AccessKey}}
+	f.setStoreFaults(control.Faults{Rules: []control.Rule{rule}})
+	f.exchangeFiles(tree{}, "during")
+	f.waitForClusterProblem("gateway 3 cannot list")
+	f.waitForShardHandover(2)
+	f.setStoreFaults(control.Faults{})
+	f.waitForClusterStatus(func(report *admin.Status) bool { return report.IsHealthy && report.Nodes[2].LeaderCount > 0 })
+}
+
+func TestGatewayWithMostlyFailingRequestsRegainsNoShard(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Hosts: 1, Stores: 1})
+	f.setStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Fail, Probability: 0.9, AccessKeys: []string{f.cluster.Gateways[2].AccessKey}}}})
+	f.waitForClusterProblem("most bucket requests of gateway 3 fail")
+	f.waitForShardHandover(2)
+	f.exchangeFiles(tree{}, "during")
+	f.waitForClusterProblem("most bucket requests of gateway 3 fail")
+	f.setStoreFaults(control.Faults{})
+	f.waitForClusterStatus(func(report *admin.Status) bool { return report.IsHealthy && report.Nodes[2].LeaderCount > 0 })
+}

@@ -31,10 +31,11 @@ func assessService(topology *membership.Topology, replies []membership.Reply[nod
 		hasSpace[reply.Node] = !reply.Response.IsDiskFull
 	}
 	readable, writable := map[statemachine.ShardID]bool{}, map[statemachine.ShardID]bool{}
-	hasFailingDownloads := false
+	hasFailingDownloads, hasFailingListings := false, false
 	for _, reply := range replies {
 		for _, shard := range reply.Response.Sync.Shards {
 			hasFailingDownloads = hasFailingDownloads || reply.Response.Sync.AreDownloadsFailing
+			hasFailingListings = hasFailingListings || reply.Response.Sync.AreListingsFailing
 			voters := topology.Shards[shard.Shard].Voters
 			usable := slices.DeleteFunc(slices.Clone(voters), func(node membership.NodeID) bool { return !hasSpace[node] })
 			if readable[shard.Shard] = true; reply.Response.Sync.IsBucketReachable && len(usable) > len(voters)/2 {
@@ -46,6 +47,8 @@ func assessService(topology *membership.Topology, replies []membership.Reply[nod
 	switch unavailableCount = total - len(readable); {
 	case len(writable) == total && hasFailingDownloads:
 		return Answer{"partly", "Reads fail for files whose content is only in the bucket."}, 0
+	case len(writable) == total && hasFailingListings:
+		return Answer{"partly", "Listings fail for directories that are not imported yet."}, 0
 	case len(writable) == total:
 		return Answer{"yes", "Hosts can read, save and lock files."}, 0
 	case unavailableCount > 0:
@@ -93,6 +96,8 @@ func (s *Status) addTransferProblems(replies []membership.Reply[nodeStatus]) {
 		report := &reply.Response.Sync
 		s.AddProblem(report.IsBucketReachable && report.AreDownloadsFailing, "gateway %d cannot download from the bucket", reply.Node)
 		s.AddProblem(report.IsBucketReachable && report.AreUploadsFailing, "gateway %d cannot upload to the bucket", reply.Node)
+		s.AddProblem(report.IsBucketReachable && report.AreListingsFailing, "gateway %d cannot list the bucket", reply.Node)
+		s.AddProblem(report.IsBucketReachable && report.AreMostRequestsFailing, "most bucket requests of gateway %d fail", reply.Node)
 	}
 	s.AddProblem(s.importOverdue > maxHealthyLag, "imports are %.0f s behind", s.importOverdue.Seconds())
 }
@@ -125,7 +130,7 @@ func (s *Status) assessCluster(topology *membership.Topology, replies []membersh
 	s.addAction(s.HasCutLink, "Restore the network between the gateways that cannot connect.")
 	for _, reply := range replies {
 		report := &reply.Response.Sync
-		s.addAction(report.IsBucketReachable && (report.AreDownloadsFailing || report.AreUploadsFailing),
+		s.addAction(report.IsBucketReachable && (report.AreDownloadsFailing || report.AreUploadsFailing || report.AreListingsFailing || report.AreMostRequestsFailing),
 			"Check the bucket permissions and the network of gateway %d. Its log has the store's error.", reply.Node)
 		s.addAction(reply.Response.IsDiskFull, "Free disk space on gateway %d.", reply.Node)
 		s.addAction(!reply.Response.Sync.IsBucketReachable, "Check the network and the bucket credentials of gateway %d, and that versioning is enabled.", reply.Node)

@@ -41,8 +41,10 @@ type endpoint struct {
 	credentials aws.CredentialsProvider
 	serverTime  atomic.Pointer[timeSample]
 	lastContact atomic.Int64
-	transfers   [transferKindCount]transferState
+	transfers   [TransferKindCount]transferState
 	hedgeLimit  *rate.Limiter
+	// failureBalance is that of Client.TakeFailureBalance.
+	failureBalance atomic.Int64
 	// awaitsRemovalCheck is set by Client.AwaitRemovalChecks.
 	awaitsRemovalCheck atomic.Bool
 	// countsMetadataPrefix is set once the store has refused metadata that Amazon S3 accepts. MinIO counts userPrefix in each name.
@@ -119,6 +121,11 @@ func (e *endpoint) sendOnce(ctx context.Context, request *request, timeout time.
 	}
 	end := clock.Now()
 	request.operation.duration.Observe((end - start).Seconds())
+	if failure == nil || failure.status.Code != status.Unavailable {
+		e.failureBalance.Add(-1)
+	} else if ctx.Err() == nil {
+		e.failureBalance.Add(1)
+	}
 	if failure == nil {
 		e.recordContact(start)
 		transfer.recordAnswer()

@@ -16,7 +16,9 @@ type TransferKind int
 const (
 	TransferDownload TransferKind = iota
 	TransferUpload
-	transferKindCount
+	TransferListing
+	TransferVersionListing
+	TransferKindCount
 )
 
 // transferProbeKey never exists, so a conditional write of it creates no version.
@@ -27,13 +29,17 @@ type transferState struct {
 	unansweredSince atomic.Int64
 }
 
-// beginTransfer returns nil unless requested is a download or an upload.
+// beginTransfer returns nil unless requested has a TransferKind.
 func (e *endpoint) beginTransfer(requested *operation, start time.Duration) (state *transferState) {
 	switch requested {
 	case getObject, getObjectRange:
 		state = &e.transfers[TransferDownload]
 	case putObject, uploadPart:
 		state = &e.transfers[TransferUpload]
+	case listObjects:
+		state = &e.transfers[TransferListing]
+	case listObjectVersions:
+		state = &e.transfers[TransferVersionListing]
 	default:
 		return nil
 	}
@@ -59,14 +65,30 @@ func (c *Client) HasUnansweredTransfers(kind TransferKind, minAge time.Duration)
 
 // ProbeTransfers sends a request of kind for a reserved key. It tells a fault of this gateway from a fault of some keys.
 func (c *Client) ProbeTransfers(ctx context.Context, kind TransferKind) (err error) {
-	if kind == TransferDownload {
+	switch kind {
+	case TransferDownload:
 		_, _, err = c.Get(ctx, transferProbeKey, "")
-	} else {
+	case TransferUpload:
 		_, err = c.Put(ctx, transferProbeKey, nil, Condition{ETag: `"00000000000000000000000000000000"`})
+	case TransferListing:
+		_, err = c.listObjects(ctx, ListRequest{Prefix: transferProbeKey, Limit: 1})
+	case TransferVersionListing:
+		_, err = c.listVersions(ctx, VersionsRequest{Prefix: transferProbeKey, Limit: 1}, false)
 	}
 	if !isAnswer(status.GetCode(err)) {
 		return err
 	}
 	c.store.transfers[kind].recordAnswer()
+	return nil
+}
+
+// TakeFailureBalance returns the count of requests that got a server error or no response since its last call, less that of the others.
+func (c *Client) TakeFailureBalance() int64 { return c.store.failureBalance.Swap(0) }
+
+// ProbeAvailability sends one HEAD for a reserved key, without a retry. It returns a server error or the lack of a response, and otherwise nil.
+func (c *Client) ProbeAvailability(ctx context.Context) error {
+	if _, err := c.store.sendOnce(ctx, c.newRequest(headObject, transferProbeKey), retriedTimeout); status.Is(err, status.Unavailable) {
+		return err
+	}
 	return nil
 }

@@ -87,7 +87,10 @@ type NodeStatus struct {
 	IsFeedStale       bool
 	IsBucketReachable bool
 	Shards            []ShardStatus
-	// AreDownloadsFailing and AreUploadsFailing are set while every such request of the gateway fails.
+	// The next three are set while every such request of the gateway fails.
 	AreDownloadsFailing bool
 	AreUploadsFailing   bool
+	AreListingsFailing  bool
+	// AreMostRequestsFailing is set while over half of the requests get a server error or no response.
+	AreMostRequestsFailing bool
 }

@@ -376,8 +376,8 @@ func (z ImportProgress) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendBool(o, z.HasFeed)
 	o = msgp.AppendDuration(o, z.FeedLag)
 	o = msgp.AppendBool(o, z.IsFeedLagKnown)
@@ -393,6 +393,8 @@ func (z *NodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.AreDownloadsFailing)
 	o = msgp.AppendBool(o, z.AreUploadsFailing)
+	o = msgp.AppendBool(o, z.AreListingsFailing)
+	o = msgp.AppendBool(o, z.AreMostRequestsFailing)
 	return
 }
 
@@ -482,6 +484,22 @@ func (z *NodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AreListingsFailing, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AreListingsFailing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AreMostRequestsFailing, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AreMostRequestsFailing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -500,7 +518,7 @@ func (z *NodeStatus) Msgsize() (s int) {
 	for za0001 := range z.Shards {
 		s += z.Shards[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -43,6 +43,7 @@ func newGauge(name, help string) prometheus.Gauge {
 func (s *Service) GetStatus(ctx context.Context) *NodeStatus {
 	report := &NodeStatus{HasFeed: s.bucket.HasFeed(), IsFeedStale: s.health.Feed.IsStale(), IsBucketReachable: s.health.HasBucketContact()}
 	report.AreDownloadsFailing, report.AreUploadsFailing = s.health.AreDownloadsFailing(), s.health.AreUploadsFailing()
+	report.AreListingsFailing, report.AreMostRequestsFailing = s.health.AreListingsFailing(), s.health.AreMostRequestsFailing()
 	if s.node.IsWithdrawn() {
 		report.IsFeedLagKnown = true // This gateway takes no events, and may be cut off from the sender of canaries.
 	} else if report.HasFeed {

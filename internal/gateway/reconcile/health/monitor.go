@@ -27,11 +27,12 @@ const probeSilence = 2 * time.Second
 type Monitor struct {
 	Feed *FeedLag
 
-	node                                   *shard.Node
-	bucket                                 *bucket.Client
-	processID                              uint64
-	isBucketUnreachable                    atomic.Bool
-	areDownloadsFailing, areUploadsFailing atomic.Bool
+	node                   *shard.Node
+	bucket                 *bucket.Client
+	processID              uint64
+	isBucketUnreachable    atomic.Bool
+	areMostRequestsFailing atomic.Bool
+	areTransfersFailing    [bucket.TransferKindCount]atomic.Bool
 }
 
 // NewMonitor registers a Monitor with node, which must not be running yet.
@@ -49,8 +50,10 @@ func (m *Monitor) Run(ctx context.Context) {
 		group.Go(func() { m.monitorFeed(ctx) })
 		group.Go(func() { m.pauseQueueWhileDegraded(ctx) })
 	}
-	group.Go(func() { m.monitorTransfers(ctx, bucket.TransferDownload, &m.areDownloadsFailing) })
-	group.Go(func() { m.monitorTransfers(ctx, bucket.TransferUpload, &m.areUploadsFailing) })
+	for kind := range bucket.TransferKindCount {
+		group.Go(func() { m.monitorTransfers(ctx, kind, &m.areTransfersFailing[kind]) })
+	}
+	group.Go(func() { m.monitorErrorRate(ctx) })
 	m.monitorBucket(ctx)
 }
 
@@ -94,6 +97,6 @@ func (m *Monitor) monitorBucket(ctx context.Context) {
 		if isUnreachable := max(silence, refusalTime) >= maxBucketSilence; m.isBucketUnreachable.Swap(isUnreachable) != isUnreachable {
 			slog.Warn("contact with the bucket changed", "reachable", !isUnreachable)
 		}
-		m.node.SetImpaired(m.IsBucketUnreachable() || m.AreDownloadsFailing() || m.AreUploadsFailing())
+		m.node.SetImpaired(m.IsBucketUnreachable() || m.AreDownloadsFailing() || m.AreUploadsFailing() || m.AreListingsFailing() || m.AreMostRequestsFailing())
 	}
 }

@@ -18,10 +18,19 @@ const (
 )
 
 // AreDownloadsFailing reports whether every recent read of an object has failed, whatever its key.
-func (m *Monitor) AreDownloadsFailing() bool { return m.areDownloadsFailing.Load() }
+func (m *Monitor) AreDownloadsFailing() bool {
+	return m.areTransfersFailing[bucket.TransferDownload].Load()
+}
 
 // AreUploadsFailing reports whether every recent upload has failed, whatever its key.
-func (m *Monitor) AreUploadsFailing() bool { return m.areUploadsFailing.Load() }
+func (m *Monitor) AreUploadsFailing() bool {
+	return m.areTransfersFailing[bucket.TransferUpload].Load()
+}
+
+// AreListingsFailing reports whether every recent listing of objects, or of versions, has failed, whatever its prefix.
+func (m *Monitor) AreListingsFailing() bool {
+	return m.areTransfersFailing[bucket.TransferListing].Load() || m.areTransfersFailing[bucket.TransferVersionListing].Load()
+}
 
 // monitorTransfers maintains isFailing. It probes only while the gateway's own requests of kind get no answer.
 func (m *Monitor) monitorTransfers(ctx context.Context, kind bucket.TransferKind, isFailing *atomic.Bool) {
@@ -36,7 +45,7 @@ func (m *Monitor) monitorTransfers(ctx context.Context, kind bucket.TransferKind
 			failureCount = 0
 		}
 		if failureCount == maxFailedProbeCount {
-			slog.Warn("all downloads from the bucket, or all uploads, are failing", "error", err)
+			slog.Warn("all downloads from the bucket, all uploads or all listings are failing", "error", err)
 		}
 		isFailing.Store(failureCount >= maxFailedProbeCount)
 	}

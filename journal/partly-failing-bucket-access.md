@@ -1,0 +1,11 @@
+# A gateway that the bucket partly refused kept its shards
+
+**Found by** the independent tests, as leads.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A gateway that was denied only listings was reported as healthy | Only downloads and uploads were watched | Both kinds of listing have the same probe |
+| A gateway that got HTTP 500 for 90% of its requests regained shards | Any one answer restored the contact with the bucket, and ended the probes | While most requests fail, the gateway sends 8 probes a second. Five rounds with a majority of failures impair it, and only a round without any failure ends that |
+
+- **Cost:** those 8 HEAD requests a second during such a fault, and two fields in the status of a node.
+- **Tests:** `TestGatewayThatCannotListHandsOverItsShards`, `TestGatewayWithMostlyFailingRequestsRegainsNoShard`.
