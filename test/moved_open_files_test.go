@@ -46,19 +46,27 @@ func TestNewFilesThatAreRenamedDuringPauseOfTheirHostKeepTheirContent(t *testing
 }
 
 func TestFailedWaitForLockOfFileThatLeftThePrefixHoldsNothing(t *testing.T) {
+	for name, variant := range map[string]struct {
+		moved    string
+		isShared bool
+	}{"shared": {"west/a/b/claim", true}, "exclusive": {"west/a/b/claim", false}, "directory": {"west/a", false}} {
+		t.Run(name, func(t *testing.T) { checkWaitDuringMoveOutOfPrefix(t, variant.moved, variant.isShared) })
+	}
+}
+
+func checkWaitDuringMoveOutOfPrefix(t *testing.T, moved string, isShared bool) {
 	f := startSmallCluster(t)
-	f.hosts[0].runScript("mkdir -p archive west/{0..79}; touch west/claim")
+	f.hosts[0].runScript("mkdir -p archive west/{0..79} west/a/b; touch west/a/b/claim")
 	west := f.addRestrictedHost(pki.Identity{Prefix: f.directory + "/west/"})
 	for index := range 80 { // The host then renews its locks on every shard.
 		require.NoError(t, west.openFile(fmt.Sprint(index, "/lock"), os.O_RDWR|os.O_CREATE).Lock(exclusiveFlock))
 	}
-	holder, waiter := f.hosts[0].openFile("west/claim", os.O_RDONLY), west.openFile("claim", os.O_RDONLY)
+	holder, waiter := f.hosts[0].openFile("west/a/b/claim", os.O_RDONLY), west.openFile("a/b/claim", os.O_RDONLY)
 	require.NoError(t, holder.Lock(exclusiveFlock))
 	result := make(chan error, 1)
-	// An exclusive request could be granted by a direct handover that was planned before the rename.
-	go func() { result <- waiter.Lock(fileagent.Lock{Kind: fileagent.Flock, IsShared: true}) }()
+	go func() { result <- waiter.Lock(fileagent.Lock{Kind: fileagent.Flock, IsShared: isShared}) }()
 	f.waitForLockWaiters(1)
-	require.NoError(t, f.hosts[0].Rename("west/claim", "archive/claim"))
+	require.NoError(t, f.hosts[0].Rename(moved, "archive/moved"))
 	require.NoError(t, holder.Unlock(exclusiveFlock))
 	require.ErrorIs(t, <-result, syscall.EACCES)
 	f.waitUntil(func() error { return holder.Lock(nonBlockingFlock) })

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
 func TestPrefixHostKeepsItsEditOfAMovedFileThatIsReplaced(t *testing.T) {
@@ -80,20 +82,66 @@ for name in map(str, range(10)):
 END`)
 }
 
-func TestKnownBugPrefixHostSavesOnlyItsWritesToARefusedVersion(t *testing.T) {
-	f := startSmallCluster(t)
+func TestSaveToFileThatLeftThePrefixBecomesConflictCopy(t *testing.T) {
+	for name, variant := range map[string]struct {
+		flags                  int
+		script, copy, expected string
+	}{
+		"file":             {os.O_WRONLY, "mv west/new/scan east/", "new/scan", "644 edit-more5678"},
+		"rewrite":          {os.O_WRONLY | os.O_TRUNC, "mv west/new/scan east/", "new/scan", "644 edit-more"},
+		"directory":        {os.O_WRONLY, "mv west/new east/", "scan", "600 edit-more5678"},
+		"removed outside":  {os.O_WRONLY, "mv west/new east/; rm east/new/scan", "scan", "600 edit-more5678"},
+		"root of the host": {os.O_WRONLY, "mv west east/", "scan", "600 edit-more5678"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startSmallCluster(t)
+			f.hosts[0].runScript("mkdir -p west/new east; echo -n original-5678 > west/new/scan")
+			host := f.addRestrictedHost(pki.Identity{Prefix: f.directory + "/west/"})
+			f.runTool("sync", f.directory)
+			writer := host.startWrite("new/scan", variant.flags, "edit")
+			f.hosts[0].runScript(variant.script)
+			require.NoError(t, errors.Join(writer.Sync(), writer.WriteRange(4, []byte("-more")), writer.Close()))
+			f.runTool("sync", f.directory)
+			require.Equal(t, variant.expected, host.runScript("stat --printf '%a ' "+variant.copy+".conflict-*; cat "+variant.copy+".conflict-*"))
+			require.Empty(t, f.hosts[0].runScript("grep -rl edit east || true"))
+		})
+	}
+}
+
+// editFileThatWasMovedIn writes to a file whose handle refers to the version at its former key, outside the host's prefix.
+func editFileThatWasMovedIn(t *testing.T, content string) (f *fixture, host *process, writer *fileagent.File, releaseExports func()) {
+	f = startSmallCluster(t)
 	f.hosts[0].runScript("mkdir intake west east")
-	f.importObject("intake/scan", generateContent(1, 8<<20))
-	host := f.addRestrictedHost(pki.Identity{Prefix: f.directory + "/west/"})
+	f.importObject("intake/scan", content)
+	host = f.addRestrictedHost(pki.Identity{Prefix: f.directory + "/west/"})
 	f.runTool("sync", f.directory)
-	release := f.holdExports("west/")
+	releaseExports = f.holdExports("west/")
 	f.hosts[0].runScript("mv intake west/new")
-	writer := host.startWrite("new/scan", os.O_WRONLY, "edit")
-	release()
-	f.runTool("sync", f.directory)
-	f.hosts[0].runScript("mv west/new east/")
-	f.runTool("sync", f.directory)
-	f.hosts[0].runScript("rm east/new/scan; mv east/new west/") // The version has left its entry outside the prefix.
+	return f, host, host.startWrite("new/scan", os.O_WRONLY, "edit"), releaseExports
+}
+
+func TestPrefixHostKeepsItsEditOfAFileThatWasMovedInAndOut(t *testing.T) {
+	for name, variant := range map[string]struct{ script, copy string }{
+		"stays outside":   {"true", "scan"},
+		"removed outside": {"rm east/new/scan; mv east/new west/", "new/scan"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			content := generateContent(1, 8<<20)
+			f, host, writer, releaseExports := editFileThatWasMovedIn(t, content)
+			releaseExports()
+			f.runTool("sync", f.directory)
+			f.hosts[0].runScript("mv west/new east/")
+			f.runTool("sync", f.directory)
+			f.hosts[0].runScript(variant.script)
+			require.NoError(t, writer.Close())
+			requireHandleContent(t, host.openFile(host.runScript("ls "+variant.copy+".conflict-*"), os.O_RDONLY), "edit"+content[4:])
+		})
+	}
+}
+
+func TestKnownBugPrefixHostSavesOnlyItsWritesToARefusedVersion(t *testing.T) {
+	f, host, writer, _ := editFileThatWasMovedIn(t, generateContent(1, 8<<20))
+	f.hosts[0].runScript("mv west/new east/") // No version of the file has had a key inside the prefix.
 	devclustertest.ExpectViolation(t, "guards/03", writer.Close())
-	require.Equal(t, "edit", host.runScript("tr -d '\\0' < new/scan.conflict-*"))
+	require.Equal(t, "edit", host.runScript("tr -d '\\0' < scan.conflict-*"))
 }

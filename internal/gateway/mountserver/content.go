@@ -53,7 +53,7 @@ func (s *Server) authorizeObject(ctx context.Context, identity pki.Identity, fil
 		if result.MovedObject == namespace.HashObject(object) || slices.ContainsFunc(result.Reply.Snapshot.Extents, hasObject) {
 			return nil
 		}
-	case status.NotFound:
+	case status.NotFound, status.PermissionDenied: // The file can have left the prefix.
 	default:
 		return err
 	}

@@ -86,7 +86,22 @@ func (c *call) awaitLock(ctx context.Context, request *protocol.LockRequest) (*p
 	default:
 		return nil, err
 	}
+	if err := c.checkGrantPrefix(ctx, command); err != nil {
+		return nil, err
+	}
 	return c.addContent(ctx, request, grant.reply)
+}
+
+// checkGrantPrefix refuses a grant if its file has left the host's prefix during the wait. An early grant was checked
+// only against the prefix of the holder, and the prefix of a moved directory is updated after its rename.
+func (c *call) checkGrantPrefix(ctx context.Context, command *namespace.LockCommand) error {
+	if c.identity.Prefix == "" {
+		return nil
+	}
+	if _, err := c.getFile(ctx, &protocol.GetFileRequest{File: command.Request.File}); !status.Is(err, status.NotFound) {
+		return err
+	}
+	return nil
 }
 
 func (c *call) testLock(ctx context.Context, request *protocol.LockRequest) (*model.Lock, error) {

@@ -125,7 +125,7 @@ func (h *Handle) saveLocally() {
 // refusal whose cause it has removed. It requires h.operation.
 func (h *Handle) submitDraft(ctx context.Context, completeRequest func(*protocol.SaveRequest)) (*protocol.SaveRequest, error) {
 	inlineLimit, needsBase := h.client.buffers.getInlineLimit(), false
-	var copyDirectory model.InodeID // replaces a directory that is gone
+	var copyDirectory model.InodeID // receives the conflict copy if the host can no longer reach the file or its directory
 	// Each rebase follows the save of another lock holder. The rest of the timeout remains for a conflict copy.
 	rebaseDeadline := clock.Now() + h.client.config.Timeout*3/4
 	for restoreCount, rebaseCount := 0, 0; ; {
@@ -134,12 +134,12 @@ func (h *Handle) submitDraft(ctx context.Context, completeRequest func(*protocol
 			return nil, cmp.Or(err, h.getFailure())
 		}
 		completeRequest(request)
-		if copyDirectory != 0 {
-			request.File.Location.Directory, request.Unlock, request.IgnoresForwarding = copyDirectory, nil, true
-		}
-		if copyDirectory != 0 { // the lost directories no longer protect the content
+		if copyDirectory != 0 && copyDirectory != request.File.Location.Directory { // the lost directories no longer protect the content
 			request.Mask, request.Attributes.Mode = request.Mask|protocol.SetMode, 0o600
 			request.LacksDirectory = copyDirectory == h.client.Root().Inode
+		}
+		if copyDirectory != 0 {
+			request.File.Location.Directory, request.Unlock, request.IgnoresForwarding = copyDirectory, nil, true
 		}
 		switch err := h.sendSave(ctx, request); {
 		case errors.Is(err, errLeaseReplaced):
@@ -159,6 +159,10 @@ func (h *Handle) submitDraft(ctx context.Context, completeRequest func(*protocol
 				return nil, err
 			} else if restoreCount++; err != nil || restoreCount > maxRestoreCount {
 				copyDirectory = h.client.Root().Inode
+			}
+		case status.Is(err, status.PermissionDenied) && copyDirectory == 0 && h.client.hasLeftPrefix(ctx, request.File):
+			if copyDirectory, err = h.client.findCopyDirectory(request.File.Location.Directory); err != nil {
+				return nil, err
 			}
 		case (status.Is(err, status.DataLoss) || status.Is(err, status.PermissionDenied)) && needsBase:
 			h.salvageWrites(ctx, request, err)

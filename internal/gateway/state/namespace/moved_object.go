@@ -16,7 +16,7 @@ import (
 //msgp:vartuple RetiredObjectQuery
 
 const (
-	tableRetiredObject      = 0x63 // former Entry.MovedObject, prefix of the entry's directory: inode
+	tableRetiredObject      = 0x63 // former Entry.MovedObject, a prefix that the entry had with it: inode
 	tableRetiredObjectIndex = 0x64 // the count of retired objects; index modulo retiredObjectCount: key in tableRetiredObject
 	retiredObjectCount      = 16384
 )
@@ -52,12 +52,12 @@ func (e *Entry) recordMovedObject(txn *statemachine.Txn, extents model.Extents) 
 			nextPrefix, _ = keymap.SplitKey(next.Key)
 		}
 		if previousPrefix, _ := keymap.SplitKey(previous.Key); previousPrefix != nextPrefix {
-			e.retireMovedObject(txn, directory)
+			e.retireMovedObject(txn, directory.Prefix, previousPrefix)
 			e.MovedObject = HashObject(previous)
 		}
 	}
 	if len(extents) == 0 { // This precedes each removal of an entry.
-		e.retireMovedObject(txn, directory)
+		e.retireMovedObject(txn, directory.Prefix)
 	}
 }
 
@@ -70,18 +70,21 @@ func findFirstObject(extents model.Extents) *model.ObjectRef {
 	return nil
 }
 
-// retireMovedObject transfers e.MovedObject to tableRetiredObject, where it replaces the oldest record.
-func (e *Entry) retireMovedObject(txn *statemachine.Txn, directory *Directory) {
+// retireMovedObject transfers e.MovedObject to tableRetiredObject, for each of the prefixes that e has had with it.
+// Each record replaces the oldest one.
+func (e *Entry) retireMovedObject(txn *statemachine.Txn, prefixes ...string) {
 	if e.MovedObject == 0 {
 		return
 	}
-	indexKey := kv.MakeKey(tableRetiredObjectIndex, kv.Increment(txn, []byte{tableRetiredObjectIndex})%retiredObjectCount)
-	if oldest := txn.Get(indexKey); oldest != nil {
-		txn.Delete(slices.Clone(oldest))
+	for _, prefix := range slices.Compact(prefixes) {
+		indexKey := kv.MakeKey(tableRetiredObjectIndex, kv.Increment(txn, []byte{tableRetiredObjectIndex})%retiredObjectCount)
+		if oldest := txn.Get(indexKey); oldest != nil {
+			txn.Delete(slices.Clone(oldest))
+		}
+		key := makeRetiredObjectKey(e.MovedObject, prefix)
+		txn.Set(indexKey, key)
+		kv.SetUint64(txn, key, uint64(e.Stat.Inode))
 	}
-	key := makeRetiredObjectKey(e.MovedObject, directory.Prefix)
-	txn.Set(indexKey, key)
-	kv.SetUint64(txn, key, uint64(e.Stat.Inode))
 	e.MovedObject = 0
 }
 
