@@ -5,6 +5,9 @@
 - **Cause:** any successful response with an ETag counted as the store's. That included the HEAD of the object that announces a gateway's removal.
 - **Fix:** a successful response needs a request id, a version id, an S3 document or the requested ETag. On a store without request ids,
   a listing confirms the HEAD of an unversioned object. A gateway exits only if a listing has its removal object too.
-- **Limit:** a page that a proxy fetches from another bucket, and passes on with its `x-amz-request-id`, still passes for the HEAD of a file.
-- **Cost:** one LIST and a second HEAD for each HEAD of an unversioned object, on a store without request ids.
-- **Tests:** `TestMaintenancePageIsNotImported`, `TestMaintenancePageRemovesNoGateway`, `TestProxyPageAnswersNoRequest`.
+- **Second fix:** a page that a proxy fetches from another bucket has those ids, and passed for a file, a write and an empty listing. A response of type `text/html` now answers
+  no request but a read. A HEAD with that type needs the requested version id or a listing that agrees, and a GET needs the version id or the ETag.
+  MinIO lists no key below an object, so there a second HEAD after a successful listing also suffices. That was tried on MinIO and SeaweedFS.
+- **Rejected:** a listing for every HEAD of a current version, which would double the requests of each import. So a page with S3 ids and another content type still passes for a file.
+- **Cost:** one LIST and a second HEAD for each HEAD of an unversioned object, on a store without request ids. One LIST for each HEAD of the current version of an HTML object.
+- **Tests:** `TestPageFromAnotherBucketAnswersNoRequest`, `TestHTMLObjectsAreServed`, `TestMaintenancePageIsNotImported`, `TestMaintenancePageRemovesNoGateway`, `TestProxyPageAnswersNoRequest`.

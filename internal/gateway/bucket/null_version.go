@@ -28,7 +28,7 @@ func isOverwritable(source *model.ObjectRef) bool {
 func (c *Client) readOverwritable(ctx context.Context, read *request, source *model.ObjectRef) error {
 	conditional := *read
 	conditional.headers = append(slices.Clone(read.headers), field{"if-match", source.ETag})
-	if _, err := c.store.send(ctx, &conditional); !status.Is(err, status.Stale) {
+	if _, err := c.sendRead(ctx, &conditional, source); !status.Is(err, status.Stale) {
 		return err
 	}
 	overwritten := status.Errorf(status.DataLoss, "the unversioned object %q was overwritten", source.Key)
@@ -37,7 +37,7 @@ func (c *Client) readOverwritable(ctx context.Context, read *request, source *mo
 	} else if err != nil {
 		return err
 	}
-	response, err := c.store.send(ctx, read)
+	response, err := c.sendRead(ctx, read, source)
 	if err == nil && decodeObject(source.Key, response.header).ETag != source.ETag {
 		return overwritten
 	}

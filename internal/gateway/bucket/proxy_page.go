@@ -1,10 +1,16 @@
 package bucket
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"regexp"
 	"slices"
+	"strings"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 // resultPattern matches the root element of each XML document that the client reads.
@@ -14,7 +20,9 @@ var resultPattern = regexp.MustCompile(`<(\w+Result|Tagging|VersioningConfigurat
 // A proxy can serve a static page, with status 200 and an ETag, for every request.
 func isProxyPage(request *request, response *response) bool {
 	if response.httpStatus == http.StatusNoContent || response.header.Get("X-Amz-Request-Id") != "" || response.header.Get("X-Amz-Version-Id") != "" {
-		return false
+		// A page that the proxy fetches from another bucket has those ids. confirmHTMLObject and sendRead check the reads of objects.
+		return request.operation != getObject && request.operation != getObjectRange &&
+			isHTML(response.header.Get("Content-Type")) && len(response.body) > 0 && !resultPattern.Match(response.body)
 	}
 	switch request.operation {
 	case receiveMessage, deleteMessageBatch:
@@ -29,8 +37,48 @@ func isProxyPage(request *request, response *response) bool {
 	return !resultPattern.Match(response.body)
 }
 
+func isHTML(contentType string) bool { return strings.HasPrefix(contentType, "text/html") }
+
+// isRequestedVersion reports whether actual is the id that a request named, and one that no other bucket has.
+func isRequestedVersion(actual, requested model.VersionID) bool {
+	return actual == requested && actual != NullVersion
+}
+
+// confirmHTMLObject fails if object, the result of a HEAD of version, can be a page from another bucket, and no listing has it.
+func (c *Client) confirmHTMLObject(ctx context.Context, object *Object, version model.VersionID) error {
+	if !isHTML(object.Metadata.ContentType) || isRequestedVersion(object.Version, version) || object.Size == 0 {
+		return nil
+	}
+	isListed := false
+	err := c.ScanHistory(ctx, object.Key, func(candidate *Version) bool {
+		isListed = IsSameVersion(&candidate.ObjectRef, &object.ObjectRef)
+		return !isListed
+	})
+	if err != nil || isListed {
+		return err
+	}
+	if capabilities, _ := c.GetCapabilities(); !capabilities.ListsBelowObjects { // The store has answered, but can omit the key.
+		if repeated, err := c.sendHead(ctx, object.Key, version); err == nil && repeated.ObjectRef == object.ObjectRef {
+			return nil
+		}
+	}
+	return status.Errorf(status.Unavailable, "HEAD describes an HTML page, but key %q has no listed version %q with ETag %s", object.Key, object.Version, object.ETag)
+}
+
+// sendRead sends read, and fails if the response is an HTML page that has neither the version id nor the ETag of source.
+func (c *Client) sendRead(ctx context.Context, read *request, source *model.ObjectRef) (*response, error) {
+	response, err := c.store.send(ctx, read)
+	if err != nil || !isHTML(response.header.Get("Content-Type")) || isRequestedVersion(getVersionID(response.header), source.Version) {
+		return response, err
+	}
+	if etag := quoteETag(response.header.Get("Etag")); source.ETag != "" && etag != source.ETag {
+		return nil, newTransportError(read, true, fmt.Errorf("the response is an HTML page with ETag %s, expected %s", etag, source.ETag))
+	}
+	return response, nil
+}
+
 func newProxyPageError(request *request, response *response) *Error {
-	failure := newTransportError(request, true, errors.New("the response has no request id, version id or S3 document"))
+	failure := newTransportError(request, true, errors.New("the response is a web page, or has no request id, version id or S3 document"))
 	failure.HTTPStatus, failure.isFromProxy, failure.pageHeader = response.httpStatus, true, response.header
 	return failure
 }

@@ -12,9 +12,22 @@ import (
 )
 
 func TestProxyPageAnswersNoRequest(t *testing.T) {
+	require.Zero(t, sendRequestsToPage(t).GetLastContact())
+}
+
+func TestPageFromAnotherBucketAnswersNoRequest(t *testing.T) {
+	sendRequestsToPage(t, "X-Amz-Request-Id")
+	sendRequestsToPage(t, "X-Amz-Request-Id", "X-Amz-Version-Id")
+}
+
+// sendRequestsToPage requires that each request fails on a server whose only response is a page with idHeaders.
+func sendRequestsToPage(t *testing.T, idHeaders ...string) *Client {
 	const page = "<html><body>Maintenance</body></html>"
 	client, _ := openMockClient(t, func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Del("X-Amz-Request-Id")
+		for _, name := range idHeaders {
+			writer.Header().Set(name, "2")
+		}
 		writer.Header().Set("ETag", `"65a1b2c3-56"`)
 		_, _ = io.WriteString(writer, page)
 	})
@@ -32,7 +45,7 @@ func TestProxyPageAnswersNoRequest(t *testing.T) {
 		require.Equal(t, status.Unavailable, status.GetCode(err), "%s: %v", name, err)
 	}
 	require.True(t, IsOutcomeUnknown(putErr) && IsOutcomeUnknown(deleteErr))
-	require.Zero(t, client.GetLastContact())
+	return client
 }
 
 func TestUnversionedObjectIsReadWithoutRequestIDs(t *testing.T) {

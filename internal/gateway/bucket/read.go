@@ -14,6 +14,18 @@ import (
 // status.NotFound for an absent key or a delete marker, and for an absent version only if a listing
 // agrees. A version that the gateway may list but not read has Object.Refusal.
 func (c *Client) Head(ctx context.Context, key string, version model.VersionID) (*Object, error) {
+	object, err := c.headOrList(ctx, key, version)
+	if err == nil {
+		err = c.confirmHTMLObject(ctx, object, version)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return object, nil
+}
+
+// headOrList is Head without the confirmation of a successful response.
+func (c *Client) headOrList(ctx context.Context, key string, version model.VersionID) (*Object, error) {
 	object, err := c.sendHead(ctx, key, version)
 	if !needsListing(err, version) {
 		return object, err
@@ -94,7 +106,7 @@ func (c *Client) ReadRange(ctx context.Context, source *model.ObjectRef, offset 
 	if isOverwritable(source) {
 		return c.readOverwritable(ctx, request, source)
 	}
-	_, err := c.store.send(ctx, request)
+	_, err := c.sendRead(ctx, request, source)
 	return err
 }
 
