@@ -20,6 +20,9 @@ A lost cluster cannot be drained, so the gateways run the same check themselves.
 | 10 s after a change of a directory's permissions, or the rename of one that has inherited them | That directory, down to the subdirectories that have their own |
 | Every `--permission-check-interval` (6 h), and 10 minutes after an election on the root's shard | Every imported entry. S3 keeps a noncurrent version for at least a day, and a new cluster reads kept permissions from it meanwhile |
 
+A full check and `drain` first read the metadata of each unread directory, and of each unread file that has older versions. They used to skip those, so that
+the expiry of such a version opened the file in the same cluster (objects/06, found by the independent test of object clients; `TestDrainStoresPermissionsThatNoHostHasRead`).
+
 Unlike `drain`, these copy an object only if a new cluster would expose it, and wait for each export, so they build no backlog.
 Records under `.duplexfs/` would rewrite no object, but each would have to follow renames and deletes, and a stale one would give a new key to a former owner.
 

@@ -61,7 +61,7 @@ func startClusterWithUnlistedDirectory(t *testing.T) *fixture {
 	skipOnExternalStore(t)
 	t.Parallel()
 	layer := simdata.Layer{Count: 1, SizeDivisor: 1}
-	cluster := devclustertest.Start(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, BaseLayer: layer, GatewayArgs: longLease})
+	cluster := devclustertest.Start(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, BaseLayer: layer, GatewayArgs: longLease, FaultInjection: true})
 	unlisted := path.Dir(layer.GetKey(0))
 	return &fixture{t: t, cluster: cluster, directory: unlisted, bucket: s3client.New(&cluster.Info, unlisted+"/")}
 }

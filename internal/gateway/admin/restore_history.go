@@ -116,12 +116,14 @@ func (r *restorer) findAttributes(ctx context.Context, history []bucket.Version)
 		return nil, err
 	}
 	isOlder, creationTime := false, version.LastModified
+	var boundary engine.HistoryBoundary
+	boundary.AddVersion(&version.Object)
 	scanErr := r.Bucket.ScanHistory(ctx, version.Key, func(candidate *bucket.Version) bool {
 		if !isOlder {
 			isOlder = candidate.Version == version.Version
 			return true
 		}
-		if err = cmp.Or(r.fetchMetadata(ctx, candidate), candidate.Refusal); err != nil || candidate.IsDeleteMarker {
+		if err = cmp.Or(r.fetchMetadata(ctx, candidate), candidate.Refusal); err != nil || candidate.IsDeleteMarker || boundary.AddVersion(&candidate.Object) {
 			return false
 		}
 		if !candidate.Metadata.HasAttributes() {

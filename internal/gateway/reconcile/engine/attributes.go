@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"strings"
 
@@ -123,9 +122,10 @@ func (e *Engine) setImportAttributes(ctx context.Context, request *keytable.Impo
 		})
 	}
 	request.Kind, request.Attributes = defaults.getAttributes(object)
-	if err == nil && isMarker(object) && object.Refusal == nil && directory.PermissionSource == model.PermissionsInherited {
+	if err == nil && object.Refusal == nil && (request.HasSkippedPermissions || isMarker(object) && directory.PermissionSource == model.PermissionsInherited) {
 		var metadata *namespace.Metadata
 		metadata, err = e.readMarkerAttributes(ctx, object, defaults)
+		request.HasSkippedPermissions = request.Missing != metadata.Missing
 		request.Attributes, request.Missing = metadata.Attributes, metadata.Missing
 	}
 	request.NeedsMetadata, request.IsUnreadable = !isFinal, object.Refusal != nil
@@ -174,7 +174,7 @@ func (e *Engine) setMetadata(ctx context.Context, entries []bucketsync.EntrySumm
 		if isPlainMarker := needsDefaults && isMarker(objects[index]); !isPlainMarker && !entries[index].Sync.HasUnreadPredecessor {
 			return nil
 		}
-		return e.inheritFromPredecessors(ctx, metadata, cmp.Or(entries[index].Sync.ImportedSource, &objects[index].ObjectRef))
+		return e.inheritUnreadPermissions(ctx, metadata, &entries[index].Sync, &objects[index].ObjectRef)
 	})
 	hasNews := false
 	for index := range entries {

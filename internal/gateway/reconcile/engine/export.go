@@ -273,6 +273,9 @@ func (e *Engine) sendWrite(ctx context.Context, state keyState, source *namespac
 	}
 	upload := NewUpload(state.Name, source, state.Record.Intent.Nonce, state.Record.GetCurrent().ID)
 	upload.File, upload.Condition, upload.Confirm = source.File, condition, confirmTerm
+	if err := e.addKeptPermissions(ctx, upload, source); err != nil {
+		return keytable.Version{}, err
+	}
 	object, err := e.Store.Upload(ctx, upload)
 	return keytable.NewVersion(&object), err
 }
@@ -282,8 +285,9 @@ func NewUpload(key string, source *namespace.ExportSource, nonce uint64, replace
 	return &content.Upload{
 		Key: key, Snapshot: &source.Snapshot, Origin: findOrigin(source), Replaced: source.Sync.Replaced, KeepAttributes: source.NeedsMetadata,
 		UserMetadata: map[string]string{
-			ExportMetadataName: formatExportID(key, nonce) + ":" + string(replaced),
-			authorMetadataName: formatAuthor(&source.Sync),
+			ExportMetadataName:   formatExportID(key, nonce) + ":" + string(replaced),
+			authorMetadataName:   formatAuthor(&source.Sync),
+			boundaryMetadataName: formatBoundary(key, source, replaced),
 		},
 	}
 }

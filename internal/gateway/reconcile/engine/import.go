@@ -76,14 +76,20 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 		if err == nil && !isChanged {
 			isChanged, err = e.hasNewPermissions(ctx, state, current)
 		}
+		hasSkippedPermissions := false
+		if err == nil {
+			hasSkippedPermissions, err = e.hasSkippedPermissions(ctx, state, hints.Created, current)
+		}
 		switch {
 		case err != nil:
 		case isChanged:
 			request := &keytable.Import{Mode: keytable.ImportAnnounced, MayHavePredecessor: getVersionID(current) != hints.FirstVersion}
-			if hints.IsForced {
+			if request.HasSkippedPermissions = hasSkippedPermissions; hints.IsForced {
 				request.Mode = keytable.ImportCurrent
 			}
 			err = e.importCurrent(ctx, state, current, request)
+		case hasSkippedPermissions:
+			err = e.correctSkippedPermissions(ctx, current)
 		case isNew && (mayBeDeleted || e.TrustsEvents):
 			// The tombstone keeps a listing or a trusted event from before the delete from importing the key.
 			err = e.advanceRecord(ctx, state, keytable.Transition{Import: &keytable.Import{}})

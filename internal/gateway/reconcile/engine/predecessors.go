@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -53,9 +54,15 @@ func (e *Engine) inheritFromPredecessors(ctx context.Context, metadata *namespac
 		return nil
 	}
 	versions, err := e.listPredecessors(ctx, object)
+	if err != nil || len(versions) == 0 {
+		return err
+	}
+	newest, err := e.headListedObject(ctx, object.Key, object.Version)
 	if err != nil {
 		return err
 	}
+	var boundary HistoryBoundary
+	boundary.AddVersion(newest)
 	// Each batch is about twice as long as the last, so a recent version with permissions costs few requests.
 	for start, end := 0, 0; end < len(versions); start = end {
 		if start == maxPredecessorCount {
@@ -71,6 +78,9 @@ func (e *Engine) inheritFromPredecessors(ctx context.Context, metadata *namespac
 		}); err != nil {
 			return err
 		}
+		if index := slices.IndexFunc(predecessors, boundary.AddVersion); index >= 0 {
+			predecessors, versions = predecessors[:index], nil
+		}
 		if missing = e.copyPermissions(metadata, missing, predecessors); missing == 0 {
 			break
 		}
@@ -78,8 +88,21 @@ func (e *Engine) inheritFromPredecessors(ctx context.Context, metadata *namespac
 	return nil
 }
 
+// inheritUnreadPermissions is inheritFromPredecessors for object, the source of an entry with sync.
+func (e *Engine) inheritUnreadPermissions(ctx context.Context, metadata *namespace.Metadata, sync *namespace.EntrySync, object *model.ObjectRef) error {
+	former := sync.FormerSource
+	if former == nil {
+		return e.inheritFromPredecessors(ctx, metadata, cmp.Or(sync.ImportedSource, object))
+	}
+	replaced, err := e.headListedObject(ctx, former.Key, former.Version)
+	if err != nil || e.copyPermissions(metadata, metadata.Missing&protocol.SetPermissions, []*bucket.Object{replaced}) == 0 {
+		return err
+	}
+	return e.inheritFromPredecessors(ctx, metadata, former)
+}
+
 // readMarkerAttributes returns the attributes that marker gives its directory, with the permissions of the
-// markers that it has replaced. defaults supplies those that none of them stores.
+// markers that it has replaced. It also serves a file. defaults supplies those that none of them stores.
 func (e *Engine) readMarkerAttributes(ctx context.Context, marker *bucket.Object, defaults Defaults) (*namespace.Metadata, error) {
 	metadata := &namespace.Metadata{Missing: marker.Metadata.FindMissingAttributes()}
 	metadata.Kind, metadata.Attributes = defaults.getAttributes(marker)

@@ -86,6 +86,14 @@ func (c *PermissionCheck) checkDirectory(ctx context.Context, directory inheriti
 		if err != nil {
 			return nil, err
 		}
+		if unread := c.selectUnread(page.Entries); len(unread) > 0 {
+			if err := c.fillListedMetadata(ctx, unread); err != nil {
+				return nil, err
+			}
+			if page, err = bucketsync.ListSummaries.Call(ctx, c.Caller, directory.id.Home(), query); err != nil {
+				return nil, err
+			}
+		}
 		var candidates []*bucketsync.EntrySummary
 		for index := range page.Entries {
 			entry, defaults := &page.Entries[index], directory.defaults
@@ -104,6 +112,14 @@ func (c *PermissionCheck) checkDirectory(ctx context.Context, directory inheriti
 			return children, err
 		}
 	}
+}
+
+// selectUnread returns those of entries whose permissions can be only in a noncurrent version that no gateway has read.
+// A change of a directory does not affect those.
+func (c *PermissionCheck) selectUnread(entries []bucketsync.EntrySummary) []bucketsync.EntrySummary {
+	return slices.DeleteFunc(slices.Clone(entries), func(entry bucketsync.EntrySummary) bool {
+		return c.IsLocal || !entry.NeedsMetadata || !entry.Sync.HasUnreadPredecessor && entry.Stat.Kind != model.KindDirectory
+	})
 }
 
 // needsStoredPermissions reports whether entry must not get d from a new cluster, unless it is known to have its

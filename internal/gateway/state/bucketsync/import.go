@@ -7,6 +7,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
 // ApplyImport makes the entry at the path of a key reflect a version. It refuses the import if the
@@ -39,6 +40,7 @@ func importVersion(txn *statemachine.Txn, directory *namespace.Directory, locati
 	if isMarkerKey {
 		importMarker(txn, directory, request, request.Version.Exists() && !isFile)
 	}
+	formerSource := findFormerSource(entry, request)
 	if entry.IsVisible() && !entry.Unsaved {
 		preserveUnexportedContent(txn, directory, entry, request)
 		if !isFile {
@@ -48,9 +50,21 @@ func importVersion(txn *statemachine.Txn, directory *namespace.Directory, locati
 	if isFile {
 		entry = replaceContent(txn, directory, location, entry, request)
 		entry.Sync.Change, entry.Sync.Revision = entry.Change, entry.Stat.Revision
+		entry.Sync.FormerSource = formerSource
 		namespace.PutEntry(txn, entry)
 	}
 	return true
+}
+
+// findFormerSource returns the EntrySync.FormerSource for the import of request over replaced, which may be nil.
+func findFormerSource(replaced *namespace.Entry, request *keytable.Import) *model.ObjectRef {
+	if !replaced.IsVisible() || !replaced.NeedsMetadata || request.Missing&protocol.SetPermissions == 0 {
+		return nil
+	}
+	if source := replaced.Sync.Source; replaced.Sync.FormerSource == nil && source != nil && source.Key != request.Key {
+		return source
+	}
+	return replaced.Sync.FormerSource
 }
 
 // dropDeletedFile removes entry, whose object a client has deleted.
@@ -106,9 +120,9 @@ func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, locat
 			entry.Stat.PermissionSource = model.PermissionsInherited
 		}
 	}
-	object, sync := request.Version.MakeRef(request.Key), namespace.EntrySync{HasUnreadPredecessor: hasUnreadPredecessor}
+	object, sync := request.Version.MakeRef(request.Key), namespace.EntrySync{HasUnreadPredecessor: hasUnreadPredecessor || request.HasSkippedPermissions}
 	if isRead := request.Mode != keytable.ImportListed && request.Mode != keytable.ImportTrusted; isRead && !inheritsPermissions(request) {
-		sync.HasStatedPermissions = request.Missing&protocol.SetPermissions == 0 && !request.NeedsMetadata
+		sync.HasStatedPermissions = request.Missing&protocol.SetPermissions == 0 && !request.NeedsMetadata && !request.HasSkippedPermissions
 	} else if isRead && wasVisible && entry.NeedsMetadata && !request.IsUnreadable {
 		sync.InheritingImportCount = entry.Sync.InheritingImportCount + 1
 	}
@@ -202,4 +216,15 @@ func resolveImportedAttributes(txn *statemachine.Txn, directory *namespace.Direc
 
 func inheritsPermissions(request *keytable.Import) bool {
 	return request.Missing&protocol.SetPermissions == protocol.SetPermissions
+}
+
+func setSkippedPermissions(txn *statemachine.Txn, metadata *namespace.Metadata) (*wire.Empty, error) {
+	entry := namespace.LoadReferencedEntry(txn, metadata.File)
+	if entry == nil || entry.State != namespace.EntryLive || entry.Stat.Revision != metadata.Revision || entry.Sync.Change != entry.Change {
+		return nil, nil
+	}
+	(protocol.SetPermissions &^ metadata.Missing).Copy(&entry.Stat.Attributes, &metadata.Attributes)
+	entry.Stat.PermissionSource, entry.Stat.ChangeTime, entry.Sync.HasUnreadPredecessor = model.PermissionsOwn, txn.Time, true
+	namespace.PutEntry(txn, entry)
+	return nil, nil
 }

@@ -31,8 +31,8 @@ func importMarker(txn *statemachine.Txn, directory *namespace.Directory, request
 	}
 	// A marker without permissions is copied as it is when its directory moves.
 	marker.Stat.Attributes = request.Attributes
-	marker.NeedsMetadata = request.Mode == keytable.ImportListed || request.Missing&protocol.SetPermissions != 0
-	marker.Sync = namespace.EntrySync{Source: request.Version.MakeRef(request.Key), Change: marker.Change}
+	marker.NeedsMetadata = request.Mode == keytable.ImportListed || request.Missing&protocol.SetPermissions != 0 || request.HasSkippedPermissions
+	marker.Sync = namespace.EntrySync{Source: request.Version.MakeRef(request.Key), Change: marker.Change, HasUnreadPredecessor: request.MayHavePredecessor}
 	namespace.PutEntry(txn, marker)
 	if request.Mode != keytable.ImportListed && (!request.NeedsMetadata || request.IsUnreadable) {
 		markerImported.Send(txn, directory.Location.Directory.Home(), metadata)

@@ -143,6 +143,8 @@ type Import struct {
 	IsUnreadable bool
 	// Writer is determined only if the key has no base.
 	Writer Writer
+	// HasSkippedPermissions means that Missing omits permissions that only an older version states, which no import has read.
+	HasSkippedPermissions bool
 }
 
 // ImportBatch is the payload of the message that carries imports.

@@ -52,6 +52,8 @@ type EntrySync struct {
 	Move *DirectoryMove
 	// UncheckedRename is the last rename whose check for deletes failed. For a file its Prefix is the whole key.
 	UncheckedRename *UncheckedPrefix
+	// FormerSource is, in an entry that needs metadata, the unread version at another key that Source replaced during a move.
+	FormerSource *model.ObjectRef
 }
 
 // DirectoryMove is what the rename of a directory means for the files below it. See directory_move.go.

@@ -561,8 +561,8 @@ func (z *DirectorySync) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendString(o, z.Host)
 	if z.Source == nil {
 		o = msgp.AppendNil(o)
@@ -629,6 +629,15 @@ func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendString(o, z.UncheckedRename.Prefix)
 		o = msgp.AppendInt64(o, z.UncheckedRename.RenameTime)
+	}
+	if z.FormerSource == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.FormerSource.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerSource")
+			return
+		}
 	}
 	return
 }
@@ -900,6 +909,25 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.FormerSource = nil
+		} else {
+			if z.FormerSource == nil {
+				z.FormerSource = new(model.ObjectRef)
+			}
+			bts, err = z.FormerSource.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FormerSource")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -948,6 +976,11 @@ func (z *EntrySync) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + msgp.StringPrefixSize + len(z.UncheckedRename.Prefix) + msgp.Int64Size
+	}
+	if z.FormerSource == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.FormerSource.Msgsize()
 	}
 	return
 }

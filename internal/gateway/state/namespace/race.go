@@ -278,6 +278,7 @@ func (w *ObjectWrite) preserve(txn *statemachine.Txn, directory *Directory, name
 	}
 	duplicate := createConflictCopy(txn, directory, name, content, BucketAuthor, CauseUnseenObject)
 	duplicate.Sync.Replaced, duplicate.NeedsMetadata, w.Object = w.Object, w.NeedsMetadata, nil
+	duplicate.Sync.HasUnreadPredecessor = w.NeedsMetadata
 	PutEntry(txn, duplicate)
 	return true
 }

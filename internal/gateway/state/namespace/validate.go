@@ -3,6 +3,8 @@ package namespace
 import (
 	"cmp"
 	"math"
+
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 // Validate implements statemachine.Validator.
@@ -16,5 +18,8 @@ func (c *SaveCommand) Validate(shardCount int) error {
 
 // Validate implements statemachine.Validator.
 func (c *RenameCommand) Validate(shardCount int) error {
+	if c.Request.Source.Name == "" || c.Request.Target.Name == "" {
+		return status.Errorf(status.InvalidArgument, "a rename has the empty name, which is that of a directory's marker")
+	}
 	return c.Request.Target.Directory.ValidateDirectory(shardCount)
 }

@@ -1,0 +1,130 @@
+package test
+
+import (
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+)
+
+var privateFileMetadata = map[string]string{"file-owner": "1001", "file-group": "1001", "file-permissions": "0100600"}
+
+// startClusterWithUnreadPermissions imports "old/doc" and "old/private/", whose permissions are only in noncurrent versions.
+func startClusterWithUnreadPermissions(t *testing.T) *fixture {
+	f := startClusterWithUnlistedDirectory(t)
+	f.putObjectWithUserMetadata("old/doc", "first", privateFileMetadata)
+	f.putObjectWithUserMetadata("old/private/", "", privateMarkerMetadata)
+	for _, key := range []string{"doc", "private/", "private/doc", "public"} {
+		f.putObject("old/"+key, "")
+	}
+	f.waitForQueuedEvents(0)
+	f.runTool("import", f.directory+"/old")
+	f.hosts = []*process{f.startProcess(0)}
+	return f
+}
+
+func (f *fixture) requireUnreadPermissions(directory string) {
+	f.t.Helper()
+	f.requirePermissions(map[string]string{
+		directory + "/doc": "1001:1001 600", directory + "/private": "1001:1001 700", directory + "/private/doc": "1001:1001 600", directory + "/public": "0:0 644",
+	})
+}
+
+func (f *fixture) deleteNoncurrentVersions() {
+	versions, err := f.bucket.SDK.ListObjectVersions(f.t.Context(), &s3.ListObjectVersionsInput{Bucket: f.bucket.Bucket, Prefix: &f.bucket.Prefix})
+	require.NoError(f.t, err)
+	for _, version := range versions.Versions {
+		if !*version.IsLatest {
+			_, err := f.bucket.SDK.DeleteObject(f.t.Context(), &s3.DeleteObjectInput{Bucket: f.bucket.Bucket, Key: version.Key, VersionId: version.VersionId})
+			require.NoError(f.t, err)
+		}
+	}
+}
+
+func TestMoveKeepsPermissionsThatNoHostHasRead(t *testing.T) {
+	for name, afterMove := range map[string]func(*fixture){
+		"same cluster": func(*fixture) {},
+		"later PUT":    func(f *fixture) { f.putObject("new/doc", "later"); f.runTool("sync", f.directory) },
+		"new cluster":  func(f *fixture) { f.startSuccessorCluster() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startClusterWithUnreadPermissions(t)
+			f.hosts[0].runScript("mv old new")
+			f.runTool("sync", f.directory)
+			afterMove(f)
+			f.requireUnreadPermissions("new")
+		})
+	}
+}
+
+func TestPutBeforeTheCopyOfAMoveKeepsPermissionsThatNoHostHasRead(t *testing.T) {
+	f := startClusterWithUnreadPermissions(t)
+	release := f.holdExports("new/")
+	f.hosts[0].runScript("mv old new")
+	f.putObject("new/doc", "later")
+	release()
+	f.runTool("sync", f.directory)
+	require.Equal(t, "1001 600\n1001 600", f.hosts[0].runScript("stat -c '%u %a' new/doc new/doc.conflict-*"))
+}
+
+func TestMovedObjectsTakeNoPermissionsFromThoseThatTheyReplace(t *testing.T) {
+	f := startClusterWithUnlistedDirectory(t)
+	f.putObjectWithUserMetadata("home/", "", privateMarkerMetadata)
+	for _, key := range []string{"", "doc", "year/", "year/doc"} {
+		f.putObject("home/next/"+key, "")
+	}
+	f.waitForQueuedEvents(0)
+	f.hosts = []*process{f.startProcess(0)}
+	f.hosts[0].runScript("umask 022; mkdir -p home/current/year; echo public > home/current/doc")
+	f.runTool("sync", f.directory)
+	release := f.holdExports("home/current/")
+	f.hosts[0].runScript("mv home/current home/former; mv home/next home/current")
+	release()
+	f.runTool("sync", f.directory)
+	expected := map[string]string{"home/current": "1001:1001 700", "home/current/doc": "1001:1001 600", "home/current/year": "1001:1001 700"}
+	f.requirePermissions(expected)
+	f.startSuccessorCluster()
+	f.requirePermissions(expected)
+}
+
+func TestDrainStoresPermissionsThatNoHostHasRead(t *testing.T) {
+	f := startClusterWithUnreadPermissions(t)
+	f.runTool("drain")
+	f.deleteNoncurrentVersions()
+	f.startSuccessorCluster()
+	f.requireUnreadPermissions("old")
+}
+
+// putTwiceDuringFeedFault writes "doc" with permissions and then without any. With isImported, a `sync` finds the key before its events.
+func putTwiceDuringFeedFault(t *testing.T, fault control.FeedFaults, isImported bool) *fixture {
+	f := startSmallCluster(t)
+	f.runTool("sync", f.directory)
+	f.setStoreFaults(control.Faults{Feed: fault})
+	f.putObjectWithUserMetadata("doc", "first", privateFileMetadata)
+	f.putObject("doc", "second")
+	if isImported {
+		f.runTool("sync", f.directory)
+	}
+	f.setStoreFaults(control.Faults{})
+	return f
+}
+
+func TestPutKeepsThePermissionsOfASkippedVersion(t *testing.T) {
+	for name, isImported := range map[string]bool{"events first": false, "events last": true} {
+		t.Run(name, func(t *testing.T) {
+			f := putTwiceDuringFeedFault(t, control.FeedFaults{Stalled: true}, isImported)
+			f.waitForOutput(f.hosts[0], "stat -c '%u:%g %a' doc", "1001:1001 600")
+			f.runTool("drain")
+			f.waitForStoredMode("doc")
+			f.waitForTree(tree{"doc": "second"})
+		})
+	}
+}
+
+func TestKnownBugSkippedVersionWithoutAnEventLosesItsPermissions(t *testing.T) {
+	f := putTwiceDuringFeedFault(t, control.FeedFaults{LossRate: 1}, true)
+	devclustertest.LogViolation(t, "objects/07", compareContent("600", []byte(f.hosts[0].runScript("stat -c %a doc"))))
+}
