@@ -169,7 +169,7 @@ func (e *entryExporter) keepRefusedFile(ctx context.Context, source namespace.Ex
 	}
 	stored, err := e.storeInNearestDirectory(ctx, source)
 	if isKeyRefused(err) { // the metadata that the copy would inherit can be unreadable
-		source.Sync.Source, source.Sync.Replaced = nil, nil
+		source.Sync.Source, source.Sync.Replaced, source.Sync.Fallbacks = nil, nil, nil
 		source.Snapshot.Stat.Attributes.Mode &= ownerModeMask
 		return e.storeInNearestDirectory(ctx, source)
 	}
@@ -180,7 +180,7 @@ func (e *entryExporter) keepRefusedFile(ctx context.Context, source namespace.Ex
 // become a conflict copy with holes. Otherwise the file gets its last exported version.
 func (e *entryExporter) keepReadableParts(ctx context.Context, source namespace.ExportSource) error {
 	written := source
-	written.Sync.Source, written.Sync.Replaced = nil, nil
+	written.Sync.Source, written.Sync.Replaced, written.Sync.Fallbacks = nil, nil, nil
 	written.Snapshot.Stat.Attributes.Mode &= ownerModeMask
 	written.Snapshot.Extents = slices.DeleteFunc(slices.Clone(source.Snapshot.Extents), func(extent model.Extent) bool { return extent.Object != nil })
 	if len(written.Snapshot.Extents) == 0 {

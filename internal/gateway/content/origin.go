@@ -1,6 +1,7 @@
 package content
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -17,18 +18,40 @@ func (s *Service) selectOrigin(ctx context.Context, upload *Upload, own *model.O
 		if replaced, err = s.readReplacedMetadata(ctx, upload); err != nil {
 			return nil, false, err
 		}
+		if replaced, err = s.applyFallbacks(ctx, replaced, upload.Fallbacks); err != nil {
+			return nil, false, err
+		}
 	}
 	origin, err = s.readMetadata(ctx, own, !hasClientMetadata(replaced) && (needsTags || replaced != nil))
 	if err != nil || replaced == nil {
 		return origin, false, err
 	}
-	if origin != nil {
-		s.bucket.ShareEncryption(&origin.Metadata, &replaced.Metadata)
+	origin = s.mergeOrigins(replaced, origin)
+	return origin, origin == replaced, nil
+}
+
+// mergeOrigins returns replaced unless only own has metadata from an object client. Either may be nil.
+func (s *Service) mergeOrigins(replaced, own *bucket.Object) *bucket.Object {
+	if replaced == nil || own == nil {
+		return cmp.Or(replaced, own)
 	}
-	if hasClientMetadata(replaced) || !hasClientMetadata(origin) {
-		return replaced, true, nil
+	if s.bucket.ShareEncryption(&own.Metadata, &replaced.Metadata); hasClientMetadata(replaced) || !hasClientMetadata(own) {
+		return replaced
 	}
-	return origin, false, nil
+	return own
+}
+
+// applyFallbacks merges replaced, which may be nil, with each of fallbacks that the gateway may read.
+func (s *Service) applyFallbacks(ctx context.Context, replaced *bucket.Object, fallbacks []model.ObjectRef) (*bucket.Object, error) {
+	for index := range fallbacks {
+		fallback, err := s.readMetadata(ctx, &fallbacks[index], !hasClientMetadata(replaced))
+		if err == nil {
+			replaced = s.mergeOrigins(replaced, fallback)
+		} else if (fallback == nil || fallback.Refusal == nil) && !status.Is(err, status.PermissionDenied) {
+			return nil, err
+		}
+	}
+	return replaced, nil
 }
 
 // readReplacedMetadata is readMetadata for upload.Replaced. Once the name is vacant in the bucket too, a

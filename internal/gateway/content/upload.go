@@ -32,6 +32,8 @@ type Upload struct {
 	// Replaced, if set, is the version of the file that had the name before. It takes precedence over
 	// Origin, unless only that has metadata from an object client.
 	Replaced *model.ObjectRef
+	// Fallbacks rank between Replaced and Origin. Those that the gateway may not read are skipped.
+	Fallbacks []model.ObjectRef
 	// KeepAttributes inherits the file attributes too, instead of writing those of Snapshot.
 	KeepAttributes bool
 	// UserMetadata overrides the inherited items. An empty value clears one.

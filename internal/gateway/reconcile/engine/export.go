@@ -79,6 +79,9 @@ func (e *Engine) ExportKey(ctx context.Context, key *Key) error {
 				return err
 			}
 		}
+		if err := e.addOriginalVersions(ctx, source); err != nil {
+			return err
+		}
 		err = e.writeKey(ctx, state, source)
 		if status.Is(err, status.Stale) || status.Is(err, status.DataLoss) {
 			if err := e.ImportKey(ctx, key, Hints{IsForced: true}); err != nil {
@@ -284,6 +287,7 @@ func (e *Engine) sendWrite(ctx context.Context, state keyState, source *namespac
 func NewUpload(key string, source *namespace.ExportSource, nonce uint64, replaced model.VersionID) *content.Upload {
 	return &content.Upload{
 		Key: key, Snapshot: &source.Snapshot, Origin: findOrigin(source), Replaced: source.Sync.Replaced, KeepAttributes: source.NeedsMetadata,
+		Fallbacks: source.Sync.Fallbacks,
 		UserMetadata: map[string]string{
 			ExportMetadataName:   formatExportID(key, nonce) + ":" + string(replaced),
 			authorMetadataName:   formatAuthor(&source.Sync),

@@ -20,7 +20,8 @@ type copyRequest struct {
 	UserMetadata     map[string]string
 	ETag             string
 	// IssuedAt is on the boot clock of the receiver.
-	IssuedAt time.Duration
+	IssuedAt  time.Duration
+	Fallbacks []model.ObjectRef
 }
 
 // copyBatch is empty if the sender only needs the clock of the receiver.

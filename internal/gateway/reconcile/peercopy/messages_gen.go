@@ -155,8 +155,8 @@ func (z *copyReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *copyRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.Key)
 	o, err = z.Snapshot.MarshalMsg(o)
 	if err != nil {
@@ -189,6 +189,14 @@ func (z *copyRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.ETag)
 	o = msgp.AppendDuration(o, z.IssuedAt)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Fallbacks)))
+	for za0003 := range z.Fallbacks {
+		o, err = z.Fallbacks[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Fallbacks", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -311,6 +319,27 @@ func (z *copyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fallbacks")
+			return
+		}
+		if cap(z.Fallbacks) >= int(zb0003) {
+			z.Fallbacks = (z.Fallbacks)[:zb0003]
+		} else {
+			z.Fallbacks = make([]model.ObjectRef, zb0003)
+		}
+		for za0003 := range z.Fallbacks {
+			bts, err = z.Fallbacks[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fallbacks", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -343,7 +372,10 @@ func (z *copyRequest) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0001) + msgp.StringPrefixSize + len(za0002)
 		}
 	}
-	s += msgp.StringPrefixSize + len(z.ETag) + msgp.DurationSize
+	s += msgp.StringPrefixSize + len(z.ETag) + msgp.DurationSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Fallbacks {
+		s += z.Fallbacks[za0003].Msgsize()
+	}
 	return
 }
 

@@ -117,7 +117,7 @@ func (keyTablePeer) ApplyExport(txn *statemachine.Txn, export *keytable.Export) 
 	}
 	entry.Sync.Source, entry.Sync.Change, entry.Sync.Revision = object, export.Change, export.Revision
 	if export.ForwardCount == 0 || key == object.Key { // Otherwise the export to key must still inherit that name's metadata.
-		entry.Sync.Replaced = nil
+		entry.Sync.Replaced, entry.Sync.Fallbacks, entry.Sync.OriginalKey = nil, nil, ""
 	}
 	entry.ReferToExport(txn, export.Revision, object)
 	namespace.PutEntry(txn, entry)

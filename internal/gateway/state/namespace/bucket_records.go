@@ -54,6 +54,10 @@ type EntrySync struct {
 	UncheckedRename *UncheckedPrefix
 	// FormerSource is, in an entry that needs metadata, the unread version at another key that Source replaced during a move.
 	FormerSource *model.ObjectRef
+	// Fallbacks supply what Replaced lacks, in this order. They are left by renames and replacements that had no export of their own.
+	Fallbacks []model.ObjectRef
+	// OriginalKey is that of the name that a conflict copy has lost, until its export has inherited the metadata of that name.
+	OriginalKey string
 }
 
 // DirectoryMove is what the rename of a directory means for the files below it. See directory_move.go.
@@ -69,6 +73,8 @@ type FormerFile struct {
 	// Object is the version that has the name's tags, user metadata and content type.
 	Object     model.ObjectRef
 	Attributes model.Attributes
+	// Fallbacks become EntrySync.Fallbacks.
+	Fallbacks []model.ObjectRef
 }
 
 // Coverage says how much of the bucket a directory reflects. It only gains bits.

@@ -561,8 +561,8 @@ func (z *DirectorySync) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendString(o, z.Host)
 	if z.Source == nil {
 		o = msgp.AppendNil(o)
@@ -639,6 +639,15 @@ func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Fallbacks)))
+	for za0001 := range z.Fallbacks {
+		o, err = z.Fallbacks[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Fallbacks", za0001)
+			return
+		}
+	}
+	o = msgp.AppendString(o, z.OriginalKey)
 	return
 }
 
@@ -928,6 +937,35 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fallbacks")
+			return
+		}
+		if cap(z.Fallbacks) >= int(zb0005) {
+			z.Fallbacks = (z.Fallbacks)[:zb0005]
+		} else {
+			z.Fallbacks = make([]model.ObjectRef, zb0005)
+		}
+		for za0001 := range z.Fallbacks {
+			bts, err = z.Fallbacks[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fallbacks", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OriginalKey, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OriginalKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -982,6 +1020,11 @@ func (z *EntrySync) Msgsize() (s int) {
 	} else {
 		s += z.FormerSource.Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0001 := range z.Fallbacks {
+		s += z.Fallbacks[za0001].Msgsize()
+	}
+	s += msgp.StringPrefixSize + len(z.OriginalKey)
 	return
 }
 
@@ -1219,8 +1262,8 @@ func (z *ExportSource) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FormerFile) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Object.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Object")
@@ -1230,6 +1273,14 @@ func (z *FormerFile) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Attributes")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Fallbacks)))
+	for za0001 := range z.Fallbacks {
+		o, err = z.Fallbacks[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Fallbacks", za0001)
+			return
+		}
 	}
 	return
 }
@@ -1259,6 +1310,27 @@ func (z *FormerFile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fallbacks")
+			return
+		}
+		if cap(z.Fallbacks) >= int(zb0002) {
+			z.Fallbacks = (z.Fallbacks)[:zb0002]
+		} else {
+			z.Fallbacks = make([]model.ObjectRef, zb0002)
+		}
+		for za0001 := range z.Fallbacks {
+			bts, err = z.Fallbacks[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fallbacks", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1273,7 +1345,10 @@ func (z *FormerFile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FormerFile) Msgsize() (s int) {
-	s = 1 + z.Object.Msgsize() + z.Attributes.Msgsize()
+	s = 1 + z.Object.Msgsize() + z.Attributes.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Fallbacks {
+		s += z.Fallbacks[za0001].Msgsize()
+	}
 	return
 }
 

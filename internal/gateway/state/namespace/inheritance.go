@@ -1,7 +1,7 @@
 package namespace
 
 import (
-	"cmp"
+	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
@@ -13,6 +13,9 @@ import (
 // unstated comes from the file that had the name before: object metadata for a file write, and
 // permissions for an object write.
 
+// maxFallbackCount bounds the length of EntrySync.Fallbacks, each of which costs an export a HEAD.
+const maxFallbackCount = 8
+
 // makeFormerFileKey returns a key among the forwarding records, with which it is reclaimed.
 func makeFormerFileKey(generation uint64, location model.Location) []byte {
 	return append(kv.MakeKey(tableForward, generation, uint64(location.Directory)), location.Name...)
@@ -20,8 +23,43 @@ func makeFormerFileKey(generation uint64, location model.Location) []byte {
 
 // recordFormerFile runs before a file program takes entry from its name.
 func recordFormerFile(txn *statemachine.Txn, entry *Entry) {
-	if object := cmp.Or(entry.Sync.Replaced, entry.Sync.Source); object != nil && entry.Stat.Kind == model.KindFile {
-		kv.SetRecord(txn, makeFormerFileKey(GetGeneration(txn), entry.location), &FormerFile{Object: *object, Attributes: entry.Stat.Attributes})
+	if origins := entry.Sync.listOrigins(); len(origins) > 0 && entry.Stat.Kind == model.KindFile {
+		former := &FormerFile{Object: origins[0], Attributes: entry.Stat.Attributes, Fallbacks: origins[1:]}
+		kv.SetRecord(txn, makeFormerFileKey(GetGeneration(txn), entry.location), former)
+	}
+}
+
+// listOrigins returns the versions that can have the metadata of the entry, in the order of their precedence.
+func (s *EntrySync) listOrigins() []model.ObjectRef {
+	if s.Source == nil {
+		return s.listPendingOrigins()
+	}
+	return append(s.listPendingOrigins(), *s.Source)
+}
+
+// listPendingOrigins is listOrigins without Source.
+func (s *EntrySync) listPendingOrigins() (origins []model.ObjectRef) {
+	if s.Replaced != nil {
+		origins = append(origins, *s.Replaced)
+	}
+	return append(origins, s.Fallbacks...)
+}
+
+// prependOrigins gives origins, which must not be empty, precedence over those that the next export has to inherit already.
+func (s *EntrySync) prependOrigins(origins ...model.ObjectRef) {
+	pending := s.listPendingOrigins()
+	s.Replaced, s.Fallbacks = &origins[0], nil
+	for _, origin := range slices.Concat(origins[1:], pending) {
+		if len(s.Fallbacks) < maxFallbackCount && origin != *s.Replaced && !slices.Contains(s.Fallbacks, origin) {
+			s.Fallbacks = append(s.Fallbacks, origin)
+		}
+	}
+}
+
+// inheritFromOriginal makes the conflict copy e inherit the metadata of name in directory. The caller stores it.
+func (e *Entry) inheritFromOriginal(directory *Directory, name string) {
+	if e.Stat.Kind == model.KindFile {
+		e.Sync.OriginalKey = directory.GetKey(name, model.KindFile)
 	}
 }
 
@@ -44,9 +82,9 @@ func inheritObjectMetadata(txn *statemachine.Txn, entry *Entry) {
 		return
 	}
 	if former := TakeFormerFile(txn, entry.location); former != nil {
-		entry.Sync.Replaced = &former.Object
+		entry.Sync.prependOrigins(append([]model.ObjectRef{former.Object}, former.Fallbacks...)...)
 	} else if write := entry.Superseded; write != nil && write.Object != nil { // The name has been vacant for minutes.
-		entry.Sync.Replaced = write.Object
+		entry.Sync.prependOrigins(*write.Object)
 	}
 }
 

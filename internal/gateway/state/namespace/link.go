@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -77,7 +76,9 @@ func linkFile(txn *statemachine.Txn, command *LinkCommand) (*Result, error) {
 
 	added := &Entry{location: request.Location, Began: source.Began, FirstMove: source.FirstMove, FirstStamp: source.getImportStamp()}
 	copyInode(txn, added, source)
-	added.Sync.Replaced = cmp.Or(source.Sync.Replaced, source.Sync.Source)
+	if origins := source.Sync.listOrigins(); len(origins) > 0 {
+		added.Sync.prependOrigins(origins...)
+	}
 	// An export in progress can belong to an earlier link with this name, so equal values of Change must mean equal content.
 	if added.Change = 1; txn.ClusterVersion >= 3 {
 		added.Change = source.Change

@@ -122,6 +122,7 @@ func installRename(txn *statemachine.Txn, directory *Directory, rename *PendingR
 func installConflictingRename(txn *statemachine.Txn, directory *Directory, rename *PendingRename, originalName string) {
 	rename.Entry.Conflict = newConflict(txn, directory, originalName, rename.Command.Origin.Host, CauseObjectWrite)
 	rename.Entry.restrictToWinner(txn, directory, originalName)
+	rename.Entry.inheritFromOriginal(directory, originalName)
 	entry := storeRenamedEntry(txn, directory, rename)
 	txn.Emit(describeConflict(directory, entry))
 	decideRename(txn, rename, newResult(protocol.OutcomeConflict, entry))

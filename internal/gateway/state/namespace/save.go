@@ -348,6 +348,10 @@ func saveConflictCopy(txn *statemachine.Txn, command *SaveCommand, file *resolut
 		((protocol.SetUID | protocol.SetGID) &^ request.Mask).Copy(&content.Stat.Attributes, &winner.Stat.Attributes)
 	}
 	duplicate := createConflictCopy(txn, directory, request.File.Location.Name, &content, Author{command.Origin.Host, request.User}, cause)
+	if !request.LacksDirectory {
+		duplicate.inheritFromOriginal(directory, request.File.Location.Name)
+		PutEntry(txn, duplicate)
+	}
 	extendSquashedBase(txn, &command.Origin, duplicate)
 	return duplicate, nil
 }

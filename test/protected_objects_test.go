@@ -1,0 +1,83 @@
+package test
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+)
+
+// importProtectedObject writes key with a KMS key, a tag and user metadata.
+func (f *fixture) importProtectedObject(key string) {
+	f.t.Helper()
+	_, err := f.bucket.SDK.PutObject(f.t.Context(), &s3.PutObjectInput{
+		Bucket: f.bucket.Bucket, Key: f.bucket.GetFullKey(key), Body: strings.NewReader("diagnosis"), Tagging: aws.String("hold=legal"),
+		ServerSideEncryption: types.ServerSideEncryptionAwsKms, SSEKMSKeyId: aws.String("medical-key"), Metadata: map[string]string{"claim": "42"},
+	})
+	require.NoError(f.t, err)
+	f.runTool("sync", f.directory)
+}
+
+func (f *fixture) requireProtection(key string) {
+	f.t.Helper()
+	head := f.headObject(key)
+	require.Equal(f.t, "medical-key", aws.ToString(head.SSEKMSKeyId))
+	require.Equal(f.t, "42", head.Metadata["claim"])
+	tagging, err := f.bucket.SDK.GetObjectTagging(f.t.Context(), &s3.GetObjectTaggingInput{Bucket: f.bucket.Bucket, Key: f.bucket.GetFullKey(key)})
+	require.NoError(f.t, err)
+	require.Len(f.t, tagging.TagSet, 1)
+}
+
+// The export delay outlasts each script.
+func TestChangesThatShareAnExportKeepTheKMSKeyAndTags(t *testing.T) {
+	f := startMinimalCluster(t, "--export-delay=20s")
+	for directory, script := range map[string]string{
+		"edit-first":   "sed -i s/diagnosis/edited/ draft; mv draft final",
+		"rename-first": "mv draft final; sed -i s/diagnosis/edited/ final",
+		"link":         "rm final; ln draft final; rm draft; sed -i s/diagnosis/edited/ final",
+	} {
+		f.importObject(directory+"/final", "previous")
+		f.importProtectedObject(directory + "/draft")
+		f.hosts[0].runScript("cd " + directory + "; " + script)
+		f.runTool("sync", f.directory)
+		f.waitForObject(directory+"/final", "edited")
+		f.requireProtection(directory + "/final")
+	}
+}
+
+func TestConflictCopyKeepsTheKMSKeyAndTags(t *testing.T) {
+	f := startMinimalCluster(t, "--export-delay=20s")
+	rewriteDuring := func(interfere func(path string)) func(path string) {
+		return func(path string) {
+			file := f.hosts[0].startWrite(path, os.O_WRONLY|os.O_TRUNC, "edited")
+			interfere(path)
+			f.runTool("sync", f.directory)
+			require.NoError(t, file.Close())
+		}
+	}
+	for directory, loseRace := range map[string]func(path string){
+		"put-during-save":    rewriteDuring(func(path string) { f.putObject(path, "plain") }),
+		"delete-during-save": rewriteDuring(func(path string) { f.deleteObject(path) }),
+		"put-before-rename": func(path string) {
+			f.hosts[0].writeFile(path+".tmp", "edited")
+			f.importObject(path, "plain")
+			require.NoError(t, f.hosts[0].Rename(path+".tmp", path))
+		},
+		"put-after-rename": func(path string) {
+			f.hosts[0].runScript("sed -i s/diagnosis/edited/ " + path)
+			f.putObject(path, "plain")
+		},
+	} {
+		require.NoError(t, f.hosts[0].Mkdir(directory))
+		f.importProtectedObject(directory + "/doc")
+		loseRace(directory + "/doc")
+		f.runTool("sync", f.directory)
+		key := f.hosts[0].runScript("ls " + directory + "/doc.conflict-*")
+		f.waitForObject(key, "edited")
+		f.requireProtection(key)
+	}
+}
