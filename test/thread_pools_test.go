@@ -38,6 +38,27 @@ os.unlink(local + "lock")`)
 	}
 }
 
+func TestThreadsThatShareADescriptorMergeTheirLockedRecords(t *testing.T) {
+	useSharedCluster(t).runPython(`
+import struct
+THREAD_COUNT, MAX_ITERATION_COUNT = 4, 150
+def increment_record(directory, table, record, counts):
+    lock, deadline = os.open(directory + "index", os.O_RDWR), time.monotonic() + 10
+    while counts[record] < MAX_ITERATION_COUNT and time.monotonic() < deadline:
+        fcntl.fcntl(lock, fcntl.F_OFD_SETLKW, struct.pack("hhqqi", fcntl.F_WRLCK, 0, record, 1, 0))
+        value, = struct.unpack("q", os.pread(table, 8, 8 * record))
+        os.pwrite(table, struct.pack("q", value + 1), 8 * record)
+        fcntl.fcntl(lock, fcntl.F_OFD_SETLK, struct.pack("hhqqi", fcntl.F_UNLCK, 0, record, 1, 0))
+        counts[record] += 1
+
+write_file(local + "index", b"")
+write_file(local + "table", bytes(8 * THREAD_COUNT))
+hosts = [(directory, os.open(directory + "table", os.O_RDWR), [0] * THREAD_COUNT) for directory in (local, remote)]
+run_threads(*(lambda host=host, record=record: increment_record(host[0], host[1], record, host[2]) for host in hosts for record in range(THREAD_COUNT)))
+require_equal(sorted(os.listdir(local)), ["index", "table"])
+require_equal(list(struct.unpack(f"{THREAD_COUNT}q", read_file(local + "table"))), [sum(counts) for counts in zip(hosts[0][2], hosts[1][2])])`)
+}
+
 // formatInterleavedRewrite returns a program that prints what another host reads after an unlock during a rewrite.
 func formatInterleavedRewrite(firstWrite string) string {
 	return `

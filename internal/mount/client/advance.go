@@ -240,13 +240,9 @@ func (h *Handle) Use(thread process.Thread) error {
 		return nil
 	}
 	if held.sequence > h.openSequence {
-		h.file.mutex.Lock()
-		wasLocked, previous := h.isOwnerLocking(), *h.state.Base()
-		h.file.mutex.Unlock()
-		if err := h.advanceToNewest(ctx, wasLocked); err != nil {
+		if err := h.advanceForGrant(ctx, held); err != nil {
 			return err
 		}
-		h.markStaleReads(&previous, held)
 	}
 	h.client.guards.recordUse(held, h)
 	return nil

@@ -50,7 +50,7 @@ func TestReadsAndSaveRequestMatchByteModel(t *testing.T) {
 				copy(expected[offset:], data)
 			}
 			actual := bytes.Repeat([]byte{0xff}, 100)
-			byteCount, err := handle.readContent(actual, 0)
+			byteCount, err := handle.readContent(nil, actual, 0)
 			require.NoError(t, err)
 			require.Equal(t, expected, actual[:byteCount])
 		}

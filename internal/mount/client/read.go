@@ -74,6 +74,11 @@ func (r *readAhead) recordRead(start, end, maxWindow uint64) (isSequential bool,
 
 // ReadAt fills buffer from offset and returns the byte count, which is short only at the end of the file.
 func (h *Handle) ReadAt(buffer []byte, offset uint64) (int, error) {
+	return h.ReadAs(nil, buffer, offset)
+}
+
+// ReadAs is ReadAt for the request of caller, or for the mount itself if that is nil.
+func (h *Handle) ReadAs(caller *Caller, buffer []byte, offset uint64) (int, error) {
 	ctx := h.client.getContext()
 	if err := h.checkUsable(ctx); err != nil {
 		return 0, err
@@ -81,11 +86,11 @@ func (h *Handle) ReadAt(buffer []byte, offset uint64) (int, error) {
 	if failpoint.IsDisabled(failpoint.SnapshotReads) && !h.state.IsWritable() {
 		_ = h.advanceToNewest(ctx, false)
 	}
-	byteCount, err := h.readContent(buffer, offset)
+	byteCount, err := h.readContent(caller, buffer, offset)
 	if err != nil && !isOutcomeUnknown(err) {
 		// An export or a move may have given the same revision other extents.
 		if newer, _ := h.fetchSnapshot(ctx, true); newer != nil {
-			return h.readContent(buffer, offset)
+			return h.readContent(caller, buffer, offset)
 		}
 	}
 	return byteCount, err
@@ -101,12 +106,15 @@ func (h *Handle) PostponeRefresh() {
 	}
 }
 
-func (h *Handle) readContent(buffer []byte, offset uint64) (int, error) {
+func (h *Handle) readContent(caller *Caller, buffer []byte, offset uint64) (int, error) {
 	c, file := h.client, h.file
 	file.mutex.Lock()
 	if h.state.HasLostSnapshot() {
 		file.mutex.Unlock()
 		return 0, errSnapshotLost
+	}
+	if caller != nil {
+		h.noteRead(caller.Thread, offset, offset+uint64(len(buffer)))
 	}
 	extents, size := h.state.Content()
 	end := min(offset+uint64(len(buffer)), size)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"math"
 	"slices"
 
@@ -20,6 +21,8 @@ type handleRead struct {
 	sequence uint64
 	// isLocked means that the reading thread held a lock of its own.
 	isLocked bool
+	// revision is that of the base that the read has returned.
+	revision model.Revision
 }
 
 // staleRead is a handleRead that has returned bytes of base after grant.
@@ -29,19 +32,17 @@ type staleRead struct {
 	grant *grant
 }
 
-// NoteRead follows a read of [start, end) by thread.
-func (h *Handle) NoteRead(thread process.Thread, start, end uint64) {
+// noteRead belongs to a read of [start, end) by thread. It requires file.mutex, since before the read chose its content.
+func (h *Handle) noteRead(thread process.Thread, start, end uint64) {
 	guards := &h.client.guards
 	if !h.state.IsWritable() || guards.sequence.Load() == h.openSequence || start >= end {
 		return
 	}
-	added := handleRead{start, end, guards.sequence.Load(), guards.hasGrant(thread)}
-	h.file.mutex.Lock()
-	defer h.file.mutex.Unlock()
+	added := handleRead{start, end, guards.sequence.Load(), guards.hasGrant(thread), h.state.Base().Stat.Revision}
 	h.staleReads.SetRange(model.Range[*staleRead]{Start: start, End: end}, nil)
 	reads := slices.DeleteFunc(h.recentReads, func(other handleRead) bool { return other == added })
 	if len(reads) == maxRecentReadCount {
-		if oldest, next := reads[0], &reads[1]; oldest.sequence == next.sequence {
+		if oldest, next := reads[0], &reads[1]; oldest.sequence == next.sequence && oldest.revision == next.revision {
 			next.start, next.end, next.isLocked = min(oldest.start, next.start), max(oldest.end, next.end), oldest.isLocked && next.isLocked
 		}
 		reads = slices.Delete(reads, 0, 1)
@@ -53,23 +54,49 @@ func (h *Handle) NoteRead(thread process.Thread, start, end uint64) {
 // One without hasHandle can also be the permission check of a call such as open, which shows the program nothing.
 func (h *Handle) NoteSizeRead(thread process.Thread, hasHandle bool) {
 	if h.state.IsWritable() && h.client.guards.sequence.Load() != h.openSequence && thread.IsSameProcess(h.opener) && (hasHandle || thread.MayBeCallingStat()) {
-		h.NoteRead(thread, h.GetStat().Size, math.MaxUint64)
+		h.file.mutex.Lock()
+		defer h.file.mutex.Unlock()
+		_, size := h.state.Content()
+		h.noteRead(thread, size, math.MaxUint64)
 	}
 }
 
-// markStaleReads follows the advance of h from previous at its first use under held.
+// advanceForGrant advances h at its first use under held, and marks the reads since held that this outdates.
+func (h *Handle) advanceForGrant(ctx context.Context, held *grant) error {
+	h.operation.Lock()
+	defer h.operation.Unlock()
+	h.file.mutex.Lock()
+	wasLocked, previous := h.isOwnerLocking(), *h.state.Base()
+	h.file.mutex.Unlock()
+	if err := h.prepareOperation(ctx); err != nil {
+		return err
+	}
+	if err := h.fetchAndAdvance(ctx, wasLocked); err != nil {
+		return err
+	}
+	h.markStaleReads(&previous, held)
+	return nil
+}
+
+// markStaleReads follows the advance of h from previous. It requires h.operation, since before that advance.
 func (h *Handle) markStaleReads(previous *model.Snapshot, held *grant) {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	if current := &h.state.Base().Stat; current.Inode == previous.Stat.Inode && current.Revision == previous.Stat.Revision {
+	current := &h.state.Base().Stat
+	if current.Inode == previous.Stat.Inode && current.Revision == previous.Stat.Revision {
 		return
 	}
-	for _, read := range h.recentReads {
-		if read.sequence >= held.firstSequence {
-			h.staleReads.SetRange(model.Range[*staleRead]{Start: read.start, End: read.end, Value: &staleRead{read, previous, held}}, nil)
+	h.recentReads = slices.DeleteFunc(h.recentReads, func(read handleRead) bool {
+		marked := model.Range[*staleRead]{Start: read.start, End: read.end}
+		isCurrent := read.revision == current.Revision && current.Inode == previous.Stat.Inode // Another thread can read right after the advance.
+		if !isCurrent {
+			marked.Value = &staleRead{read, previous, held}
 		}
-	}
-	h.recentReads = nil
+		if read.sequence >= held.firstSequence {
+			h.staleReads.SetRange(marked, nil)
+		}
+		return !isCurrent
+	})
 }
 
 // checkStaleReads precedes a change of [start, end). If that replaces bytes for which a staleRead has returned

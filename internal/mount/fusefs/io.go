@@ -27,7 +27,6 @@ func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte)
 	byteCount, err := read(input, buffer[:input.Size])
 	if err == nil {
 		handle := fs.getDescription(input.Fh).handle
-		handle.NoteRead(getThread(&input.InHeader), input.Offset, input.Offset+uint64(input.Size))
 		handle.RecordRead(getThread(&input.InHeader), input.Offset, input.Offset+uint64(byteCount), fillsPages)
 	}
 	if !fillsPages { // The error of a read-ahead reaches no program.
@@ -45,7 +44,7 @@ func (fs *fileSystem) readDirectly(input *fuse.ReadIn, buffer []byte) (int, erro
 	if err := handle.PrepareRead(input.Offset + uint64(input.Size)); err != nil {
 		return 0, err
 	}
-	return handle.ReadAt(buffer, input.Offset)
+	return handle.ReadAs(new(newCaller(&input.InHeader, 0)), buffer, input.Offset)
 }
 
 func (fs *fileSystem) readPages(input *fuse.ReadIn, buffer []byte) (int, error) {
@@ -61,7 +60,7 @@ func (fs *fileSystem) readPages(input *fuse.ReadIn, buffer []byte) (int, error) 
 	if opened.isWritable && handle.GetAdvanceCounts().Replacements != replacementCount {
 		fs.raiseSizeDuringRead(opened.node, handle)
 	}
-	byteCount, err := handle.ReadAt(buffer, input.Offset)
+	byteCount, err := handle.ReadAs(new(newCaller(&input.InHeader, 0)), buffer, input.Offset)
 	if err == nil && copies != nil {
 		clear(buffer[byteCount:])
 		copies.recordBytes(buffer, input.Offset)
