@@ -258,7 +258,7 @@ func (c *Client) addHandle(ref model.FileRef, openLocation model.Location, snaps
 	}
 	if held == nil {
 		handle.rotation = c.rotations.findRotation(ref.Location)
-		handle.rotation.recordRead(&snapshot.Stat)
+		handle.rotation.getArchive().recordRead(opener, &snapshot.Stat, false)
 	} else {
 		handle.shardOpenTime = &c.clocks.convertTime(handle.openTime, []statemachine.ShardID{ref.Location.Directory.Home()})[0]
 	}

@@ -57,6 +57,7 @@ func (c *Client) acceptLookup(location model.Location, reply *protocol.LookupRep
 		return stat, nil, errNotFound
 	}
 	c.sightings.recordImport(location, reply.Snapshot.Stat.ImportIndex)
+	c.rotations.findRotation(location).getArchive().recordStat(&reply.Snapshot.Stat)
 	c.reads.recordLookup(location, &reply.Snapshot.Stat)
 	if reply.HasExtents && reply.Snapshot.Stat.Kind != model.KindDirectory {
 		c.recent.addSnapshot(&reply.Snapshot)
@@ -119,6 +120,7 @@ func (c *Client) GetStat(ref model.FileRef) (model.Stat, error) {
 	if err != nil {
 		return model.Stat{}, err
 	}
+	c.rotations.findRotation(reply.Location).getArchive().recordStat(&reply.Snapshot.Stat)
 	return c.observeStat(reply.Location, reply.Snapshot.Stat), nil
 }
 
@@ -243,7 +245,7 @@ func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequ
 	stat := reply.Snapshot.Stat
 	if request.Source != request.Target { // The kernel sends such a request if the two lookups gave different nodes.
 		c.markRotatedAppenders(thread, stat.Inode, 0)
-		c.rotations.recordRename(model.FileRef{Location: reply.Location, Inode: stat.Inode}, source, startTime)
+		c.rotations.recordRename(model.FileRef{Location: reply.Location, Inode: stat.Inode}, stat.Revision, source, startTime)
 	}
 	c.settleLastRead(thread, request.Target, request.LastRead, reply)
 	c.expireFilesAt(request.Target)

@@ -118,13 +118,13 @@ func (h *Handle) readContent(caller *Caller, buffer []byte, offset uint64) (int,
 	}
 	extents, size := h.state.Content()
 	end := min(offset+uint64(len(buffer)), size)
+	h.rotation.getArchive().recordRead(h.opener, &h.state.Base().Stat, offset >= size)
 	if offset >= end {
 		file.mutex.Unlock()
 		return 0, nil
 	}
 	h.state.ObservePreview(end)
 	h.state.RecordContentRead()
-	h.rotation.recordRead(&h.state.Base().Stat)
 	maxWindow := uint64(min(maxPrefetchCount*largeBlockBytes, c.config.CacheBytes*3/4))
 	if size > 2*largeBlockBytes {
 		maxWindow /= c.streams.countStream(&h.readAhead)

@@ -2,7 +2,6 @@ package client
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -27,18 +26,13 @@ type rotations struct {
 }
 
 type rotation struct {
-	file     model.FileRef
-	source   formerName
-	lastRead atomic.Pointer[timedPosition]
-	clock    *activeClock
+	file   model.FileRef
+	source formerName
+	// revision is that of the file at the rename.
+	revision model.Revision
 	// startTime precedes the rename, on clock.Now.
 	startTime time.Duration
-}
-
-type timedPosition struct {
-	protocol.ReadPosition
-	// time is on rotation.clock.
-	time time.Duration
+	archive   archivePositions
 }
 
 // markRotatedAppenders follows a rename or a read by thread. It skips the handles that were opened before minOpenTime.
@@ -56,7 +50,7 @@ func (c *Client) markRotatedAppenders(thread process.Thread, inode model.InodeID
 	}
 }
 
-func (r *rotations) recordRename(file model.FileRef, source formerName, startTime time.Duration) {
+func (r *rotations) recordRename(file model.FileRef, revision model.Revision, source formerName, startTime time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.byLocation == nil {
@@ -65,7 +59,7 @@ func (r *rotations) recordRename(file model.FileRef, source formerName, startTim
 	if oldest := r.ring[r.nextIndex]; oldest != nil && r.byLocation[oldest.file.Location] == oldest {
 		delete(r.byLocation, oldest.file.Location)
 	}
-	renamed := &rotation{file: file, source: source, startTime: startTime, clock: &r.clock}
+	renamed := &rotation{file: file, revision: revision, source: source, startTime: startTime, archive: archivePositions{inode: file.Inode, clock: &r.clock}}
 	r.byLocation[file.Location], r.ring[r.nextIndex] = renamed, renamed
 	r.nextIndex = (r.nextIndex + 1) % rotationCount
 }
@@ -77,27 +71,26 @@ func (r *rotations) findRotation(location model.Location) *rotation {
 	return r.byLocation[location]
 }
 
-// recordRead assumes that the reader continues to the end of the revision that stat describes. r may be nil.
-func (r *rotation) recordRead(stat *model.Stat) {
-	if r != nil && r.file.Inode == stat.Inode {
-		r.lastRead.Store(&timedPosition{protocol.ReadPosition{Inode: stat.Inode, Revision: stat.Revision, Size: stat.Size}, r.clock.getTime()})
+// getArchive returns nil if r is nil.
+func (r *rotation) getArchive() *archivePositions {
+	if r == nil {
+		return nil
 	}
+	return &r.archive
 }
 
-// recordSave counts the result of request as read if it directly follows what was read. r may be nil.
-func (r *rotation) recordSave(request *protocol.SaveRequest, saved *model.Stat) {
-	if r == nil {
-		return
-	}
-	if read := r.lastRead.Load(); read != nil && read.Revision+1 == saved.Revision && saved.Size-read.Size == request.Size-request.BaseSize {
-		r.recordRead(saved)
-	}
+// ReadsRotatedLog reports whether h reads an appended file that this host has just renamed, or that has grown since.
+// Only without the page cache does the mount learn that such a reader has reached the end.
+func (h *Handle) ReadsRotatedLog() bool {
+	stat := h.GetStat()
+	return h.rotation != nil && h.rotation.file.Inode == stat.Inode && max(stat.AppendBase, 1) < stat.Revision &&
+		(stat.Revision > h.rotation.revision || h.openTime-h.rotation.startTime < rotationWindow)
 }
 
 // describeRotation completes request if this host has renamed the file, and read it within rotationWindow.
 func (c *Client) describeRotation(request *protocol.RemoveRequest) {
 	r := c.rotations.findRotation(request.Location)
-	if r == nil || r.lastRead.Load() == nil || r.clock.getTime()-r.lastRead.Load().time >= rotationWindow {
+	if r == nil || r.archive.findShortest() == nil {
 		return
 	}
 	if file := c.findFile(r.file.Inode); file != nil { // A timer must not save the program's own lines beyond the position.
@@ -105,5 +98,5 @@ func (c *Client) describeRotation(request *protocol.RemoveRequest) {
 			_ = appender.Save() // its own fsync or close reports the error
 		}
 	}
-	request.Rotated = &r.lastRead.Load().ReadPosition
+	request.Rotated = r.archive.findShortest()
 }

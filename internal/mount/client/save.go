@@ -320,7 +320,7 @@ func (h *Handle) finishSave(request *protocol.SaveRequest, reply *protocol.FileR
 		}
 	}
 	if !h.state.IsRotated() {
-		h.client.rotations.findRotation(reply.Location).recordSave(request, &reply.Snapshot.Stat)
+		h.client.rotations.findRotation(reply.Location).getArchive().recordSave(request, &reply.Snapshot.Stat)
 	}
 	if reply.Snapshot.Stat.Inode == h.file.Ref.Inode && !request.MayStayOpen { // The name now outlasts the lease.
 		h.file.exclusiveCreator = nil
