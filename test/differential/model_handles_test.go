@@ -76,6 +76,9 @@ type handle struct {
 	// wasEmptied follows O_TRUNC or a truncation to 0. hasUnreadBase means that a lock has advanced such a handle
 	// while it expected an empty file, and that it has neither read nor saved since.
 	wasEmptied, hasUnreadBase bool
+	// streamed is all that such a handle has written, if that was sequential. streamBase is the revision that saved it, or -1.
+	streamed   string
+	streamBase int
 	// isAppending means that O_APPEND writes are pending: the model has published them, and the mount will within 250 ms.
 	isAppending bool
 	// isLagging means that the handle has advanced over an append, and has not shown that yet. mayLag permits a delay.
@@ -222,6 +225,7 @@ func (m *model) resizeHandle(h *handle, size int) {
 		return other.isDirty() && other.content != "" && m.caller.isOrDescendsFrom(other.opener) && other.getBaseContent() == ""
 	}))
 	h.file.localContent, h.wasEmptied = resizeContent(h.file.localContent, size), h.wasEmptied || size == 0
+	h.streamed = ""
 	if size == len(h.content) {
 		h.expectsEmpty = h.getBaseContent() == ""
 		m.rejectIf(h.written != 0 && !slices.Contains(h.writers, m.caller)) // Has the caller written?
@@ -241,9 +245,11 @@ func (m *model) writeHandle(h *handle, offset int, data string) {
 	}
 	h.writers = append(h.writers, m.caller)
 	if h.flags&unix.O_APPEND != 0 {
+		h.streamed = ""
 		m.appendToHandle(h, data)
 	} else {
 		m.beginChange(h, offset)
+		m.continueStream(h, offset, data)
 		h.isUnordered = h.isUnordered || offset != len(h.content)
 		h.file.localContent, h.content = overwriteContent(h.file.localContent, offset, data), overwriteContent(h.content, offset, data)
 		h.written |= makeCells(offset, len(data))
@@ -255,6 +261,21 @@ func (m *model) writeHandle(h *handle, offset int, data string) {
 	if h.flags&unix.O_SYNC != 0 {
 		m.saveHandle(h)
 	}
+}
+
+// continueStream returns a sequential writer to its own content, instead of overwriting bytes that it has not read.
+func (m *model) continueStream(h *handle, offset int, data string) {
+	if offset != len(h.streamed) || offset == 0 && (!h.wasEmptied || h.content != "") {
+		h.streamed = ""
+		return
+	}
+	if offset < len(h.content) {
+		// Which content has a handle kept that was advanced while it had unsaved writes, or that has read since?
+		m.rejectIf(h.streamBase < 0 || h.isDirty() || h.file.remover != nil || h.file.revisions[h.streamBase].content != h.streamed)
+		h.base = max(h.streamBase, 0)
+		h.content, h.retainedSize = h.getBaseContent(), len(h.getBaseContent())
+	}
+	h.streamed, h.streamBase = h.streamed+data, -1
 }
 
 // appendToHandle merges data into the newest revision. Handles on the same host see it at once.
@@ -334,6 +355,9 @@ func (m *model) saveHandle(h *handle) {
 
 // recordContentRead follows a read. One that follows an overwrite of the base is too late.
 func (h *handle) recordContentRead() {
+	if h.base > h.streamBase {
+		h.streamBase = -1
+	}
 	h.hasUnreadBase = h.hasUnreadBase && (h.content == "" || h.written&makeCells(0, h.retainedSize) != 0)
 }
 
@@ -363,7 +387,7 @@ func (m *model) publishRevision(saver *handle, saved revision) {
 	keepsBytes := strings.HasPrefix(saved.content, previous)
 	isAppend := keepsBytes && (previousIndex == 0 || !saved.isResized && !saved.isMapped && !saved.replacesTruncation &&
 		saved.written == makeCells(len(previous), len(saved.content)-len(previous)))
-	f.revisions = append(f.revisions, saved)
+	f.revisions, saver.streamBase = append(f.revisions, saved), previousIndex+1
 	f.hasUnreadBytes = f.isArchived
 	visibleWriters := map[*handle]*handle{}
 	for _, h := range f.handles {

@@ -68,6 +68,9 @@ func (h *Handle) Advance(newer *model.Snapshot, options AdvanceOptions) {
 	if h.emptyDraft = nil; h.lineage == Merged || h.lineage == Deferred {
 		h.lineage = Diverged
 	}
+	if !h.isAttached() { // The cases below change the lineage before the draft.
+		h.keepStream()
+	}
 	switch base := &h.base.Stat; {
 	case newer.Stat.Inode == h.file.Ref.Inode && newer.Stat.CreationRevision != h.creationRevision:
 	case h.conflictCopy != nil:
@@ -129,6 +132,7 @@ func (h *Handle) RecordExtents(snapshot *model.Snapshot) {
 
 // replaceDraft increments counter, a field of h.generation.
 func (h *Handle) replaceDraft(replacement draft, counter *uint64) {
+	h.keepStream()
 	h.freezePreviews()
 	h.draft, h.preview, h.emptyDraft = replacement, nil, nil
 	if h.condition == interrupted && !h.IsDirty() {

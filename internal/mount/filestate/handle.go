@@ -57,6 +57,7 @@ type Handle struct {
 	hasRead, hasLostSnapshot bool
 	// wasEmptied follows MarkEmptied or a truncation to 0.
 	wasEmptied bool
+	stream     stream
 	// isRotated means that an unrelated process has renamed the file under this appender.
 	isRotated bool
 
@@ -138,6 +139,7 @@ func (h *Handle) Write(write model.Extent, isAppend bool, modifyTime int64) {
 		write.Offset = h.size
 	}
 	h.restoreEmptyDraft(write.Offset)
+	h.continueStream(write.Offset, write.Length, isAppend)
 	h.beginChange(h.getPhaseAfterWrite(write.Offset, isAppend), modifyTime)
 	h.addWrite(write, isAppend)
 }
@@ -163,7 +165,7 @@ func (h *Handle) changeSize(size uint64, modifyTime int64) {
 	if size == 0 && !h.hasForeignExtension { // This mixes nothing, and follows the saves of its own process.
 		h.emptyDraft = nil
 	}
-	h.wasEmptied = h.wasEmptied || size == 0
+	h.wasEmptied, h.stream = h.wasEmptied || size == 0, stream{}
 	h.restoreEmptyDraft(size)
 	h.beginChange(h.getPhaseAfterResize(size), modifyTime)
 	h.setSize(size)

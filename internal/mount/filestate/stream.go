@@ -1,0 +1,46 @@
+package filestate
+
+import "duplexfs.dev/duplexfs/internal/api/model"
+
+// stream follows a handle that has emptied its file and then written it sequentially, as the output of a shell
+// group does. Such a writer does not notice an advance between two saves. See journal/stream-after-advance.md.
+type stream struct {
+	// end is the offset after the last write, or 0 if the handle has changed the file in another way.
+	end uint64
+	// own is the state before the first advance since the last write, or nil. Invariant: its size is end.
+	own *streamState
+}
+
+type streamState struct {
+	draft
+	lineage      Lineage
+	conflictCopy *model.FileRef
+}
+
+// keepStream precedes an advance.
+func (h *Handle) keepStream() {
+	if h.stream.own == nil && h.stream.end > 0 && h.stream.end == h.size && h.hasBaseContent() {
+		h.stream.own = &streamState{h.draft, h.lineage, h.conflictCopy}
+	}
+}
+
+// continueStream precedes a write of length bytes at offset. If that continues the stream over
+// bytes of another writer, or in an object write, h returns to its own content and loses the race.
+func (h *Handle) continueStream(offset, length uint64, isAppend bool) {
+	own, isSequential := h.stream.own, !isAppend && offset == h.stream.end && (offset > 0 || h.wasEmptied && h.size == 0)
+	if isSequential && own != nil && h.hasBaseContent() && (offset < h.size || h.base.Stat.ImportRevision > own.base.Stat.Revision) {
+		h.replaceDraft(own.draft, &h.advanceCounts.Replacements)
+		h.lineage, h.conflictCopy = own.lineage, own.conflictCopy
+	}
+	if h.stream = (stream{}); isSequential {
+		h.stream.end = offset + length
+	}
+}
+
+// GetStreamExtents returns the extents to which h can return, besides those of its base.
+func (h *Handle) GetStreamExtents() model.Extents {
+	if h.stream.own == nil {
+		return nil
+	}
+	return h.stream.own.extents
+}

@@ -1,0 +1,47 @@
+package test
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSequentialWriterIsNotMixedWithAWriteBetweenItsSaves(t *testing.T) {
+	const takeLock = `fcntl.flock(os.open(local + "lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX); `
+	const rewrite, appendText = `write_file(remote + "report", b"other text"); `, `write_file(remote + "report", b"+other", os.O_APPEND); `
+	const followAppend = "\nwhile os.fstat(report).st_size == 4:\n    time.sleep(0.01)\n"
+	for name, variant := range map[string]struct {
+		calls    string
+		expected tree
+	}{
+		"lock after a rewrite":  {rewrite + takeLock, tree{"report": "other text", "report.conflict": "head,tail", "lock": ""}},
+		"second lock":           {rewrite + takeLock + `os.write(report, b"!"); os.fsync(report); fcntl.lockf(os.open(local + "lock", os.O_RDWR), fcntl.LOCK_EX); `, tree{"report": "other text", "report.conflict": "head!,tail", "lock": ""}},
+		"fstat after an append": {appendText + followAppend, tree{"report": "head+other", "report.conflict": "head,tail"}},
+		"seek to the end":       {appendText + takeLock + `os.lseek(report, 0, os.SEEK_END); `, tree{"report": "head+other,tail", "lock": ""}},
+		"read before the write": {rewrite + takeLock + `os.pread(report, 10, 0); `, tree{"report": "othe,tailt", "lock": ""}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.runPython(`
+report = os.open(local + "report", os.O_RDWR | os.O_CREAT | os.O_TRUNC)
+os.write(report, b"head")
+os.fsync(report)
+` + variant.calls + `os.write(report, b",tail"); os.close(report)`)
+			f.waitForTree(variant.expected)
+		})
+	}
+}
+
+func TestSequentialWriterUnderALockKeepsAShorterPut(t *testing.T) {
+	f := useSharedCluster(t)
+	writer := f.startProcess(0)
+	report := writer.startWrite("report", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, "head")
+	require.NoError(t, report.Sync())
+	f.waitForObject("report", "head")
+	f.waitForRaceWindow("report")
+	f.importObject("report", "PUT")
+	require.NoError(t, errors.Join(report.Lock(exclusiveFlock), report.WriteRange(4, []byte(",tail")), report.Close()))
+	f.waitForTree(tree{"report": "PUT", "report.conflict": "head,tail"})
+}
