@@ -65,7 +65,7 @@ copy. `ScanHistory` now visits the current version first. MinIO needed no change
 
 ## Seeds beyond those of CI
 
-K24: six of the seeds from 300 to 1,199 failed after the fixes of other bugs.
+K24: these seeds failed after the fixes of other bugs. Each change of the model also changes the programs of some seeds.
 
 | Seeds | Wrong | Cause and change |
 |---|---|---|
@@ -73,3 +73,6 @@ K24: six of the seeds from 300 to 1,199 failed after the fixes of other bugs.
 | 1038, 1133 | The model | It lacked the copy of a [hidden write](hidden-writes.md) that is saved before the removal. It now predicts that copy, and omits the programs in which a later read can have shown the write. |
 | 1153, 1154 | The model | It lacked the copy of a handle with `O_TRUNC` that overwrites part of an [unread save](unread-content.md) after a lock. It now predicts that copy. |
 | 993 | The model | A close that ends a POSIX lock saved two handles of one file, and the model chose their order. No rule does, so it now omits that call, like any other with two saves. |
+| 2087 | The model | It lacked the same rule for the copy of a killed writer. |
+| 2090 | The mount | A second rename over a name made the hidden writes of its first, replaced file a needless copy. The mount now compares the inode. |
+| 2485 | The mount | A creator with `O_TRUNC` that had saved its empty file was mixed with a save that it had not read. It now still expects the empty file. |

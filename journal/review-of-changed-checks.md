@@ -54,7 +54,7 @@ or discard a generated input.
 CI runs 5,000 seeds of each engine simulation. Higher seeds found [a lost upload](upload-below-repeated-export.md) and [gaps of the oracle](engine-oracle-gaps.md).
 
 CI runs 300 differential seeds. Seed 3971 of the invariants shows [append-reader](append-reader.md). Among 2,000 seeds of the model, 993 (an empty conflict copy)
-and 1187 (an old size after an unlock by `close`) failed in every run. 1187 was [a bug of the mount](fstat-after-lock-close.md).
-In 993 the model is wrong: it saves a last close before that close ends a POSIX lock, and the kernel has the opposite order. So a guarded truncation loses its race.
+and 1187 (an old size after an unlock by `close`) failed in every run. 1187 had [two causes in the mount](fstat-after-lock-close.md), and still failed after the fix of the first.
+In 993 the model was wrong. [differential-test](differential-test.md) has these and the later seeds.
 Seed 4748 of the invariants shows [repeated-truncation](repeated-truncation.md). Seed 3996 once gave a mixed or short read beside another handle's
 truncation and append, and passed 3 further runs.

@@ -327,14 +327,8 @@ func (m *model) saveHandle(h *handle) {
 		intervening.mayBeLocked = intervening.mayBeLocked && (newer.mayBeLocked || newer.written == 0)
 		intervening.mayBeUnlocked = intervening.mayBeUnlocked || newer.mayBeUnlocked || newer.isResized || newer.isMapped
 	}
-	isMixed := h.mixesWithUnreadBase()
-	h.hasUnreadBase = false
 	switch saved := h.revision; {
-	case h.conflictCopy != nil:
-		m.saveToCopy(h)
-	case isMixed:
-		m.rejectIf(h.isResized || h.isRemovedByOtherHost() || strings.Contains(h.getBaseContent(), "_")) // Does a hole count as a saved byte?
-		h.content = h.applyWrites("")
+	case h.conflictCopy != nil, h.mixesWithUnreadBase():
 		m.saveToCopy(h)
 	case h.isRemovedByOtherHost():
 		m.rejectIf(h.written == 0) // Only writes are said to be kept.
@@ -351,6 +345,7 @@ func (m *model) saveHandle(h *handle) {
 		m.rejectIf(h.written == 0 && intervening.written == 0)                 // Two truncations leave nothing to keep.
 		m.saveToCopy(h)
 	}
+	h.hasUnreadBase = false
 }
 
 // recordContentRead follows a read. One that follows an overwrite of the base is too late.
@@ -368,6 +363,11 @@ func (h *handle) mixesWithUnreadBase() bool {
 }
 
 func (m *model) saveToCopy(h *handle) {
+	if h.conflictCopy == nil && h.mixesWithUnreadBase() {
+		m.rejectIf(h.isResized || h.isRemovedByOtherHost() || strings.Contains(h.getBaseContent(), "_")) // Does a hole count as a saved byte?
+		h.content = h.applyWrites("")
+	}
+	h.hasUnreadBase = false
 	for _, other := range h.file.handles {
 		other.isUnknown = other.isUnknown || other.findVisibleWriter() == h
 	}

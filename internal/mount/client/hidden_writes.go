@@ -96,13 +96,17 @@ func (h *Handle) belongsTo(id process.Thread) bool {
 // IncompleteRead of that request, which keeps the writes that were saved first.
 func (c *Client) keepHiddenWrites(thread process.Thread, location model.Location, isRename bool) (*protocol.ReadPosition, error) {
 	c.keepSeparatedWrites(location)
-	read, err := c.findIncompleteRead(thread, location, isRename)
-	if err != nil {
+	hasReader := func(h *Handle) bool { return h.hasHiddenWrites && h.file.Ref.Location == location }
+	if !c.incompleteReads.hasLocation(location) && len(c.listHandles(hasReader)) == 0 {
+		return nil, nil
+	}
+	current, err := c.LookupName(location) // A rename can have replaced the file that had the name.
+	if err != nil && !isGone(err) {
 		return nil, err
 	}
+	read := c.findIncompleteRead(thread, model.FileRef{Location: location, Inode: current.Inode}, isRename)
 	for _, handle := range c.listHandles(func(h *Handle) bool {
-		isUnread := h.hasHiddenWrites || read != nil && read.Inode == h.file.Ref.Inode && h.hasInvisibleWrites()
-		return isUnread && h.file.Ref.Location == location && !h.file.IsUnlinked
+		return h.file.Ref.Inode == current.Inode && (hasReader(h) || read != nil && h.hasInvisibleWrites())
 	}) {
 		remover := thread.GetProcess()
 		handle.file.mutex.Lock()

@@ -156,16 +156,10 @@ func (r *incompleteReads) hasLocation(location model.Location) bool {
 	return slices.ContainsFunc(r.records, func(record *incompleteRead) bool { return record.file.Location == location })
 }
 
-// findIncompleteRead returns the IncompleteRead of an unlink of location by thread, or with isRename of a rename over it.
-func (c *Client) findIncompleteRead(thread process.Thread, location model.Location, isRename bool) (*protocol.ReadPosition, error) {
+// findIncompleteRead returns the IncompleteRead of an unlink of file by thread, or with isRename of a rename over it.
+// file.Inode is 0 for a vacant name.
+func (c *Client) findIncompleteRead(thread process.Thread, file model.FileRef, isRename bool) *protocol.ReadPosition {
 	r := &c.incompleteReads
-	if !r.hasLocation(location) {
-		return nil, nil
-	}
-	current, err := c.LookupName(location)
-	if err != nil && !isGone(err) {
-		return nil, err
-	}
 	remover, now := thread.GetProcess(), c.rotations.clock.getTime()
 	ownScope, foreignScope := scopeReader, scopeAnyRemoval
 	if isRename {
@@ -176,13 +170,13 @@ func (c *Client) findIncompleteRead(thread process.Thread, location model.Locati
 	var oldest *protocol.ReadPosition
 	for _, record := range r.records {
 		switch isRecent := record.closeTime == 0 || now-record.closeTime < rotationWindow; {
-		case record.file.Location != location:
-		case record.file.Inode != current.Inode:
+		case record.file.Location != file.Location:
+		case record.file.Inode != file.Inode:
 			record.file.Location = model.Location{}
 		case oldest != nil && oldest.Revision <= record.revision, slices.Contains(record.informedProcesses, remover):
 		case record.reader == remover && record.scope >= ownScope, record.scope >= foreignScope && isRecent:
-			oldest = &protocol.ReadPosition{Inode: current.Inode, Revision: record.revision}
+			oldest = &protocol.ReadPosition{Inode: file.Inode, Revision: record.revision}
 		}
 	}
-	return oldest, nil
+	return oldest
 }

@@ -54,7 +54,7 @@ type draft struct {
 	isOvertaken bool
 	// isDisowned means that the changes replace bytes of the base that their author has not seen.
 	isDisowned bool
-	// wasTouched means that the phase was Touched until its modification time was published.
+	// wasTouched means that the phase was Touched until its modification time was published, or that a create with O_TRUNC was saved without bytes.
 	wasTouched bool
 	// hasProvisionalSave means that the gateway may publish a truncation of the base when the lease ends.
 	hasProvisionalSave bool

@@ -98,6 +98,7 @@ func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileR
 	if h.draft, h.unreadDraft, h.revokedCopyMode = newDraft(saved), nil, 0; h.condition == interrupted {
 		h.condition = usable
 	}
+	h.wasTouched = h.wasEmptied && request.BaseSize == 0 && request.Size == 0
 }
 
 // GetSavedRevision returns the revision of the base of h if h has published it, and 0 otherwise.

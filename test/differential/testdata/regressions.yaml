@@ -140,3 +140,8 @@ hidden write that is saved before the reader's unlink is kept:
 lock does not mix a truncating handle with a save that it has not read:
   t0 open 2 a CREAT|RDONLY; t1 open 3 a RDWR|TRUNC; t1 open 4 a RDWR|TRUNC; t1 ofd-setlk 3 exclusive 0 0; t1 open 5 a TRUNC|WRONLY;
   t1 write 5 rrrrrrr 0; t1 close 5; t1 write 4 x 4
+second rename over a name does not keep the hidden writes of its first file:
+  t0 open 2 b CREAT|WRONLY; t0 write 2 old 0; t0 fsync 2; t0 write 2 N 0; t1 open 3 b RDONLY; t0 open 4 a CREAT|WRONLY; t0 close 4; t0 rename a b;
+  t0 open 5 a CREAT|WRONLY; t0 close 5; t1 rename a b
+creator that has saved an empty file is not mixed with a later save:
+  t0 open 2 a CREAT|RDWR|TRUNC; t0 fsync 2; t1 open 3 a TRUNC|WRONLY; t1 write 3 CCCCC 0; t1 close 3; t0 ofd-setlk 2 shared 0 0; t0 write 2 bbb 4
