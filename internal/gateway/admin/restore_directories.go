@@ -10,6 +10,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
@@ -106,19 +107,18 @@ func (r *restorer) resetMarker(ctx context.Context, current *bucket.Version, des
 	if isKnown, err := r.isMarkerKnownAt(ctx, current.Key, r.request.Time); err != nil || !isKnown {
 		return false, err
 	}
-	// Only an object write makes a directory without permissions. Otherwise its marker was just not exported yet.
-	index := slices.IndexFunc(descendants, func(version bucket.Version) bool {
-		err = r.fetchMetadata(ctx, &version)
-		return err != nil || version.Refusal == nil && !version.Metadata.HasAttributes()
-	})
-	if err != nil || index < 0 {
+	origin, isProven, err := r.findImplicitOrigin(ctx, current.Key, descendants)
+	if err != nil || origin.IsZero() {
 		return false, err
 	}
-	inherited, err := r.findInheritedPermissions(ctx, current.Key, descendants[index].LastModified)
+	inherited, err := r.findInheritedPermissions(ctx, current.Key, origin)
 	if err != nil || inherited == nil {
 		return false, err
 	}
 	_, attributes := current.GetAttributes(*inherited)
+	if !isProven && engine.IsExposedBy(attributes, *inherited) { // The marker of a private directory can have been stuck.
+		return false, nil
+	}
 	if isChanged = attributes.GetPermissions() != *inherited; !isChanged || r.request.IsDryRun {
 		return isChanged, nil
 	}
