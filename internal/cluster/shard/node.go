@@ -263,6 +263,10 @@ func (n *Node) Run(ctx context.Context) error {
 		n.fs.PublishMetrics(serveCtx)
 		return nil
 	})
+	tasks.Go(func() error {
+		n.fs.MaintainBallast(serveCtx)
+		return nil
+	})
 	tasks.Go(func() error { return n.foundCluster(serveCtx, initial) })
 	tasks.Go(func() error { return n.followTopology(serveCtx, initial) })
 	tasks.Go(func() error { return n.maintainRegistration(serveCtx) })

@@ -27,11 +27,12 @@ func Open(directory string, faultInjection bool) (*FS, error) {
 	if err := os.Chmod(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("restrict access to the data directory: %w", err)
 	}
-	if !faultInjection {
-		return &FS{FS: vfs.Default, directory: directory}, nil
+	fs := &FS{FS: vfs.Default, directory: directory}
+	if fs.releaseBallast(); faultInjection {
+		fs.faulty = NewFaultFS(directory)
+		fs.FS = fs.faulty
 	}
-	faulty := NewFaultFS(directory)
-	return &FS{FS: faulty, directory: directory, faulty: faulty}, nil
+	return fs, nil
 }
 
 // Close stops fault injection and writes back unsynced data, as a clean shutdown of a machine does.

@@ -1,0 +1,44 @@
+package disk
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+// A start writes a manifest and a log batch. The ballast file holds the space for them while the disk is full.
+const (
+	ballastName     = "ballast"
+	ballastBytes    = 4 << 20
+	ballastInterval = 10 * time.Second
+)
+
+// releaseBallast removes the ballast file if the disk has less free space than that.
+func (f *FS) releaseBallast() {
+	if usage, err := f.GetDiskUsage(f.directory); err == nil && usage.AvailBytes < ballastBytes && os.Remove(filepath.Join(f.directory, ballastName)) == nil {
+		slog.Warn("the disk is full, so the start uses the space of the ballast file", "directory", f.directory)
+	}
+}
+
+// MaintainBallast allocates the ballast file as soon as the disk has space for it. It returns then, or when ctx ends.
+func (f *FS) MaintainBallast(ctx context.Context) {
+	for CheckReserve(f, f.directory, ballastBytes) != nil {
+		if clock.Sleep(ctx, ballastInterval) != nil {
+			return
+		}
+	}
+	file, err := os.OpenFile(filepath.Join(f.directory, ballastName), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err == nil {
+		defer file.Close()
+		err = unix.Fallocate(int(file.Fd()), 0, 0, ballastBytes)
+	}
+	if err != nil {
+		slog.Warn("without a ballast file, this node cannot start on a full disk", "error", err)
+	}
+}
