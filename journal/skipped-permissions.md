@@ -3,9 +3,9 @@
 - **Case:** objects/07. **Found by** the independent test of object clients.
 - **Symptom:** a PUT with mode `0600`, and one without attributes before its import, left a `root 0644` file for good.
 - **Cause:** an import reads only the current version.
-- **Fix:** if that lacks a permission, the import reads each other version that an event announces and the key's record does not know. If one states that permission, the older versions supply it.
+- **Fix:** if that lacks a permission, the import reads each other version that an event or a scan names and the key's record does not know. If one states that permission, the older versions supply it.
   An event that arrives after the import corrects the file, unless a program has changed or renamed it.
 - **Rejected:** a version listing for every PUT without attributes, which would double the requests of most imports. Marking the entry as unread again would let its next `stat` undo an `fchmod`.
-- **Open:** the file is open until the event of the first PUT arrives, and stays open if that is lost or there is no feed.
+- **Open:** if a check without a listing, or the second event, causes the import, the file is open until the first event arrives. It stays open if that is lost, or if there is no feed.
 - **Cost:** a HEAD for each skipped version of a key whose current one lacks permissions.
 - **Tests:** `TestPutKeepsThePermissionsOfASkippedVersion`, `TestKnownBugSkippedVersionWithoutAnEventLosesItsPermissions`.

@@ -98,33 +98,41 @@ func TestDrainStoresPermissionsThatNoHostHasRead(t *testing.T) {
 	f.requireUnreadPermissions("old")
 }
 
-// putTwiceDuringFeedFault writes "doc" with permissions and then without any. With isImported, a `sync` finds the key before its events.
-func putTwiceDuringFeedFault(t *testing.T, fault control.FeedFaults, isImported bool) *fixture {
+// putTwiceDuringFeedFault writes "doc" with permissions and then without any, and calls importKey before the fault ends.
+func putTwiceDuringFeedFault(t *testing.T, fault control.FeedFaults, importKey func(*fixture)) *fixture {
 	f := startSmallCluster(t)
+	f.importObject("doc", "public")
 	f.runTool("sync", f.directory)
 	f.setStoreFaults(control.Faults{Feed: fault})
 	f.putObjectWithUserMetadata("doc", "first", privateFileMetadata)
 	f.putObject("doc", "second")
-	if isImported {
-		f.runTool("sync", f.directory)
-	}
+	importKey(f)
 	f.setStoreFaults(control.Faults{})
 	return f
 }
 
+func importByOpen(f *fixture) { f.waitForOutput(f.hosts[0], "cat 0<> doc", "second") }
+
 func TestPutKeepsThePermissionsOfASkippedVersion(t *testing.T) {
-	for name, isImported := range map[string]bool{"events first": false, "events last": true} {
+	for name, variant := range map[string]struct {
+		fault     control.FeedFaults
+		importKey func(*fixture)
+	}{
+		"events":      {control.FeedFaults{Stalled: true}, func(*fixture) {}},
+		"late events": {control.FeedFaults{Stalled: true}, importByOpen},
+		"listing":     {control.FeedFaults{LossRate: 1}, func(f *fixture) { f.runTool("sync", f.directory) }},
+	} {
 		t.Run(name, func(t *testing.T) {
-			f := putTwiceDuringFeedFault(t, control.FeedFaults{Stalled: true}, isImported)
+			f := putTwiceDuringFeedFault(t, variant.fault, variant.importKey)
 			f.waitForOutput(f.hosts[0], "stat -c '%u:%g %a' doc", "1001:1001 600")
+			f.waitForTree(tree{"doc": "second"})
 			f.runTool("drain")
 			f.waitForStoredMode("doc")
-			f.waitForTree(tree{"doc": "second"})
 		})
 	}
 }
 
 func TestKnownBugSkippedVersionWithoutAnEventLosesItsPermissions(t *testing.T) {
-	f := putTwiceDuringFeedFault(t, control.FeedFaults{LossRate: 1}, true)
+	f := putTwiceDuringFeedFault(t, control.FeedFaults{LossRate: 1}, importByOpen)
 	devclustertest.LogViolation(t, "objects/07", compareContent("600", []byte(f.hosts[0].runScript("stat -c %a doc"))))
 }

@@ -50,9 +50,12 @@ func (e *Engine) checkNameIn(ctx context.Context, directory *namespace.Directory
 	}
 	forced := forceKey(key)
 	if !keymap.IsAlias(location.Name) && len(key) < directory.KeyLimit {
-		if forced.Hints.FirstVersion, err = e.probeName(ctx, directory.ID, key); err != nil {
+		if err := e.probeName(ctx, directory.ID, key, &forced.Hints); err != nil {
 			return err
 		}
+	}
+	if !directory.Listed { // fillEntry reads the older versions.
+		forced.Hints.Skipped = nil
 	}
 	reply, err := e.getRecord(ctx, key)
 	if err == nil && reply.Record.Intent != nil {

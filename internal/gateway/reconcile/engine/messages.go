@@ -27,6 +27,8 @@ type Hints struct {
 	Trusted *Announcement
 	// FirstVersion, if set, is known to have replaced no object.
 	FirstVersion model.VersionID
+	// Skipped lists the versions that a listing has between the base and the current one.
+	Skipped []model.VersionID
 }
 
 // KeyHints is a key and the reasons to check it.

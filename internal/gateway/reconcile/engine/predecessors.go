@@ -31,19 +31,20 @@ func isFirstVersion(page *bucket.Page, index int) bool {
 }
 
 // probeName creates the subdirectory of parent that has the name of key, if the bucket has keys for it.
-// It returns the Hints.FirstVersion of key. For a file, one request usually answers both.
-func (e *Engine) probeName(ctx context.Context, parent model.InodeID, key string) (firstVersion model.VersionID, err error) {
+// It sets the Hints.FirstVersion and Hints.Skipped of key. For a file, one request usually answers both.
+func (e *Engine) probeName(ctx context.Context, parent model.InodeID, key string, hints *Hints) error {
 	page, err := e.Store.ListVersions(ctx, bucket.VersionsRequest{Prefix: key, Delimiter: "/", Limit: probeKeyCount})
 	if err != nil {
-		return "", err
+		return err
 	}
+	hints.Skipped = listSkippedVersions(page, nil)[key]
 	if len(page.Versions) > 0 && page.Versions[0].Key == key && isFirstVersion(page, 0) {
-		firstVersion = page.Versions[0].Version
+		hints.FirstVersion = page.Versions[0].Version
 	}
 	if prefix := key + "/"; slices.Contains(page.Prefixes, prefix) || page.IsTruncated && page.NextKeyMarker < key+"0" {
 		err = e.probeSubdirectory(ctx, parent, prefix)
 	}
-	return firstVersion, err
+	return err
 }
 
 // inheritFromPredecessors takes the permissions that object lacks from the versions that it has replaced.

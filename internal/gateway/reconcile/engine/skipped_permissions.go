@@ -12,8 +12,21 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
-// An import reads only the current version of a key. The event of a version that it has skipped shows that this one
+// An import reads only the current version of a key. An event or a scan names a version that it has skipped, which
 // can have permissions for it to keep. See journal/skipped-permissions.md.
+
+// listSkippedVersions returns the Hints.Skipped of each key whose current version is in page.
+func listSkippedVersions(page *bucket.Page, baseByKey map[string]model.VersionID) map[string][]model.VersionID {
+	skippedByKey, isAboveBase := map[string][]model.VersionID{}, false
+	for index := range page.Versions {
+		version := &page.Versions[index]
+		isAboveBase = (isAboveBase || version.IsLatest) && !version.IsDeleteMarker && version.Version != baseByKey[version.Key]
+		if isAboveBase && !version.IsLatest {
+			skippedByKey[version.Key] = append(skippedByKey[version.Key], version.Version)
+		}
+	}
+	return skippedByKey
+}
 
 // hasSkippedPermissions reports whether one of announced was never imported, and states a permission that current lacks.
 func (e *Engine) hasSkippedPermissions(ctx context.Context, state keyState, announced []model.VersionID, current *bucket.Object) (bool, error) {
