@@ -101,7 +101,10 @@ func (r *restorer) restoreUnselectedDirectory(ctx context.Context, prefix string
 
 // resetMarker gives a directory that had no marker the permissions that it inherited then.
 func (r *restorer) resetMarker(ctx context.Context, current *bucket.Version, descendants []bucket.Version) (isChanged bool, err error) {
-	if err := r.fetchMetadata(ctx, current); err != nil || current.Size > 0 || !current.Metadata.HasAttributes() {
+	if err := r.fetchMetadata(ctx, current); err != nil || current.Size > 0 || current.Refusal != nil {
+		return false, err
+	}
+	if stored, err := r.findMarkerAttributes(ctx, current, model.Attributes{}); stored == nil {
 		return false, err
 	}
 	if isKnown, err := r.isMarkerKnownAt(ctx, current.Key, r.request.Time); err != nil || !isKnown {
@@ -115,7 +118,11 @@ func (r *restorer) resetMarker(ctx context.Context, current *bucket.Version, des
 	if err != nil || inherited == nil {
 		return false, err
 	}
-	_, attributes := current.GetAttributes(*inherited)
+	stored, err := r.findMarkerAttributes(ctx, current, *inherited)
+	if stored == nil {
+		return false, err
+	}
+	attributes := *stored
 	if !isProven && engine.IsExposedBy(attributes, *inherited) { // The marker of a private directory can have been stuck.
 		return false, nil
 	}

@@ -94,11 +94,10 @@ func (r *restorer) inheritFromMarkers(ctx context.Context, key string, creationT
 			if isKnown, err := r.isMarkerKnownAt(ctx, prefix, creationTime); err != nil || !isKnown {
 				return nil, err
 			}
-		} else if err := r.fetchMetadata(ctx, marker); err != nil || marker.Refusal != nil {
-			return nil, cmp.Or(err, marker.Refusal)
-		} else if marker.Metadata.HasAttributes() {
-			_, attributes := marker.GetAttributes(defaults.Directory)
-			defaults = r.Syncer.GetDefaults().InheritFrom(attributes)
+		} else if attributes, err := r.findMarkerAttributes(ctx, marker, defaults.Directory); err != nil {
+			return nil, err
+		} else if attributes != nil {
+			defaults = r.Syncer.GetDefaults().InheritFrom(*attributes)
 			break
 		}
 	}
@@ -108,6 +107,22 @@ func (r *restorer) inheritFromMarkers(ctx context.Context, key string, creationT
 	return &defaults.File, nil
 }
 
+// findMarkerAttributes returns the attributes that marker stores or keeps from an older version, or nil. defaults supplies those that it lacks.
+func (r *restorer) findMarkerAttributes(ctx context.Context, marker *bucket.Version, defaults model.Attributes) (*model.Attributes, error) {
+	if err := r.fetchMetadata(ctx, marker); err != nil || marker.Refusal != nil {
+		return nil, cmp.Or(err, marker.Refusal)
+	}
+	if marker.Metadata.HasAttributes() {
+		_, attributes := marker.GetAttributes(defaults)
+		return &attributes, nil
+	}
+	if history, err := r.listMarkerVersions(ctx, marker.Key); err != nil || len(history) < 2 {
+		return nil, err
+	}
+	kept, _, err := r.findKeptAttributes(ctx, marker)
+	return kept, err
+}
+
 // findAttributes returns the attributes to store in a copy of the last version of history, or nil if the copy needs none.
 // An object write without attributes keeps those of the file that it replaces.
 func (r *restorer) findAttributes(ctx context.Context, history []bucket.Version) (found *model.Attributes, err error) {
@@ -115,6 +130,23 @@ func (r *restorer) findAttributes(ctx context.Context, history []bucket.Version)
 	if err = r.fetchMetadata(ctx, &version); err != nil || version.Metadata.HasAttributes() {
 		return nil, err
 	}
+	found, creationTime, err := r.findKeptAttributes(ctx, &version)
+	if err != nil || found != nil {
+		return found, err
+	}
+	hasChanged := slices.ContainsFunc(history[:len(history)-1], func(later bucket.Version) bool {
+		err = r.fetchMetadata(ctx, &later)
+		return err != nil || later.IsDeleteMarker || later.Metadata.HasAttributes()
+	})
+	if err != nil || !hasChanged {
+		return nil, err
+	}
+	return r.findInheritedPermissions(ctx, version.Key, creationTime)
+}
+
+// findKeptAttributes returns the attributes that version, which stores none, keeps from an older one. If that
+// result is nil, creationTime is when its file was first written.
+func (r *restorer) findKeptAttributes(ctx context.Context, version *bucket.Version) (found *model.Attributes, creationTime time.Time, err error) {
 	isOlder, creationTime := false, version.LastModified
 	var boundary engine.HistoryBoundary
 	boundary.AddVersion(&version.Object)
@@ -133,15 +165,5 @@ func (r *restorer) findAttributes(ctx context.Context, history []bucket.Version)
 		}
 		return !candidate.Metadata.HasAttributes()
 	})
-	if err = cmp.Or(err, scanErr); err != nil || found != nil {
-		return found, err
-	}
-	hasChanged := slices.ContainsFunc(history[:len(history)-1], func(later bucket.Version) bool {
-		err = r.fetchMetadata(ctx, &later)
-		return err != nil || later.IsDeleteMarker || later.Metadata.HasAttributes()
-	})
-	if err != nil || !hasChanged {
-		return nil, err
-	}
-	return r.findInheritedPermissions(ctx, version.Key, creationTime)
+	return found, creationTime, cmp.Or(err, scanErr)
 }
