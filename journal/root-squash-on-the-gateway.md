@@ -19,4 +19,13 @@
 
 Open: the gateway has no record of open handles. So a modified client can claim that a file or a directory in use was removed, and thereby add a conflict copy or a
 subdirectory to a directory of root (`TestKnownBugSquashedHostAddsNamesToADirectoryOfRoot`). It can also read a file that it may only write or execute.
+Each fix that was considered can refuse the save of an unmodified mount, which is worse:
+
+| Option | Problem |
+|---|---|
+| Require the record of the removal | It lasts minutes, and a handle can be open for longer |
+| Mark each directory that has had a writable file | Existing data has no mark, and a restored directory or the root receives copies from other directories |
+| Sign each opened file for its host | The signature must name the directory, which renames change while the file is open |
+
+A write-only handle needs the extents of its base for a conflict copy, and the kernel reads an executable through ordinary requests.
 The check of reads relies on version ids that cannot be guessed, and those of the simulated store are not random.

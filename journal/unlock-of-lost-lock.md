@@ -5,5 +5,7 @@
 - **Cause:** each unlock of a fenced handle failed. The JDK unlocks before `close`, and omits that after an error.
 - **Fix:** the unlock succeeds if an earlier call of that thread on that descriptor has already reported the fencing.
 - **Open:** if the JDK's own unlock is the first call after the expiry, it must fail, because an unlock confirms a save. The descriptor then stays open, and the process fenced, until a garbage collection. An explicit `release` avoids that.
+- **Rejected:** reporting the loss at `close` instead, which tells a program that checks only its unlock that discarded writes were saved. Ending the fence at the failed unlock
+  lets a program that ignores that error, as most do, replace the next holder's files.
 - **Cost:** none.
 - **Tests:** `TestUnlockSucceedsOnceItsCallerKnowsOfTheLostLock`, `TestKnownBugProgramThatOmitsCloseAfterItsFirstErrorStaysFenced`.

@@ -31,6 +31,20 @@ Opening a private directory copies the imported objects that have inherited from
 
 Tests: `test/unstored_permissions_test.go`.
 
-Open: the cluster is lost before the check. That takes a loss within about 10 s of the `chmod` or rename (6 h if its gateway has crashed meanwhile), or a version that is deleted by id
-(`TestKnownBugKeptPermissionsAreLostBeforeTheNextCheck`). An archived object cannot be copied, so the check only logs it, and `drain` lists it.
+## Archived objects
+
+An archived object cannot be copied, and was only logged. Its permissions now go to `.duplexfs/permissions/HASH`, where the hash covers the key, the version id and the ETag.
+Such a record follows no rename or delete, and cannot reach a later file. Each HEAD of that version adds them.
+
+Cost: a second HEAD for each object without permissions that is archived, or has been in Intelligent-Tiering for 90 days. The records are never removed.
+Test: `TestNewClusterHasThePermissionsOfAnArchivedObject`.
+
+## Open
+
+The cluster is lost before the check. That takes a loss within about 10 s of the `chmod` or rename (6 h if its gateway has crashed meanwhile), or a version that is deleted by id
+(`TestKnownBugKeptPermissionsAreLostBeforeTheNextCheck`).
+
+- No check closes the interval: the gateways cannot delay a delete, and can be lost just after it. Only a write for every PUT that keeps private permissions would.
+- A check at the event of each deleted version would shorten it. But a client that purges a key, version by version, would then race with the copy, and leave the purged bytes current.
+
 `recover` has [its own check](recovery-of-permissions.md).

@@ -2,9 +2,11 @@ package test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
@@ -102,8 +104,28 @@ func TestObjectInAnArchiveTierIsNotCopiedForItsPermissions(t *testing.T) {
 	f.hosts[0].runScript("mkdir -m 700 opened")
 	f.importObject("opened/doc", "body")
 	f.hosts[0].runScript("chmod 755 opened")
-	require.Contains(t, f.runTool("drain"), "opened/doc")
+	require.NotContains(t, f.runTool("drain"), "opened/doc")
 	require.Len(t, f.readAllVersions()["opened/doc"], 1)
+}
+
+func TestNewClusterHasThePermissionsOfAnArchivedObject(t *testing.T) {
+	f := startSmallCluster(t)
+	f.hosts[0].runScript("mkdir -m 700 opened; chown 1001:1001 opened")
+	putArchived := func(key string) {
+		_, err := f.bucket.SDK.PutObject(t.Context(), &s3.PutObjectInput{
+			Bucket: f.bucket.Bucket, Key: f.bucket.GetFullKey(key), Body: strings.NewReader("body"), StorageClass: types.StorageClassGlacier,
+		})
+		require.NoError(t, err)
+	}
+	putArchived("opened/doc")
+	putArchived("opened/reused")
+	f.runTool("sync", f.directory)
+	f.hosts[0].runScript("ls -l opened; chmod 755 opened")
+	f.runTool("drain")
+	f.deleteObject("opened/reused")
+	putArchived("opened/reused")
+	f.startSuccessorCluster()
+	f.requirePermissions(map[string]string{"opened/doc": "1001:1001 600", "opened/reused": "1001:1001 644"})
 }
 
 func TestKnownBugKeptPermissionsAreLostBeforeTheNextCheck(t *testing.T) {

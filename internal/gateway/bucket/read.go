@@ -18,13 +18,16 @@ func (c *Client) Head(ctx context.Context, key string, version model.VersionID) 
 	if err == nil {
 		err = c.confirmHTMLObject(ctx, object, version)
 	}
+	if err == nil {
+		err = c.addArchivedPermissions(ctx, object)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return object, nil
 }
 
-// headOrList is Head without the confirmation of a successful response.
+// headOrList is Head without the further requests that a successful response can need.
 func (c *Client) headOrList(ctx context.Context, key string, version model.VersionID) (*Object, error) {
 	object, err := c.sendHead(ctx, key, version)
 	if !needsListing(err, version) {

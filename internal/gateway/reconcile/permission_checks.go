@@ -2,7 +2,6 @@ package reconcile
 
 import (
 	"context"
-	"log/slog"
 	"sync"
 	"time"
 
@@ -62,9 +61,7 @@ func (s *Service) checkPermissions(ctx context.Context, id model.InodeID, isLoca
 		defer cancel()
 		_ = s.AwaitExport(ctx, file) // The key stays marked, and is reported if it is stuck.
 	}}
-	check.ReportArchived = func(key string) {
-		slog.Warn("the permissions of an archived object cannot be stored in it", "key", key)
-	}
+	check.StoreArchived = s.newArchivedStorer(func(string) {}) // The next check of all entries repeats a failure.
 	return check.CheckTree(ctx, id)
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"log/slog"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
@@ -89,10 +90,20 @@ func (s *Service) StoreDirectoryPermissions(ctx context.Context, id model.InodeI
 }
 
 // StorePermissions schedules the export of the permissions that a new cluster could not derive from the current objects.
-// It calls reportArchived, concurrently, for each object that cannot be copied.
+// It calls reportArchived, concurrently, for each archived object whose permissions cannot be stored.
 func (s *Service) StorePermissions(ctx context.Context, reportArchived func(key string)) error {
 	if err := s.StoreRootPermissions(ctx); err != nil {
 		return err
 	}
-	return (&engine.PermissionCheck{Engine: s.engine, ReportArchived: reportArchived}).CheckTree(ctx, model.RootDirectory)
+	return (&engine.PermissionCheck{Engine: s.engine, StoreArchived: s.newArchivedStorer(reportArchived)}).CheckTree(ctx, model.RootDirectory)
+}
+
+// newArchivedStorer returns a PermissionCheck.StoreArchived that calls reportFailure with each key that fails.
+func (s *Service) newArchivedStorer(reportFailure func(key string)) func(context.Context, *model.ObjectRef, *model.Stat) {
+	return func(ctx context.Context, object *model.ObjectRef, stat *model.Stat) {
+		if err := s.bucket.StoreArchivedPermissions(ctx, object, stat); err != nil {
+			slog.Warn("cannot store the permissions of an archived object", "key", object.Key, "error", err)
+			reportFailure(object.Key)
+		}
+	}
 }

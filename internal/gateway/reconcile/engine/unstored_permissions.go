@@ -35,8 +35,8 @@ type PermissionCheck struct {
 	OnlyExposed bool
 	// AwaitExport, if not nil, follows each scheduled export, and so bounds their number.
 	AwaitExport func(context.Context, model.FileRef)
-	// ReportArchived, if not nil, receives each key whose object lacks its permissions and cannot be copied.
-	ReportArchived func(key string)
+	// StoreArchived, if not nil, receives each object that lacks the permissions of stat and cannot be copied.
+	StoreArchived func(ctx context.Context, object *model.ObjectRef, stat *model.Stat)
 }
 
 // CheckTree checks directory id, its ancestors, and the imported entries below it.
@@ -168,8 +168,8 @@ func (c *PermissionCheck) storeEntryPermissions(ctx context.Context, entry *buck
 		return err
 	}
 	if object != nil && (object.Metadata.IsArchived() || object.IsInArchiveTier) { // The copy would be a stuck key.
-		if c.ReportArchived != nil {
-			c.ReportArchived(object.Key)
+		if c.StoreArchived != nil {
+			c.StoreArchived(ctx, &object.ObjectRef, &entry.Stat)
 		}
 		return nil
 	}
