@@ -34,6 +34,8 @@ type revision struct {
 	replacesTruncation bool
 	// hasHiddenWrites means that another process on the host opened the file for reading before the save.
 	hasHiddenWrites bool
+	// replacesUnreadAppends means that the changes lose a race with cells of the base.
+	replacesUnreadAppends bool
 	// isMapped means that the kernel has written whole pages.
 	isMapped bool
 	// mayBeLocked and mayBeUnlocked are both true if the rules do not say whether a lock holder wrote.
@@ -79,6 +81,9 @@ type handle struct {
 	// streamed is all that such a handle has written, if that was sequential. streamBase is the revision that saved it, or -1.
 	streamed   string
 	streamBase int
+	// unreadAppends lists the cells over which a handle with hasRead has advanced because they were appended, until it reads them.
+	unreadAppends cells
+	hasRead       bool
 	// isAppending means that O_APPEND writes are pending: the model has published them, and the mount will within 250 ms.
 	isAppending bool
 	// isLagging means that the handle has advanced over an append, and has not shown that yet. mayLag permits a delay.
@@ -177,6 +182,8 @@ func (m *model) resetHandle(h *handle) {
 // advanceHandle makes h read the newest revision plus its own writes.
 func (m *model) advanceHandle(h *handle) {
 	m.requireVisibleAppends(h.file)
+	h.unreadAppends = 0
+	m.rejectIf(h.replacesUnreadAppends)
 	m.rejectIf(h.conflictCopy != nil)                                                     // Only a lock of its own is said to end the saves to the copy.
 	m.rejectIf(h.isRemovedByOtherHost() && (h.isStale() || h.expectsEmpty && h.base > 0)) // Only the host that removed a file has its newest revision.
 	if h.written == 0 && !h.isResized {
@@ -220,6 +227,7 @@ func (m *model) beginChange(h *handle, offset int) {
 
 func (m *model) resizeHandle(h *handle, size int) {
 	m.beginChange(h, size)
+	m.checkUnreadAppends(h, allCells<<size)
 	// A truncation by path may come after the unsaved bytes of its own process or an ancestor, or race with them.
 	m.rejectIf(h.openTime == m.time && h.hasSibling(func(other *handle) bool {
 		return other.isDirty() && other.content != "" && m.caller.isOrDescendsFrom(other.opener) && other.getBaseContent() == ""
@@ -250,6 +258,7 @@ func (m *model) writeHandle(h *handle, offset int, data string) {
 	} else {
 		m.beginChange(h, offset)
 		m.continueStream(h, offset, data)
+		m.checkUnreadAppends(h, makeCells(offset, len(data)))
 		h.isUnordered = h.isUnordered || offset != len(h.content)
 		h.file.localContent, h.content = overwriteContent(h.file.localContent, offset, data), overwriteContent(h.content, offset, data)
 		h.written |= makeCells(offset, len(data))
@@ -260,6 +269,15 @@ func (m *model) writeHandle(h *handle, offset int, data string) {
 	h.recordIncompleteReaders()
 	if h.flags&unix.O_SYNC != 0 {
 		m.saveHandle(h)
+	}
+}
+
+// checkUnreadAppends precedes a change of changed.
+func (m *model) checkUnreadAppends(h *handle, changed cells) {
+	if h.unreadAppends&changed != 0 {
+		// Is a lock holder's write a record of its own? Which handles see a truncation that is followed by appends?
+		m.rejectIf(m.mayHoldLock(h) || h.file.remover != nil || h.flags&unix.O_APPEND != 0 || strings.Contains(h.getBaseContent(), "_"))
+		h.replacesUnreadAppends = true
 	}
 }
 
@@ -328,7 +346,7 @@ func (m *model) saveHandle(h *handle) {
 		intervening.mayBeUnlocked = intervening.mayBeUnlocked || newer.mayBeUnlocked || newer.isResized || newer.isMapped
 	}
 	switch saved := h.revision; {
-	case h.conflictCopy != nil, h.mixesWithUnreadBase():
+	case h.conflictCopy != nil, h.mixesWithUnreadBase(), h.replacesUnreadAppends:
 		m.saveToCopy(h)
 	case h.isRemovedByOtherHost():
 		m.rejectIf(h.written == 0) // Only writes are said to be kept.
@@ -350,6 +368,7 @@ func (m *model) saveHandle(h *handle) {
 
 // recordContentRead follows a read. One that follows an overwrite of the base is too late.
 func (h *handle) recordContentRead() {
+	h.hasRead, h.unreadAppends = h.hasRead || h.content != "", 0
 	if h.base > h.streamBase {
 		h.streamBase = -1
 	}
@@ -409,10 +428,16 @@ func (m *model) publishRevision(saver *handle, saved revision) {
 			expectsEmpty := h.expectsEmpty && saved.content == "" || h != saver && (h.expectsEmpty || h.isResized && h.retainedSize == 0)
 			isUnknown := saver.isAppending && (h.isUnknown || h.base != previousIndex || h != saver && f.isReplacing)
 			mayLag := saver.isAppending && h.mayLag // Pending appends need not be merged yet.
-			m.resetHandle(h)
+			m.rejectIf(h.replacesUnreadAppends)
+			if m.resetHandle(h); h != saver {
+				h.unreadAppends = 0
+			}
 			h.isUnknown, h.mayLag, h.expectsEmpty = isUnknown, mayLag, expectsEmpty
 		case h.written != 0 || h.isResized || h.conflictCopy != nil || h.base != previousIndex:
 		case isAppend:
+			if h.hasRead {
+				h.unreadAppends |= makeCells(len(previous), len(saved.content)-len(previous))
+			}
 			h.base, h.content, h.retainedSize = h.base+1, saved.content, len(saved.content)
 			if saved.content != previous {
 				h.isLagging = true

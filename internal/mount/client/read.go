@@ -125,6 +125,7 @@ func (h *Handle) readContent(caller *Caller, buffer []byte, offset uint64) (int,
 	}
 	h.state.ObservePreview(end)
 	h.state.RecordContentRead()
+	h.state.RecordReadRange(offset, end)
 	maxWindow := uint64(min(maxPrefetchCount*largeBlockBytes, c.config.CacheBytes*3/4))
 	if size > 2*largeBlockBytes {
 		maxWindow /= c.streams.countStream(&h.readAhead)

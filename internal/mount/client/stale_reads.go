@@ -104,6 +104,7 @@ func (h *Handle) markStaleReads(previous *model.Snapshot, held *grant) {
 func (h *Handle) checkStaleReads(start, end uint64) {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
+	h.checkUnreadAppends(start, end)
 	overlaps := slices.Clone(h.staleReads.ListOverlaps(start, end))
 	if len(overlaps) == 0 || h.state.IsConflicted() || h.state.IsLocal() {
 		return
@@ -122,4 +123,17 @@ func (h *Handle) checkStaleReads(start, end uint64) {
 	if h.file.mutex.Lock(); isLostUpdate {
 		h.state.DisownBase()
 	}
+}
+
+// checkUnreadAppends makes the next save a conflict copy if a change of [start, end) replaces appends that
+// h's user has not read. The record of a lock holder can lie in a hole of those. It requires file.mutex.
+func (h *Handle) checkUnreadAppends(start, end uint64) {
+	if !h.state.HasUnreadAppends(start, end) {
+		return
+	}
+	isRecord := end != math.MaxUint64 && (h.isLocked() || h.client.guards.isGuarded(h))
+	if !isRecord && !h.state.IsConflicted() && !h.state.IsLocal() {
+		h.state.DisownBase()
+	}
+	h.state.RecordReadRange(start, end)
 }

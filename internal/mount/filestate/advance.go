@@ -23,7 +23,12 @@ func (h *Handle) ExtendTo(newer *model.Snapshot) {
 	if !h.CanExtendTo(&newer.Stat) {
 		return
 	}
+	unread := h.unreadAppends
+	if h.isWritable && h.hasRead && newer.Stat.Size > h.size {
+		unread.SetRange(model.Range[bool]{Start: h.size, End: newer.Stat.Size, Value: true}, nil)
+	}
 	h.replaceEmptyDraft(newer, &h.advanceCounts.Extensions)
+	h.unreadAppends = unread
 	h.hasForeignExtension, h.unreadDraft = h.emptyDraft != nil, cmp.Or(h.unreadDraft, h.emptyDraft)
 	h.mayReplaceUnread = false
 }
@@ -64,6 +69,7 @@ type AdvanceOptions struct {
 // was merged. It stays behind if its next save could then replace bytes that its user has not seen.
 func (h *Handle) Advance(newer *model.Snapshot, options AdvanceOptions) {
 	h.keepUnreadDraft()
+	h.unreadAppends = nil
 	h.hasLostSnapshot = h.hasLostSnapshot && h.lineage == Merged
 	if h.emptyDraft = nil; h.lineage == Merged || h.lineage == Deferred {
 		h.lineage = Diverged
@@ -134,7 +140,7 @@ func (h *Handle) RecordExtents(snapshot *model.Snapshot) {
 func (h *Handle) replaceDraft(replacement draft, counter *uint64) {
 	h.keepStream()
 	h.freezePreviews()
-	h.draft, h.preview, h.emptyDraft = replacement, nil, nil
+	h.draft, h.preview, h.emptyDraft, h.unreadAppends = replacement, nil, nil, nil
 	if h.condition == interrupted && !h.IsDirty() {
 		h.condition = usable
 	}

@@ -57,7 +57,9 @@ type Handle struct {
 	hasRead, hasLostSnapshot bool
 	// wasEmptied follows MarkEmptied or a truncation to 0.
 	wasEmptied bool
-	stream     stream
+	// unreadAppends is empty unless a writable handle with hasRead was extended. Any other advance ends it, but a save does not.
+	unreadAppends model.Ranges[bool]
+	stream        stream
 	// isRotated means that an unrelated process has renamed the file under this appender.
 	isRotated bool
 

@@ -1,0 +1,31 @@
+package test
+
+import "testing"
+
+func TestRewriteAfterFstatKeepsTheAppendThatItHasNotRead(t *testing.T) {
+	const rewrite = `os.ftruncate(notes, 0); os.pwrite(notes, b"ONE", 0)`
+	for name, variant := range map[string]struct {
+		calls    string
+		expected tree
+	}{
+		"truncation":         {rewrite, tree{"notes": "one+two", "notes.conflict": "ONE"}},
+		"overwrite":          {`os.pwrite(notes, b"ONE", 0); os.pwrite(notes, b"!", 3)`, tree{"notes": "one+two", "notes.conflict": "ONE!two"}},
+		"read of the start":  {`os.pread(notes, 3, 0); ` + rewrite, tree{"notes": "one+two", "notes.conflict": "ONE"}},
+		"read of the append": {`os.pread(notes, 9, 3); ` + rewrite, tree{"notes": "ONE"}},
+		"lock":               {`fcntl.flock(notes, fcntl.LOCK_EX); ` + rewrite, tree{"notes": "ONE"}},
+		"edit of the start":  {`os.pwrite(notes, b"ONE", 0)`, tree{"notes": "ONE+two"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.runPython(`
+write_file(local + "notes", b"one")
+notes = os.open(local + "notes", os.O_RDWR)
+os.read(notes, 9)
+write_file(remote + "notes", b"+two", os.O_APPEND)
+while os.fstat(notes).st_size == 3:
+    time.sleep(0.01)
+` + variant.calls)
+			f.waitForTree(variant.expected)
+		})
+	}
+}
