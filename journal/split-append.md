@@ -7,11 +7,13 @@ mount/01 = history/11, found by the independent tests of the mount and of histor
 **Fix.** For a request of at least 256 bytes, the mount reads the call's length from `/proc/TID/syscall`. If more follows, the first request keeps the handle's operation mutex
 until the last, or for 2 s without another. `O_SYNC` saves after the last.
 
-The length is unknown if the mount may not trace the caller, and for io_uring and `io_submit`. A request of a full 256 pages then counts as continued, until a shorter one,
+For an `io_submit` of one request, it reads that from the caller's memory.
+The length is unknown if the mount may not trace the caller, and for io_uring and an `io_submit` of several requests. A request of a full 256 pages then counts as continued, until a shorter one,
 the thread's `fsync` or `close`, 2 s without another, or 10 s in all.
 
-**Still open.** A request has no buffer count, so a call of unknown length with over 256 short buffers can be split: `TestKnownAppendByIOSubmitIsSplit`.
+**Still open.** A request has no buffer count, so a call of unknown length with over 256 short buffers can be split: `TestKnownBugVectoredAppendOfUntraceableWriterIsSplit`.
 So can a synchronous one, each of whose requests may be the last.
+Any request of 256 bytes or more can be such a piece, and the kernel does not report the end of a call. To wait after each would delay every other appender of the file, and still be a guess.
 
 **Cost.** One read of `/proc` per such append, and one of the caller's memory for `writev`. The time was not measured.
 An append of unknown length that ends with a full request is published up to 2 s late, and a series of them up to 12 s. That exceeds the promised 250 ms, and is accepted because a split record is worse.

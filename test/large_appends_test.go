@@ -39,6 +39,20 @@ os.close(descriptor)`, definitions, index, len(hosts), recordCount, 'a'+index, r
 	return nil
 }
 
+const appendByIOSubmit = `
+import platform, struct
+IO_SETUP, IO_SUBMIT, IO_GETEVENTS = (206, 209, 208) if platform.machine() == "x86_64" else (0, 2, 4)
+IOCB_CMD_PWRITEV = 8
+libc, context = ctypes.CDLL(None), ctypes.c_ulong()
+assert libc.syscall(IO_SETUP, 1, ctypes.byref(context)) == 0
+def append_record(descriptor, letter):
+    buffer, event = ctypes.create_string_buffer(letter * 20), (ctypes.c_int64 * 4)()
+    vectors = (ctypes.c_size_t * 1200)(*[ctypes.addressof(buffer), 20] * 600)
+    request = ctypes.create_string_buffer(struct.pack("QQHhIQQqQQ", 0, 0, IOCB_CMD_PWRITEV, 0, descriptor, ctypes.addressof(vectors), 600, 0, 0, 0))
+    assert libc.syscall(IO_SUBMIT, context, ctypes.c_long(1), ctypes.byref(ctypes.c_void_p(ctypes.addressof(request)))) == 1
+    assert libc.syscall(IO_GETEVENTS, context, ctypes.c_long(1), ctypes.c_long(1), event, None) == 1
+    return event[2]`
+
 func TestAppendOfSeveralRequestsIsNotSplit(t *testing.T) {
 	skipUnlessRoot(t)
 	const vectored = "def append_record(descriptor, letter): return os.writev(descriptor, [letter * 20] * 600)"
@@ -49,6 +63,7 @@ func TestAppendOfSeveralRequestsIsNotSplit(t *testing.T) {
 		definitions              string
 	}{
 		"writev":      {[]int{0, 0}, 12000, 100, vectored},
+		"io_submit":   {[]int{0, 0}, 12000, 100, appendByIOSubmit},
 		"write":       {[]int{0, 0}, 2 << 20, 6, large},
 		"synchronous": {[]int{0, 1}, 12000, 40, "flags |= os.O_SYNC\n" + vectored},
 	} {

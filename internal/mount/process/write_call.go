@@ -46,6 +46,9 @@ func (t Thread) HasWriteFlag(flag uint64) bool {
 func (t Thread) GetWriteLength() (length uint64) {
 	const maxVectorCount = 1024 // IOV_MAX
 	call, pointerBytes := t.getWriteCall().convertToNative()
+	if call[0] == unix.SYS_IO_SUBMIT {
+		call = t.readSubmittedWrite(call)
+	}
 	switch address, count := call[2], call[3]; call[0] {
 	case unix.SYS_WRITE, unix.SYS_PWRITE64:
 		length = count
@@ -53,12 +56,7 @@ func (t Thread) GetWriteLength() (length uint64) {
 		if count == 0 || count > maxVectorCount {
 			return 0
 		}
-		byteCount := int(count) * 2 * pointerBytes // Each vector is an address and a length.
-		vectors := make([]byte, byteCount)
-		local := []unix.Iovec{{Base: &vectors[0], Len: uint64(byteCount)}}
-		if readCount, _ := unix.ProcessVMReadv(int(t), local, []unix.RemoteIovec{{Base: uintptr(address), Len: byteCount}}, 0); readCount != byteCount {
-			return 0
-		}
+		vectors := t.readMemory(address, int(count)*2*pointerBytes) // Each vector is an address and a length.
 		for vector := range slices.Chunk(vectors, 2*pointerBytes) {
 			var field [8]byte
 			copy(field[:], vector[pointerBytes:])
@@ -66,4 +64,40 @@ func (t Thread) GetWriteLength() (length uint64) {
 		}
 	}
 	return min(length, maxWriteBytes)
+}
+
+// readSubmittedWrite returns the write or writev that equals the only request of call, an io_submit. A FUSE
+// request does not say to which of several it belongs, so the result is then unknown.
+func (t Thread) readSubmittedWrite(call Call) Call {
+	const commandPwrite, commandPwritev = 1, 8 // IOCB_CMD_PWRITE, IOCB_CMD_PWRITEV
+	pointer := t.readMemory(call[3], 8)
+	if call[2] != 1 || pointer == nil {
+		return Call{}
+	}
+	var request struct { // the start of struct iocb
+		_                 [16]byte
+		Command, _        uint16
+		Descriptor        uint32
+		Buffer, ByteCount uint64
+	}
+	if _, err := binary.Decode(t.readMemory(binary.NativeEndian.Uint64(pointer), binary.Size(request)), binary.NativeEndian, &request); err != nil {
+		return Call{}
+	}
+	switch request.Command {
+	case commandPwrite:
+		return Call{unix.SYS_WRITE, uint64(request.Descriptor), request.Buffer, request.ByteCount}
+	case commandPwritev:
+		return Call{unix.SYS_WRITEV, uint64(request.Descriptor), request.Buffer, request.ByteCount}
+	}
+	return Call{}
+}
+
+// readMemory returns nil unless all byteCount bytes at address are readable. byteCount must be positive.
+func (t Thread) readMemory(address uint64, byteCount int) []byte {
+	content := make([]byte, byteCount)
+	local := []unix.Iovec{{Base: &content[0], Len: uint64(byteCount)}}
+	if readCount, _ := unix.ProcessVMReadv(int(t), local, []unix.RemoteIovec{{Base: uintptr(address), Len: byteCount}}, 0); readCount != byteCount {
+		return nil
+	}
+	return content
 }
