@@ -43,5 +43,6 @@ func TestCrashOfUntraceableWriterLeavesPreviousRevision(t *testing.T) {
 	const prelude = "RLIMIT_CORE = PR_SET_DUMPABLE = 4; libc = ctypes.CDLL(None); libc.setrlimit(RLIMIT_CORE, bytes(16)); libc.prctl(PR_SET_DUMPABLE, ctypes.c_long(1)); "
 	f.overwriteHalf("faulted", prelude+"ctypes.string_at(1)")
 	f.overwriteHalf("aborted", prelude+"os.abort()")
-	f.waitForTree(tree{"faulted": "AAAA", "faulted.conflict": "BBAA", "aborted": "AAAA", "aborted.conflict": "BBAA"})
+	f.overwriteHalf("undumpable", "ctypes.string_at(1)")
+	f.waitForTree(tree{"undumpable": "AAAA", "undumpable.conflict": "BBAA", "faulted": "AAAA", "faulted.conflict": "BBAA", "aborted": "AAAA", "aborted.conflict": "BBAA"})
 }

@@ -2,6 +2,7 @@ package process
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -80,15 +81,20 @@ func (t Thread) HasMapping(inode uint64) bool {
 
 // The indexes of fields of proc_pid_stat(5), counted from the one after the command name.
 const (
-	stateIndex     = 0
-	flagsIndex     = 9 - 3
-	startTimeIndex = 22 - 3
-	exitCodeIndex  = 52 - 3
+	stateIndex       = 0
+	flagsIndex       = 9 - 3
+	minorFaultsIndex = 10 - 3
+	startTimeIndex   = 22 - 3
+	exitCodeIndex    = 52 - 3
 )
 
+// signaledFlag is PF_SIGNALED, which a fatal signal sets, and so does the exit call of another thread.
+const signaledFlag = 0x400
+
 // readStatField returns "" if t has ended. The read can wait for an execve of t.
-func (t Thread) readStatField(index int) string {
-	content := t.readFile("stat")
+func (t Thread) readStatField(index int) string { return parseStatField(t.readFile("stat"), index) }
+
+func parseStatField(content []byte, index int) string {
 	if fields := bytes.Fields(content[bytes.LastIndexByte(content, ')')+1:]); index < len(fields) {
 		return string(fields[index])
 	}
@@ -108,7 +114,7 @@ func (t Thread) CanReceiveResult() bool { return !t.isExiting() }
 
 // IsKilled reports whether t is exiting because of a signal.
 func (t Thread) IsKilled() bool {
-	return t.isExiting() && (isCausedBySignal(unix.WaitStatus(t.readStatNumber(exitCodeIndex))) || t.hasFatalSignalPending() || t.hasCrashedThread())
+	return t.isExiting() && (isCausedBySignal(unix.WaitStatus(t.readStatNumber(exitCodeIndex))) || t.hasFatalSignalPending() || t.hasCrashedThread() || t.isSignaledSoleThread())
 }
 
 // hasCrashedThread recognizes a crash of a process whose exit code the mount may not read. The kernel
@@ -121,6 +127,19 @@ func (t Thread) hasCrashedThread() bool {
 	})
 }
 
+// isSignaledSoleThread recognizes the crash of a process that may not dump core, if no other thread can have called exit.
+// The page fault count of a process includes those of its ended threads.
+func (t Thread) isSignaledSoleThread() bool {
+	if t.readStatNumber(flagsIndex)&signaledFlag == 0 {
+		return false
+	}
+	if _, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/pid", t)); !errors.Is(err, os.ErrPermission) { // The exit code is readable, and decides.
+		return false
+	}
+	faultCount := parseStatField(t.readFile(fmt.Sprintf("task/%d/stat", t)), minorFaultsIndex)
+	return faultCount != "" && faultCount == t.readStatField(minorFaultsIndex)
+}
+
 // isCausedBySignal includes the status with which a runtime such as the JVM exits from its own handler of a termination signal.
 func isCausedBySignal(status unix.WaitStatus) bool {
 	const signalStatusBase = 128
@@ -130,7 +149,6 @@ func isCausedBySignal(status unix.WaitStatus) bool {
 // hasFatalSignalPending recognizes a kill of a process whose exit code is not set yet, or that the mount may not read. The kernel leaves
 // such a signal pending, unless it dumps core. The flag alone is also set for the other threads of a process that calls exit.
 func (t Thread) hasFatalSignalPending() bool {
-	const signaled = 0x400 // PF_SIGNALED
 	content := t.readFile("status")
 	parseMask := func(name string) (mask uint64) {
 		_, text, _ := bytes.Cut(content, []byte("\n"+name+":"))
@@ -140,7 +158,7 @@ func (t Thread) hasFatalSignalPending() bool {
 	const harmless = 1<<(unix.SIGCHLD-1) | 1<<(unix.SIGCONT-1) | 1<<(unix.SIGURG-1) | 1<<(unix.SIGWINCH-1)
 	pending := parseMask("ShdPnd") &^ (parseMask("SigBlk") | parseMask("SigIgn") | parseMask("SigCgt") | harmless)
 	// A thread has SIGKILL pending from any fatal signal until it next runs.
-	return pending != 0 && ((pending|parseMask("SigPnd"))&(1<<(unix.SIGKILL-1)) != 0 || t.readStatNumber(flagsIndex)&signaled != 0)
+	return pending != 0 && ((pending|parseMask("SigPnd"))&(1<<(unix.SIGKILL-1)) != 0 || t.readStatNumber(flagsIndex)&signaledFlag != 0)
 }
 
 // HasFatalSignal is IsKilled that also covers a process whose exit has not begun.
