@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -42,4 +43,40 @@ func TestKilledMapperWithoutDescriptorLeavesPreviousRevision(t *testing.T) {
 			f.waitForTree(tree{"doc": old, "doc.conflict": strings.Repeat("B", 4096) + old[4096:]})
 		})
 	}
+}
+
+func TestKilledForkThatStoredToCachedPagesLeavesPreviousRevision(t *testing.T) {
+	f, old := useSharedCluster(t), strings.Repeat("A", 8192)
+	f.hosts[0].writeFile("doc", old)
+	f.hosts[0].runScript(formatPython(mapDocument + fmt.Sprintf(`
+import subprocess
+def wait_for_pidfd():
+    write_back()
+    deadline = time.monotonic() + 30
+    while time.monotonic() < deadline and not subprocess.run(["grep", "-rsx", f"Pid:.{os.getpid()}", "/proc/%d/fdinfo"], capture_output=True).stdout:
+        time.sleep(0.05)
+
+address = map_document()
+ctypes.string_at(address, 8192)
+if os.fork() == 0:
+    store_half(address, wait_for_pidfd)
+os.wait()`, f.cluster.Hosts[0].PID())))
+	f.waitForTree(tree{"doc": old, "doc.conflict": strings.Repeat("B", 4096) + old[4096:]})
+}
+
+func TestKilledProgramThatAMapperHasStartedLeavesNoCopy(t *testing.T) {
+	f := useSharedCluster(t)
+	f.hosts[0].writeFile("doc", strings.Repeat("A", 8192))
+	f.hosts[0].runScript(formatPython(mapDocument + `
+address, (started_pipe, close_on_exec) = map_document(), os.pipe()
+ctypes.memset(address, ord("B"), 8192)
+child = os.fork()
+if child == 0:
+    os.execvp("sleep", ["sleep", "600"])  # This writes the pages back.
+os.close(close_on_exec)
+os.read(started_pipe, 1)
+write_back()
+os.kill(child, signal.SIGKILL)
+os.wait()`))
+	f.waitForTree(tree{"doc": strings.Repeat("B", 8192)})
 }

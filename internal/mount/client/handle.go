@@ -89,6 +89,9 @@ type Handle struct {
 	// isRead means that the read history counts h as read.
 	isRead atomic.Bool
 
+	// forkSearchCount is the number of write-backs that the running startForkSearch has yet to cover.
+	forkSearchCount atomic.Int64
+
 	// appendCall holds operation, or is nil.
 	appendCall atomic.Pointer[appendCall]
 

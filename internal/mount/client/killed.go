@@ -78,6 +78,7 @@ func (h *Handle) finishWriteBack() {
 	h.file.mutex.Lock()
 	h.hasMappedStores = h.state.IsDirty()
 	h.file.mutex.Unlock()
+	h.startForkSearch()
 	h.interruptIfOpenerKilled()
 	for _, child := range h.opener.ListExitingChildren() {
 		h.interruptIfKilled(child, writer{child, noOwner}, false)

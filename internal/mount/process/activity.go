@@ -164,7 +164,7 @@ func (t Thread) hasFatalSignalPending() bool {
 // HasFatalSignal is IsKilled that also covers a process whose exit has not begun.
 func (t Thread) HasFatalSignal() bool { return t.hasFatalSignalPending() || t.IsKilled() }
 
-// IsForkOf reports whether the exiting process t descends from ancestor and has not called execve,
+// IsForkOf reports whether the process t descends from ancestor and has not called execve,
 // so that it can have inherited a mapping.
 func (t Thread) IsForkOf(ancestor Thread) bool {
 	return t.isForkWithoutExec() && t.IsDescendantOf(ancestor)
