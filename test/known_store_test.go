@@ -85,7 +85,7 @@ func TestKnownBugObjectHidesItsPrefixOnMinIO(t *testing.T) {
 }
 
 // The proxy applies MinIO's rule: If-Match passes on a deleted key.
-func TestKnownBugSaveOverridesADeleteOnMinIO(t *testing.T) {
+func TestSaveThatOverridesADeleteOnMinIOBecomesAConflictCopy(t *testing.T) {
 	f, proxy := startProxiedCluster(t, "--queue-url=")
 	var isDeleted atomic.Bool
 	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
@@ -107,7 +107,6 @@ func TestKnownBugSaveOverridesADeleteOnMinIO(t *testing.T) {
 	f.restartFirstGateway()
 	f.importObject("doc", "object")
 	f.hosts[0].writeFile("doc", "file")
-	f.runTool("sync", f.directory)
+	f.waitForTree(tree{"doc.conflict": "file"})
 	require.True(t, isDeleted.Load())
-	devclustertest.ExpectViolation(t, "K22", f.compareBucket(tree{"doc.conflict": "file"}))
 }

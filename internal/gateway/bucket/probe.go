@@ -80,6 +80,12 @@ func (c *Client) RanksUploadsByStart() bool {
 	return capabilities.UploadsRankByStart
 }
 
+// IfMatchNeedsObject returns Capabilities.IfMatchNeedsObject, or false before the probe.
+func (c *Client) IfMatchNeedsObject() bool {
+	capabilities, _ := c.GetCapabilities()
+	return capabilities.IfMatchNeedsObject
+}
+
 // CanReorderWrites reports whether a PUT can rank below a write that ended before it, as on MinIO. No test
 // shows that reliably, so it is assumed of each store that differs from Amazon S3 in any capability.
 func (c *Client) CanReorderWrites() bool {

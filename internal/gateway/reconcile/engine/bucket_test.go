@@ -284,6 +284,8 @@ func (*modelBucket) RanksUploadsByStart() bool { return true }
 
 func (*modelBucket) CanReorderWrites() bool { return false }
 
+func (*modelBucket) IfMatchNeedsObject() bool { return true }
+
 func (b *modelBucket) GetTime() time.Time { return time.Unix(0, int64(b.world.now+b.clockOffset)) }
 
 func (b *modelBucket) ScanUploads(_ context.Context, visit func(key string) error) error {

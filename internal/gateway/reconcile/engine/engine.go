@@ -32,6 +32,7 @@ type Store interface {
 	GetTime() time.Time
 	RanksUploadsByStart() bool
 	CanReorderWrites() bool
+	IfMatchNeedsObject() bool
 	Upload(ctx context.Context, upload *content.Upload) (model.ObjectRef, error)
 	Delete(ctx context.Context, key string, condition bucket.Condition) (model.VersionID, error)
 }

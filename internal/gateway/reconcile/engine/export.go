@@ -230,6 +230,9 @@ func (e *Engine) writeKey(ctx context.Context, state keyState, source *namespace
 	if err := e.finishWrite(ctx, state, &keytable.Outcome{Applied: writeErr == nil, Version: version}); err != nil {
 		return err
 	}
+	if writeErr == nil && condition.ETag != "" {
+		e.applyOverriddenDelete(ctx, state.Name, source, version)
+	}
 	return writeErr
 }
 
