@@ -5,5 +5,6 @@
 - **Cause:** the save refers to the unchanged bytes in that version, and only Object Lock could protect it.
 - **Failed attempt:** each partial save waited for its export. While the store throttled reads of the base, `close` then failed with `EIO` after 60 s,
   which broke `TestSalvageKeepsTheIntactObjectOfAnOlderRevision`. Every `fsync` would also store a full version.
-- **Not tried:** copying the base into chunks at each save. It needs the same reads, and replicates a whole file for a change of one byte.
+- **No complete fix exists:** unless someone has read them, the unchanged bytes are only in that version. So `close` must either read them all or return without them, and the attempt above shows that it cannot wait for those reads.
+  Copying the base into chunks needs the same reads. A read with a short timeout would protect small files on a healthy store, but adds a GET to each `fsync` that follows an export. It was not built.
 - **Test:** `TestKnownBugEditLosesTheBytesOfADeletedBase`.

@@ -10,3 +10,6 @@
 | 103606 | A client's version is lost after its repair | The repair only restored the client's bytes at their key, and a later PUT replaced them | Gives such a repair no race window, unless a rename preceded |
 | 18931 | A needless copy of an upload below a client's delete | The gateway's own delete was throttled, which a load balancer can also report for a repeated request | Permits it, as after a failed condition |
 | 19967 | A needless copy after a repeated `chmod` | The second version equals a client's copy in place, which must be kept below a save | Permits it |
+
+After these changes, 250,000 seeds of each of the 7 simulations gave one report. Seed 204697 of the plain one renames an imported file over another, between two shards,
+after a leader change and without an earlier lookup of the target. Nothing orders the two, so the copy is one of the [documented needless ones](../docs/sync.md#limits). The oracle has no exemption for it.

@@ -6,10 +6,8 @@ Case: K23, from the project's own analysis. [stale-feed.md](stale-feed.md#lost-e
 
 **Cause.** A host reports the listings and lookups that it answers from a page after 1 s.
 
-**Fix.** The gateway schedules the check itself when it leases a page that has a whole directory.
+**Fix.** The gateway schedules the check itself when it leases a page. The first fix left out partial pages. Now each page schedules the check of its directory, and an unlisted directory has no pages.
 
-**Remaining.** A lookup from a partial page still depends on the report. The next lookup of that name by any host schedules the check.
+**Cost.** At most one listing per 40 s of each such directory, also if the host only looks a name up. A lookup in an unlisted directory always takes a round trip.
 
-**Cost.** At most one listing per 40 s of each such directory, also if the host only looks a name up.
-
-**Test.** `TestPageOfWholeDirectorySchedulesItsCheck`. No test runs the case on real processes.
+**Tests.** `TestPageOfWholeDirectorySchedulesItsCheck`, `TestPartialPageSchedulesTheCheckOfItsDirectory`. No test runs the case on real processes.

@@ -5,5 +5,7 @@
 - **Cause:** each check waits 40 s, in memory.
 - **Fix:** a gateway that is told to stop first runs its queued checks.
 - **Cost:** a stop takes up to 5 s longer.
-- **Open:** a crash still drops them, until the next lookup or scan. A stored queue would cost a commit for each lookup.
-- **Tests:** `TestGatewayChecksUsedNamesBeforeItStops`, `TestKnownBugGatewayCrashDropsTheCheckOfALostEvent`.
+- **Crashes:** a host keeps the names that it has used for 48 s. If its connection to their gateway ends or does not answer after that time, it reports them again, and they are checked at once.
+  That costs a map insertion per lookup, and one empty call per gateway for each 5 s with lookups. A stored queue would cost a commit for each lookup.
+- **Remaining:** a crash of both the host and the gateway, and the names beyond 16,384 that one host uses at one gateway in 5 s.
+- **Tests:** `TestGatewayChecksUsedNamesBeforeItStops`, `TestCheckOfALostEventSurvivesTheCrashOfItsGateway`.

@@ -2,13 +2,11 @@ package test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 // startClusterWithQueuedCheck returns a cluster that has lost the event of the PUT of "new" to doc, which a host has looked up since.
@@ -36,10 +34,11 @@ func TestGatewayChecksUsedNamesBeforeItStops(t *testing.T) {
 	f.hosts[0].requireContent("doc", "new")
 }
 
-func TestKnownBugGatewayCrashDropsTheCheckOfALostEvent(t *testing.T) {
+func TestCheckOfALostEventSurvivesTheCrashOfItsGateway(t *testing.T) {
 	f := startClusterWithQueuedCheck(t)
-	deadline := time.Now().Add(time.Minute)
+	f.applyToGateways(control.Rule{Action: control.Hold, Operations: []string{"HeadObject"}, KeyPrefix: f.bucket.Prefix + "doc"})
 	f.restartFirstGateway()
-	time.Sleep(time.Until(deadline)) // A lookup would queue another check.
-	devclustertest.LogViolation(t, "outages/05", compareContent("new", []byte(f.hosts[0].runScript("cat doc"))))
+	f.waitForHeldRequests(true) // No host has looked the name up again.
+	f.setStoreFaults(control.Faults{})
+	f.waitForOutput(f.hosts[0], "cat doc", "new")
 }

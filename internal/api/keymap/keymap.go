@@ -22,6 +22,8 @@ import (
 const (
 	// MaxNameBytes is the length limit of a name that is created through a mount.
 	MaxNameBytes = 255
+	// MaxPortableNameBytes is the length of a name that MinIO and SeaweedFS accept for both a file and a directory.
+	MaxPortableNameBytes = 246
 	// MaxKeyBytes is the length limit of a key, including the prefix that the gateway serves.
 	MaxKeyBytes = 1024
 	// ReservedPrefix holds the objects of the gateway itself, and has no directory.

@@ -68,7 +68,11 @@ type RemovalWithPage struct {
 }
 
 // UsedNames lists the lookups that a host has answered from pages. A location without a name is a listing.
-type UsedNames struct{ Locations []model.Location }
+type UsedNames struct {
+	Locations []model.Location
+	// IsOverdue means that a gateway can have lost the checks of Locations, so that they must not wait again.
+	IsOverdue bool
+}
 
 func (r *PageRequest) GetShard() statemachine.ShardID     { return r.Shard }
 func (r *ReadLease) GetShard() statemachine.ShardID       { return r.Directory.Home() }

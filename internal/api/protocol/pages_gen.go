@@ -526,8 +526,8 @@ func (z *RemovalWithPage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *UsedNames) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Locations)))
 	for za0001 := range z.Locations {
 		o, err = z.Locations[za0001].MarshalMsg(o)
@@ -536,6 +536,7 @@ func (z *UsedNames) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsOverdue)
 	return
 }
 
@@ -569,6 +570,14 @@ func (z *UsedNames) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsOverdue, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsOverdue")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -587,5 +596,6 @@ func (z *UsedNames) Msgsize() (s int) {
 	for za0001 := range z.Locations {
 		s += z.Locations[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }

@@ -6,6 +6,7 @@ import (
 	"path"
 	"strings"
 
+	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -21,6 +22,16 @@ func (c *Client) CheckDirectoryKey(ctx context.Context, key string) error {
 		return err
 	}
 	return status.Errorf(status.Unsupported, "%q cannot be a directory, because the store lists nothing below a key that has versions: use another name, or delete those versions permanently", key)
+}
+
+// CheckNameLength returns status.NameTooLong if the store cannot have a file or directory marker with the last component name.
+// MinIO appends markerSuffix to that of a marker, and SeaweedFS versionsSuffix to that of a file.
+func (c *Client) CheckNameLength(name string, isDirectory bool) error {
+	capabilities := c.capabilities.Load()
+	if capabilities == nil || len(name) <= keymap.MaxPortableNameBytes || isDirectory && capabilities.LiteralMarkers || !isDirectory && capabilities.OrderedListings {
+		return nil
+	}
+	return status.Errorf(status.NameTooLong, "name %q has %d bytes; the store's limit is %d", name, len(name), keymap.MaxPortableNameBytes)
 }
 
 // CheckMarkerDelete returns status.Unsupported without Capabilities.DeletesMarkers.

@@ -14,6 +14,11 @@ func (c *call) createEntry(ctx context.Context, request *protocol.CreateRequest)
 	if err := cmp.Or(c.checkLocation(request.Location), checkCreate(request)); err != nil {
 		return nil, err
 	}
+	if !request.RestoresDirectory {
+		if err := c.Syncer.CheckNameLength(request.Location.Name, request.Kind); err != nil {
+			return nil, err
+		}
+	}
 	// The host may have skipped the lookup of an O_EXCL create, which heals lost events and covers a stale feed.
 	if request.Kind == model.KindFile && !request.Resumable {
 		switch _, err := c.findName(ctx, request.Location, false); status.GetCode(err) {

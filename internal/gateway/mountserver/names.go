@@ -47,7 +47,7 @@ func (c *call) restorePrefix(ctx context.Context, request *protocol.RestorePrefi
 }
 
 func (c *call) linkFile(ctx context.Context, request *protocol.LinkRequest) (*protocol.FileReply, error) {
-	if err := cmp.Or(c.checkLocation(request.File.Location), c.checkLocation(request.Location)); err != nil {
+	if err := cmp.Or(c.checkLocation(request.File.Location), c.checkLocation(request.Location), c.Syncer.CheckNameLength(request.Location.Name, model.KindFile)); err != nil {
 		return nil, err
 	}
 	return c.runMutation(ctx, &mutation{

@@ -34,9 +34,7 @@ func (c *call) leasePage(ctx context.Context, request *protocol.PageRequest) (*p
 		return &protocol.Page{}, err
 	}
 	page.Lease.ID = lease.ID
-	if request.Start == "" && page.IsExhaustive { // The host can crash before it reports its use of the page.
-		c.Syncer.NoteListing(request.Directory)
-	}
+	c.Syncer.NoteListing(page.Lease.Directory) // The host can crash before it reports its use of the page.
 	for index := range page.Entries {
 		c.term.progress.applyProgress(&page.Entries[index].Snapshot.Stat)
 	}
@@ -78,7 +76,7 @@ func (s *Server) checkUsedNames(ctx context.Context, conn *rpc.Conn, request *pr
 		}
 		if err == nil {
 			s.recordLoad(conn.Identity(), &protocol.LookupRequest{Location: location})
-			authorized, err = location.Directory, s.checkUsedName(ctx, location)
+			authorized, err = location.Directory, s.checkUsedName(ctx, location, request.IsOverdue)
 		}
 		// The directory may have been removed, or moved out of the host's prefix.
 		if err != nil && !status.Is(err, status.Stale) && !status.Is(err, status.PermissionDenied) {
@@ -88,12 +86,13 @@ func (s *Server) checkUsedNames(ctx context.Context, conn *rpc.Conn, request *pr
 	return nil, nil
 }
 
-func (s *Server) checkUsedName(ctx context.Context, location model.Location) error {
+func (s *Server) checkUsedName(ctx context.Context, location model.Location, isOverdue bool) error {
 	switch {
-	case location.Directory == model.RootParent:
-	case location.Name == "" && !s.Syncer.NoteListing(location.Directory):
+	case location.Directory == model.RootParent, location.Name != "" && !keymap.IsCanonical(location.Name):
+	case isOverdue && s.Syncer.NoteOverdue(location):
+	case location.Name == "" && (isOverdue || !s.Syncer.NoteListing(location.Directory)):
 		return s.Syncer.ListDirectory(ctx, location.Directory, true)
-	case keymap.IsCanonical(location.Name) && !s.Syncer.NoteOpen(location):
+	case location.Name != "" && (isOverdue || !s.Syncer.NoteOpen(location)):
 		return s.Syncer.CheckName(ctx, location)
 	}
 	return nil

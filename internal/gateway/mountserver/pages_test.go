@@ -52,6 +52,10 @@ func (*fakeSyncer) CheckDirectoryRemoval(context.Context, model.InodeID) error  
 func (*fakeSyncer) CheckDirectoryName(context.Context, model.Location) error        { return nil }
 func (s *fakeSyncer) NeedsCheck(model.Location) bool                                { return s.isStale.Load() }
 
+func (*fakeSyncer) CheckNameLength(string, model.Kind) error { return nil }
+
+func (s *fakeSyncer) NoteOverdue(location model.Location) bool { return s.NoteOpen(location) }
+
 func (s *fakeSyncer) NoteListing(directory model.InodeID) bool {
 	return s.NoteOpen(model.Location{Directory: directory})
 }
@@ -171,6 +175,15 @@ func TestPageOfWholeDirectorySchedulesItsCheck(t *testing.T) {
 	directory := f.createFile().Directory
 	require.True(t, f.leasePage(directory).IsExhaustive)
 	_, isScheduled := f.syncer.usedNames.Load(model.Location{Directory: directory})
+	require.True(t, isScheduled)
+}
+
+func TestPartialPageSchedulesTheCheckOfItsDirectory(t *testing.T) {
+	f := newFixture(t)
+	file := f.createFile()
+	request := &protocol.PageRequest{Shard: file.Directory.Home(), Directory: file.Directory, Start: file.Name, Limit: 10, Duration: statemachine.MaxReadLease}
+	require.NotZero(t, mustCall(f, mountrpc.LeasePage, request).Lease.ID)
+	_, isScheduled := f.syncer.usedNames.Load(model.Location{Directory: file.Directory})
 	require.True(t, isScheduled)
 }
 

@@ -18,6 +18,11 @@ func (c *call) renameEntry(ctx context.Context, request *protocol.RenameRequest)
 	if err := cmp.Or(c.checkLocation(request.Source), c.checkLocation(request.Target)); err != nil {
 		return nil, err
 	}
+	if lengthErr := c.Syncer.CheckNameLength(request.Target.Name, model.KindFile); lengthErr != nil {
+		if source, err := c.findName(ctx, request.Source, false); err == nil && source.Reply.Snapshot.Stat.Kind != model.KindDirectory {
+			return nil, lengthErr
+		}
+	}
 	command := &namespace.RenameCommand{Request: *request}
 	if _, err := c.getDirectory(ctx, makeOrigin(c.identity), request.Source.Directory); err == nil { // The mutation reports a refusal.
 		command.UncheckedTime = c.Syncer.CheckRenameSource(ctx, request.Source)
@@ -81,7 +86,7 @@ func (c *call) prepareDirectoryRename(ctx context.Context, id model.InodeID, tar
 	if err := c.Syncer.ImportSubtree(ctx, id); err != nil {
 		return err
 	}
-	if err := cmp.Or(c.Syncer.CheckDirectoryRemoval(ctx, id), c.Syncer.CheckDirectoryName(ctx, target)); err != nil {
+	if err := cmp.Or(c.Syncer.CheckNameLength(target.Name, model.KindDirectory), c.Syncer.CheckDirectoryRemoval(ctx, id), c.Syncer.CheckDirectoryName(ctx, target)); err != nil {
 		return err
 	}
 	wasImported := directory.Sync.Coverage&namespace.CoverageSubtree != 0 // Otherwise updates of SuffixBound can be in transit.

@@ -25,6 +25,8 @@ type Syncer interface {
 	// CheckRenameSource imports the deletes of the objects that a rename of location would move, as far as it can in bounded time.
 	// It returns the namespace.RenameCommand.UncheckedTime.
 	CheckRenameSource(ctx context.Context, location model.Location) int64
+	// CheckNameLength fails with status.NameTooLong if the store refuses the key of an entry with name and kind.
+	CheckNameLength(name string, kind model.Kind) error
 	// CheckDirectoryRemoval fails with status.Unsupported if the store cannot follow the removal or rename of directory, which is imported.
 	CheckDirectoryRemoval(ctx context.Context, directory model.InodeID) error
 	// CheckDirectoryName fails with status.Unsupported if the store would not list a new directory at location.
@@ -32,6 +34,8 @@ type Syncer interface {
 	// NoteOpen schedules a rate-limited check of a name that is in use, which heals a lost event.
 	// It does not block, and reports false if the caller must use CheckName instead.
 	NoteOpen(location model.Location) bool
+	// NoteOverdue is NoteOpen or NoteListing for a check that must not wait.
+	NoteOverdue(location model.Location) bool
 	// NoteListing is NoteOpen for a directory that a host lists. It reports false if the caller must
 	// use ListDirectory with refresh, as it must also while imports are late.
 	NoteListing(directory model.InodeID) bool

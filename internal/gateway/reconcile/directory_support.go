@@ -3,6 +3,7 @@ package reconcile
 import (
 	"context"
 
+	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 )
@@ -13,6 +14,11 @@ func (s *Service) CheckDirectoryRemoval(ctx context.Context, directory model.Ino
 		return s.engine.RejectMarkers(ctx, directory, refusal)
 	}
 	return nil
+}
+
+// CheckNameLength implements mountserver.Syncer.
+func (s *Service) CheckNameLength(name string, kind model.Kind) error {
+	return s.bucket.CheckNameLength(keymap.DecodeName(name), kind == model.KindDirectory)
 }
 
 // CheckDirectoryName implements mountserver.Syncer.

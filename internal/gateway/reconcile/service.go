@@ -69,6 +69,7 @@ type Service struct {
 	refreshes      workqueue.Coalescer[model.InodeID]
 	pageFills      workqueue.Coalescer[bucketsync.SummaryQuery]
 	usedNames      usedNames
+	overdueNames   usedNames
 	// checkTimes holds when the last check of a name or listing began, while the feed is stale.
 	checkTimes                   *otter.Cache[model.Location, time.Duration]
 	scanLimiter, idleScanLimiter *rate.Limiter

@@ -53,6 +53,11 @@ type usedName struct {
 // It reports false if the checks are behind, and the caller must then check the name itself.
 func (s *Service) NoteOpen(location model.Location) bool { return s.usedNames.addName(location) }
 
+// NoteOverdue is NoteOpen for a name or a listing whose check another process has lost. It is due at once.
+func (s *Service) NoteOverdue(location model.Location) bool {
+	return s.overdueNames.addDueName(location, clock.Now())
+}
+
 // NoteListing is NoteOpen for a directory that a host lists. It also reports false if the feed is
 // stale and the directory has no recent check.
 func (s *Service) NoteListing(directory model.InodeID) bool {
@@ -80,6 +85,10 @@ func (s *Service) recordCheck(location model.Location, check func() error) error
 }
 
 func (n *usedNames) addName(location model.Location) bool {
+	return n.addDueName(location, clock.Now()+usedNameDelay)
+}
+
+func (n *usedNames) addDueName(location model.Location, dueTime time.Duration) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if _, isQueued := n.members[location]; isQueued || len(n.queue) >= maxUsedNameCount || n.getDrainTime() > maxDrainTime {
@@ -89,7 +98,7 @@ func (n *usedNames) addName(location model.Location) bool {
 		n.members = map[model.Location]struct{}{}
 	}
 	n.members[location] = struct{}{}
-	n.queue = append(n.queue, usedName{location, clock.Now() + usedNameDelay})
+	n.queue = append(n.queue, usedName{location, dueTime})
 	return true
 }
 
@@ -115,13 +124,20 @@ func (n *usedNames) recordDuration(duration time.Duration) {
 	n.checkDuration += (duration - n.checkDuration) / usedNameConcurrency
 }
 
+func (s *Service) takeDueName() (location model.Location, isDue bool) {
+	if location, isDue = s.overdueNames.takeDueName(); isDue {
+		return location, true
+	}
+	return s.usedNames.takeDueName()
+}
+
 func (s *Service) checkUsedNames(ctx context.Context) {
 	var workers errgroup.Group
 	workers.SetLimit(usedNameConcurrency)
 	for clock.Sleep(ctx, 200*time.Millisecond) == nil {
-		for first, isDue := s.usedNames.takeDueName(); isDue; first, isDue = s.usedNames.takeDueName() {
+		for first, isDue := s.takeDueName(); isDue; first, isDue = s.takeDueName() {
 			workers.Go(func() error {
-				for location, isDue := first, true; isDue; location, isDue = s.usedNames.takeDueName() {
+				for location, isDue := first, true; isDue; location, isDue = s.takeDueName() {
 					for engine.IgnoreStale(s.checkUsedName(ctx, location)) != nil {
 						if clock.Sleep(ctx, time.Second) != nil {
 							return nil

@@ -77,6 +77,7 @@ type Client struct {
 	pages             pageTable
 	pageCalls         errgroup.Group
 	usedNames         usedNames
+	queuedChecks      queuedChecks
 
 	ctx      context.Context
 	cancel   context.CancelFunc

@@ -53,6 +53,7 @@ func (c *Client) lookupEntry(location model.Location, needsContent, needsPage bo
 }
 
 func (c *Client) acceptLookup(location model.Location, reply *protocol.LookupReply, needsContent bool) (stat model.Stat, content *model.Snapshot, err error) {
+	c.recordQueuedCheck(location)
 	if !reply.Found {
 		return stat, nil, errNotFound
 	}
@@ -137,6 +138,7 @@ func (c *Client) GetExtendedAttributes(ref model.FileRef) ([]model.ExtendedAttri
 func (c *Client) ReadDirectory(request *protocol.ReadDirectoryRequest) (*protocol.ReadDirectoryReply, error) {
 	defer c.pages.recordListing(request.Directory)
 	if request.After == "" {
+		defer c.recordQueuedCheck(model.Location{Directory: request.Directory})
 		if reply := c.listFromPage(request.Directory, request.Limit); reply != nil {
 			return reply, nil
 		}

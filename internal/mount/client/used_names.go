@@ -37,6 +37,7 @@ func (c *Client) recordUsedDirectory(location model.Location) {
 	table, now := &c.usedNames.directories, clock.Now()
 	if last := table.findSighting(location); (last == nil || now-last.time > usedDirectoryInterval) && c.recordUsedName(location) {
 		table.getSlot(location).Store(&sighting{location: location, time: now})
+		c.recordQueuedCheck(location)
 	}
 }
 
@@ -72,14 +73,18 @@ func (c *Client) reportUsedNames(ctx context.Context) {
 	var calls sync.WaitGroup
 	for _, locations := range locationsByNode {
 		calls.Go(func() {
-			_, err := membership.CallShard(ctx, c.router, locations[0].Directory.Home(), mountrpc.ReportUsedNames, &protocol.UsedNames{Locations: locations})
-			if err != nil && ctx.Err() == nil {
-				slog.Warn("used names could not be checked against the bucket", "error", err)
-			}
+			c.sendUsedNames(ctx, &protocol.UsedNames{Locations: locations})
 			n.mutex.Lock()
 			defer n.mutex.Unlock()
 			n.unconfirmedCount -= len(locations)
 		})
 	}
 	calls.Wait()
+}
+
+func (c *Client) sendUsedNames(ctx context.Context, report *protocol.UsedNames) {
+	_, err := membership.CallShard(ctx, c.router, report.Locations[0].Directory.Home(), mountrpc.ReportUsedNames, report)
+	if err != nil && ctx.Err() == nil {
+		slog.Warn("used names could not be checked against the bucket", "error", err)
+	}
 }

@@ -77,7 +77,10 @@ func newConflict(txn *statemachine.Txn, directory *Directory, name, host, cause 
 
 // chooseConflictLocation returns a free location beside name for the conflict copy inode.
 func chooseConflictLocation(txn *statemachine.Txn, directory *Directory, name string, inode model.InodeID, host string) model.Location {
-	limit := directory.getNameLimit()
+	limit := directory.getNameLimit(keymap.MaxPortableNameBytes)
+	if txn.ClusterVersion < 3 {
+		limit = directory.getNameLimit(keymap.MaxNameBytes)
+	}
 	for attempt := 0; ; attempt++ {
 		hash := hashConflictName(inode, attempt)
 		// If every name that fits is taken, a key that cannot be exported is better than lost data.
@@ -88,8 +91,8 @@ func chooseConflictLocation(txn *statemachine.Txn, directory *Directory, name st
 	}
 }
 
-func (d *Directory) getNameLimit() int {
-	return max(1, min(keymap.MaxNameBytes, d.KeyLimit-len(d.Prefix)))
+func (d *Directory) getNameLimit(maxBytes int) int {
+	return max(1, min(maxBytes, d.KeyLimit-len(d.Prefix)))
 }
 
 func hashConflictName(inode model.InodeID, attempt int) uint64 {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
@@ -49,7 +50,7 @@ func RegisterRecovery(registry *statemachine.Registry) {
 // FormatConflictKey returns a key in d for a conflict copy of source, whose name was name. Each attempt has another.
 func (d *Directory) FormatConflictKey(name string, source *ExportSource, attempt int) string {
 	stat := &source.Snapshot.Stat
-	return d.Prefix + formatConflictName(name, source.Sync.Host, stat.ChangeTime, hashConflictName(stat.Inode, attempt), d.getNameLimit()+attempt/1000)
+	return d.Prefix + formatConflictName(name, source.Sync.Host, stat.ChangeTime, hashConflictName(stat.Inode, attempt), d.getNameLimit(keymap.MaxPortableNameBytes)+attempt/1000)
 }
 
 // MakeAnnotation returns the annotation that e has at path.
