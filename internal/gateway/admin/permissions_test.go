@@ -9,6 +9,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
@@ -64,8 +65,11 @@ func TestDrainListsAnArchivedObjectThatLacksItsPermissions(t *testing.T) {
 	f.runScript(0, "mkdir -m 700 opened")
 	f.putArchivedObject("opened/archived")
 	f.requireCommand("sync", "/")
+	f.setStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Deny, Operations: []string{"PutObject"}, KeyPrefix: bucket.ReservedPrefix + "permissions/"}}})
 	f.runScript(0, "stat opened/archived; chmod 755 opened")
 	require.Equal(t, []string{"opened/archived"}, getReport[admin.Status](f, "drain").Archived.Keys)
+	f.setStoreFaults(control.Faults{})
+	require.Empty(t, getReport[admin.Status](f, "drain").Archived.Keys)
 	f.requireCommand("sync", "/")
 }
 
