@@ -10,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
@@ -45,6 +46,28 @@ for name in ("file", "directory"):
     require_equal(call_as_user(lambda: os.utime(descriptor, (1, 1))), errno.EPERM)
     attributes = os.stat(remote + name)
     require_equal((attributes.st_uid, stat.S_IMODE(attributes.st_mode)), (0, 0o700))`)
+}
+
+func TestTouchThroughADescriptorNeedsTheCurrentPermissions(t *testing.T) {
+	skipUnlessRoot(t)
+	useSharedCluster(t).runPython(userPrelude + `
+for owner, mode, expected in ((0, 0o600, errno.EACCES), (0, 0o666, 0), (1001, 0o400, 0)):
+    name = f"{owner}-{mode}"
+    write_file(remote + name, b"content")
+    os.chown(remote + name, 1001, 1001)
+    descriptor = os.open(local + name, os.O_RDONLY)
+    os.chown(remote + name, owner, owner)
+    os.chmod(remote + name, mode)
+    require_equal(call_as_user(lambda: os.utime(descriptor)), expected)`)
+}
+
+func TestKnownBugNewOwnerCannotChangeAFileThroughAnOlderDescriptor(t *testing.T) {
+	skipUnlessRoot(t)
+	devclustertest.LogViolation(t, "apps/12", useSharedCluster(t).findViolation("0", userPrelude+`
+write_file(remote + "file", b"content")
+descriptor = os.open(local + "file", os.O_RDONLY)
+os.chown(remote + "file", 1001, 1001)
+print(call_as_user(lambda: os.fchmod(descriptor, 0o600)))`))
 }
 
 func TestCapabilitiesReplaceOwnership(t *testing.T) {

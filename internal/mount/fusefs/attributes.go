@@ -126,6 +126,8 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fus
 	var err error
 	if size, isSet := input.GetSize(); isSet {
 		stat, err = fs.truncateFile(input, &target, size)
+	} else if input.Valid&fuse.FATTR_MTIME_NOW != 0 && !needsOwnership(input) {
+		err = fs.checkTouch(&input.InHeader, &target)
 	}
 	switch {
 	case err != nil || request.Mask == 0 && input.Valid&fuse.FATTR_SIZE != 0:

@@ -100,6 +100,25 @@ func needsOwnership(input *fuse.SetAttrIn) bool {
 	return setsTime || valid&(fuse.FATTR_MODE|fuse.FATTR_UID|fuse.FATTR_GID) != 0
 }
 
+// checkTouch fails with errAccessDenied unless the caller of header may set the times of target to the present.
+// A writable handle can do that with a write.
+func (fs *fileSystem) checkTouch(header *fuse.InHeader, target *node) error {
+	uid := fs.getCaller(header).Uid
+	if uid == 0 || target.handle != nil && target.isWritable {
+		return nil
+	}
+	stat, err := fs.client.GetStat(target.getRef())
+	if status.Is(err, status.Unavailable) {
+		return err
+	}
+	current := stat.Attributes
+	if err != nil || current.UID == uid || target.isCheckedByKernel(current) || // The change itself handles a moved or removed file.
+		!fs.client.IsRootSquashed() && getThread(header).IsCapable(unix.CAP_FOWNER, current.UID, current.GID) {
+		return nil
+	}
+	return fs.checkAccess(header, current, fuse.W_OK)
+}
+
 // setAttributesAsOwner is setAttributes for a change that needsOwnership. It applies only while the file has the
 // owner for whom the caller was checked.
 func (fs *fileSystem) setAttributesAsOwner(header *fuse.InHeader, target *node, request *protocol.SetAttributesRequest) (model.Stat, error) {

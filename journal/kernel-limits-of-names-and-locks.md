@@ -1,0 +1,19 @@
+# Two bugs that the kernel's interface keeps open
+
+**Found by** the review of the documented limits. No fix was built: each option below was rejected from reading.
+
+## A flock outlasts its last close (K7)
+
+The kernel sends no unlock at the last close of a `flock`, and does not wait for the RELEASE that stands for it. Only FLUSH delays `close`, and it does not say whether the close is the last.
+
+| Option | Problem |
+|---|---|
+| Unlock at FLUSH if `/proc` shows no other descriptor | It misses one in a socket, a ring or a process that the mount may not inspect. The lock would then have two holders |
+| A refused request asks the holder's host | That covers only a delay, as the retry after 10 ms does. A host that is cut off after `close` cannot answer |
+
+The effect is a late release, never a second holder. An explicit unlock is exact. Test: `TestKnownFlockOutlastsItsLastClose`.
+
+## A second open detaches a mount on that file (known/03)
+
+Each handle has [its own kernel inode](mount-snapshots.md#which-node-a-handle-gets). A name gets another inode only if its entry is invalidated, and that detaches the mounts on it in every namespace.
+Sharing the inode would give two revisions one size and one page cache, which mixes bytes. No request tells the mount that a file is a mount point. Test: `TestKnownSecondOpenDetachesAMountOnTheFile`.

@@ -1,0 +1,9 @@
+# A former owner could still set a file's times
+
+- **Case:** apps/12. **Found by** the independent test of applications.
+- **Symptom:** after another host's `chown`, `futimens(descriptor, NULL)` by the former owner succeeded, and `fchmod` by the new owner gave `EPERM`.
+- **Cause:** the kernel checks these calls against the owner that it has cached, without a GETATTR. The mount checked again only the changes that need ownership.
+- **Fix:** before it sets the times to the present, the mount reads the current permissions, and requires ownership or write permission.
+- **Open:** the kernel refuses the new owner without any request, and no notification replaces a cached owner. An `fstat` ends that.
+- **Cost:** one more request for each such call by a user other than root, unless the descriptor is writable, as that of `touch` is.
+- **Tests:** `TestTouchThroughADescriptorNeedsTheCurrentPermissions`, `TestKnownBugNewOwnerCannotChangeAFileThroughAnOlderDescriptor`.
