@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
@@ -28,4 +29,20 @@ func TestRecoveryKeepsImplicitDirectoriesThatAProgramHasEmptied(t *testing.T) {
 	f.requireCommand("recover", "--lost", "2,3")
 	require.Equal(t, "done 7:8 640\nmoved 7:8 750\nnested 7:8 750\nnested/inner 7:8 750\nunlinked 7:8 750",
 		f.runScript(0, `cd t; find * -printf '%p %U:%G %m\n' | sort`))
+}
+
+func TestRecoveryGivesAPutThePermissionsOfAnUnexportedFile(t *testing.T) {
+	f := startFixtureAsRoot(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
+	f.runScript(0, "echo template >t-changed; echo template >t-opened; chmod 600 t-opened")
+	f.requireCommand("sync", "/")
+	f.denyExports("t-")
+	f.runScript(0, "echo draft >t-created; chown 1001 t-created t-changed; chmod 600 t-created t-changed; chmod 644 t-opened")
+	f.loseMajority()
+	f.setStoreFaults(control.Faults{})
+	for _, key := range []string{"t-changed", "t-created", "t-opened"} {
+		f.putObject(key, "secret")
+	}
+	f.requireCommand("recover", "--lost", "2,3")
+	f.requirePermissions(map[string]string{"t-changed": "1001 600", "t-created": "1001 600", "t-opened": "0 600"})
+	require.Equal(t, "secretsecretsecret", f.runScript(0, "cat t-changed t-created t-opened"))
 }

@@ -100,6 +100,9 @@ func (e *entryExporter) exportEntry(ctx context.Context) (err error) {
 		}
 		return err
 	}
+	if err := e.protectReplacement(ctx, source); err != nil {
+		return err
+	}
 	if e.result.Stored, err = e.exportFile(ctx, source); isKeyRefused(err) {
 		save.RefusalCause = err.Error()
 		e.result.Stored, err = e.keepRefusedFile(ctx, *source)
@@ -252,6 +255,11 @@ func (s *Server) replaceVersion(ctx context.Context, key string, source *namespa
 	upload := engine.NewUpload(key, source, rand.Uint64(), current.Version)
 	upload.Condition.ETag = current.ETag
 	stored, err := s.Content.Upload(ctx, upload)
+	if status.Is(err, status.Stale) && !bucket.IsWriteConflict(err) { // The callers repeat a stale write.
+		if next, headErr := s.headCurrent(ctx, key); headErr == nil && bucket.IsSameVersion(&next.ObjectRef, &current.ObjectRef) {
+			err = status.Errorf(status.Unsupported, "the store refuses a condition that the key meets: %v", err)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -163,7 +164,7 @@ func (s *Server) addPermissions(ctx context.Context, key string, permissions mod
 		if err != nil {
 			return err
 		}
-		source := &namespace.ExportSource{Sync: namespace.EntrySync{Host: causeRecovery}}
+		source := &namespace.ExportSource{Sync: namespace.EntrySync{Host: namespace.PermissionHost}}
 		switch stat := &source.Snapshot.Stat; {
 		case current.Refusal != nil || current.Metadata.FindMissingAttributes()&protocol.SetPermissions == 0:
 			return current.Refusal
@@ -180,4 +181,34 @@ func (s *Server) addPermissions(ctx context.Context, key string, permissions mod
 			return err
 		}
 	}
+}
+
+// protectReplacement gives the permissions of source to an object write that keeps its key, as the import of that write would.
+// The entry can be outdated, so the object gets no mode bit that its older versions withhold.
+func (e *entryExporter) protectReplacement(ctx context.Context, source *namespace.ExportSource) error {
+	if source.NeedsMetadata || source.Snapshot.Stat.Kind != model.KindFile {
+		return nil
+	}
+	current, err := e.headCurrent(ctx, e.key)
+	if err != nil || current.Version == "" || current.Metadata.HasAttributes() ||
+		e.order.Replaceable != nil && bucket.IsSameVersion(&current.ObjectRef, e.order.Replaceable) {
+		return ignoreKeyRefusal(err)
+	}
+	permissions := source.Snapshot.Stat.Attributes.GetPermissions()
+	kept, _, err := e.findKeptAttributes(ctx, &bucket.Version{Object: *current})
+	if err = ignoreKeyRefusal(err); err != nil || kept != nil && !engine.IsExposedBy(permissions, *kept) {
+		return err
+	}
+	if kept != nil {
+		permissions.Mode &= kept.Mode
+	}
+	return e.storeKeyPermissions(ctx, e.caller, &unstoredPermissions{e.key, e.order.Location, permissions})
+}
+
+// ignoreKeyRefusal also ignores a version that has expired.
+func ignoreKeyRefusal(err error) error {
+	if isKeyRefused(err) || status.Is(err, status.NotFound) {
+		return nil
+	}
+	return err
 }

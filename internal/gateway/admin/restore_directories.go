@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -78,6 +80,9 @@ func (r *restorer) undeleteAncestor(ctx context.Context, prefix string, descenda
 	return ctx.Err()
 }
 
+// errMarkerUnknown stops no key below its directory, since no later run could restore that.
+var errMarkerUnknown = errors.New("the bucket no longer has the directory's marker of that time: check its owner and mode")
+
 // restoreUnselectedDirectory handles a directory in the requested tree whose marker is in an earlier page, or which had none.
 func (r *restorer) restoreUnselectedDirectory(ctx context.Context, prefix string, descendants []bucket.Version) error {
 	history, err := r.listMarkerVersions(ctx, prefix)
@@ -85,29 +90,36 @@ func (r *restorer) restoreUnselectedDirectory(ctx context.Context, prefix string
 		return err
 	}
 	marker, err := r.findVersionAt(ctx, prefix, r.request.Time)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case marker != nil:
+	}
+	if marker != nil {
 		r.restoreVersion(ctx, marker)
-	case history[0].IsDeleteMarker:
+		return ctx.Err()
+	}
+	restored := RestoredKey{Key: prefix, Time: r.request.Time, WasDeleted: history[0].IsDeleteMarker}
+	isReported := r.changeKey(ctx, restored, func(*RestoredKey) (bool, error) { return r.resetMarker(ctx, history, descendants) })
+	if !isReported && history[0].IsDeleteMarker {
 		return r.undeleteAncestor(ctx, prefix, &descendants[0])
-	default:
-		current := history[0]
-		r.changeKey(ctx, RestoredKey{Key: prefix, Time: r.request.Time}, func(*RestoredKey) (bool, error) { return r.resetMarker(ctx, &current, descendants) })
 	}
 	return ctx.Err()
 }
 
-// resetMarker gives a directory that had no marker the permissions that it inherited then.
-func (r *restorer) resetMarker(ctx context.Context, current *bucket.Version, descendants []bucket.Version) (isChanged bool, err error) {
-	if err := r.fetchMetadata(ctx, current); err != nil || current.Size > 0 || current.Refusal != nil {
-		return false, err
-	}
-	if stored, err := r.findMarkerAttributes(ctx, current, model.Attributes{}); stored == nil {
-		return false, err
-	}
+// resetMarker gives a directory that had no marker the permissions that it inherited then. history is that of its later markers.
+func (r *restorer) resetMarker(ctx context.Context, history, descendants []bucket.Version) (isChanged bool, err error) {
+	current := history[0]
 	if isKnown, err := r.isMarkerKnownAt(ctx, current.Key, r.request.Time); err != nil || !isKnown {
+		return false, cmp.Or(err, errMarkerUnknown)
+	}
+	index := slices.IndexFunc(history, func(version bucket.Version) bool { return !version.IsDeleteMarker })
+	if index < 0 || !history[index].LastModified.After(r.request.Time) {
+		return false, nil
+	}
+	last := history[index]
+	if err := r.fetchMetadata(ctx, &last); err != nil || last.Size > 0 || last.Refusal != nil {
+		return false, err
+	}
+	if stored, err := r.findMarkerAttributes(ctx, &last, model.Attributes{}); stored == nil {
 		return false, err
 	}
 	origin, isProven, err := r.findImplicitOrigin(ctx, current.Key, descendants)
@@ -116,23 +128,19 @@ func (r *restorer) resetMarker(ctx context.Context, current *bucket.Version, des
 	}
 	inherited, err := r.findInheritedPermissions(ctx, current.Key, origin)
 	if err != nil || inherited == nil {
+		return false, cmp.Or(err, errMarkerUnknown)
+	}
+	attributes, err := r.findMarkerAttributes(ctx, &last, *inherited)
+	if attributes == nil || !isProven && engine.IsExposedBy(*attributes, *inherited) { // The marker of a private directory can have been stuck.
 		return false, err
 	}
-	stored, err := r.findMarkerAttributes(ctx, current, *inherited)
-	if stored == nil {
-		return false, err
-	}
-	attributes := *stored
-	if !isProven && engine.IsExposedBy(attributes, *inherited) { // The marker of a private directory can have been stuck.
-		return false, nil
-	}
-	if isChanged = attributes.GetPermissions() != *inherited; !isChanged || r.request.IsDryRun {
+	if isChanged = current.IsDeleteMarker || attributes.GetPermissions() != *inherited; !isChanged || r.request.IsDryRun {
 		return isChanged, nil
 	}
-	source := &namespace.ExportSource{Sync: namespace.EntrySync{Source: &current.ObjectRef}}
+	source := &namespace.ExportSource{Sync: namespace.EntrySync{Source: &last.ObjectRef}}
 	attributes.Mode, attributes.UID, attributes.GID = inherited.Mode, inherited.UID, inherited.GID
-	source.Snapshot.Stat = model.Stat{Kind: model.KindDirectory, Attributes: attributes}
-	return true, r.uploadSource(ctx, source, current)
+	source.Snapshot.Stat = model.Stat{Kind: model.KindDirectory, Attributes: *attributes}
+	return true, r.uploadSource(ctx, source, &current)
 }
 
 // checkAncestors fails if a directory above key could not be restored.
@@ -140,7 +148,7 @@ func (r *restorer) checkAncestors(key string) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, restored := range r.reply.Keys {
-		if restored.Failure != "" && strings.HasSuffix(restored.Key, "/") && strings.HasPrefix(key, restored.Key) {
+		if restored.Failure != "" && restored.Failure != errMarkerUnknown.Error() && strings.HasSuffix(restored.Key, "/") && strings.HasPrefix(key, restored.Key) {
 			return fmt.Errorf("the directory %q could not be restored", restored.Key)
 		}
 	}

@@ -146,16 +146,16 @@ func (r *restorer) findAttributes(ctx context.Context, history []bucket.Version)
 
 // findKeptAttributes returns the attributes that version, which stores none, keeps from an older one. If that
 // result is nil, creationTime is when its file was first written.
-func (r *restorer) findKeptAttributes(ctx context.Context, version *bucket.Version) (found *model.Attributes, creationTime time.Time, err error) {
+func (s *Server) findKeptAttributes(ctx context.Context, version *bucket.Version) (found *model.Attributes, creationTime time.Time, err error) {
 	isOlder, creationTime := false, version.LastModified
 	var boundary engine.HistoryBoundary
 	boundary.AddVersion(&version.Object)
-	scanErr := r.Bucket.ScanHistory(ctx, version.Key, func(candidate *bucket.Version) bool {
+	scanErr := s.Bucket.ScanHistory(ctx, version.Key, func(candidate *bucket.Version) bool {
 		if !isOlder {
 			isOlder = candidate.Version == version.Version
 			return true
 		}
-		if err = cmp.Or(r.fetchMetadata(ctx, candidate), candidate.Refusal); err != nil || candidate.IsDeleteMarker || boundary.AddVersion(&candidate.Object) {
+		if err = cmp.Or(s.fetchMetadata(ctx, candidate), candidate.Refusal); err != nil || candidate.IsDeleteMarker || boundary.AddVersion(&candidate.Object) {
 			return false
 		}
 		if !candidate.Metadata.HasAttributes() {

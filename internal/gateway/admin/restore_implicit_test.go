@@ -1,6 +1,12 @@
 package admin_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+)
 
 func TestRestoreResetsAnImplicitDirectoryWhoseObjectAProgramHasChanged(t *testing.T) {
 	f := startFixtureAsRoot(t, smallCluster)
@@ -30,4 +36,35 @@ func TestRestoreUsesThePermissionsThatARewrittenMarkerKeeps(t *testing.T) {
 	f.putObject("claims/case/", "")
 	f.requireCommand("restore", "claims", "--at", moment)
 	f.requirePermissions(map[string]string{"claims/scan": "1001 640", "claims/case": "1001 751"})
+}
+
+func TestRestoreOfARemovedDirectoryIgnoresItsLaterMarker(t *testing.T) {
+	f := startFixtureAsRoot(t, smallCluster)
+	f.runScript(0, "mkdir -m 750 claims; chown 1001 claims")
+	f.markTime()
+	f.putObject("claims/case/form", "uploaded")
+	moment := f.markTime()
+	f.runScript(0, "chown 9 claims/case; chmod 777 claims/case")
+	f.requireCommand("sync", "/")
+	f.runScript(0, "rm -r claims/case")
+	f.requireCommand("restore", "claims", "--at", moment)
+	f.requirePermissions(map[string]string{"claims/case": "1001 750", "claims/case/form": "1001 640"})
+}
+
+func TestRestoreReportsADirectoryWhoseMarkerHasExpired(t *testing.T) {
+	f := startFixtureAsRoot(t, smallCluster)
+	f.runScript(0, "mkdir -m 700 claims; echo secret >claims/scan")
+	moment := f.markTime()
+	marker, err := f.bucket.Head(t.Context(), "claims/", "")
+	require.NoError(t, err)
+	f.runScript(0, "chmod -R 777 claims")
+	f.requireCommand("sync", "/")
+	store := s3.New(s3.Options{
+		BaseEndpoint: &f.Info.S3Endpoint, Region: f.Info.Region, UsePathStyle: true,
+		Credentials: credentials.NewStaticCredentialsProvider(f.Info.AccessKey, f.Info.SecretKey, ""),
+	})
+	_, err = store.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: &f.Info.Bucket, Key: &marker.Key, VersionId: new(string(marker.Version))})
+	require.NoError(t, err)
+	f.requireCommandError("keys that could not be restored: 1", "restore", "claims", "--at", moment)
+	f.requirePermissions(map[string]string{"claims/scan": "0 644"})
 }

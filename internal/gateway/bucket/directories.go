@@ -98,6 +98,9 @@ func (c *Client) sendWrite(ctx context.Context, request *request, condition Cond
 	if err = c.rejectDirectory(ctx, current); status.Is(err, status.NotFound) {
 		current.ETag, headETag, err = "", directoryETag, nil
 	}
+	if err == nil && headETag == condition.ETag && c.isMarkerKey(key) && c.CheckMarkerDelete() != nil {
+		headETag = "" // After a delete, such a store still serves the marker, but its conditions take it for absent.
+	}
 	if err != nil || current.ETag != condition.ETag || headETag == condition.ETag {
 		return nil, writeErr
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -27,6 +28,8 @@ type SeaweedFSProxy struct {
 	// Client and SDK reach the same bucket without the proxy. Client has no prefix.
 	Client *bucket.Client
 	SDK    *s3.Client
+
+	deletedMarkers sync.Map
 }
 
 // requireSuccess drops the connection if a request of the proxy has failed.
@@ -50,6 +53,7 @@ func (p *SeaweedFSProxy) ServeHTTP(writer http.ResponseWriter, request *http.Req
 func (p *SeaweedFSProxy) serveRequest(response *httptest.ResponseRecorder, request *http.Request) {
 	_, key, _ := strings.Cut(request.URL.Path[1:], "/")
 	query, isMarker := request.URL.Query(), strings.HasSuffix(key, "/")
+	_, isDeletedMarker := p.deletedMarkers.Load(key)
 	switch {
 	case query.Has("versions"):
 		p.listVersions(response, request)
@@ -58,7 +62,13 @@ func (p *SeaweedFSProxy) serveRequest(response *httptest.ResponseRecorder, reque
 		response.Header().Del("Content-Length")
 		response.Body = bytes.NewBufferString(strings.Replace(response.Body.String(), "<IsTruncated>true", "<IsTruncated>false", 1))
 	case request.Method == http.MethodDelete && isMarker && !query.Has("versionId"):
+		p.deletedMarkers.Store(key, true)
 		response.WriteHeader(http.StatusNoContent)
+	case request.Method == http.MethodPut && isDeletedMarker && request.Header.Get("If-Match") != "":
+		refuseCondition(response)
+	case request.Method == http.MethodPut && isDeletedMarker:
+		p.putObject(response, request, key, nil)
+		response.Header().Del("X-Amz-Version-Id")
 	case request.Method == http.MethodHead && isMarker && query.Has("versionId"):
 		response.Header().Set("ETag", `"d41d8cd98f00b204e9800998ecf8427e"`)
 	case isMarker:
@@ -71,8 +81,7 @@ func (p *SeaweedFSProxy) serveRequest(response *httptest.ResponseRecorder, reque
 	case request.Method == http.MethodHead && p.isDirectory(request, key):
 		response.Header().Set("ETag", `""`)
 	case request.Header.Get("If-None-Match") != "" && p.isDirectory(request, key), p.isNoncurrentRead(request, key):
-		response.WriteHeader(http.StatusPreconditionFailed)
-		_, _ = io.WriteString(response, "<Error><Code>PreconditionFailed</Code></Error>")
+		refuseCondition(response)
 	case request.Header.Get("If-Match") == `""` && p.isDirectory(request, key):
 		body, err := io.ReadAll(request.Body)
 		requireSuccess(err)
@@ -82,6 +91,11 @@ func (p *SeaweedFSProxy) serveRequest(response *httptest.ResponseRecorder, reque
 	default:
 		p.Store.ServeHTTP(response, request)
 	}
+}
+
+func refuseCondition(response http.ResponseWriter) {
+	response.WriteHeader(http.StatusPreconditionFailed)
+	_, _ = io.WriteString(response, "<Error><Code>PreconditionFailed</Code></Error>")
 }
 
 // isNoncurrentRead reports whether request is a GET whose If-Match is not the ETag of the current version.
