@@ -76,3 +76,6 @@ K24: these seeds failed after the fixes of other bugs. Each change of the model 
 | 2087 | The model | It lacked the same rule for the copy of a killed writer. |
 | 2090 | The mount | A second rename over a name made the hidden writes of its first, replaced file a needless copy. The mount now compares the inode. |
 | 2485 | The mount | A creator with `O_TRUNC` that had saved its empty file was mixed with a save that it had not read. It now still expects the empty file. |
+| 2489 | The model | It counted a mapped store of equal bytes as a write, which no mount can detect. It now omits such a store. |
+| 3793 | The mount | A kill right after a close undid the truncation of a removed file, if it preceded the last close's save. That close now counts as a provisional save. |
+| 4347 | The mount | A reader whose close had yet to release its `flock` counted as open, so its process's rename made a needless copy of a later write. |

@@ -130,6 +130,7 @@ func (m *model) applyOperation(o operation) prediction {
 	case "store":
 		seen := m.readHandle(h)
 		m.rejectIf(seen.mayLag || o.Offset+len(o.Data) > min(len(seen.local), len(seen.mount))) // SIGBUS
+		m.rejectIf(strings.HasPrefix(seen.mount[min(o.Offset, len(seen.mount)):], o.Data))      // A store of equal bytes is undetectable.
 		h.isMapped = true
 		h.recordContentRead()
 		m.recordHandleRead(h)

@@ -173,6 +173,7 @@ func (h *Handle) saveProvisionally(ctx context.Context, closer process.Thread) e
 	}
 	h.file.mutex.Lock()
 	hasWrites := len(h.state.ListWrites()) > 0
+	h.state.SaveProvisionallyIfLocal()
 	h.file.mutex.Unlock()
 	if hasWrites {
 		return h.getFailure()

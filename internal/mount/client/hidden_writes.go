@@ -33,7 +33,7 @@ func (h *Handle) recordHiddenWrites() {
 // recordIncompleteReaders follows a change of h. It requires file.mutex.
 func (h *Handle) recordIncompleteReaders() {
 	for _, other := range h.file.handles {
-		if !other.state.IsWritable() && !other.hasIncompleteRead() && h.hidesWritesFrom(other) {
+		if !other.state.IsWritable() && other.referenceCount > 0 && !other.hasIncompleteRead() && h.hidesWritesFrom(other) {
 			other.addIncompleteRead(h, scopeReaderRename)
 		}
 	}

@@ -41,6 +41,13 @@ func (h *Handle) IsLocal() bool {
 	return h.lineage == Unlinked || h.sharesLocalRevisions() && h.conflictCopy == nil
 }
 
+// SaveProvisionallyIfLocal keeps a later kill from undoing the bare truncation of a removed file.
+func (h *Handle) SaveProvisionallyIfLocal() {
+	if h.IsLocal() && h.phase == Bare && h.condition == usable {
+		h.phase = Durable
+	}
+}
+
 // RecordLastRevision keeps snapshot for the time after a removal.
 func (f *File) RecordLastRevision(snapshot *model.Snapshot) {
 	if snapshot.Stat.Inode == f.Ref.Inode && (f.lastRevision == nil || snapshot.Stat.Revision > f.lastRevision.Stat.Revision) {

@@ -145,3 +145,9 @@ second rename over a name does not keep the hidden writes of its first file:
   t0 open 5 a CREAT|WRONLY; t0 close 5; t1 rename a b
 creator that has saved an empty file is not mixed with a later save:
   t0 open 2 a CREAT|RDWR|TRUNC; t0 fsync 2; t1 open 3 a TRUNC|WRONLY; t1 write 3 CCCCC 0; t1 close 3; t0 ofd-setlk 2 shared 0 0; t0 write 2 bbb 4
+write after a reader's close leaves no copy at its rename:
+  t1 open 2 a CREAT|WRONLY; t1 write 2 old 0; t1 fsync 2; t0 open 3 a RDONLY; t0 flock 3 shared; t0 close 3; t1 write 2 xx 0;
+  t0 open 4 b CREAT|WRONLY; t0 rename b a
+kill after a close does not undo the truncation of a removed file:
+  t0 fork 2; t2 open 3 a CREAT|RDWR; t2 write 3 PP 0; t2 fsync 3; t2 fork 4; t2 close 3; t1 open 5 a RDWR; t4 ftruncate 3 0; t4 unlink a;
+  t4 close 3; t4 kill; t1 setlk 5 exclusive 0 0; t1 read 5
