@@ -53,7 +53,7 @@ func (c *Client) holdBases(ctx context.Context, f *file) {
 	f.mutex.Unlock()
 	c.holdChunks(ctx, slices.DeleteFunc(refs, func(ref chunkref.Ref) bool {
 		_, isHeld := c.heldChunks.Load(ref)
-		return isHeld
+		return isHeld || ref.Size == 0 // The saves of a removed file refer to segments that are no chunks.
 	}))
 }
 
