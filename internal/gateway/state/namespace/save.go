@@ -1,7 +1,9 @@
 package namespace
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
@@ -212,7 +214,7 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 
 	modifyTime := request.ModifyTime
 	if request.AdvancesTime && (size > 0 || !entry.Unsaved) {
-		modifyTime = max(modifyTime, entry.Stat.Attributes.ModifyTime+1)
+		modifyTime = max(modifyTime, getNextModifyTime(txn, &entry.Stat))
 	}
 	floor, written, unmergeable := entry.MergeFloor, entry.Written, entry.Stat.UnmergeableRevision
 	isMergeable := request.Locked && retained == entry.Stat.Size
@@ -236,6 +238,17 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 	CommitChange(txn, file.directory, entry, Author{command.Origin.Host, request.User})
 	extendSquashedBase(txn, &command.Origin, entry)
 	return nil
+}
+
+// getNextModifyTime returns the earliest modification time of the save that follows stat. One that lies in the future advances
+// with the clock, so that a program which compares seconds notices the save. The limit lets the clock catch up with it.
+func getNextModifyTime(txn *statemachine.Txn, stat *model.Stat) int64 {
+	const maxStep = int64(2 * time.Second)
+	previous := stat.Attributes.ModifyTime
+	if txn.ClusterVersion < 3 || previous <= txn.Time+maxStep || previous > math.MaxInt64-maxStep {
+		return previous + 1
+	}
+	return previous + min(max(txn.Time-stat.ChangeTime, 1), maxStep)
 }
 
 // chooseRecordLock returns the RecordLockFile and RecordLockBase of the revision that follows stat, and whose writer has lockFiles.
