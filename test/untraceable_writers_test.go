@@ -14,9 +14,14 @@ import (
 
 // startClusterWithoutTracing starts mounts that, like those of an ordinary user, may not inspect another user's processes.
 func startClusterWithoutTracing(t *testing.T) *fixture {
+	return startClusterWithoutCapabilities(t, "-sys_ptrace,-setuid,-setgid")
+}
+
+// startClusterWithoutCapabilities passes capabilities to setpriv.
+func startClusterWithoutCapabilities(t *testing.T, capabilities string) *fixture {
 	skipUnlessRoot(t)
 	wrapper := filepath.Join(t.TempDir(), "duplexfs")
-	script := fmt.Sprintf("#!/bin/sh\nexec setpriv --bounding-set=-sys_ptrace %s \"$@\"\n", devclustertest.BuildBinary(t))
+	script := fmt.Sprintf("#!/bin/sh\nexec setpriv --bounding-set=%s %s \"$@\"\n", capabilities, devclustertest.BuildBinary(t))
 	require.NoError(t, exec.Command("sh", "-c", `printf %s "$1" > "$0" && chmod +x "$0"`, wrapper, script).Run()) // A fork of this process would keep the file busy.
 	return startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Binary: wrapper})
 }
@@ -45,4 +50,13 @@ func TestCrashOfUntraceableWriterLeavesPreviousRevision(t *testing.T) {
 	f.overwriteHalf("aborted", prelude+"os.abort()")
 	f.overwriteHalf("undumpable", "ctypes.string_at(1)")
 	f.waitForTree(tree{"undumpable": "AAAA", "undumpable.conflict": "BBAA", "faulted": "AAAA", "faulted.conflict": "BBAA", "aborted": "AAAA", "aborted.conflict": "BBAA"})
+}
+
+func TestRootMountWithoutTracingRecognizesAnExitFromASignalHandler(t *testing.T) {
+	f := startClusterWithoutCapabilities(t, "-sys_ptrace")
+	const prelude = "PR_SET_DUMPABLE = 4; ctypes.CDLL(None).prctl(PR_SET_DUMPABLE, ctypes.c_long(1)); threading.Thread(target=time.sleep, args=[60]).start(); "
+	f.overwriteHalf("raised", prelude+"signal.raise_signal(signal.SIGTERM)")
+	f.overwriteHalf("handled", prelude+"os._exit(143)")
+	f.overwriteHalf("exited", prelude+"os._exit(0)")
+	f.waitForTree(tree{"raised": "AAAA", "raised.conflict": "BBAA", "handled": "AAAA", "handled.conflict": "BBAA", "exited": "BBAA"})
 }

@@ -2,7 +2,6 @@ package process
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -114,7 +113,7 @@ func (t Thread) CanReceiveResult() bool { return !t.isExiting() }
 
 // IsKilled reports whether t is exiting because of a signal.
 func (t Thread) IsKilled() bool {
-	return t.isExiting() && (isCausedBySignal(unix.WaitStatus(t.readStatNumber(exitCodeIndex))) || t.hasFatalSignalPending() || t.hasCrashedThread() || t.isSignaledSoleThread())
+	return t.isExiting() && (isCausedBySignal(t.readExitStatus()) || t.hasFatalSignalPending() || t.hasCrashedThread() || t.isSignaledSoleThread())
 }
 
 // hasCrashedThread recognizes a crash of a process whose exit code the mount may not read. The kernel
@@ -130,10 +129,7 @@ func (t Thread) hasCrashedThread() bool {
 // isSignaledSoleThread recognizes the crash of a process that may not dump core, if no other thread can have called exit.
 // The page fault count of a process includes those of its ended threads.
 func (t Thread) isSignaledSoleThread() bool {
-	if t.readStatNumber(flagsIndex)&signaledFlag == 0 {
-		return false
-	}
-	if _, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/pid", t)); !errors.Is(err, os.ErrPermission) { // The exit code is readable, and decides.
+	if t.readStatNumber(flagsIndex)&signaledFlag == 0 || t.mayReadExitStatus() {
 		return false
 	}
 	faultCount := parseStatField(t.readFile(fmt.Sprintf("task/%d/stat", t)), minorFaultsIndex)
