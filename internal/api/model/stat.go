@@ -78,6 +78,13 @@ type Stat struct {
 	// RecordLockFile, if not 0, is a file on which the writer of each revision after RecordLockBase held an exclusive lock on a part.
 	RecordLockFile InodeID
 	RecordLockBase Revision
+	// CopyFloor is 0 unless the import of ImportRevision changed no byte. It is then the revision after the last import that did.
+	CopyFloor Revision
+}
+
+// HasImportedBytesAfter reports whether an import that can have changed bytes follows base.
+func (s *Stat) HasImportedBytesAfter(base Revision) bool {
+	return base < s.ImportRevision && (s.CopyFloor == 0 || base+1 < s.CopyFloor)
 }
 
 // SharesRecordLock reports whether the writers of all revisions after base held a record lock on one of lockFiles.

@@ -259,8 +259,8 @@ func (z *Snapshot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Stat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
@@ -322,6 +322,11 @@ func (z *Stat) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.RecordLockBase.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "RecordLockBase")
+		return
+	}
+	o, err = z.CopyFloor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "CopyFloor")
 		return
 	}
 	return
@@ -496,6 +501,14 @@ func (z *Stat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.CopyFloor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CopyFloor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -510,6 +523,6 @@ func (z *Stat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Stat) Msgsize() (s int) {
-	s = 3 + z.Inode.Msgsize() + msgp.Uint8Size + z.Attributes.Msgsize() + msgp.Int64Size + msgp.Uint64Size + z.Revision.Msgsize() + z.AppendBase.Msgsize() + z.ImportRevision.Msgsize() + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + z.CreationRevision.Msgsize() + z.UnmergeableRevision.Msgsize() + z.FormerInode.Msgsize() + msgp.Uint32Size + z.SquashedBaseLimit.Msgsize() + z.RecordLockFile.Msgsize() + z.RecordLockBase.Msgsize()
+	s = 3 + z.Inode.Msgsize() + msgp.Uint8Size + z.Attributes.Msgsize() + msgp.Int64Size + msgp.Uint64Size + z.Revision.Msgsize() + z.AppendBase.Msgsize() + z.ImportRevision.Msgsize() + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + z.CreationRevision.Msgsize() + z.UnmergeableRevision.Msgsize() + z.FormerInode.Msgsize() + msgp.Uint32Size + z.SquashedBaseLimit.Msgsize() + z.RecordLockFile.Msgsize() + z.RecordLockBase.Msgsize() + z.CopyFloor.Msgsize()
 	return
 }

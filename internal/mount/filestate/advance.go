@@ -87,7 +87,7 @@ func (h *Handle) Advance(newer *model.Snapshot, options AdvanceOptions) {
 	case newer.Stat.Revision == base.Revision && h.hasFrozenPreview():
 		h.EndPreview()
 	case newer.Stat.Revision <= base.Revision, h.isDisowned && h.IsDirty():
-	case newer.Stat.ImportRevision > base.Revision && (options.WasLocked || !h.hasBaseContent()):
+	case newer.Stat.HasImportedBytesAfter(base.Revision) && (options.WasLocked || !h.hasBaseContent()):
 	case options.HidesChanges, h.HasWrites() && h.isTruncated():
 	default:
 		rebased := h.rebaseOnto(*newer)

@@ -28,7 +28,7 @@ func (h *Handle) keepStream() {
 // bytes of another writer, or in an object write, h returns to its own content and loses the race.
 func (h *Handle) continueStream(offset, length uint64, isAppend bool) {
 	own, isSequential := h.stream.own, !isAppend && offset == h.stream.end && (offset > 0 || h.wasEmptied && h.size == 0)
-	if isSequential && own != nil && h.hasBaseContent() && (offset < h.size || h.base.Stat.ImportRevision > own.base.Stat.Revision) {
+	if isSequential && own != nil && h.hasBaseContent() && (offset < h.size || h.base.Stat.HasImportedBytesAfter(own.base.Stat.Revision)) {
 		h.replaceDraft(own.draft, &h.advanceCounts.Replacements)
 		h.lineage, h.conflictCopy = own.lineage, own.conflictCopy
 	}

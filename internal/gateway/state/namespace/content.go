@@ -73,7 +73,7 @@ func (e *Entry) AddImportedRevision(txn *statemachine.Txn, object *model.ObjectR
 	}
 	addRevision(txn, e, 0, extents, object.Size)
 	e.Stat.AppendBase, e.Stat.ImportRevision, e.Stat.ChangeTime = e.Stat.Revision, e.Stat.Revision, txn.Time
-	e.State = EntryLive
+	e.State, e.Stat.CopyFloor = EntryLive, 0
 	e.stampImport(txn)
 }
 

@@ -64,6 +64,7 @@ func replaceHiddenEntry(txn *statemachine.Txn, hidden, entry *Entry) {
 	}
 	entry.Stat.Inode, entry.Change, entry.RenameCount = hidden.Stat.Inode, hidden.Change, hidden.RenameCount
 	entry.Stat.Revision, entry.Stat.AppendBase, entry.Stat.ImportRevision, entry.MergeFloor = revision, revision, revision, revision
+	entry.Stat.CopyFloor = 0
 }
 
 // excludesHandlesOf reports whether the new file e can deny access to a user who has opened hidden, or was created with O_EXCL.
