@@ -111,6 +111,9 @@ func (r *restorer) resetMarker(ctx context.Context, history, descendants []bucke
 	if isKnown, err := r.isMarkerKnownAt(ctx, current.Key, r.request.Time); err != nil || !isKnown {
 		return false, cmp.Or(err, errMarkerUnknown)
 	}
+	if isOpaque, err := r.isMarkerOpaque(ctx, current.Key); err != nil || isOpaque {
+		return false, cmp.Or(err, errMarkerUnknown)
+	}
 	index := slices.IndexFunc(history, func(version bucket.Version) bool { return !version.IsDeleteMarker })
 	if index < 0 || !history[index].LastModified.After(r.request.Time) {
 		return false, nil

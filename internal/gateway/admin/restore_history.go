@@ -60,6 +60,18 @@ func (r *restorer) isMarkerKnownAt(ctx context.Context, prefix string, moment ti
 	return !oldest.IsDeleteMarker && oldest.Refusal == nil && engine.DescribeExport(&oldest.Object).Replaced == "", err
 }
 
+// isMarkerOpaque reports whether prefix has a marker without attributes on a store that keeps no versions of markers.
+// That store can have dropped them, so only the cluster knows the directory's permissions.
+func (r *restorer) isMarkerOpaque(ctx context.Context, prefix string) (bool, error) {
+	history, err := r.listMarkerVersions(ctx, prefix)
+	if capabilities, _ := r.Bucket.GetCapabilities(); err != nil || capabilities.FlatKeys || len(history) != 1 || history[0].Version != bucket.NullVersion {
+		return false, err
+	}
+	marker := history[0]
+	err = r.fetchMetadata(ctx, &marker)
+	return !marker.Metadata.HasAttributes(), err
+}
+
 // findInheritedPermissions returns what key inherited if it was first written at creationTime, or nil if the bucket no longer tells.
 func (r *restorer) findInheritedPermissions(ctx context.Context, key string, creationTime time.Time) (*model.Attributes, error) {
 	atCreation, err := r.inheritFromMarkers(ctx, key, creationTime, creationTime)
@@ -83,6 +95,14 @@ func (r *restorer) inheritFromMarkers(ctx context.Context, key string, creationT
 		return nil, err
 	}
 	for _, prefix := range slices.Backward(listAncestors(key)) {
+		if isOpaque, err := r.isMarkerOpaque(ctx, prefix); err != nil {
+			return nil, err
+		} else if isOpaque {
+			if defaults, err = r.Syncer.FindDefaults(ctx, prefix); err != nil {
+				return nil, err
+			}
+			break
+		}
 		marker, err := r.findVersionAt(ctx, prefix, creationTime)
 		if err == nil && marker == nil {
 			marker, err = r.findVersionAt(ctx, prefix, importTime)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -140,6 +141,8 @@ func (c *Client) scanHistoryUnder(ctx context.Context, prefix, key string, visit
 		if err != nil {
 			return err
 		}
+		// SeaweedFS can list the marker of the key's directory, whatever the prefix.
+		page.Versions = slices.DeleteFunc(page.Versions, func(version Version) bool { return version.Key != key && strings.HasPrefix(key, version.Key) })
 		// SeaweedFS lists versions by the start of their upload, but the one that ended last is current.
 		if index := slices.IndexFunc(page.Versions, func(version Version) bool { return version.Key == key && version.IsLatest }); index > 0 {
 			page.Versions = slices.Concat(page.Versions[index:index+1], page.Versions[:index], page.Versions[index+1:])

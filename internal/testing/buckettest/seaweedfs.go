@@ -182,6 +182,12 @@ func (p *SeaweedFSProxy) selectItems(request *http.Request) (items []bucket.Vers
 		}
 		isPastMarker = isPastMarker || version.Key == keyMarker && version.Version != "" && string(version.Version) == query.Get("version-id-marker")
 	}
+	if directory := prefix[:strings.LastIndex(prefix, "/")+1]; directory != "" && keyMarker == "" && strings.HasSuffix(prefix, ".versions") {
+		if marker, err := p.Client.Head(request.Context(), directory, ""); err == nil && marker.Metadata.ContentType != bucket.GuessContentType(directory) {
+			marker.Version = bucket.NullVersion
+			items = append(items, bucket.Version{Object: *marker, IsLatest: true})
+		}
+	}
 	items = slices.CompactFunc(items, func(left, right bucket.Version) bool { return left.Key == right.Key && left.Version == right.Version })
 	slices.SortStableFunc(items, func(left, right bucket.Version) int {
 		return slices.Compare(getStoredPath(&left), getStoredPath(&right))
