@@ -11,6 +11,7 @@
   - Waiting for the release: one stuck key blocks another, and a swap of two names never ends.
   - A copy before each such export: object clients would see files that no program made.
   - A flag in the export's metadata: `recover` would have to list every version of the bucket, and could not tell whether the rename was exported later.
+- **Failed attempt:** at first a pointer stayed if its export failed, the file was renamed back, and a PUT replaced it: 3 of 1.75 million simulated schedules. An import now releases the base that it replaces.
 - **Cost:** such an export takes one more PUT, and its release a HEAD, a DELETE and a commit. In a swap of two directories that applies to each file whose new key is written second.
   A pointer whose release was lost with the majority leaves a needless conflict copy. If the store refuses the pointer, the export proceeds without it.
 - **Not covered:** a file that was renamed and then replaced under its new name, both before an export. A program has destroyed it, so its old key is deleted,

@@ -36,6 +36,15 @@ func (r *Record) releaseDisplaced(version model.VersionID) bool {
 	return displaced != nil
 }
 
+// appendImportRelease follows an import over the base previous. If that has a pointer, the export did not replace it,
+// and an inode that the import replaces releases nothing.
+func (r *Record) appendImportRelease(releases []Notice, key string, previous model.VersionID) []Notice {
+	if previous == r.Base.ID || r.FindDisplaced(previous) == nil {
+		return releases
+	}
+	return append(releases, Notice{Key: key, Released: previous})
+}
+
 func (r *Record) removeDisplaced(version model.VersionID) {
 	r.Displaced = slices.DeleteFunc(r.Displaced, func(displaced DisplacedVersion) bool { return displaced.ID == version })
 }

@@ -32,9 +32,11 @@ func (t table) applyTransitions(txn *statemachine.Txn, batch *TransitionBatch) (
 		}
 		switch {
 		case transition.Import != nil:
+			previous := record.Base.ID
 			if !t.beginImport(txn, key, record, transition.Import) {
 				continue
 			}
+			releases = record.appendImportRelease(releases, key, previous)
 			if record.Delivery != nil {
 				imports = append(imports, *transition.Import)
 			}
@@ -111,16 +113,19 @@ func (t table) applyImports(txn *statemachine.Txn, batch *ImportBatch) {
 }
 
 func applyImportResults(txn *statemachine.Txn, answer *ImportResults) {
+	var releases []Notice
 	for _, result := range answer.Results {
 		record := getRecord(txn, result.Key)
-		if result.Accepted {
+		if previous := record.Base.ID; result.Accepted {
 			record.acceptDelivery(record.Delivery, result.Stamp)
+			releases = record.appendImportRelease(releases, result.Key, previous)
 		}
 		record.Delivery = nil
 		record.Sequence++
 		putRecord(txn, result.Key, record)
 		txn.Raise(makeKeySignal(result.Key))
 	}
+	SendNotices(txn, releases...)
 }
 
 func (r *Record) acceptDelivery(delivery *Delivery, stamp []byte) {
