@@ -30,3 +30,12 @@ The unlink must now overlap the save. `TestEachDefectViolatesItsPromise` has tha
 The engine's oracle exempts only files with several links, which no earlier schedule had, and only from the check for needless copies.
 It ignores the part count of an ETag only because equal bytes now have two ETags. The tests of clients/04, guards/05, K20, append-reader and repeated-truncation
 assert what they had logged or expected to fail. `TestRenameOfUploadWithUnchangedSizeTakesTheName` has its difference in the middle, where a comparison of both ends misses it.
+
+## Changes after f6b6727
+
+| Check | Judgement |
+|---|---|
+| Engine oracle (bdfb9ea) | Four exemptions from the check for losses. Each needs a later write of an object client, or equal bytes that survive, so none excuses a dropped racing write. Judged by reading |
+| "swap of directories" | Weaker, for changed behaviour. Without its new wait, a swap of unlisted directories just after their PUTs leaves a needless copy. It loses nothing |
+| Differential model (abd1699 and earlier) | It predicts more conflict copies and omits more calls. Seeds 0 to 999 have 79,349 operations, and had 79,345. The invariants are unchanged |
+| `TestImportedSubtreeNeedsNoListing` | [Weaker for a move](permissions-of-moved-objects.md). The reviewer made this change, so it has had no independent review |

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 func TestSyncExportsTheMarkerOfAnEmptiedDirectory(t *testing.T) {
@@ -33,4 +34,28 @@ func TestSyncImportsKeyThatItsWalkHasMissed(t *testing.T) {
 	})
 	f.runTool("sync", f.directory)
 	f.hosts[0].requireContent("spool/job", "body")
+}
+
+func TestSyncRemovesTheAncestorsOfADeletedKey(t *testing.T) {
+	f := useSharedCluster(t)
+	keys := []string{"closed/2026/01/scan", "closed/2026/02/scan", "closed/2027/01/02/scan"}
+	for _, key := range keys {
+		f.importObject(key, "body")
+	}
+	for _, key := range keys {
+		f.deleteObject(key)
+	}
+	f.runTool("sync", f.directory)
+	require.Empty(t, f.hosts[0].runScript("ls"))
+}
+
+func TestKnownBugPrunedDirectoryIsFoundAfterAListingOmitsIt(t *testing.T) {
+	f := useSharedCluster(t)
+	f.importObject("report/part", "body")
+	f.deleteObject("report/part")
+	devclustertest.LogViolation(t, "history/02", f.findViolation("False", `
+while "report" in os.listdir(remote):
+    os.path.exists(local + "report/part")
+    time.sleep(0.02)
+print(os.path.isdir(local + "report"))`))
 }

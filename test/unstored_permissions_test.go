@@ -14,7 +14,7 @@ import (
 )
 
 // startSuccessorCluster kills the gateways, and gives f a host of a new cluster on the same bucket.
-func (f *fixture) startSuccessorCluster() {
+func (f *fixture) startSuccessorCluster() *devcluster.Cluster {
 	for _, gateway := range f.cluster.Gateways {
 		gateway.Kill()
 	}
@@ -22,6 +22,7 @@ func (f *fixture) startSuccessorCluster() {
 	store := &devcluster.ExternalStore{Endpoint: info.S3Endpoint, Region: "us-east-1", Bucket: info.Bucket, AccessKey: info.AccessKey, SecretKey: info.SecretKey}
 	successor := devclustertest.Start(f.t, devcluster.Config{Gateways: 1, Hosts: 1, ExternalStore: store, GatewayArgs: longLease})
 	f.hosts = []*process{f.startProcessOnMount(successor.Info.Mounts[0].Path)}
+	return successor
 }
 
 // overwritePrivateFile leaves a 1001:1001 0600 file whose permissions no version stores. It first overwrites others alike.

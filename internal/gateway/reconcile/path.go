@@ -13,6 +13,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -157,7 +158,7 @@ func (s *Service) syncDirectory(ctx context.Context, group *errgroup.Group, id m
 			return err
 		}
 		if len(page.Entries) == 0 && page.Next == "" {
-			return engine.IgnoreStale(s.finishEmptyCheck(ctx, directory))
+			return engine.IgnoreStale(s.finishEmptyChecksUpward(ctx, directory))
 		}
 		for _, entry := range page.Entries {
 			syncEntry := func() error {
@@ -179,6 +180,23 @@ func (s *Service) syncDirectory(ctx context.Context, group *errgroup.Group, id m
 		}
 	}
 	return engine.IgnoreStale(err)
+}
+
+// finishEmptyChecksUpward is finishEmptyCheck for an empty directory, and for each ancestor that its removal empties.
+func (s *Service) finishEmptyChecksUpward(ctx context.Context, directory *namespace.Directory) error {
+	for {
+		parent := directory.Location.Directory
+		if err := engine.IgnoreStale(s.finishEmptyCheck(ctx, directory)); err != nil || parent == model.RootDirectory || parent == model.RootParent {
+			return err
+		}
+		page, err := bucketsync.ListSummaries.Call(ctx, s.node, parent.Home(), &bucketsync.SummaryQuery{Directory: parent, Limit: 1})
+		if err != nil || len(page.Entries) > 0 {
+			return err
+		}
+		if directory, err = s.engine.GetCurrentDirectory(ctx, parent); err != nil {
+			return err
+		}
+	}
 }
 
 // awaitDeletes waits for the deletion of each key that has no entry and is at or below the path of prefix.
