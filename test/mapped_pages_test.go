@@ -98,6 +98,51 @@ mapping.flush()
 require_equal(read_file(remote + "table")[1:], b"w" * 1999)`)
 }
 
+// concurrentChangeProgram has threads that own separate bytes of one page. Each stores to a byte, and may then call
+// clear_byte, which the test defines together with open_flags. A pread after a change of mtime makes the kernel drop the page.
+const concurrentChangeProgram = `
+import concurrent.futures, ctypes, random
+THREAD_COUNT, RECORD_BYTES, MS_SYNC = 4, 128, 4
+libc = ctypes.CDLL(None)
+
+def change_record(index):
+    generator = random.Random(index)
+    for offset in range(index * RECORD_BYTES, (index + 1) * RECORD_BYTES):
+        ctypes.memmove(address + offset, b"S", 1)
+        if generator.random() < 0.5:
+            expected[offset] = ord("S")
+        else:
+            clear_byte(offset)
+            require_equal(os.pread(descriptor, 1, offset), b"\0")
+        if generator.random() < 0.3:
+            require_equal(libc.msync(ctypes.c_size_t(address), ctypes.c_size_t(len(expected)), MS_SYNC), 0)
+
+deadline = time.monotonic() + 5
+while time.monotonic() < deadline:
+    expected = bytearray(THREAD_COUNT * RECORD_BYTES)
+    write_file(local + "table", expected)
+    descriptor = os.open(local + "table", os.O_RDWR | open_flags)
+    with mmap.mmap(descriptor, len(expected)) as mapping, concurrent.futures.ThreadPoolExecutor(THREAD_COUNT) as pool:
+        address = ctypes.addressof(ctypes.c_char.from_buffer(mapping))
+        list(pool.map(change_record, range(THREAD_COUNT)))
+        os.fsync(descriptor)
+        require_equal(read_file(remote + "table"), expected)
+    os.close(descriptor)
+    os.unlink(local + "table")`
+
+func TestWriteBackOfAnotherThreadKeepsAWriteOrAHole(t *testing.T) {
+	t.Parallel()
+	const write = `clear_byte = lambda offset: os.pwrite(descriptor, b"\0", offset)`
+	const punch = `clear_byte = lambda offset: require_equal(libc.fallocate(descriptor, 3, ctypes.c_long(offset), ctypes.c_long(1)), 0)`
+	for name, definitions := range map[string]string{
+		"write with O_SYNC": write + "; open_flags = os.O_SYNC",
+		"hole with O_SYNC":  punch + "; open_flags = os.O_SYNC",
+		"hole":              punch + "; open_flags = 0",
+	} {
+		t.Run(name, func(t *testing.T) { useSharedCluster(t).runPython(definitions + concurrentChangeProgram) })
+	}
+}
+
 func TestMappedStoreRestoresAByteThatAnotherCallChanged(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]string{

@@ -158,7 +158,7 @@ func (fs *fileSystem) recordTruncation(id, size uint64) {
 	defer fs.mutex.Unlock()
 	target := fs.nodes[id]
 	target.kernelSize = sizeBounds{size, size}
-	target.copies.recordZeros(size, math.MaxUint64)
+	target.copies.recordTruncation(size)
 }
 
 func newAttributeRequest(input *fuse.SetAttrIn, current *model.Stat) *protocol.SetAttributesRequest {

@@ -63,7 +63,7 @@ func (fs *fileSystem) readPages(input *fuse.ReadIn, buffer []byte) (int, error) 
 	byteCount, err := handle.ReadAs(new(newCaller(&input.InHeader, 0)), buffer, input.Offset)
 	if err == nil && copies != nil {
 		clear(buffer[byteCount:])
-		copies.recordBytes(buffer, input.Offset)
+		copies.recordBytes(buffer, input.Offset, false)
 		fs.limitPageCopies()
 	}
 	return byteCount, err
@@ -81,7 +81,7 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 		defer fs.finishDirectWrite(input, opened, opened.handle.GetAdvanceCounts())
 	} else {
 		_, copies := fs.recordPages(opened)
-		copies.recordBytes(data, offset)
+		copies.recordBytes(data, offset, input.Flags&syscall.O_DSYNC != 0)
 		fs.limitPageCopies()
 	}
 	var err error
@@ -193,7 +193,8 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse
 	case 0:
 	case unix.FALLOC_FL_PUNCH_HOLE, unix.FALLOC_FL_ZERO_RANGE:
 		if err = handle.ZeroRange(caller, input.Offset, end); err == nil {
-			fs.getPageCopies(opened).recordZeros(input.Offset, end)
+			// The kernel clears its pages only after the reply, and a write-back until then has their previous bytes.
+			fs.device.InvalidateRange(input.NodeId, input.Offset, input.Length)
 		}
 	default:
 		return fuse.ENOTSUP
@@ -209,6 +210,7 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse
 func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
 	opened, thread := fs.getDescription(input.Fh), getThread(&input.InHeader)
 	opened.handle.EndAppendCall(thread)
+	fs.getPageCopies(opened).dropWrittenPages(func(offset, length uint64) { fs.device.InvalidateRange(input.NodeId, offset, length) })
 	fs.dropWriterPages(thread, opened.isSibling)
 	defer fs.announceAdvances(opened, thread)
 	return fs.convertError(cmp.Or(opened.recordFencing(&input.InHeader, opened.handle.Sync(thread)), opened.handle.TakeSiblingFailure()))

@@ -9,6 +9,7 @@ import (
 )
 
 // maxCopiedBytes bounds the page copies of all nodes. Above it, the kernel's pages are written back and dropped.
+// It does not count pageCopy.beforeWrite, which can double that.
 const maxCopiedBytes = 64 << 20
 
 var pageBytes = uint64(os.Getpagesize())
@@ -20,12 +21,17 @@ type pageCopies struct {
 	copyByIndex map[uint64]pageCopy
 	// fillCount counts the calls of recordBytes.
 	fillCount uint64
+	// [writeStart, writeEnd) covers the synchronous writes whose pages have not been dropped yet.
+	writeStart, writeEnd uint64
 	// totalBytes is shared by all nodes.
 	totalBytes *atomic.Int64
 }
 
 type pageCopy struct {
 	content []byte
+	// beforeWrite is content without the synchronous writes since the page was filled, or nil. The kernel unlocks a
+	// page before it sends the WRITE, so it can have dropped the page, and read the previous bytes again.
+	beforeWrite []byte
 	// fillCount is that of pageCopies when the kernel last filled the whole page.
 	fillCount uint64
 }
@@ -44,26 +50,54 @@ func visitPages(data []byte, offset uint64, visit func(index, pageOffset uint64,
 }
 
 // recordBytes notes that the kernel's pages have data at offset. A part of a page does not make it readable.
-func (c *pageCopies) recordBytes(data []byte, offset uint64) {
+// isSynchronousWrite means that data is that of a WRITE, and that dropWrittenPages precedes the return of its call.
+func (c *pageCopies) recordBytes(data []byte, offset uint64, isSynchronousWrite bool) {
 	if c == nil {
 		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.fillCount++
+	if isSynchronousWrite {
+		if c.writeEnd == 0 || offset < c.writeStart {
+			c.writeStart = offset
+		}
+		c.writeEnd = max(c.writeEnd, offset+uint64(len(data)))
+	}
 	visitPages(data, offset, func(index, pageOffset uint64, part []byte) {
 		page := c.copyByIndex[index]
-		if uint64(len(part)) == pageBytes {
+		isWhole := uint64(len(part)) == pageBytes
+		if isSynchronousWrite && page.beforeWrite == nil {
+			page.beforeWrite = slices.Clone(page.content)
+		} else if !isSynchronousWrite && isWhole {
+			page.beforeWrite = nil
+		}
+		if isWhole {
 			if page.fillCount = c.fillCount; page.content == nil {
 				page.content = make([]byte, pageBytes)
 				c.totalBytes.Add(int64(pageBytes))
 			}
-			c.copyByIndex[index] = page
 		}
 		if page.content != nil {
 			copy(page.content[pageOffset:], part)
+			c.copyByIndex[index] = page
 		}
 	})
+}
+
+// dropWrittenPages calls dropRange, which must remove the kernel's pages of length bytes at
+// offset, for the synchronous writes since its last call. The inode's lock excludes further writes.
+func (c *pageCopies) dropWrittenPages(dropRange func(offset, length uint64)) {
+	if c == nil {
+		return
+	}
+	c.mutex.Lock()
+	start, end := c.writeStart, c.writeEnd
+	c.writeStart, c.writeEnd = 0, 0
+	c.mutex.Unlock()
+	if end > start {
+		dropRange(start, end-start)
+	}
 }
 
 // exchangeBytes records the write-back of data at offset, and returns the previous bytes of that range.
@@ -73,13 +107,12 @@ func (c *pageCopies) exchangeBytes(data []byte, offset uint64, readContent func(
 	visitPages(previous, offset, func(index, pageOffset uint64, part []byte) {
 		start := index*pageBytes + pageOffset
 		c.mutex.Lock()
-		content := c.copyByIndex[index].content
-		if content != nil {
-			copy(part, content[pageOffset:])
-			copy(content[pageOffset:], data[start-offset:][:len(part)])
+		page := c.copyByIndex[index]
+		if page.content != nil {
+			page.exchangePart(part, data[start-offset:][:len(part)], pageOffset)
 		}
 		c.mutex.Unlock()
-		if content == nil {
+		if page.content == nil {
 			clear(part)
 			_, _ = readContent(part, start) // After an error, each byte other than zero counts as a store.
 		}
@@ -87,17 +120,30 @@ func (c *pageCopies) exchangeBytes(data []byte, offset uint64, readContent func(
 	return previous
 }
 
-// recordZeros notes that the kernel clears [start, end). It drops the pages in between, and keeps those at the bounds.
-func (c *pageCopies) recordZeros(start, end uint64) {
+// exchangePart records the write-back of data at pageOffset, and fills previous with the bytes that the page had before any store.
+func (p pageCopy) exchangePart(previous, data []byte, pageOffset uint64) {
+	copy(previous, p.content[pageOffset:])
+	copy(p.content[pageOffset:], data)
+	if p.beforeWrite == nil {
+		return
+	}
+	for index, value := range p.beforeWrite[pageOffset:][:len(data)] {
+		if data[index] == value {
+			previous[index] = value
+		}
+	}
+	copy(p.beforeWrite[pageOffset:], data)
+}
+
+// recordTruncation notes that the kernel clears the rest of the page at size. It drops the later pages.
+func (c *pageCopies) recordTruncation(size uint64) {
 	if c == nil {
 		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, index := range [...]uint64{start / pageBytes, end / pageBytes} {
-		if content, pageStart := c.copyByIndex[index].content, index*pageBytes; content != nil {
-			clear(content[max(start, pageStart)-pageStart : min(end-pageStart, pageBytes)])
-		}
+	if content := c.copyByIndex[size/pageBytes].content; content != nil {
+		clear(content[size%pageBytes:])
 	}
 }
 
