@@ -1,6 +1,7 @@
 package test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -128,6 +129,29 @@ func TestPutKeepsThePermissionsOfASkippedVersion(t *testing.T) {
 			f.waitForTree(tree{"doc": "second"})
 			f.runTool("drain")
 			f.waitForStoredMode("doc")
+		})
+	}
+}
+
+func TestLateEventOfAnOlderVersionRevertsNoChmod(t *testing.T) {
+	for name, isImportedFirst := range map[string]bool{"after the import": true, "with the import": false} {
+		t.Run(name, func(t *testing.T) {
+			f := startSmallCluster(t)
+			f.importObject("doc", "base")
+			f.runTool("sync", f.directory)
+			f.setStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
+			f.putObjectWithUserMetadata("doc", "first", map[string]string{"file-owner": "1001", "file-group": "1001", "file-permissions": "0100644"})
+			f.putObjectWithUserMetadata("doc", "second", map[string]string{"notes": strings.Repeat("x", 1950)}) // An export has no room for the mode.
+			importByOpen(f)
+			f.hosts[0].runScript("chmod 600 doc")
+			f.runTool("sync", f.directory)
+			if f.putObject("doc", "third"); isImportedFirst {
+				f.runTool("sync", f.directory)
+			}
+			f.setStoreFaults(control.Faults{})
+			f.waitForQueuedEvents(0)
+			f.waitForOutput(f.hosts[0], "cat doc", "third")
+			require.Equal(t, "600", f.hosts[0].runScript("stat -c %a doc"))
 		})
 	}
 }

@@ -122,7 +122,7 @@ func (e *Engine) setImportAttributes(ctx context.Context, request *keytable.Impo
 		})
 	}
 	request.Kind, request.Attributes = defaults.getAttributes(object)
-	if err == nil && object.Refusal == nil && (request.HasSkippedPermissions || isMarker(object) && directory.PermissionSource == model.PermissionsInherited) {
+	if err == nil && isMarker(object) && object.Refusal == nil && directory.PermissionSource == model.PermissionsInherited {
 		var metadata *namespace.Metadata
 		metadata, err = e.readMarkerAttributes(ctx, object, defaults)
 		request.HasSkippedPermissions = request.Missing != metadata.Missing

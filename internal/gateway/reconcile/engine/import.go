@@ -88,7 +88,9 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 			if request.HasSkippedPermissions = hasSkippedPermissions; hints.IsForced {
 				request.Mode = keytable.ImportCurrent
 			}
-			err = e.importCurrent(ctx, state, current, request)
+			if err = e.importCurrent(ctx, state, current, request); err == nil && hasSkippedPermissions && !request.HasSkippedPermissions {
+				err = e.correctSkippedPermissions(ctx, current)
+			}
 		case hasSkippedPermissions:
 			err = e.correctSkippedPermissions(ctx, current)
 		case isNew && (mayBeDeleted || e.TrustsEvents):
@@ -151,6 +153,9 @@ func (e *Engine) deliverVersion(ctx context.Context, state keyState, object *buc
 			request.StoreTime = request.WriteTime
 		}
 		if err := e.setImportAttributes(ctx, request, object); err != nil {
+			return err
+		}
+		if err := e.addSkippedPermissions(ctx, request, object, state.Record.GetCurrent().ID); err != nil {
 			return err
 		}
 		if !state.Record.Base.Exists() && !request.Mode.IsRecovery() {

@@ -50,11 +50,19 @@ func (e *Engine) probeName(ctx context.Context, parent model.InodeID, key string
 // inheritFromPredecessors takes the permissions that object lacks from the versions that it has replaced.
 // Those that only a version beyond maxPredecessorCount could supply fail closed: owner 0, group 0 and mode 0.
 func (e *Engine) inheritFromPredecessors(ctx context.Context, metadata *namespace.Metadata, object *model.ObjectRef) error {
+	return e.inheritFromVersionsAbove(ctx, metadata, object, "")
+}
+
+// inheritFromVersionsAbove is inheritFromPredecessors for the versions that are newer than base, or all if that is not among them.
+func (e *Engine) inheritFromVersionsAbove(ctx context.Context, metadata *namespace.Metadata, object *model.ObjectRef, base model.VersionID) error {
 	missing := metadata.Missing & protocol.SetPermissions
 	if missing == 0 {
 		return nil
 	}
 	versions, err := e.listPredecessors(ctx, object)
+	if index := slices.Index(versions, base); index >= 0 {
+		versions = versions[:index]
+	}
 	if err != nil || len(versions) == 0 {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
@@ -51,16 +52,33 @@ func (e *Engine) hasSkippedPermissions(ctx context.Context, state keyState, anno
 	return isFound.Load(), err
 }
 
+// addSkippedPermissions completes request, if it has HasSkippedPermissions, from the versions between base and object.
+// It clears that field if those supply nothing. An older version can precede a chmod that no version states.
+func (e *Engine) addSkippedPermissions(ctx context.Context, request *keytable.Import, object *bucket.Object, base model.VersionID) error {
+	if !request.HasSkippedPermissions {
+		return nil
+	}
+	metadata := &namespace.Metadata{Kind: request.Kind, Attributes: request.Attributes, Missing: request.Missing}
+	err := e.inheritFromVersionsAbove(ctx, metadata, &object.ObjectRef, base)
+	request.Attributes, request.Missing = metadata.Attributes, metadata.Missing
+	request.HasSkippedPermissions = request.Missing != object.Metadata.FindMissingAttributes()
+	return err
+}
+
 // correctSkippedPermissions gives the file that was imported from current the permissions of the versions below it.
+// Those can precede a chmod that no version states, so it never opens the file, and leaves one that a program has changed last.
 func (e *Engine) correctSkippedPermissions(ctx context.Context, current *bucket.Object) error {
 	source, err := e.readSource(ctx, current.Key, 0)
-	if err != nil || isMarker(current) || !source.Sync.RefersTo(current.Key, current.Version) {
+	if err != nil || isMarker(current) || !source.Sync.RefersTo(current.Key, current.Version) || source.Sync.Host != "" {
 		return err
 	}
 	stat := &source.Snapshot.Stat
 	metadata, err := e.readMarkerAttributes(ctx, current, Defaults{File: stat.Attributes})
-	if err != nil || !source.NeedsMetadata && metadata.Attributes.GetPermissions() == stat.Attributes.GetPermissions() {
+	if err != nil {
 		return err
+	}
+	if stated := metadata.Attributes.GetPermissions(); !source.NeedsMetadata && (stated == stat.Attributes.GetPermissions() || IsExposedBy(stat.Attributes, stated)) {
+		return nil
 	}
 	request := &namespace.Metadata{File: source.File, Revision: stat.Revision, Attributes: metadata.Attributes, Missing: metadata.Missing}
 	_, err = bucketsync.SetSkippedPermissions.Call(ctx, e.Caller, source.File.Location.Directory.Home(), request)
