@@ -131,7 +131,7 @@ func classifySave(txn *statemachine.Txn, file *resolution, request *protocol.Sav
 		return protocol.OutcomeUnlinked
 	case entry == nil, request.Unfinished:
 		return protocol.OutcomeConflict
-	case hasBaseBytes(&entry.Stat, request.Base) && (request.Retained == 0 || request.BaseSize == entry.Stat.Size):
+	case request.Base == entry.Stat.Revision && (request.Retained == 0 || request.BaseSize == entry.Stat.Size):
 		return protocol.OutcomeApplied // The sizes differ for the conflict copy of an append, which is shorter than its handle.
 	case isEmptySave(request):
 		return protocol.OutcomeMerged
@@ -143,11 +143,6 @@ func classifySave(txn *statemachine.Txn, file *resolution, request *protocol.Sav
 		return protocol.OutcomeMerged
 	}
 	return protocol.OutcomeConflict
-}
-
-// hasBaseBytes reports whether stat is the revision base, or the import of its copy.
-func hasBaseBytes(stat *model.Stat, base model.Revision) bool {
-	return stat.Revision == base || stat.Revision == base+1 && stat.Revision == stat.ImportRevision && stat.CopyFloor != 0
 }
 
 func isDisjointFromNewer(entry *Entry, request *protocol.SaveRequest) bool {
