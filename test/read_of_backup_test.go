@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"os"
 	"testing"
 
@@ -27,6 +28,37 @@ func TestReaderOfBackupKeepsThePutOfItsFormerName(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestOnlyAReadOfTheBackupCountsAsAReadOfThePut(t *testing.T) {
+	for name, isRead := range map[string]bool{"read": true, "open": false} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			editor, expected := f.startProcess(0), tree{"doc": "edit"}
+			f.importObject("doc", "base")
+			editor.requireContent("doc", "base")
+			f.importObject("doc", "object")
+			require.NoError(t, editor.Rename("doc", "backup"))
+			if isRead {
+				editor.requireContent("backup", "object")
+			} else {
+				require.NoError(t, editor.openFile("backup", os.O_RDONLY).Close())
+				expected["doc.conflict"] = "object"
+			}
+			require.NoError(t, errors.Join(editor.WriteFile("doc", []byte("edit")), editor.Unlink("backup")))
+			f.waitForTree(expected)
+		})
+	}
+}
+
+func TestRestoreFromBackupByAnotherProcessReplacesAVisiblePut(t *testing.T) {
+	f := useSharedCluster(t)
+	f.importObject("doc", "base")
+	f.hosts[0].runScript("mv doc backup")
+	f.runTool("sync", f.directory)
+	f.importObject("doc", "object")
+	f.hosts[0].runScript("cp backup doc")
+	f.waitForTree(tree{"doc": "base", "backup": "base"})
 }
 
 func TestStaleReaderThatOverwritesUnexportedLinkKeepsThePut(t *testing.T) {

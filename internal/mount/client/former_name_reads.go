@@ -12,27 +12,35 @@ import (
 type formerName struct {
 	location    model.Location
 	importIndex uint64
+	renamer     process.Thread
 }
 
-// describeFormerName precedes a rename of location, and follows the kernel's lookup of it.
-func (c *Client) describeFormerName(location model.Location) formerName {
+// describeFormerName precedes a rename of location by thread, and follows the kernel's lookup of it.
+func (c *Client) describeFormerName(thread process.Thread, location model.Location) formerName {
+	former := formerName{location: location, renamer: thread.GetProcess()}
 	if file := c.reads.lookups.findLookup(location); file != nil {
-		return formerName{location, file.stat.ImportIndex}
+		former.importIndex = file.stat.ImportIndex
 	}
-	return formerName{location: location}
+	return former
 }
 
-// recordFormerNameRead notes that reader has read file, if this host has renamed it. The next recordRead logs the change.
-func (c *Client) recordFormerNameRead(reader process.Thread, file *namedStat) {
+// recordFormerNameRead notes that reader has read file, if it has renamed that. The next recordRead logs the change. Like
+// recordBaseRead, it outdates an earlier read only if isCertain returns true, and reports whether it has nothing left to record.
+func (c *Client) recordFormerNameRead(reader process.Thread, file *namedStat, isCertain func() bool) bool {
 	renamed := c.rotations.findRotation(file.location)
-	if renamed == nil || renamed.file.Inode != file.stat.Inode {
-		return
+	if renamed == nil || renamed.file.Inode != file.stat.Inode || renamed.source.renamer != reader {
+		return true
 	}
-	keys := [...]uint64{makeLocationKey(renamed.source.location), c.getPathKey(renamed.source.location)}
+	source := &renamed.source
+	pathKey := c.getPathKey(source.location)
+	if last := c.reads.getLastRead(reader, source.location, pathKey, nil); last.Exists && last.ImportIndex < source.importIndex && !isCertain() {
+		return false
+	}
 	c.reads.mutex.Lock()
 	defer c.reads.mutex.Unlock()
 	reads := c.reads.addReader(reader)
-	for _, key := range keys {
-		reads.setValue(key, max(reads.values[key], renamed.source.importIndex))
+	for _, key := range []uint64{makeLocationKey(source.location), pathKey} {
+		reads.setValue(key, max(reads.values[key], source.importIndex))
 	}
+	return true
 }

@@ -239,7 +239,7 @@ func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequ
 		}
 	}
 	c.followAppendsAt(request.Target)
-	source := c.describeFormerName(request.Source)
+	source := c.describeFormerName(thread, request.Source)
 	reply, err := mutateAs(c, thread, mountrpc.Rename, request, &request.ID)
 	if err != nil {
 		return 0, err

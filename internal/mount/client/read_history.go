@@ -240,7 +240,9 @@ func (h *Handle) recordBaseRead(reader process.Thread, isCertain func() bool) bo
 	if last := reads.getLastRead(reader, file.location, pathKeys[0], file); last.Exists && last.ImportIndex < file.getImportIndex(revision) && !isCertain() {
 		return false
 	}
-	h.client.recordFormerNameRead(reader, file)
+	if !h.client.recordFormerNameRead(reader, file, isCertain) {
+		return false
+	}
 	reads.recordRead(reader, file, pathKeys, revision)
 	return true
 }
