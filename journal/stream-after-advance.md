@@ -3,7 +3,11 @@
 - **Case:** apps/06. **Found by** the independent test of ordinary programs.
 - **Symptom:** in `{ echo header; sqlite3 db query; } > report`, the second command overwrote the middle of a PUT, or another host's append, with no conflict copy.
 - **Cause:** a lock on any file or an `fstat` advanced the handle, and its file position stayed. The rule of [unread-content](unread-content.md) ended with the first save.
-- **Fix:** a handle that has emptied the file and written it sequentially keeps its own content through an advance. If its next write continues at its own end, over unread bytes or in an object write, it returns to that content, and its save becomes a conflict copy.
+- **Fix:** a write-only handle that has emptied the file and written it sequentially keeps its own content through an advance, until its own program saves the file through another handle.
+  If its next write continues at its own end, in an object write or over bytes other than zeros without a lock on the file, it returns to that content. Its save then becomes a conflict copy.
+- **Failed attempt:** the same for each handle, and for each write before the end of the file. The creator of a table, and a program that had written a trailer or called `fallocate`, got a copy for a write into a hole,
+  and a lock holder read an older revision (retest-mount/01 and 02, found by the independent retest of the mount).
+- **Limit:** the first write after the advance decides. If it replaces only zeros, later ones can replace other bytes.
 - **Not done:** a copy for each unread overwrite by a handle with `O_TRUNC`. The creator of a shared table could then not write a record under a lock.
-- **Cost:** the chunks of that content stay pinned until the next write, read or close. Two descriptors that a program opens on one output, as in `>log 2>log`, can get a copy where a local file system mixes them.
-- **Tests:** `TestSequentialWriterIsNotMixedWithAWriteBetweenItsSaves`, `TestSequentialWriterUnderALockKeepsAShorterPut`. The model of the differential test has the same rule.
+- **Cost:** the chunks of that content stay pinned until the next write or close. That write first reads the bytes that it replaces.
+- **Tests:** `TestSequentialWriterIsNotMixedWithAWriteBetweenItsSaves`, `TestSequentialWriterUnderALockKeepsAShorterPut`, `TestCreatorOfATableKeepsTheRecordsOfOtherLockHolders`. The model of the differential test has the same rule.

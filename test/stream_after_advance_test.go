@@ -20,12 +20,14 @@ func TestSequentialWriterIsNotMixedWithAWriteBetweenItsSaves(t *testing.T) {
 		"second lock":           {rewrite + takeLock + `os.write(report, b"!"); os.fsync(report); fcntl.lockf(os.open(local + "lock", os.O_RDWR), fcntl.LOCK_EX); `, tree{"report": "other text", "report.conflict": "head!,tail", "lock": ""}},
 		"fstat after an append": {appendText + followAppend, tree{"report": "head+other", "report.conflict": "head,tail"}},
 		"seek to the end":       {appendText + takeLock + `os.lseek(report, 0, os.SEEK_END); `, tree{"report": "head+other,tail", "lock": ""}},
-		"read before the write": {rewrite + takeLock + `os.pread(report, 10, 0); `, tree{"report": "othe,tailt", "lock": ""}},
+		"lock on the file":      {rewrite + `fcntl.flock(report, fcntl.LOCK_EX); `, tree{"report": "othe,tailt"}},
+		"own append":            {`write_file(local + "report", b"+other", os.O_APPEND); `, tree{"report": "head,tailr"}},
+		"hole":                  {`other = os.open(remote + "report", os.O_WRONLY); os.pwrite(other, b"!", 9); os.close(other); ` + takeLock, tree{"report": "head,tail!", "lock": ""}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := useSharedCluster(t)
 			f.runPython(`
-report = os.open(local + "report", os.O_RDWR | os.O_CREAT | os.O_TRUNC)
+report = os.open(local + "report", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
 os.write(report, b"head")
 os.fsync(report)
 ` + variant.calls + `os.write(report, b",tail"); os.close(report)`)
@@ -44,4 +46,20 @@ func TestSequentialWriterUnderALockKeepsAShorterPut(t *testing.T) {
 	f.importObject("report", "PUT")
 	require.NoError(t, errors.Join(report.Lock(exclusiveFlock), report.WriteRange(4, []byte(",tail")), report.Close()))
 	f.waitForTree(tree{"report": "PUT", "report.conflict": "head,tail"})
+}
+
+func TestCreatorOfATableKeepsTheRecordsOfOtherLockHolders(t *testing.T) {
+	f := useSharedCluster(t)
+	f.runPython(`
+def write_record(table, record, offset):
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    os.pwrite(table, record, offset)
+    fcntl.flock(lock, fcntl.LOCK_UN)
+
+lock, table = (os.open(local + name, os.O_RDWR | os.O_CREAT | os.O_TRUNC) for name in ("lock", "table"))
+write_record(table, b"0", 0)
+write_file(remote + "table", b"0x2")
+write_record(table, b"1", 1)
+require_equal(os.pread(table, 9, 0), b"012")`)
+	f.waitForTree(tree{"table": "012", "lock": ""})
 }

@@ -283,12 +283,13 @@ func (m *model) checkUnreadAppends(h *handle, changed cells) {
 
 // continueStream returns a sequential writer to its own content, instead of overwriting bytes that it has not read.
 func (m *model) continueStream(h *handle, offset int, data string) {
-	if offset != len(h.streamed) || offset == 0 && (!h.wasEmptied || h.content != "") {
+	if h.isReadable() || offset != len(h.streamed) || offset == 0 && (!h.wasEmptied || h.content != "") {
 		h.streamed = ""
 		return
 	}
-	if offset < len(h.content) {
-		// Which content has a handle kept that was advanced while it had unsaved writes, or that has read since?
+	if offset < len(h.content) && strings.Trim(h.content[offset:min(offset+len(data), len(h.content))], "_") != "" {
+		// Which content has a handle kept that was advanced while it had unsaved writes? Whose lock on the file exempts it?
+		m.rejectIf(slices.ContainsFunc(m.grants, func(held *grant) bool { return held.file == h.file }))
 		m.rejectIf(h.streamBase < 0 || h.isDirty() || h.file.remover != nil || h.file.revisions[h.streamBase].content != h.streamed)
 		h.base = max(h.streamBase, 0)
 		h.content, h.retainedSize = h.getBaseContent(), len(h.getBaseContent())
@@ -369,9 +370,6 @@ func (m *model) saveHandle(h *handle) {
 // recordContentRead follows a read. One that follows an overwrite of the base is too late.
 func (h *handle) recordContentRead() {
 	h.hasRead, h.unreadAppends = h.hasRead || h.content != "", 0
-	if h.base > h.streamBase {
-		h.streamBase = -1
-	}
 	h.hasUnreadBase = h.hasUnreadBase && (h.content == "" || h.written&makeCells(0, h.retainedSize) != 0)
 }
 
@@ -430,7 +428,7 @@ func (m *model) publishRevision(saver *handle, saved revision) {
 			mayLag := saver.isAppending && h.mayLag // Pending appends need not be merged yet.
 			m.rejectIf(h.replacesUnreadAppends)
 			if m.resetHandle(h); h != saver {
-				h.unreadAppends = 0
+				h.unreadAppends, h.streamed = 0, ""
 			}
 			h.isUnknown, h.mayLag, h.expectsEmpty = isUnknown, mayLag, expectsEmpty
 		case h.written != 0 || h.isResized || h.conflictCopy != nil || h.base != previousIndex:

@@ -43,9 +43,11 @@ type Description uint64
 type OpenOptions struct {
 	Thread process.Thread
 	// User is recorded as the author of the saves.
-	User     model.User
-	Write    bool
-	Truncate bool
+	User  model.User
+	Write bool
+	// WriteOnly is O_WRONLY.
+	WriteOnly bool
+	Truncate  bool
 	// Exclusive is O_EXCL.
 	Exclusive bool
 	// Append is O_APPEND.
@@ -271,6 +273,9 @@ func (c *Client) addHandle(ref model.FileRef, openLocation model.Location, snaps
 	handle.state = shared.Open(*snapshot, options.Write, handle.notifyChange)
 	if options.Truncate {
 		handle.state.MarkEmptied()
+	}
+	if options.WriteOnly {
+		handle.state.MarkWriteOnly()
 	}
 	shared.handles = append(shared.handles, handle)
 	return handle

@@ -72,6 +72,7 @@ func (h *Handle) WriteAt(caller Caller, data []byte, offset uint64) error {
 		return errFileTooLarge
 	}
 	return h.changeContent(caller, offset, uint64(len(data)), func(ctx context.Context) error {
+		h.checkStream(offset, len(data))
 		h.extendUnlockedRun(caller.Thread, offset, uint64(len(data)))
 		h.bufferBytes(ctx, data, offset)
 		return h.compactExtents()

@@ -68,9 +68,10 @@ type Handle struct {
 	// creationRevision is that of the base at the open. h never reaches a revision with another.
 	creationRevision model.Revision
 
-	file       *File
-	isWritable bool
-	onChange   func()
+	file        *File
+	isWritable  bool
+	isWriteOnly bool
+	onChange    func()
 	// changeIndex is file.changeCount after the handle's latest change.
 	changeIndex   uint64
 	advanceCounts AdvanceCounts

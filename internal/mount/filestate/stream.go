@@ -2,7 +2,7 @@ package filestate
 
 import "duplexfs.dev/duplexfs/internal/api/model"
 
-// stream follows a handle that has emptied its file and then written it sequentially, as the output of a shell
+// stream follows a write-only handle that has emptied its file and then written it sequentially, as the output of a shell
 // group does. Such a writer does not notice an advance between two saves. See journal/stream-after-advance.md.
 type stream struct {
 	// end is the offset after the last write, or 0 if the handle has changed the file in another way.
@@ -24,14 +24,28 @@ func (h *Handle) keepStream() {
 	}
 }
 
-// continueStream precedes a write of length bytes at offset. If that continues the stream over
-// bytes of another writer, or in an object write, h returns to its own content and loses the race.
-func (h *Handle) continueStream(offset, length uint64, isAppend bool) {
-	own, isSequential := h.stream.own, !isAppend && offset == h.stream.end && (offset > 0 || h.wasEmptied && h.size == 0)
-	if isSequential && own != nil && h.hasBaseContent() && (offset < h.size || h.base.Stat.HasImportedBytesAfter(own.base.Stat.Revision)) {
+// MarkWriteOnly records that the open of h had O_WRONLY.
+func (h *Handle) MarkWriteOnly() { h.isWriteOnly = true }
+
+// ContinuesAdvancedStream reports whether a write at offset continues the stream after an advance, and whether that crossed an object write.
+func (h *Handle) ContinuesAdvancedStream(offset uint64) (continues, isImported bool) {
+	own := h.stream.own
+	continues = own != nil && offset == h.stream.end && h.hasBaseContent()
+	return continues, continues && h.base.Stat.HasImportedBytesAfter(own.base.Stat.Revision)
+}
+
+// RestoreStream returns h to its own content if it ContinuesAdvancedStream at offset, so that its next save loses the race.
+func (h *Handle) RestoreStream(offset uint64) {
+	if continues, _ := h.ContinuesAdvancedStream(offset); continues {
+		own := h.stream.own
 		h.replaceDraft(own.draft, &h.advanceCounts.Replacements)
 		h.lineage, h.conflictCopy = own.lineage, own.conflictCopy
 	}
+}
+
+// continueStream precedes a write of length bytes at offset.
+func (h *Handle) continueStream(offset, length uint64, isAppend bool) {
+	isSequential := h.isWriteOnly && !isAppend && offset == h.stream.end && (offset > 0 || h.wasEmptied && h.size == 0)
 	if h.stream = (stream{}); isSequential {
 		h.stream.end = offset + length
 	}

@@ -23,7 +23,6 @@ func (h *Handle) keepUnreadDraft() {
 
 // RecordContentRead records that h's user has read bytes of it.
 func (h *Handle) RecordContentRead() {
-	h.stream.own = nil
 	if h.hasRead = true; h.unreadDraft != nil && !h.isOverwritingExtents() {
 		h.unreadDraft = nil
 	}

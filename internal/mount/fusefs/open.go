@@ -43,7 +43,7 @@ func newOpenOptions(header *fuse.InHeader, flags uint32) client.OpenOptions {
 	truncates := flags&syscall.O_TRUNC != 0
 	return client.OpenOptions{
 		Thread: getThread(header), User: model.MakeUser(header.Uid), Write: flags&syscall.O_ACCMODE != syscall.O_RDONLY || truncates,
-		Truncate: truncates, Exclusive: flags&syscall.O_EXCL != 0, Append: flags&syscall.O_APPEND != 0,
+		Truncate: truncates, Exclusive: flags&syscall.O_EXCL != 0, Append: flags&syscall.O_APPEND != 0, WriteOnly: flags&syscall.O_ACCMODE == syscall.O_WRONLY,
 	}
 }
 
