@@ -4,7 +4,8 @@
 - **Symptom:** a Java program read a file, another host appended, and the program rewrote it with `FileChannel.truncate`. The append was in no file.
 - **Cause:** that method calls `fstat`, which extended the handle. Its save then had the newest revision as its base.
 - **Fix:** a writable handle that has been read remembers which appended bytes it has not read. If it truncates or overwrites one, its save becomes a conflict copy, as it does without the `fstat`.
-  A lock ends the record. So does a save of its process through another handle.
+  A lock ends the record. So does a save of its process through another handle, or a later read through one
+  (retest-mount/03, found by the independent retest of the mount).
 - **Not done:** the same for a handle that has never been read, so that a logger can still empty a shared log when `fstat` shows that it is large.
   Nor for the write of a lock holder, whose record can lie in a hole of the extension.
 - **Cost:** a needless copy if a program that has read the file discards an append on purpose, without reading it or taking a lock.

@@ -12,6 +12,8 @@ func TestRewriteAfterFstatKeepsTheAppendThatItHasNotRead(t *testing.T) {
 		"overwrite":          {`os.pwrite(notes, b"ONE", 0); os.pwrite(notes, b"!", 3)`, tree{"notes": "one+two", "notes.conflict": "ONE!two"}},
 		"read of the start":  {`os.pread(notes, 3, 0); ` + rewrite, tree{"notes": "one+two", "notes.conflict": "ONE"}},
 		"read of the append": {`os.pread(notes, 9, 3); ` + rewrite, tree{"notes": "ONE"}},
+		"read by path":       {`read_file(local + "notes"); ` + rewrite, tree{"notes": "ONE"}},
+		"open by path":       {`open(local + "notes").close(); ` + rewrite, tree{"notes": "one+two", "notes.conflict": "ONE"}},
 		"lock":               {`fcntl.flock(notes, fcntl.LOCK_EX); ` + rewrite, tree{"notes": "ONE"}},
 		"edit of the start":  {`os.pwrite(notes, b"ONE", 0)`, tree{"notes": "ONE+two"}},
 	} {

@@ -82,8 +82,9 @@ type handle struct {
 	streamed   string
 	streamBase int
 	// unreadAppends lists the cells over which a handle with hasRead has advanced because they were appended, until it reads them.
-	unreadAppends cells
-	hasRead       bool
+	unreadAppends      cells
+	mayHaveReadAppends bool
+	hasRead            bool
 	// isAppending means that O_APPEND writes are pending: the model has published them, and the mount will within 250 ms.
 	isAppending bool
 	// isLagging means that the handle has advanced over an append, and has not shown that yet. mayLag permits a delay.
@@ -276,7 +277,7 @@ func (m *model) writeHandle(h *handle, offset int, data string) {
 func (m *model) checkUnreadAppends(h *handle, changed cells) {
 	if h.unreadAppends&changed != 0 {
 		// Is a lock holder's write a record of its own? Which handles see a truncation that is followed by appends?
-		m.rejectIf(m.mayHoldLock(h) || h.file.remover != nil || h.flags&unix.O_APPEND != 0 || strings.Contains(h.getBaseContent(), "_"))
+		m.rejectIf(h.mayHaveReadAppends || m.mayHoldLock(h) || h.file.remover != nil || h.flags&unix.O_APPEND != 0 || strings.Contains(h.getBaseContent(), "_"))
 		h.replacesUnreadAppends = true
 	}
 }
@@ -370,6 +371,11 @@ func (m *model) saveHandle(h *handle) {
 // recordContentRead follows a read. One that follows an overwrite of the base is too late.
 func (h *handle) recordContentRead() {
 	h.hasRead, h.unreadAppends = h.hasRead || h.content != "", 0
+	for _, other := range h.file.handles {
+		if other.opener == h.opener && other.base <= h.base && h.conflictCopy == nil && !h.isDirty() {
+			other.mayHaveReadAppends = other.unreadAppends != 0 // The mount extends a handle only when it is used.
+		}
+	}
 	h.hasUnreadBase = h.hasUnreadBase && (h.content == "" || h.written&makeCells(0, h.retainedSize) != 0)
 }
 

@@ -257,7 +257,7 @@ func (h *Handle) recordOpen() {
 	if base.Size == 0 { // No read of an empty file reaches h.
 		h.client.incompleteReads.recordRead(h.opener, base.Inode, base.Revision)
 	}
-	h.awaitsRead = awaitsRead || base.Size > 0 && h.client.incompleteReads.hasOlderRead(base.Inode, base.Revision)
+	h.awaitsRead = awaitsRead || len(h.listExtendedSiblings()) > 0 || base.Size > 0 && h.client.incompleteReads.hasOlderRead(base.Inode, base.Revision)
 }
 
 // RecordRead follows a READ request of thread for [start, end). One that fills the page cache of a writable
@@ -267,6 +267,9 @@ func (h *Handle) RecordRead(thread process.Thread, start, end uint64, fillsPages
 	h.file.mutex.Lock()
 	isNew := (h.state.IsWritable() || h.state.GetAdvanceCounts().Replacements > 0 || h.awaitsRead) && h.state.ShowsBase(start, end)
 	h.awaitsRead = h.awaitsRead && !isNew
+	for _, sibling := range h.listExtendedSiblings() {
+		sibling.state.RecordReadRange(start, end)
+	}
 	inode, revision := h.file.Ref.Inode, h.state.Base().Stat.Revision
 	h.file.mutex.Unlock()
 	if isNew {

@@ -137,3 +137,14 @@ func (h *Handle) checkUnreadAppends(start, end uint64) {
 	}
 	h.state.RecordReadRange(start, end)
 }
+
+// listExtendedSiblings returns the other handles of h's process with unread appends that h can read. It requires file.mutex.
+func (h *Handle) listExtendedSiblings() (siblings []*Handle) {
+	for _, other := range h.file.handles {
+		if other != h && other.opener == h.opener && other.state.HasUnreadAppends(0, math.MaxUint64) &&
+			!h.state.IsConflicted() && !h.state.IsDirty() && other.state.Base().Stat.Revision <= h.state.Base().Stat.Revision {
+			siblings = append(siblings, other)
+		}
+	}
+	return siblings
+}
