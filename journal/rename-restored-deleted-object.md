@@ -20,6 +20,9 @@ independent retest of the gateway showed (retest-gateway/04). A rename now count
 A rename whose check failed or took 3 s still restored the object. It now records the store's time in the renamed entry, and the move makes the same check as for a large directory.
 Failing the call instead would let one key that the store does not serve block its rename.
 
+A file that was renamed again before the move reached it lost the recorded time (objects/10, found by the independent test of the object side). It now takes that time along.
+A hard link that is made in that interval still keeps the content under its new name, as a copy by a program would.
+
 **Cost.** One bucket request in each such rename call. Its latency was not measured. For a large directory, up to 1 s in the call and one HEAD for each file.
 
 **Tests.** `TestRenameDoesNotRestoreDeletedObject`, `TestRenameOfLargeDirectoryDoesNotRestoreDeletedObject`, `TestRenameWhoseCheckTimesOutDoesNotRestoreDeletedObject`.

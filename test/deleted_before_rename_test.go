@@ -30,7 +30,8 @@ func TestRenameOfLargeDirectoryDoesNotRestoreDeletedObject(t *testing.T) {
 	f.importObject("case/sub/erased", "erased")
 	f.importObject("case/sub/kept", "kept")
 	f.importObject("case/sub/batch/manifest", "manifest")
-	expected := tree{"moved/sub/erased.conflict": "erased", "moved/sub/kept": "kept", "moved/sub/batch.1/manifest": "manifest"}
+	f.importObject("case/sub/withdrawn", "withdrawn")
+	expected := tree{"renamed.conflict": "withdrawn", "moved/sub/erased.conflict": "erased", "moved/sub/kept": "kept", "moved/sub/batch.1/manifest": "manifest"}
 	for index := range 1001 { // more than one page
 		f.putObject(fmt.Sprint("case/other", index), "")
 		expected[fmt.Sprint("moved/other", index)] = ""
@@ -43,11 +44,13 @@ func TestRenameOfLargeDirectoryDoesNotRestoreDeletedObject(t *testing.T) {
 		Feed: control.FeedFaults{Stalled: true},
 	})
 	f.deleteObject("case/sub/erased")
+	f.deleteObject("case/sub/withdrawn")
 	require.NoError(t, f.hosts[0].Rename("case/sub/batch", "case/sub/batch.1"))
 	f.deleteObject("case/sub/batch/manifest") // The file has left this key.
 	require.NoError(t, f.hosts[0].Rename("case", "interim"))
 	f.deleteObject("case/sub/kept") // The file has left this key.
 	require.NoError(t, f.hosts[0].Rename("interim", "moved"))
+	require.NoError(t, f.hosts[0].Rename("moved/sub/withdrawn", "renamed"))
 	f.setStoreFaults(control.Faults{})
 	f.runTool("sync", f.directory)
 	f.waitForTree(expected)

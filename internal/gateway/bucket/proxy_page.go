@@ -83,6 +83,18 @@ func newProxyPageError(request *request, response *response) *Error {
 	return failure
 }
 
+// checkHeadResponse fails if response names a version but lacks a header that describes it, which a proxy can omit. A listing then supplies it.
+func checkHeadResponse(request *request, response *response) error {
+	for _, name := range []string{"Content-Length", "Etag", "Last-Modified"} {
+		if response.header.Get(name) == "" && response.header.Get("X-Amz-Version-Id") != "" {
+			failure := newTransportError(request, true, fmt.Errorf("the response has no %s header", name))
+			failure.HTTPStatus, failure.isFromProxy, failure.pageHeader = response.httpStatus, true, response.header
+			return failure
+		}
+	}
+	return nil
+}
+
 // decodeListedObject returns the object that a suspected proxy page describes, if the listing has it too, or nil.
 // Without request ids, the HEAD of an unversioned object looks like such a page.
 func decodeListedObject(headErr error, listed *Version) *Object {
@@ -90,7 +102,17 @@ func decodeListedObject(headErr error, listed *Version) *Object {
 	if !isFailure || failure.pageHeader == nil {
 		return nil
 	}
-	if object := decodeObject(listed.Key, failure.pageHeader); object.ObjectRef == listed.ObjectRef {
+	object := decodeObject(listed.Key, failure.pageHeader)
+	if failure.pageHeader.Get("Content-Length") == "" {
+		object.Size = listed.Size
+	}
+	if object.ETag == "" && isRequestedVersion(object.Version, listed.Version) {
+		object.ETag = listed.ETag
+	}
+	if object.LastModified.IsZero() {
+		object.LastModified = listed.LastModified
+	}
+	if object.ObjectRef == listed.ObjectRef {
 		return object
 	}
 	return nil

@@ -78,6 +78,9 @@ func (c *Client) sendHead(ctx context.Context, key string, version model.Version
 	if err := c.rejectDirectory(ctx, object); err != nil {
 		return nil, err
 	}
+	if err := checkHeadResponse(request, response); err != nil && !c.isMarkerKey(key) { // Some stores list no versions of a marker.
+		return nil, err
+	}
 	return object, nil
 }
 

@@ -22,6 +22,9 @@ func (w RaceWindow) getDuration(size uint64) time.Duration {
 // maxStoreClockStep is the step of the store's clock that is tolerated if no boot clock spans it.
 const maxStoreClockStep = 15 * time.Minute
 
+// maxSpannedVersionCount bounds the writes of a key that one slow PUT is assumed to span.
+const maxSpannedVersionCount = 64
+
 // newSave returns the Intent.Save for the export of source, or nil if the key has its bytes already.
 func (e *Engine) newSave(state keyState, source *namespace.ExportSource) *keytable.ExportedSave {
 	stat := &source.Snapshot.Stat
@@ -57,6 +60,12 @@ func (e *Engine) checkRaceWindow(ctx context.Context, state keyState, current *b
 		return err
 	}
 	exportIndex := findHistoryIndex(history, record.GetCurrent().ID)
+	if exportIndex > 0 && e.Store.CanReorderWrites() {
+		if isSpanned, err := e.hasSpanningWrite(ctx, state, history[exportIndex]); err != nil || isSpanned {
+			request.IsRacing = true
+			return err
+		}
+	}
 	for index := exportIndex - 1; index >= 0 && !history[index].isMarker; index-- {
 		successor := history[index]
 		if successor.ETag == record.Base.ETag {
@@ -80,6 +89,26 @@ func (e *Engine) checkRaceWindow(ctx context.Context, state keyState, current *b
 		}
 	}
 	return nil
+}
+
+// hasSpanningWrite reports whether an object write that ended after export is listed below it. SeaweedFS lists
+// writes by their start, so that one has replaced export.
+func (e *Engine) hasSpanningWrite(ctx context.Context, state keyState, export historyItem) (isFound bool, err error) {
+	olderCount := -1
+	err = e.Store.ScanHistory(ctx, state.Name, func(version *bucket.Version) bool {
+		if olderCount < 0 {
+			if version.Version == export.ID {
+				olderCount = 0
+			}
+			return true
+		}
+		// Times have a resolution of 1 s, so an equal one counts only directly below export.
+		isLater := version.LastModified.After(export.writeTime) || olderCount == 0 && version.LastModified.Equal(export.writeTime)
+		isFound = isLater && !version.IsDeleteMarker && version.ETag != export.ETag && !state.Record.Knows(version.Version)
+		olderCount++
+		return !isFound && olderCount < maxSpannedVersionCount
+	})
+	return isFound, err
 }
 
 // judgeSuccessor reports whether successor can have begun before export, which has the bytes of save, was visible.

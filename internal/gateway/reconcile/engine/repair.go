@@ -231,7 +231,8 @@ func (r *Repair) newSuspectFinder() *suspectFinder {
 func (f *suspectFinder) appendSuspects(keys []KeyHints, page *bucket.Page, needsAudit func(string, model.VersionID) bool) []KeyHints {
 	for index := range page.Versions {
 		version := &page.Versions[index]
-		canOverlap := f.canReorder && f.newerTime.Sub(version.LastModified) <= bucket.WriteLifetime+namespace.WriteTimeResolution
+		gap := f.newerTime.Sub(version.LastModified) // It is negative if SeaweedFS lists a version below one that it has replaced.
+		canOverlap := f.canReorder && gap >= 0 && gap <= bucket.WriteLifetime+namespace.WriteTimeResolution
 		if f.newerTime = version.LastModified; version.IsLatest || version.IsDeleteMarker || IsReserved(version.Key) {
 			continue
 		}

@@ -71,6 +71,7 @@ func TestRacesFollowTheConflictRule(t *testing.T) {
 		{"PUT under the old prefix", "PUT d/s/a", "rename d e; PUT d/s/a", "d/s/a=2 e/s/a=1"},
 		{"save inside a moving tree", "PUT d/s/a", "rename d e; save e/s/a", "e/s/a=2"},
 		{"marker moves with its directory", "PUT d/; PUT d/s/", "rename d e", "e/= e/s/="},
+		{"upload below the delete of a marker that moves back", "PUT d/; import .; rename d e", "MULTIPART d/; rename e d", "d/=1"},
 		{"unlink of the last file", "list .; PUT d/a", "remove d/a", "d/="},
 		{"delete of the last key", "list .; PUT d/s/a", "DELETE d/s/a", ""},
 		{"recursive removal", "PUT d/s/a", "remove d/s/a; remove d/s; remove d; stat d", ""},

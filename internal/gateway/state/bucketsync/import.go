@@ -29,6 +29,9 @@ func importVersion(txn *statemachine.Txn, directory *namespace.Directory, locati
 	isMarkerKey := request.Key == directory.Prefix
 	isFile := request.Version.Exists() && (!isMarkerKey || request.Version.Size > 0)
 	if request.Mode.IsRecovery() {
+		if isFile && isMarkerKey && request.Mode == keytable.ImportRestored && !entry.IsVisible() && txn.ClusterVersion >= 3 {
+			importMarker(txn, directory, request, false) // The body takes the key, so no export would release the marker's former one.
+		}
 		if isFile {
 			recoverVersion(txn, directory, location, entry, request)
 		} else if request.Mode == keytable.ImportRestored {

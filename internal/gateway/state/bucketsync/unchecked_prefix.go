@@ -3,7 +3,6 @@ package bucketsync
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
@@ -46,11 +45,7 @@ func mergeUncheckedPrefixes(directory *namespace.Directory, additions []namespac
 // listRenameTimes returns the namespace.ExportSource.RenameTimes of entry, which is in directory and has key.
 func listRenameTimes(directory *namespace.Directory, entry *namespace.Entry, key string) (renameTimes []int64) {
 	if source := entry.Sync.Source; source != nil && source.Key != key && entry.Conflict == nil && !entry.IsDirectory() {
-		for _, unchecked := range directory.Sync.UncheckedPrefixes {
-			if source.Key == unchecked.Prefix+strings.TrimPrefix(key, directory.Prefix) {
-				renameTimes = append(renameTimes, unchecked.RenameTime)
-			}
-		}
+		renameTimes = directory.ListUncheckedTimes(source.Key, key)
 		if unchecked := entry.Sync.UncheckedRename; unchecked != nil && source.Key == unchecked.Prefix {
 			renameTimes = append(renameTimes, unchecked.RenameTime)
 		}

@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"strings"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 )
@@ -54,5 +56,19 @@ func (e *Entry) recordDeparture(txn *statemachine.Txn, directory *Directory, com
 	key := directory.GetKey(e.location.Name, e.Stat.Kind)
 	if command.UncheckedTime != 0 && (e.IsDirectory() || e.Sync.Source != nil && e.Sync.Source.Key == key) {
 		e.Sync.UncheckedRename = &UncheckedPrefix{Prefix: key, RenameTime: command.UncheckedTime}
+	} else if source := e.Sync.Source; source != nil && source.Key != key && !e.IsDirectory() { // The move has yet to check the former key.
+		if renameTimes := directory.ListUncheckedTimes(source.Key, key); len(renameTimes) > 0 {
+			e.Sync.UncheckedRename = &UncheckedPrefix{Prefix: source.Key, RenameTime: renameTimes[0]}
+		}
 	}
+}
+
+// ListUncheckedTimes returns the RenameTime of each UncheckedPrefix under which key, which is in d, was formerKey, newest first.
+func (d *Directory) ListUncheckedTimes(formerKey, key string) (renameTimes []int64) {
+	for _, unchecked := range d.Sync.UncheckedPrefixes {
+		if formerKey == unchecked.Prefix+strings.TrimPrefix(key, d.Prefix) {
+			renameTimes = append(renameTimes, unchecked.RenameTime)
+		}
+	}
+	return renameTimes
 }

@@ -1,0 +1,74 @@
+package test
+
+import (
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
+)
+
+func TestHeadResponseWithoutAHeaderIsCompletedFromAListing(t *testing.T) {
+	f, proxy := startProxiedCluster(t)
+	names := []string{"Content-Length", "Etag", "Last-Modified"}
+	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+		proxy.store.ServeHTTP(&headerEditor{writer, func(header http.Header) {
+			for _, name := range names {
+				if isRequestTo(request, http.MethodHead, name) {
+					header.Del(name)
+				}
+			}
+		}}, request)
+	})
+	expected := tree{}
+	for _, name := range names {
+		f.importObject(name, "document")
+		f.hosts[0].runScript("printf +note >> " + name)
+		expected[name] = "document+note"
+	}
+	f.waitForTree(expected)
+}
+
+// SeaweedFS lists a PUT by its start. The proxy lists the PUT after the export below it, and has no conditional batch delete.
+func TestSaveIsKeptIfThePutThatReplacedItIsListedBelowIt(t *testing.T) {
+	f, proxy := startProxiedCluster(t, "--queue-url=")
+	var slowVersion atomic.Pointer[string]
+	versionPattern := regexp.MustCompile(`(?s)<Version>.*?</Version>`)
+	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Has("delete") {
+			writeStoreError(writer, http.StatusNotImplemented, "NotImplemented")
+			return
+		}
+		if !request.URL.Query().Has("versions") {
+			proxy.store.ServeHTTP(writer, request)
+			return
+		}
+		listing := httptest.NewRecorder()
+		proxy.store.ServeHTTP(listing, request)
+		body := listing.Body.String()
+		versions := versionPattern.FindAllString(body, -1)
+		for index := 1; index < len(versions) && slowVersion.Load() != nil; index++ {
+			if slow, export := versions[index-1], versions[index]; strings.Contains(slow, *slowVersion.Load()) {
+				body = strings.Replace(body, slow+export, export+slow, 1)
+			}
+		}
+		maps.Copy(writer.Header(), listing.Header())
+		writer.WriteHeader(listing.Code)
+		_, _ = writer.Write([]byte(body))
+	})
+	f.restartFirstGateway()
+	f.hosts[0].writeFile("doc", "file")
+	f.waitForObject("doc", "file")
+	f.applyToGateways(control.Rule{Action: control.Hold, Operations: []string{"HeadObject"}, KeyPrefix: f.bucket.Prefix + "doc"})
+	slowVersion.Store(new(f.putObject("doc", "slow")))
+	f.deleteObject("doc")
+	f.setStoreFaults(control.Faults{})
+	f.waitUntil(func() error {
+		_, err := f.hosts[0].tryScript("grep -x file doc.conflict-*")
+		return err
+	})
+}
