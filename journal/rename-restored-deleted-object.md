@@ -23,6 +23,8 @@ Failing the call instead would let one key that the store does not serve block i
 A file that was renamed again before the move reached it lost the recorded time (objects/10, found by the independent test of the object side). It now takes that time along.
 A hard link that is made in that interval still keeps the content under its new name, as a copy by a program would.
 
+Of several recorded times for one prefix the move used the first, so a failed rename hid the deletes before the next one. It now uses the last. That was found by reading, and has no test.
+
 **Cost.** One bucket request in each such rename call. Its latency was not measured. For a large directory, up to 1 s in the call and one HEAD for each file.
 
 **Tests.** `TestRenameDoesNotRestoreDeletedObject`, `TestRenameOfLargeDirectoryDoesNotRestoreDeletedObject`, `TestRenameWhoseCheckTimesOutDoesNotRestoreDeletedObject`.

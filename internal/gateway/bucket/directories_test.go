@@ -26,6 +26,9 @@ func TestPrefixWithAListedCurrentKeyNeedsNoVersionListing(t *testing.T) {
 				writer.WriteHeader(http.StatusNotFound)
 			} else {
 				writer.Header().Set("X-Amz-Version-Id", "1")
+				writer.Header().Set("Content-Length", "1")
+				writer.Header().Set("ETag", `"1"`)
+				writer.Header().Set("Last-Modified", "Thu, 07 Jan 2027 00:00:00 GMT")
 			}
 			return
 		case !query.Has("versions"):

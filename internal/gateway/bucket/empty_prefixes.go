@@ -8,6 +8,8 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
+
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 // This file finds the common prefixes without a current object on a store without Capabilities.FlatKeys.
@@ -36,9 +38,12 @@ func filterPrefixes(prefixes []string, isSelected func(prefix string) (bool, err
 
 // findEmptyPrefixes returns those of the sorted prefixes that no current object has.
 func (c *Client) findEmptyPrefixes(ctx context.Context, prefixes []string) ([]string, error) {
-	if c.hasOrderedListings() {
+	if isProbed := c.capabilities.Load() != nil; c.hasOrderedListings() {
 		return filterPrefixes(prefixes, func(prefix string) (bool, error) {
 			first, err := c.findFirstObject(ctx, prefix)
+			if first == nil && err == nil && !isProbed {
+				err = status.Errorf(status.Unavailable, "the empty listing of %q cannot be trusted before bucket %q is probed", prefix, c.config.Bucket)
+			}
 			return first == nil, err
 		})
 	}

@@ -51,6 +51,25 @@ func TestListingOmitsOnlyEmptiedSubdirectories(t *testing.T) {
 	require.Equal(t, expected, listSubdirectories(t, client))
 }
 
+func TestEmptyListingOfASubdirectoryIsNotTrustedBeforeTheProbe(t *testing.T) {
+	t.Parallel()
+	store := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var items string
+		if request.URL.Query().Get("prefix") == "t/" {
+			items = "<CommonPrefixes><Prefix>t/east/</Prefix></CommonPrefixes>"
+		}
+		_, _ = fmt.Fprintf(writer, "<ListBucketResult>%s</ListBucketResult>", items)
+	}))
+	t.Cleanup(store.Close)
+	config := buckettest.MakeSimulatorConfig(s3simtest.Start(t, s3simtest.Options{}))
+	config.Endpoint, config.Prefix, config.RequireProbe = store.URL, "", true
+	client, err := bucket.Open(t.Context(), config)
+	require.NoError(t, err)
+	defer client.Close()
+	_, err = client.List(t.Context(), bucket.ListRequest{Prefix: "t/", Delimiter: "/"})
+	require.ErrorContains(t, err, "is probed")
+}
+
 func TestEmptiedSubdirectoriesShareVersionListings(t *testing.T) {
 	t.Parallel()
 	store := s3simtest.Start(t, s3simtest.Options{})

@@ -44,7 +44,6 @@ func (s *fakeSyncer) CheckName(ctx context.Context, _ model.Location) error {
 	return nil
 }
 
-func (*fakeSyncer) CheckRenameSource(context.Context, model.Location) int64         { return 0 }
 func (*fakeSyncer) RefreshPrefix(context.Context, model.InodeID) error              { return nil }
 func (*fakeSyncer) Admit(context.Context, statemachine.ShardID) error               { return nil }
 func (*fakeSyncer) AdmitExport(context.Context, statemachine.ShardID, uint64) error { return nil }
@@ -218,3 +217,7 @@ func TestRemovalReleasesOnePageAndLeasesTheNext(t *testing.T) {
 }
 
 func (*fakeSyncer) ReadRootPermissions(context.Context) (*model.Attributes, error) { return nil, nil }
+
+func (*fakeSyncer) CheckRenameSource(context.Context, model.Location) (int64, func(context.Context)) {
+	return 0, func(context.Context) {}
+}

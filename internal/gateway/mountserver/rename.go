@@ -24,8 +24,9 @@ func (c *call) renameEntry(ctx context.Context, request *protocol.RenameRequest)
 		}
 	}
 	command := &namespace.RenameCommand{Request: *request}
+	finishCheck := func(context.Context) {}
 	if _, err := c.getDirectory(ctx, makeOrigin(c.identity), request.Source.Directory); err == nil { // The mutation reports a refusal.
-		command.UncheckedTime = c.Syncer.CheckRenameSource(ctx, request.Source)
+		command.UncheckedTime, finishCheck = c.Syncer.CheckRenameSource(ctx, request.Source)
 	}
 	var replaced model.InodeID
 	reply, err := c.runMutation(ctx, &mutation{
@@ -38,6 +39,9 @@ func (c *call) renameEntry(ctx context.Context, request *protocol.RenameRequest)
 			return c.prepareDirectoryRename(ctx, directory, request.Target)
 		},
 	})
+	if err == nil {
+		finishCheck(ctx)
+	}
 	if err == nil && replaced != 0 {
 		recall := &dirlease.Recall{Shard: request.Target.Directory.Home(), Directory: replaced}
 		_, err = membership.CallShard(ctx, c.Node.Router(), recall.Shard, recallReplaced, recall)

@@ -23,8 +23,8 @@ type Syncer interface {
 	// PreparePage imports what a page of a listing lacks: the keys, or the attributes of their objects.
 	PreparePage(ctx context.Context, request *protocol.ReadDirectoryRequest) error
 	// CheckRenameSource imports the deletes of the objects that a rename of location would move, as far as it can in bounded time.
-	// It returns the namespace.RenameCommand.UncheckedTime.
-	CheckRenameSource(ctx context.Context, location model.Location) int64
+	// It returns the namespace.RenameCommand.UncheckedTime. finishCheck follows a successful rename.
+	CheckRenameSource(ctx context.Context, location model.Location) (uncheckedTime int64, finishCheck func(context.Context))
 	// CheckNameLength fails with status.NameTooLong if the store refuses the key of an entry with name and kind.
 	CheckNameLength(name string, kind model.Kind) error
 	// CheckDirectoryRemoval fails with status.Unsupported if the store cannot follow the removal or rename of directory, which is imported.

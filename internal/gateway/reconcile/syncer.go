@@ -55,18 +55,28 @@ func (s *Service) CheckResolvedName(ctx context.Context, location model.Location
 }
 
 // CheckRenameSource implements mountserver.Syncer.
-func (s *Service) CheckRenameSource(ctx context.Context, location model.Location) int64 {
+func (s *Service) CheckRenameSource(ctx context.Context, location model.Location) (uncheckedTime int64, finishCheck func(context.Context)) {
 	// Without a recent response, the estimate of the store's clock can be early by its resolution.
 	earliestTime := s.engine.Store.GetTime().Add(namespace.WriteTimeResolution)
 	checkCtx, cancel := context.WithTimeout(ctx, renameCheckTimeout)
 	defer cancel()
-	err := s.engine.ImportDeletesOfSource(checkCtx, location)
+	check, err := s.engine.ImportDeletesOfSource(checkCtx, location)
+	finishCheck = func(ctx context.Context) {
+		if check == nil {
+			return
+		}
+		ctx, cancel := context.WithTimeout(ctx, renameCheckTimeout)
+		defer cancel()
+		if err := s.engine.DropLateImports(ctx, check); err != nil {
+			slog.Debug("a renamed directory was not checked for late imports", "name", location.Name, "error", err)
+		}
+	}
 	if engine.IgnoreStale(err) == nil {
-		return 0
+		return 0, finishCheck
 	}
 	slog.Debug("the move of a renamed entry will repeat the failed check for deletes", "name", location.Name, "error", err)
 	renameTime, _ := s.engine.AwaitRenameTime(ctx, earliestTime) // The mutation reports the end of ctx.
-	return renameTime
+	return renameTime, finishCheck
 }
 
 // ListDirectory returns once directory is listed. With refresh it compares it with the bucket again.

@@ -22,50 +22,53 @@ const deferredCheckTimeout = 10 * time.Second
 // ImportDeletesOfSource imports the deletes of the file at location, or of the files below that directory, with one request.
 // After a rename their events would find no entry, and the move would restore the objects. A directory with
 // more than one page of keys is checked during its move, since its rename must take constant time.
-func (e *Engine) ImportDeletesOfSource(ctx context.Context, location model.Location) error {
+// For any other directory it returns the argument of DropLateImports.
+func (e *Engine) ImportDeletesOfSource(ctx context.Context, location model.Location) (*DirectoryCheck, error) {
 	entry, err := e.GetSummary(ctx, location)
 	if entry == nil {
-		return err
+		return nil, err
 	}
 	if entry.Stat.Kind == model.KindDirectory {
 		return e.importDeletesBelow(ctx, entry.Stat.Inode)
 	}
 	source := entry.Sync.Source
 	if source == nil {
-		return nil
+		return nil, nil
 	}
 	// The rename needs the current prefix and the pending move of a directory that the walk has not reached.
 	if _, err := e.GetCurrentDirectory(ctx, location.Directory); err != nil {
-		return err
+		return nil, err
 	}
 	if current, err := e.headListedObject(ctx, source.Key, ""); current != nil || err != nil {
-		return err
+		return nil, err
 	}
-	return e.importIfDifferent(ctx, source.Key, false)
+	return nil, e.importIfDifferent(ctx, source.Key, false)
 }
 
-func (e *Engine) importDeletesBelow(ctx context.Context, root model.InodeID) error {
+func (e *Engine) importDeletesBelow(ctx context.Context, root model.InodeID) (*DirectoryCheck, error) {
 	directory, err := e.GetCurrentDirectory(ctx, root)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	page, err := e.Store.List(ctx, bucket.ListRequest{Prefix: directory.Prefix})
 	if err != nil {
-		return err
+		return nil, err
 	} else if page.IsTruncated {
-		return e.deferDeleteCheck(ctx, directory)
+		return nil, e.deferDeleteCheck(ctx, directory)
 	}
 	isListed := make(map[string]bool, len(page.Versions))
 	for index := range page.Versions {
 		isListed[page.Versions[index].Key] = true
 	}
+	check := &DirectoryCheck{root: root, prefix: directory.Prefix, isListed: isListed, isVisited: map[model.InodeID]bool{}}
 	var missingKeys []string
 	for ids, index := []model.InodeID{root}, 0; index < len(ids); index++ {
 		summaries, err := bucketsync.ListSummaries.Call(ctx, e.Caller, ids[index].Home(), &bucketsync.SummaryQuery{Directory: ids[index], Limit: maxRenameCheckCount})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, entry := range summaries.Entries {
+			check.isVisited[entry.Stat.Inode] = true
 			if source := entry.Sync.Source; entry.Stat.Kind == model.KindDirectory {
 				ids = append(ids, entry.Stat.Inode)
 			} else if source != nil && strings.HasPrefix(source.Key, directory.Prefix) && !isListed[source.Key] {
@@ -74,12 +77,13 @@ func (e *Engine) importDeletesBelow(ctx context.Context, root model.InodeID) err
 		}
 		if max(len(ids), len(summaries.Entries), len(missingKeys)) >= maxRenameCheckCount {
 			if err := e.deferDeleteCheck(ctx, directory); err != nil {
-				return err
+				return nil, err
 			}
+			check = nil
 			break
 		}
 	}
-	return e.runConcurrently(ctx, len(missingKeys), metadataConcurrency, func(ctx context.Context, index int) error {
+	return check, e.runConcurrently(ctx, len(missingKeys), metadataConcurrency, func(ctx context.Context, index int) error {
 		return e.importIfDifferent(ctx, missingKeys[index], false)
 	})
 }
@@ -119,10 +123,10 @@ func (e *Engine) dropIfDeletedBeforeRename(ctx context.Context, source *namespac
 	if err != nil || index < 0 {
 		return err
 	}
-	// The file left the key at the first rename after its version was written.
+	// A rename with an earlier time has failed or was reversed, since the directory had the prefix again.
 	renameTimes := slices.DeleteFunc(slices.Clone(source.RenameTimes), func(renameTime int64) bool { return renameTime <= history[index].writeTime.UnixNano() })
 	isEarlierDelete := func(item historyItem) bool {
-		return item.isMarker && item.writeTime.UnixNano() < slices.Min(renameTimes)
+		return item.isMarker && item.writeTime.UnixNano() < slices.Max(renameTimes)
 	}
 	if len(renameTimes) == 0 || !slices.ContainsFunc(history[:index], isEarlierDelete) {
 		return nil

@@ -73,6 +73,7 @@ func Register(registry *statemachine.Registry) {
 	GetExportSources.Handle(registry, getExportSources)
 	AddUncheckedPrefixes.Handle(registry, addUncheckedPrefixes)
 	DropMovedFile.Handle(registry, dropMovedFile)
+	DropDeletedFile.Handle(registry, dropUnmovedFile)
 	MarkEntry.Handle(registry, markLocation)
 	AddSubdirectories.Handle(registry, addSubdirectories)
 	ApplyListings.Handle(registry, applyListings)

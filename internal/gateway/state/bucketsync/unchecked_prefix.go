@@ -20,6 +20,8 @@ var (
 	AddUncheckedPrefixes = statemachine.NewCommand[namespace.PrefixUpdate, wire.Empty](477, "namespace.add_unchecked_prefixes")
 	// DropMovedFile replaces a file by a conflict copy, if its source is still one of Objects.
 	DropMovedFile = statemachine.NewCommand[namespace.DeletedVersions, wire.Empty](478, "namespace.drop_moved_file")
+	// DropDeletedFile is DropMovedFile that makes no copy of an unchanged file.
+	DropDeletedFile = statemachine.NewCommand[namespace.DeletedVersions, wire.Empty](479, "namespace.drop_deleted_file")
 )
 
 func addUncheckedPrefixes(txn *statemachine.Txn, update *namespace.PrefixUpdate) (*wire.Empty, error) {
@@ -54,11 +56,22 @@ func listRenameTimes(directory *namespace.Directory, entry *namespace.Entry, key
 }
 
 func dropMovedFile(txn *statemachine.Txn, request *namespace.DeletedVersions) (*wire.Empty, error) {
+	return dropReferringFile(txn, request, true)
+}
+
+func dropUnmovedFile(txn *statemachine.Txn, request *namespace.DeletedVersions) (*wire.Empty, error) {
+	return dropReferringFile(txn, request, false)
+}
+
+func dropReferringFile(txn *statemachine.Txn, request *namespace.DeletedVersions, needsCopy bool) (*wire.Empty, error) {
 	entry := namespace.LoadReferencedEntry(txn, request.File)
 	if entry != nil && entry.State == namespace.EntryLive && entry.Sync.Source != nil && slices.Contains(request.Objects, *entry.Sync.Source) {
 		directory := namespace.LoadParent(txn, entry)
 		namespace.SeparateName(txn, entry)
-		namespace.DisplaceToConflictCopy(txn, directory, entry, namespace.CauseObjectDelete)
+		if needsCopy || entry.Stat.Revision != entry.Stat.ImportRevision {
+			namespace.DisplaceToConflictCopy(txn, directory, entry, namespace.CauseObjectDelete)
+		}
+		namespace.ReleaseSource(txn, entry)
 		dropDeletedFile(txn, directory, entry)
 	}
 	return nil, nil
