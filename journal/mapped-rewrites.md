@@ -7,7 +7,8 @@
 - **Failed attempt:** exempting only locks on the mapped file gave conflict copies to programs that lock records in an index file (`TestSharing/record-locks`).
   Exempting only byte-range locks made a sole `flock` holder conflict with its own second descriptor (retest-mount/03).
 - **Fix, for record locks:** rewriters that each hold a byte-range lock on a file of their own send the same pages as the holders of adjacent records, but name different lock files.
-  A save now lists those files, and the entry records the one that its latest writers had in common. Changed bytes merge only under that file.
+  A save now lists those files, and the entry records up to four that its latest writers had in common. Changed bytes merge only under one of those.
+  With one file in the entry, a second record lock of each writer made a needless copy (retest-mount/07, found by the independent retest of the mount).
   Otherwise the mount compares its dirty pages with the newest revision, and repeats the save if they are unchanged.
 - **Limit:** the holders of disjoint ranges of one lock file count as the writers of different records, as the design requires.
 - **Cost:** mapped records that share a page and have a lock file each get conflict copies. So does a later write through a second descriptor to an unsaved page that was already written back without an exemption.

@@ -52,13 +52,14 @@ barrier = threading.Barrier(2, timeout=120)
 def store_record(directory, index):
     lock = os.open(directory + lock_names[index], os.O_RDWR | os.O_CREAT)
     fcntl.lockf(lock, fcntl.LOCK_EX, 1, index)
+    fcntl.lockf(os.open(directory + f"own{index}", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX, 1)
     mapping = mmap.mmap(os.open(directory + "table", os.O_RDWR), 0)
     mapping[index * distance] = ord("AB"[index])
     barrier.wait()
     fcntl.lockf(lock, fcntl.LOCK_UN, 1, index)
 run_threads(lambda: store_record(local, 0), lambda: store_record(remote, 1))
 require_equal(read_file(local + "table"), b"A" + b"." * (distance - 1) + b"B")
-require_equal(set(os.listdir(local)), {"table", *lock_names})`)
+require_equal(set(os.listdir(local)), {"table", "own0", "own1", *lock_names})`)
 		})
 	}
 }

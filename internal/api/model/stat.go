@@ -75,9 +75,9 @@ type Stat struct {
 	// SquashedBaseLimit exceeds each revision that a host with root squashing can have opened for writing,
 	// if the permissions have since excluded such hosts.
 	SquashedBaseLimit Revision
-	// RecordLockFile, if not 0, is a file on which the writer of each revision after RecordLockBase held an exclusive lock on a part.
-	RecordLockFile InodeID
-	RecordLockBase Revision
+	// RecordLockFiles has, besides zeros, files on which the writer of each revision after RecordLockBase held an exclusive lock on a part.
+	RecordLockFiles [4]InodeID
+	RecordLockBase  Revision
 	// CopyFloor is 0 unless the import of ImportRevision changed no byte. It is then the revision after the last import that did.
 	CopyFloor Revision
 }
@@ -89,7 +89,7 @@ func (s *Stat) HasImportedBytesAfter(base Revision) bool {
 
 // SharesRecordLock reports whether the writers of all revisions after base held a record lock on one of lockFiles.
 func (s *Stat) SharesRecordLock(lockFiles []InodeID, base Revision) bool {
-	return s.RecordLockFile != 0 && s.RecordLockBase <= base && slices.Contains(lockFiles, s.RecordLockFile)
+	return s.RecordLockBase <= base && slices.ContainsFunc(s.RecordLockFiles[:], func(file InodeID) bool { return file != 0 && slices.Contains(lockFiles, file) })
 }
 
 // Snapshot is one revision with its content.

@@ -314,10 +314,13 @@ func (z *Stat) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "SquashedBaseLimit")
 		return
 	}
-	o, err = z.RecordLockFile.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "RecordLockFile")
-		return
+	o = msgp.AppendArrayHeader(o, uint32(4))
+	for za0001 := range z.RecordLockFiles {
+		o, err = z.RecordLockFiles[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "RecordLockFiles", za0001)
+			return
+		}
 	}
 	o, err = z.RecordLockBase.MarshalMsg(o)
 	if err != nil {
@@ -485,10 +488,22 @@ func (z *Stat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.RecordLockFile.UnmarshalMsg(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "RecordLockFile")
+			err = msgp.WrapError(err, "RecordLockFiles")
 			return
+		}
+		if zb0004 != uint32(4) {
+			err = msgp.ArrayError{Wanted: uint32(4), Got: zb0004}
+			return
+		}
+		for za0001 := range z.RecordLockFiles {
+			bts, err = z.RecordLockFiles[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RecordLockFiles", za0001)
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -523,6 +538,10 @@ func (z *Stat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Stat) Msgsize() (s int) {
-	s = 3 + z.Inode.Msgsize() + msgp.Uint8Size + z.Attributes.Msgsize() + msgp.Int64Size + msgp.Uint64Size + z.Revision.Msgsize() + z.AppendBase.Msgsize() + z.ImportRevision.Msgsize() + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + z.CreationRevision.Msgsize() + z.UnmergeableRevision.Msgsize() + z.FormerInode.Msgsize() + msgp.Uint32Size + z.SquashedBaseLimit.Msgsize() + z.RecordLockFile.Msgsize() + z.RecordLockBase.Msgsize() + z.CopyFloor.Msgsize()
+	s = 3 + z.Inode.Msgsize() + msgp.Uint8Size + z.Attributes.Msgsize() + msgp.Int64Size + msgp.Uint64Size + z.Revision.Msgsize() + z.AppendBase.Msgsize() + z.ImportRevision.Msgsize() + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + z.CreationRevision.Msgsize() + z.UnmergeableRevision.Msgsize() + z.FormerInode.Msgsize() + msgp.Uint32Size + z.SquashedBaseLimit.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.RecordLockFiles {
+		s += z.RecordLockFiles[za0001].Msgsize()
+	}
+	s += z.RecordLockBase.Msgsize() + z.CopyFloor.Msgsize()
 	return
 }

@@ -62,7 +62,8 @@ func addRevision(txn *statemachine.Txn, entry *Entry, retained uint64, writes mo
 	stat.Size = size
 	entry.Unsaved, entry.Provisional = false, nil
 	entry.MergeFloor, entry.Written, stat.UnmergeableRevision = stat.Revision, nil, stat.Revision
-	stat.RecordLockFile, stat.RecordLockBase = 0, 0
+	clear(stat.RecordLockFiles[:])
+	stat.RecordLockBase = 0
 }
 
 // AddImportedRevision replaces the content of e with object, and makes a hidden entry visible.

@@ -218,9 +218,9 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 	}
 	floor, written, unmergeable := entry.MergeFloor, entry.Written, entry.Stat.UnmergeableRevision
 	isMergeable := request.Locked && retained == entry.Stat.Size
-	lockFile, lockBase := chooseRecordLock(&entry.Stat, request.RecordLockFiles)
+	previous := entry.Stat
 	addRevision(txn, entry, retained, writes, size)
-	entry.Stat.RecordLockFile, entry.Stat.RecordLockBase = lockFile, lockBase
+	recordLockFiles(&entry.Stat, &previous, request.RecordLockFiles)
 	stampEdit(txn, entry, request.OpenTime)
 	if len(writes) == 0 {
 		recordTruncation(txn, entry)
@@ -251,15 +251,18 @@ func getNextModifyTime(txn *statemachine.Txn, stat *model.Stat) int64 {
 	return previous + min(max(txn.Time-stat.ChangeTime, 1), maxStep)
 }
 
-// chooseRecordLock returns the RecordLockFile and RecordLockBase of the revision that follows stat, and whose writer has lockFiles.
-func chooseRecordLock(stat *model.Stat, lockFiles []model.InodeID) (model.InodeID, model.Revision) {
-	switch {
-	case len(lockFiles) == 0:
-		return 0, 0
-	case stat.SharesRecordLock(lockFiles, stat.Revision):
-		return stat.RecordLockFile, stat.RecordLockBase
+// recordLockFiles sets the RecordLockFiles of stat, the revision after previous, whose writer has lockFiles.
+func recordLockFiles(stat, previous *model.Stat, lockFiles []model.InodeID) {
+	if previous.SharesRecordLock(lockFiles, previous.Revision) {
+		stat.RecordLockBase = previous.RecordLockBase
+		for index, file := range previous.RecordLockFiles {
+			if slices.Contains(lockFiles, file) {
+				stat.RecordLockFiles[index] = file
+			}
+		}
+	} else if copy(stat.RecordLockFiles[:], lockFiles) > 0 {
+		stat.RecordLockBase = previous.Revision
 	}
-	return lockFiles[0], stat.Revision
 }
 
 // recordWrittenRanges lets saves from older revisions merge with the newest one, which made writes.
