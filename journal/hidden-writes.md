@@ -6,7 +6,8 @@
 - **Fix, for a save after the removal:** if another process has opened the file for reading while a handle had invisible writes, and another process removes or replaces it,
   that save becomes a conflict copy. A save that the removal overtakes on its way to the gateway is repeated as such a copy.
 - **Fix, for a save before the removal:** the mount records each incomplete read with its revision. An unlink or a rename over the file carries that revision, and the gateway keeps a newer one as a conflict copy.
-  The record ends when its process has read a newer revision. It never applies to a removal by the writer, or by a process that has read a newer revision.
+  The record ends when its process has read a newer revision, or has saved a rewrite or a write under a lock. Without that, a program that
+  read, locked, rewrote and removed a PID file left a copy of its own write (retest-mount/09). It never applies to a removal by the writer, or by a process that has read a newer revision.
 
 | The hidden writes began | The record applies to |
 |---|---|
@@ -16,6 +17,8 @@
 
 - **Failed attempt:** one record for each process, for its own unlink only. `mv` of a directory reads all files before it removes any, `sed -i` renames, and a script uses `cp` and `rm`. An open without a read also ended that record.
 - **Not done:** a copy whenever a process replaces a newer revision than it has read. The design requires that a write which begins after a save replaces it without one.
+- **Open:** so a rewrite in place after the save, as in `cp f g; cp g f`, drops the hidden write (retest-mount/08): `TestKnownBugRewriteInPlaceDropsAHiddenWrite`.
+  A copy there would also hit each status file that one process polls while others rewrite it. No fix was tried.
 - **Limits:** a mount keeps the latest 4,096 records, until it restarts. A script that polls a file must be able to remove its directory,
   so a complete read by a process with the reader's parent ends the record for unlinks by other processes.
 - **Cost:** a needless copy if the reader kept nothing, which makes `rm -r` of its directory fail once. One lookup at the removal of a name with a record. The time was not measured.

@@ -1,6 +1,10 @@
 package test
 
-import "testing"
+import (
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+)
 
 func TestWritesThatAReaderCouldNotSeeSurviveTheRemoval(t *testing.T) {
 	for name, variant := range map[string]struct {
@@ -107,10 +111,12 @@ func TestHiddenWriteThatIsSavedBeforeTheRemovalIsKept(t *testing.T) {
 		"unsaved write after an open":  {openTable + `; write_table(); reader.close(); ` + replaceTable + `; save_table()`, kept},
 		"read of a writable handle":    {`write_table(); write_file(local + "new", open(local + "table", "r+b", 0).read()); save_table(); ` + replaceTable, kept},
 		"open without a read":          {`write_table(); ` + copyTable + `; save_table(); open(local + "table").close(); ` + replaceTable, kept},
-		"read again by the reader":     {`write_table(); ` + copyTable + `; save_table(); ` + copyTable + `; ` + replaceTable, replaced},
-		"read again by the remover":    {`write_table(); run_shell("cat table"); save_table(); run_shell("sed -i s/old/x/ table")`, replaced},
-		"write after the close":        {copyTable + `; write_table(); save_table(); ` + replaceTable, tree{"table": "old"}},
-		"unlink of an open file":       {openTable + `; write_table(); save_table(); os.unlink(local + "table")`, tree{"new": "old"}},
+		"rewrite by the reader": {`write_table(); own = os.open(local + "table", os.O_RDWR); os.read(own, 9); save_table(); fcntl.flock(own, fcntl.LOCK_EX)
+os.ftruncate(own, 0); os.pwrite(own, b"pid", 0); os.fsync(own); os.unlink(local + "table"); write_file(local + "new", b"")`, tree{"new": ""}},
+		"read again by the reader":  {`write_table(); ` + copyTable + `; save_table(); ` + copyTable + `; ` + replaceTable, replaced},
+		"read again by the remover": {`write_table(); run_shell("cat table"); save_table(); run_shell("sed -i s/old/x/ table")`, replaced},
+		"write after the close":     {copyTable + `; write_table(); save_table(); ` + replaceTable, tree{"table": "old"}},
+		"unlink of an open file":    {openTable + `; write_table(); save_table(); os.unlink(local + "table")`, tree{"new": "old"}},
 		"polled": {`write_table(); subprocess.run(["cat", local + "table"]); save_table(); subprocess.run(["cat", local + "table"]); run_shell("rm table; touch new")`,
 			tree{"new": ""}},
 	} {
@@ -138,4 +144,15 @@ for name in names:
     os.write(tables[-1], name.encode())
 join_processes([start_process(archive_tables)])`)
 	f.waitForTree(tree{"archive": "---", "first.conflict": "first", "second.conflict": "second", "third.conflict": "third"})
+}
+
+func TestKnownBugRewriteInPlaceDropsAHiddenWrite(t *testing.T) {
+	devclustertest.ExpectViolation(t, "retest-mount/08", useSharedCluster(t).findViolation("True", savedWritePrelude+`
+write_table()
+run_shell("cp table archive")
+save_table()
+run_shell("cp archive table")
+os.close(request_pipe[1])
+join_processes([writer])
+print(any(read_file(remote + name) == b"new" for name in os.listdir(remote)))`))
 }

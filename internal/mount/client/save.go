@@ -326,6 +326,9 @@ func (h *Handle) finishSave(request *protocol.SaveRequest, reply *protocol.FileR
 		h.file.exclusiveCreator = nil
 		h.file.updateRegistry()
 	}
+	if saved := &reply.Snapshot.Stat; saved.Inode == h.file.Ref.Inode && !request.Provisional && !request.Append && (request.Retained == 0 || request.Locked) {
+		h.client.incompleteReads.recordRead(h.opener, saved.Inode, saved.Revision) // The file is now the process's own work.
+	}
 	if h.client.config.Strict && !request.Provisional {
 		h.needsExport.Store(true)
 	}
