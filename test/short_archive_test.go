@@ -15,6 +15,10 @@ write_file(local + "archive", open(local + "old", "rb").read(size))`, tree{"arch
 write_file(local + "archive", read_file(local + "old"))
 append_line(b"3")
 join_processes([start_process(read_file, local + "old")])`, tree{"archive": "12", "old.conflict": "3"}},
+		"unsaved line": {`
+os.write(os.open(local + "old", os.O_WRONLY | os.O_APPEND), b"3")
+size = os.stat(local + "old").st_size
+write_file(local + "archive", open(local + "old", "rb").read(size))`, tree{"archive": "123"}},
 		"read to the end": {`
 reader = open(local + "old", "rb", 0)
 append_line(b"3")

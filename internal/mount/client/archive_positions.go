@@ -47,7 +47,7 @@ func (a *archivePositions) renewPosition(previous timedPosition, maxAge time.Dur
 	return timedPosition{previous.ReadPosition, now}
 }
 
-// recordStat follows a lookup, which can have told a program the size.
+// recordStat follows a lookup, which can have told a program the size, with the unsaved appends of this host.
 func (a *archivePositions) recordStat(stat *model.Stat) {
 	if a != nil && a.inode == stat.Inode {
 		a.mutex.Lock()
@@ -91,7 +91,7 @@ func (a *archivePositions) recordSave(request *protocol.SaveRequest, saved *mode
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	followSave := func(read timedPosition) timedPosition {
-		if read.Revision+1 == saved.Revision && saved.Size-read.Size == request.Size-request.BaseSize {
+		if read.Revision+1 == saved.Revision && read.Size+request.Size >= saved.Size+request.BaseSize {
 			return a.renewPosition(timedPosition{}, 0, saved)
 		}
 		return read

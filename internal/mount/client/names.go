@@ -58,7 +58,7 @@ func (c *Client) acceptLookup(location model.Location, reply *protocol.LookupRep
 		return stat, nil, errNotFound
 	}
 	c.sightings.recordImport(location, reply.Snapshot.Stat.ImportIndex)
-	c.rotations.findRotation(location).getArchive().recordStat(&reply.Snapshot.Stat)
+	archive := c.rotations.findRotation(location).getArchive()
 	c.reads.recordLookup(location, &reply.Snapshot.Stat)
 	if reply.HasExtents && reply.Snapshot.Stat.Kind != model.KindDirectory {
 		c.recent.addSnapshot(&reply.Snapshot)
@@ -71,7 +71,9 @@ func (c *Client) acceptLookup(location model.Location, reply *protocol.LookupRep
 		location = file.Ref.Location // A lookup of another name does not change the name that handles lock.
 		file.mutex.Unlock()
 	}
-	return c.mergeAppends(c.observeStat(location, reply.Snapshot.Stat)), content, nil
+	stat = c.mergeAppends(c.observeStat(location, reply.Snapshot.Stat))
+	archive.recordStat(&stat)
+	return stat, content, nil
 }
 
 // sendLookup asks the shard, and keeps the lease and the page of a directory that it finds.
@@ -121,8 +123,9 @@ func (c *Client) GetStat(ref model.FileRef) (model.Stat, error) {
 	if err != nil {
 		return model.Stat{}, err
 	}
-	c.rotations.findRotation(reply.Location).getArchive().recordStat(&reply.Snapshot.Stat)
-	return c.observeStat(reply.Location, reply.Snapshot.Stat), nil
+	stat := c.observeStat(reply.Location, reply.Snapshot.Stat)
+	c.rotations.findRotation(reply.Location).getArchive().recordStat(&stat)
+	return stat, nil
 }
 
 // GetExtendedAttributes returns the user.* attributes of an inode.
