@@ -9,4 +9,4 @@
 - **Not done:** the offset of the last read. The kernel and a buffered stream both read beyond what `tar` takes.
 - **Cost:** the copy can repeat lines that the archive has, or be needless: if another process has read the log earlier within that minute, or the archiver never reads at the end.
   Uncached reads of those files. The time was not measured.
-- **Test:** `TestRotationKeepsTheLinesThatItsArchiverDidNotTake`.
+- **Tests:** `TestRotationKeepsTheLinesThatItsArchiverDidNotTake`, `TestKnownBugEarlierReaderOfARotatedLogCausesANeedlessCopy`.

@@ -1,6 +1,10 @@
 package test
 
-import "testing"
+import (
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+)
 
 func TestRotationKeepsTheLinesThatItsArchiverDidNotTake(t *testing.T) {
 	for name, variant := range map[string]struct {
@@ -41,4 +45,16 @@ os.unlink(local + "old")`)
 			f.waitForTree(variant.expected)
 		})
 	}
+}
+
+// The mount receives the same requests as if the first reader were the archiver.
+func TestKnownBugEarlierReaderOfARotatedLogCausesANeedlessCopy(t *testing.T) {
+	devclustertest.ExpectViolation(t, "retest-mount/10", useSharedCluster(t).findViolation("[]", `
+write_file(local + "log", b"1")
+os.rename(local + "log", local + "old")
+join_processes([start_process(read_file, local + "old")])
+write_file(remote + "old", b"2", os.O_APPEND)
+require_equal(read_file(local + "old"), b"12")
+os.unlink(local + "old")
+print(os.listdir(remote))`))
 }
