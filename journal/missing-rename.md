@@ -13,6 +13,7 @@
   - A flag in the export's metadata: `recover` would have to list every version of the bucket, and could not tell whether the rename was exported later.
 - **Failed attempt:** at first a pointer stayed if its export failed, the file was renamed back, and a PUT replaced it: 3 of 1.75 million simulated schedules. An import now releases the base that it replaces.
 - **Cost:** such an export takes one more PUT, and its release a HEAD, a DELETE and a commit. In a swap of two directories that applies to each file whose new key is written second.
+  On a shared machine, a swap of two directories of 5,000 files took 3.3, 3.2 and 2.2 s, against 3.5, 4.5 and 3.9 s on `f656427`, which also lacks other changes.
   A pointer whose release was lost with the majority leaves a needless conflict copy. If the store refuses the pointer, the export proceeds without it.
 - **Not covered:** a file that was renamed and then replaced under its new name, both before an export. A program has destroyed it, so its old key is deleted,
   although the replacement can be among the missing changes. The test above logs that case with 5 gateways.
