@@ -13,9 +13,10 @@ that the process has not read, the object becomes a conflict copy.
 
 **Directories.** The first fix left out the rename of a directory, which changes one entry. That rename now has a stamp, which the walk of the move stores in each imported file.
 Until then the directory's record has it, and a rename, link or export takes it from there. The walk writes each entry once more. Its speed was not measured.
-The scenario "swap of directories" of the engine had its PUTs at the time of the first rename, which nothing orders. It now lets time pass, and two new scenarios cover both orders.
+At first that stamp applied to every key, so after one rename of an ancestor each later swap of two directories duplicated the PUTs of the replaced one (retest-sync/03, found by the independent retest).
+It now applies only to the key that the file left. A rollback to that key still makes the copies.
 
 **Cost.** About 30 bytes for each renamed object, and a second reading of the clocks in some renames. A deliberate `mv` of such a file over a newer PUT leaves a copy, at any age.
 
 **Tests.** `TestObjectThatIsMovedAwayAndBackKeepsPutToItsFormerName`, `TestObjectThatMovesWithItsDirectoryKeepsPutToItsFormerName`, `TestSwapOfObjectsLeavesNoConflictCopy`,
-`TestSwapOfImportedDirectoriesLeavesNoConflictCopy`, and the engine's oracle.
+`TestSwapOfImportedDirectoriesLeavesNoConflictCopy`, `TestSwapBelowARenamedDirectoryLeavesNoConflictCopy`, and the engine's oracle.

@@ -78,6 +78,23 @@ func TestConflictCopyKeepsTheKMSKeyAndTags(t *testing.T) {
 		f.runTool("sync", f.directory)
 		key := f.hosts[0].runScript("ls " + directory + "/doc.conflict-*")
 		f.waitForObject(key, "edited")
-		f.requireProtection(key)
+		if directory == "put-before-rename" { // A temporary file has no base.
+			require.Equal(t, "medical-key", aws.ToString(f.headObject(key).SSEKMSKeyId))
+		} else {
+			f.requireProtection(key)
+		}
 	}
+}
+
+func TestConflictCopyTakesOnlyTheKMSKeyOfTheWinner(t *testing.T) {
+	f := startMinimalCluster(t)
+	f.importObject("doc", "same size")
+	file := f.hosts[0].startWrite("doc", os.O_WRONLY|os.O_TRUNC, "edited")
+	f.importProtectedObject("doc")
+	require.NoError(t, file.Close())
+	f.runTool("sync", f.directory)
+	head := f.headObject(f.hosts[0].runScript("ls doc.conflict-*"))
+	require.Equal(t, "medical-key", aws.ToString(head.SSEKMSKeyId))
+	require.NotContains(t, head.Metadata, "claim")
+	require.Zero(t, aws.ToInt32(head.TagCount))
 }

@@ -113,6 +113,18 @@ func TestSwapOfImportedDirectoriesLeavesNoConflictCopy(t *testing.T) {
 	f.waitForTree(tree{"live/doc": "first", "staging/doc": "second"})
 }
 
+func TestSwapBelowARenamedDirectoryLeavesNoConflictCopy(t *testing.T) {
+	f := useSharedCluster(t)
+	f.importObject("draft/next/doc", "next")
+	require.NoError(t, f.hosts[0].Rename("draft", "site"))
+	f.runTool("sync", f.directory)
+	f.importObject("site/current/doc", "current")
+	f.runTool("sync", f.directory)
+	f.hosts[0].runScript("cd site; mv current previous; mv next current")
+	f.runTool("sync", f.directory)
+	f.waitForTree(tree{"site/current/doc": "next", "site/previous/doc": "current"})
+}
+
 func TestSwapOfObjectsLeavesNoConflictCopy(t *testing.T) {
 	f := useSharedCluster(t)
 	f.importObject("left", "first")

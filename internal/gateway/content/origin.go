@@ -18,7 +18,7 @@ func (s *Service) selectOrigin(ctx context.Context, upload *Upload, own *model.O
 		if replaced, err = s.readReplacedMetadata(ctx, upload); err != nil {
 			return nil, false, err
 		}
-		if replaced, err = s.applyFallbacks(ctx, replaced, upload.Fallbacks); err != nil {
+		if replaced, err = s.applyFallbacks(ctx, replaced, upload); err != nil {
 			return nil, false, err
 		}
 	}
@@ -41,10 +41,16 @@ func (s *Service) mergeOrigins(replaced, own *bucket.Object) *bucket.Object {
 	return own
 }
 
-// applyFallbacks merges replaced, which may be nil, with each of fallbacks that the gateway may read.
-func (s *Service) applyFallbacks(ctx context.Context, replaced *bucket.Object, fallbacks []model.ObjectRef) (*bucket.Object, error) {
-	for index := range fallbacks {
-		fallback, err := s.readMetadata(ctx, &fallbacks[index], !hasClientMetadata(replaced))
+// applyFallbacks merges replaced, which may be nil, with each of the Fallbacks and EncryptionSources of upload that the gateway may read.
+func (s *Service) applyFallbacks(ctx context.Context, replaced *bucket.Object, upload *Upload) (*bucket.Object, error) {
+	for index, version := range slices.Concat(upload.Fallbacks, upload.EncryptionSources) {
+		isComplete := index < len(upload.Fallbacks)
+		fallback, err := s.readMetadata(ctx, &version, isComplete && !hasClientMetadata(replaced))
+		if err == nil && fallback != nil && !isComplete {
+			encryption := &bucket.Object{ObjectRef: fallback.ObjectRef}
+			s.bucket.ShareEncryption(&fallback.Metadata, &encryption.Metadata)
+			fallback = encryption
+		}
 		if err == nil {
 			replaced = s.mergeOrigins(replaced, fallback)
 		} else if (fallback == nil || fallback.Refusal == nil) && !status.Is(err, status.PermissionDenied) {

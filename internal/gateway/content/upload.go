@@ -34,6 +34,8 @@ type Upload struct {
 	Replaced *model.ObjectRef
 	// Fallbacks rank between Replaced and Origin. Those that the gateway may not read are skipped.
 	Fallbacks []model.ObjectRef
+	// EncryptionSources are Fallbacks that pass on only their encryption.
+	EncryptionSources []model.ObjectRef
 	// KeepAttributes inherits the file attributes too, instead of writing those of Snapshot.
 	KeepAttributes bool
 	// UserMetadata overrides the inherited items. An empty value clears one.

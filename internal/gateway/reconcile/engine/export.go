@@ -290,7 +290,7 @@ func (e *Engine) sendWrite(ctx context.Context, state keyState, source *namespac
 func NewUpload(key string, source *namespace.ExportSource, nonce uint64, replaced model.VersionID) *content.Upload {
 	return &content.Upload{
 		Key: key, Snapshot: &source.Snapshot, Origin: findOrigin(source), Replaced: source.Sync.Replaced, KeepAttributes: source.NeedsMetadata,
-		Fallbacks: source.Sync.Fallbacks,
+		Fallbacks: source.Sync.Fallbacks, EncryptionSources: source.EncryptionSources,
 		UserMetadata: map[string]string{
 			ExportMetadataName:   formatExportID(key, nonce) + ":" + string(replaced),
 			authorMetadataName:   formatAuthor(&source.Sync),

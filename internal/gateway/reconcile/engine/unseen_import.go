@@ -59,11 +59,11 @@ func (e *Engine) isImportReplaceable(ctx context.Context, stamp *namespace.Stamp
 
 // canBeEarlierExport reports whether source has moved, and can be a temporary file whose creation a recovery has forgotten.
 func (e *Engine) canBeEarlierExport(ctx context.Context, source *namespace.ExportSource) bool {
-	writer := source.Writer
-	if source.FirstMove != nil && source.NeedsMetadata {
+	writer, isMoved := source.Writer, source.FirstMove != nil || len(source.Sync.FormerPaths) > 0
+	if isMoved && source.NeedsMetadata {
 		writer = e.identifyImportWriter(ctx, &source.Sync, nil)
 	}
-	return source.FirstMove != nil && writer != keytable.WriterObjectClient
+	return isMoved && writer != keytable.WriterObjectClient
 }
 
 // restrictToOwner returns object with permissions for its stored owner only, or else for owner or root. Its directories

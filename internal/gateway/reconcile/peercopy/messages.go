@@ -20,8 +20,9 @@ type copyRequest struct {
 	UserMetadata     map[string]string
 	ETag             string
 	// IssuedAt is on the boot clock of the receiver.
-	IssuedAt  time.Duration
-	Fallbacks []model.ObjectRef
+	IssuedAt          time.Duration
+	Fallbacks         []model.ObjectRef
+	EncryptionSources []model.ObjectRef
 }
 
 // copyBatch is empty if the sender only needs the clock of the receiver.

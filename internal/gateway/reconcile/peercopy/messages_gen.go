@@ -155,8 +155,8 @@ func (z *copyReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *copyRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.Key)
 	o, err = z.Snapshot.MarshalMsg(o)
 	if err != nil {
@@ -194,6 +194,14 @@ func (z *copyRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Fallbacks[za0003].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Fallbacks", za0003)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.EncryptionSources)))
+	for za0004 := range z.EncryptionSources {
+		o, err = z.EncryptionSources[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "EncryptionSources", za0004)
 			return
 		}
 	}
@@ -340,6 +348,27 @@ func (z *copyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EncryptionSources")
+			return
+		}
+		if cap(z.EncryptionSources) >= int(zb0004) {
+			z.EncryptionSources = (z.EncryptionSources)[:zb0004]
+		} else {
+			z.EncryptionSources = make([]model.ObjectRef, zb0004)
+		}
+		for za0004 := range z.EncryptionSources {
+			bts, err = z.EncryptionSources[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EncryptionSources", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -375,6 +404,10 @@ func (z *copyRequest) Msgsize() (s int) {
 	s += msgp.StringPrefixSize + len(z.ETag) + msgp.DurationSize + msgp.ArrayHeaderSize
 	for za0003 := range z.Fallbacks {
 		s += z.Fallbacks[za0003].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.EncryptionSources {
+		s += z.EncryptionSources[za0004].Msgsize()
 	}
 	return
 }

@@ -126,7 +126,7 @@ func (s *Service) sendBatch(uploads []*content.Upload) ([]copyResult, error) {
 	batch := &copyBatch{Requests: make([]copyRequest, len(uploads))}
 	for index, upload := range uploads {
 		batch.Requests[index] = copyRequest{
-			Key: upload.Key, Snapshot: *upload.Snapshot, Origin: upload.Origin, Replaced: upload.Replaced, Fallbacks: upload.Fallbacks,
+			Key: upload.Key, Snapshot: *upload.Snapshot, Origin: upload.Origin, Replaced: upload.Replaced, Fallbacks: upload.Fallbacks, EncryptionSources: upload.EncryptionSources,
 			KeepAttributes: upload.KeepAttributes, UserMetadata: upload.UserMetadata,
 			ETag: upload.Condition.ETag, IssuedAt: sample.convertTime(upload.Condition.IssuedAt),
 		}

@@ -25,7 +25,7 @@ func (s *Service) serveBatch(ctx context.Context, _ *rpc.Conn, batch *copyBatch)
 
 func (s *Service) runCopy(ctx context.Context, request *copyRequest) copyResult {
 	object, err := s.upload(ctx, &content.Upload{
-		Key: request.Key, Snapshot: &request.Snapshot, Origin: request.Origin, Replaced: request.Replaced, Fallbacks: request.Fallbacks,
+		Key: request.Key, Snapshot: &request.Snapshot, Origin: request.Origin, Replaced: request.Replaced, Fallbacks: request.Fallbacks, EncryptionSources: request.EncryptionSources,
 		KeepAttributes: request.KeepAttributes, UserMetadata: request.UserMetadata,
 		Condition: bucket.Condition{ETag: request.ETag, IssuedAt: request.IssuedAt},
 		Confirm:   func(context.Context) error { return errExpired },

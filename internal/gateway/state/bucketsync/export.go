@@ -58,6 +58,7 @@ func getExportSource(view *statemachine.View, query *KeyLocation) (*namespace.Ex
 		return &namespace.ExportSource{}, nil
 	}
 	directory.ApplyPendingMove(entry)
+	entry.ApplyFormerPath(query.Key)
 	source := namespace.NewExportSource(entry)
 	source.RenameTimes = listRenameTimes(directory, entry, query.Key)
 	return source, nil
@@ -117,7 +118,7 @@ func (keyTablePeer) ApplyExport(txn *statemachine.Txn, export *keytable.Export) 
 	}
 	entry.Sync.Source, entry.Sync.Change, entry.Sync.Revision = object, export.Change, export.Revision
 	if export.ForwardCount == 0 || key == object.Key { // Otherwise the export to key must still inherit that name's metadata.
-		entry.Sync.Replaced, entry.Sync.Fallbacks, entry.Sync.OriginalKey = nil, nil, ""
+		entry.Sync.Replaced, entry.Sync.Fallbacks, entry.Sync.OriginalKey, entry.Sync.OriginalBase = nil, nil, "", nil
 	}
 	entry.ReferToExport(txn, export.Revision, object)
 	namespace.PutEntry(txn, entry)

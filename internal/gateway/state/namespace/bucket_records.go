@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple EntrySync FormerFile DirectorySync PrefixOrder PrefixUpdate ExportSource DirectoryList Metadata DirectoryPage
-//msgp:vartuple DirectoryRecords UncheckedPrefix DirectoryMove
+//msgp:vartuple DirectoryRecords UncheckedPrefix DirectoryMove FormerPath OriginalBase
 //msgp:replace model.User with:uint32
 //msgp:replace keytable.Writer with:uint8
 //msgp:replace protocol.AttributeMask with:uint8
@@ -58,11 +58,26 @@ type EntrySync struct {
 	Fallbacks []model.ObjectRef
 	// OriginalKey is that of the name that a conflict copy has lost, until its export has inherited the metadata of that name.
 	OriginalKey string
+	// OriginalBase is set with OriginalKey if the copy is a save, and describes the version that it was made from.
+	OriginalBase *OriginalBase
+	// FormerPaths are the last paths that the content of an object write has left with its directory, newest first.
+	FormerPaths []FormerPath
+}
+
+// OriginalBase identifies a version by what a save knows of its base. IsReplaced means that an object write has followed it.
+type OriginalBase struct {
+	Size       uint64
+	IsReplaced bool
+}
+
+// FormerPath says when the rename of a directory took a file from the key with KeyHash.
+type FormerPath struct {
+	KeyHash uint64
+	Stamp   Stamp
 }
 
 // DirectoryMove is what the rename of a directory means for the files below it. See directory_move.go.
 type DirectoryMove struct {
-	// Stamp becomes the FirstMove of each file that has none.
 	Stamp Stamp
 	// HasUnreportedReads is that of the protocol.RenameRequest.
 	HasUnreportedReads bool
@@ -114,6 +129,8 @@ type DirectorySync struct {
 	// Move is the last rename of the directory or an ancestor. IsMovePending is set until the walk has applied it to every file.
 	Move          *DirectoryMove
 	IsMovePending bool
+	// FormerPrefix is the Prefix before a pending Move.
+	FormerPrefix string
 }
 
 // UncheckedPrefix says that a directory had Prefix when it or an ancestor was renamed without a complete check for deleted keys.
@@ -154,6 +171,8 @@ type ExportSource struct {
 	RenameTimes []int64
 	FirstMove   *Stamp
 	Writer      keytable.Writer
+	// EncryptionSources is set by the exporter, for content.Upload.
+	EncryptionSources []model.ObjectRef
 }
 
 // DirectoryList is a list of directories.

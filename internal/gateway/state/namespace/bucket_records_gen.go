@@ -288,8 +288,8 @@ func (z *DirectoryRecords) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DirectorySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint8(o, uint8(z.Coverage))
 	// array header, size 2
 	o = append(o, 0x92)
@@ -325,6 +325,7 @@ func (z *DirectorySync) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBool(o, z.Move.HasUnreportedReads)
 	}
 	o = msgp.AppendBool(o, z.IsMovePending)
+	o = msgp.AppendString(o, z.FormerPrefix)
 	return
 }
 
@@ -531,6 +532,14 @@ func (z *DirectorySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FormerPrefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerPrefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -554,15 +563,15 @@ func (z *DirectorySync) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Move.Stamp.Msgsize() + msgp.BoolSize
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.StringPrefixSize + len(z.FormerPrefix)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendString(o, z.Host)
 	if z.Source == nil {
 		o = msgp.AppendNil(o)
@@ -648,6 +657,25 @@ func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendString(o, z.OriginalKey)
+	if z.OriginalBase == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.OriginalBase.Size)
+		o = msgp.AppendBool(o, z.OriginalBase.IsReplaced)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerPaths)))
+	for za0002 := range z.FormerPaths {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.FormerPaths[za0002].KeyHash)
+		o, err = z.FormerPaths[za0002].Stamp.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerPaths", za0002, "Stamp")
+			return
+		}
+	}
 	return
 }
 
@@ -966,6 +994,98 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.OriginalBase = nil
+		} else {
+			if z.OriginalBase == nil {
+				z.OriginalBase = new(OriginalBase)
+			}
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OriginalBase")
+				return
+			}
+			for zb0006 > 0 {
+				z.OriginalBase.Size, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "OriginalBase", "Size")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.OriginalBase.IsReplaced, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "OriginalBase", "IsReplaced")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerPaths")
+			return
+		}
+		if cap(z.FormerPaths) >= int(zb0007) {
+			z.FormerPaths = (z.FormerPaths)[:zb0007]
+		} else {
+			z.FormerPaths = make([]FormerPath, zb0007)
+		}
+		for za0002 := range z.FormerPaths {
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FormerPaths", za0002)
+				return
+			}
+			for zb0008 > 0 {
+				z.FormerPaths[za0002].KeyHash, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FormerPaths", za0002, "KeyHash")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				bts, err = z.FormerPaths[za0002].Stamp.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FormerPaths", za0002, "Stamp")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				for ; zb0008 > 0; zb0008-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1025,14 +1145,23 @@ func (z *EntrySync) Msgsize() (s int) {
 		s += z.Fallbacks[za0001].Msgsize()
 	}
 	s += msgp.StringPrefixSize + len(z.OriginalKey)
+	if z.OriginalBase == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint64Size + msgp.BoolSize
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.FormerPaths {
+		s += 1 + msgp.Uint64Size + z.FormerPaths[za0002].Stamp.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ExportSource) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -1082,6 +1211,14 @@ func (z *ExportSource) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint8(o, uint8(z.Writer))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.EncryptionSources)))
+	for za0002 := range z.EncryptionSources {
+		o, err = z.EncryptionSources[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "EncryptionSources", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -1224,6 +1361,27 @@ func (z *ExportSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EncryptionSources")
+			return
+		}
+		if cap(z.EncryptionSources) >= int(zb0004) {
+			z.EncryptionSources = (z.EncryptionSources)[:zb0004]
+		} else {
+			z.EncryptionSources = make([]model.ObjectRef, zb0004)
+		}
+		for za0002 := range z.EncryptionSources {
+			bts, err = z.EncryptionSources[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EncryptionSources", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1255,7 +1413,10 @@ func (z *ExportSource) Msgsize() (s int) {
 	} else {
 		s += z.FirstMove.Msgsize()
 	}
-	s += msgp.Uint8Size
+	s += msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0002 := range z.EncryptionSources {
+		s += z.EncryptionSources[za0002].Msgsize()
+	}
 	return
 }
 
@@ -1349,6 +1510,63 @@ func (z *FormerFile) Msgsize() (s int) {
 	for za0001 := range z.Fallbacks {
 		s += z.Fallbacks[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FormerPath) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.KeyHash)
+	o, err = z.Stamp.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Stamp")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FormerPath) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.KeyHash, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeyHash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Stamp.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stamp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FormerPath) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Stamp.Msgsize()
 	return
 }
 
@@ -1489,6 +1707,59 @@ func (z *Metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Metadata) Msgsize() (s int) {
 	s = 1 + z.File.Msgsize() + z.Revision.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.Uint8Size + msgp.Int64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z OriginalBase) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Size)
+	o = msgp.AppendBool(o, z.IsReplaced)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OriginalBase) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Size, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsReplaced, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsReplaced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z OriginalBase) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

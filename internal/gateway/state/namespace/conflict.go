@@ -145,7 +145,7 @@ func DisplaceToConflictCopy(txn *statemachine.Txn, directory *Directory, entry *
 		passed.HasUnreadPredecessor, passed.KeepsPermissions = own.HasUnreadPredecessor, own.KeepsPermissions
 		passed.ImportedSource, passed.FormerSource = own.ImportedSource, own.FormerSource
 	}
-	duplicate.Sync.Fallbacks, duplicate.Sync.OriginalKey = entry.Sync.listPendingOrigins(), entry.Sync.OriginalKey
+	duplicate.Sync.Fallbacks, duplicate.Sync.OriginalKey, duplicate.Sync.OriginalBase = entry.Sync.listPendingOrigins(), entry.Sync.OriginalKey, entry.Sync.OriginalBase
 	entry.Sync.Source, entry.Displaced = nil, &Displacement{entry.Stat.Revision, duplicate.GetRef()}
 	PutEntry(txn, duplicate)
 }

@@ -1,7 +1,10 @@
 package namespace
 
 import (
+	"slices"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
@@ -9,6 +12,9 @@ import (
 
 // The rename of a directory gives each file below it another path, but changes only one entry. The walk carries its
 // DirectoryMove to the files. Until the walk of a directory ends, a rename, a link or an export applies it first.
+
+// maxFormerPathCount bounds the length of EntrySync.FormerPaths.
+const maxFormerPathCount = 4
 
 // recordDirectoryMove runs on the copy of a directory's entry that command takes from parent.
 func (e *Entry) recordDirectoryMove(txn *statemachine.Txn, parent *Directory, command *RenameCommand) {
@@ -19,7 +25,7 @@ func (e *Entry) recordDirectoryMove(txn *statemachine.Txn, parent *Directory, co
 	e.Sync.Move = move
 }
 
-// StartMove runs before update replaces the Order of d.
+// StartMove runs before update replaces the Order and Prefix of d.
 func (d *Directory) StartMove(update *PrefixUpdate) {
 	move := update.ParentMove
 	if update.Order.RenameCount > d.Sync.Order.RenameCount {
@@ -30,6 +36,8 @@ func (d *Directory) StartMove(update *PrefixUpdate) {
 	}
 	if d.Sync.IsMovePending { // Some files still lack the earlier move.
 		move = &DirectoryMove{Stamp: d.Sync.Move.Stamp, HasUnreportedReads: move.HasUnreportedReads || d.Sync.Move.HasUnreportedReads}
+	} else {
+		d.Sync.FormerPrefix = d.Prefix
 	}
 	d.Sync.Move, d.Sync.IsMovePending = move, true
 }
@@ -39,14 +47,28 @@ func (d *Directory) ApplyPendingMove(entry *Entry) (isChanged bool) {
 	if !d.Sync.IsMovePending || entry.Stat.Kind == model.KindDirectory {
 		return false
 	}
-	if entry.FirstMove == nil && (entry.Began == nil || entry.getImportStamp() != nil) {
-		entry.FirstMove, isChanged = new(d.Sync.Move.Stamp), true
+	former := FormerPath{xxhash.Sum64String(d.Sync.FormerPrefix + strings.TrimPrefix(d.GetKey(entry.location.Name, model.KindFile), d.Prefix)), d.Sync.Move.Stamp}
+	if paths := entry.Sync.FormerPaths; (entry.Began == nil || entry.getImportStamp() != nil) && !slices.Contains(paths, former) {
+		paths = slices.DeleteFunc(slices.Clone(paths), func(other FormerPath) bool { return other.KeyHash == former.KeyHash })
+		entry.Sync.FormerPaths, isChanged = slices.Insert(paths[:min(len(paths), maxFormerPathCount-1)], 0, former), true
 	}
 	if d.Sync.Move.HasUnreportedReads {
 		entry.Sync.PathImportIndex, isChanged = new(uint64(0)), true
 	}
 	return isChanged
 }
+
+// ApplyFormerPath runs before e is ordered against the last object write of key. If e returns to a key that it
+// has left with its directory, that departure counts as its FirstMove. It says nothing about any other key.
+func (e *Entry) ApplyFormerPath(key string) {
+	for _, former := range e.Sync.FormerPaths {
+		if former.KeyHash == xxhash.Sum64String(key) && (e.FirstMove == nil || former.Stamp.Round <= e.FirstMove.Round && !precedesOnShard(e.FirstMove, &former.Stamp)) {
+			e.FirstMove = &former.Stamp
+		}
+	}
+}
+
+func precedesOnShard(a, b *Stamp) bool { return a.Shard == b.Shard && a.Index < b.Index }
 
 // recordDeparture runs on the copy of an entry that command takes from directory.
 func (e *Entry) recordDeparture(txn *statemachine.Txn, directory *Directory, command *RenameCommand) {

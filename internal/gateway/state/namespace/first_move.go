@@ -6,7 +6,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 )
 
-// A program can also make a temporary file by renaming or linking an object, or renaming its directory. Entry.FirstMove is that time.
+// A program can also make a temporary file by renaming or linking an object. Entry.FirstMove is that time.
 
 // stampFirstMove runs when a file program gives e another name.
 func (e *Entry) stampFirstMove(txn *statemachine.Txn) {

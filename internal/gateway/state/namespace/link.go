@@ -83,6 +83,8 @@ func linkFile(txn *statemachine.Txn, command *LinkCommand) (*Result, error) {
 	if added.Change = 1; txn.ClusterVersion >= 3 {
 		added.Change = source.Change
 	}
+	added.Sync.FormerPaths = source.Sync.FormerPaths
+	added.ApplyFormerPath(directory.GetKey(request.Location.Name, model.KindFile))
 	settleLinkRace(txn, directory, added, request.LastRead)
 	onEntryArrived(txn, directory, added, Author{command.Origin.Host, request.User})
 	PutEntry(txn, added)

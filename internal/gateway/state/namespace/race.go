@@ -52,6 +52,7 @@ func settleRenameRace(txn *statemachine.Txn, directory *Directory, rename *Pendi
 	} else {
 		write = getVacantWrite(txn, directory, request.Target)
 	}
+	source.ApplyFormerPath(directory.GetKey(request.Target.Name, model.KindFile))
 	verdict, unordered := judgeRename(txn, rename, target, write)
 	name := request.Target.Name
 	if verdict == verdictUnordered {
