@@ -14,6 +14,6 @@
 After these changes, 250,000 seeds of each of the 7 simulations gave one report. Seed 204697 of the plain one renames an imported file over another, between two shards,
 after a leader change and without an earlier lookup of the target. Nothing orders the two, so the copy is one of the [documented needless ones](../docs/sync.md#limits). The oracle has no exemption for it.
 
-A run up to seed 500,000 found [a marker that remained](marker-beside-restored-body.md), and three runs that left a pointer object behind. By their programs or traces the other reports are
+A run up to seed 500,000 found [a marker that remained](marker-beside-restored-body.md), and three runs that left a pointer object behind. Both are fixed. By their programs or traces the other reports are
 further gaps, which the oracle still has: 410607 (it takes a `chmod` over a client's copy for a save), 413106 (a repair after a rename onto the same name), 396695
 (an upload that can have overlapped a multipart export), and 488478 (as 204697).
