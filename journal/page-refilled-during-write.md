@@ -6,7 +6,12 @@
   and a READ fills a new one with the previous bytes. The mount's [page copy](stale-mapped-page.md) then had the new bytes, so the next write-back looked like a store of the previous ones.
   For a hole, the mount cleared its copy before the kernel cleared the page, with the same effect.
 - **Fix:** after a synchronous write, neither the previous nor the new value of a byte counts as a store, and the FSYNC that ends the call drops the written pages.
+  A process with an io_uring, and each process before Linux 6.6, also makes cached writes that no FSYNC follows. For those the mount retrieves each page that was read since the previous write, and drops it if it lacks the bytes.
   A hole leaves the copy as it is, and drops the pages before the reply.
+- **Failed attempt:** to take a page that cannot be retrieved for an absent one. That lost 4 of 110,000 writes, probably because the caller of a READ makes the page readable only some time after the reply.
+  Such a page is now dropped in the background, and the next `read` waits for that.
+- **Open, from reading only:** for a cached write without `O_SYNC`, a mapping can show the previous bytes until that background drop. Bytes beyond the kernel's size cannot be retrieved, so a write
+  that extends a mapped file keeps the race in its last page. 45,000 such writes did not show it.
 - **Not done:** to drop the pages during each WRITE. The kernel keeps a partly written page locked until the reply if it has not read that page, so the mount would deadlock.
-- **Cost:** one notification for each `O_SYNC` write and each hole, and the next access reads those pages again. The time was not measured.
-- **Test:** `TestWriteBackOfAnotherThreadKeepsAWriteOrAHole`.
+- **Cost:** one notification for each `O_SYNC` write and each hole, and the next access reads those pages again. One more round trip to the kernel for each page of another cached write that was read since the previous one. The time was not measured.
+- **Test:** `TestWriteBackOfAnotherThreadKeepsAWriteOrAHole`, `TestWriteBackOfAnotherThreadKeepsACachedWrite`.

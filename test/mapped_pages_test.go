@@ -130,12 +130,19 @@ while time.monotonic() < deadline:
     os.close(descriptor)
     os.unlink(local + "table")`
 
+const clearByWrite = `clear_byte = lambda offset: os.pwrite(descriptor, b"\0", offset)`
+
+// A process with an io_uring writes through the page cache without O_SYNC, as all do before Linux 6.6.
+func TestWriteBackOfAnotherThreadKeepsACachedWrite(t *testing.T) {
+	skipWithoutRings(t)
+	useSharedCluster(t).runPython(ringDefinitions + clearByWrite + "; ring, open_flags = Ring(), 0" + concurrentChangeProgram)
+}
+
 func TestWriteBackOfAnotherThreadKeepsAWriteOrAHole(t *testing.T) {
 	t.Parallel()
-	const write = `clear_byte = lambda offset: os.pwrite(descriptor, b"\0", offset)`
 	const punch = `clear_byte = lambda offset: require_equal(libc.fallocate(descriptor, 3, ctypes.c_long(offset), ctypes.c_long(1)), 0)`
 	for name, definitions := range map[string]string{
-		"write with O_SYNC": write + "; open_flags = os.O_SYNC",
+		"write with O_SYNC": clearByWrite + "; open_flags = os.O_SYNC",
 		"hole with O_SYNC":  punch + "; open_flags = os.O_SYNC",
 		"hole":              punch + "; open_flags = 0",
 	} {

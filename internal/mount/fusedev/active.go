@@ -3,6 +3,7 @@ package fusedev
 import (
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
@@ -33,12 +34,32 @@ func (a *activeRequests) removeRequest(header *fuse.InHeader) {
 }
 
 func (a *activeRequests) hasStalled(isRelevant func(*fuse.InHeader) bool) bool {
+	return a.hasOlder(time.Now().Add(-stalledRequestAge), isRelevant)
+}
+
+// hasOlder reports whether a relevant request began at or before limit.
+func (a *activeRequests) hasOlder(limit time.Time, isRelevant func(*fuse.InHeader) bool) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for header, startTime := range a.startTimes {
-		if isRelevant(header) && time.Since(startTime) > stalledRequestAge {
+		if isRelevant(header) && !startTime.After(limit) {
 			return true
 		}
 	}
 	return false
+}
+
+// AwaitPageReads returns once the kernel has the replies to the current cached READ requests of node that overlap [start, end).
+func (d *Device) AwaitPageReads(node, start, end uint64) {
+	const pollInterval = 100 * time.Microsecond
+	callTime := time.Now()
+	for d.active.hasOlder(callTime, func(header *fuse.InHeader) bool {
+		if header.NodeId != node || header.Opcode != opcodeRead || !locksPages(header) {
+			return false
+		}
+		read := (*fuse.ReadIn)(unsafe.Pointer(header))
+		return read.Offset < end && start < read.Offset+uint64(read.Size)
+	}) {
+		time.Sleep(pollInterval)
+	}
 }

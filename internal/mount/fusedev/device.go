@@ -93,8 +93,9 @@ type Device struct {
 	capabilities      uint64
 	emulatesOldKernel bool
 
-	workers *workqueue.Pool[*buffer]
-	active  activeRequests
+	workers    *workqueue.Pool[*buffer]
+	active     activeRequests
+	retrievals retrievals
 	// notifications is read-locked by each blocking notification, which needs the loop to keep running.
 	notifications sync.RWMutex
 	// unreadableByte is a mapping without access, for RaiseSize.
@@ -175,6 +176,8 @@ func (d *Device) dispatchRequest(input *buffer, byteCount int) *buffer {
 		d.capabilities = viewRequest[fuse.InitIn](request).Flags64()
 		d.answerRequest(request)
 		raiseReadAhead(d.directory) // the reply to INIT would lower it again
+	case opcodeNotifyReply:
+		d.retrievals.deliverReply(request)
 	case opcodeForget, opcodeBatchForget, opcodeRelease, opcodeReleaseDir:
 		d.answerRequest(request)
 	default:

@@ -29,7 +29,14 @@ func (d *Device) InvalidatePages(node uint64) { d.InvalidateRange(node, 0, 0) }
 
 // InvalidateRange is InvalidatePages for the pages of length bytes at offset. A length of 0 has no end.
 func (d *Device) InvalidateRange(node, offset, length uint64) {
-	for d.active.hasStalled(func(header *fuse.InHeader) bool { return header.NodeId == node && locksPages(header) }) {
+	d.InvalidateRangeDuring(0, node, offset, length)
+}
+
+// InvalidateRangeDuring is InvalidateRange for the cached WRITE whose id is request, and which has locked none of these pages.
+func (d *Device) InvalidateRangeDuring(request, node, offset, length uint64) {
+	for d.active.hasStalled(func(header *fuse.InHeader) bool {
+		return header.NodeId == node && header.Unique != request && locksPages(header)
+	}) {
 		time.Sleep(stallPollInterval)
 	}
 	_ = d.sendNotification(fuse.NOTIFY_INVAL_INODE, viewBytes(&fuse.NotifyInvalInodeOut{Ino: node, Off: int64(offset), Length: int64(length)}), nil)

@@ -76,6 +76,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 		// The lseek of a direct description reads no page, and needs the kernel to keep this reply.
 		if input.Flags()&fuse.FUSE_GETATTR_FH == 0 || !fs.getDescription(input.Fh()).isDirect {
 			fs.dropSecondaryPages(&input.InHeader)
+			target.copies.awaitPageDrops()
 		}
 		fs.announceNode(&input.InHeader, (*node).lacksAdvance) // The kernel discards the reply if it applies another thread's first.
 	case clock.Now()-target.replyTime > fileAttributeTimeout && target.getPreparedOpen(getThread(&input.InHeader)) == nil:

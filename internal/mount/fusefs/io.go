@@ -81,7 +81,8 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 		defer fs.finishDirectWrite(input, opened, opened.handle.GetAdvanceCounts())
 	} else {
 		_, copies := fs.recordPages(opened)
-		copies.recordBytes(data, offset, input.Flags&syscall.O_DSYNC != 0)
+		copies.recordBytes(data, offset, true)
+		defer fs.finishCachedWrite(input, opened, copies, data)
 		fs.limitPageCopies()
 	}
 	var err error

@@ -21,17 +21,23 @@ type pageCopies struct {
 	copyByIndex map[uint64]pageCopy
 	// fillCount counts the calls of recordBytes.
 	fillCount uint64
+	// writeCount counts the finished cached WRITE requests.
+	writeCount uint64
 	// [writeStart, writeEnd) covers the synchronous writes whose pages have not been dropped yet.
 	writeStart, writeEnd uint64
+	// lastDrop is closed once the latest startPageDrop has taken effect.
+	lastDrop atomic.Pointer[chan struct{}]
 	// totalBytes is shared by all nodes.
 	totalBytes *atomic.Int64
 }
 
 type pageCopy struct {
 	content []byte
-	// beforeWrite is content without the synchronous writes since the page was filled, or nil. The kernel unlocks a
+	// beforeWrite is content without the writes that the kernel's page may lack, or nil. The kernel unlocks a
 	// page before it sends the WRITE, so it can have dropped the page, and read the previous bytes again.
 	beforeWrite []byte
+	// nextWrite is the number of the first cached WRITE that finishes after the last READ of the page, or 0.
+	nextWrite uint64
 	// fillCount is that of pageCopies when the kernel last filled the whole page.
 	fillCount uint64
 }
@@ -49,30 +55,22 @@ func visitPages(data []byte, offset uint64, visit func(index, pageOffset uint64,
 	}
 }
 
-// recordBytes notes that the kernel's pages have data at offset. A part of a page does not make it readable.
-// isSynchronousWrite means that data is that of a WRITE, and that dropWrittenPages precedes the return of its call.
-func (c *pageCopies) recordBytes(data []byte, offset uint64, isSynchronousWrite bool) {
+// recordBytes notes that the kernel's pages have data at offset, from a WRITE or else from a READ. A part of a page does not make it readable.
+func (c *pageCopies) recordBytes(data []byte, offset uint64, isWrite bool) {
 	if c == nil {
 		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.fillCount++
-	if isSynchronousWrite {
-		if c.writeEnd == 0 || offset < c.writeStart {
-			c.writeStart = offset
-		}
-		c.writeEnd = max(c.writeEnd, offset+uint64(len(data)))
-	}
 	visitPages(data, offset, func(index, pageOffset uint64, part []byte) {
 		page := c.copyByIndex[index]
-		isWhole := uint64(len(part)) == pageBytes
-		if isSynchronousWrite && page.beforeWrite == nil {
+		if !isWrite {
+			page.beforeWrite, page.nextWrite = nil, c.writeCount+1
+		} else if page.beforeWrite == nil && c.mayLackWrite(page) {
 			page.beforeWrite = slices.Clone(page.content)
-		} else if !isSynchronousWrite && isWhole {
-			page.beforeWrite = nil
 		}
-		if isWhole {
+		if uint64(len(part)) == pageBytes {
 			if page.fillCount = c.fillCount; page.content == nil {
 				page.content = make([]byte, pageBytes)
 				c.totalBytes.Add(int64(pageBytes))
@@ -83,6 +81,39 @@ func (c *pageCopies) recordBytes(data []byte, offset uint64, isSynchronousWrite 
 			c.copyByIndex[index] = page
 		}
 	})
+}
+
+// mayLackWrite reports whether page was read since the previous WRITE, so possibly after the kernel copied the current one. It requires c.mutex.
+func (c *pageCopies) mayLackWrite(page pageCopy) bool { return page.nextWrite > c.writeCount }
+
+// isRecentlyRead is mayLackWrite for the page at index.
+func (c *pageCopies) isRecentlyRead(index uint64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.mayLackWrite(c.copyByIndex[index])
+}
+
+// confirmWrite notes that the page at index has the bytes of the current WRITE, if the kernel has that page.
+func (c *pageCopies) confirmWrite(index uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if page := c.copyByIndex[index]; page.beforeWrite != nil {
+		page.beforeWrite = nil
+		c.copyByIndex[index] = page
+	}
+}
+
+// finishWrite precedes the reply to a cached WRITE. The next dropWrittenPages includes [start, end).
+func (c *pageCopies) finishWrite(start, end uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.writeCount++; end == start {
+		return
+	}
+	if c.writeEnd == 0 || start < c.writeStart {
+		c.writeStart = start
+	}
+	c.writeEnd = max(c.writeEnd, end)
 }
 
 // dropWrittenPages calls dropRange, which must remove the kernel's pages of length bytes at
