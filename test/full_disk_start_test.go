@@ -9,13 +9,19 @@ import (
 	"golang.org/x/sys/unix"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
-func TestGatewayStartsOnFullDisk(t *testing.T) {
+// fillDisk writes the file name in the data directory of the first gateway until its tmpfs is full.
+func (f *fixture) fillDisk(name string) {
+	require.ErrorIs(f.t, os.WriteFile(filepath.Join(f.cluster.Gateways[0].DataDirectory, name), make([]byte, 128<<20), 0o600), unix.ENOSPC)
+}
+
+// restartOnFullDisk returns a cluster whose one gateway has started on a full tmpfs.
+func restartOnFullDisk(t *testing.T) *fixture {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can mount a tmpfs")
 	}
-	const diskBytes = 128 << 20
 	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Hosts: 1, Stores: 1, GatewayArgs: longLease})
 	f.hosts[0].writeFile("document", "saved")
 	f.waitForObject("document", "saved")
@@ -24,12 +30,27 @@ func TestGatewayStartsOnFullDisk(t *testing.T) {
 	require.NoError(t, os.Rename(gateway.DataDirectory, gateway.DataDirectory+".original"))
 	require.NoError(t, os.Mkdir(gateway.DataDirectory, 0o700))
 	require.NoError(t, unix.Mount("tmpfs", gateway.DataDirectory, "tmpfs", 0, "size=128m"))
-	defer func() { require.NoError(t, unix.Unmount(gateway.DataDirectory, unix.MNT_DETACH)) }()
-	defer gateway.Kill()
+	t.Cleanup(func() {
+		gateway.Kill()
+		require.NoError(t, unix.Unmount(gateway.DataDirectory, unix.MNT_DETACH))
+	})
 	require.NoError(t, os.CopyFS(gateway.DataDirectory, original))
-	require.ErrorIs(t, os.WriteFile(filepath.Join(gateway.DataDirectory, "filler"), make([]byte, diskBytes), 0o600), unix.ENOSPC)
-
+	f.fillDisk("filler")
 	require.NoError(t, gateway.Restart(t.Context()))
+	return f
+}
+
+// The second filler stands for the growth of the gateway's own log.
+func TestKnownBugSecondStartOnFullDiskFails(t *testing.T) {
+	f := restartOnFullDisk(t)
+	f.cluster.Gateways[0].Kill()
+	f.fillDisk("second-filler")
+	devclustertest.LogViolation(t, "retest-cluster/01", f.cluster.Gateways[0].Restart(t.Context()))
+}
+
+func TestGatewayStartsOnFullDisk(t *testing.T) {
+	f := restartOnFullDisk(t)
+	gateway := f.cluster.Gateways[0]
 	f.waitForTree(tree{"document": "saved"})
 	f.waitForClusterProblem("is full")
 	require.NoError(t, os.Remove(filepath.Join(gateway.DataDirectory, "filler")))

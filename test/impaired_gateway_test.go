@@ -226,3 +226,19 @@ func TestGatewayWithMostlyFailingRequestsRegainsNoShard(t *testing.T) {
 	f.setStoreFaults(control.Faults{})
 	f.waitForClusterStatus(func(report *admin.Status) bool { return report.IsHealthy && report.Nodes[2].LeaderCount > 0 })
 }
+
+func TestGatewayWithoutBucketHandsOverToGatewaysThatCannotList(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Hosts: 1, Stores: 1})
+	listings := control.Rule{Action: control.Deny, Operations: []string{"ListObjectVersions"}}
+	for _, gateway := range f.cluster.Gateways {
+		listings.AccessKeys = append(listings.AccessKeys, gateway.AccessKey)
+	}
+	f.hosts[0].runScript("for index in {1..48}; do mkdir $index; echo saved >$index/file; done")
+	f.setStoreFaults(control.Faults{Rules: []control.Rule{listings}})
+	for _, gateway := range []string{"1", "3"} {
+		f.waitForClusterProblem("gateway " + gateway + " cannot list")
+	}
+	f.setStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Disconnect, AccessKeys: listings.AccessKeys[1:2]}, listings}})
+	f.waitForShardHandover(1)
+	f.hosts[0].runScript("for index in {1..48}; do echo again >$index/second; done")
+}

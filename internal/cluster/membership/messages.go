@@ -49,6 +49,8 @@ type Member struct {
 	IsDrained bool
 	// IsSlow is set while the node answers its peers much later than other nodes do. It then leads no shard.
 	IsSlow bool
+	// IsDegraded is set while the node can lead shards, but asks to leave them to nodes without a fault.
+	IsDegraded bool
 }
 
 // Placement is the location of one shard. Its lists are sorted.

@@ -85,7 +85,7 @@ func shiftLeadership(topology *membership.Topology) bool {
 	return false
 }
 
-// listEligibleLeaders returns the live voters that keep their replica. Slow nodes, and after them
+// listEligibleLeaders returns the live voters that keep their replica. Slow or degraded nodes, and after them
 // impaired ones, are included only if no other node qualifies.
 func listEligibleLeaders(topology *membership.Topology, shard *membership.Placement) []membership.NodeID {
 	var healthy, slow, impaired []membership.NodeID
@@ -94,7 +94,7 @@ func listEligibleLeaders(topology *membership.Topology, shard *membership.Placem
 		case !topology.IsUp(id) || !slices.Contains(shard.Replicas, id):
 		case topology.GetMember(id).IsImpaired:
 			impaired = append(impaired, id)
-		case topology.GetMember(id).IsSlow:
+		case topology.GetMember(id).IsSlow || topology.GetMember(id).IsDegraded:
 			slow = append(slow, id)
 		default:
 			healthy = append(healthy, id)

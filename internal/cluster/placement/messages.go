@@ -32,6 +32,7 @@ type NodeReport struct {
 	Unreachable []uint64
 	// IsDiskSlowAgain is replication.Runtime.IsDiskSlowAgain.
 	IsDiskSlowAgain bool
+	IsDegraded      bool
 }
 
 // PeerLatency is the average round trip from the reporting node to Node.

@@ -20,14 +20,14 @@ const (
 
 var errStorageStalled = status.Errorf(status.Unavailable, "a disk read or a committed command has been blocked for over 5 s")
 
-// IsWithdrawn reports whether this node is impaired, or cut off from the controller, and leads no shard.
+// IsWithdrawn reports whether this node is impaired, degraded or cut off from the controller, and leads no shard.
 // It must then leave to others the work that any node can do. While all nodes are impaired, the leaders continue.
 func (n *Node) IsWithdrawn() bool {
 	if !n.isOpen() {
 		return false
 	}
 	member := n.router.Topology().GetMember(n.ID())
-	return (n.isLocallyImpaired() || member != nil && (member.IsImpaired || member.IsDown)) && !n.runtime.HasValidLease()
+	return (n.isLocallyImpaired() || n.isDegraded.Load() || member != nil && (member.IsImpaired || member.IsDown)) && !n.runtime.HasValidLease()
 }
 
 func (n *Node) isLocallyImpaired() bool { return n.isImpaired.Load() || n.runtime.IsStorageImpaired() }

@@ -58,6 +58,7 @@ type Node struct {
 	// deliveryBatchers maps a membership.NodeID to its *deliveryBatcher.
 	deliveryBatchers sync.Map
 	isImpaired       atomic.Bool
+	isDegraded       atomic.Bool
 	isStopping       atomic.Bool
 	// lastPollTime is the clock.Now() of the controller's last poll, or of the start of Run.
 	lastPollTime     atomic.Int64
@@ -225,6 +226,9 @@ func (n *Node) AddDrainCheck(countRemaining func() int) {
 // SetImpaired asks the cluster to give the leadership of this node's shards to other replicas, for
 // example because this node cannot reach the bucket.
 func (n *Node) SetImpaired(isImpaired bool) { n.isImpaired.Store(isImpaired) }
+
+// SetDegraded is SetImpaired for a fault under which saves still work. This node then leads in preference to an impaired one.
+func (n *Node) SetDegraded(isDegraded bool) { n.isDegraded.Store(isDegraded) }
 
 // Run serves until ctx ends, hands the leadership of its shards to other nodes, and returns nil
 // once every OnLeader worker has returned. It fails if the node cannot start or is removed.

@@ -46,3 +46,17 @@ func TestRecoveryGivesAPutThePermissionsOfAnUnexportedFile(t *testing.T) {
 	f.requirePermissions(map[string]string{"t-changed": "1001 600", "t-created": "1001 600", "t-opened": "0 600"})
 	require.Equal(t, "secretsecretsecret", f.runScript(0, "cat t-changed t-created t-opened"))
 }
+
+func TestRecoveryKeepsThePermissionsOfAnObjectThatWasRenamedBack(t *testing.T) {
+	f := startFixtureAsRoot(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
+	f.runScript(0, "mkdir -m 700 team")
+	f.requireCommand("sync", "/")
+	f.putObject("team/scan", "private")
+	f.requireCommand("sync", "/")
+	f.denyExports("team/")
+	f.runScript(0, "mv team/scan team/busy; mv team/busy team/scan; chmod 755 team")
+	f.loseMajority()
+	f.setStoreFaults(control.Faults{})
+	f.requireCommand("recover", "--lost", "2,3")
+	f.requirePermissions(map[string]string{"team/scan": "0 600"})
+}

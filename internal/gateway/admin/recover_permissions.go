@@ -104,6 +104,9 @@ func (s *Server) selectExposedEntries(order *permissionOrder, page *bucketsync.E
 		defaults = defaults.InheritFrom(*order.Inherited)
 	}
 	for _, entry := range page.Entries {
+		if entry.Stat.Revision == entry.Stat.ImportRevision { // A file that was renamed away and back has an author, but no export.
+			entry.Sync.Host = ""
+		}
 		permissions, isUnstored := entry.Stat.Attributes.GetPermissions(), defaults.NeedsProtection(&entry)
 		if entry.Stat.Kind == model.KindDirectory {
 			child := permissionOrder{Directory: entry.Stat.Inode, Location: entry.Location, Inherited: order.Inherited, NeedsMarker: isUnstored, Permissions: &permissions}

@@ -108,8 +108,10 @@ func (r *restorer) restoreUnselectedDirectory(ctx context.Context, prefix string
 // resetMarker gives a directory that had no marker the permissions that it inherited then. history is that of its later markers.
 func (r *restorer) resetMarker(ctx context.Context, history, descendants []bucket.Version) (isChanged bool, err error) {
 	current := history[0]
-	if isKnown, err := r.isMarkerKnownAt(ctx, current.Key, r.request.Time); err != nil || !isKnown {
-		return false, cmp.Or(err, errMarkerUnknown)
+	if isKnown, err := r.isMarkerKnownAt(ctx, current.Key, r.request.Time); err != nil || !isKnown && history[len(history)-1].IsDeleteMarker {
+		return false, err // A client can delete a marker that never existed.
+	} else if !isKnown {
+		return false, errMarkerUnknown
 	}
 	if isOpaque, err := r.isMarkerOpaque(ctx, current.Key); err != nil || isOpaque {
 		return false, cmp.Or(err, errMarkerUnknown)
@@ -131,7 +133,7 @@ func (r *restorer) resetMarker(ctx context.Context, history, descendants []bucke
 	}
 	inherited, err := r.findInheritedPermissions(ctx, current.Key, origin)
 	if err != nil || inherited == nil {
-		return false, cmp.Or(err, errMarkerUnknown)
+		return false, err
 	}
 	attributes, err := r.findMarkerAttributes(ctx, &last, *inherited)
 	if attributes == nil || !isProven && engine.IsExposedBy(*attributes, *inherited) { // The marker of a private directory can have been stuck.

@@ -98,6 +98,9 @@ func (r *restorer) inheritFromMarkers(ctx context.Context, key string, creationT
 		if isOpaque, err := r.isMarkerOpaque(ctx, prefix); err != nil {
 			return nil, err
 		} else if isOpaque {
+			if marker, err := r.findVersionAt(ctx, prefix, creationTime); marker == nil { // The directory has changed since.
+				return nil, err
+			}
 			if defaults, err = r.Syncer.FindDefaults(ctx, prefix); err != nil {
 				return nil, err
 			}

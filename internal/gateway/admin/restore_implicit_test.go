@@ -6,6 +6,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 )
 
 func TestRestoreResetsAnImplicitDirectoryWhoseObjectAProgramHasChanged(t *testing.T) {
@@ -67,4 +69,16 @@ func TestRestoreReportsADirectoryWhoseMarkerHasExpired(t *testing.T) {
 	require.NoError(t, err)
 	f.requireCommandError("keys that could not be restored: 1", "restore", "claims", "--at", moment)
 	f.requirePermissions(map[string]string{"claims/scan": "0 644"})
+}
+
+func TestRestoreSucceedsAfterADeleteOfAnAbsentMarker(t *testing.T) {
+	f := startFixtureAsRoot(t, smallCluster)
+	f.putObject("claims/year/scan", "body")
+	moment := f.markTime()
+	for _, key := range []string{"claims/year/scan", "claims/year/"} {
+		_, err := f.bucket.Delete(t.Context(), key, bucket.Condition{Unconditional: true})
+		require.NoError(t, err)
+	}
+	f.requireCommand("restore", "claims", "--at", moment)
+	require.Equal(t, "body", f.runScript(0, "cat claims/year/scan"))
 }

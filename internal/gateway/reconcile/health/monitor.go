@@ -97,6 +97,7 @@ func (m *Monitor) monitorBucket(ctx context.Context) {
 		if isUnreachable := max(silence, refusalTime) >= maxBucketSilence; m.isBucketUnreachable.Swap(isUnreachable) != isUnreachable {
 			slog.Warn("contact with the bucket changed", "reachable", !isUnreachable)
 		}
-		m.node.SetImpaired(m.IsBucketUnreachable() || m.AreDownloadsFailing() || m.AreUploadsFailing() || m.AreListingsFailing() || m.AreMostRequestsFailing())
+		m.node.SetImpaired(m.IsBucketUnreachable() || m.AreDownloadsFailing() || m.AreUploadsFailing())
+		m.node.SetDegraded(m.AreListingsFailing() || m.AreMostRequestsFailing())
 	}
 }
