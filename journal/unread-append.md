@@ -8,5 +8,7 @@
   (retest-mount/03, found by the independent retest of the mount).
 - **Not done:** the same for a handle that has never been read, so that a logger can still empty a shared log when `fstat` shows that it is large.
   Nor for the write of a lock holder, whose record can lie in a hole of the extension.
+- **Open:** a read by path before the `fstat` does not count (retest-mount/12): `TestKnownBugAppendThatIsReadByPathBeforeFstatCausesANeedlessCopy`. Without the `fstat` that save is a copy too.
+  The read history cannot decide it, because it counts an open as a read.
 - **Cost:** a needless copy if a program that has read the file discards an append on purpose, without reading it or taking a lock.
 - **Test:** `TestRewriteAfterFstatKeepsTheAppendThatItHasNotRead`. The model of the differential test has the same rule.

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 func TestSequentialWriterIsNotMixedWithAWriteBetweenItsSaves(t *testing.T) {
@@ -37,15 +39,38 @@ os.fsync(report)
 }
 
 func TestSequentialWriterUnderALockKeepsAShorterPut(t *testing.T) {
-	f := useSharedCluster(t)
-	writer := f.startProcess(0)
-	report := writer.startWrite("report", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, "head")
-	require.NoError(t, report.Sync())
-	f.waitForObject("report", "head")
-	f.waitForRaceWindow("report")
-	f.importObject("report", "PUT")
-	require.NoError(t, errors.Join(report.Lock(exclusiveFlock), report.WriteRange(4, []byte(",tail")), report.Close()))
-	f.waitForTree(tree{"report": "PUT", "report.conflict": "head,tail"})
+	for name, variant := range map[string]struct {
+		access   int
+		appended string
+	}{"write-only": {os.O_WRONLY, ""}, "read-write": {os.O_RDWR, ""}, "own append": {os.O_WRONLY, "+"}} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			writer := f.startProcess(0)
+			report := writer.startWrite("report", variant.access|os.O_CREATE|os.O_TRUNC, "head")
+			require.NoError(t, report.Sync())
+			f.waitForObject("report", "head")
+			f.waitForRaceWindow("report")
+			f.importObject("report", "PUT")
+			if variant.appended != "" {
+				require.NoError(t, writer.startWrite("report", os.O_WRONLY|os.O_APPEND, variant.appended).Close())
+			}
+			require.NoError(t, errors.Join(report.Lock(exclusiveFlock), report.WriteRange(4, []byte(",tail")), report.Close()))
+			f.waitForTree(tree{"report": "PUT" + variant.appended, "report.conflict": "head,tail"})
+		})
+	}
+}
+
+func TestKnownBugSequentialWriterThatFirstReplacesZerosIsMixed(t *testing.T) {
+	devclustertest.ExpectViolation(t, "retest-mount/11", useSharedCluster(t).findViolation("True", `
+report, other = os.open(local + "report", os.O_WRONLY | os.O_CREAT | os.O_TRUNC), b"P\0PP"
+os.write(report, b"a")
+os.fsync(report)
+write_file(remote + "report", other)
+fcntl.flock(os.open(local + "lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+os.write(report, b"b")
+os.write(report, b"c")
+os.close(report)
+print(read_file(remote + "report") == other)`))
 }
 
 func TestCreatorOfATableKeepsTheRecordsOfOtherLockHolders(t *testing.T) {

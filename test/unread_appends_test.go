@@ -1,6 +1,10 @@
 package test
 
-import "testing"
+import (
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+)
 
 func TestRewriteAfterFstatKeepsTheAppendThatItHasNotRead(t *testing.T) {
 	const rewrite = `os.ftruncate(notes, 0); os.pwrite(notes, b"ONE", 0)`
@@ -30,4 +34,19 @@ while os.fstat(notes).st_size == 3:
 			f.waitForTree(variant.expected)
 		})
 	}
+}
+
+func TestKnownBugAppendThatIsReadByPathBeforeFstatCausesANeedlessCopy(t *testing.T) {
+	devclustertest.ExpectViolation(t, "retest-mount/12", useSharedCluster(t).findViolation("['notes']", `
+write_file(local + "notes", b"one")
+notes = os.open(local + "notes", os.O_RDWR)
+os.read(notes, 9)
+write_file(remote + "notes", b"+two", os.O_APPEND)
+require_equal(read_file(local + "notes"), b"one+two")
+while os.fstat(notes).st_size == 3:
+    time.sleep(0.01)
+os.ftruncate(notes, 0)
+os.pwrite(notes, b"ONE", 0)
+os.close(notes)
+print(os.listdir(remote))`))
 }

@@ -122,7 +122,7 @@ func (h *Handle) DropOvertakenTruncation() {
 func (h *Handle) FollowMerge(newer *model.Snapshot) {
 	if h.isWritable && h.hasBaseContent() && (h.isAttached() || h.lineage == Deferred) && newer.Stat.Inode == h.file.Ref.Inode {
 		emptyDraft := h.findEmptyDraft()
-		h.stream = stream{}
+		h.endStreamAt(&newer.Stat)
 		h.Advance(newer, AdvanceOptions{})
 		if h.phase == Clean {
 			h.emptyDraft = emptyDraft

@@ -111,8 +111,8 @@ func (h *Handle) GetSavedRevision() model.Revision {
 
 // followSave advances h, if it should, to the revision that saver has published with request.
 func (h *Handle) followSave(saver *Handle, request *protocol.SaveRequest, saved *model.Snapshot, isRelative bool) {
-	if isRelative { // A program does not race with itself.
-		h.stream = stream{}
+	if isRelative {
+		h.endStreamAt(&saved.Stat)
 	}
 	switch {
 	case h.IsPreviewing(saver) && (h.preview.isObserved || !h.isWritable):

@@ -2,7 +2,7 @@ package filestate
 
 import "duplexfs.dev/duplexfs/internal/api/model"
 
-// stream follows a write-only handle that has emptied its file and then written it sequentially, as the output of a shell
+// stream follows a handle that has emptied its file and then written it sequentially, as the output of a shell
 // group does. Such a writer does not notice an advance between two saves. See journal/stream-after-advance.md.
 type stream struct {
 	// end is the offset after the last write, or 0 if the handle has changed the file in another way.
@@ -28,10 +28,25 @@ func (h *Handle) keepStream() {
 func (h *Handle) MarkWriteOnly() { h.isWriteOnly = true }
 
 // ContinuesAdvancedStream reports whether a write at offset continues the stream after an advance, and whether that crossed an object write.
+// Otherwise only a write-only handle counts, because the creator of a table also writes its records in order.
 func (h *Handle) ContinuesAdvancedStream(offset uint64) (continues, isImported bool) {
 	own := h.stream.own
-	continues = own != nil && offset == h.stream.end && h.hasBaseContent()
-	return continues, continues && h.base.Stat.HasImportedBytesAfter(own.base.Stat.Revision)
+	if own == nil || offset != h.stream.end || !h.hasBaseContent() || h.hasRead {
+		return false, false
+	}
+	isImported = h.base.Stat.HasImportedBytesAfter(own.base.Stat.Revision)
+	return isImported || h.isWriteOnly, isImported
+}
+
+// endStreamAt precedes the advance to saved, a save of h's own program. That is no race, unless it builds on an object write.
+func (h *Handle) endStreamAt(saved *model.Stat) {
+	base := h.base.Stat.Revision
+	if own := h.stream.own; own != nil {
+		base = own.base.Stat.Revision
+	}
+	if !saved.HasImportedBytesAfter(base) {
+		h.stream = stream{}
+	}
 }
 
 // RestoreStream returns h to its own content if it ContinuesAdvancedStream at offset, so that its next save loses the race.
@@ -45,7 +60,7 @@ func (h *Handle) RestoreStream(offset uint64) {
 
 // continueStream precedes a write of length bytes at offset.
 func (h *Handle) continueStream(offset, length uint64, isAppend bool) {
-	isSequential := h.isWriteOnly && !isAppend && offset == h.stream.end && (offset > 0 || h.wasEmptied && h.size == 0)
+	isSequential := !h.hasRead && !isAppend && offset == h.stream.end && (offset > 0 || h.wasEmptied && h.size == 0)
 	if h.stream = (stream{}); isSequential {
 		h.stream.end = offset + length
 	}
