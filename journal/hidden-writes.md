@@ -6,7 +6,7 @@
 - **Fix, for a save after the removal:** if another process has opened the file for reading while a handle had invisible writes, and another process removes or replaces it,
   that save becomes a conflict copy. A save that the removal overtakes on its way to the gateway is repeated as such a copy.
 - **Fix, for a save before the removal:** the mount records each incomplete read with its revision. An unlink or a rename over the file carries that revision, and the gateway keeps a newer one as a conflict copy.
-  The record ends when its process has read a newer revision, or has saved a rewrite or a write under a lock. Without that, a program that
+  The record ends when its process has read a newer revision, or has saved a rewrite. A partial write under a lock must not end it (retest-mount/13). Without the rewrite rule, a program that
   read, locked, rewrote and removed a PID file left a copy of its own write (retest-mount/09). It never applies to a removal by the writer, or by a process that has read a newer revision.
 
 | The hidden writes began | The record applies to |

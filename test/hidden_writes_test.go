@@ -113,6 +113,8 @@ func TestHiddenWriteThatIsSavedBeforeTheRemovalIsKept(t *testing.T) {
 		"open without a read":          {`write_table(); ` + copyTable + `; save_table(); open(local + "table").close(); ` + replaceTable, kept},
 		"rewrite by the reader": {`write_table(); own = os.open(local + "table", os.O_RDWR); os.read(own, 9); save_table(); fcntl.flock(own, fcntl.LOCK_EX)
 os.ftruncate(own, 0); os.pwrite(own, b"pid", 0); os.fsync(own); os.unlink(local + "table"); write_file(local + "new", b"")`, tree{"new": ""}},
+		"locked mark by the reader": {`write_table(); ` + copyTable + `; save_table(); mark = os.open(local + "table", os.O_WRONLY); fcntl.lockf(mark, fcntl.LOCK_EX, 1)
+os.write(mark, b"N"); os.close(mark); ` + replaceTable, tree{"table": "old", "table.conflict": "New"}},
 		"read again by the reader":  {`write_table(); ` + copyTable + `; save_table(); ` + copyTable + `; ` + replaceTable, replaced},
 		"read again by the remover": {`write_table(); run_shell("cat table"); save_table(); run_shell("sed -i s/old/x/ table")`, replaced},
 		"write after the close":     {copyTable + `; write_table(); save_table(); ` + replaceTable, tree{"table": "old"}},
