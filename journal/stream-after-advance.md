@@ -8,8 +8,9 @@
 - **Failed attempt:** the same for each handle, and for each write before the end of the file. The creator of a table, and a program that had written a trailer or called `fallocate`, got a copy for a write into a hole,
   and a lock holder read an older revision (retest-mount/01 and 02, found by the independent retest of the mount).
   An object write also counts for a read-write handle that has never been read, and after the program's own save (retest-mount/11).
-- **Open:** after another host's save, the first write decides. If it replaces only zeros, later ones can replace other bytes: `TestKnownBugSequentialWriterThatFirstReplacesZerosIsMixed`.
-  So can a read-write handle, or one whose program has saved since. Each makes the calls of a table's creator that fills in its records under a lock.
+  If the first write replaces only zeros and a later one other bytes, the handle keeps the advanced content, so its conflict copy has bytes of both.
+- **Open:** a read-write handle, or one whose program has saved since, still continues over another host's rewrite: `TestKnownBugReadWriteStreamIsMixedWithAnotherHostsRewrite`.
+  It makes the calls of a table's creator that fills in its records under a lock.
 - **Not done:** a copy for each unread overwrite by a handle with `O_TRUNC`. The creator of a shared table could then not write a record under a lock.
 - **Cost:** the chunks of that content stay pinned until the next write or close. That write first reads the bytes that it replaces.
 - **Tests:** `TestSequentialWriterIsNotMixedWithAWriteBetweenItsSaves`, `TestSequentialWriterUnderALockKeepsAShorterPut`, `TestCreatorOfATableKeepsTheRecordsOfOtherLockHolders`. The model of the differential test has the same rule.

@@ -24,6 +24,7 @@ func TestSequentialWriterIsNotMixedWithAWriteBetweenItsSaves(t *testing.T) {
 		"seek to the end":       {appendText + takeLock + `os.lseek(report, 0, os.SEEK_END); `, tree{"report": "head+other,tail", "lock": ""}},
 		"lock on the file":      {rewrite + `fcntl.flock(report, fcntl.LOCK_EX); `, tree{"report": "othe,tailt"}},
 		"own append":            {`write_file(local + "report", b"+other", os.O_APPEND); `, tree{"report": "head,tailr"}},
+		"zeros before bytes":    {`write_file(remote + "report", b"text\0text"); ` + takeLock + `os.write(report, b"!"); `, tree{"report": "text\x00text", "report.conflict": "text!,tail", "lock": ""}},
 		"hole":                  {`other = os.open(remote + "report", os.O_WRONLY); os.pwrite(other, b"!", 9); os.close(other); ` + takeLock, tree{"report": "head,tail!", "lock": ""}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -60,15 +61,14 @@ func TestSequentialWriterUnderALockKeepsAShorterPut(t *testing.T) {
 	}
 }
 
-func TestKnownBugSequentialWriterThatFirstReplacesZerosIsMixed(t *testing.T) {
+func TestKnownBugReadWriteStreamIsMixedWithAnotherHostsRewrite(t *testing.T) {
 	devclustertest.ExpectViolation(t, "retest-mount/11", useSharedCluster(t).findViolation("True", `
-report, other = os.open(local + "report", os.O_WRONLY | os.O_CREAT | os.O_TRUNC), b"P\0PP"
+report, other = os.open(local + "report", os.O_RDWR | os.O_CREAT | os.O_TRUNC), b"PPPP"
 os.write(report, b"a")
 os.fsync(report)
 write_file(remote + "report", other)
 fcntl.flock(os.open(local + "lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
 os.write(report, b"b")
-os.write(report, b"c")
 os.close(report)
 print(read_file(remote + "report") == other)`))
 }

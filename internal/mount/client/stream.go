@@ -2,12 +2,12 @@ package client
 
 import "slices"
 
-// checkStream precedes a write of length bytes at offset. A sequential writer returns to its own content instead of continuing in an object write,
+// checkStream precedes a write of length bytes at offset. A sequential writer loses its race instead of continuing in an object write,
 // or over another writer's bytes without a lock on the file. An export fills holes, so zeros count as one. It requires h.operation.
 func (h *Handle) checkStream(offset uint64, length int) {
 	h.file.mutex.Lock()
-	continues, isRace := h.state.ContinuesAdvancedStream(offset)
-	needsBytes := continues && !isRace && offset < h.state.Size() && !h.isOwnerLocking()
+	isRace, replacesBytes := h.state.InspectStream(offset)
+	needsBytes := replacesBytes && !isRace && !h.isOwnerLocking()
 	h.file.mutex.Unlock()
 	if needsBytes {
 		replaced := make([]byte, length)
@@ -16,6 +16,6 @@ func (h *Handle) checkStream(offset uint64, length int) {
 	if isRace {
 		h.file.mutex.Lock()
 		defer h.file.mutex.Unlock()
-		h.state.RestoreStream(offset)
+		h.state.SeparateStream()
 	}
 }

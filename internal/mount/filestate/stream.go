@@ -27,15 +27,14 @@ func (h *Handle) keepStream() {
 // MarkWriteOnly records that the open of h had O_WRONLY.
 func (h *Handle) MarkWriteOnly() { h.isWriteOnly = true }
 
-// ContinuesAdvancedStream reports whether a write at offset continues the stream after an advance, and whether that crossed an object write.
-// Otherwise only a write-only handle counts, because the creator of a table also writes its records in order.
-func (h *Handle) ContinuesAdvancedStream(offset uint64) (continues, isImported bool) {
-	own := h.stream.own
-	if own == nil || offset != h.stream.end || !h.hasBaseContent() || h.hasRead {
+// InspectStream describes a write at offset that continues the stream. isImported means that h has advanced across an object write.
+// replacesBytes holds only for a write-only handle, because the creator of a table also writes its records in order.
+func (h *Handle) InspectStream(offset uint64) (isImported, replacesBytes bool) {
+	if offset == 0 || offset != h.stream.end || h.hasRead {
 		return false, false
 	}
-	isImported = h.base.Stat.HasImportedBytesAfter(own.base.Stat.Revision)
-	return isImported || h.isWriteOnly, isImported
+	own := h.stream.own
+	return own != nil && h.base.Stat.HasImportedBytesAfter(own.base.Stat.Revision), h.isWriteOnly && offset < h.size
 }
 
 // endStreamAt precedes the advance to saved, a save of h's own program. That is no race, unless it builds on an object write.
@@ -49,12 +48,13 @@ func (h *Handle) endStreamAt(saved *model.Stat) {
 	}
 }
 
-// RestoreStream returns h to its own content if it ContinuesAdvancedStream at offset, so that its next save loses the race.
-func (h *Handle) RestoreStream(offset uint64) {
-	if continues, _ := h.ContinuesAdvancedStream(offset); continues {
-		own := h.stream.own
+// SeparateStream makes the next save of h lose its race. h returns to its own content, unless it has written since the advance.
+func (h *Handle) SeparateStream() {
+	if own := h.stream.own; own != nil && h.hasBaseContent() {
 		h.replaceDraft(own.draft, &h.advanceCounts.Replacements)
 		h.lineage, h.conflictCopy = own.lineage, own.conflictCopy
+	} else if h.conflictCopy == nil && !h.IsLocal() {
+		h.DisownBase()
 	}
 }
 
