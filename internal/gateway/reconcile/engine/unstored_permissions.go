@@ -128,12 +128,17 @@ func (c *PermissionCheck) selectUnread(entries []bucketsync.EntrySummary) []buck
 func (d Defaults) needsStoredPermissions(entry *bucketsync.EntrySummary) bool {
 	current, inherited := entry.Stat.Attributes.GetPermissions(), d.Directory
 	if entry.Stat.Kind != model.KindDirectory {
-		if inherited = d.File; entry.Sync.Source == nil || entry.Sync.Host != "" || entry.Sync.HasStatedPermissions {
+		if inherited = d.File; entry.Sync.Source == nil || isEditedByHost(entry) || entry.Sync.HasStatedPermissions {
 			return false
 		}
 	}
 	isKept := entry.Stat.PermissionSource == model.PermissionsOwn || entry.Sync.HasUnreadPredecessor
 	return !entry.NeedsMetadata && current != inherited && (isKept || IsExposedBy(current, inherited))
+}
+
+// isEditedByHost reports whether entry has a change whose export stores its permissions. A rename is none, since it can be reversed first.
+func isEditedByHost(entry *bucketsync.EntrySummary) bool {
+	return entry.Sync.Host != "" && (entry.Stat.Revision != entry.Stat.ImportRevision || entry.Change > entry.Sync.Change)
 }
 
 // NeedsProtection is needsStoredPermissions, but false for a file that d would not expose.
