@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
@@ -152,6 +153,23 @@ func TestLateEventOfAnOlderVersionRevertsNoChmod(t *testing.T) {
 			f.waitForQueuedEvents(0)
 			f.waitForOutput(f.hosts[0], "cat doc", "third")
 			require.Equal(t, "600", f.hosts[0].runScript("stat -c %a doc"))
+		})
+	}
+}
+
+func TestFirstAccessToANewPrefixWithoutAFeedKeepsPermissions(t *testing.T) {
+	for name, variant := range map[string]struct{ script, path string }{
+		"lookup": {"cat claims/1/doc", "claims/1/doc"},
+		"rename": {"mv claims moved", "moved/1/doc"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			skipUnlessRoot(t)
+			f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append([]string{"--queue-url="}, longLease...)})
+			f.runTool("sync", f.directory)
+			f.putObjectWithUserMetadata("claims/1/doc", "first", privateFileMetadata)
+			f.putObject("claims/1/doc", "second")
+			f.waitForOutput(f.hosts[0], variant.script+" > /dev/null && echo done", "done")
+			f.requirePermissions(map[string]string{variant.path: "1001:1001 600"})
 		})
 	}
 }

@@ -25,7 +25,7 @@ func (h *Hints) Merge(other Hints) {
 		h.Trusted = other.Trusted
 	}
 	h.Created, h.Markers = appendMissing(h.Created, other.Created), appendMissing(h.Markers, other.Markers)
-	h.Skipped = appendMissing(h.Skipped, other.Skipped)
+	h.Skipped, h.HasUnlistedVersions = appendMissing(h.Skipped, other.Skipped), h.HasUnlistedVersions || other.HasUnlistedVersions
 	h.HasOtherEvent, h.IsForced = h.HasOtherEvent || other.HasOtherEvent, h.IsForced || other.IsForced
 	h.NeedsExport, h.FirstVersion = h.NeedsExport || other.NeedsExport, cmp.Or(other.FirstVersion, h.FirstVersion)
 }
@@ -79,7 +79,7 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 		}
 		hasSkippedPermissions := false
 		if err == nil {
-			hasSkippedPermissions, err = e.hasSkippedPermissions(ctx, state, slices.Concat(hints.Created, hints.Skipped), current)
+			hasSkippedPermissions, err = e.hasSkippedPermissions(ctx, state, &hints, current)
 		}
 		switch {
 		case err != nil:

@@ -23,7 +23,9 @@ const (
 // Importer runs ImportKey for each of keys at the leader of its shard.
 type Importer func(ctx context.Context, keys []KeyHints) error
 
-func forceKey(key string) KeyHints { return KeyHints{key, Hints{IsForced: true}} }
+func forceKey(key string) KeyHints {
+	return KeyHints{key, Hints{IsForced: true, HasUnlistedVersions: true}}
+}
 
 // CheckName returns once the entry at location reflects the bucket as of the call.
 func (e *Engine) CheckName(ctx context.Context, location model.Location) error {
@@ -55,7 +57,7 @@ func (e *Engine) checkNameIn(ctx context.Context, directory *namespace.Directory
 		}
 	}
 	if !directory.Listed { // fillEntry reads the older versions.
-		forced.Hints.Skipped = nil
+		forced.Hints.Skipped, forced.Hints.HasUnlistedVersions = nil, false
 	}
 	reply, err := e.getRecord(ctx, key)
 	if err == nil && reply.Record.Intent != nil {

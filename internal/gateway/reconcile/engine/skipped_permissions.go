@@ -29,13 +29,21 @@ func listSkippedVersions(page *bucket.Page, baseByKey map[string]model.VersionID
 	return skippedByKey
 }
 
-// hasSkippedPermissions reports whether one of announced was never imported, and states a permission that current lacks.
-func (e *Engine) hasSkippedPermissions(ctx context.Context, state keyState, announced []model.VersionID, current *bucket.Object) (bool, error) {
+// hasSkippedPermissions reports whether a version in hints was never imported, and states a permission that current lacks.
+// For a file without a base it lists the versions that hints can omit, since a store without a feed announces none.
+func (e *Engine) hasSkippedPermissions(ctx context.Context, state keyState, hints *Hints, current *bucket.Object) (bool, error) {
 	if current == nil || current.Refusal != nil {
 		return false, nil
 	}
 	missing := current.Metadata.FindMissingAttributes() & protocol.SetPermissions
-	skipped := slices.DeleteFunc(slices.Clone(announced), func(version model.VersionID) bool {
+	candidates := slices.Concat(hints.Created, hints.Skipped)
+	if missing != 0 && hints.HasUnlistedVersions && !state.Record.Base.Exists() && current.Version != hints.FirstVersion && !isMarker(current) {
+		var err error
+		if candidates, err = e.listPredecessors(ctx, &current.ObjectRef); err != nil {
+			return false, err
+		}
+	}
+	skipped := slices.DeleteFunc(candidates, func(version model.VersionID) bool {
 		return missing == 0 || version == current.Version || state.Record.Knows(version)
 	})
 	var isFound atomic.Bool
