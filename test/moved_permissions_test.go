@@ -157,6 +157,59 @@ func TestLateEventOfAnOlderVersionRevertsNoChmod(t *testing.T) {
 	}
 }
 
+func TestLateEventRevertsNoChmodToTheSameMode(t *testing.T) {
+	f := startSmallCluster(t)
+	f.hosts[0].runScript("echo private > doc; chmod 600 doc")
+	f.runTool("sync", f.directory)
+	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
+	f.putObjectWithUserMetadata("doc", "first", map[string]string{"file-permissions": "0100644"})
+	f.putObject("doc", "second")
+	importByOpen(f)
+	f.hosts[0].runScript("chmod 600 doc")
+	f.setStoreFaults(control.Faults{})
+	f.waitForQueuedEvents(0)
+	f.runTool("sync", f.directory)
+	f.requirePermissions(map[string]string{"doc": "0:0 600"})
+}
+
+func TestLateEventRestoresAGroupWritableMode(t *testing.T) {
+	for name, createFile := range map[string]func(*fixture){
+		"imported file":     func(f *fixture) { f.importObject("doc", "public") },
+		"file of a program": func(f *fixture) { f.hosts[0].runScript("echo public > doc; chmod 644 doc") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startSmallCluster(t)
+			createFile(f)
+			f.runTool("sync", f.directory)
+			f.setStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
+			f.putObjectWithUserMetadata("doc", "first", map[string]string{"file-owner": "1001", "file-group": "2000", "file-permissions": "0100660"})
+			f.putObject("doc", "second")
+			importByOpen(f)
+			f.putObject("doc", "third")
+			f.waitForOutput(f.hosts[0], "cat 0<> doc", "third")
+			f.setStoreFaults(control.Faults{})
+			f.waitForOutput(f.hosts[0], "stat -c '%u:%g %a' doc", "1001:2000 660")
+		})
+	}
+}
+
+func TestKnownBugDirectoryRenameBeforeALateEventLosesPermissions(t *testing.T) {
+	f := startSmallCluster(t)
+	f.hosts[0].runScript("mkdir -m 755 in")
+	f.importObject("in/doc", "public")
+	f.runTool("sync", f.directory)
+	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
+	f.putObjectWithUserMetadata("in/doc", "first", privateFileMetadata)
+	f.putObject("in/doc", "second")
+	f.waitForOutput(f.hosts[0], "cat 0<> in/doc", "second")
+	f.hosts[0].runScript("mv in done")
+	f.setStoreFaults(control.Faults{})
+	f.waitForQueuedEvents(0)
+	f.runTool("sync", f.directory)
+	// A scan can import the key before the open does, and then keeps the mode.
+	devclustertest.LogViolation(t, "retest-sync/04", compareContent("600", []byte(f.hosts[0].runScript("stat -c %a done/doc"))))
+}
+
 func TestFirstAccessToANewPrefixWithoutAFeedKeepsPermissions(t *testing.T) {
 	for name, variant := range map[string]struct{ script, path string }{
 		"lookup": {"cat claims/1/doc", "claims/1/doc"},

@@ -74,7 +74,8 @@ func (e *Engine) addSkippedPermissions(ctx context.Context, request *keytable.Im
 }
 
 // correctSkippedPermissions gives the file that was imported from current the permissions of the versions below it.
-// Those can precede a chmod that no version states, so it never opens the file, and leaves one that a program has changed last.
+// Those up to its PermissionBase can precede a chmod that no version states, so they never open the file.
+// It leaves a file that a program has changed last.
 func (e *Engine) correctSkippedPermissions(ctx context.Context, current *bucket.Object) error {
 	source, err := e.readSource(ctx, current.Key, 0)
 	if err != nil || isMarker(current) || !source.Sync.RefersTo(current.Key, current.Version) || source.Sync.Host != "" {
@@ -82,11 +83,16 @@ func (e *Engine) correctSkippedPermissions(ctx context.Context, current *bucket.
 	}
 	stat := &source.Snapshot.Stat
 	metadata, err := e.readMarkerAttributes(ctx, current, Defaults{File: stat.Attributes})
-	if err != nil {
-		return err
+	if err == nil && !source.NeedsMetadata && IsExposedBy(stat.Attributes, metadata.Attributes) {
+		base := source.Sync.PermissionBase
+		if base == nil || *base == current.Version {
+			return nil
+		}
+		metadata.Attributes, metadata.Missing = stat.Attributes, current.Metadata.FindMissingAttributes()
+		err = e.inheritFromVersionsAbove(ctx, metadata, &current.ObjectRef, *base)
 	}
-	if stated := metadata.Attributes.GetPermissions(); !source.NeedsMetadata && (stated == stat.Attributes.GetPermissions() || IsExposedBy(stat.Attributes, stated)) {
-		return nil
+	if err != nil || !source.NeedsMetadata && metadata.Attributes.GetPermissions() == stat.Attributes.GetPermissions() {
+		return err
 	}
 	request := &namespace.Metadata{File: source.File, Revision: stat.Revision, Attributes: metadata.Attributes, Missing: metadata.Missing}
 	_, err = bucketsync.SetSkippedPermissions.Call(ctx, e.Caller, source.File.Location.Directory.Home(), request)

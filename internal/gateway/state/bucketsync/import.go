@@ -43,7 +43,7 @@ func importVersion(txn *statemachine.Txn, directory *namespace.Directory, locati
 	if isMarkerKey {
 		importMarker(txn, directory, request, request.Version.Exists() && !isFile)
 	}
-	formerSource := findFormerSource(entry, request)
+	formerSource, permissionBase := findFormerSource(entry, request), findPermissionBase(txn, entry, request)
 	if entry.IsVisible() && !entry.Unsaved {
 		preserveUnexportedContent(txn, directory, entry, request)
 		if !isFile {
@@ -53,7 +53,7 @@ func importVersion(txn *statemachine.Txn, directory *namespace.Directory, locati
 	if isFile {
 		entry = replaceContent(txn, directory, location, entry, request)
 		entry.Sync.Change, entry.Sync.Revision = entry.Change, entry.Stat.Revision
-		entry.Sync.FormerSource = formerSource
+		entry.Sync.FormerSource, entry.Sync.PermissionBase = formerSource, permissionBase
 		namespace.PutEntry(txn, entry)
 	}
 	return true
@@ -68,6 +68,17 @@ func findFormerSource(replaced *namespace.Entry, request *keytable.Import) *mode
 		return source
 	}
 	return replaced.Sync.FormerSource
+}
+
+// findPermissionBase returns the EntrySync.PermissionBase for the import of request over replaced, which may be nil.
+func findPermissionBase(txn *statemachine.Txn, replaced *namespace.Entry, request *keytable.Import) *model.VersionID {
+	if request.Missing&protocol.SetPermissions == 0 || txn.ClusterVersion < 3 {
+		return nil
+	}
+	if replaced.IsVisible() && replaced.Sync.PermissionBase != nil && replaced.Sync.Change == replaced.Change && hasPreviousVersion(replaced, request) {
+		return replaced.Sync.PermissionBase
+	}
+	return new(request.Previous)
 }
 
 // dropDeletedFile removes entry, whose object a client has deleted.

@@ -56,7 +56,7 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 	previous, attributes := entry.Stat.Attributes, &entry.Stat.Attributes
 	request.Mask.Copy(attributes, &request.Attributes)
 	if request.Mask&protocol.SetPermissions != 0 {
-		entry.Stat.PermissionSource = model.PermissionsOwn
+		entry.Stat.PermissionSource, entry.Sync.PermissionBase = model.PermissionsOwn, nil
 	}
 	if entry.IsDirectory() && request.Mask&protocol.SetModifyTime != 0 {
 		supersedeTouches(txn, entry)

@@ -570,8 +570,8 @@ func (z *DirectorySync) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendString(o, z.Host)
 	if z.Source == nil {
 		o = msgp.AppendNil(o)
@@ -673,6 +673,15 @@ func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.FormerPaths[za0002].Stamp.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "FormerPaths", za0002, "Stamp")
+			return
+		}
+	}
+	if z.PermissionBase == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.PermissionBase.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PermissionBase")
 			return
 		}
 	}
@@ -1086,6 +1095,25 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.PermissionBase = nil
+		} else {
+			if z.PermissionBase == nil {
+				z.PermissionBase = new(model.VersionID)
+			}
+			bts, err = z.PermissionBase.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PermissionBase")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1153,6 +1181,11 @@ func (z *EntrySync) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.FormerPaths {
 		s += 1 + msgp.Uint64Size + z.FormerPaths[za0002].Stamp.Msgsize()
+	}
+	if z.PermissionBase == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.PermissionBase.Msgsize()
 	}
 	return
 }
