@@ -38,4 +38,14 @@ assert what they had logged or expected to fail. `TestRenameOfUploadWithUnchange
 | Engine oracle (bdfb9ea) | Four exemptions from the check for losses. Each needs a later write of an object client, or equal bytes that survive, so none excuses a dropped racing write. Judged by reading |
 | "swap of directories" | Weaker, for changed behaviour. Without its new wait, a swap of unlisted directories just after their PUTs leaves a needless copy. It loses nothing |
 | Differential model (abd1699 and earlier) | It predicts more conflict copies and omits more calls. Seeds 0 to 999 have 79,349 operations, and had 79,345. The invariants are unchanged |
-| `TestImportedSubtreeNeedsNoListing` | [Weaker for a move](permissions-of-moved-objects.md). The reviewer made this change, so it has had no independent review |
+| `TestImportedSubtreeNeedsNoListing` | [Weaker for a move](permissions-of-moved-objects.md). The reviewer made this change, so another reviewed it below |
+
+## The reviewer's own changes
+
+A third reviewer, who wrote none of them, tightened all three.
+
+| Check | Judgement | Now |
+|---|---|---|
+| `TestImportedSubtreeNeedsNoListing` (f6230c6) | The move needs its scans, and the limit of 5 was reached. But one of the 5 was that of the `list` before it | The move runs alone, with a limit of 4: one for each truncated page |
+| `TestObjectInAnArchiveTierIsNotCopiedForItsPermissions` (e3594c7) | Weaker. It would have passed if `drain` had ignored the object | It requires one permission record, with mode `0600` |
+| `TestDrainListsAnArchivedObjectThatLacksItsPermissions` (2b22b3c) | As strict while the record is refused. The second `drain` only had to list nothing | The record must then supply mode `0600` |

@@ -9,6 +9,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
@@ -107,6 +108,12 @@ func TestObjectInAnArchiveTierIsNotCopiedForItsPermissions(t *testing.T) {
 	f.hosts[0].runScript("chmod 755 opened")
 	require.NotContains(t, f.runTool("drain"), "opened/doc")
 	require.Len(t, f.readAllVersions()["opened/doc"], 1)
+	records, err := f.bucket.SDK.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: f.bucket.Bucket, Prefix: new(bucket.ReservedPrefix + "permissions/")})
+	require.NoError(t, err)
+	require.Len(t, records.Contents, 1, "drain may omit the object only if a record has its permissions")
+	record, err := f.bucket.SDK.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: f.bucket.Bucket, Key: records.Contents[0].Key})
+	require.NoError(t, err)
+	require.Equal(t, "0100600", record.Metadata["file-permissions"])
 }
 
 func TestNewClusterHasThePermissionsOfAnArchivedObject(t *testing.T) {

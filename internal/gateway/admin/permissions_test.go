@@ -70,6 +70,9 @@ func TestDrainListsAnArchivedObjectThatLacksItsPermissions(t *testing.T) {
 	require.Equal(t, []string{"opened/archived"}, getReport[admin.Status](f, "drain").Archived.Keys)
 	f.setStoreFaults(control.Faults{})
 	require.Empty(t, getReport[admin.Status](f, "drain").Archived.Keys)
+	object, err := f.bucket.Head(t.Context(), "opened/archived", "") // Head adds the permissions of the record.
+	require.NoError(t, err)
+	require.Equal(t, "0100600", object.Metadata.User["file-permissions"])
 	f.requireCommand("sync", "/")
 }
 

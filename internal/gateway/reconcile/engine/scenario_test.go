@@ -131,8 +131,8 @@ func TestImportedSubtreeNeedsNoListing(t *testing.T) {
 		setup = append(setup, fmt.Sprintf("PUT d/%d/%d/%d", index%3, index%7, index))
 	}
 	// A move scans the history of the last key of each page, whose listing did not show that it has one version.
-	const movedPageCount = 5 // 13 keys, 3 in a page
-	for program, maxScanCount := range map[string]int{"list d/1/1": 1, "list d/1/1; rename d/2 d/x": movedPageCount} {
+	const movedPageEndCount = 4 // 13 keys, 3 in a page
+	for program, maxScanCount := range map[string]int{"list d/1/1": 1, "rename d/2 d/x": movedPageEndCount} {
 		w := runProgram(t, strings.Join(setup, "; ")+"; import .", program)
 		require.Zero(t, w.bucket.requestCounts["LIST"])
 		require.LessOrEqual(t, w.bucket.requestCounts["HISTORY"], maxScanCount, "history scans must not grow with the keys of a page")
