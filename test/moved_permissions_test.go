@@ -202,12 +202,14 @@ func TestKnownBugDirectoryRenameBeforeALateEventLosesPermissions(t *testing.T) {
 	f.putObjectWithUserMetadata("in/doc", "first", privateFileMetadata)
 	f.putObject("in/doc", "second")
 	f.waitForOutput(f.hosts[0], "cat 0<> in/doc", "second")
-	f.hosts[0].runScript("mv in done")
+	reportViolation := devclustertest.ExpectViolation
+	if f.hosts[0].runScript("mv in done; stat -c %a done/doc") == "600" { // A scan has imported the key before the open.
+		reportViolation = devclustertest.LogViolation
+	}
 	f.setStoreFaults(control.Faults{})
 	f.waitForQueuedEvents(0)
 	f.runTool("sync", f.directory)
-	// A scan can import the key before the open does, and then keeps the mode.
-	devclustertest.LogViolation(t, "retest-sync/04", compareContent("600", []byte(f.hosts[0].runScript("stat -c %a done/doc"))))
+	reportViolation(t, "retest-sync/04", compareContent("600", []byte(f.hosts[0].runScript("stat -c %a done/doc"))))
 }
 
 func TestFirstAccessToANewPrefixWithoutAFeedKeepsPermissions(t *testing.T) {
