@@ -79,3 +79,5 @@ K24: these seeds failed after the fixes of other bugs. Each change of the model 
 | 2489 | The model | It counted a mapped store of equal bytes as a write, which no mount can detect. It now omits such a store. |
 | 3793 | The mount | A kill right after a close undid the truncation of a removed file, if it preceded the last close's save. That close now counts as a provisional save. |
 | 4347 | The mount | A reader whose close had yet to release its `flock` counted as open, so its process's rename made a needless copy of a later write. |
+| 856 | The model | It missed an unread save that the handle first truncated and then overwrote. It now omits that program. |
+| 1301, 1993 | The model | It predicted a needless copy of the remover's own truncation. It now omits a removal that follows a hidden write and a rewrite. |

@@ -382,7 +382,7 @@ func (h *handle) recordContentRead() {
 // mixesWithUnreadBase reports whether a save of h would replace some, but not all, of the bytes that it has never read.
 func (h *handle) mixesWithUnreadBase() bool {
 	retained := makeCells(0, h.retainedSize)
-	return h.hasUnreadBase && h.written&retained != 0 && retained&^h.written != 0
+	return h.hasUnreadBase && h.written&makeCells(0, len(h.getBaseContent())) != 0 && retained&^h.written != 0
 }
 
 func (m *model) saveToCopy(h *handle) {
@@ -412,6 +412,9 @@ func (m *model) publishRevision(saver *handle, saved revision) {
 		saved.written == makeCells(len(previous), len(saved.content)-len(previous)))
 	f.revisions, saver.streamBase = append(f.revisions, saved), previousIndex+1
 	f.hasUnreadBytes = f.isArchived
+	if saver.retainedSize == 0 { // A process that has rewritten the file no longer lacks any of it.
+		m.recordFileUse(f)
+	}
 	visibleWriters := map[*handle]*handle{}
 	for _, h := range f.handles {
 		visibleWriters[h] = h.findVisibleWriter()
