@@ -250,7 +250,7 @@ func (b *modelBucket) writeConditionally(name, key string, condition bucket.Cond
 			return errTimeout
 		case repeatedWriteFault: // a load balancer loses the reply, and sends the request again
 			if apply() == nil && etag == condition.ETag { // The second version equals an object client's copy in place.
-				b.world.oracle.ambiguousTokens[token] = true
+				b.world.oracle.repeatedTokens[token] = true
 			}
 		}
 		return apply()

@@ -38,8 +38,10 @@ type oracle struct {
 	settledTokens map[string]bool
 	// racingTokens holds the tokens that must survive although a user replaced them.
 	racingTokens map[string]bool
-	// racingETags holds the bytes of the exports that a PUT replaced within their window, after a copy in place.
-	racingETags map[string]bool
+	// racingCopies holds the copies in place of exports that a PUT replaced within their window. Their bytes must survive.
+	racingCopies map[*modelVersion]bool
+	// repeatedTokens holds the tokens that a repeated request wrote over themselves. They can survive, but only as a conflict copy.
+	repeatedTokens map[string]bool
 	// creations holds the bucket's versionCount at the creation or first rename of the file of each token, and imports the
 	// object write that a lookup last found at each path.
 	creations                        map[string]int
@@ -53,7 +55,7 @@ func newOracle(w *world) *oracle {
 	return &oracle{
 		world: w, etags: map[string]string{"": "empty"}, saved: map[string]bool{},
 		replacedFiles: map[string]bool{}, replacedObjects: map[string]bool{}, foreignVersions: map[*modelVersion]bool{},
-		ambiguousTokens: map[string]bool{}, racingTokens: map[string]bool{}, racingETags: map[string]bool{},
+		ambiguousTokens: map[string]bool{}, racingTokens: map[string]bool{}, racingCopies: map[*modelVersion]bool{}, repeatedTokens: map[string]bool{},
 		settledTokens: map[string]bool{}, creations: map[string]int{}, imports: map[string]*modelVersion{},
 	}
 }
@@ -72,7 +74,7 @@ func (o *oracle) recordShadowedWrite(token string, above *modelVersion) {
 	o.saved[token], o.replacedObjects[token] = true, o.foreignVersions[above]
 	if history := o.world.bucket.histories[above.Key]; len(history) > 1 {
 		o.saved[history[1].token] = false // the upload now supersedes it in the history
-		delete(o.racingETags, history[1].ETag)
+		delete(o.racingCopies, history[1])
 	}
 	if o.foreignVersions[above] { // It no longer copies the export in place.
 		above.exportTime = 0
@@ -94,7 +96,7 @@ func (o *oracle) recordReplacement(current *modelVersion, isPlainPut bool) {
 		o.ambiguousTokens[older[0].token] = true
 	}
 	if isInWindow && isPlainPut && o.foreignVersions[current] {
-		o.racingETags[current.ETag] = true
+		o.racingCopies[current] = true
 	}
 	// A repair that gives a key its object client's bytes back is no save.
 	isRepair := !o.hasRename && slices.ContainsFunc(history, func(version *modelVersion) bool { return version.token == token && o.foreignVersions[version] })
@@ -107,10 +109,13 @@ func (o *oracle) recordReplacement(current *modelVersion, isPlainPut bool) {
 // The new version then stands for that export, even if a racing PUT lies between them.
 func (o *oracle) recordRestoredBytes(key, etag string) {
 	record := keytable.InspectRecord(o.world.simulator.States[keytable.GetShard(key, shardCount)], key)
+	canBeIntent := record.Intent != nil // An intent has written only versions above its base.
 	for _, version := range o.world.bucket.histories[key] {
-		if version.ETag == etag && !o.foreignVersions[version] && (record.Intent != nil || record.Base.ID == version.Version.Version) {
+		isBase := record.Base.ID == version.Version.Version
+		if version.ETag == etag && !o.foreignVersions[version] && (canBeIntent || isBase) {
 			o.replacedObjects[version.token] = true
 		}
+		canBeIntent = canBeIntent && !isBase
 	}
 }
 
@@ -241,6 +246,11 @@ func convertToTree(objects map[string]string) map[string]string {
 	return tree
 }
 
+// hasOrdinaryName reports whether a file of tree that is no conflict copy has token.
+func hasOrdinaryName(tree map[string]string, token string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(tree)), func(path string) bool { return tree[path] == token && !strings.Contains(path, ".conflict-") })
+}
+
 // checkConvergence lists every directory without further faults, and checks the final state.
 func (w *world) checkConvergence() {
 	o := w.oracle
@@ -280,12 +290,13 @@ func (w *world) checkConvergence() {
 		switch {
 		case o.saved[token] && !isPresent && (!isReplaced || o.racingTokens[token]):
 			w.reportViolation("token %s is lost; the mount has %v", token, tree)
-		case o.racingTokens[token], o.ambiguousTokens[token]:
+		case o.racingTokens[token], o.ambiguousTokens[token], o.repeatedTokens[token] && !hasOrdinaryName(tree, token):
 		case token != "" && isPresent && (o.replacedFiles[token] || isReplaced && !o.hasRename && !o.hasEqualETags && !isAmbiguous):
 			w.reportViolation("token %s was replaced, but the mount has %v", token, tree)
 		}
 	}
-	for _, etag := range slices.Sorted(maps.Keys(o.racingETags)) {
+	for _, version := range slices.SortedFunc(maps.Keys(o.racingCopies), func(left, right *modelVersion) int { return left.number - right.number }) {
+		etag := version.ETag
 		hasETag := func(token string) bool { return trimPartCount(o.etags[token]) == trimPartCount(etag) }
 		if !slices.ContainsFunc(tokens, hasETag) && !slices.ContainsFunc(slices.Collect(maps.Keys(o.replacedFiles)), hasETag) {
 			w.reportViolation("the bytes with ETag %s are lost; the mount has %v", etag, tree)
