@@ -12,23 +12,31 @@ import (
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 )
 
-func TestHeadResponseWithoutAHeaderIsCompletedFromAListing(t *testing.T) {
+// startClusterWithoutHeadHeaders removes the headers in namesByKey from each response to a HEAD of their key.
+func startClusterWithoutHeadHeaders(t *testing.T, namesByKey map[string][]string) (*fixture, *storeProxy) {
 	f, proxy := startProxiedCluster(t)
-	names := []string{"Content-Length", "Etag", "Last-Modified"}
 	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
 		proxy.store.ServeHTTP(&headerEditor{writer, func(header http.Header) {
-			for _, name := range names {
-				if isRequestTo(request, http.MethodHead, name) {
-					header.Del(name)
+			for key, names := range namesByKey {
+				for _, name := range names {
+					if isRequestTo(request, http.MethodHead, key) {
+						header.Del(name)
+					}
 				}
 			}
 		}}, request)
 	})
+	return f, proxy
+}
+
+func TestHeadResponseWithoutAHeaderIsCompletedFromAListing(t *testing.T) {
+	namesByKey := map[string][]string{"length": {"Content-Length"}, "etag": {"Etag"}, "time": {"Last-Modified"}}
+	f, _ := startClusterWithoutHeadHeaders(t, namesByKey)
 	expected := tree{}
-	for _, name := range names {
-		f.importObject(name, "document")
-		f.hosts[0].runScript("printf +note >> " + name)
-		expected[name] = "document+note"
+	for key := range namesByKey {
+		f.importObject(key, "document")
+		f.hosts[0].runScript("printf +note >> " + key)
+		expected[key] = "document+note"
 	}
 	f.waitForTree(expected)
 }

@@ -25,6 +25,16 @@ func TestRenameDoesNotRestoreDeletedObject(t *testing.T) {
 	f.waitForTree(tree{"moved/sub/kept": "case/sub/kept"})
 }
 
+// deferChecksOfMoves stalls the feed and the scan, and keeps a move from reading the keys below keyPrefix.
+func (f *fixture) deferChecksOfMoves(keyPrefix string) {
+	f.waitForMeasuredFeed() // Until then, lookups send the listings that the store holds.
+	f.setStoreFaults(control.Faults{
+		Rules: []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix}, // the scan
+			{Action: control.Throttle, Operations: []string{"HeadObject", "CopyObject"}, KeyPrefix: f.bucket.Prefix + keyPrefix}},
+		Feed: control.FeedFaults{Stalled: true},
+	})
+}
+
 func TestRenameOfLargeDirectoryDoesNotRestoreDeletedObject(t *testing.T) {
 	f := startMinimalCluster(t)
 	f.importObject("case/sub/erased", "erased")
@@ -37,12 +47,7 @@ func TestRenameOfLargeDirectoryDoesNotRestoreDeletedObject(t *testing.T) {
 		expected[fmt.Sprint("moved/other", index)] = ""
 	}
 	f.runTool("sync", f.directory)
-	f.waitForMeasuredFeed() // Until then, lookups send the listings that the store holds.
-	f.setStoreFaults(control.Faults{
-		Rules: []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix}, // the scan
-			{Action: control.Throttle, Operations: []string{"HeadObject", "CopyObject"}, KeyPrefix: f.bucket.Prefix + "case/sub/"}},
-		Feed: control.FeedFaults{Stalled: true},
-	})
+	f.deferChecksOfMoves("case/sub/")
 	f.deleteObject("case/sub/erased")
 	f.deleteObject("case/sub/withdrawn")
 	require.NoError(t, f.hosts[0].Rename("case/sub/batch", "case/sub/batch.1"))
