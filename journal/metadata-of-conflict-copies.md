@@ -3,9 +3,9 @@
 - **Case:** objects/03. **Found by** the independent test of the object side.
 - **Symptom:** a rewrite or a temporary file that lost a race was stored without encryption, tags or user metadata.
 - **Cause:** only a copy that referred to an object inherited from it. A rewrite refers to none, and a displaced file dropped what it had yet to inherit.
-- **Fix:** a displaced file passes that on. The first export of any other copy reads up to 4 versions of the original key. It inherits everything from the one that has the size of the save's base,
+- **Fix:** a displaced file passes that on. The first export of any other copy reads up to 4 versions of the original key. It inherits everything from the [base of the save](base-of-conflict-copy.md),
   and only the encryption from the newer ones. A temporary file has no base, so it gets only the encryption.
 - **Failed attempt:** inheriting from the winner too gave private bytes its public tag and its `Content-Encoding` (retest-sync/02, found by the independent retest).
 - **Rejected:** storing the replaced version at each import, which makes every entry larger and misses deletes.
-- **Cost:** a listing and up to 4 HEADs for each such copy. If the first of two PUTs during one save has the size of the base, the copy gets its metadata.
+- **Cost:** a listing and up to 8 HEADs for each such copy.
 - **Tests:** `TestConflictCopyKeepsTheKMSKeyAndTags`, `TestConflictCopyTakesOnlyTheKMSKeyOfTheWinner`.

@@ -98,3 +98,60 @@ func TestConflictCopyTakesOnlyTheKMSKeyOfTheWinner(t *testing.T) {
 	require.NotContains(t, head.Metadata, "claim")
 	require.Zero(t, aws.ToInt32(head.TagCount))
 }
+
+func TestConflictCopyTakesTheNewestKMSKey(t *testing.T) {
+	f := startMinimalCluster(t)
+	_, err := f.bucket.SDK.PutObject(t.Context(), &s3.PutObjectInput{
+		Bucket: f.bucket.Bucket, Key: f.bucket.GetFullKey("doc"), Body: strings.NewReader("draft"),
+		ServerSideEncryption: types.ServerSideEncryptionAwsKms, SSEKMSKeyId: aws.String("general-key"),
+	})
+	require.NoError(t, err)
+	f.runTool("sync", f.directory)
+	f.hosts[0].writeFile("doc.tmp", "edited")
+	f.importProtectedObject("doc")
+	require.NoError(t, f.hosts[0].Rename("doc.tmp", "doc"))
+	f.runTool("sync", f.directory)
+	require.Equal(t, "medical-key", aws.ToString(f.headObject(f.hosts[0].runScript("ls doc.conflict-*")).SSEKMSKeyId))
+}
+
+func TestConflictCopyOfSaveThatLosesToSavesKeepsTheTags(t *testing.T) {
+	f := useSharedCluster(t)
+	for path, test := range map[string]struct {
+		base      string
+		saveCount int
+	}{"five-saves": {"exported", 5}, "empty-base": {"", 1}} {
+		f.importProtectedObject(path)
+		f.hosts[0].writeFile(path, test.base)
+		f.runTool("sync", f.directory)
+		file := f.hosts[0].startWrite(path, os.O_WRONLY|os.O_TRUNC, "edited")
+		for index := range test.saveCount {
+			f.hosts[1].writeFile(path, "second host"+strings.Repeat("!", index))
+			f.runTool("sync", f.directory)
+		}
+		require.NoError(t, file.Close())
+		f.runTool("sync", f.directory)
+		f.requireProtection(f.hosts[0].runScript("ls " + path + ".conflict-*"))
+	}
+}
+
+func TestConflictCopyIgnoresPutWithTheSizeOfItsBase(t *testing.T) {
+	f := startMinimalCluster(t)
+	for _, path := range []string{"imported-deleted", "imported-replaced", "exported-deleted", "exported-replaced"} {
+		f.importProtectedObject(path)
+		if strings.HasPrefix(path, "exported") {
+			f.hosts[0].writeFile(path, "DIAGNOSIS")
+			f.runTool("sync", f.directory)
+		}
+		file := f.hosts[0].startWrite(path, os.O_WRONLY|os.O_TRUNC, "edited")
+		f.putObject(path, "same size")
+		if strings.HasSuffix(path, "deleted") {
+			f.deleteObject(path)
+		} else {
+			f.putObject(path, "second PUT")
+		}
+		f.runTool("sync", f.directory)
+		require.NoError(t, file.Close())
+		f.runTool("sync", f.directory)
+		f.requireProtection(f.hosts[0].runScript("grep -lx edited " + path + ".conflict-*"))
+	}
+}

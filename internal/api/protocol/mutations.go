@@ -99,6 +99,8 @@ type SaveRequest struct {
 	RecordLockFiles []model.InodeID
 	// OmitsEqualStores says that Writes has only the changed bytes of mapped pages. They merge only if model.Stat.SharesRecordLock.
 	OmitsEqualStores bool
+	// BaseObject is sent with BaseSnapshot, and is a version that revision Base refers to, or nil. A conflict copy inherits its metadata.
+	BaseObject *model.ObjectRef
 }
 
 // LastRead describes what the calling process last read under the name that it changes.

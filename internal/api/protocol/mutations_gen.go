@@ -1217,8 +1217,8 @@ func (z *RenameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 36
-	o = append(o, 0xdc, 0x0, 0x24)
+	// array header, size 37
+	o = append(o, 0xdc, 0x0, 0x25)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1330,6 +1330,15 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.OmitsEqualStores)
+	if z.BaseObject == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.BaseObject.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "BaseObject")
+			return
+		}
+	}
 	return
 }
 
@@ -1706,6 +1715,25 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.BaseObject = nil
+		} else {
+			if z.BaseObject == nil {
+				z.BaseObject = new(model.ObjectRef)
+			}
+			bts, err = z.BaseObject.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BaseObject")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1753,6 +1781,11 @@ func (z *SaveRequest) Msgsize() (s int) {
 		s += z.RecordLockFiles[za0001].Msgsize()
 	}
 	s += msgp.BoolSize
+	if z.BaseObject == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.BaseObject.Msgsize()
+	}
 	return
 }
 

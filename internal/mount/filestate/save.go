@@ -34,6 +34,9 @@ func (h *Handle) describeChanges(needsBase bool) *protocol.SaveRequest {
 	}
 	if needsBase {
 		request.BaseSnapshot = &model.Snapshot{Stat: h.base.Stat, Extents: h.base.Extents.Clip(0, h.retained)}
+		if index := slices.IndexFunc(h.base.Extents, func(extent model.Extent) bool { return extent.Object != nil }); index >= 0 {
+			request.BaseObject = h.base.Extents[index].Object
+		}
 	}
 	return request
 }

@@ -366,7 +366,7 @@ func saveConflictCopy(txn *statemachine.Txn, command *SaveCommand, file *resolut
 	duplicate := createConflictCopy(txn, directory, request.File.Location.Name, &content, Author{command.Origin.Host, request.User}, cause)
 	if !request.LacksDirectory {
 		duplicate.inheritFromOriginal(directory, request.File.Location.Name)
-		duplicate.Sync.OriginalBase = &OriginalBase{Size: base.Stat.Size, IsReplaced: cause == CauseObjectWrite || winner != nil && request.Base < winner.Stat.ImportRevision}
+		duplicate.inheritFromBase(request, winner, cause)
 		PutEntry(txn, duplicate)
 	}
 	extendSquashedBase(txn, &command.Origin, duplicate)
