@@ -9,5 +9,7 @@
 
 - **Regression** (retest-cluster/02, found by the independent retest of the cluster): both faults first set the same flag as a lost bucket. With failing listings on all gateways, one that then lost
   the bucket kept its shards. They now set `Member.IsDegraded`, which ranks above an impaired node. Test: `TestGatewayWithoutBucketHandsOverToGatewaysThatCannotList`.
+- **Second regression** (late-sync/06, found by the independent test of the late sync changes): three readers of `IsImpaired` ignored the new flag. A move sent copies to a degraded gateway, `status` showed it as `up`,
+  and an impaired leader could choose it before a healthy voter. Tests: `TestDegradedPeerGetsNoCopy`, `TestGatewayThatCannotListHandsOverItsShards`; the choice of the voter has none.
 - **Cost:** those 8 HEAD requests a second during such a fault, and two fields in the status of a node.
 - **Tests:** `TestGatewayThatCannotListHandsOverItsShards`, `TestGatewayWithMostlyFailingRequestsRegainsNoShard`.

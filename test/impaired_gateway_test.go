@@ -211,6 +211,7 @@ func TestGatewayThatCannotListHandsOverItsShards(t *testing.T) {
 	f.setStoreFaults(control.Faults{Rules: []control.Rule{rule}})
 	f.exchangeFiles(tree{}, "during")
 	f.waitForClusterProblem("gateway 3 cannot list")
+	f.waitForClusterStatus(func(report *admin.Status) bool { return report.Nodes[2].Health == "impaired" })
 	f.waitForShardHandover(2)
 	f.setStoreFaults(control.Faults{})
 	f.waitForClusterStatus(func(report *admin.Status) bool { return report.IsHealthy && report.Nodes[2].LeaderCount > 0 })

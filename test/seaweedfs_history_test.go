@@ -1,9 +1,13 @@
 package test
 
 import (
+	"fmt"
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 func TestPlainMarkerHidesNoVersionOnSeaweedFS(t *testing.T) {
@@ -27,14 +31,44 @@ func TestRestoreKeepsAFilePrivateOnSeaweedFS(t *testing.T) {
 	require.Equal(t, "640", f.hosts[0].runScript("stat -c %a claims/scan"))
 }
 
-func TestRestoreKeepsAFilePrivateInAnOpenedDirectoryOnSeaweedFS(t *testing.T) {
+// restorePrivateFile restores an object that inherited mode 0600, after script has run. It returns the file's mode and the output of restore.
+func restorePrivateFile(t *testing.T, script string) (mode, output string, err error) {
 	f := startSeaweedFSCluster(t, func(*fixture) {})
 	f.hosts[0].runScript("mkdir -m 700 claims")
 	f.runTool("sync", f.directory)
 	version := f.putObject("claims/scan", "secret")
 	f.runTool("sync", f.directory)
-	f.hosts[0].runScript("echo edit >claims/scan; sleep 1.5; chmod 755 claims") // The store's times have whole seconds.
+	f.hosts[0].runScript("sleep 1.5; " + script) // The store's times have whole seconds.
 	f.runTool("sync", f.directory)
-	f.runTool("restore", f.directory+"/claims/scan", "--version", version)
-	require.Equal(t, "600", f.hosts[0].runScript("stat -c %a claims/scan"))
+	arguments := []string{"restore", f.directory + "/claims/scan", "--version", version, "--cluster", f.cluster.InfoPath()}
+	combined, err := exec.CommandContext(t.Context(), f.cluster.Config.Binary, arguments...).CombinedOutput()
+	f.hosts[0].requireContent("claims/scan", "secret")
+	return f.hosts[0].runScript("stat -c %a claims/scan"), string(combined), err
+}
+
+func TestRestoreKeepsAFilePrivateInAnOpenedDirectoryOnSeaweedFS(t *testing.T) {
+	mode, output, err := restorePrivateFile(t, "echo edit >claims/scan; chmod 755 claims")
+	require.Equal(t, "600", mode)
+	require.Error(t, err)
+	require.Contains(t, output, "check its owner and mode")
+}
+
+func TestRestoreMakesAnOpenedFilePrivateInAChangedDirectoryOnSeaweedFS(t *testing.T) {
+	mode, output, err := restorePrivateFile(t, "chmod 711 claims; echo edit >claims/scan; chmod 644 claims/scan")
+	require.Equal(t, "600", mode)
+	require.Error(t, err)
+	require.Contains(t, output, "check its owner and mode")
+}
+
+func TestKnownBugRestoredFileInheritsFromAnOpenedDirectoryOnSeaweedFS(t *testing.T) {
+	t.Parallel()
+	for name, script := range map[string]string{"deleted": "rm claims/scan", "opened": "echo edit >claims/scan; chmod 644 claims/scan"} {
+		t.Run(name, func(t *testing.T) {
+			var violation error
+			if mode, _, err := restorePrivateFile(t, script+"; chmod 755 claims"); err == nil && mode != "600" {
+				violation = fmt.Errorf("restore succeeded with mode %s, expected 600", mode)
+			}
+			devclustertest.ExpectViolation(t, "retest-cluster/04", violation)
+		})
+	}
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
@@ -89,7 +90,8 @@ func (n *Node) transferToReachableVoter(topology *membership.Topology, group rep
 	if !group.IsLeader {
 		return
 	}
-	for _, successor := range append([]membership.NodeID{topology.Shards[group.Group].Leader}, group.Voters...) {
+	preferred := slices.DeleteFunc(slices.Clone(group.Voters), func(id membership.NodeID) bool { return !topology.IsUp(id) || topology.GetMember(id).IsDegraded })
+	for _, successor := range slices.Concat([]membership.NodeID{topology.Shards[group.Group].Leader}, preferred, group.Voters) {
 		if topology.IsUp(successor) && !topology.GetMember(successor).IsImpaired && n.runtime.TransferLeader(group.Group, successor) == nil {
 			return
 		}

@@ -112,7 +112,7 @@ func (o *Overview) addReachableNode(node NodeOverview, member *membership.Member
 	node.Health, node.LeaderCount = "up", len(report.Shards)
 	node.SoftwareVersion, node.ClusterVersion = health.SoftwareVersion, health.ClusterVersion
 	node.IsStorageStalled = slices.Contains(health.Problems, errStorageStalled.Error())
-	if report.IsImpaired || member.IsImpaired {
+	if report.IsImpaired || report.IsDegraded || member.IsImpaired {
 		node.Health = "impaired"
 	}
 	for _, problem := range health.Problems {

@@ -107,12 +107,21 @@ func (r *restorer) restoreUnselectedDirectory(ctx context.Context, prefix string
 
 // resetMarker gives a directory that had no marker the permissions that it inherited then. history is that of its later markers.
 func (r *restorer) resetMarker(ctx context.Context, history, descendants []bucket.Version) (isChanged bool, err error) {
-	current := history[0]
-	if isKnown, err := r.isMarkerKnownAt(ctx, current.Key, r.request.Time); err != nil || !isKnown && history[len(history)-1].IsDeleteMarker {
+	isKnown, err := r.isMarkerKnownAt(ctx, history[0].Key, r.request.Time)
+	switch {
+	case err != nil || !slices.ContainsFunc(history, func(version bucket.Version) bool { return !version.IsDeleteMarker }):
 		return false, err // A client can delete a marker that never existed.
-	} else if !isKnown {
-		return false, errMarkerUnknown
+	case isKnown:
+		return r.writeInheritedMarker(ctx, history, descendants, true)
+	case history[len(history)-1].IsDeleteMarker: // The deleted marker has expired or never existed.
+		_, err = r.writeInheritedMarker(ctx, history, descendants, false)
 	}
+	return false, cmp.Or(err, errMarkerUnknown)
+}
+
+// writeInheritedMarker makes the change of resetMarker. Unless isAbsenceKnown is set, it widens no permissions.
+func (r *restorer) writeInheritedMarker(ctx context.Context, history, descendants []bucket.Version, isAbsenceKnown bool) (isChanged bool, err error) {
+	current := history[0]
 	if isOpaque, err := r.isMarkerOpaque(ctx, current.Key); err != nil || isOpaque {
 		return false, cmp.Or(err, errMarkerUnknown)
 	}
@@ -133,10 +142,10 @@ func (r *restorer) resetMarker(ctx context.Context, history, descendants []bucke
 	}
 	inherited, err := r.findInheritedPermissions(ctx, current.Key, origin)
 	if err != nil || inherited == nil {
-		return false, err
+		return false, cmp.Or(err, errMarkerUnknown)
 	}
 	attributes, err := r.findMarkerAttributes(ctx, &last, *inherited)
-	if attributes == nil || !isProven && engine.IsExposedBy(*attributes, *inherited) { // The marker of a private directory can have been stuck.
+	if attributes == nil || (!isProven || !isAbsenceKnown) && engine.IsExposedBy(*attributes, *inherited) { // The marker of a private directory can have been stuck.
 		return false, err
 	}
 	if isChanged = current.IsDeleteMarker || attributes.GetPermissions() != *inherited; !isChanged || r.request.IsDryRun {

@@ -7,7 +7,9 @@ import (
 	"strings"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -147,24 +149,56 @@ func (r *restorer) findMarkerAttributes(ctx context.Context, marker *bucket.Vers
 }
 
 // findAttributes returns the attributes to store in a copy of the last version of history, or nil if the copy needs none.
-// An object write without attributes keeps those of the file that it replaces.
-func (r *restorer) findAttributes(ctx context.Context, history []bucket.Version) (found *model.Attributes, err error) {
+// An object write without attributes keeps those of the file that it replaces. isEstimate is set for a result of intersectPermissions.
+func (r *restorer) findAttributes(ctx context.Context, history []bucket.Version) (found *model.Attributes, isEstimate bool, err error) {
 	version := history[len(history)-1]
 	if err = r.fetchMetadata(ctx, &version); err != nil || version.Metadata.HasAttributes() {
-		return nil, err
+		return nil, false, err
 	}
 	found, creationTime, err := r.findKeptAttributes(ctx, &version)
 	if err != nil || found != nil {
-		return found, err
+		return found, false, err
 	}
 	hasChanged := slices.ContainsFunc(history[:len(history)-1], func(later bucket.Version) bool {
 		err = r.fetchMetadata(ctx, &later)
 		return err != nil || later.IsDeleteMarker || later.Metadata.HasAttributes()
 	})
 	if err != nil || !hasChanged {
+		return nil, false, err
+	}
+	if found, err = r.findInheritedPermissions(ctx, version.Key, creationTime); err != nil || found != nil || strings.HasSuffix(version.Key, "/") {
+		return found, false, err
+	}
+	found, err = r.intersectPermissions(ctx, history)
+	return found, found != nil, err
+}
+
+// intersectPermissions returns the last permissions that history stores, without the access that a new file
+// in its directory would not grant. It returns nil if history stores none, or if the two are equal.
+func (r *restorer) intersectPermissions(ctx context.Context, history []bucket.Version) (*model.Attributes, error) {
+	prefix, _ := keymap.SplitKey(history[0].Key)
+	defaults, err := r.Syncer.FindDefaults(ctx, prefix)
+	if err != nil {
 		return nil, err
 	}
-	return r.findInheritedPermissions(ctx, version.Key, creationTime)
+	for _, later := range history[:len(history)-1] {
+		if err := r.fetchMetadata(ctx, &later); err != nil {
+			return nil, err
+		}
+		kind, attributes := later.GetAttributes(defaults.File)
+		if later.IsDeleteMarker || kind == model.KindSymlink || later.Metadata.FindMissingAttributes()&protocol.SetPermissions != 0 {
+			continue
+		}
+		permissions := attributes.GetPermissions()
+		if permissions == defaults.File {
+			break
+		}
+		if permissions.Mode &= defaults.File.Mode; engine.IsExposedBy(defaults.File, permissions) { // The owner or the group differs.
+			permissions.Mode &^= 0o077
+		}
+		return &permissions, nil
+	}
+	return nil, nil
 }
 
 // findKeptAttributes returns the attributes that version, which stores none, keeps from an older one. If that

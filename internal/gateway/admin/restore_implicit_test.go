@@ -82,3 +82,20 @@ func TestRestoreSucceedsAfterADeleteOfAnAbsentMarker(t *testing.T) {
 	f.requireCommand("restore", "claims", "--at", moment)
 	require.Equal(t, "body", f.runScript(0, "cat claims/year/scan"))
 }
+
+func TestRestoreReportsAnOpenedDirectoryAfterADeleteOfAnAbsentMarker(t *testing.T) {
+	f := startFixtureAsRoot(t, smallCluster)
+	for _, key := range []string{"claims/opened/scan", "claims/closed/scan", "top/claims/opened/scan"} {
+		f.putObject(key, "body")
+	}
+	moment := f.markTime()
+	for _, key := range []string{"claims/opened/", "claims/closed/", "top/"} {
+		_, err := f.bucket.Delete(t.Context(), key, bucket.Condition{Unconditional: true})
+		require.NoError(t, err)
+	}
+	f.requireCommand("sync", "/")
+	f.runScript(0, "chmod 777 claims/opened top/claims/opened; chmod 700 claims/closed")
+	f.requireCommandError("keys that could not be restored: 2", "restore", "claims", "--at", moment)
+	f.requirePermissions(map[string]string{"claims/opened": "0 755", "claims/closed": "0 700"})
+	f.requireCommandError("keys that could not be restored: 1", "restore", "top/claims", "--at", moment)
+}

@@ -177,6 +177,8 @@ func (r *restorer) isRestored(ctx context.Context, history []bucket.Version) (bo
 	return r.Syncer.IsOwnWrite(ctx, &current.Object, makeRestoreNonce(version.Version, history[1].Version), version.Size)
 }
 
+var errPermissionsUnknown = errors.New("the content is restored, but the bucket no longer has the marker that the file inherited from: check its owner and mode")
+
 // copyVersion replaces the first version of history with a copy of its last one.
 func (r *restorer) copyVersion(ctx context.Context, history []bucket.Version) error {
 	version := &history[len(history)-1]
@@ -184,7 +186,7 @@ func (r *restorer) copyVersion(ctx context.Context, history []bucket.Version) er
 	if source.Snapshot.Stat.Size = version.Size; version.Size > 0 {
 		source.Snapshot.Extents = model.Extents{{Length: version.Size, Object: &version.ObjectRef}}
 	}
-	attributes, err := r.findAttributes(ctx, history)
+	attributes, isEstimate, err := r.findAttributes(ctx, history)
 	if err != nil {
 		return err
 	}
@@ -192,7 +194,10 @@ func (r *restorer) copyVersion(ctx context.Context, history []bucket.Version) er
 		source.NeedsMetadata = false
 		source.Snapshot.Stat.Kind, source.Snapshot.Stat.Attributes = version.GetAttributes(*attributes)
 	}
-	return r.uploadSource(ctx, source, &history[0])
+	if err = r.uploadSource(ctx, source, &history[0]); err == nil && isEstimate {
+		return errPermissionsUnknown
+	}
+	return err
 }
 
 // uploadSource writes source unless its key has changed since the version or delete marker current.

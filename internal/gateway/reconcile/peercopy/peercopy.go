@@ -146,7 +146,7 @@ func (s *Service) acquirePeer() (selected *peer, sample clockSample) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, member := range members {
-		if member.ID == s.localID || member.State != membership.StateActive || member.IsDown || member.IsImpaired || member.IsSlow {
+		if member.ID == s.localID || member.State != membership.StateActive || member.IsDown || member.IsImpaired || member.IsDegraded || member.IsSlow {
 			continue
 		}
 		candidate := s.peers[member.ID]

@@ -23,10 +23,11 @@ type fixture struct {
 	sender         *Service
 	peerMux        *rpc.Mux
 	localCopyCount atomic.Int64
+	isPeerDegraded bool
 }
 
-func (*fixture) Topology() *membership.Topology {
-	return &membership.Topology{Members: []membership.Member{{ID: 1}, {ID: 2}}}
+func (f *fixture) Topology() *membership.Topology {
+	return &membership.Topology{Members: []membership.Member{{ID: 1}, {ID: 2, IsDegraded: f.isPeerDegraded}}}
 }
 
 func (f *fixture) GetConn(context.Context, membership.NodeID) (*rpc.Conn, error) {
@@ -108,4 +109,15 @@ func TestPeerCannotRenewCopy(t *testing.T) {
 		return model.ObjectRef{}, upload.Confirm(ctx)
 	}}
 	require.Equal(t, copyResult{Code: status.Unavailable, Cause: errExpired.Error()}, peer.runCopy(t.Context(), &copyRequest{}))
+}
+
+func TestDegradedPeerGetsNoCopy(t *testing.T) {
+	f := newFixture()
+	f.isPeerDegraded = true
+	New(2, f, f.peerMux, func(context.Context, *content.Upload) (model.ObjectRef, error) {
+		return model.ObjectRef{Version: "peer"}, nil
+	})
+	object, err := f.sender.Copy(t.Context(), &content.Upload{Snapshot: &model.Snapshot{}})
+	require.NoError(t, err)
+	require.EqualValues(t, "local", object.Version)
 }
