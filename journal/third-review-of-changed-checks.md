@@ -28,12 +28,15 @@ The model omits nine more kinds of call. `TestUnrestrictedProgramsKeepTheInvaria
 
 The gap stays open: whether such a write must survive depends on what the reader has seen, which needs the model.
 
+A later change (94e05f8), which these counts precede, omitted each removal after any rewrite of the file. **Tightened:** that included the save of the hidden rewrite itself,
+so the model rejected the plain case of `O_TRUNC`, a write, another process's open, a save and an unlink. Only another process's rewrite counts now, and that case is a regression program.
+
 ## Other changes
 
 | Check | Judgement |
 |---|---|
 | `TestPrefixWithAListedCurrentKeyNeedsNoVersionListing` | As strict. The mock's HEAD gained three headers that a store sends, and the assertions are unchanged. A HEAD without them now causes a listing on purpose, which another test covers |
-| `TestImportedSubtreeNeedsNoListing` | Weaker only in a request count: one history scan for each page of a move. The bound is below the number of keys, and that of a listing is unchanged |
+| `TestImportedSubtreeNeedsNoListing` | Weaker only in a request count: one history scan for each truncated page of a move. The bound of a listing is unchanged |
 | "swap of directories" | It is back to its form in f656427 |
 | `TestCheckOfALostEventSurvivesTheCrashOfItsGateway` | Stricter than the test that it replaces, which could not fail. It allows 60 s for the check and 60 s for the import, so it does not prove the bound of P3 |
 | The two tests of `drain` with archived objects | Changed behaviour: a record now stores those permissions. One test still requires the report if that write is denied |

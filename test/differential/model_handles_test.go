@@ -413,7 +413,9 @@ func (m *model) publishRevision(saver *handle, saved revision) {
 	f.revisions, saver.streamBase = append(f.revisions, saved), previousIndex+1
 	f.hasUnreadBytes = f.isArchived
 	if saver.retainedSize == 0 { // A process that has rewritten the file no longer lacks any of it.
-		m.recordFileUse(f)
+		for _, read := range f.incompleteReads { // The save of the hidden writes themselves shows them to no one.
+			read.mayBeComplete = read.mayBeComplete || !slices.Contains(read.writers, m.caller)
+		}
 	}
 	visibleWriters := map[*handle]*handle{}
 	for _, h := range f.handles {

@@ -151,3 +151,5 @@ write after a reader's close leaves no copy at its rename:
 kill after a close does not undo the truncation of a removed file:
   t0 fork 2; t2 open 3 a CREAT|RDWR; t2 write 3 PP 0; t2 fsync 3; t2 fork 4; t2 close 3; t1 open 5 a RDWR; t4 ftruncate 3 0; t4 unlink a;
   t4 close 3; t4 kill; t1 setlk 5 exclusive 0 0; t1 read 5
+hidden rewrite that is saved before the reader's unlink is kept:
+  t0 open 2 a CREAT|WRONLY; t0 write 2 kkkk 0; t0 close 2; t0 open 3 a TRUNC|WRONLY; t0 write 3 l 0; t1 open 4 a RDONLY; t0 fsync 3; t1 unlink a
