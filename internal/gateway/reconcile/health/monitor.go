@@ -94,7 +94,8 @@ func (m *Monitor) monitorBucket(ctx context.Context) {
 		if refusalTime += tick; m.HasBucketContact() { // Late answers end the silence, and admit no change.
 			refusalTime = 0
 		}
-		if isUnreachable := max(silence, refusalTime) >= maxBucketSilence; m.isBucketUnreachable.Swap(isUnreachable) != isUnreachable {
+		isUnreachable := max(silence, refusalTime) >= maxBucketSilence || m.IsBucketUnreachable() && refusalTime > 0
+		if m.isBucketUnreachable.Swap(isUnreachable) != isUnreachable {
 			slog.Warn("contact with the bucket changed", "reachable", !isUnreachable)
 		}
 		m.node.SetImpaired(m.IsBucketUnreachable() || m.AreDownloadsFailing() || m.AreUploadsFailing())
