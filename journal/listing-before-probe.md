@@ -4,5 +4,5 @@
 - **Symptom:** for about 5 s after the start of a new cluster, directories that begin with deleted keys were absent.
 - **Cause:** until the probe ended, the gateway trusted a listing of one key to show whether a prefix is empty. SeaweedFS answers it with an empty page.
 - **Fix:** before the probe such an empty answer fails the listing, which is repeated.
-- **Cost:** a directory with an emptied prefix is listed only after the probe.
+- **Cost:** a directory whose emptied prefix has over 500 versions, or none, is listed only after the probe.
 - **Test:** `TestEmptyListingOfASubdirectoryIsNotTrustedBeforeTheProbe`, on a mock of the store.

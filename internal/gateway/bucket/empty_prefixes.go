@@ -42,7 +42,7 @@ func (c *Client) findEmptyPrefixes(ctx context.Context, prefixes []string) ([]st
 		return filterPrefixes(prefixes, func(prefix string) (bool, error) {
 			first, err := c.findFirstObject(ctx, prefix)
 			if first == nil && err == nil && !isProbed {
-				err = status.Errorf(status.Unavailable, "the empty listing of %q cannot be trusted before bucket %q is probed", prefix, c.config.Bucket)
+				err = c.checkPrefixDeleted(ctx, prefix)
 			}
 			return first == nil, err
 		})
@@ -67,6 +67,22 @@ func (c *Client) findEmptyPrefixes(ctx context.Context, prefixes []string) ([]st
 		isFound, err := c.hasObjects(ctx, prefix)
 		return !isFound, err
 	})
+}
+
+// checkPrefixDeleted fails unless an untruncated version listing has versions with prefix, none of them is current, and no marker has prefix.
+// That holds without Capabilities.OrderedListings too, so it needs no probe.
+func (c *Client) checkPrefixDeleted(ctx context.Context, prefix string) error {
+	page, err := c.listVersions(ctx, VersionsRequest{Prefix: prefix, Limit: maxBatchLength}, false)
+	if err != nil {
+		return err
+	}
+	versions := slices.DeleteFunc(page.Versions, func(version Version) bool { return !strings.HasPrefix(version.Key, prefix) })
+	if !page.IsTruncated && len(versions) > 0 && !slices.ContainsFunc(versions, func(version Version) bool { return version.isCurrent() }) {
+		if isEmpty, err := c.hasNoMarkers(ctx, prefix); isEmpty || err != nil {
+			return err
+		}
+	}
+	return status.Errorf(status.Unavailable, "the empty listing of %q cannot be trusted before bucket %q is probed", prefix, c.config.Bucket)
 }
 
 // findDeletedPrefixes returns the prefixes for which an untruncated version listing of several of them has no current version.

@@ -60,14 +60,55 @@ func TestEmptyListingOfASubdirectoryIsNotTrustedBeforeTheProbe(t *testing.T) {
 		}
 		_, _ = fmt.Fprintf(writer, "<ListBucketResult>%s</ListBucketResult>", items)
 	}))
-	t.Cleanup(store.Close)
+	_, err := listBeforeProbe(t, store)
+	require.ErrorContains(t, err, "is probed")
+}
+
+// listBeforeProbe lists "t/" with a client that has not probed store. It closes store.
+func listBeforeProbe(t *testing.T, store *httptest.Server) (*bucket.Page, error) {
+	defer store.Close()
 	config := buckettest.MakeSimulatorConfig(s3simtest.Start(t, s3simtest.Options{}))
 	config.Endpoint, config.Prefix, config.RequireProbe = store.URL, "", true
 	client, err := bucket.Open(t.Context(), config)
 	require.NoError(t, err)
 	defer client.Close()
-	_, err = client.List(t.Context(), bucket.ListRequest{Prefix: "t/", Delimiter: "/"})
+	return client.List(t.Context(), bucket.ListRequest{Prefix: "t/", Delimiter: "/"})
+}
+
+const listedDeleteMarker = "<DeleteMarker><Key>t/east/a</Key><VersionId>2</VersionId><IsLatest>true</IsLatest><LastModified>2027-01-07T00:00:00Z</LastModified></DeleteMarker>"
+
+// startEmptiedPrefixStore serves a common prefix "t/east/" whose ListObjectsV2 is empty, and whose version listing has versionItems.
+func startEmptiedPrefixStore(versionItems string) *httptest.Server {
+	return httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch query := request.URL.Query(); {
+		case query.Has("versions"):
+			_, _ = fmt.Fprintf(writer, "<ListVersionsResult>%s</ListVersionsResult>", versionItems)
+		case query.Get("prefix") == "t/":
+			_, _ = fmt.Fprint(writer, "<ListBucketResult><CommonPrefixes><Prefix>t/east/</Prefix></CommonPrefixes></ListBucketResult>")
+		default:
+			_, _ = fmt.Fprint(writer, "<ListBucketResult></ListBucketResult>")
+		}
+	}))
+}
+
+func TestEmptiedSubdirectoryIsOmittedBeforeTheProbe(t *testing.T) {
+	t.Parallel()
+	page, err := listBeforeProbe(t, startEmptiedPrefixStore(listedDeleteMarker))
+	require.NoError(t, err)
+	require.Empty(t, page.Prefixes)
+}
+
+func TestSubdirectoryWithACurrentVersionIsNotOmittedBeforeTheProbe(t *testing.T) {
+	t.Parallel()
+	current := `<Version><Key>t/east/z</Key><VersionId>1</VersionId><IsLatest>true</IsLatest><LastModified>2027-01-07T00:00:00Z</LastModified><ETag>"1"</ETag><Size>1</Size></Version>`
+	_, err := listBeforeProbe(t, startEmptiedPrefixStore(listedDeleteMarker+current))
 	require.ErrorContains(t, err, "is probed")
+}
+
+func TestKnownBugSubdirectoryWithManyDeletedKeysFailsAListingBeforeTheProbe(t *testing.T) {
+	t.Parallel()
+	_, err := listBeforeProbe(t, startEmptiedPrefixStore(listedDeleteMarker+"<IsTruncated>true</IsTruncated><NextKeyMarker>t/east/a</NextKeyMarker>"))
+	require.ErrorContains(t, err, "is probed", "known bug late-sync/07 did not show")
 }
 
 func TestEmptiedSubdirectoriesShareVersionListings(t *testing.T) {

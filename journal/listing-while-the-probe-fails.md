@@ -1,0 +1,12 @@
+# A directory could not be listed while the probe failed
+
+- **Case:** late-sync/07, a regression of c0f75c9. **Found by** the independent test of the last sync fixes.
+- **Symptom:** after a restart on a full MinIO or SeaweedFS, `ls` of a directory with an emptied subdirectory blocked for 61 s and failed with `EIO`.
+- **Cause:** [each empty listing before the probe](listing-before-probe.md) was an error, and the probe needs writes.
+- **Fix:** before the probe a prefix counts as empty if one untruncated version listing has only noncurrent versions and delete markers of it, and no marker has it.
+  A probed client requires the same evidence from SeaweedFS.
+- **Rejected:** keeping each such prefix, which would import a directory that does not exist.
+- **Open:** the listing still fails until the probe ends if the prefix has over 500 versions, has none, or has a current key that ListObjectsV2 omits.
+  `TestKnownBugSubdirectoryWithManyDeletedKeysFailsAListingBeforeTheProbe` shows the first.
+- **Cost:** before the probe, one version listing for each emptied prefix, and two listings for it and each of its subdirectories.
+- **Tests:** `TestEmptiedSubdirectoryIsOmittedBeforeTheProbe`, `TestSubdirectoryWithACurrentVersionIsNotOmittedBeforeTheProbe`, on a mock of the store.
