@@ -172,6 +172,33 @@ func TestLateEventRevertsNoChmodToTheSameMode(t *testing.T) {
 	f.requirePermissions(map[string]string{"doc": "0:0 600"})
 }
 
+// chmodBetweenTwoPuts gives a file initialMode, and runs chmod 600 between a PUT with mode 0644 and one without attributes.
+// It returns the mode after their late events. No export or scan precedes the import of the second PUT.
+func chmodBetweenTwoPuts(t *testing.T, initialMode string) string {
+	skipUnlessRoot(t)
+	f := startMinimalCluster(t, "--export-delay=20s", "--scan-rate=1")
+	f.hosts[0].runScript("mkdir $(seq 200)") // At that rate the scan does not get past these directories.
+	f.hosts[0].runScript("mkdir last; echo base > last/doc; chmod " + initialMode + " last/doc")
+	f.runTool("sync", f.directory+"/last")
+	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
+	f.putObjectWithUserMetadata("last/doc", "first", map[string]string{"file-permissions": "0100644"})
+	f.hosts[0].runScript("chmod 600 last/doc")
+	f.putObject("last/doc", "second")
+	f.waitForOutput(f.hosts[0], "cat 0<> last/doc", "second")
+	f.setStoreFaults(control.Faults{})
+	f.waitForQueuedEvents(0)
+	f.runTool("sync", f.directory+"/last")
+	return f.hosts[0].runScript("stat -c %a last/doc")
+}
+
+func TestLateEventRevertsNoUnexportedChmod(t *testing.T) {
+	require.Equal(t, "600", chmodBetweenTwoPuts(t, "644"))
+}
+
+func TestKnownBugLateEventRevertsAChmodToTheSameModeBeforeAnImport(t *testing.T) {
+	devclustertest.ExpectViolation(t, "late-sync/08", compareContent("600", []byte(chmodBetweenTwoPuts(t, "600"))))
+}
+
 func TestLateEventRestoresAGroupWritableMode(t *testing.T) {
 	for name, createFile := range map[string]func(*fixture){
 		"imported file":     func(f *fixture) { f.importObject("doc", "public") },

@@ -75,7 +75,10 @@ func findPermissionBase(txn *statemachine.Txn, replaced *namespace.Entry, reques
 	if request.Missing&protocol.SetPermissions == 0 || txn.ClusterVersion < 3 {
 		return nil
 	}
-	if replaced.IsVisible() && replaced.Sync.PermissionBase != nil && replaced.Sync.Change == replaced.Change && hasPreviousVersion(replaced, request) {
+	if replaced.IsVisible() && replaced.Sync.Change != replaced.Change { // A version above request.Previous can precede an unexported chmod.
+		return nil
+	}
+	if replaced.IsVisible() && replaced.Sync.PermissionBase != nil && hasPreviousVersion(replaced, request) {
 		return replaced.Sync.PermissionBase
 	}
 	return new(request.Previous)

@@ -62,7 +62,7 @@ type EntrySync struct {
 	OriginalBase *OriginalBase
 	// FormerPaths are the last paths that the content of an object write has left with its directory, newest first.
 	FormerPaths []FormerPath
-	// PermissionBase is set if Source was imported and lacks a permission. It is the base of the key, or "" for none, after which
+	// PermissionBase is set if Source was imported over no unexported change and lacks a permission. It is the base of the key, or "" for none, after which
 	// only imports have changed the entry. So no version above it can precede a chmod.
 	PermissionBase *model.VersionID
 }
