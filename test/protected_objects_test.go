@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -9,6 +10,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 // importProtectedObject writes key with a KMS key, a tag and user metadata.
@@ -153,5 +157,26 @@ func TestConflictCopyIgnoresPutWithTheSizeOfItsBase(t *testing.T) {
 		require.NoError(t, file.Close())
 		f.runTool("sync", f.directory)
 		f.requireProtection(f.hosts[0].runScript("grep -lx edited " + path + ".conflict-*"))
+	}
+}
+
+// The export delay outlasts the interval between the save and the removal.
+func TestKnownBugConflictCopyOfAnUnexportedBaseLosesTheTags(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 2, GatewayArgs: append([]string{"--export-delay=20s"}, longLease...)})
+	for path, script := range map[string]string{"unlinked": "rm unlinked", "replaced": "echo second > draft; mv draft replaced"} {
+		f.importProtectedObject(path)
+		f.hosts[0].writeFile(path, "intermediate save")
+		file := f.hosts[0].startWrite(path, os.O_WRONLY|os.O_TRUNC, "edited")
+		f.hosts[1].runScript(script)
+		f.runTool("sync", f.directory)
+		require.NoError(t, file.Close())
+		f.runTool("sync", f.directory)
+		head := f.headObject(f.hosts[0].runScript("ls " + path + ".conflict-*"))
+		require.Equal(t, "medical-key", aws.ToString(head.SSEKMSKeyId))
+		var violation error
+		if aws.ToInt32(head.TagCount) == 0 && head.Metadata["claim"] == "" {
+			violation = fmt.Errorf("the conflict copy of %q has no tags and no user metadata", path)
+		}
+		devclustertest.ExpectViolation(t, "late-sync/09", violation)
 	}
 }
