@@ -16,6 +16,8 @@
 | After the last read, and before the close | A rename by the reader |
 
 - **Failed attempt:** one record for each process, for its own unlink only. `mv` of a directory reads all files before it removes any, `sed -i` renames, and a script uses `cp` and `rm`. An open without a read also ended that record.
+- **Regression:** a truncation to 0 without a write counted as a rewrite, although the hidden write still wins over it. The removal then dropped that write
+  (late-mount/03, found by the last independent test of the mount). A rewrite now needs a write. That alone left an empty copy after a truncation that followed the save, so the gateway keeps no empty revision.
 - **Not done:** a copy whenever a process replaces a newer revision than it has read. The design requires that a write which begins after a save replaces it without one.
 - **Open:** so a rewrite in place after the save, as in `cp f g; cp g f`, drops the hidden write (retest-mount/08): `TestKnownBugRewriteInPlaceDropsAHiddenWrite`.
   A copy there would also hit each status file that one process polls while others rewrite it. No fix was tried.

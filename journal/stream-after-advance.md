@@ -11,6 +11,10 @@
   If the first write replaces only zeros and a later one other bytes, the handle keeps the advanced content, so its conflict copy has bytes of both.
 - **Open:** a read-write handle, or one whose program has saved since, still continues over another host's rewrite: `TestKnownBugReadWriteStreamIsMixedWithAnotherHostsRewrite`.
   It makes the calls of a table's creator that fills in its records under a lock.
+- **Open:** any read through the handle ends the rule, even one of its own bytes before the object write. Its next write then changes the unread PUT (late-mount/01, found by the last independent test of the mount):
+  `TestKnownBugStreamThatHasReadItsOwnBytesIsMixedWithAPut`. A fix must count only reads after the advance. None was tried, because it would extend the next bug to more handles.
+- **Open:** a read by path does not end the rule, so a lock holder that has read the PUT that way gets a needless copy (late-mount/02, same finder): `TestKnownBugLockHolderThatHasReadAPutByPathGetsAConflictCopy`.
+  No fix was tried. An exemption for lock holders would contradict `TestSequentialWriterUnderALockKeepsAShorterPut`.
 - **Not done:** a copy for each unread overwrite by a handle with `O_TRUNC`. The creator of a shared table could then not write a record under a lock.
 - **Cost:** the chunks of that content stay pinned until the next write or close. That write first reads the bytes that it replaces.
 - **Tests:** `TestSequentialWriterIsNotMixedWithAWriteBetweenItsSaves`, `TestSequentialWriterUnderALockKeepsAShorterPut`, `TestCreatorOfATableKeepsTheRecordsOfOtherLockHolders`. The model of the differential test has the same rule.

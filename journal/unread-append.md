@@ -10,5 +10,7 @@
   Nor for the write of a lock holder, whose record can lie in a hole of the extension.
 - **Open:** a read by path before the `fstat` does not count (retest-mount/12): `TestKnownBugAppendThatIsReadByPathBeforeFstatCausesANeedlessCopy`. Without the `fstat` that save is a copy too.
   The read history cannot decide it, because it counts an open as a read.
+- **Open:** the read-ahead of another handle counts as a read, so a rewrite after a `sendfile` of the first bytes drops the append (late-mount/04, found by the last independent test of the mount):
+  `TestKnownBugReadAheadByPathCountsAsAReadOfTheAppend`. A failed attempt counted only direct reads. A plain read by path can fill the page cache too, and then got the needless copy of retest-mount/03 again.
 - **Cost:** a needless copy if a program that has read the file discards an append on purpose, without reading it or taking a lock.
 - **Test:** `TestRewriteAfterFstatKeepsTheAppendThatItHasNotRead`. The model of the differential test has the same rule.

@@ -115,6 +115,8 @@ func TestHiddenWriteThatIsSavedBeforeTheRemovalIsKept(t *testing.T) {
 os.ftruncate(own, 0); os.pwrite(own, b"pid", 0); os.fsync(own); os.unlink(local + "table"); write_file(local + "new", b"")`, tree{"new": ""}},
 		"locked mark by the reader": {`write_table(); ` + copyTable + `; save_table(); mark = os.open(local + "table", os.O_WRONLY); fcntl.lockf(mark, fcntl.LOCK_EX, 1)
 os.write(mark, b"N"); os.close(mark); ` + replaceTable, tree{"table": "old", "table.conflict": "New"}},
+		"truncation by the reader":  {`write_table(); ` + copyTable + `; os.truncate(local + "table", 0); save_table(); ` + replaceTable, kept},
+		"truncation after the save": {`write_table(); ` + copyTable + `; save_table(); os.truncate(local + "table", 0); ` + replaceTable, tree{"table": "old"}},
 		"read again by the reader":  {`write_table(); ` + copyTable + `; save_table(); ` + copyTable + `; ` + replaceTable, replaced},
 		"read again by the remover": {`write_table(); run_shell("cat table"); save_table(); run_shell("sed -i s/old/x/ table")`, replaced},
 		"write after the close":     {copyTable + `; write_table(); save_table(); ` + replaceTable, tree{"table": "old"}},

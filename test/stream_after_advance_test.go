@@ -2,12 +2,14 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
 func TestSequentialWriterIsNotMixedWithAWriteBetweenItsSaves(t *testing.T) {
@@ -71,6 +73,39 @@ fcntl.flock(os.open(local + "lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
 os.write(report, b"b")
 os.close(report)
 print(read_file(remote + "report") == other)`))
+}
+
+// closeAndCompareContent closes file, and returns an error unless the second host then reads expected at path.
+func (f *fixture) closeAndCompareContent(file *fileagent.File, path, expected string) error {
+	f.t.Helper()
+	require.NoError(f.t, file.Close())
+	return f.findViolation(expected, fmt.Sprintf(`print(read_file(remote + %q).decode())`, path))
+}
+
+func TestKnownBugStreamThatHasReadItsOwnBytesIsMixedWithAPut(t *testing.T) {
+	f := useSharedCluster(t)
+	report := f.startProcess(0).startWrite("report", os.O_RDWR|os.O_CREATE|os.O_TRUNC, "head")
+	_, err := report.ReadRange(0, 4)
+	require.NoError(t, errors.Join(err, report.Sync()))
+	f.waitForObject("report", "head")
+	f.waitForRaceWindow("report")
+	f.importObject("report", "PUT BODY")
+	require.NoError(t, errors.Join(report.Lock(exclusiveFlock), report.WriteRange(4, []byte("!"))))
+	devclustertest.ExpectViolation(t, "late-mount/01", f.closeAndCompareContent(report, "report", "PUT BODY"))
+}
+
+func TestKnownBugLockHolderThatHasReadAPutByPathGetsAConflictCopy(t *testing.T) {
+	f := useSharedCluster(t)
+	writer := f.startProcess(0)
+	table := writer.startWrite("table", os.O_RDWR|os.O_CREATE|os.O_TRUNC, "head")
+	require.NoError(t, table.Sync())
+	f.waitForObject("table", "head")
+	f.waitForRaceWindow("table")
+	f.importObject("table", "PUT BODY")
+	require.NoError(t, table.Lock(exclusiveFlock))
+	writer.requireContent("table", "PUT BODY")
+	require.NoError(t, table.WriteRange(4, []byte("!")))
+	devclustertest.ExpectViolation(t, "late-mount/02", f.closeAndCompareContent(table, "table", "PUT !ODY"))
 }
 
 func TestCreatorOfATableKeepsTheRecordsOfOtherLockHolders(t *testing.T) {

@@ -50,3 +50,18 @@ os.pwrite(notes, b"ONE", 0)
 os.close(notes)
 print(os.listdir(remote))`))
 }
+
+func TestKnownBugReadAheadByPathCountsAsAReadOfTheAppend(t *testing.T) {
+	devclustertest.ExpectViolation(t, "late-mount/04", useSharedCluster(t).findViolation("b'one+two'", `
+write_file(local + "notes", b"one")
+notes = os.open(local + "notes", os.O_RDWR)
+os.read(notes, 9)
+write_file(remote + "notes", b"+two", os.O_APPEND)
+while os.fstat(notes).st_size == 3:
+    time.sleep(0.01)
+os.sendfile(os.memfd_create("header"), os.open(local + "notes", os.O_RDONLY), 0, 1)
+os.ftruncate(notes, 0)
+os.pwrite(notes, b"ONE", 0)
+os.close(notes)
+print(read_file(remote + "notes"))`))
+}

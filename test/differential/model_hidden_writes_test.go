@@ -76,7 +76,7 @@ func (m *model) keepHiddenWrites(f *file, isRename bool) {
 			isIncomplete, isOutdated = true, isOutdated || isNewer
 		}
 	}
-	if isOutdated {
+	if isOutdated && f.getNewestContent() != "" {
 		m.copies = append(m.copies, new(f.getNewestContent()))
 	}
 	for _, h := range f.handles {

@@ -326,7 +326,7 @@ func (h *Handle) finishSave(request *protocol.SaveRequest, reply *protocol.FileR
 		h.file.exclusiveCreator = nil
 		h.file.updateRegistry()
 	}
-	if saved := &reply.Snapshot.Stat; saved.Inode == h.file.Ref.Inode && !request.Provisional && !request.Append && request.Retained == 0 {
+	if saved := &reply.Snapshot.Stat; saved.Inode == h.file.Ref.Inode && !request.Provisional && !request.Append && request.Retained == 0 && len(request.Writes) > 0 {
 		h.client.incompleteReads.recordRead(h.opener, saved.Inode, saved.Revision) // The file is now the process's own work.
 	}
 	if h.client.config.Strict && !request.Provisional {

@@ -51,9 +51,9 @@ func hasUnexportedChange(directory *Directory, entry *Entry) bool {
 	return !entry.Unsaved && !entry.Sync.HasExported(directory.GetKey(entry.location.Name, model.KindFile), entry.Change)
 }
 
-// preserveHiddenWrites precedes the removal of entry. It keeps a revision that is newer than read, which may be nil, and reports whether it did.
+// preserveHiddenWrites precedes the removal of entry. It keeps a non-empty revision that is newer than read, which may be nil, and reports whether it did.
 func preserveHiddenWrites(txn *statemachine.Txn, directory *Directory, entry *Entry, read *protocol.ReadPosition) bool {
-	if read == nil || read.Inode != entry.Stat.Inode || read.Revision >= entry.Stat.Revision || entry.Stat.ExtraLinkCount > 0 {
+	if read == nil || read.Inode != entry.Stat.Inode || read.Revision >= entry.Stat.Revision || entry.Stat.Size == 0 || entry.Stat.ExtraLinkCount > 0 {
 		return false
 	}
 	content := &model.Snapshot{Stat: entry.Stat, Extents: entry.Extents.Clip(0, entry.Stat.Size)}
