@@ -8,3 +8,5 @@
 - **Rejected:** the intersection of both permissions, which is neither what the PUT stated nor what the `chmod` set. Correcting only inherited permissions would miss a file that a program has created.
 - **Cost:** a field of cluster version 3, which holds a version id for an overwritten file. A correction that grants access searches the older versions twice.
 - **Tests:** `TestLateEventRestoresAGroupWritableMode`, `TestLateEventRevertsNoChmodToTheSameMode`.
+
+[A listing at each import](skipped-permissions.md) has replaced this fix.

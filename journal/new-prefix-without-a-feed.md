@@ -7,3 +7,5 @@
 - **Rejected:** the same for a key with a base. If a client has deleted that version, the search does not end there, and an older one could revert a `chmod`.
 - **Cost:** a version listing for each new object without permissions that a lookup imports in a listed directory. The time was not measured.
 - **Test:** `TestFirstAccessToANewPrefixWithoutAFeedKeepsPermissions`.
+
+[A listing at each import](skipped-permissions.md) has replaced this fix.

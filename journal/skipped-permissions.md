@@ -1,13 +1,35 @@
 # Two PUTs in quick succession lost the permissions of the first
 
-- **Case:** objects/07. **Found by** the independent test of object clients.
+- **Cases:** objects/07, retest-sync/01, 04, 05 and 06, late-sync/08. **Found by** the independent test of object clients, and the retests of the bucket synchronization.
 - **Symptom:** a PUT with mode `0600`, and one without attributes before its import, left a `root 0644` file for good.
-- **Cause:** an import reads only the current version.
-- **Fix:** if that lacks a permission, the import reads each other version that an event or a scan names and the key's record does not know. If one states that permission, the older versions supply it.
-  An event that arrives after the import corrects the file, unless a program has made the last change or renamed it. [A version that can precede a `chmod` never opens it](late-event-of-a-group-writable-version.md).
-- **Failed attempt:** trusting the whole history (retest-sync/01, from the independent retest). A late event then reverted a `chmod 600` that had lost a race, or whose export had no room for it.
-  An import now takes only the versions above its base as they are. An older one can still undo such a `chmod` or `chown` if that opens the file to nobody.
-- **Rejected:** a version listing for every PUT without attributes, which would double the requests of most imports. Marking the entry as unread again would let its next `stat` undo an `fchmod`.
-- **Open:** if a check without a listing, or the second event, causes the import, the file is open until the first event arrives. It stays open if that is lost, or if there is no feed and [the key was imported before](new-prefix-without-a-feed.md).
-- **Cost:** a HEAD for each skipped version of a key whose current one lacks permissions.
-- **Tests:** `TestPutKeepsThePermissionsOfASkippedVersion`, `TestLateEventOfAnOlderVersionRevertsNoChmod`, `TestKnownBugSkippedVersionWithoutAnEventLosesItsPermissions`.
+- **Cause:** an import read only the current version.
+- **Fix:** the import of a version that lacks a permission lists the versions above its base, and takes that permission from them. No event is involved, so the file is never open in between.
+
+A skipped version can precede a `chmod` or `chown` that no version states. `EntrySync.PermissionChange` records each of those until its export, also one to the present values.
+
+| The skipped versions | Owner and group | Mode |
+|---|---|---|
+| Are at least 5 s younger than that change, or there is none | Theirs | Theirs |
+| Can be older | Those of the `chown`, if any | The intersection, after a `chmod` |
+| Can be older than the base: it was deleted by id, or the key has an abandoned write | The file's | The intersection |
+| Were written over another file than the one that now has the name | As in the first two rows | The intersection |
+
+## Failed attempts
+
+The first fix avoided the listing. It read only the versions that an event or a scan named, and corrected the file when a late event arrived. Each repair of that left another case:
+
+| Case | Symptom | Repair |
+|---|---|---|
+| retest-sync/01 | A late event reverted a `chmod 600` that had lost a race | A correction could not open the file |
+| retest-sync/06 | So `0660` was not applied over `0644` | [A base for corrections](late-event-of-a-group-writable-version.md) |
+| late-sync/08 | That reverted an unexported `chmod` | [No base over an unexported change](late-event-and-unexported-chmod.md), which missed a `chmod` to the present mode |
+| retest-sync/05 | Without a feed, no event named the version | [A listing for new keys](new-prefix-without-a-feed.md) |
+| retest-sync/04 | The directory was renamed before the late event, which then found no file | None |
+| objects/07 | The event was lost | None |
+
+The correction, its command and both hints are deleted.
+
+- **Cost:** one version listing for each imported write without permissions, so two requests instead of one. Amazon S3 bills a listing as a PUT. With `--trust-events` the first `stat` makes it.
+  `TestBucketRequestCounts` now expects that listing. The time was not measured.
+- **Tests:** in `test/moved_permissions_test.go`: `TestSkippedVersionWithoutAnEventKeepsItsPermissions`, `TestDirectoryRenameBeforeALateEventKeepsPermissions`,
+  `TestSkippedVersionRevertsNoUnexportedPermissionChange`, `TestTrustedEventKeepsThePermissionsOfASkippedVersion`, and those of the earlier repairs.

@@ -9,7 +9,6 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 var privateFileMetadata = map[string]string{"file-owner": "1001", "file-group": "1001", "file-permissions": "0100600"}
@@ -172,31 +171,33 @@ func TestLateEventRevertsNoChmodToTheSameMode(t *testing.T) {
 	f.requirePermissions(map[string]string{"doc": "0:0 600"})
 }
 
-// chmodBetweenTwoPuts gives a file initialMode, and runs chmod 600 between a PUT with mode 0644 and one without attributes.
-// It returns the mode after their late events. No export or scan precedes the import of the second PUT.
-func chmodBetweenTwoPuts(t *testing.T, initialMode string) string {
-	skipUnlessRoot(t)
-	f := startMinimalCluster(t, "--export-delay=20s", "--scan-rate=1")
-	f.hosts[0].runScript("mkdir $(seq 200)") // At that rate the scan does not get past these directories.
-	f.hosts[0].runScript("mkdir last; echo base > last/doc; chmod " + initialMode + " last/doc")
-	f.runTool("sync", f.directory+"/last")
-	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
-	f.putObjectWithUserMetadata("last/doc", "first", map[string]string{"file-permissions": "0100644"})
-	f.hosts[0].runScript("chmod 600 last/doc")
-	f.putObject("last/doc", "second")
-	f.waitForOutput(f.hosts[0], "cat 0<> last/doc", "second")
-	f.setStoreFaults(control.Faults{})
-	f.waitForQueuedEvents(0)
-	f.runTool("sync", f.directory+"/last")
-	return f.hosts[0].runScript("stat -c %a last/doc")
-}
-
-func TestLateEventRevertsNoUnexportedChmod(t *testing.T) {
-	require.Equal(t, "600", chmodBetweenTwoPuts(t, "644"))
-}
-
-func TestKnownBugLateEventRevertsAChmodToTheSameModeBeforeAnImport(t *testing.T) {
-	devclustertest.ExpectViolation(t, "late-sync/08", compareContent("600", []byte(chmodBetweenTwoPuts(t, "600"))))
+func TestSkippedVersionRevertsNoUnexportedPermissionChange(t *testing.T) {
+	for name, variant := range map[string]struct{ key, createScript, changeScript, expected string }{
+		"chmod":           {"doc", "echo base > doc; chmod 644 doc", "chmod 600 doc", "0:0 600"},
+		"chmod to itself": {"doc", "echo base > doc; chmod 600 doc", "chmod 600 doc", "0:0 600"},
+		"chown":           {"doc", "echo base > doc; chmod 644 doc", "chown 1002 doc", "1002:0 755"},
+		"replacement":     {"doc", "echo base > doc; chmod 644 doc", "umask 077; echo new > next; mv next doc", "0:0 600"},
+		"directory":       {"doc/", "mkdir -m 755 doc", "chmod 700 doc", "0:0 700"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			skipUnlessRoot(t)
+			f := startMinimalCluster(t, "--export-delay=20s", "--scan-rate=1")
+			f.hosts[0].runScript("mkdir $(seq 200)") // At that rate the scan does not get past these directories.
+			f.hosts[0].runScript("mkdir last; cd last; " + variant.createScript)
+			f.runTool("sync", f.directory+"/last")
+			f.setStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
+			f.putObjectWithUserMetadata("last/"+variant.key, "", map[string]string{"file-owner": "0", "file-permissions": "0755"})
+			f.hosts[0].runScript("cd last; " + variant.changeScript)
+			f.putObject("last/"+variant.key, "")
+			if variant.key == "doc" {
+				f.waitForOutput(f.hosts[0], "wc -c 0<> last/doc", "0")
+			}
+			f.setStoreFaults(control.Faults{})
+			f.waitForQueuedEvents(0)
+			f.runTool("sync", f.directory+"/last")
+			f.requirePermissions(map[string]string{"last/doc": variant.expected})
+		})
+	}
 }
 
 func TestLateEventRestoresAGroupWritableMode(t *testing.T) {
@@ -220,7 +221,7 @@ func TestLateEventRestoresAGroupWritableMode(t *testing.T) {
 	}
 }
 
-func TestKnownBugDirectoryRenameBeforeALateEventLosesPermissions(t *testing.T) {
+func TestDirectoryRenameBeforeALateEventKeepsPermissions(t *testing.T) {
 	f := startSmallCluster(t)
 	f.hosts[0].runScript("mkdir -m 755 in")
 	f.importObject("in/doc", "public")
@@ -229,14 +230,11 @@ func TestKnownBugDirectoryRenameBeforeALateEventLosesPermissions(t *testing.T) {
 	f.putObjectWithUserMetadata("in/doc", "first", privateFileMetadata)
 	f.putObject("in/doc", "second")
 	f.waitForOutput(f.hosts[0], "cat 0<> in/doc", "second")
-	reportViolation := devclustertest.ExpectViolation
-	if f.hosts[0].runScript("mv in done; stat -c %a done/doc") == "600" { // A scan has imported the key before the open.
-		reportViolation = devclustertest.LogViolation
-	}
+	f.hosts[0].runScript("mv in done")
 	f.setStoreFaults(control.Faults{})
 	f.waitForQueuedEvents(0)
 	f.runTool("sync", f.directory)
-	reportViolation(t, "retest-sync/04", compareContent("600", []byte(f.hosts[0].runScript("stat -c %a done/doc"))))
+	f.requirePermissions(map[string]string{"done/doc": "1001:1001 600"})
 }
 
 func TestFirstAccessToANewPrefixWithoutAFeedKeepsPermissions(t *testing.T) {
@@ -256,7 +254,20 @@ func TestFirstAccessToANewPrefixWithoutAFeedKeepsPermissions(t *testing.T) {
 	}
 }
 
-func TestKnownBugSkippedVersionWithoutAnEventLosesItsPermissions(t *testing.T) {
+func TestSkippedVersionWithoutAnEventKeepsItsPermissions(t *testing.T) {
 	f := putTwiceDuringFeedFault(t, control.FeedFaults{LossRate: 1}, importByOpen)
-	devclustertest.LogViolation(t, "objects/07", compareContent("600", []byte(f.hosts[0].runScript("stat -c %a doc"))))
+	f.requirePermissions(map[string]string{"doc": "1001:1001 600"})
+}
+
+func TestTrustedEventKeepsThePermissionsOfASkippedVersion(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startMinimalCluster(t, "--trust-events")
+	f.hosts[0].runScript("mkdir -m 755 in")
+	f.runTool("sync", f.directory)
+	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
+	f.putObjectWithUserMetadata("in/doc", "first", privateFileMetadata)
+	f.setStoreFaults(control.Faults{})
+	f.putObject("in/doc", "second")
+	f.waitForOutput(f.hosts[0], "cat in/doc", "second")
+	f.requirePermissions(map[string]string{"in/doc": "1001:1001 600"})
 }

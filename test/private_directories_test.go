@@ -97,7 +97,7 @@ func TestLateMarkerCorrectsTheLastKeyOfALargeDirectory(t *testing.T) {
 	f.runTool("sync", f.directory)
 	f.waitForQueuedEvents(0)
 	f.waitForMeasuredFeed() // Until then, lookups send the listings that the store holds.
-	rules := []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix}}
+	rules := []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix, KeySuffix: "/"}}
 	f.setStoreFaults(control.Faults{Rules: rules, Feed: control.FeedFaults{LossRate: 1}})
 	f.putObjectWithUserMetadata("large/", "", privateMarkerMetadata)
 	f.setStoreFaults(control.Faults{Rules: rules})

@@ -29,7 +29,7 @@ func TestKeysAreNoMoreOpenThanAMarkerWhoseEventIsLate(t *testing.T) {
 	private := map[string]string{"file-owner": "0", "file-group": "0", "file-permissions": "0040711"}
 	f.waitForMeasuredFeed() // Until then, lookups send the listings that the store holds.
 	// The scan must not find the markers either.
-	rules := []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix}}
+	rules := []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix, KeySuffix: "/"}}
 	f.setStoreFaults(control.Faults{Rules: rules, Feed: control.FeedFaults{LossRate: 1}})
 	f.putObjectWithUserMetadata("new/", "", private)
 	f.putObjectWithUserMetadata("existing/", "", private)

@@ -81,6 +81,8 @@ type Rule struct {
 	Operations []string `json:"operations,omitempty"`
 	// KeyPrefix matches the object key, the prefix of a listing, or any key of DeleteObjects.
 	KeyPrefix string `json:"key_prefix,omitempty"`
+	// KeySuffix matches the same key as KeyPrefix. "/" selects the listings of directories, but not the history of a file.
+	KeySuffix string `json:"key_suffix,omitempty"`
 }
 
 // Matches reports whether the filters of r select a request.
@@ -88,7 +90,10 @@ func (r *Rule) Matches(accessKey string, service Service, operation string, keys
 	return (len(r.AccessKeys) == 0 || slices.Contains(r.AccessKeys, accessKey)) &&
 		(r.Service == "" || r.Service == service) &&
 		(len(r.Operations) == 0 || slices.Contains(r.Operations, operation)) &&
-		(r.KeyPrefix == "" || slices.ContainsFunc(keys, func(key string) bool { return strings.HasPrefix(key, r.KeyPrefix) }))
+		(r.KeyPrefix == "" && r.KeySuffix == "" ||
+			slices.ContainsFunc(keys, func(key string) bool {
+				return strings.HasPrefix(key, r.KeyPrefix) && strings.HasSuffix(key, r.KeySuffix)
+			}))
 }
 
 // GetProfile returns the faults of the profile "local" (none) or "s3" (typical of Amazon S3).

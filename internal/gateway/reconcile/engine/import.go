@@ -25,7 +25,6 @@ func (h *Hints) Merge(other Hints) {
 		h.Trusted = other.Trusted
 	}
 	h.Created, h.Markers = appendMissing(h.Created, other.Created), appendMissing(h.Markers, other.Markers)
-	h.Skipped, h.HasUnlistedVersions = appendMissing(h.Skipped, other.Skipped), h.HasUnlistedVersions || other.HasUnlistedVersions
 	h.HasOtherEvent, h.IsForced = h.HasOtherEvent || other.HasOtherEvent, h.IsForced || other.IsForced
 	h.NeedsExport, h.FirstVersion = h.NeedsExport || other.NeedsExport, cmp.Or(other.FirstVersion, h.FirstVersion)
 }
@@ -69,7 +68,7 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 				return err
 			}
 			if object := hints.getTrustedObject(key.Name); e.TrustsEvents && isListed && object != nil && state.Record.Mark == nil {
-				return e.deliverVersion(ctx, state, object, &keytable.Import{Mode: keytable.ImportTrusted})
+				return e.deliverVersion(ctx, state, object, &keytable.Import{Mode: keytable.ImportTrusted, MayHavePredecessor: true})
 			}
 		}
 		current, err := e.headListedObject(ctx, key.Name, "")
@@ -77,22 +76,14 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 		if err == nil && !isChanged {
 			isChanged, err = e.hasNewPermissions(ctx, state, current)
 		}
-		hasSkippedPermissions := false
-		if err == nil {
-			hasSkippedPermissions, err = e.hasSkippedPermissions(ctx, state, &hints, current)
-		}
 		switch {
 		case err != nil:
 		case isChanged:
 			request := &keytable.Import{Mode: keytable.ImportAnnounced, MayHavePredecessor: getVersionID(current) != hints.FirstVersion}
-			if request.HasSkippedPermissions = hasSkippedPermissions; hints.IsForced {
+			if hints.IsForced {
 				request.Mode = keytable.ImportCurrent
 			}
-			if err = e.importCurrent(ctx, state, current, request); err == nil && hasSkippedPermissions && !request.HasSkippedPermissions {
-				err = e.correctSkippedPermissions(ctx, current)
-			}
-		case hasSkippedPermissions:
-			err = e.correctSkippedPermissions(ctx, current)
+			err = e.importCurrent(ctx, state, current, request)
 		case isNew && (mayBeDeleted || e.TrustsEvents):
 			// The tombstone keeps a listing or a trusted event from before the delete from importing the key.
 			err = e.advanceRecord(ctx, state, keytable.Transition{Import: &keytable.Import{}})
@@ -155,7 +146,7 @@ func (e *Engine) deliverVersion(ctx context.Context, state keyState, object *buc
 		if err := e.setImportAttributes(ctx, request, object); err != nil {
 			return err
 		}
-		if err := e.addSkippedPermissions(ctx, request, object, state.Record.GetCurrent().ID); err != nil {
+		if err := e.addSkippedPermissions(ctx, request, object, &state.Record); err != nil {
 			return err
 		}
 		if !state.Record.Base.Exists() && !request.Mode.IsRecovery() {

@@ -24,7 +24,7 @@ const (
 type Importer func(ctx context.Context, keys []KeyHints) error
 
 func forceKey(key string) KeyHints {
-	return KeyHints{key, Hints{IsForced: true, HasUnlistedVersions: true}}
+	return KeyHints{key, Hints{IsForced: true}}
 }
 
 // CheckName returns once the entry at location reflects the bucket as of the call.
@@ -55,9 +55,6 @@ func (e *Engine) checkNameIn(ctx context.Context, directory *namespace.Directory
 		if err := e.probeName(ctx, directory.ID, key, &forced.Hints); err != nil {
 			return err
 		}
-	}
-	if !directory.Listed { // fillEntry reads the older versions.
-		forced.Hints.Skipped, forced.Hints.HasUnlistedVersions = nil, false
 	}
 	reply, err := e.getRecord(ctx, key)
 	if err == nil && reply.Record.Intent != nil {

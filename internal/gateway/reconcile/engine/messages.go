@@ -27,10 +27,6 @@ type Hints struct {
 	Trusted *Announcement
 	// FirstVersion, if set, is known to have replaced no object.
 	FirstVersion model.VersionID
-	// Skipped lists the versions that a listing has between the base and the current one.
-	Skipped []model.VersionID
-	// HasUnlistedVersions means that Skipped can be incomplete, because the caller has not listed the versions of the key.
-	HasUnlistedVersions bool
 }
 
 // KeyHints is a key and the reasons to check it.

@@ -72,8 +72,8 @@ func (z Announcement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Hints) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Created)))
 	for za0001 := range z.Created {
 		o, err = z.Created[za0001].MarshalMsg(o)
@@ -107,15 +107,6 @@ func (z *Hints) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "FirstVersion")
 		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Skipped)))
-	for za0003 := range z.Skipped {
-		o, err = z.Skipped[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Skipped", za0003)
-			return
-		}
-	}
-	o = msgp.AppendBool(o, z.HasUnlistedVersions)
 	return
 }
 
@@ -255,35 +246,6 @@ func (z *Hints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Skipped")
-			return
-		}
-		if cap(z.Skipped) >= int(zb0005) {
-			z.Skipped = (z.Skipped)[:zb0005]
-		} else {
-			z.Skipped = make([]model.VersionID, zb0005)
-		}
-		for za0003 := range z.Skipped {
-			bts, err = z.Skipped[za0003].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Skipped", za0003)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.HasUnlistedVersions, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HasUnlistedVersions")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -312,11 +274,7 @@ func (z *Hints) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.StringPrefixSize + len(z.Trusted.ETag) + msgp.Uint64Size + msgp.Int64Size
 	}
-	s += z.FirstVersion.Msgsize() + msgp.ArrayHeaderSize
-	for za0003 := range z.Skipped {
-		s += z.Skipped[za0003].Msgsize()
-	}
-	s += msgp.BoolSize
+	s += z.FirstVersion.Msgsize()
 	return
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
@@ -31,13 +32,12 @@ func isFirstVersion(page *bucket.Page, index int) bool {
 }
 
 // probeName creates the subdirectory of parent that has the name of key, if the bucket has keys for it.
-// It sets the Hints.FirstVersion and Hints.Skipped of key. For a file, one request usually answers both.
+// It sets the Hints.FirstVersion of key. For a file, one request usually answers both.
 func (e *Engine) probeName(ctx context.Context, parent model.InodeID, key string, hints *Hints) error {
 	page, err := e.Store.ListVersions(ctx, bucket.VersionsRequest{Prefix: key, Delimiter: "/", Limit: probeKeyCount})
 	if err != nil {
 		return err
 	}
-	hints.Skipped = listSkippedVersions(page, nil)[key]
 	if len(page.Versions) > 0 && page.Versions[0].Key == key && isFirstVersion(page, 0) {
 		hints.FirstVersion = page.Versions[0].Version
 	}
@@ -50,22 +50,22 @@ func (e *Engine) probeName(ctx context.Context, parent model.InodeID, key string
 // inheritFromPredecessors takes the permissions that object lacks from the versions that it has replaced.
 // Those that only a version beyond maxPredecessorCount could supply fail closed: owner 0, group 0 and mode 0.
 func (e *Engine) inheritFromPredecessors(ctx context.Context, metadata *namespace.Metadata, object *model.ObjectRef) error {
-	return e.inheritFromVersionsAbove(ctx, metadata, object, "")
-}
-
-// inheritFromVersionsAbove is inheritFromPredecessors for the versions that are newer than base, or all if that is not among them.
-func (e *Engine) inheritFromVersionsAbove(ctx context.Context, metadata *namespace.Metadata, object *model.ObjectRef, base model.VersionID) error {
-	missing := metadata.Missing & protocol.SetPermissions
-	if missing == 0 {
+	if metadata.Missing&protocol.SetPermissions == 0 {
 		return nil
 	}
-	versions, err := e.listPredecessors(ctx, object)
-	if index := slices.Index(versions, base); index >= 0 {
-		versions = versions[:index]
-	}
-	if err != nil || len(versions) == 0 {
+	predecessors, err := e.listPredecessors(ctx, object, "")
+	if err != nil {
 		return err
 	}
+	return e.inheritFromVersions(ctx, metadata, object, predecessors.versions)
+}
+
+// inheritFromVersions is inheritFromPredecessors for versions, which are the newest predecessors of object.
+func (e *Engine) inheritFromVersions(ctx context.Context, metadata *namespace.Metadata, object *model.ObjectRef, versions []model.VersionID) error {
+	if len(versions) == 0 {
+		return nil
+	}
+	missing := metadata.Missing & protocol.SetPermissions
 	newest, err := e.headListedObject(ctx, object.Key, object.Version)
 	if err != nil {
 		return err
@@ -146,19 +146,27 @@ func (e *Engine) copyPermissions(metadata *namespace.Metadata, missing protocol.
 	return missing
 }
 
-// listPredecessors returns the versions between object and the next older delete marker, newest first.
-func (e *Engine) listPredecessors(ctx context.Context, object *model.ObjectRef) (versions []model.VersionID, err error) {
+// predecessorList has the versions below an object, newest first.
+type predecessorList struct {
+	versions        []model.VersionID
+	oldestWriteTime time.Time
+	// hasLowerBound means that the base or a delete marker follows versions.
+	hasLowerBound bool
+}
+
+// listPredecessors returns the versions between object and base, which may be empty, or the next older delete marker.
+func (e *Engine) listPredecessors(ctx context.Context, object *model.ObjectRef, base model.VersionID) (list predecessorList, err error) {
 	isOlder := false
 	err = e.Store.ScanHistory(ctx, object.Key, func(version *bucket.Version) bool {
 		switch {
 		case !isOlder:
 			isOlder = version.Version == object.Version
-		case version.IsDeleteMarker:
-			return false
+		case version.IsDeleteMarker || version.Version == base:
+			list.hasLowerBound = true
 		default:
-			versions = append(versions, version.Version)
+			list.versions, list.oldestWriteTime = append(list.versions, version.Version), version.LastModified
 		}
-		return len(versions) <= maxPredecessorCount
+		return !list.hasLowerBound && len(list.versions) <= maxPredecessorCount
 	})
-	return versions, err
+	return list, err
 }

@@ -146,7 +146,7 @@ func (r *Repair) selectMissingPrefixes(ctx context.Context, prefixes []string) (
 
 // findDifferences returns the keys in the range of page whose current version is not their base.
 func (r *Repair) findDifferences(ctx context.Context, query *bucket.VersionsRequest, page *bucket.Page) ([]KeyHints, error) {
-	differences, baseByKey := make(map[string]*model.ObjectRef, len(page.Versions)), map[string]model.VersionID{}
+	differences := make(map[string]*model.ObjectRef, len(page.Versions))
 	for index := range page.Versions {
 		if version := &page.Versions[index]; isCurrentObject(version) {
 			differences[version.Key] = &version.ObjectRef
@@ -172,13 +172,12 @@ func (r *Repair) findDifferences(ctx context.Context, query *bucket.VersionsRequ
 					deleted = append(deleted, KeyHints{base.Key, Hints{HasOtherEvent: true}})
 				}
 			}
-			request.After, baseByKey[base.Key] = base.Key, base.Version
+			request.After = base.Key
 		}
 		deleted = slices.DeleteFunc(deleted, func(key KeyHints) bool { return r.Engine.isBeingDeleted(ctx, key.Key) })
 		if len(bases) < request.Limit {
-			skippedByKey := listSkippedVersions(page, baseByKey)
 			for _, key := range slices.Sorted(maps.Keys(differences)) {
-				deleted = append(deleted, KeyHints{key, Hints{IsForced: true, Skipped: skippedByKey[key]}})
+				deleted = append(deleted, forceKey(key))
 			}
 			return deleted, nil
 		}

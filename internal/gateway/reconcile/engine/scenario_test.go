@@ -91,7 +91,7 @@ func TestBucketRequestCounts(t *testing.T) {
 		expected             map[string]int
 	}{
 		{"the event of an export needs no HEAD", "list .", "save a; save a", map[string]int{"PUT": 1}},
-		{"an import needs one HEAD", "list .", "PUT d/s/a", map[string]int{"HEAD": 1}},
+		{"an import without permissions needs one HEAD and one listing", "list .", "PUT d/s/a", map[string]int{"HEAD": 1, "HISTORY": 1}},
 		{"events below an unused directory need none", "PUT d/a; list .", "PUT d/b; PUT d/s/c", map[string]int{}},
 		{"a temporary file is never exported", "list .; PUT a", "save b; rename b a", map[string]int{"PUT": 1}},
 		{"a rename back writes nothing", "list .; PUT d/a", "rename d e; rename e d", map[string]int{}},

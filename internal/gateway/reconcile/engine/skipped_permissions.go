@@ -2,99 +2,40 @@ package engine
 
 import (
 	"context"
-	"slices"
-	"sync/atomic"
 
-	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
-	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
-// An import reads only the current version of a key. An event or a scan names a version that it has skipped, which
-// can have permissions for it to keep. See journal/skipped-permissions.md.
+// An import reads only the current version of a key. A version that it skips can have permissions for it to keep,
+// and the event of that one can be late or lost. See journal/skipped-permissions.md.
 
-// listSkippedVersions returns the Hints.Skipped of each key whose current version is in page.
-func listSkippedVersions(page *bucket.Page, baseByKey map[string]model.VersionID) map[string][]model.VersionID {
-	skippedByKey, isAboveBase := map[string][]model.VersionID{}, false
-	for index := range page.Versions {
-		version := &page.Versions[index]
-		isAboveBase = (isAboveBase || version.IsLatest) && !version.IsDeleteMarker && version.Version != baseByKey[version.Key]
-		if isAboveBase && !version.IsLatest {
-			skippedByKey[version.Key] = append(skippedByKey[version.Key], version.Version)
-		}
-	}
-	return skippedByKey
-}
-
-// hasSkippedPermissions reports whether a version in hints was never imported, and states a permission that current lacks.
-// For a file without a base it lists the versions that hints can omit, since a store without a feed announces none.
-func (e *Engine) hasSkippedPermissions(ctx context.Context, state keyState, hints *Hints, current *bucket.Object) (bool, error) {
-	if current == nil || current.Refusal != nil {
-		return false, nil
-	}
-	missing := current.Metadata.FindMissingAttributes() & protocol.SetPermissions
-	candidates := slices.Concat(hints.Created, hints.Skipped)
-	if missing != 0 && hints.HasUnlistedVersions && !state.Record.Base.Exists() && current.Version != hints.FirstVersion && !isMarker(current) {
-		var err error
-		if candidates, err = e.listPredecessors(ctx, &current.ObjectRef); err != nil {
-			return false, err
-		}
-	}
-	skipped := slices.DeleteFunc(candidates, func(version model.VersionID) bool {
-		return missing == 0 || version == current.Version || state.Record.Knows(version)
-	})
-	var isFound atomic.Bool
-	err := e.runConcurrently(ctx, len(skipped), predecessorConcurrency, func(ctx context.Context, index int) error {
-		if isFound.Load() {
-			return nil
-		}
-		object, err := e.headListedObject(ctx, current.Key, skipped[index])
-		if object != nil && missing&^object.Metadata.FindMissingAttributes() != 0 {
-			isFound.Store(true)
-		}
-		return err
-	})
-	return isFound.Load(), err
-}
-
-// addSkippedPermissions completes request, if it has HasSkippedPermissions, from the versions between base and object.
-// It clears that field if those supply nothing. An older version can precede a chmod that no version states.
-func (e *Engine) addSkippedPermissions(ctx context.Context, request *keytable.Import, object *bucket.Object, base model.VersionID) error {
-	if !request.HasSkippedPermissions {
+// addSkippedPermissions completes request from the versions between the base of record and object.
+func (e *Engine) addSkippedPermissions(ctx context.Context, request *keytable.Import, object *bucket.Object, record *keytable.Record) error {
+	base := record.GetCurrent()
+	if request.Mode != keytable.ImportAnnounced && request.Mode != keytable.ImportCurrent || request.IsUnreadable ||
+		request.Missing&protocol.SetPermissions == 0 || base.ID == object.Version || !base.Exists() && !request.MayHavePredecessor {
 		return nil
 	}
+	predecessors, err := e.listPredecessors(ctx, &object.ObjectRef, base.ID)
+	if err != nil {
+		return err
+	}
 	metadata := &namespace.Metadata{Kind: request.Kind, Attributes: request.Attributes, Missing: request.Missing}
-	err := e.inheritFromVersionsAbove(ctx, metadata, &object.ObjectRef, base)
-	request.Attributes, request.Missing = metadata.Attributes, metadata.Missing
-	request.HasSkippedPermissions = request.Missing != object.Metadata.FindMissingAttributes()
-	return err
-}
-
-// correctSkippedPermissions gives the file that was imported from current the permissions of the versions below it.
-// Those up to its PermissionBase can precede a chmod that no version states, so they never open the file.
-// It leaves a file that a program has changed last.
-func (e *Engine) correctSkippedPermissions(ctx context.Context, current *bucket.Object) error {
-	source, err := e.readSource(ctx, current.Key, 0)
-	if err != nil || isMarker(current) || !source.Sync.RefersTo(current.Key, current.Version) || source.Sync.Host != "" {
+	if err := e.inheritFromVersions(ctx, metadata, &object.ObjectRef, predecessors.versions); err != nil {
 		return err
 	}
-	stat := &source.Snapshot.Stat
-	metadata, err := e.readMarkerAttributes(ctx, current, Defaults{File: stat.Attributes})
-	if err == nil && !source.NeedsMetadata && IsExposedBy(stat.Attributes, metadata.Attributes) {
-		base := source.Sync.PermissionBase
-		if base == nil || *base == current.Version {
-			return nil
+	if supplied := request.Missing &^ metadata.Missing; supplied != 0 {
+		request.HasSkippedPermissions, request.Skipped = true, &keytable.SkippedVersions{
+			Mask: supplied, Age: e.Store.GetTime().Sub(predecessors.oldestWriteTime),
+			MayPrecedeBase: base.Exists() && !predecessors.hasLowerBound || len(record.Abandoned) > 0,
 		}
-		metadata.Attributes, metadata.Missing = stat.Attributes, current.Metadata.FindMissingAttributes()
-		err = e.inheritFromVersionsAbove(ctx, metadata, &current.ObjectRef, *base)
 	}
-	if err != nil || !source.NeedsMetadata && metadata.Attributes.GetPermissions() == stat.Attributes.GetPermissions() {
-		return err
+	request.Attributes, request.Missing = metadata.Attributes, metadata.Missing
+	if !base.Exists() && !isMarker(object) { // The first stat would repeat the search.
+		request.MayHavePredecessor = false
 	}
-	request := &namespace.Metadata{File: source.File, Revision: stat.Revision, Attributes: metadata.Attributes, Missing: metadata.Missing}
-	_, err = bucketsync.SetSkippedPermissions.Call(ctx, e.Caller, source.File.Location.Directory.Home(), request)
-	return err
+	return nil
 }

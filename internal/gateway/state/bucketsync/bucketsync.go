@@ -35,8 +35,6 @@ var (
 	GetCheckpoint  = statemachine.NewQuery[ImportCheckpoint, ImportCheckpoint](345, "namespace.get_checkpoint")
 	// SetMetadata completes the entries that still have NeedsMetadata.
 	SetMetadata = statemachine.NewCommand[MetadataBatch, wire.Empty](334, "namespace.set_metadata")
-	// SetSkippedPermissions corrects a file that still has the Revision of the request, and no change since its import.
-	SetSkippedPermissions = statemachine.NewCommand[namespace.Metadata, wire.Empty](574, "namespace.set_skipped_permissions")
 	// GetSummary returns the visible entry at a location, if there is one. The empty name is the
 	// directory's marker.
 	GetSummary = statemachine.NewQuery[model.Location, EntrySummaries](335, "namespace.get_summary")
@@ -80,7 +78,6 @@ func Register(registry *statemachine.Registry) {
 	SaveCheckpoint.Handle(registry, saveCheckpoint)
 	GetCheckpoint.Handle(registry, getCheckpoint)
 	SetMetadata.Handle(registry, setMetadata)
-	SetSkippedPermissions.Handle(registry, setSkippedPermissions)
 	GetSummary.Handle(registry, getSummary)
 	ListSummaries.Handle(registry, listSummaries)
 	GetPrefixUpdate.Handle(registry, getPrefixUpdate)

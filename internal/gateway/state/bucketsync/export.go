@@ -116,7 +116,10 @@ func (keyTablePeer) ApplyExport(txn *statemachine.Txn, export *keytable.Export) 
 	if entry.NeedsMetadata && (entry.Sync.HasUnreadPredecessor || entry.Conflict == nil) && entry.Sync.ImportedSource == nil {
 		entry.Sync.ImportedSource = entry.Sync.Source
 	}
-	entry.Sync.Source, entry.Sync.Change, entry.Sync.Revision, entry.Sync.PermissionBase = object, export.Change, export.Revision, nil
+	entry.Sync.Source, entry.Sync.Change, entry.Sync.Revision = object, export.Change, export.Revision
+	if export.Change == entry.Change {
+		entry.Sync.PermissionChange = nil
+	}
 	if export.ForwardCount == 0 || key == object.Key { // Otherwise the export to key must still inherit that name's metadata.
 		entry.Sync.Replaced, entry.Sync.Fallbacks, entry.Sync.OriginalKey, entry.Sync.OriginalBase = nil, nil, "", nil
 	}

@@ -7,7 +7,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
-	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
 // ApplyImport makes the entry at the path of a key reflect a version. It refuses the import if the
@@ -43,7 +42,10 @@ func importVersion(txn *statemachine.Txn, directory *namespace.Directory, locati
 	if isMarkerKey {
 		importMarker(txn, directory, request, request.Version.Exists() && !isFile)
 	}
-	formerSource, permissionBase := findFormerSource(entry, request), findPermissionBase(txn, entry, request)
+	formerSource := findFormerSource(entry, request)
+	if isFile && entry.IsVisible() && entry.Stat.Kind == request.Kind {
+		entry.RestrictSkippedPermissions(txn, &request.Attributes, request.Skipped, entry.Sync.RefersTo(request.Key, request.Previous))
+	}
 	if entry.IsVisible() && !entry.Unsaved {
 		preserveUnexportedContent(txn, directory, entry, request)
 		if !isFile {
@@ -53,7 +55,7 @@ func importVersion(txn *statemachine.Txn, directory *namespace.Directory, locati
 	if isFile {
 		entry = replaceContent(txn, directory, location, entry, request)
 		entry.Sync.Change, entry.Sync.Revision = entry.Change, entry.Stat.Revision
-		entry.Sync.FormerSource, entry.Sync.PermissionBase = formerSource, permissionBase
+		entry.Sync.FormerSource = formerSource
 		namespace.PutEntry(txn, entry)
 	}
 	return true
@@ -68,20 +70,6 @@ func findFormerSource(replaced *namespace.Entry, request *keytable.Import) *mode
 		return source
 	}
 	return replaced.Sync.FormerSource
-}
-
-// findPermissionBase returns the EntrySync.PermissionBase for the import of request over replaced, which may be nil.
-func findPermissionBase(txn *statemachine.Txn, replaced *namespace.Entry, request *keytable.Import) *model.VersionID {
-	if request.Missing&protocol.SetPermissions == 0 || txn.ClusterVersion < 3 {
-		return nil
-	}
-	if replaced.IsVisible() && replaced.Sync.Change != replaced.Change { // A version above request.Previous can precede an unexported chmod.
-		return nil
-	}
-	if replaced.IsVisible() && replaced.Sync.PermissionBase != nil && hasPreviousVersion(replaced, request) {
-		return replaced.Sync.PermissionBase
-	}
-	return new(request.Previous)
 }
 
 // dropDeletedFile removes entry, whose object a client has deleted.
@@ -153,7 +141,7 @@ func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, locat
 		entry.ExcludeOlderHandles(txn, attributes)
 	}
 	entry.Change++
-	sync.Source = object
+	sync.Source, sync.PermissionChange = object, entry.Sync.PermissionChange
 	entry.Stat.Attributes, entry.Sync = attributes, sync
 	isUnchecked := (request.NeedsMetadata || request.Mode == keytable.ImportAnnounced && !directory.Listed) && (!wasVisible || entry.NeedsMetadata)
 	entry.NeedsMetadata = request.Mode == keytable.ImportListed || request.Mode == keytable.ImportTrusted || isUnchecked || hasUnreadPredecessor || request.IsUnreadable
@@ -175,7 +163,7 @@ func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, locat
 // mayReplaceUnreadObject reports whether request can depend on permissions that no gateway has read. replaced may be nil.
 func mayReplaceUnreadObject(directory *namespace.Directory, replaced *namespace.Entry, request *keytable.Import) bool {
 	switch {
-	case request.Mode == keytable.ImportListed:
+	case request.Mode == keytable.ImportListed, request.Mode == keytable.ImportTrusted && request.MayHavePredecessor:
 		return request.MayHavePredecessor
 	case request.Missing&protocol.SetPermissions == 0:
 		return false
@@ -233,15 +221,4 @@ func resolveImportedAttributes(txn *statemachine.Txn, directory *namespace.Direc
 
 func inheritsPermissions(request *keytable.Import) bool {
 	return request.Missing&protocol.SetPermissions == protocol.SetPermissions
-}
-
-func setSkippedPermissions(txn *statemachine.Txn, metadata *namespace.Metadata) (*wire.Empty, error) {
-	entry := namespace.LoadReferencedEntry(txn, metadata.File)
-	if entry == nil || entry.State != namespace.EntryLive || entry.Stat.Revision != metadata.Revision || entry.Sync.Change != entry.Change {
-		return nil, nil
-	}
-	(protocol.SetPermissions &^ metadata.Missing).Copy(&entry.Stat.Attributes, &metadata.Attributes)
-	entry.Stat.PermissionSource, entry.Stat.ChangeTime, entry.Sync.HasUnreadPredecessor = model.PermissionsOwn, txn.Time, true
-	namespace.PutEntry(txn, entry)
-	return nil, nil
 }

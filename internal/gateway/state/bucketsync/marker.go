@@ -25,7 +25,7 @@ func importMarker(txn *statemachine.Txn, directory *namespace.Directory, request
 		return
 	}
 	marker.Change++
-	metadata := &namespace.Metadata{File: directory.GetRef(), Attributes: request.Attributes, Missing: request.Missing, IsUnreadable: request.IsUnreadable}
+	metadata := &namespace.Metadata{File: directory.GetRef(), Attributes: request.Attributes, Missing: request.Missing, IsUnreadable: request.IsUnreadable, Skipped: request.Skipped}
 	if txn.ClusterVersion != 1 { // version 1 sent no Correction
 		metadata.WriteTime = request.WriteTime
 	}
@@ -64,6 +64,7 @@ func applyMarkerAttributes(txn *statemachine.Txn, marker *namespace.Metadata) {
 			marker.Attributes.ModifyTime = max(marker.Attributes.ModifyTime, entry.Stat.Attributes.ModifyTime)
 		}
 		previous, wasRead := entry.Stat, !entry.NeedsMetadata
+		entry.RestrictSkippedPermissions(txn, &marker.Attributes, marker.Skipped, true)
 		entry.ApplyMetadata(marker)
 		entry.ReportInheritanceChange(txn, previous.Attributes)
 		if current := entry.Stat.Attributes; (wasRead || previous.PermissionSource == model.PermissionsInherited) && marker.WriteTime != 0 &&

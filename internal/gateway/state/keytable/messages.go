@@ -11,7 +11,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple KeyQuery RecordReply Transition LateWrite Outcome TransitionBatch TransitionResults Import ImportBatch ImportResult ImportResults
 //msgp:vartuple Export ExportBatch Notice NoticeBatch MarkQuery KeyList RangeQuery KeyVersion RangeReply Reclamation PrefixPage Statistics
-//msgp:vartuple DueSaveQuery DueSave DueSaves Confirmation ConfirmationBatch
+//msgp:vartuple DueSaveQuery DueSave DueSaves Confirmation ConfirmationBatch SkippedVersions
 //msgp:replace statemachine.ShardID with:uint32
 //msgp:replace protocol.AttributeMask with:uint8
 //msgp:replace Class with:uint8
@@ -145,6 +145,18 @@ type Import struct {
 	Writer Writer
 	// HasSkippedPermissions means that Missing omits permissions that only an older version states, which no import has read.
 	HasSkippedPermissions bool
+	// Skipped is set if versions that were found above Previous supply them.
+	Skipped *SkippedVersions
+}
+
+// SkippedVersions describes the versions between the base of a key and an imported one.
+type SkippedVersions struct {
+	// Mask selects the permissions that they supply.
+	Mask protocol.AttributeMask
+	// Age is that of the oldest one, on the bucket's clock.
+	Age time.Duration
+	// MayPrecedeBase means that the base is no longer listed, or that one of them can be a late write of the gateway.
+	MayPrecedeBase bool
 }
 
 // ImportBatch is the payload of the message that carries imports.

@@ -615,8 +615,8 @@ func (z *ExportBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendString(o, z.Key)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
@@ -655,6 +655,15 @@ func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsUnreadable)
 	o = msgp.AppendUint8(o, uint8(z.Writer))
 	o = msgp.AppendBool(o, z.HasSkippedPermissions)
+	if z.Skipped == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint8(o, uint8(z.Skipped.Mask))
+		o = msgp.AppendDuration(o, z.Skipped.Age)
+		o = msgp.AppendBool(o, z.Skipped.MayPrecedeBase)
+	}
 	return
 }
 
@@ -823,6 +832,63 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Skipped = nil
+		} else {
+			if z.Skipped == nil {
+				z.Skipped = new(SkippedVersions)
+			}
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Skipped")
+				return
+			}
+			for zb0005 > 0 {
+				{
+					var zb0006 uint8
+					zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Skipped", "Mask")
+						return
+					}
+					z.Skipped.Mask = protocol.AttributeMask(zb0006)
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Skipped.Age, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Skipped", "Age")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Skipped.MayPrecedeBase, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Skipped", "MayPrecedeBase")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -838,6 +904,11 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Import) Msgsize() (s int) {
 	s = 3 + msgp.StringPrefixSize + len(z.Key) + z.Directory.Msgsize() + msgp.Uint8Size + z.Version.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.Int64Size + z.Previous.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize
+	if z.Skipped == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint8Size + msgp.DurationSize + msgp.BoolSize
+	}
 	return
 }
 
@@ -2108,6 +2179,72 @@ func (z *RecordReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RecordReply) Msgsize() (s int) {
 	s = 1 + z.Record.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z SkippedVersions) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint8(o, uint8(z.Mask))
+	o = msgp.AppendDuration(o, z.Age)
+	o = msgp.AppendBool(o, z.MayPrecedeBase)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SkippedVersions) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Mask")
+				return
+			}
+			z.Mask = protocol.AttributeMask(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Age, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Age")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MayPrecedeBase, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayPrecedeBase")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SkippedVersions) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.DurationSize + msgp.BoolSize
 	return
 }
 

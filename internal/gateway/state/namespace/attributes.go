@@ -50,13 +50,14 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 			return nil, err
 		}
 	}
+	entry.recordPermissionChange(txn, request)
 	if request.ClearsPrivileges {
 		request.Mask, request.Attributes.Mode = request.Mask|protocol.SetMode, model.ClearPrivileges(entry.Stat.Attributes.Mode)
 	}
 	previous, attributes := entry.Stat.Attributes, &entry.Stat.Attributes
 	request.Mask.Copy(attributes, &request.Attributes)
 	if request.Mask&protocol.SetPermissions != 0 {
-		entry.Stat.PermissionSource, entry.Sync.PermissionBase = model.PermissionsOwn, nil
+		entry.Stat.PermissionSource = model.PermissionsOwn
 	}
 	if entry.IsDirectory() && request.Mask&protocol.SetModifyTime != 0 {
 		supersedeTouches(txn, entry)

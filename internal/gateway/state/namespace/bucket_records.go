@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple EntrySync FormerFile DirectorySync PrefixOrder PrefixUpdate ExportSource DirectoryList Metadata DirectoryPage
-//msgp:vartuple DirectoryRecords UncheckedPrefix DirectoryMove FormerPath OriginalBase
+//msgp:vartuple DirectoryRecords UncheckedPrefix DirectoryMove FormerPath OriginalBase PermissionChange
 //msgp:replace model.User with:uint32
 //msgp:replace keytable.Writer with:uint8
 //msgp:replace protocol.AttributeMask with:uint8
@@ -62,9 +62,14 @@ type EntrySync struct {
 	OriginalBase *OriginalBase
 	// FormerPaths are the last paths that the content of an object write has left with its directory, newest first.
 	FormerPaths []FormerPath
-	// PermissionBase is set if Source was imported over no unexported change and lacks a permission. It is the base of the key, or "" for none, after which
-	// only imports have changed the entry. So no version above it can precede a chmod.
-	PermissionBase *model.VersionID
+	// PermissionChange is set by a chmod or chown, even to the present values, until an export of the inode states them.
+	PermissionChange *PermissionChange
+}
+
+// PermissionChange selects the permissions that file programs have set, the last one at Time.
+type PermissionChange struct {
+	Mask protocol.AttributeMask
+	Time int64
 }
 
 // OriginalBase identifies a version by what a save knows of its base. IsReplaced means that an object write has followed it.
@@ -196,6 +201,8 @@ type Metadata struct {
 	Writer       keytable.Writer
 	// IsReplica means that the time in the listing says nothing about the arrival of the object.
 	IsReplica bool
+	// Skipped is that of the import of a marker.
+	Skipped *keytable.SkippedVersions
 }
 
 // DirectoryPage asks for up to Limit directories with ids above After.

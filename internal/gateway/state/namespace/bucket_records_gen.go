@@ -676,14 +676,13 @@ func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	if z.PermissionBase == nil {
+	if z.PermissionChange == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		o, err = z.PermissionBase.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "PermissionBase")
-			return
-		}
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint8(o, uint8(z.PermissionChange.Mask))
+		o = msgp.AppendInt64(o, z.PermissionChange.Time)
 	}
 	return
 }
@@ -1100,15 +1099,45 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				return
 			}
-			z.PermissionBase = nil
+			z.PermissionChange = nil
 		} else {
-			if z.PermissionBase == nil {
-				z.PermissionBase = new(model.VersionID)
+			if z.PermissionChange == nil {
+				z.PermissionChange = new(PermissionChange)
 			}
-			bts, err = z.PermissionBase.UnmarshalMsg(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "PermissionBase")
+				err = msgp.WrapError(err, "PermissionChange")
 				return
+			}
+			for zb0009 > 0 {
+				{
+					var zb0010 uint8
+					zb0010, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "PermissionChange", "Mask")
+						return
+					}
+					z.PermissionChange.Mask = protocol.AttributeMask(zb0010)
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				z.PermissionChange.Time, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PermissionChange", "Time")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				for ; zb0009 > 0; zb0009-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1182,10 +1211,10 @@ func (z *EntrySync) Msgsize() (s int) {
 	for za0002 := range z.FormerPaths {
 		s += 1 + msgp.Uint64Size + z.FormerPaths[za0002].Stamp.Msgsize()
 	}
-	if z.PermissionBase == nil {
+	if z.PermissionChange == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.PermissionBase.Msgsize()
+		s += 1 + msgp.Uint8Size + msgp.Int64Size
 	}
 	return
 }
@@ -1606,8 +1635,8 @@ func (z *FormerPath) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -1633,6 +1662,15 @@ func (z *Metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsUnreadable)
 	o = msgp.AppendUint8(o, uint8(z.Writer))
 	o = msgp.AppendBool(o, z.IsReplica)
+	if z.Skipped == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Skipped.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Skipped")
+			return
+		}
+	}
 	return
 }
 
@@ -1725,6 +1763,25 @@ func (z *Metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Skipped = nil
+		} else {
+			if z.Skipped == nil {
+				z.Skipped = new(keytable.SkippedVersions)
+			}
+			bts, err = z.Skipped.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Skipped")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1740,6 +1797,11 @@ func (z *Metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Metadata) Msgsize() (s int) {
 	s = 1 + z.File.Msgsize() + z.Revision.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.Uint8Size + msgp.Int64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize
+	if z.Skipped == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Skipped.Msgsize()
+	}
 	return
 }
 
@@ -1793,6 +1855,63 @@ func (z *OriginalBase) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z OriginalBase) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z PermissionChange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint8(o, uint8(z.Mask))
+	o = msgp.AppendInt64(o, z.Time)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PermissionChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Mask")
+				return
+			}
+			z.Mask = protocol.AttributeMask(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z PermissionChange) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Int64Size
 	return
 }
 
