@@ -4,7 +4,8 @@
 - **Symptom:** after SIGTERM or SIGPIPE, another user's half rewrite replaced the file.
 - **Cause:** the exit status was unreadable, and no signal was pending: Node raises it again for one thread, and the JVM exits with 143.
 - **Fix:** a root mount reads the status in a thread with the process's file system ids, which the kernel's check accepts. A default container has the `CAP_SETUID` and `CAP_SETGID` for that.
-- **Open:** a mount without those capabilities, or a process that may not dump core: `TestKnownCrashOfUntraceableWriterIsPublished`.
+  Without those, or if the process may not dump core, [its other threads show the status](untraceable-killed-writer.md).
+- **Open:** such a process with fewer than three threads: `TestKnownCrashOfUntraceableWriterIsPublished`.
 - **Not done:** to delay the save until a pidfd shows the status. That follows the parent's `wait`, so each program that leaves its output to the exit would end before its save.
 - **Cost:** on such a mount, one thread for each check of an exiting writer of another user. The kernel then no longer dumps the mount's core.
 - **Test:** `TestRootMountWithoutTracingRecognizesAnExitFromASignalHandler`.

@@ -10,9 +10,13 @@ process that calls `exit` have it too. A crash is recognized by `PF_DUMPCORE`.
 A process that may not dump core, as after `setuid` without `execve`, lacks that flag. `PF_SIGNALED` alone then counts if the process has never had another thread:
 its page fault count, which is public and includes ended threads, equals that of the closing thread.
 
-**Still open.** A crash of a process that has had several threads. The crashed thread can end before the close, and the last one then looks as it does after another thread's `exit`.
-A pidfd shows the status only once the process is reaped, which follows the close. `TestKnownCrashOfUntraceableWriterIsPublished`.
+With several threads, the crashed one can end before the close, and the last one then looks as it does after another thread's `exit`. The pidfd of the process shows the status only after the close.
+But the last thread closes the descriptors, and the kernel reaps the others at once, except the first. So when such a process begins a rewrite, the mount opens pidfds of its four oldest other threads,
+and the close reads the status from those. That needs Linux 6.15 and no permission. It also covers a signal that is raised for one thread, and an exit with 143 (apps/10).
 
-**Cost.** One more read of `/proc` when a process exits with unsaved changes. The time was not measured. An `exit` by a second thread without any page fault counts as a crash.
+**Still open.** A process that had fewer than three threads at its first write, or whose watched threads have ended. No status is then readable before the close returns.
+A crash after it has started a thread, and an exit from a signal handler, count as normal exits: `TestKnownCrashOfUntraceableWriterIsPublished`.
 
-**Test.** `TestKillOfUntraceableWriterLeavesPreviousRevision` and `TestCrashOfUntraceableWriterLeavesPreviousRevision`, on a root mount without `CAP_SYS_PTRACE`.
+**Cost.** One more read of `/proc` when a process exits with unsaved changes. Up to four more descriptors for each untraceable process that rewrites a file, whose closes at exit wait for those threads. The time was not measured. An `exit` by a second thread without any page fault counts as a crash.
+
+**Tests.** `TestOtherThreadsShowTheExitStatusOfAnUntraceableWriter`, `TestKillOfUntraceableWriterLeavesPreviousRevision` and `TestCrashOfUntraceableWriterLeavesPreviousRevision`, on a root mount without `CAP_SYS_PTRACE`.

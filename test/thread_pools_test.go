@@ -81,30 +81,35 @@ func TestUnlockSavesRewriteThatAnotherThreadBegan(t *testing.T) {
 }
 
 func TestUnlockWaitsForRewriteThatAnotherThreadContinues(t *testing.T) {
-	for name, unlock := range map[string]string{"unlock": "fcntl.flock(lock, fcntl.LOCK_UN)", "close": "os.close(lock)"} {
+	for name, variant := range map[string]struct{ flags, unlock, maxDuration string }{
+		"unlock":    {"0", "fcntl.flock(lock, fcntl.LOCK_UN)", "15"},
+		"close":     {"0", "os.close(lock)", "15"},
+		"truncated": {"os.O_TRUNC", "fcntl.flock(lock, fcntl.LOCK_UN)", "2"},
+	} {
 		t.Run(name, func(t *testing.T) {
 			useSharedCluster(t).runPython(`
 def finish_rewrite():
-    for _ in range(2):
-        time.sleep(0.01)
-        os.write(doc, b"B" * 10)
-    write_times.append(time.monotonic())
+    for _ in range(20):
+        time.sleep(0.02)
+        os.write(doc, b"B")
+        write_times.append(time.monotonic())
     os.close(doc)
 
 while True:
     write_file(local + "doc", b"A" * 22)
-    lock, doc = os.open(local + "lock", os.O_RDWR | os.O_CREAT), os.open(local + "doc", os.O_WRONLY)
+    lock, doc = os.open(local + "lock", os.O_RDWR | os.O_CREAT), os.open(local + "doc", os.O_WRONLY | ` + variant.flags + `)
     run_threads(lambda: os.write(doc, b"B"))
     fcntl.flock(lock, fcntl.LOCK_EX)
     os.write(doc, b"B")
     write_times, writer = [time.monotonic()], threading.Thread(target=finish_rewrite)
     writer.start()
-    ` + unlock + `
+    ` + variant.unlock + `
     with open(remote + "lock") as next_lock:
         fcntl.flock(next_lock, fcntl.LOCK_EX)
         content = read_file(remote + "doc")
     writer.join()
-    if write_times[1] - write_times[0] < 0.25:  # The unlock waits no longer.
+    is_continuous = all(later - earlier < 1 for earlier, later in zip(write_times, write_times[2:]))  # After 1 s, a rewrite counts as finished.
+    if is_continuous and write_times[-1] - write_times[0] < ` + variant.maxDuration + `:
         break
 require_equal(content, b"B" * 22)`)
 		})

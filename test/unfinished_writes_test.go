@@ -61,9 +61,11 @@ for name, exit_status in (("terminated", 143), ("interrupted", 130), ("failed", 
 
 // killedAppender truncates doc, appends to it, and is killed once a later append to another file has been published.
 const killedAppender = `
-def rewrite_half(operation):
+def rewrite_half(operation, lock=None):
     descriptor = os.open(local + "doc", os.O_RDWR | os.O_APPEND)
-    fcntl.flock(descriptor, operation)
+    fcntl.flock(lock or descriptor, operation)
+    if lock:
+        os.pread(descriptor, 8, 0)
     os.ftruncate(descriptor, 0)
     os.write(descriptor, b"half")
     for expected in (b"x", b"xx"):
@@ -79,6 +81,24 @@ func TestAppendTimerDoesNotPublishRewriteUnderLock(t *testing.T) {
 	f := useSharedCluster(t)
 	f.runPython(killedAppender + "os.waitpid(start_process(rewrite_half, fcntl.LOCK_EX), 0)")
 	f.waitForTree(tree{"doc": "previous", "doc.conflict": "half", "log": "xx"})
+}
+
+func TestAppendTimerDoesNotPublishRewriteUnderAnotherFilesLock(t *testing.T) {
+	f := useSharedCluster(t)
+	f.runPython(killedAppender + `os.waitpid(start_process(lambda: rewrite_half(fcntl.LOCK_EX, os.open(local + "lock", os.O_RDWR | os.O_CREAT))), 0)`)
+	f.waitForTree(tree{"doc": "previous", "doc.conflict": "half", "log": "xx", "lock": ""})
+}
+
+func TestContinuedAppendsAfterTruncationArePublishedUnderAnotherFilesLock(t *testing.T) {
+	useSharedCluster(t).runPython(`
+write_file(local + "log", b"previous")
+fcntl.flock(os.open(local + "lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+log = os.open(local + "log", os.O_RDWR | os.O_APPEND)
+os.pread(log, 8, 0)
+os.ftruncate(log, 0)
+while not read_file(remote + "log").startswith(b"line"):
+    os.write(log, b"line")
+    time.sleep(0.1)`)
 }
 
 func TestAppendAfterTruncationIsPublishedWithoutUnlock(t *testing.T) {

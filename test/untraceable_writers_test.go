@@ -27,9 +27,13 @@ func startClusterWithoutCapabilities(t *testing.T, capabilities string) *fixture
 }
 
 // overwriteHalf makes a process of another user overwrite half of a new file, and then run ending.
-func (f *fixture) overwriteHalf(name, ending string) {
+func (f *fixture) overwriteHalf(name, ending string) { f.overwriteHalfAfter(name, "", ending) }
+
+// overwriteHalfAfter is overwriteHalf that runs preparation before the write.
+func (f *fixture) overwriteHalfAfter(name, preparation, ending string) {
 	f.hosts[0].runScript("printf AAAA > " + name + "; chmod 666 " + name + "; " + formatPython(`
 os.setuid(1001)
+`+preparation+`
 os.write(os.open("`+name+`", os.O_WRONLY), b"BB")
 `+ending) + " || true")
 }
@@ -59,4 +63,19 @@ func TestRootMountWithoutTracingRecognizesAnExitFromASignalHandler(t *testing.T)
 	f.overwriteHalf("handled", prelude+"os._exit(143)")
 	f.overwriteHalf("exited", prelude+"os._exit(0)")
 	f.waitForTree(tree{"raised": "AAAA", "raised.conflict": "BBAA", "handled": "AAAA", "handled.conflict": "BBAA", "exited": "BBAA"})
+}
+
+func TestOtherThreadsShowTheExitStatusOfAnUntraceableWriter(t *testing.T) {
+	f := startClusterWithoutTracing(t)
+	expected := tree{"exited": "BBAA"}
+	for name, ending := range map[string]string{
+		"crashed": "ctypes.string_at(1)", "raised": "signal.raise_signal(signal.SIGTERM)", "handled": "os._exit(143)", "exited": "os._exit(0)",
+	} {
+		f.overwriteHalfAfter(name, "for _ in range(2): threading.Thread(target=time.sleep, args=[60]).start()",
+			"threading.Thread(target=lambda: "+ending+").start(); time.sleep(60)")
+		if name != "exited" {
+			expected[name], expected[name+".conflict"] = "AAAA", "BBAA"
+		}
+	}
+	f.waitForTree(expected)
 }

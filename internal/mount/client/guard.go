@@ -14,6 +14,8 @@ import (
 type grant struct {
 	thread process.Thread
 	lease  *lease
+	// file is the locked file.
+	file model.InodeID
 	// sequence orders the grants of a host. firstSequence is that of the oldest grant that this one replaced.
 	sequence, firstSequence uint64
 	// recordLockFile is the locked file if the request was exclusive, and for less than the whole file. Otherwise it is 0.
@@ -52,7 +54,7 @@ func (t *guardTable) addGrant(thread process.Thread, held *lease, inode model.In
 		t.threads[thread] = &threadGuards{handles: map[*Handle]uint64{}}
 	}
 	sequence := t.sequence.Add(1)
-	added := &grant{thread: thread, lease: held, sequence: sequence, firstSequence: sequence}
+	added := &grant{thread: thread, lease: held, file: inode, sequence: sequence, firstSequence: sequence}
 	if lock.Mode == model.LockExclusive && !lock.IsEntire(model.LockExclusive) {
 		added.recordLockFile = inode
 	}
@@ -106,7 +108,8 @@ func (t *guardTable) recordUse(held *grant, handle *Handle) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if guards := t.threads[held.thread]; guards != nil {
-		guards.handles[handle] = held.sequence
+		guards.handles[handle] = max(guards.handles[handle], held.sequence)
+		handle.addLockFile(held.file)
 	}
 }
 

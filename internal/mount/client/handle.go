@@ -94,6 +94,9 @@ type Handle struct {
 	// forkSearchCount is the number of write-backs that the running startForkSearch has yet to cover.
 	forkSearchCount atomic.Int64
 
+	// lockFiles lists the latest maxLockFileCount files under whose locks the handle was used. Guarded by the mutex of the guardTable.
+	lockFiles []model.InodeID
+
 	// appendCall holds operation, or is nil.
 	appendCall atomic.Pointer[appendCall]
 

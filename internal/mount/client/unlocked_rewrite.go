@@ -9,9 +9,11 @@ import (
 )
 
 const (
-	// The wait for an unlockedRun is short, because a log has the same writes. A pause of the mount is one interval.
+	// An unlockedRun without a write during maxIdlePollCount intervals counts as finished. A pause of the mount is one interval.
 	rewritePollInterval = 5 * time.Millisecond
-	maxRewritePollCount = 50
+	maxIdlePollCount    = 200
+	// maxGrowthPollCount bounds the wait for a run that no older bytes follow, because a log has the same writes.
+	maxGrowthPollCount = 400
 )
 
 // unlockedRun describes the unsaved writes of a handle if they are consecutive, and a thread without a lock made the
@@ -49,16 +51,25 @@ func (h *Handle) isRewrittenByAnotherTask(locker process.Thread, sequence uint64
 	return run.end != 0 && run.sequence < sequence && run.thread != locker && h.state.IsRewriting() && !h.hasMappedStores
 }
 
-// awaitRewriteOfAnotherTask delays an unlock while h isRewrittenByAnotherTask, for at most maxRewritePollCount
-// intervals. It reports whether h was saved meanwhile, so that its later changes are not those of locker.
+// awaitRewriteOfAnotherTask delays an unlock while h isRewrittenByAnotherTask and the writes continue, for at most a
+// quarter of the timeout. It reports whether h was saved meanwhile, so that its later changes are not those of locker.
 func (h *Handle) awaitRewriteOfAnotherTask(ctx context.Context, locker process.Thread, sequence uint64) (isSaved bool) {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	saveCount := h.saveCount
-	for pollCount := 0; pollCount < maxRewritePollCount && h.isRewrittenByAnotherTask(locker, sequence); pollCount++ {
+	saveCount, deadline := h.saveCount, clock.Now()+h.client.config.Timeout/4
+	for idleCount, growthCount := 0, 0; h.saveCount == saveCount && h.isRewrittenByAnotherTask(locker, sequence); idleCount++ {
+		if idleCount == maxIdlePollCount || growthCount == maxGrowthPollCount || clock.Now() > deadline {
+			break
+		}
+		end := h.unlockedRun.end
+		if end >= h.state.Size() {
+			growthCount++
+		}
 		h.file.mutex.Unlock()
 		_ = clock.Sleep(ctx, rewritePollInterval) // The save that follows reports the end of ctx.
-		h.file.mutex.Lock()
+		if h.file.mutex.Lock(); h.unlockedRun.end != end {
+			idleCount = 0
+		}
 	}
 	return h.saveCount != saveCount
 }

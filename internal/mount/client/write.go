@@ -181,7 +181,9 @@ func (h *Handle) scheduleAppendSave(isAppend bool) {
 	if isAppend && h.appendTimer == nil {
 		h.appendTimer = time.AfterFunc(appendSaveDelay, h.saveAppends)
 	}
-	if h.rewriteDeadline != 0 || !isAppend && h.state.IsRewriting() && h.isOwnerLocking() {
+	beginsRewrite := h.rewriteDeadline == 0 && !isAppend && h.state.IsRewriting()
+	// A daemon can hold a lock on another file for ever, and empty its log. It rarely reads that first, and its appends do not extend the delay.
+	if (beginsRewrite || h.rewriteDeadline != 0) && h.isOwnerLocking() || beginsRewrite && h.state.HasRead() && h.client.guards.isGuarded(h) {
 		h.rewriteDeadline = clock.Now() + lockedRewriteDelay
 	}
 }

@@ -25,3 +25,6 @@ func (h *Handle) HasDeferredMerge() bool { return h.lineage == Deferred || h.has
 
 // HasLostSnapshot reports whether a read could mix with the earlier reads of h.
 func (h *Handle) HasLostSnapshot() bool { return h.hasLostSnapshot }
+
+// HasRead reports whether RecordContentRead has been called.
+func (h *Handle) HasRead() bool { return h.hasRead }

@@ -2,6 +2,7 @@ package process
 
 import (
 	"os"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,15 +11,19 @@ import (
 type ExitWatch struct {
 	watched Thread
 	file    *os.File
+	// threads is nil before WatchThreads.
+	threads atomic.Pointer[[]*ExitWatch]
 }
 
 // WatchExit returns nil if the process t has ended, or before Linux 5.10.
-func (t Thread) WatchExit() *ExitWatch {
-	descriptor, err := unix.PidfdOpen(int(t), unix.PIDFD_NONBLOCK)
+func (t Thread) WatchExit() *ExitWatch { return t.openExitWatch(0) }
+
+func (t Thread) openExitWatch(flags int) *ExitWatch {
+	descriptor, err := unix.PidfdOpen(int(t), unix.PIDFD_NONBLOCK|flags)
 	if err != nil {
 		return nil
 	}
-	return &ExitWatch{t, os.NewFile(uintptr(descriptor), "pidfd")}
+	return &ExitWatch{watched: t, file: os.NewFile(uintptr(descriptor), "pidfd")}
 }
 
 // AwaitExit returns false if w is closed first.
@@ -35,19 +40,31 @@ func (w *ExitWatch) AwaitExit() bool {
 
 // IsKilled is Thread.IsKilled that, from Linux 6.15, also covers a process that its parent has reaped.
 func (w *ExitWatch) IsKilled() bool {
-	isKilled, info := w.watched.IsKilled(), unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
-	if conn, err := w.file.SyscallConn(); err == nil {
-		_ = conn.Control(func(descriptor uintptr) {
-			if unix.IoctlPidfdInfo(int(descriptor), &info) == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0 {
-				isKilled = isCausedBySignal(unix.WaitStatus(info.Exit_code))
-			}
-		})
+	isKilled := w.watched.IsKilled()
+	if status, isReaped := w.readReapedStatus(); isReaped {
+		return isCausedBySignal(status)
 	}
 	return isKilled
 }
 
+// readReapedStatus needs Linux 6.15, and no permission.
+func (w *ExitWatch) readReapedStatus() (status unix.WaitStatus, isReaped bool) {
+	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
+	if conn, err := w.file.SyscallConn(); err == nil {
+		_ = conn.Control(func(descriptor uintptr) {
+			isReaped = unix.IoctlPidfdInfo(int(descriptor), &info) == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0
+		})
+	}
+	return unix.WaitStatus(info.Exit_code), isReaped
+}
+
 // Close may be called more than once.
-func (w *ExitWatch) Close() { _ = w.file.Close() }
+func (w *ExitWatch) Close() {
+	for _, thread := range w.listThreads() {
+		thread.Close()
+	}
+	_ = w.file.Close()
+}
 
 // ListForksWithMapping returns the processes that can have inherited a mapping of a file whose inode number is inode.
 func ListForksWithMapping(inode uint64) (forks []Thread) {
