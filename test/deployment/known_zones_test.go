@@ -11,7 +11,7 @@ import (
 )
 
 func TestKnownBugMinorityOfZonesHoldsMajorityOfReplicas(t *testing.T) {
-	for zones, lostZones := range map[string]string{"aaaaabc": "a", "abcdefg": "abc"} {
+	for zones, lostZones := range map[string]string{"aaaaabc": "a", "abcdefghijklmnopq": "abcdefgh"} {
 		var members []membership.Member
 		for index, zone := range zones {
 			members = append(members, membership.Member{ID: membership.NodeID(index + 1), Zone: string(zone)})
@@ -30,7 +30,7 @@ func TestKnownBugMinorityOfZonesHoldsMajorityOfReplicas(t *testing.T) {
 				lostCount += strings.Count(lostZones, topology.GetMember(node).Zone)
 			}
 			if lostCount > len(shard.Replicas)/2 {
-				violation = fmt.Errorf("zones %q of %q hold %d of the 5 replicas of shard %d", lostZones, zones, lostCount, index)
+				violation = fmt.Errorf("zones %q of %q hold %d of the %d replicas of shard %d", lostZones, zones, lostCount, len(shard.Replicas), index)
 			}
 		}
 		devclustertest.ExpectViolation(t, "zone-minority", violation)

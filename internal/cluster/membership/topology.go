@@ -69,9 +69,6 @@ func (t *Topology) CountActiveNodes() int {
 	return count
 }
 
-// GetTargetReplicaCount returns the number of replicas that each shard should have.
-func (t *Topology) GetTargetReplicaCount() int { return min(t.ReplicaCount, t.CountActiveNodes()) }
-
 // CountReplicas returns the number of shards that id holds or should hold.
 func (t *Topology) CountReplicas(id NodeID) int {
 	count := 0

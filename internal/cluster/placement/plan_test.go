@@ -84,6 +84,27 @@ func TestNoZoneHoldsAMajority(t *testing.T) {
 	}
 }
 
+func TestMinorityOfZonesHoldsNoQuorum(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		topology, zoneSizes := newTopology(1, 1, 16), rapid.SliceOfN(rapid.IntRange(1, 5), 3, 16).Draw(t, "zoneSizes")
+		for zone, size := range zoneSizes {
+			for countZoneMembers(topology, fmt.Sprint(zone)) < size {
+				topology.AddMember(membership.Member{ID: membership.NodeID(len(topology.Members) + 1), Zone: fmt.Sprint(zone)})
+			}
+		}
+		planUntilStable(t, topology)
+		if slices.Equal(slices.Sorted(slices.Values(zoneSizes)), []int{1, 1, 5}) { // See journal/zone-minority.md.
+			require.Equal(t, []string{fmt.Sprint(slices.Index(zoneSizes, 5))}, topology.FindCriticalZones())
+		} else {
+			require.Empty(t, topology.FindCriticalZones())
+		}
+	})
+}
+
+func countZoneMembers(topology *membership.Topology, zone string) int {
+	return countMatches(topology.ListNodes(), func(id membership.NodeID) bool { return topology.GetMember(id).Zone == zone })
+}
+
 func TestDownNodeKeepsReplicasUntilItIsLost(t *testing.T) {
 	topology := newTopology(7, 1, 28)
 	replicaCount := topology.CountReplicas(3)

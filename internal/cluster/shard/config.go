@@ -23,7 +23,7 @@ import (
 
 const (
 	// DefaultReplicaCount is the number of replicas of each shard, given enough nodes.
-	DefaultReplicaCount = 5
+	DefaultReplicaCount = membership.DefaultReplicaCount
 
 	defaultCacheBytes  = 256 << 20
 	defaultRepairDelay = time.Minute

@@ -108,6 +108,8 @@ func (s *Status) assessCluster(topology *membership.Topology, replies []membersh
 	serving, unavailableCount := assessService(topology, replies)
 	s.Assessment = Assessment{Serving: serving, InSync: s.assessSynchronization(), Actions: []string{}}
 	if s.Condition = "healthy"; s.IsHealthy {
+		zones := topology.FindCriticalZones()
+		s.addAction(zones != nil, "The loss of the zones %q would stop shards. Add gateways to the other zones, or change the replica count.", zones)
 		return
 	}
 	s.Condition = map[string]string{"yes": "degraded", "partly": "partial outage", "no": "outage"}[serving.Value]

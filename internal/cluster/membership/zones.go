@@ -1,0 +1,58 @@
+package membership
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+const (
+	// DefaultReplicaCount is the number of replicas of each shard, given enough nodes and at most 6 zones.
+	DefaultReplicaCount = 5
+	// maxSmallClusterSize is the node count up to which DefaultReplicaCount tolerates the loss of any minority of nodes.
+	maxSmallClusterSize = 6
+)
+
+// countTolerableZones returns the size of the largest minority of the zones that have an active node.
+func (t *Topology) countTolerableZones() int {
+	zones := map[string]bool{}
+	for _, member := range t.Members {
+		if member.State == StateActive {
+			zones[member.Zone] = true
+		}
+	}
+	return max(len(zones)-1, 0) / 2
+}
+
+// GetTargetReplicaCount returns the number of replicas that each shard should have. The default count
+// rises with the number of zones, so that a minority of zones holds a minority of the replicas.
+func (t *Topology) GetTargetReplicaCount() int {
+	count := t.ReplicaCount
+	if count == DefaultReplicaCount {
+		count = max(count, min(2*t.countTolerableZones()+1, MaxReplicaCount))
+	}
+	return min(count, t.CountActiveNodes())
+}
+
+// FindCriticalZones returns a minority of the zones whose loss leaves a shard without a quorum. It returns
+// nil if there is none, or if the cluster has at most maxSmallClusterSize nodes.
+func (t *Topology) FindCriticalZones() []string {
+	if t.CountActiveNodes() <= maxSmallClusterSize {
+		return nil
+	}
+	tolerableCount := t.countTolerableZones()
+	for _, shard := range t.Shards {
+		voterCounts := map[string]int{}
+		for _, id := range shard.Voters {
+			voterCounts[t.GetMember(id).Zone]++
+		}
+		zones := slices.SortedFunc(maps.Keys(voterCounts), func(a, b string) int { return cmp.Or(voterCounts[b]-voterCounts[a], cmp.Compare(a, b)) })
+		lostCount := 0
+		for index, zone := range zones[:min(tolerableCount, len(zones))] {
+			if lostCount += voterCounts[zone]; 2*lostCount >= len(shard.Voters) {
+				return zones[:index+1]
+			}
+		}
+	}
+	return nil
+}
