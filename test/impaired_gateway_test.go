@@ -88,6 +88,28 @@ func TestBothSidesConvergeWhileOneLinkIsCut(t *testing.T) {
 	}
 }
 
+func TestCutLinkIsAvoidedWhileAllGatewaysAreImpaired(t *testing.T) {
+	t.Parallel()
+	for name, first := range map[string]int{"to the controller": 0, "between other gateways": 1} {
+		t.Run(name, func(t *testing.T) {
+			f := startPrivateCluster(t, devcluster.Config{Hosts: 1, Stores: 1})
+			f.importObject("large", generateContent(1, stripedFileBytes))
+			f.applyToGateways(control.Rule{Action: control.Deny, Operations: []string{"GetObject"}})
+			f.waitForClusterStatus(func(report *admin.Status) bool {
+				_, _ = f.hosts[0].ReadFile("large") // shows the fault to the gateways
+				return strings.Count(report.FormatHealth(), "cannot download") == 3 && report.Nodes[first].LeaderCount > 0 && report.Nodes[2].LeaderCount > 0
+			})
+			peers := f.cluster.Gateways[2:]
+			require.NoError(t, f.cluster.Gateways[first].SetBlockedPeers(t.Context(), peers, peers))
+			f.waitForShardHandover(first, 2)
+			f.hosts[0].runScript("for index in {1..24}; do mkdir $index; echo -n saved >new; mv new $index/file; done")
+			for index := 1; index <= 24; index++ {
+				f.waitForObject(fmt.Sprint(index, "/file"), "saved")
+			}
+		})
+	}
+}
+
 func TestLargeSaveAvoidsGatewayWithoutPeers(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{Hosts: 1, Stores: 1})
 	// The host learns of the isolation of a gateway that leads its lease or its directory. One of three leads neither.

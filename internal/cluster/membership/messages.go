@@ -51,6 +51,8 @@ type Member struct {
 	IsSlow bool
 	// IsDegraded is set while the node can lead shards, but asks to leave them to nodes without a fault.
 	IsDegraded bool
+	// HasCutLink is set, with IsImpaired, for the end of a cut link that must leave its shards even to impaired nodes.
+	HasCutLink bool
 }
 
 // Placement is the location of one shard. Its lists are sorted.

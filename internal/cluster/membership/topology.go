@@ -17,6 +17,19 @@ type NodeID = uint64
 
 func (s MemberState) String() string { return [...]string{"active", "draining", "removed"}[s] }
 
+// RankFaults orders nodes from the best leader, with 0, to the worst.
+func (m *Member) RankFaults() int {
+	switch {
+	case m.IsDown || m.HasCutLink:
+		return 3
+	case m.IsImpaired:
+		return 2
+	case m.IsSlow || m.IsDegraded:
+		return 1
+	}
+	return 0
+}
+
 // ShardCount returns the number of data shards.
 func (t *Topology) ShardCount() int { return max(len(t.Shards)-1, 0) }
 

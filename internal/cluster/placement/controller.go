@@ -97,7 +97,7 @@ func logMemberChanges(previous, current *membership.Topology) {
 	for _, member := range current.Members {
 		if before := previous.GetMember(member.ID); before != nil && *before != member {
 			slog.Info("node health changed", "node", member.ID, "down", member.IsDown, "lost", member.IsLost,
-				"impaired", member.IsImpaired, "degraded", member.IsDegraded, "slow", member.IsSlow, "drained", member.IsDrained)
+				"impaired", member.IsImpaired, "cut_link", member.HasCutLink, "degraded", member.IsDegraded, "slow", member.IsSlow, "drained", member.IsDrained)
 		}
 	}
 }
@@ -169,6 +169,7 @@ func (c *controller) applyObservations(topology *membership.Topology) {
 		observed := c.observations[member.ID]
 		if report := observed.report; report != nil {
 			member.IsDown, member.IsLost, member.IsImpaired, member.IsDegraded = false, false, report.IsImpaired, report.IsDegraded
+			member.HasCutLink = false
 			if member.State == membership.StateDraining && report.TopologyVersion == topology.Version {
 				member.IsDrained = report.UndrainedCount == 0 && topology.CountReplicas(member.ID) == 0
 			}

@@ -11,13 +11,13 @@ import (
 // cutLink says that source cannot connect to target, although the controller reaches both.
 type cutLink struct{ source, target membership.NodeID }
 
-// impairCutLinks sets Member.IsImpaired for one end of each link, because every leader calls every other.
-// It prefers the node with the most cut links, then a target, then the higher id.
+// impairCutLinks sets Member.HasCutLink for one end of each link, because every leader calls every other.
+// It prefers an impaired node, then the one with the most cut links, then a target, then the higher id.
 func impairCutLinks(topology *membership.Topology, links []cutLink) {
 	for {
 		linkCounts, targetCounts := map[membership.NodeID]int{}, map[membership.NodeID]int{}
 		for _, link := range links {
-			if !topology.GetMember(link.source).IsImpaired && !topology.GetMember(link.target).IsImpaired {
+			if !topology.GetMember(link.source).HasCutLink && !topology.GetMember(link.target).HasCutLink {
 				linkCounts[link.source]++
 				linkCounts[link.target]++
 				targetCounts[link.target]++
@@ -27,9 +27,13 @@ func impairCutLinks(topology *membership.Topology, links []cutLink) {
 			return
 		}
 		worst := slices.MaxFunc(slices.Collect(maps.Keys(linkCounts)), func(a, b membership.NodeID) int {
+			if isImpaired := topology.GetMember(a).IsImpaired; isImpaired != topology.GetMember(b).IsImpaired {
+				return map[bool]int{true: 1, false: -1}[isImpaired]
+			}
 			return cmp.Or(linkCounts[a]-linkCounts[b], targetCounts[a]-targetCounts[b], cmp.Compare(a, b))
 		})
-		topology.GetMember(worst).IsImpaired = true
+		member := topology.GetMember(worst)
+		member.IsImpaired, member.HasCutLink = true, true
 	}
 }
 

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
@@ -85,26 +86,18 @@ func shiftLeadership(topology *membership.Topology) bool {
 	return false
 }
 
-// listEligibleLeaders returns the live voters that keep their replica. Slow or degraded nodes, and after them
-// impaired ones, are included only if no other node qualifies.
-func listEligibleLeaders(topology *membership.Topology, shard *membership.Placement) []membership.NodeID {
-	var healthy, slow, impaired []membership.NodeID
+// listEligibleLeaders returns the live voters that keep their replica and have the lowest Member.RankFaults among them.
+func listEligibleLeaders(topology *membership.Topology, shard *membership.Placement) (eligible []membership.NodeID) {
+	lowestRank := math.MaxInt
 	for _, id := range shard.Voters {
-		switch {
-		case !topology.IsUp(id) || !slices.Contains(shard.Replicas, id):
-		case topology.GetMember(id).IsImpaired:
-			impaired = append(impaired, id)
-		case topology.GetMember(id).IsSlow || topology.GetMember(id).IsDegraded:
-			slow = append(slow, id)
-		default:
-			healthy = append(healthy, id)
+		if !topology.IsUp(id) || !slices.Contains(shard.Replicas, id) {
+			continue
+		}
+		if rank := topology.GetMember(id).RankFaults(); rank < lowestRank {
+			lowestRank, eligible = rank, []membership.NodeID{id}
+		} else if rank == lowestRank {
+			eligible = append(eligible, id)
 		}
 	}
-	if len(healthy) > 0 {
-		return healthy
-	}
-	if len(slow) > 0 {
-		return slow
-	}
-	return impaired
+	return eligible
 }

@@ -90,9 +90,12 @@ func (n *Node) transferToReachableVoter(topology *membership.Topology, group rep
 	if !group.IsLeader {
 		return
 	}
-	preferred := slices.DeleteFunc(slices.Clone(group.Voters), func(id membership.NodeID) bool { return !topology.IsUp(id) || topology.GetMember(id).IsDegraded })
-	for _, successor := range slices.Concat([]membership.NodeID{topology.Shards[group.Group].Leader}, preferred, group.Voters) {
-		if topology.IsUp(successor) && !topology.GetMember(successor).IsImpaired && n.runtime.TransferLeader(group.Group, successor) == nil {
+	getRank := func(id membership.NodeID) int { return topology.GetMember(id).RankFaults() }
+	successors := slices.Concat([]membership.NodeID{topology.Shards[group.Group].Leader}, group.Voters)
+	successors = slices.DeleteFunc(successors, func(id membership.NodeID) bool { return !topology.IsUp(id) })
+	slices.SortStableFunc(successors, func(a, b membership.NodeID) int { return getRank(a) - getRank(b) })
+	for _, successor := range successors {
+		if getRank(successor) < getRank(n.ID()) && n.runtime.TransferLeader(group.Group, successor) == nil {
 			return
 		}
 	}
