@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 // fillDisk writes the file name in the data directory of the first gateway until its tmpfs is full.
@@ -40,12 +40,16 @@ func restartOnFullDisk(t *testing.T) *fixture {
 	return f
 }
 
-// The second filler stands for the growth of the gateway's own log.
-func TestKnownBugSecondStartOnFullDiskFails(t *testing.T) {
+// Each further filler stands for the growth of the gateway's own log.
+func TestGatewayStartsRepeatedlyOnFullDisk(t *testing.T) {
 	f := restartOnFullDisk(t)
-	f.cluster.Gateways[0].Kill()
-	f.fillDisk("second-filler")
-	devclustertest.LogViolation(t, "retest-cluster/01", f.cluster.Gateways[0].Restart(t.Context()))
+	for index := range 6 {
+		f.waitForClusterProblem("is full")
+		f.cluster.Gateways[0].Kill()
+		f.fillDisk(fmt.Sprint("filler-", index))
+		require.NoError(t, f.cluster.Gateways[0].Restart(t.Context()))
+	}
+	f.waitForTree(tree{"document": "saved"})
 }
 
 func TestGatewayStartsOnFullDisk(t *testing.T) {
@@ -55,7 +59,10 @@ func TestGatewayStartsOnFullDisk(t *testing.T) {
 	f.waitForClusterProblem("is full")
 	require.NoError(t, os.Remove(filepath.Join(gateway.DataDirectory, "filler")))
 	f.waitUntil(func() error {
-		_, err := os.Stat(filepath.Join(gateway.DataDirectory, "ballast"))
+		ballast, err := os.Stat(filepath.Join(gateway.DataDirectory, "ballast"))
+		if err == nil && ballast.Size() != 4<<20 {
+			return fmt.Errorf("the ballast file has %d bytes, expected 4 MiB", ballast.Size())
+		}
 		return err
 	})
 }

@@ -49,16 +49,16 @@ func CountAfterCatchUp(ctx context.Context, countMissing func() int) int {
 }
 
 // listProblems is the definition of a healthy node: its disk accepts writes, each of its replicas is
-// a verified voter with the log and the state that leaders reports, and every AddHealthCheck passes.
-func (n *Node) listProblems(ctx context.Context, leaders []placement.ShardReport) []string {
+// a verified voter with the log and the state that request.Leaders reports, and every AddHealthCheck passes.
+func (n *Node) listProblems(ctx context.Context, request *healthRequest) []string {
 	var problems []string
 	if err := n.fs.CheckSpace(); err != nil {
 		problems = append(problems, err.Error())
 	}
-	if problem := n.describeUnverifiedReplicas(); problem != "" {
+	if problem := n.describeUnverifiedReplicas(request.Running); problem != "" {
 		problems = append(problems, problem)
 	}
-	return append(problems, n.listMissingData(ctx, leaders, false)...)
+	return append(problems, n.listMissingData(ctx, request.Leaders, false)...)
 }
 
 func (n *Node) listMissingData(ctx context.Context, leaders []placement.ShardReport, isForRemoval bool) []string {
@@ -77,7 +77,7 @@ func (n *Node) listMissingData(ctx context.Context, leaders []placement.ShardRep
 	return problems
 }
 
-func (n *Node) describeUnverifiedReplicas() string {
+func (n *Node) describeUnverifiedReplicas(running []membership.NodeID) string {
 	shards, unverifiedCount := n.router.Topology().Shards, 0
 	var awaited []membership.NodeID
 	for _, group := range n.runtime.GetStatus() {
@@ -91,6 +91,8 @@ func (n *Node) describeUnverifiedReplicas() string {
 		return ""
 	}
 	problem := fmt.Sprintf("replicas not proven current since the restart: %d", unverifiedCount)
+	// The answer of a running node is late for another reason, such as a full disk, and a vouch would not help.
+	awaited = slices.DeleteFunc(awaited, func(id membership.NodeID) bool { return slices.Contains(running, id) })
 	if slices.Sort(awaited); len(awaited) > 0 {
 		problem += fmt.Sprintf(", waiting for nodes %v (if they are gone for good, see duplexfs node vouch)", slices.Compact(awaited))
 	}
@@ -116,7 +118,7 @@ func (n *Node) serveCheckHealth(ctx context.Context, _ *rpc.Conn, request *healt
 	if request.IsDataOnly {
 		return &nodeHealth{Problems: n.listMissingData(ctx, request.Leaders, true)}, nil
 	}
-	return &nodeHealth{version.Software, version.Cluster, n.listProblems(ctx, request.Leaders)}, nil
+	return &nodeHealth{version.Software, version.Cluster, n.listProblems(ctx, request)}, nil
 }
 
 func (n *Node) serveVouch(_ context.Context, conn *rpc.Conn, _ *wire.Empty) (*wire.Empty, error) {

@@ -8,6 +8,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:vartuple addressedDelivery deliverRequest executeRequest executeResponse nodeRecord healthRequest nodeHealth
+//msgp:replace membership.NodeID with:uint64
 //msgp:replace statemachine.ShardID with:uint32
 //msgp:replace statemachine.OperationID with:uint16
 
@@ -38,6 +39,8 @@ type healthRequest struct {
 	Leaders []placement.ShardReport
 	// IsDataOnly limits the problems to those of Node.listMissingData.
 	IsDataOnly bool
+	// Running lists the nodes that have answered the caller.
+	Running []membership.NodeID
 }
 
 type nodeHealth struct {

@@ -287,8 +287,8 @@ func (z *executeResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *healthRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Leaders)))
 	for za0001 := range z.Leaders {
 		o, err = z.Leaders[za0001].MarshalMsg(o)
@@ -298,6 +298,10 @@ func (z *healthRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsDataOnly)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Running)))
+	for za0002 := range z.Running {
+		o = msgp.AppendUint64(o, uint64(z.Running[za0002]))
+	}
 	return
 }
 
@@ -339,6 +343,31 @@ func (z *healthRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Running")
+			return
+		}
+		if cap(z.Running) >= int(zb0003) {
+			z.Running = (z.Running)[:zb0003]
+		} else {
+			z.Running = make([]membership.NodeID, zb0003)
+		}
+		for za0002 := range z.Running {
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Running", za0002)
+					return
+				}
+				z.Running[za0002] = membership.NodeID(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -357,7 +386,7 @@ func (z *healthRequest) Msgsize() (s int) {
 	for za0001 := range z.Leaders {
 		s += z.Leaders[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Running) * (msgp.Uint64Size))
 	return
 }
 

@@ -64,7 +64,7 @@ func FetchOverview(ctx context.Context, router *membership.Router) *Overview {
 			reachable = append(reachable, report.Node)
 		}
 	}
-	checks := membership.CallNodes(ctx, router, reachable, healthCheckTimeout, checkHealthMethod, &healthRequest{Leaders: leaders})
+	checks := membership.CallNodes(ctx, router, reachable, healthCheckTimeout, checkHealthMethod, &healthRequest{Leaders: leaders, Running: reachable})
 	overview := &Overview{
 		IsHealthy:      true,
 		Problems:       []string{},

@@ -55,7 +55,7 @@ func (n *Node) checkOwnHealth(ctx context.Context) error {
 		}
 	}
 	if n.isOpen() {
-		for _, problem := range n.listProblems(ctx, leaders) {
+		for _, problem := range n.listProblems(ctx, &healthRequest{Leaders: leaders}) {
 			err = errors.Join(err, errors.New(problem))
 		}
 	}

@@ -166,3 +166,16 @@ func TestVouchedGatewaysServeWithoutTheLostPeer(t *testing.T) {
 	require.NoError(t, f.Hosts[0].Restart(t.Context()))
 	require.Equal(t, "content", f.runScript(0, "cat saved"))
 }
+
+func TestStatusSuggestsNoVouchForRunningPeers(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Config{Gateways: 3, Stores: 1, FaultInjection: true})
+	f.requireCommand("node", "wait")
+	restarted := f.Gateways[2:]
+	restarted[0].Kill()
+	for _, peer := range f.Gateways[:2] {
+		require.NoError(t, peer.SetBlockedPeers(t.Context(), restarted, restarted))
+	}
+	require.NoError(t, restarted[0].Restart(t.Context()))
+	f.waitForStatusText(`gateway 3: replicas not proven current since the restart: 13;`)
+}

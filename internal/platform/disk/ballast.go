@@ -17,6 +17,8 @@ const (
 	ballastName     = "ballast"
 	ballastBytes    = 4 << 20
 	ballastInterval = 10 * time.Second
+	// spareStartBytes is what a start on a full disk leaves free, for its elections.
+	spareStartBytes = 256 << 10
 )
 
 // releaseBallast removes the ballast file if the disk has less free space than that.
@@ -26,19 +28,27 @@ func (f *FS) releaseBallast() {
 	}
 }
 
-// MaintainBallast allocates the ballast file as soon as the disk has space for it. It returns then, or when ctx ends.
+// MaintainBallast allocates the ballast file. On a full disk it first takes back what the start has not used, before the
+// log does, and the rest as soon as the disk has space for it. It returns then, or when ctx ends.
 func (f *FS) MaintainBallast(ctx context.Context) {
+	if usage, err := f.GetDiskUsage(f.directory); err == nil && usage.AvailBytes > spareStartBytes {
+		_ = f.allocateBallast(min(int64(usage.AvailBytes-spareStartBytes), ballastBytes)) // The next call reports a lasting error.
+	}
 	for CheckReserve(f, f.directory, ballastBytes) != nil {
 		if clock.Sleep(ctx, ballastInterval) != nil {
 			return
 		}
 	}
-	file, err := os.OpenFile(filepath.Join(f.directory, ballastName), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err == nil {
-		defer file.Close()
-		err = unix.Fallocate(int(file.Fd()), 0, 0, ballastBytes)
-	}
-	if err != nil {
+	if err := f.allocateBallast(ballastBytes); err != nil {
 		slog.Warn("without a ballast file, this node cannot start on a full disk", "error", err)
 	}
+}
+
+func (f *FS) allocateBallast(byteCount int64) error {
+	file, err := os.OpenFile(filepath.Join(f.directory, ballastName), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return unix.Fallocate(int(file.Fd()), 0, 0, byteCount)
 }

@@ -17,7 +17,7 @@ const (
 	// journal commit in the file system, so its syncs are faster than those of a new file.
 	freeSuffix   = ".free"
 	maxFreeFiles = 24
-	// For the same reason a new file is filled with zeros ahead of small batches.
+	// For the same reason a new file is filled with zeros ahead of small batches, unless the disk is nearly full.
 	zeroFillBytes      = 512 << 10
 	maxSmallBatchBytes = 64 << 10
 )
@@ -47,7 +47,7 @@ func (s *segmentFiles) write(segment uint32, offset int, data []byte) error {
 	if _, err := s.current.WriteAt(data, int64(offset)); err != nil {
 		return err
 	}
-	if end := int64(offset + len(data)); end > s.currentBytes && len(data) <= maxSmallBatchBytes {
+	if end := int64(offset + len(data)); end > s.currentBytes && len(data) <= maxSmallBatchBytes && disk.CheckReserve(s.fs, s.directory, zeroFillBytes) == nil {
 		zeros := growAligned(nil, zeroFillBytes)[:max(0, min(zeroFillBytes, int64(s.segmentBytes)-end))]
 		if _, err := s.current.WriteAt(zeros, end); err != nil {
 			return err
