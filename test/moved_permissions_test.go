@@ -141,7 +141,7 @@ func TestLateEventOfAnOlderVersionRevertsNoChmod(t *testing.T) {
 			f.runTool("sync", f.directory)
 			f.setStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
 			f.putObjectWithUserMetadata("doc", "first", map[string]string{"file-owner": "1001", "file-group": "1001", "file-permissions": "0100644"})
-			f.putObjectWithUserMetadata("doc", "second", map[string]string{"notes": strings.Repeat("x", 1950)}) // An export has no room for the mode.
+			f.putObjectWithUserMetadata("doc", "second", map[string]string{"notes": strings.Repeat("x", 1950)})
 			importByOpen(f)
 			f.hosts[0].runScript("chmod 600 doc")
 			f.runTool("sync", f.directory)

@@ -131,8 +131,7 @@ func (m *Metadata) RemoveContentDescriptions() {
 // HasAttributes reports whether the version was written by a file gateway.
 func (m *Metadata) HasAttributes() bool { return m.User[permissionsName] != "" }
 
-// SetAttributes stores kind and attributes in the user metadata. If they do not fit beside the
-// existing items it stores none of them, because the existing items belong to another program.
+// SetAttributes stores kind and attributes in the user metadata. See encodeOverflow if they do not fit there.
 func (m *Metadata) SetAttributes(kind model.Kind, attributes model.Attributes) {
 	fileType := uint32(syscall.S_IFREG)
 	switch kind {
@@ -150,11 +149,6 @@ func (m *Metadata) SetAttributes(kind model.Kind, attributes model.Attributes) {
 	}
 	for _, item := range items {
 		m.SetUser(item.name, item.value)
-	}
-	if m.isUserMetadataTooLarge(0) {
-		for _, item := range items {
-			delete(m.User, item.name)
-		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"maps"
 	"net/url"
 	"slices"
@@ -25,7 +26,7 @@ func (m *Metadata) isUserMetadataTooLarge(prefixLength int) bool {
 }
 
 // encodeOverflow returns m if its user metadata fits, and otherwise a copy with the gateway's items in Cache-Control.
-// The copy lacks the file attributes if they still do not fit.
+// The file attributes follow them if it still does not fit.
 func (m *Metadata) encodeOverflow(prefixLength int) *Metadata {
 	if !m.isUserMetadataTooLarge(prefixLength) {
 		return m
@@ -33,20 +34,25 @@ func (m *Metadata) encodeOverflow(prefixLength int) *Metadata {
 	encoded := *m
 	encoded.User, encoded.Headers = maps.Clone(m.User), map[string]string{}
 	maps.Copy(encoded.Headers, m.Headers)
-	for name, value := range m.User {
-		if strings.HasPrefix(name, gatewayItemPrefix) {
-			delete(encoded.User, name)
-			directives := encoded.Headers[cacheControlHeader] + directiveSeparator + name + "=" + url.QueryEscape(value)
-			encoded.Headers[cacheControlHeader] = strings.TrimPrefix(directives, directiveSeparator)
-		}
-	}
+	encoded.moveToDirectives("", func(name string) bool { return strings.HasPrefix(name, gatewayItemPrefix) })
 	if encoded.isUserMetadataTooLarge(prefixLength) {
-		maps.DeleteFunc(encoded.User, func(name, _ string) bool { return IsAttributeName(name) })
+		encoded.moveToDirectives(gatewayItemPrefix, IsAttributeName)
 	}
 	return &encoded
 }
 
-// decodeOverflow reverses encodeOverflow in place.
+// moveToDirectives turns the selected items of user metadata into directives, whose names gain namePrefix.
+func (m *Metadata) moveToDirectives(namePrefix string, isSelected func(name string) bool) {
+	for name, value := range m.User {
+		if isSelected(name) {
+			delete(m.User, name)
+			directives := m.Headers[cacheControlHeader] + directiveSeparator + namePrefix + name + "=" + url.QueryEscape(value)
+			m.Headers[cacheControlHeader] = strings.TrimPrefix(directives, directiveSeparator)
+		}
+	}
+}
+
+// decodeOverflow reverses encodeOverflow in place. A file attribute that an object client has added since takes precedence.
 func (m *Metadata) decodeOverflow() {
 	if !strings.Contains(m.Headers[cacheControlHeader], gatewayItemPrefix) {
 		return
@@ -56,6 +62,9 @@ func (m *Metadata) decodeOverflow() {
 		value, err := url.QueryUnescape(escaped)
 		if err != nil || !strings.HasPrefix(name, gatewayItemPrefix) || !isValidHeader(field{name, value}) {
 			return false
+		}
+		if attribute := strings.TrimPrefix(name, gatewayItemPrefix); IsAttributeName(attribute) {
+			name, value = attribute, cmp.Or(m.User[attribute], value)
 		}
 		m.SetUser(name, value)
 		return true

@@ -32,6 +32,11 @@ func TestMalformedAttributesGetDefaults(t *testing.T) {
 
 func TestAttributesYieldToExistingMetadata(t *testing.T) {
 	metadata := Metadata{User: map[string]string{"note": strings.Repeat("x", 2000)}}
-	metadata.SetAttributes(model.KindFile, model.Attributes{})
-	require.Len(t, metadata.User, 1)
+	metadata.SetAttributes(model.KindFile, model.Attributes{Mode: 0o600})
+	encoded := metadata.encodeOverflow(0)
+	require.Len(t, encoded.User, 1)
+	encoded.User[ownerName], metadata.User[ownerName] = "1001", "1001" // An object client copies the object and states an owner.
+	encoded.decodeOverflow()
+	require.Equal(t, metadata.User, encoded.User)
+	require.Empty(t, encoded.Headers)
 }

@@ -75,7 +75,7 @@ func (e *Engine) restrictToOwner(object *bucket.Object, owner model.User) *bucke
 	}
 	attributes.Mode &= 0o700
 	restricted := *object
-	restricted.Metadata.User = nil // Other items could leave no room for the attributes.
+	restricted.Metadata.User = nil // The map belongs to object.
 	restricted.Metadata.SetAttributes(kind, attributes)
 	return &restricted
 }
