@@ -11,7 +11,8 @@
   and so kept those of the file that it replaced. Test: `TestRestoreKeepsAFilePrivateInAnOpenedDirectoryOnSeaweedFS`.
 - **Regression** (late-sync/05, found by the independent test of the late sync changes): that gave private bytes the file's later `0644`. On each store, a file whose inherited permissions are unknown now gets the intersection
   of its last stored ones and the directory's present ones. If the two differ, that run lists it as failed. Test: `TestRestoreMakesAnOpenedFilePrivateInAChangedDirectoryOnSeaweedFS`.
-- **Open:** a file that was deleted without an edit, or opened together with its directory, inherits the wider permissions with exit status 0 (`TestKnownBugRestoredFileInheritsFromAnOpenedDirectoryOnSeaweedFS`).
-  So does one whose directory's `chmod` is not exported yet. The bucket does not tell these from a file that was always public.
+- **Second remainder** (retest-cluster/04): a file that was deleted without an edit, or opened together with its directory, inherited the wider permissions with exit status 0.
+  The bucket does not tell it from one that was always public, so each file with unknown permissions now gets at most `0600`, and is listed as failed. A public one then needs a `chmod`.
+  A history of only delete markers still counts as no marker, since consoles delete markers that never existed. Test: `TestRestoredFileInheritsNothingFromAnOpenedDirectoryOnSeaweedFS`.
 - **Cost:** one HEAD for each restored key and ancestor, on MinIO and SeaweedFS.
 - **Tests:** `TestPlainMarkerHidesNoVersionOnSeaweedFS`, `TestRestoreKeepsAFilePrivateOnSeaweedFS`.

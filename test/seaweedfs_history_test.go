@@ -1,13 +1,10 @@
 package test
 
 import (
-	"fmt"
 	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 func TestPlainMarkerHidesNoVersionOnSeaweedFS(t *testing.T) {
@@ -60,15 +57,12 @@ func TestRestoreMakesAnOpenedFilePrivateInAChangedDirectoryOnSeaweedFS(t *testin
 	require.Contains(t, output, "check its owner and mode")
 }
 
-func TestKnownBugRestoredFileInheritsFromAnOpenedDirectoryOnSeaweedFS(t *testing.T) {
+func TestRestoredFileInheritsNothingFromAnOpenedDirectoryOnSeaweedFS(t *testing.T) {
 	t.Parallel()
 	for name, script := range map[string]string{"deleted": "rm claims/scan", "opened": "echo edit >claims/scan; chmod 644 claims/scan"} {
 		t.Run(name, func(t *testing.T) {
-			var violation error
-			if mode, _, err := restorePrivateFile(t, script+"; chmod 755 claims"); err == nil && mode != "600" {
-				violation = fmt.Errorf("restore succeeded with mode %s, expected 600", mode)
-			}
-			devclustertest.ExpectViolation(t, "retest-cluster/04", violation)
+			mode, _, _ := restorePrivateFile(t, script+"; chmod 755 claims")
+			require.Equal(t, "600", mode)
 		})
 	}
 }

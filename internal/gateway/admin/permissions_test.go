@@ -121,3 +121,16 @@ func TestRestoreIgnoresAWiderMarkerThatFollowedTheFile(t *testing.T) {
 	f.requireCommand("restore", "inbox/case/scan", "--at", moment)
 	f.requirePermissions(map[string]string{"inbox/case/scan": "1001 600"})
 }
+
+func TestSecondRestoreIgnoresAPermissionCopy(t *testing.T) {
+	f := startFixtureAsRoot(t, smallCluster)
+	f.runScript(0, "mkdir -m 700 inbox")
+	first := f.putObject("inbox/scan", "first")
+	f.putObject("inbox/scan", "second")
+	arguments := []string{"restore", "inbox/scan", "--version", string(first.Version)}
+	require.Len(t, getReport[admin.RestoreReport](f, arguments...).Keys, 1)
+	f.runScript(0, "stat inbox/scan; chmod 755 inbox")
+	f.requireCommand("drain")
+	require.Empty(t, getReport[admin.RestoreReport](f, arguments...).Keys)
+	f.requirePermissions(map[string]string{"inbox/scan": "0 600"})
+}

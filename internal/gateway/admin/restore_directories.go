@@ -109,7 +109,7 @@ func (r *restorer) restoreUnselectedDirectory(ctx context.Context, prefix string
 func (r *restorer) resetMarker(ctx context.Context, history, descendants []bucket.Version) (isChanged bool, err error) {
 	isKnown, err := r.isMarkerKnownAt(ctx, history[0].Key, r.request.Time)
 	switch {
-	case err != nil || !slices.ContainsFunc(history, func(version bucket.Version) bool { return !version.IsDeleteMarker }):
+	case err != nil || !hasObjectVersion(history):
 		return false, err // A client can delete a marker that never existed.
 	case isKnown:
 		return r.writeInheritedMarker(ctx, history, descendants, true)

@@ -51,6 +51,10 @@ func (r *restorer) findVersionAt(ctx context.Context, prefix string, moment time
 	return new(history[index]), nil
 }
 
+func hasObjectVersion(history []bucket.Version) bool {
+	return slices.ContainsFunc(history, func(version bucket.Version) bool { return !version.IsDeleteMarker })
+}
+
 // isMarkerKnownAt is false if the bucket has lost a version of the marker of prefix that can have been current at moment.
 func (r *restorer) isMarkerKnownAt(ctx context.Context, prefix string, moment time.Time) (bool, error) {
 	history, err := r.listMarkerVersions(ctx, prefix)
@@ -116,6 +120,13 @@ func (r *restorer) inheritFromMarkers(ctx context.Context, key string, creationT
 			return nil, err
 		}
 		if marker == nil {
+			history, err := r.listMarkerVersions(ctx, prefix)
+			if err != nil {
+				return nil, err
+			}
+			if !strings.HasSuffix(key, "/") && !hasObjectVersion(history) { // A client can delete a marker that never existed.
+				continue
+			}
 			if isKnown, err := r.isMarkerKnownAt(ctx, prefix, creationTime); err != nil || !isKnown {
 				return nil, err
 			}
@@ -149,7 +160,7 @@ func (r *restorer) findMarkerAttributes(ctx context.Context, marker *bucket.Vers
 }
 
 // findAttributes returns the attributes to store in a copy of the last version of history, or nil if the copy needs none.
-// An object write without attributes keeps those of the file that it replaces. isEstimate is set for a result of intersectPermissions.
+// An object write without attributes keeps those of the file that it replaces. isEstimate is set for a result of estimatePermissions.
 func (r *restorer) findAttributes(ctx context.Context, history []bucket.Version) (found *model.Attributes, isEstimate bool, err error) {
 	version := history[len(history)-1]
 	if err = r.fetchMetadata(ctx, &version); err != nil || version.Metadata.HasAttributes() {
@@ -169,36 +180,31 @@ func (r *restorer) findAttributes(ctx context.Context, history []bucket.Version)
 	if found, err = r.findInheritedPermissions(ctx, version.Key, creationTime); err != nil || found != nil || strings.HasSuffix(version.Key, "/") {
 		return found, false, err
 	}
-	found, err = r.intersectPermissions(ctx, history)
-	return found, found != nil, err
+	found, err = r.estimatePermissions(ctx, history)
+	return found, true, err
 }
 
-// intersectPermissions returns the last permissions that history stores, without the access that a new file
-// in its directory would not grant. It returns nil if history stores none, or if the two are equal.
-func (r *restorer) intersectPermissions(ctx context.Context, history []bucket.Version) (*model.Attributes, error) {
+// estimatePermissions returns the last permissions that history stores, or else those of a new file in its directory.
+// Both can have been opened since the last version of history, so only the owner keeps any access.
+func (r *restorer) estimatePermissions(ctx context.Context, history []bucket.Version) (*model.Attributes, error) {
 	prefix, _ := keymap.SplitKey(history[0].Key)
 	defaults, err := r.Syncer.FindDefaults(ctx, prefix)
 	if err != nil {
 		return nil, err
 	}
+	permissions := defaults.File
 	for _, later := range history[:len(history)-1] {
 		if err := r.fetchMetadata(ctx, &later); err != nil {
 			return nil, err
 		}
 		kind, attributes := later.GetAttributes(defaults.File)
-		if later.IsDeleteMarker || kind == model.KindSymlink || later.Metadata.FindMissingAttributes()&protocol.SetPermissions != 0 {
-			continue
-		}
-		permissions := attributes.GetPermissions()
-		if permissions == defaults.File {
+		if !later.IsDeleteMarker && kind != model.KindSymlink && later.Metadata.FindMissingAttributes()&protocol.SetPermissions == 0 {
+			permissions = attributes.GetPermissions()
 			break
 		}
-		if permissions.Mode &= defaults.File.Mode; engine.IsExposedBy(defaults.File, permissions) { // The owner or the group differs.
-			permissions.Mode &^= 0o077
-		}
-		return &permissions, nil
 	}
-	return nil, nil
+	permissions.Mode &= 0o600
+	return &permissions, nil
 }
 
 // findKeptAttributes returns the attributes that version, which stores none, keeps from an older one. If that

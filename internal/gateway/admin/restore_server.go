@@ -166,6 +166,7 @@ func makeRestoreNonce(source, replaced model.VersionID) uint64 {
 }
 
 // isRestored reports whether the first version of history is its last one, or the copy of it that an earlier run has made.
+// A copy that has only added permissions to either counts as the same.
 func (r *restorer) isRestored(ctx context.Context, history []bucket.Version) (bool, error) {
 	current, version := history[0], history[len(history)-1]
 	if len(history) == 1 || current.IsDeleteMarker {
@@ -174,10 +175,13 @@ func (r *restorer) isRestored(ctx context.Context, history []bucket.Version) (bo
 	if err := r.fetchMetadata(ctx, &current); err != nil || current.Refusal != nil {
 		return false, err
 	}
+	if export := engine.DescribeExport(&current.Object); export.IsPermissionCopy() && export.Replaced == history[1].Version && current.ETag == history[1].ETag {
+		return r.isRestored(ctx, history[1:])
+	}
 	return r.Syncer.IsOwnWrite(ctx, &current.Object, makeRestoreNonce(version.Version, history[1].Version), version.Size)
 }
 
-var errPermissionsUnknown = errors.New("the content is restored, but the bucket no longer has the marker that the file inherited from: check its owner and mode")
+var errPermissionsUnknown = errors.New("the content is restored for its owner alone, because the bucket no longer has the marker that the file inherited from: check its owner and mode")
 
 // copyVersion replaces the first version of history with a copy of its last one.
 func (r *restorer) copyVersion(ctx context.Context, history []bucket.Version) error {

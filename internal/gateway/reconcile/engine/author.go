@@ -28,6 +28,9 @@ type Export struct {
 	UID, Host string
 }
 
+// IsPermissionCopy reports whether the export has only added permissions to the bytes of an object write.
+func (e Export) IsPermissionCopy() bool { return e.Host == namespace.PermissionHost && e.UID == "" }
+
 // DescribeExport returns the zero Export unless object has the metadata of an export to its key.
 func DescribeExport(object *bucket.Object) (export Export) {
 	if export.ID, export.Replaced = parseExportMetadata(object); export.ID != "" {

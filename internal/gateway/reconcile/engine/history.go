@@ -12,7 +12,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
-	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/failpoint"
 )
 
@@ -172,7 +171,7 @@ func (e *Engine) selectModeBelowBase(ctx context.Context, state keyState, suspec
 	}
 	base, err := e.headListedObject(ctx, state.Name, state.Record.Base.ID)
 	export := DescribeExport(base)
-	if err != nil || export.Host != namespace.PermissionHost || export.UID != "" {
+	if err != nil || !export.IsPermissionCopy() {
 		return keytable.ImportShadowed, err
 	}
 	return e.selectBurialMode(ctx, state.Name, func(version model.VersionID) bool { return version == export.Replaced }, suspect)

@@ -32,7 +32,7 @@ func (e *Engine) IsOwnWrite(ctx context.Context, object *bucket.Object, nonce ui
 // identifyWriter examines the source of a newly discovered file. A failed request gives keytable.WriterUnknown.
 func (e *Engine) identifyWriter(ctx context.Context, object *bucket.Object) keytable.Writer {
 	id, replaced := parseExportMetadata(object)
-	if export := DescribeExport(object); id == "" || isMarker(object) || export.Host == namespace.PermissionHost && export.UID == "" {
+	if export := DescribeExport(object); id == "" || isMarker(object) || export.IsPermissionCopy() {
 		return keytable.WriterObjectClient // A permission copy has the bytes of an object write.
 	}
 	if reply, err := e.getRecord(ctx, object.Key); err != nil {

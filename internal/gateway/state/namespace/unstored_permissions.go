@@ -24,7 +24,11 @@ func exportPermissions(txn *statemachine.Txn, request *Metadata) (*wire.Empty, e
 	entry := LoadReferencedEntry(txn, request.File)
 	if entry != nil && entry.State == EntryLive && !entry.NeedsMetadata && entry.Stat.Revision == request.Revision {
 		entry.Stat.PermissionSource = model.PermissionsOwn
-		CommitChange(txn, LoadParent(txn, entry), entry, PermissionAuthor)
+		directory, author := LoadParent(txn, entry), PermissionAuthor
+		if source := entry.Sync.Source; entry.Sync.Host != "" && source != nil && source.Key != directory.GetKey(entry.location.Name, entry.Stat.Kind) {
+			author = entry.Sync.getAuthor() // The export is that of a rename.
+		}
+		CommitChange(txn, directory, entry, author)
 		if entry.IsDirectory() {
 			txn.Emit(DirectoryChanged{Inode: entry.Stat.Inode})
 		}
