@@ -8,9 +8,11 @@
   (retest-mount/03, found by the independent retest of the mount).
 - **Not done:** the same for a handle that has never been read, so that a logger can still empty a shared log when `fstat` shows that it is large.
   Nor for the write of a lock holder, whose record can lie in a hole of the extension.
-- **Open:** a read by path before the `fstat` does not count (retest-mount/12): `TestKnownBugAppendThatIsReadByPathBeforeFstatCausesANeedlessCopy`. Without the `fstat` that save is a copy too.
-  The read history cannot decide it, because it counts an open as a read.
-- **Open:** the read-ahead of another handle counts as a read, so a rewrite after a `sendfile` of the first bytes drops the append (late-mount/04, found by the last independent test of the mount):
-  `TestKnownBugReadAheadByPathCountsAsAReadOfTheAppend`. A failed attempt counted only direct reads. A plain read by path can fill the page cache too, and then got the needless copy of retest-mount/03 again.
+- **Fix, for a read by path before the `fstat`** (retest-mount/12, same finder)**:** the handle remembers which bytes beyond its end its process has read. Without the `fstat` that save is still a copy.
+- **Fix, for read-ahead** (late-mount/04, found by the last independent test of the mount)**:** a page fill counted as a read, so a rewrite after a `sendfile` of the first bytes dropped the append.
+  A reader whose process has such a handle now bypasses the page cache. Of a page fill, only the range of the caller's `read` or `pread` counts, also for a handle's own `O_SYNC` reads.
+- **Failed attempt:** counting only direct reads. A plain read by path filled the page cache too, and got the needless copy of retest-mount/03 again.
+- **Limit:** the mount cannot see how much of its own buffer a program uses. A handle's own page fill counts whole if its system call is unknown.
 - **Cost:** a needless copy if a program that has read the file discards an append on purpose, without reading it or taking a lock.
-- **Test:** `TestRewriteAfterFstatKeepsTheAppendThatItHasNotRead`. The model of the differential test has the same rule.
+  So does one that reads the append from pages that are already cached, or maps it through another descriptor.
+- **Tests:** `TestRewriteAfterFstatKeepsTheAppendThatItHasNotRead`, `TestAppendThatIsReadByPathBeforeFstatCountsAsRead`, `TestReadAheadOfASynchronousHandleIsNoReadOfTheAppend`. The model of the differential test has the same rule.

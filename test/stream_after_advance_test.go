@@ -2,14 +2,10 @@ package test
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
-	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
 func TestSequentialWriterIsNotMixedWithAWriteBetweenItsSaves(t *testing.T) {
@@ -26,6 +22,7 @@ func TestSequentialWriterIsNotMixedWithAWriteBetweenItsSaves(t *testing.T) {
 		"seek to the end":       {appendText + takeLock + `os.lseek(report, 0, os.SEEK_END); `, tree{"report": "head+other,tail", "lock": ""}},
 		"lock on the file":      {rewrite + `fcntl.flock(report, fcntl.LOCK_EX); `, tree{"report": "othe,tailt"}},
 		"own append":            {`write_file(local + "report", b"+other", os.O_APPEND); `, tree{"report": "head,tailr"}},
+		"append to a rewrite":   {rewrite + `write_file(local + "report", b"+own", os.O_APPEND); `, tree{"report": "other text+own", "report.conflict": "head,tail"}},
 		"zeros before bytes":    {`write_file(remote + "report", b"text\0text"); ` + takeLock + `os.write(report, b"!"); `, tree{"report": "text\x00text", "report.conflict": "text!,tail", "lock": ""}},
 		"hole":                  {`other = os.open(remote + "report", os.O_WRONLY); os.pwrite(other, b"!", 9); os.close(other); ` + takeLock, tree{"report": "head,tail!", "lock": ""}},
 	} {
@@ -63,49 +60,66 @@ func TestSequentialWriterUnderALockKeepsAShorterPut(t *testing.T) {
 	}
 }
 
-func TestKnownBugReadWriteStreamIsMixedWithAnotherHostsRewrite(t *testing.T) {
-	devclustertest.ExpectViolation(t, "retest-mount/11", useSharedCluster(t).findViolation("True", `
-report, other = os.open(local + "report", os.O_RDWR | os.O_CREAT | os.O_TRUNC), b"PPPP"
-os.write(report, b"a")
+func TestReadWriteStreamIsNotMixedWithBytesThatItHasNotRead(t *testing.T) {
+	const takeLock = `fcntl.flock(os.open(local + "lock", os.O_RDWR), fcntl.LOCK_EX); `
+	const rewrite, appendText = `write_file(remote + "report", b"other text"); `, `write_file(remote + "report", b"+other", os.O_APPEND); `
+	const readHead, followAppend = `os.pread(report, 4, 0); `, "\nwhile os.fstat(report).st_size == 4:\n    time.sleep(0.01)\n"
+	separated, edited := tree{"report": "other text", "report.conflict": "head,tail"}, tree{"report": "othe,tailt"}
+	for name, variant := range map[string]struct {
+		calls    string
+		expected tree
+	}{
+		"rewrite":                 {rewrite + takeLock, separated},
+		"read before a rewrite":   {readHead + rewrite + takeLock, separated},
+		"read after a rewrite":    {rewrite + takeLock + readHead, edited},
+		"read by path":            {rewrite + takeLock + `read_file(local + "report"); `, edited},
+		"open by path":            {rewrite + takeLock + `open(local + "report").close(); `, separated},
+		"rewrite after that read": {`write_file(remote + "report", b"first"); read_file(local + "report"); ` + rewrite + takeLock, separated},
+		"append":                  {appendText + followAppend, tree{"report": "head+other", "report.conflict": "head,tail"}},
+		"read before the append":  {appendText + followAppend + readHead, tree{"report": "head+other", "report.conflict": "head,tail"}},
+		"read of the append":      {appendText + followAppend + `os.pread(report, 9, 4); `, tree{"report": "head,tailr"}},
+		"zeros before bytes":      {`write_file(remote + "report", b"text\0text"); ` + takeLock + `os.write(report, b"!"); `, tree{"report": "text\x00text", "report.conflict": "text!,tail"}},
+		"record of a lock holder": {`other = os.open(remote + "report", os.O_WRONLY); fcntl.lockf(other, fcntl.LOCK_EX); os.pwrite(other, b"+other", 4); os.close(other); ` + takeLock,
+			tree{"report": "head,tailr"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.runPython(`
+write_file(local + "lock", b"")
+report = os.open(local + "report", os.O_RDWR | os.O_CREAT | os.O_TRUNC)
+os.write(report, b"head")
 os.fsync(report)
-write_file(remote + "report", other)
-fcntl.flock(os.open(local + "lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
-os.write(report, b"b")
-os.close(report)
-print(read_file(remote + "report") == other)`))
+` + variant.calls + `os.write(report, b",tail"); os.close(report); os.unlink(local + "lock")`)
+			f.waitForTree(variant.expected)
+		})
+	}
 }
 
-// closeAndCompareContent closes file, and returns an error unless the second host then reads expected at path.
-func (f *fixture) closeAndCompareContent(file *fileagent.File, path, expected string) error {
-	f.t.Helper()
-	require.NoError(f.t, file.Close())
-	return f.findViolation(expected, fmt.Sprintf(`print(read_file(remote + %q).decode())`, path))
-}
-
-func TestKnownBugStreamThatHasReadItsOwnBytesIsMixedWithAPut(t *testing.T) {
-	f := useSharedCluster(t)
-	report := f.startProcess(0).startWrite("report", os.O_RDWR|os.O_CREATE|os.O_TRUNC, "head")
-	_, err := report.ReadRange(0, 4)
-	require.NoError(t, errors.Join(err, report.Sync()))
-	f.waitForObject("report", "head")
-	f.waitForRaceWindow("report")
-	f.importObject("report", "PUT BODY")
-	require.NoError(t, errors.Join(report.Lock(exclusiveFlock), report.WriteRange(4, []byte("!"))))
-	devclustertest.ExpectViolation(t, "late-mount/01", f.closeAndCompareContent(report, "report", "PUT BODY"))
-}
-
-func TestKnownBugLockHolderThatHasReadAPutByPathGetsAConflictCopy(t *testing.T) {
-	f := useSharedCluster(t)
-	writer := f.startProcess(0)
-	table := writer.startWrite("table", os.O_RDWR|os.O_CREATE|os.O_TRUNC, "head")
-	require.NoError(t, table.Sync())
-	f.waitForObject("table", "head")
-	f.waitForRaceWindow("table")
-	f.importObject("table", "PUT BODY")
-	require.NoError(t, table.Lock(exclusiveFlock))
-	writer.requireContent("table", "PUT BODY")
-	require.NoError(t, table.WriteRange(4, []byte("!")))
-	devclustertest.ExpectViolation(t, "late-mount/02", f.closeAndCompareContent(table, "table", "PUT !ODY"))
+func TestStreamContinuesInAPutOnlyIfItsProcessHasReadThat(t *testing.T) {
+	for name, variant := range map[string]struct {
+		readsPut bool
+		expected tree
+	}{"own bytes": {false, tree{"report": "PUT BODY", "report.conflict": "head!"}}, "read by path": {true, tree{"report": "PUT !ODY"}}} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			writer := f.startProcess(0)
+			report := writer.startWrite("report", os.O_RDWR|os.O_CREATE|os.O_TRUNC, "head")
+			if !variant.readsPut {
+				_, err := report.ReadRange(0, 4)
+				require.NoError(t, err)
+			}
+			require.NoError(t, report.Sync())
+			f.waitForObject("report", "head")
+			f.waitForRaceWindow("report")
+			f.importObject("report", "PUT BODY")
+			require.NoError(t, report.Lock(exclusiveFlock))
+			if variant.readsPut {
+				writer.requireContent("report", "PUT BODY")
+			}
+			require.NoError(t, errors.Join(report.WriteRange(4, []byte("!")), report.Close()))
+			f.waitForTree(variant.expected)
+		})
+	}
 }
 
 func TestCreatorOfATableKeepsTheRecordsOfOtherLockHolders(t *testing.T) {

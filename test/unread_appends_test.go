@@ -1,10 +1,6 @@
 package test
 
-import (
-	"testing"
-
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
-)
+import "testing"
 
 func TestRewriteAfterFstatKeepsTheAppendThatItHasNotRead(t *testing.T) {
 	const rewrite = `os.ftruncate(notes, 0); os.pwrite(notes, b"ONE", 0)`
@@ -18,6 +14,10 @@ func TestRewriteAfterFstatKeepsTheAppendThatItHasNotRead(t *testing.T) {
 		"read of the append": {`os.pread(notes, 9, 3); ` + rewrite, tree{"notes": "ONE"}},
 		"read by path":       {`read_file(local + "notes"); ` + rewrite, tree{"notes": "ONE"}},
 		"open by path":       {`open(local + "notes").close(); ` + rewrite, tree{"notes": "one+two", "notes.conflict": "ONE"}},
+		"short read by path": {`os.read(os.open(local + "notes", os.O_RDONLY), 4); ` + rewrite, tree{"notes": "one+two", "notes.conflict": "ONE"}},
+		"short sendfile":     {`os.sendfile(os.memfd_create("header"), os.open(local + "notes", os.O_RDONLY), 0, 1); ` + rewrite, tree{"notes": "one+two", "notes.conflict": "ONE"}},
+		"short cached read":  {`os.read(os.open(local + "notes", os.O_RDWR | os.O_SYNC), 4); ` + rewrite, tree{"notes": "one+two", "notes.conflict": "ONE"}},
+		"whole cached read":  {`os.read(os.open(local + "notes", os.O_RDWR | os.O_SYNC), 9); ` + rewrite, tree{"notes": "ONE"}},
 		"lock":               {`fcntl.flock(notes, fcntl.LOCK_EX); ` + rewrite, tree{"notes": "ONE"}},
 		"edit of the start":  {`os.pwrite(notes, b"ONE", 0)`, tree{"notes": "ONE+two"}},
 	} {
@@ -36,32 +36,53 @@ while os.fstat(notes).st_size == 3:
 	}
 }
 
-func TestKnownBugAppendThatIsReadByPathBeforeFstatCausesANeedlessCopy(t *testing.T) {
-	devclustertest.ExpectViolation(t, "retest-mount/12", useSharedCluster(t).findViolation("['notes']", `
+func TestAppendThatIsReadByPathBeforeFstatCountsAsRead(t *testing.T) {
+	for name, variant := range map[string]struct {
+		calls    string
+		expected tree
+	}{
+		"whole":        {`read_file(local + "notes")`, tree{"notes": "ONE"}},
+		"start":        {`os.read(os.open(local + "notes", os.O_RDONLY), 4)`, tree{"notes": "one+two", "notes.conflict": "ONE"}},
+		"later append": {`read_file(local + "notes"); write_file(remote + "notes", b"!", os.O_APPEND)`, tree{"notes": "one+two!", "notes.conflict": "ONE"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.runPython(`
 write_file(local + "notes", b"one")
 notes = os.open(local + "notes", os.O_RDWR)
 os.read(notes, 9)
 write_file(remote + "notes", b"+two", os.O_APPEND)
-require_equal(read_file(local + "notes"), b"one+two")
-while os.fstat(notes).st_size == 3:
+` + variant.calls + `
+while os.fstat(notes).st_size < os.stat(remote + "notes").st_size:
     time.sleep(0.01)
 os.ftruncate(notes, 0)
-os.pwrite(notes, b"ONE", 0)
-os.close(notes)
-print(os.listdir(remote))`))
+os.pwrite(notes, b"ONE", 0)`)
+			f.waitForTree(variant.expected)
+		})
+	}
 }
 
-func TestKnownBugReadAheadByPathCountsAsAReadOfTheAppend(t *testing.T) {
-	devclustertest.ExpectViolation(t, "late-mount/04", useSharedCluster(t).findViolation("b'one+two'", `
+// A handle with O_SYNC uses the page cache.
+func TestReadAheadOfASynchronousHandleIsNoReadOfTheAppend(t *testing.T) {
+	for name, variant := range map[string]struct {
+		call     string
+		expected tree
+	}{
+		"start":  {`os.pread(notes, 4, 0)`, tree{"notes": "one+two", "notes.conflict": "one!two"}},
+		"append": {`os.read(notes, 4)`, tree{"notes": "one!two"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.runPython(`
 write_file(local + "notes", b"one")
-notes = os.open(local + "notes", os.O_RDWR)
+notes = os.open(local + "notes", os.O_RDWR | os.O_SYNC)
 os.read(notes, 9)
 write_file(remote + "notes", b"+two", os.O_APPEND)
 while os.fstat(notes).st_size == 3:
     time.sleep(0.01)
-os.sendfile(os.memfd_create("header"), os.open(local + "notes", os.O_RDONLY), 0, 1)
-os.ftruncate(notes, 0)
-os.pwrite(notes, b"ONE", 0)
-os.close(notes)
-print(read_file(remote + "notes"))`))
+` + variant.call + `
+os.pwrite(notes, b"!two", 3)`)
+			f.waitForTree(variant.expected)
+		})
+	}
 }

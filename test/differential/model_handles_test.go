@@ -81,6 +81,8 @@ type handle struct {
 	// streamed is all that such a handle has written, if that was sequential. streamBase is the revision that saved it, or -1.
 	streamed   string
 	streamBase int
+	// mayHaveEndedStream means that a read has returned no byte of another writer, although the handle has advanced.
+	mayHaveEndedStream bool
 	// unreadAppends lists the cells over which a handle with hasRead has advanced because they were appended, until it reads them.
 	unreadAppends      cells
 	mayHaveReadAppends bool
@@ -284,13 +286,14 @@ func (m *model) checkUnreadAppends(h *handle, changed cells) {
 
 // continueStream returns a sequential writer to its own content, instead of overwriting bytes that it has not read.
 func (m *model) continueStream(h *handle, offset int, data string) {
-	if h.isReadable() || offset != len(h.streamed) || offset == 0 && (!h.wasEmptied || h.content != "") {
+	if offset != len(h.streamed) || offset == 0 && (!h.wasEmptied || h.content != "") {
 		h.streamed = ""
 		return
 	}
 	if offset < len(h.content) && strings.Trim(h.content[offset:min(offset+len(data), len(h.content))], "_") != "" {
 		// Which content has a handle kept that was advanced while it had unsaved writes? Whose lock on the file exempts it?
 		m.rejectIf(slices.ContainsFunc(m.grants, func(held *grant) bool { return held.file == h.file }))
+		m.rejectIf(h.isReadable() && (m.mayHoldLock(h) || h.mayHaveEndedStream)) // Is it a record of a table?
 		m.rejectIf(h.streamBase < 0 || h.isDirty() || h.file.remover != nil || h.file.revisions[h.streamBase].content != h.streamed)
 		h.base = max(h.streamBase, 0)
 		h.content, h.retainedSize = h.getBaseContent(), len(h.getBaseContent())
@@ -371,6 +374,10 @@ func (m *model) saveHandle(h *handle) {
 // recordContentRead follows a read. One that follows an overwrite of the base is too late.
 func (h *handle) recordContentRead() {
 	h.hasRead, h.unreadAppends = h.hasRead || h.content != "", 0
+	if !strings.HasPrefix(h.streamed, h.content) {
+		h.streamed = ""
+	}
+	h.mayHaveEndedStream = h.streamed != "" && (h.mayHaveEndedStream || h.streamBase >= 0 && h.base != h.streamBase)
 	for _, other := range h.file.handles {
 		if other.opener == h.opener && other.base <= h.base && h.conflictCopy == nil && !h.isDirty() {
 			other.mayHaveReadAppends = other.unreadAppends != 0 // The mount extends a handle only when it is used.
@@ -439,7 +446,9 @@ func (m *model) publishRevision(saver *handle, saved revision) {
 			mayLag := saver.isAppending && h.mayLag // Pending appends need not be merged yet.
 			m.rejectIf(h.replacesUnreadAppends)
 			if m.resetHandle(h); h != saver {
-				h.unreadAppends, h.streamed = 0, ""
+				if h.unreadAppends = 0; h.streamBase == previousIndex {
+					h.streamed = ""
+				}
 			}
 			h.isUnknown, h.mayLag, h.expectsEmpty = isUnknown, mayLag, expectsEmpty
 		case h.written != 0 || h.isResized || h.conflictCopy != nil || h.base != previousIndex:

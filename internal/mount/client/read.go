@@ -124,8 +124,10 @@ func (h *Handle) readContent(caller *Caller, buffer []byte, offset uint64) (int,
 		return 0, nil
 	}
 	h.state.ObservePreview(end)
-	h.state.RecordContentRead()
-	h.state.RecordReadRange(offset, end)
+	h.state.RecordContentRead(end)
+	if caller == nil { // Otherwise RecordRead follows.
+		h.state.RecordReadRange(offset, end)
+	}
 	maxWindow := uint64(min(maxPrefetchCount*largeBlockBytes, c.config.CacheBytes*3/4))
 	if size > 2*largeBlockBytes {
 		maxWindow /= c.streams.countStream(&h.readAhead)

@@ -257,19 +257,17 @@ func (h *Handle) recordOpen() {
 	if base.Size == 0 { // No read of an empty file reaches h.
 		h.client.incompleteReads.recordRead(h.opener, base.Inode, base.Revision)
 	}
-	h.awaitsRead = awaitsRead || len(h.listExtendedSiblings()) > 0 || base.Size > 0 && h.client.incompleteReads.hasOlderRead(base.Inode, base.Revision)
+	h.awaitsRead = awaitsRead || h.hasDependentSibling() || base.Size > 0 && h.client.incompleteReads.hasOlderRead(base.Inode, base.Revision)
 }
 
 // RecordRead follows a READ request of thread for [start, end). One that fills the page cache of a writable
 // handle can also come from a store or a write, which shows the program nothing.
 func (h *Handle) RecordRead(thread process.Thread, start, end uint64, fillsPages bool) {
 	h.updateIncompleteRead(end)
+	h.recordReadRange(thread, start, end, fillsPages)
 	h.file.mutex.Lock()
 	isNew := (h.state.IsWritable() || h.state.GetAdvanceCounts().Replacements > 0 || h.awaitsRead) && h.state.ShowsBase(start, end)
 	h.awaitsRead = h.awaitsRead && !isNew
-	for _, sibling := range h.listExtendedSiblings() {
-		sibling.state.RecordReadRange(start, end)
-	}
 	inode, revision := h.file.Ref.Inode, h.state.Base().Stat.Revision
 	h.file.mutex.Unlock()
 	if isNew {

@@ -138,13 +138,38 @@ func (h *Handle) checkUnreadAppends(start, end uint64) {
 	h.state.RecordReadRange(start, end)
 }
 
-// listExtendedSiblings returns the other handles of h's process with unread appends that h can read. It requires file.mutex.
-func (h *Handle) listExtendedSiblings() (siblings []*Handle) {
-	for _, other := range h.file.handles {
-		if other != h && other.opener == h.opener && other.state.HasUnreadAppends(0, math.MaxUint64) &&
-			!h.state.IsConflicted() && !h.state.IsDirty() && other.state.Base().Stat.Revision <= h.state.Base().Stat.Revision {
-			siblings = append(siblings, other)
+// hasDependentSibling reports whether another handle of h's process filestate.Handle.DependsOnReadsOf h. It requires file.mutex.
+func (h *Handle) hasDependentSibling() bool {
+	return slices.ContainsFunc(h.file.handles, func(other *Handle) bool { return other.opener == h.opener && other.state.DependsOnReadsOf(h.state) })
+}
+
+// NeedsExactReads reports whether the reads of h should bypass the page cache, whose read-ahead hides where a program stops.
+func (h *Handle) NeedsExactReads() bool {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	return h.hasDependentSibling()
+}
+
+// recordReadRange follows a READ request of thread for [start, end). One that fills the page cache includes read-ahead, so only the range
+// of the system call counts. If that is unknown, the request counts for h alone, whose mapping writes back whole pages.
+func (h *Handle) recordReadRange(thread process.Thread, start, end uint64, fillsPages bool) {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	if !h.state.HasUnreadAppends(start, end) && !h.hasDependentSibling() {
+		return
+	}
+	isExact := !fillsPages
+	if inode := uint64(h.file.Ref.Inode); fillsPages {
+		h.file.mutex.Unlock()
+		if callStart, callEnd, isKnown := thread.GetReadRange(inode); isKnown {
+			start, end, isExact = max(start, callStart), min(end, callEnd), true
+		}
+		h.file.mutex.Lock()
+	}
+	h.state.RecordReadRange(start, end)
+	for _, sibling := range h.file.handles {
+		if isExact && sibling.opener == h.opener {
+			sibling.state.RecordReadOf(h.state, start, end)
 		}
 	}
-	return siblings
 }

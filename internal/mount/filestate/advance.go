@@ -23,12 +23,16 @@ func (h *Handle) ExtendTo(newer *model.Snapshot) {
 	if !h.CanExtendTo(&newer.Stat) {
 		return
 	}
-	unread := h.unreadAppends
+	unread, read := h.unreadAppends, h.readAppends
 	if h.isWritable && h.hasRead && newer.Stat.Size > h.size {
 		unread.SetRange(model.Range[bool]{Start: h.size, End: newer.Stat.Size, Value: true}, nil)
 	}
 	h.replaceEmptyDraft(newer, &h.advanceCounts.Extensions)
-	h.unreadAppends = unread
+	h.unreadAppends, h.readAppends = unread, read
+	for _, appended := range read {
+		h.RecordReadRange(appended.Start, appended.End)
+	}
+	h.readAppends.SetRange(model.Range[bool]{End: h.size}, nil)
 	h.hasForeignExtension, h.unreadDraft = h.emptyDraft != nil, cmp.Or(h.unreadDraft, h.emptyDraft)
 	h.mayReplaceUnread = false
 }
@@ -141,7 +145,7 @@ func (h *Handle) RecordExtents(snapshot *model.Snapshot) {
 func (h *Handle) replaceDraft(replacement draft, counter *uint64) {
 	h.keepStream()
 	h.freezePreviews()
-	h.draft, h.preview, h.emptyDraft, h.unreadAppends = replacement, nil, nil, nil
+	h.draft, h.preview, h.emptyDraft, h.unreadAppends, h.readAppends = replacement, nil, nil, nil, nil
 	if h.condition == interrupted && !h.IsDirty() {
 		h.condition = usable
 	}

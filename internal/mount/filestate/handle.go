@@ -59,7 +59,9 @@ type Handle struct {
 	wasEmptied bool
 	// unreadAppends is empty unless a writable handle with hasRead was extended. Any other advance ends it, but a save does not.
 	unreadAppends model.Ranges[bool]
-	stream        stream
+	// readAppends lists the bytes beyond size that the process has read through another handle, until an advance other than ExtendTo.
+	readAppends model.Ranges[bool]
+	stream      stream
 	// isRotated means that an unrelated process has renamed the file under this appender.
 	isRotated bool
 

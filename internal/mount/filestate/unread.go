@@ -21,8 +21,11 @@ func (h *Handle) keepUnreadDraft() {
 	}
 }
 
-// RecordContentRead records that h's user has read bytes of it.
-func (h *Handle) RecordContentRead() {
+// RecordContentRead records that h's user has read bytes of it that end at end.
+func (h *Handle) RecordContentRead(end uint64) {
+	if h.showsOtherWriter(&h.base.Stat, end) {
+		h.stream = stream{}
+	}
 	if h.hasRead = true; h.unreadDraft != nil && !h.isOverwritingExtents() {
 		h.unreadDraft = nil
 	}

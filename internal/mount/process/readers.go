@@ -22,6 +22,22 @@ func (t Thread) IsCallingRead() bool {
 	return false
 }
 
+// GetReadRange returns the bytes that t requests, if it is known to be in a read or pread of a file whose inode number is inode.
+func (t Thread) GetReadRange(inode uint64) (start, end uint64, isKnown bool) {
+	call, isKnown := t.awaitCall()
+	descriptor := int(int32(call[1]))
+	if !isKnown || call[0] != unix.SYS_READ && call[0] != unix.SYS_PREAD64 || t.GetInode(descriptor) != inode {
+		return 0, 0, false
+	}
+	if start = call[4]; call[0] == unix.SYS_READ {
+		content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%d", t, descriptor))
+		if _, err := fmt.Sscanf(string(content), "pos:%d", &start); err != nil {
+			return 0, 0, false
+		}
+	}
+	return start, start + call[3], true
+}
+
 // maxReadLogBytes bounds the memory that the log of one process takes under /run.
 const maxReadLogBytes = 1 << 20
 
