@@ -1,8 +1,11 @@
-# A killed mount can need umount -f
+# A killed mount kept its callers waiting until umount -f
 
-- **Case:** K15, from [the known windows](mount-snapshots.md#known-windows). It stays open.
-- **Cause:** a notification waits uninterruptibly for a page that a request has locked, and its thread keeps the device open.
-- **Not tried:** sending notifications from a second process. The test aims at the window, but the bug showed in none of four runs.
-  That process would hold the device open itself, so it would also have to abort the connection through `/sys/fs/fuse/connections` when the mount dies.
-  Without a reproduction, such a change to every notification could not be shown to help.
-- **Test:** `TestKnownBugMountThatIsKilledDuringANotificationKeepsItsCallers`.
+- **Case:** K15, from [the known windows](mount-snapshots.md#known-windows).
+- **Symptom:** after SIGKILL or a crash, the mount did not exit, and each call on it waited for ever.
+- **Cause:** one of its threads waited uninterruptibly for a request that nobody could answer any more, and kept the device open. That is a notification behind a locked page,
+  or the mount's own `close` or `statx` on one of its files. On the tested kernel the wait of a page invalidation is killable, which is why earlier attempts did not show the bug. The `close` showed it in 1 of 3 kills.
+- **Fix:** each mount starts a watchdog process, which holds no descriptor of the device. It gets a signal when the mount's threads begin to end. If the mount's descriptors are still open 1 s later, it aborts the connection.
+- **Rejected:** the kernel's request timeout, which would also abort a mount with a blocking lock or after a pause.
+- **Limits:** a mount that is not root needs `/sys/fs/fuse/connections`; that was not run. A kill of both processes still needs `umount -f`.
+- **Cost:** one more process for each mount, with 4 MiB of private memory.
+- **Test:** `TestMountThatIsKilledWhileItWaitsForItselfFailsItsCallers`.

@@ -64,5 +64,5 @@ loop registers a RELEASE before it reads the next request, and lookups and locks
   waits until 20 ms after the last reply. A caller that is descheduled for longer at that instant keeps the old entry for up to 0.9 s.
   Unhashing the entry would be exact, but breaks `getcwd` inside the directory.
 - An invalidation waits in the kernel, uninterruptibly, for the requests that hold its lock. It is not sent while one of them is stalled, but a mount that
-  is killed during a short wait stays until `umount -f`.
+  is killed during a short wait stays until [its watchdog](killed-during-notification.md) aborts the connection.
 - A reply that a caller applies more than 1 s late can displace a newer one.

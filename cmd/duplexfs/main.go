@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"duplexfs.dev/duplexfs/internal/mount/fstab"
+	"duplexfs.dev/duplexfs/internal/mount/fusedev"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
@@ -25,6 +26,7 @@ var rootCommand = &cobra.Command{
 
 func main() {
 	fileagent.ServeIfRequested()
+	fusedev.RunWatchdogIfRequested()
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	var err error
 	if filepath.Base(os.Args[0]) == fstab.HelperName {

@@ -134,6 +134,11 @@ func serveMount(ctx context.Context, host *client.Client, directory string, iden
 	if err != nil {
 		return err
 	}
+	stopWatchdog, err := device.StartWatchdog()
+	defer stopWatchdog()
+	if err != nil {
+		slog.Warn("the watchdog did not start: if this mount is killed, it can need umount -f", "error", err)
+	}
 	closeRegistry, err := host.OpenLockRegistry(identity, device.GetNumber())
 	defer closeRegistry()
 	if err != nil {

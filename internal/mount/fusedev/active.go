@@ -15,7 +15,7 @@ const (
 
 // activeRequests keeps a notification from waiting in the kernel behind a stalled request. That wait
 // cannot be interrupted, so a mount that was killed during it would neither exit nor fail its callers
-// before `umount -f`.
+// before its watchdog aborts the connection.
 type activeRequests struct {
 	mutex      sync.Mutex
 	startTimes map[*fuse.InHeader]time.Time
