@@ -69,6 +69,9 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	target := fs.nodes[id]
+	if !options.WriteOnly && !options.Truncate {
+		fs.writeBackStores(target.stat.Inode)
+	}
 	_, isRetry := fs.findRetry(options.Thread)
 	delete(fs.retries, options.Thread)
 	// Running programs take no locks, so they share a handle. That keeps /proc/self/exe valid.

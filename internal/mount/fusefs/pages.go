@@ -103,6 +103,16 @@ func (fs *fileSystem) dropWriterPages(thread process.Thread, isSelected func(*no
 	}
 }
 
+// writeBackStores precedes an open that can read inode. The mount must know of earlier mapped stores, to show
+// them to that reader or to keep them after its removal of the file. It requires fs.mutex, and releases it meanwhile.
+func (fs *fileSystem) writeBackStores(inode model.InodeID) {
+	for _, target := range slices.Clone(fs.open.byInode[inode]) {
+		if _, hasPages := fs.open.pageCachers[target]; hasPages {
+			fs.dropPages(target, target.handle)
+		}
+	}
+}
+
 // expireAttributes makes the next fstat a request for each writable node, and for each node of the file that
 // locked has locked. The previous holder can have removed that file, or changed its attributes.
 func (fs *fileSystem) expireAttributes(locked *description) {

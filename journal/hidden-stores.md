@@ -1,0 +1,9 @@
+# gzip dropped the stores of a shared mapping
+
+- **Case:** hosts/06. **Found by** the independent test of several hosts.
+- **Symptom:** a program stored to a mapped log, `gzip` compressed and removed it, and `msync` returned 0. The stores were in no file.
+- **Cause:** the rules for [hidden writes](hidden-writes.md) and for never-saved files covered only the stores that the kernel had written back.
+- **Fix:** an open that can read a file first writes back the pages of its writable handles on the host.
+- **Limit:** a store after that open is still unknown until its write-back. The removal discards it, as a local file system does with a store after the read, unless earlier stores were hidden too.
+- **Cost:** no notification writes pages back without dropping them, so the writer reads its pages again after each such open. The time was not measured.
+- **Test:** `TestMappedStoresSurviveACopyAndRemoval`.
