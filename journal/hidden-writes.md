@@ -12,7 +12,7 @@
 | The hidden writes began | The record applies to |
 |---|---|
 | Before a read-only open | Any removal by the reader, and one by another process within a minute of its close |
-| Before a later read, also through a writable handle without a lock | Any removal by the reader |
+| Before a later read, also through a writable handle, unless both it and the writer have a lock | Any removal by the reader |
 | After the last read, and before the close | A rename by the reader |
 
 - **Failed attempt:** one record for each process, for its own unlink only. `mv` of a directory reads all files before it removes any, `sed -i` renames, and a script uses `cp` and `rm`. An open without a read also ended that record.

@@ -86,3 +86,35 @@ os.pwrite(notes, b"!two", 3)`)
 		})
 	}
 }
+
+func TestWriteAfterFstatKeepsTheAppendUnderIt(t *testing.T) {
+	const lockPIDFile = `fcntl.flock(os.open(local + "pid", os.O_RDWR), fcntl.LOCK_EX); `
+	const openQueue, write = `queue = os.open(local + "queue", os.O_RDWR); `, `os.write(queue, b"W")`
+	for name, variant := range map[string]struct {
+		initial, before, appended, after string
+		expected                         tree
+	}{
+		"older lock":          {"a", lockPIDFile + openQueue + `os.read(queue, 9)`, "BB", write, tree{"queue": "aBB", "queue.conflict": "aWB"}},
+		"hole under a lock":   {"a", lockPIDFile + openQueue + `os.read(queue, 9)`, `\0B`, write, tree{"queue": "aWB"}},
+		"empty read":          {"", openQueue + `os.read(queue, 9)`, "BB", write, tree{"queue": "BB", "queue.conflict": "WB"}},
+		"empty read, emptied": {"", openQueue + `os.read(queue, 9)`, "BB", `os.ftruncate(queue, 0); ` + write, tree{"queue": "BB", "queue.conflict": "W"}},
+		"seek to the end":     {"a", openQueue + `os.lseek(queue, 0, os.SEEK_END)`, "BB", write, tree{"queue": "aBB", "queue.conflict": "aWB"}},
+		"never read, hole":    {"", openQueue, `\0B`, write, tree{"queue": "WB"}},
+		"never read, emptied": {"", openQueue, "BB", `os.ftruncate(queue, 0); ` + write, tree{"queue": "W"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.runPython(`
+write_file(local + "pid", b"")
+write_file(remote + "queue", b"` + variant.initial + `")
+` + variant.before + `
+write_file(remote + "queue", b"` + variant.appended + `", os.O_APPEND)
+while os.fstat(queue).st_size < 2:
+    time.sleep(0.01)
+` + variant.after + `
+os.close(queue)
+os.unlink(local + "pid")`)
+			f.waitForTree(variant.expected)
+		})
+	}
+}

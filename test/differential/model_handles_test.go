@@ -83,7 +83,7 @@ type handle struct {
 	streamBase int
 	// mayHaveEndedStream means that a read has returned no byte of another writer, although the handle has advanced.
 	mayHaveEndedStream bool
-	// unreadAppends lists the cells over which a handle with hasRead has advanced because they were appended, until it reads them.
+	// unreadAppends lists the cells over which a writable handle has advanced because they were appended, until it reads them.
 	unreadAppends      cells
 	mayHaveReadAppends bool
 	hasRead            bool
@@ -230,7 +230,10 @@ func (m *model) beginChange(h *handle, offset int) {
 
 func (m *model) resizeHandle(h *handle, size int) {
 	m.beginChange(h, size)
-	m.checkUnreadAppends(h, allCells<<size)
+	if h.hasRead {
+		m.checkUnreadAppends(h, allCells<<size)
+	}
+	h.unreadAppends &^= allCells << size
 	// A truncation by path may come after the unsaved bytes of its own process or an ancestor, or race with them.
 	m.rejectIf(h.openTime == m.time && h.hasSibling(func(other *handle) bool {
 		return other.isDirty() && other.content != "" && m.caller.isOrDescendsFrom(other.opener) && other.getBaseContent() == ""
@@ -296,7 +299,7 @@ func (m *model) continueStream(h *handle, offset int, data string) {
 		m.rejectIf(h.isReadable() && (m.mayHoldLock(h) || h.mayHaveEndedStream)) // Is it a record of a table?
 		m.rejectIf(h.streamBase < 0 || h.isDirty() || h.file.remover != nil || h.file.revisions[h.streamBase].content != h.streamed)
 		h.base = max(h.streamBase, 0)
-		h.content, h.retainedSize = h.getBaseContent(), len(h.getBaseContent())
+		h.content, h.retainedSize, h.unreadAppends = h.getBaseContent(), len(h.getBaseContent()), 0
 	}
 	h.streamed, h.streamBase = h.streamed+data, -1
 }
@@ -373,7 +376,7 @@ func (m *model) saveHandle(h *handle) {
 
 // recordContentRead follows a read. One that follows an overwrite of the base is too late.
 func (h *handle) recordContentRead() {
-	h.hasRead, h.unreadAppends = h.hasRead || h.content != "", 0
+	h.hasRead, h.unreadAppends = true, 0
 	if !strings.HasPrefix(h.streamed, h.content) {
 		h.streamed = ""
 	}
@@ -453,7 +456,7 @@ func (m *model) publishRevision(saver *handle, saved revision) {
 			h.isUnknown, h.mayLag, h.expectsEmpty = isUnknown, mayLag, expectsEmpty
 		case h.written != 0 || h.isResized || h.conflictCopy != nil || h.base != previousIndex:
 		case isAppend:
-			if h.hasRead {
+			if h.isWritable() {
 				h.unreadAppends |= makeCells(len(previous), len(saved.content)-len(previous))
 			}
 			h.base, h.content, h.retainedSize = h.base+1, saved.content, len(saved.content)

@@ -2,7 +2,7 @@ package differential
 
 import "slices"
 
-// incompleteRead is a handle from which another process on its host has hidden writes.
+// incompleteRead is a handle from which another process has hidden writes.
 type incompleteRead struct {
 	handle *handle
 	base   int
@@ -26,6 +26,10 @@ func (m *model) recordHiddenWrites(reader *handle) {
 		if !reader.isWritable() && h.hidesWritesFrom(reader) {
 			h.hasHiddenWrites = h.hasHiddenWrites || h.written != 0
 			reader.addIncompleteRead(h, true)
+		} else if !reader.isWritable() && h.opener.host != reader.opener.host && (h.isDirty() || h.isAppending) {
+			// The gateway knows of a file that was never saved. It learns of other changes only after a delay.
+			isKnown := reader.base == 0 && !reader.hasSibling(func(other *handle) bool { return other.opener.host == reader.opener.host && other.isWritable() })
+			h.file.incompleteReads = append(h.file.incompleteReads, &incompleteRead{handle: reader, base: reader.base, precedesOpen: true, mayBeComplete: !isKnown})
 		}
 	}
 }

@@ -80,6 +80,8 @@ type Stat struct {
 	RecordLockBase  Revision
 	// CopyFloor is 0 unless the import of ImportRevision changed no byte. It is then the revision after the last import that did.
 	CopyFloor Revision
+	// HasUnsavedChanges is set only in a reply. A host has recently reported unsaved changes of Revision.
+	HasUnsavedChanges bool
 }
 
 // HasImportedBytesAfter reports whether an import that can have changed bytes follows base.

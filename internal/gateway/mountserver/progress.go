@@ -25,6 +25,8 @@ type fileProgress struct {
 	changeTime int64
 	modifyTime int64
 	expiry     time.Time
+	// revision is the base of the unsaved writes, which a rename or a chmod does not end.
+	revision model.Revision
 }
 
 func (p *progressTable) recordProgress(stat *model.Stat, modifyTime int64, lifetime time.Duration) {
@@ -38,14 +40,16 @@ func (p *progressTable) recordProgress(stat *model.Stat, modifyTime int64, lifet
 		maps.DeleteFunc(p.files, func(_ model.InodeID, progress fileProgress) bool { return now.After(progress.expiry) })
 		p.nextSweepTime = now.Add(lifetime)
 	}
-	p.files[stat.Inode] = fileProgress{stat.ChangeTime, modifyTime, now.Add(lifetime)}
+	p.files[stat.Inode] = fileProgress{stat.ChangeTime, modifyTime, now.Add(lifetime), stat.Revision}
 }
 
 func (p *progressTable) applyProgress(stat *model.Stat) {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	if progress, found := p.files[stat.Inode]; found && progress.changeTime == stat.ChangeTime && time.Now().Before(progress.expiry) {
-		stat.Attributes.ModifyTime = max(stat.Attributes.ModifyTime, progress.modifyTime)
+	if progress, found := p.files[stat.Inode]; found && time.Now().Before(progress.expiry) {
+		if stat.HasUnsavedChanges = progress.revision == stat.Revision; progress.changeTime == stat.ChangeTime {
+			stat.Attributes.ModifyTime = max(stat.Attributes.ModifyTime, progress.modifyTime)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/mount/filestate"
 	"duplexfs.dev/duplexfs/internal/mount/process"
 )
 
@@ -28,6 +29,17 @@ func (h *Handle) recordHiddenWrites() {
 			h.addIncompleteRead(other, scopeAnyRemoval)
 		}
 	}
+	if !h.state.IsWritable() && h.hasRemoteWriter() {
+		h.incompleteRead = &incompleteRead{file: h.file.Ref, revision: h.state.Base().Stat.Revision, reader: h.opener, parent: getParent(h.opener), scope: scopeAnyRemoval}
+		h.client.incompleteReads.addRecord(h.incompleteRead)
+	}
+}
+
+// hasRemoteWriter reports whether the base of h is known to have unsaved changes that are not those of this host. It requires file.mutex.
+func (h *Handle) hasRemoteWriter() bool {
+	base := &h.state.Base().Stat
+	return (base.HasUnsavedChanges || base.Revision == 0 && !h.client.sightings.hasCreation(h.file.Ref)) &&
+		!slices.ContainsFunc(h.file.handles, func(other *Handle) bool { return other.state.IsDirty() && !other.state.IsConflicted() })
 }
 
 // recordIncompleteReaders follows a change of h. It requires file.mutex.
@@ -76,7 +88,7 @@ func (h *Handle) updateIncompleteRead(end uint64) {
 	h.client.incompleteReads.updateRecord(h.incompleteRead, func(record *incompleteRead) { record.scope = max(record.scope, scopeReader) })
 	for _, other := range h.file.handles {
 		// The holders of record locks read and write one file at the same time.
-		if other.hidesWritesFrom(h) && (!h.state.IsWritable() || !h.isOwnerLocking() && !h.client.guards.isGuarded(h)) {
+		if other.hidesWritesFrom(h) && (!h.state.IsWritable() || h.getWriteLock() == filestate.NoLock || other.getWriteLock() == filestate.NoLock) {
 			h.addIncompleteRead(other, scopeReader)
 		}
 	}

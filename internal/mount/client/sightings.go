@@ -55,6 +55,12 @@ func (s *sightings) recordCreation(file model.FileRef, startTime time.Duration) 
 	s.creations.getSlot(file.Location).Store(&sighting{file.Location, uint64(file.Inode), startTime})
 }
 
+// hasCreation reports whether this host is known to have created file at its location.
+func (s *sightings) hasCreation(file model.FileRef) bool {
+	created := s.creations.findSighting(file.Location)
+	return created != nil && model.InodeID(created.value) == file.Inode
+}
+
 // findEarlierImport returns the protocol.RenameRequest.EarlierImport of a rename.
 func (s *sightings) findEarlierImport(source, target model.Location) (earlier protocol.EarlierImport) {
 	created, imported := s.creations.findSighting(source), s.imports.findSighting(target)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/mount/filestate"
 	"duplexfs.dev/duplexfs/internal/mount/process"
 )
 
@@ -126,13 +127,24 @@ func (h *Handle) checkStaleReads(start, end uint64) {
 }
 
 // checkUnreadAppends makes the next save a conflict copy if a change of [start, end) replaces appends that
-// h's user has not read. The record of a lock holder can lie in a hole of those. It requires file.mutex.
+// h's user has not read. It requires h.operation and file.mutex, which it can release.
 func (h *Handle) checkUnreadAppends(start, end uint64) {
 	if !h.state.HasUnreadAppends(start, end) {
 		return
 	}
-	isRecord := end != math.MaxUint64 && (h.isLocked() || h.client.guards.isGuarded(h))
-	if !isRecord && !h.state.IsConflicted() && !h.state.IsLocal() {
+	isRace := h.state.WasRead() // Otherwise a logger can empty a shared log when fstat shows that it is large.
+	// A record can lie in a hole of the extension, which an export fills with zeros.
+	if isTruncation := end == math.MaxUint64; !isTruncation && (!isRace || h.getWriteLock() != filestate.NoLock) {
+		unread, extents, reader := h.state.ListUnreadAppends(start, end), h.state.Base().Extents, blockReader{client: h.client, file: h.state.Target()}
+		isLocal := h.state.IsLocal()
+		h.file.mutex.Unlock()
+		isRace = !isLocal && slices.ContainsFunc(unread, func(appended model.Range[bool]) bool {
+			differs, _ := reader.compareRange(nil, extents, max(start, appended.Start), min(end, appended.End))
+			return differs
+		})
+		h.file.mutex.Lock()
+	}
+	if isRace && !h.state.IsConflicted() && !h.state.IsLocal() {
 		h.state.DisownBase()
 	}
 	h.state.RecordReadRange(start, end)

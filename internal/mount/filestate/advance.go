@@ -24,7 +24,7 @@ func (h *Handle) ExtendTo(newer *model.Snapshot) {
 		return
 	}
 	unread, read := h.unreadAppends, h.readAppends
-	if h.isWritable && h.hasRead && newer.Stat.Size > h.size {
+	if h.isWritable && newer.Stat.Size > h.size {
 		unread.SetRange(model.Range[bool]{Start: h.size, End: newer.Stat.Size, Value: true}, nil)
 	}
 	h.replaceEmptyDraft(newer, &h.advanceCounts.Extensions)

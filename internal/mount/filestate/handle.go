@@ -55,9 +55,11 @@ type Handle struct {
 	mayReplaceUnread bool
 	// hasRead follows RecordContentRead. For hasLostSnapshot, see DeferMerge.
 	hasRead, hasLostSnapshot bool
+	// hasReadEnd follows RecordEndRead.
+	hasReadEnd bool
 	// wasEmptied follows MarkEmptied or a truncation to 0.
 	wasEmptied bool
-	// unreadAppends is empty unless a writable handle with hasRead was extended. Any other advance ends it, but a save does not.
+	// unreadAppends is empty unless a writable handle was extended. Any other advance ends it, but a save does not.
 	unreadAppends model.Ranges[bool]
 	// readAppends lists the bytes beyond size that the process has read through another handle, until an advance other than ExtendTo.
 	readAppends model.Ranges[bool]

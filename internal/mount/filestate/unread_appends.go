@@ -1,9 +1,13 @@
 package filestate
 
-import "duplexfs.dev/duplexfs/internal/api/model"
+import (
+	"slices"
 
-// An fstat extends a handle over the appends of other writers. A program that has read the file before, and then replaces
-// those bytes without reading them, still races with their writer. See journal/unread-append.md.
+	"duplexfs.dev/duplexfs/internal/api/model"
+)
+
+// An fstat extends a handle over the appends of other writers. A program that then replaces
+// those bytes without reading them still races with their writer. See journal/unread-append.md.
 
 // RecordReadRange records that h's user has read [start, end).
 func (h *Handle) RecordReadRange(start, end uint64) {
@@ -18,6 +22,17 @@ func (h *Handle) HasUnreadAppends(start, end uint64) bool {
 	return len(h.unreadAppends.ListOverlaps(start, end)) > 0
 }
 
+// ListUnreadAppends returns the ranges for which HasUnreadAppends holds, in a new list.
+func (h *Handle) ListUnreadAppends(start, end uint64) model.Ranges[bool] {
+	return slices.Clone(h.unreadAppends.ListOverlaps(start, end))
+}
+
+// RecordEndRead records that a read has shown h's user the end of the file.
+func (h *Handle) RecordEndRead() { h.hasReadEnd = true }
+
+// WasRead reports whether h's user has read a byte, or the end of the file.
+func (h *Handle) WasRead() bool { return h.hasRead || h.hasReadEnd }
+
 // DependsOnReadsOf reports whether what h's process reads through reader can decide whether a later change of h loses a race.
 func (h *Handle) DependsOnReadsOf(reader *Handle) bool {
 	if reader == h || reader.conflictCopy != nil || reader.IsDirty() || reader.base.Stat.Revision < h.base.Stat.Revision {
@@ -27,7 +42,7 @@ func (h *Handle) DependsOnReadsOf(reader *Handle) bool {
 }
 
 func (h *Handle) mayGainUnreadAppends(newer *model.Stat) bool {
-	return h.isWritable && h.hasRead && h.CanExtendTo(newer)
+	return h.isWritable && h.CanExtendTo(newer)
 }
 
 // RecordReadOf records that h's process has read [start, end) through reader.
