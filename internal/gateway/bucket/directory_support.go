@@ -59,10 +59,11 @@ func (p *prober) testMarkers(ctx context.Context, found *Capabilities) error {
 		return err
 	}
 	hasAlias, err := p.hasObject(ctx, strings.TrimSuffix(key, "/")+markerSuffix)
-	if err == nil {
-		_, err = p.client.Delete(ctx, key, Condition{Unconditional: true})
-	}
 	if err != nil {
+		return err
+	}
+	// The delete of an unversioned marker is permanent, so Object Lock refuses it.
+	if _, err := p.client.Delete(ctx, key, Condition{Unconditional: true}); err != nil && !isRefused(err) {
 		return err
 	}
 	isKept, err := p.hasObject(ctx, key)
