@@ -4,7 +4,7 @@
 
 | Case | Symptom | Cause | Fix |
 |---|---|---|---|
-| admin/04 | On MinIO a directory kept `0777`, with exit status 0 | MinIO keeps one version of a marker, and a missing version counted as unchanged. An expired one did too | The directory is reported as failed. The keys below it are still restored |
+| admin/04 | On MinIO a directory kept `0777`, with exit status 0 | MinIO keeps one version of a marker, and a missing version counted as unchanged. An expired one did too | The directory is reported as failed. The keys below it are still restored. [Records of markers](marker-records.md) now bring the mode back |
 | admin/07 | A removed implicit directory came back with the owner and mode of a later `chmod` | Its last marker was undeleted | It gets a marker with the permissions that it had inherited |
 
 - **Regression** (retest-cluster/03): the delete of a marker that never existed looks like an expired marker, and failed every run. A history of only delete markers is no longer reported,

@@ -28,7 +28,8 @@ func TestRestoreKeepsAFilePrivateOnSeaweedFS(t *testing.T) {
 	require.Equal(t, "640", f.hosts[0].runScript("stat -c %a claims/scan"))
 }
 
-// restorePrivateFile restores an object that inherited mode 0600, after script has run. It returns the file's mode and the output of restore.
+// restorePrivateFile restores an object that inherited mode 0600, after script has run and the records of the markers have expired.
+// It returns the file's mode and the output of restore.
 func restorePrivateFile(t *testing.T, script string) (mode, output string, err error) {
 	f := startSeaweedFSCluster(t, func(*fixture) {})
 	f.hosts[0].runScript("mkdir -m 700 claims")
@@ -37,6 +38,7 @@ func restorePrivateFile(t *testing.T, script string) (mode, output string, err e
 	f.runTool("sync", f.directory)
 	f.hosts[0].runScript("sleep 1.5; " + script) // The store's times have whole seconds.
 	f.runTool("sync", f.directory)
+	f.purgeVersions(isMarkerRecord)
 	arguments := []string{"restore", f.directory + "/claims/scan", "--version", version, "--cluster", f.cluster.InfoPath()}
 	combined, err := exec.CommandContext(t.Context(), f.cluster.Config.Binary, arguments...).CombinedOutput()
 	f.hosts[0].requireContent("claims/scan", "secret")

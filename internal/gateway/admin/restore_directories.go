@@ -86,11 +86,11 @@ var errMarkerUnknown = errors.New("the bucket no longer has the directory's mark
 // restoreUnselectedDirectory handles a directory in the requested tree whose marker is in an earlier page, or which had none.
 func (r *restorer) restoreUnselectedDirectory(ctx context.Context, prefix string, descendants []bucket.Version) error {
 	history, err := r.listMarkerVersions(ctx, prefix)
-	if err != nil || len(history) == 0 {
+	if err != nil {
 		return err
 	}
 	marker, err := r.findVersionAt(ctx, prefix, r.request.Time)
-	if err != nil {
+	if err != nil || marker == nil && len(history) == 0 {
 		return err
 	}
 	if marker != nil {
@@ -154,7 +154,7 @@ func (r *restorer) writeInheritedMarker(ctx context.Context, history, descendant
 	source := &namespace.ExportSource{Sync: namespace.EntrySync{Source: &last.ObjectRef}}
 	attributes.Mode, attributes.UID, attributes.GID = inherited.Mode, inherited.UID, inherited.GID
 	source.Snapshot.Stat = model.Stat{Kind: model.KindDirectory, Attributes: *attributes}
-	return true, r.uploadSource(ctx, source, &current)
+	return true, r.uploadSource(ctx, source, last.Version, &current)
 }
 
 // checkAncestors fails if a directory above key could not be restored.

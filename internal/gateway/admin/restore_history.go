@@ -45,7 +45,10 @@ func (r *restorer) listMarkerVersions(ctx context.Context, prefix string) (histo
 func (r *restorer) findVersionAt(ctx context.Context, prefix string, moment time.Time) (*bucket.Version, error) {
 	history, err := r.listMarkerVersions(ctx, prefix)
 	index := slices.IndexFunc(history, func(version bucket.Version) bool { return !version.LastModified.After(moment) })
-	if err != nil || index < 0 || history[index].IsDeleteMarker {
+	if err == nil && index < 0 {
+		return r.findReplacedMarker(ctx, prefix, moment)
+	}
+	if err != nil || history[index].IsDeleteMarker {
 		return nil, err
 	}
 	return new(history[index]), nil
@@ -145,8 +148,10 @@ func (r *restorer) inheritFromMarkers(ctx context.Context, key string, creationT
 
 // findMarkerAttributes returns the attributes that marker stores or keeps from an older version, or nil. defaults supplies those that it lacks.
 func (r *restorer) findMarkerAttributes(ctx context.Context, marker *bucket.Version, defaults model.Attributes) (*model.Attributes, error) {
-	if err := r.fetchMetadata(ctx, marker); err != nil || marker.Refusal != nil {
-		return nil, cmp.Or(err, marker.Refusal)
+	if marker.Version != bucket.ReplacedMarkerVersion {
+		if err := r.fetchMetadata(ctx, marker); err != nil || marker.Refusal != nil {
+			return nil, cmp.Or(err, marker.Refusal)
+		}
 	}
 	if marker.Metadata.HasAttributes() {
 		_, attributes := marker.GetAttributes(defaults)

@@ -27,7 +27,7 @@ type restorer struct {
 	request  *restoreRequest
 	operator string
 
-	markerVersionsByPrefix sync.Map
+	markerVersionsByPrefix, replacedMarkersByPrefix sync.Map
 
 	mutex sync.Mutex
 	reply restoreReply
@@ -118,6 +118,9 @@ func (r *restorer) restoreVersion(ctx context.Context, version *bucket.Version) 
 		if version.IsLatest {
 			return false, nil
 		}
+		if version.Version == bucket.ReplacedMarkerVersion {
+			return r.restoreReplacedMarker(ctx, version, restored)
+		}
 		history, err := r.listVersionsSince(ctx, version)
 		if err != nil {
 			return false, err
@@ -198,24 +201,24 @@ func (r *restorer) copyVersion(ctx context.Context, history []bucket.Version) er
 		source.NeedsMetadata = false
 		source.Snapshot.Stat.Kind, source.Snapshot.Stat.Attributes = version.GetAttributes(*attributes)
 	}
-	if err = r.uploadSource(ctx, source, &history[0]); err == nil && isEstimate {
+	if err = r.uploadSource(ctx, source, version.Version, &history[0]); err == nil && isEstimate {
 		return errPermissionsUnknown
 	}
 	return err
 }
 
-// uploadSource writes source unless its key has changed since the version or delete marker current.
-func (r *restorer) uploadSource(ctx context.Context, source *namespace.ExportSource, current *bucket.Version) error {
+// uploadSource writes source, which restores version, unless its key has changed since the version or delete marker current.
+func (r *restorer) uploadSource(ctx context.Context, source *namespace.ExportSource, version model.VersionID, current *bucket.Version) error {
 	var replaced model.ObjectRef
 	if !current.IsDeleteMarker {
 		replaced = current.ObjectRef
 	}
 	source.Sync.Host = r.operator
-	upload := engine.NewUpload(current.Key, source, makeRestoreNonce(source.Sync.Source.Version, current.Version), replaced.Version)
+	upload := engine.NewUpload(current.Key, source, makeRestoreNonce(version, current.Version), replaced.Version)
 	upload.Condition.ETag = replaced.ETag
 	_, err := r.Content.Upload(ctx, upload)
 	if err == nil {
-		slog.Info("version restored", "audit", true, "path", current.Key, "version", source.Sync.Source.Version, "operator", r.operator)
+		slog.Info("version restored", "audit", true, "path", current.Key, "version", version, "operator", r.operator)
 	}
 	return err
 }

@@ -53,6 +53,9 @@ func (c *Client) Delete(ctx context.Context, key string, condition Condition) (m
 			return c.deleteAndVerify(ctx, key, condition)
 		}
 	}
+	if err := c.recordMarker(ctx, key, nil, condition); err != nil {
+		return "", err
+	}
 	request := c.newRequest(deleteObject, key)
 	request.addCondition(condition)
 	response, err := c.store.send(ctx, request)

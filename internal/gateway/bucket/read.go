@@ -21,6 +21,9 @@ func (c *Client) Head(ctx context.Context, key string, version model.VersionID) 
 	if err == nil {
 		err = c.addArchivedPermissions(ctx, object)
 	}
+	if err == nil {
+		err = c.addMarkerRecord(ctx, object)
+	}
 	if err != nil {
 		return nil, err
 	}

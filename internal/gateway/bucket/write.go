@@ -81,6 +81,9 @@ func (c *Client) Put(ctx context.Context, key string, metadata *Metadata, condit
 	if _, err := c.prepareWrite(ctx, key, condition); err != nil {
 		return model.ObjectRef{}, err
 	}
+	if err := c.recordMarker(ctx, key, metadata, condition); err != nil {
+		return model.ObjectRef{}, err
+	}
 	request := c.newRequest(putObject, key)
 	request.body = body
 	request.addChecksum("x-amz-checksum-crc32c", crc32.New(castagnoliTable))

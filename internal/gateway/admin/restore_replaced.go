@@ -1,0 +1,51 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+)
+
+// This file restores a directory on a store that keeps no versions of markers. See journal/marker-records.md.
+
+// findReplacedMarker returns the recorded marker that prefix had at moment, or nil.
+func (r *restorer) findReplacedMarker(ctx context.Context, prefix string, moment time.Time) (*bucket.Version, error) {
+	cached, isCached := r.replacedMarkersByPrefix.Load(prefix)
+	if !isCached {
+		listed, err := r.Bucket.ListReplacedMarkers(ctx, prefix)
+		if err != nil {
+			return nil, err
+		}
+		cached, _ = r.replacedMarkersByPrefix.LoadOrStore(prefix, listed)
+	}
+	markers := cached.([]bucket.ReplacedMarker)
+	index := slices.IndexFunc(markers, func(marker bucket.ReplacedMarker) bool { return marker.EndTime.After(moment) })
+	if index < 0 || markers[index].LastModified.After(moment) {
+		return nil, nil
+	}
+	return new(markers[index].Version), nil
+}
+
+// restoreReplacedMarker gives a directory the attributes of marker, unless its current marker has those permissions.
+func (r *restorer) restoreReplacedMarker(ctx context.Context, marker *bucket.Version, restored *RestoredKey) (isChanged bool, err error) {
+	current, err := r.headCurrent(ctx, marker.Key)
+	if err != nil {
+		return false, err
+	}
+	_, attributes := marker.GetAttributes(r.Syncer.GetDefaults().Directory)
+	if _, present := current.GetAttributes(attributes); current.Size > 0 || current.Metadata.HasAttributes() && present.GetPermissions() == attributes.GetPermissions() {
+		return false, nil
+	}
+	if restored.WasDeleted = current.Version == ""; r.request.IsDryRun {
+		return true, nil
+	}
+	source := &namespace.ExportSource{Snapshot: model.Snapshot{Stat: model.Stat{Kind: model.KindDirectory, Attributes: attributes}}}
+	if current.Key = marker.Key; !restored.WasDeleted {
+		source.Sync.Source = &current.ObjectRef
+	}
+	return true, r.uploadSource(ctx, source, marker.Version, &bucket.Version{Object: *current})
+}

@@ -1,0 +1,92 @@
+package test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+)
+
+// purgeVersions permanently deletes the versions and delete markers of each key in the bucket that satisfies isSelected.
+func (f *fixture) purgeVersions(isSelected func(key string) bool) {
+	listing, err := f.bucket.SDK.ListObjectVersions(f.t.Context(), &s3.ListObjectVersionsInput{Bucket: f.bucket.Bucket})
+	require.NoError(f.t, err)
+	purgeVersion := func(key, version *string) {
+		if isSelected(*key) {
+			_, err := f.bucket.SDK.DeleteObject(f.t.Context(), &s3.DeleteObjectInput{Bucket: f.bucket.Bucket, Key: key, VersionId: version})
+			require.NoError(f.t, err)
+		}
+	}
+	for _, version := range listing.Versions {
+		purgeVersion(version.Key, version.VersionId)
+	}
+	for _, marker := range listing.DeleteMarkers {
+		purgeVersion(marker.Key, marker.VersionId)
+	}
+}
+
+func isMarkerRecord(key string) bool { return strings.HasPrefix(key, bucket.ReservedPrefix+"markers/") }
+
+func TestNewClusterHasThePermissionsOfADirectoryOnSeaweedFS(t *testing.T) {
+	f := startSeaweedFSCluster(t, func(*fixture) {})
+	f.hosts[0].runScript("mkdir -m 755 private; echo secret > private/doc")
+	f.runTool("sync", f.directory)
+	f.hosts[0].runScript("chown 1001:1001 private; chmod 700 private")
+	f.runTool("sync", f.directory)
+	for index, argument := range f.cluster.Gateways[0].Args {
+		if argument == "--s3-endpoint" { // The last one is that of the proxy.
+			f.cluster.Info.S3Endpoint = f.cluster.Gateways[0].Args[index+1]
+		}
+	}
+	f.startSuccessorCluster()
+	f.requirePermissions(map[string]string{"private": "1001:1001 700"})
+}
+
+// putPrivateObject writes claims/scan, which inherits 1001:1001 0640, and returns a time after that.
+func (f *fixture) putPrivateObject() (moment string) {
+	f.hosts[0].runScript("mkdir -m 750 claims; chown 1001:1001 claims")
+	f.runTool("sync", f.directory)
+	f.hosts[0].runScript("sleep 1.5") // The store's times have whole seconds.
+	f.putObject("claims/scan", "secret")
+	f.runTool("sync", f.directory)
+	return f.hosts[0].runScript("date -u +%FT%T.%NZ; sleep 1.5")
+}
+
+func TestRestoreRevertsTheModeOfADirectoryOnSeaweedFS(t *testing.T) {
+	f := startSeaweedFSCluster(t, func(*fixture) {})
+	moment := f.putPrivateObject()
+	f.hosts[0].runScript("chmod -R 777 claims")
+	f.runTool("restore", f.directory+"/claims", "--at", moment)
+	f.requirePermissions(map[string]string{"claims": "1001:1001 750", "claims/scan": "1001:1001 640"})
+	require.NotContains(t, f.runTool("restore", f.directory+"/claims", "--at", moment), "claims/")
+}
+
+func TestRestoreGivesARemovedDirectoryItsPermissionsOnMinIO(t *testing.T) {
+	f := startMinIOCluster(t)
+	moment := f.putPrivateObject()
+	f.hosts[0].runScript("rm -r claims")
+	f.runTool("sync", f.directory)
+	f.purgeVersions(func(key string) bool { return strings.HasSuffix(key, "/claims/") }) // as MinIO does
+	f.runTool("restore", f.directory+"/claims", "--at", moment)
+	f.requirePermissions(map[string]string{"claims": "1001:1001 750", "claims/scan": "1001:1001 640"})
+}
+
+func TestGatewayStartsIfObjectLockProtectsMarkersOnMinIO(t *testing.T) {
+	f, proxy := startProxiedCluster(t, "--queue-url=")
+	minIO := &minIOProxy{f, proxy.store}
+	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodDelete && strings.HasSuffix(request.URL.Path, "/") {
+			writer.Header().Set("X-Amz-Request-Id", "1")
+			writeStoreError(writer, http.StatusBadRequest, "InvalidRequest")
+			return
+		}
+		minIO.ServeHTTP(writer, request)
+	})
+	f.restartFirstGateway()
+	f.hosts[0].runScript("mkdir claims; echo -n body > claims/scan")
+	f.waitForObject("claims/scan", "body")
+}
