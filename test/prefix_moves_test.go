@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/platform/pki"
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
@@ -139,9 +138,22 @@ func TestPrefixHostKeepsItsEditOfAFileThatWasMovedInAndOut(t *testing.T) {
 	}
 }
 
-func TestKnownBugPrefixHostSavesOnlyItsWritesToARefusedVersion(t *testing.T) {
-	f, host, writer, _ := editFileThatWasMovedIn(t, generateContent(1, 8<<20))
+func TestPrefixHostKeepsItsEditOfAFileThatLeftBeforeAnyExport(t *testing.T) {
+	content := generateContent(1, 8<<20)
+	f, host, writer, _ := editFileThatWasMovedIn(t, content)
 	f.hosts[0].runScript("mv west/new east/") // No version of the file has had a key inside the prefix.
-	devclustertest.ExpectViolation(t, "guards/03", writer.Close())
-	require.Equal(t, "edit", host.runScript("tr -d '\\0' < scan.conflict-*"))
+	require.NoError(t, writer.Close())
+	requireHandleContent(t, host.openFile(host.runScript("ls scan.conflict-*"), os.O_RDONLY), "edit"+content[4:])
+}
+
+func TestPrefixHostKeepsItsEditOfAFileThatWasRemovedOutsideThePrefix(t *testing.T) {
+	f := startSmallCluster(t)
+	f.hosts[0].runScript("mkdir west; for index in {0..7}; do mkdir west/$index trash-$index; echo -n original > west/$index/scan; done")
+	host := f.addRestrictedHost(pki.Identity{Prefix: f.directory + "/west/"})
+	for index := range 8 { // The two directories must be on different shards.
+		writer := host.startWrite(fmt.Sprint(index, "/scan"), os.O_WRONLY, "edit")
+		f.hosts[0].runScript(fmt.Sprintf("mv west/%d/scan trash-%[1]d; rm trash-%[1]d/scan", index))
+		require.NoError(t, writer.Close())
+		require.Equal(t, "editinal", host.runScript(fmt.Sprint("cat ", index, "/scan.conflict-*")))
+	}
 }

@@ -145,6 +145,8 @@ type ReadDirectoryReply struct {
 type ReadExtentRequest struct {
 	File   model.FileRef
 	Extent model.Extent
+	// RetainsObject replaces the read: the host's prefix keeps its access to the object of Extent if File leaves it.
+	RetainsObject bool
 }
 
 // Bytes is file content.

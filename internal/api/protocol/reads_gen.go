@@ -1127,8 +1127,8 @@ func (z *ReadDirectoryRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadExtentRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -1139,6 +1139,7 @@ func (z *ReadExtentRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Extent")
 		return
 	}
+	o = msgp.AppendBool(o, z.RetainsObject)
 	return
 }
 
@@ -1167,6 +1168,14 @@ func (z *ReadExtentRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RetainsObject, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RetainsObject")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1181,7 +1190,7 @@ func (z *ReadExtentRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadExtentRequest) Msgsize() (s int) {
-	s = 1 + z.File.Msgsize() + z.Extent.Msgsize()
+	s = 1 + z.File.Msgsize() + z.Extent.Msgsize() + msgp.BoolSize
 	return
 }
 

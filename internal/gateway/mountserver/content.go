@@ -29,6 +29,9 @@ func (s *Server) readExtent(ctx context.Context, conn *rpc.Conn, request *protoc
 	if err := s.authorizeObject(ctx, conn.Identity(), request.File, extent.Object); err != nil {
 		return nil, err
 	}
+	if request.RetainsObject {
+		return &protocol.Bytes{}, s.retainObject(ctx, conn.Identity(), request)
+	}
 	data, err := s.Content.ReadExtent(ctx, extent)
 	return &protocol.Bytes{Data: data}, err
 }
@@ -58,6 +61,19 @@ func (s *Server) authorizeObject(ctx context.Context, identity pki.Identity, fil
 		return err
 	}
 	return s.authorizeRetiredObject(ctx, identity, query.File.Location.Directory.Home(), object)
+}
+
+// retainObject follows authorizeObject for request.
+func (s *Server) retainObject(ctx context.Context, identity pki.Identity, request *protocol.ReadExtentRequest) error {
+	object := request.Extent.Object
+	if object == nil || strings.HasPrefix(object.Key, identity.Prefix) {
+		return nil
+	}
+	if err := checkWritable(identity); err != nil {
+		return err
+	}
+	_, err := namespace.RetainObject.Call(ctx, s.Node, request.GetShard(), &namespace.RetiredObjectQuery{Hash: namespace.HashObject(object), Prefix: identity.Prefix})
+	return err
 }
 
 // authorizeRetiredObject asks every shard, starting at first, because the file can have had other directories.

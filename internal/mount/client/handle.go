@@ -193,6 +193,11 @@ func (c *Client) OpenFile(ref model.FileRef, lookedUp *model.Stat, options OpenO
 	if err := c.awaitExport(ctx, ref); err != nil {
 		return nil, err
 	}
+	if options.Write && !options.Truncate {
+		if err := c.retainMovedObjects(ctx, ref, snapshot); err != nil {
+			return nil, err
+		}
+	}
 	handle := c.addHandle(ref, openLocation, snapshot, held, openSequence, options)
 	checkAccess := func() error {
 		if options.CheckAccess == nil {

@@ -16,7 +16,7 @@ import (
 //msgp:vartuple RetiredObjectQuery
 
 const (
-	tableRetiredObject      = 0x63 // former Entry.MovedObject, a prefix that the entry had with it: inode
+	tableRetiredObject      = 0x63 // former Entry.MovedObject, a prefix that the entry had with it: inode, or 0 from RetainObject
 	tableRetiredObjectIndex = 0x64 // the count of retired objects; index modulo retiredObjectCount: key in tableRetiredObject
 	retiredObjectCount      = 16384
 )
@@ -29,6 +29,9 @@ type RetiredObjectQuery struct {
 
 // FindRetiredObject fails with status.NotFound unless Hash was the MovedObject of an entry below Prefix.
 var FindRetiredObject = statemachine.NewQuery[RetiredObjectQuery, wire.Empty](563, "namespace.find_retired_object")
+
+// RetainObject makes FindRetiredObject succeed for its request.
+var RetainObject = statemachine.NewCommand[RetiredObjectQuery, wire.Empty](564, "namespace.retain_object")
 
 // HashObject returns the value of Entry.MovedObject for object. A host must not be able to find a collision.
 func HashObject(object *model.ObjectRef) uint64 {
@@ -71,21 +74,31 @@ func findFirstObject(extents model.Extents) *model.ObjectRef {
 }
 
 // retireMovedObject transfers e.MovedObject to tableRetiredObject, for each of the prefixes that e has had with it.
-// Each record replaces the oldest one.
 func (e *Entry) retireMovedObject(txn *statemachine.Txn, prefixes ...string) {
 	if e.MovedObject == 0 {
 		return
 	}
 	for _, prefix := range slices.Compact(prefixes) {
-		indexKey := kv.MakeKey(tableRetiredObjectIndex, kv.Increment(txn, []byte{tableRetiredObjectIndex})%retiredObjectCount)
-		if oldest := txn.Get(indexKey); oldest != nil {
-			txn.Delete(slices.Clone(oldest))
-		}
-		key := makeRetiredObjectKey(e.MovedObject, prefix)
-		txn.Set(indexKey, key)
-		kv.SetUint64(txn, key, uint64(e.Stat.Inode))
+		addRetiredObject(txn, makeRetiredObjectKey(e.MovedObject, prefix), e.Stat.Inode)
 	}
 	e.MovedObject = 0
+}
+
+// addRetiredObject replaces the oldest record in tableRetiredObject.
+func addRetiredObject(txn *statemachine.Txn, key []byte, inode model.InodeID) {
+	indexKey := kv.MakeKey(tableRetiredObjectIndex, kv.Increment(txn, []byte{tableRetiredObjectIndex})%retiredObjectCount)
+	if oldest := txn.Get(indexKey); oldest != nil {
+		txn.Delete(slices.Clone(oldest))
+	}
+	txn.Set(indexKey, key)
+	kv.SetUint64(txn, key, uint64(inode))
+}
+
+func retainObject(txn *statemachine.Txn, request *RetiredObjectQuery) (*wire.Empty, error) {
+	if key := makeRetiredObjectKey(request.Hash, request.Prefix); txn.Get(key) == nil {
+		addRetiredObject(txn, key, 0)
+	}
+	return nil, nil
 }
 
 func makeRetiredObjectKey(hash uint64, prefix string) []byte {

@@ -150,6 +150,7 @@ func Register(registry *statemachine.Registry) {
 	ScanDirectory.Handle(registry, scanDirectory)
 	GetDirectory.Handle(registry, describeDirectory)
 	FindRetiredObject.Handle(registry, findRetiredObject)
+	RetainObject.Handle(registry, retainObject)
 	AwaitResult.Handle(registry, awaitResult)
 	AwaitLock.Handle(registry, awaitLock)
 	PlanHandover.Handle(registry, planHandover)
