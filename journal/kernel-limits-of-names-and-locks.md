@@ -10,6 +10,8 @@ The kernel sends no unlock at the last close of a `flock`, and does not wait for
 |---|---|
 | Unlock at FLUSH if `/proc` shows no other descriptor | It misses one in a socket, a ring or a process that the mount may not inspect. The lock would then have two holders |
 | A refused request asks the holder's host | That covers only a delay, as the retry after 10 ms does. A host that is cut off after `close` cannot answer |
+| Mount as `fuseblk`, whose `close` waited for RELEASE | It needs root and a block device, and current kernels no longer wait ("fuse: fix livelock in synchronous file put from fuseblk workers") |
+| Have the kernel send the unlock | `locks_remove_flock` does that only for an inode with a local lock, and FUSE records none if the mount handles `flock` |
 
 The effect is a late release, never a second holder. An explicit unlock is exact. Test: `TestKnownFlockOutlastsItsLastClose`.
 

@@ -10,7 +10,8 @@ exits and the handle stays open, the forks that have the mapping are watched too
 A fork that stores only to cached pages causes no request. So each write-back also starts a watch of the opener's descendants that were forked after the open and have not called `execve`.
 The search runs in the background: `/proc/PID/stat` waits for an `execve`, and that waits for the write-back of the mapping that it ends.
 
-**Limits.** The search can miss a fork that is killed within 100 ms of the write-back. It does not reach an orphan whose parent was not watched, or the children of a process's threads beyond the first 32. A watched fork
+**Limits.** The search can miss a fork that is killed within 100 ms of the write-back, and has stored nothing since: `TestKnownBugForkThatIsKilledRightAfterAWriteBackPublishesItsStores`.
+A reaped process no longer shows whether it has called `execve`, so a shorter delay only exchanges this case for the failed attempt below. It does not reach an orphan whose parent was not watched, or the children of a process's threads beyond the first 32. A watched fork
 that calls `execve` later, and is then killed, still counts as a mapper.
 
 **Failed attempt.** To watch a fork at once, and stop if it calls `execve` within 100 ms. The closes before an `execve` cause a write-back, so a program that was

@@ -10,8 +10,9 @@
   A hole leaves the copy as it is, and drops the pages before the reply.
 - **Failed attempt:** to take a page that cannot be retrieved for an absent one. That lost 4 of 110,000 writes, probably because the caller of a READ makes the page readable only some time after the reply.
   Such a page is now dropped in the background, and the next `read` waits for that.
-- **Open, from reading only:** for a cached write without `O_SYNC`, a mapping can show the previous bytes until that background drop. Bytes beyond the kernel's size cannot be retrieved, so a write
-  that extends a mapped file keeps the race in its last page. 45,000 such writes did not show it.
+- **Fix, for a write that extends the file:** the kernel does not retrieve bytes beyond its size, and the mount took the shorter result for a match. With a reader and a storing thread,
+  3 of 32,000 such writes were lost, and the mapping lacked 10. That page is now dropped too, and the WRITE waits up to 50 ms for that. 0 of 77,000 failed.
+- **Open, from reading only:** for a cached write without `O_SYNC`, a mapping can show the previous bytes until a background drop. 21,000 writes inside a file did not show it: `TestKnownBugMappingBrieflyLacksACachedWrite`.
 - **Not done:** to drop the pages during each WRITE. The kernel keeps a partly written page locked until the reply if it has not read that page, so the mount would deadlock.
-- **Cost:** one notification for each `O_SYNC` write and each hole, and the next access reads those pages again. One more round trip to the kernel for each page of another cached write that was read since the previous one. The time was not measured.
-- **Test:** `TestWriteBackOfAnotherThreadKeepsAWriteOrAHole`, `TestWriteBackOfAnotherThreadKeepsACachedWrite`.
+- **Cost:** one notification for each `O_SYNC` write and each hole, and the next access reads those pages again. One more round trip to the kernel for each page of another cached write that was read since the previous one, and one notification if it extends the file. The time was not measured.
+- **Test:** `TestWriteBackOfAnotherThreadKeepsAWriteOrAHole`, `TestWriteBackOfAnotherThreadKeepsACachedWrite`, `TestWriteBackOfAnotherThreadKeepsAWriteThatExtendsTheFile`.

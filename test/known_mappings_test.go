@@ -1,6 +1,7 @@
 package test
 
 import (
+	"strings"
 	"testing"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
@@ -12,4 +13,41 @@ write_file(local + "table", b"old")
 first, second = (mmap.mmap(os.open(local + "table", os.O_RDWR), 3) for _ in range(2))
 first[:] = b"new"
 print(second[:].decode())`))
+}
+
+// storeInFork defines terminate_fork, whose fork runs child and then waits for its SIGTERM. The parent then calls msync.
+const storeInFork = mapDocument + `
+def terminate_fork(child, before_kill):
+    ready, ready_writer = os.pipe()
+    process_id = os.fork()
+    if process_id == 0:
+        child()
+        os.write(ready_writer, b".")
+        signal.pause()
+    os.read(ready, 1)
+    before_kill()
+    os.kill(process_id, signal.SIGTERM)
+    os.waitpid(process_id, 0)
+    libc.msync(ctypes.c_size_t(address), ctypes.c_size_t(8192), MS_SYNC)
+
+MS_SYNC, address = 4, map_document()
+ctypes.string_at(address, 8192)
+`
+
+// findForkViolation runs storeInFork and then calls, and compares the first bytes of the file with expected.
+func (f *fixture) findForkViolation(expected, calls string) error {
+	f.hosts[0].writeFile("doc", strings.Repeat("A", 8192))
+	f.hosts[0].runScript(formatPython(storeInFork + calls))
+	return compareContent(expected, []byte(f.hosts[1].runScript("head -c 2 doc")))
+}
+
+func TestKnownBugKillOfAnIdleForkMakesItsParentsStoresAConflictCopy(t *testing.T) {
+	devclustertest.ExpectViolation(t, "idle-fork", useSharedCluster(t).findForkViolation("BB", `
+ctypes.memset(address, ord("B"), 2)
+terminate_fork(lambda: None, lambda: None)`))
+}
+
+func TestKnownBugForkThatIsKilledRightAfterAWriteBackPublishesItsStores(t *testing.T) {
+	devclustertest.LogViolation(t, "mount/15", useSharedCluster(t).findForkViolation("AA", `
+terminate_fork(lambda: ctypes.memset(address, ord("B"), 1), lambda: (libc.syncfs(os.open(".", os.O_RDONLY)), time.sleep(0.03)))`))
 }

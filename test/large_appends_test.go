@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -112,4 +113,15 @@ require_equal(os.stat("log", dir_fd=directories[1]).st_size, 1 << 20)
 os.write(descriptor, aligned_buffer)
 while os.stat("log", dir_fd=directories[1]).st_size != 2 << 20:
     time.sleep(0.05)`)
+}
+
+func TestRootMountWithoutTracingDoesNotSplitAVectoredAppend(t *testing.T) {
+	if scope, _ := os.ReadFile("/proc/sys/kernel/yama/ptrace_scope"); len(scope) > 0 && scope[0] != '0' {
+		t.Skip("Yama hides the system call of another process")
+	}
+	f := startClusterWithoutCapabilities(t, "-sys_ptrace")
+	f.hosts[0].runScript("chmod 777 .")
+	require.NoError(t, f.checkConcurrentAppends([]int{0, 0}, 12000, 100, `os.setuid(1001)
+PR_SET_DUMPABLE = 4; ctypes.CDLL(None).prctl(PR_SET_DUMPABLE, ctypes.c_long(1))
+def append_record(descriptor, letter): return os.writev(descriptor, [letter * 20] * 600)`))
 }

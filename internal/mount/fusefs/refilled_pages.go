@@ -12,6 +12,9 @@ import (
 // from the WRITE only if a failed write has left it mapped but unread, and a program stores to the written bytes.
 const refillDropTimeout = 10 * time.Second
 
+// extensionDropTimeout is that wait for a page that cannot be compared. Some kernels also retrieve a page that the WRITE has locked.
+const extensionDropTimeout = 50 * time.Millisecond
+
 // finishCachedWrite precedes the reply to a cached WRITE of data. The FSYNC that follows a synchronous one can drop all its pages.
 func (fs *fileSystem) finishCachedWrite(input *fuse.WriteIn, opened *description, copies *pageCopies, data []byte) {
 	switch {
@@ -43,7 +46,12 @@ func (fs *fileSystem) dropRefilledPages(input *fuse.WriteIn, opened *description
 		switch {
 		case len(content) == 0 && !isWhole: // Either this WRITE has locked the page, or the caller of a READ has yet to unlock it.
 			fs.startPageDrop(opened, copies, index)
-		case len(content) > 0 && bytes.HasPrefix(part, content[min(pageOffset, uint64(len(content))):]):
+		case len(content) < int(pageOffset)+len(part) && !isWhole: // The kernel omits the bytes beyond its size.
+			select {
+			case <-fs.startPageDrop(opened, copies, index):
+			case <-time.After(extensionDropTimeout):
+			}
+		case bytes.Equal(part, content[min(pageOffset, uint64(len(content))):]):
 			copies.confirmWrite(index)
 		default:
 			refilledIndexes = append(refilledIndexes, index)
@@ -66,7 +74,7 @@ func (fs *fileSystem) dropRefilledPages(input *fuse.WriteIn, opened *description
 }
 
 // startPageDrop drops the page at index of the node of opened as soon as it is unlocked.
-func (fs *fileSystem) startPageDrop(opened *description, copies *pageCopies, index uint64) {
+func (fs *fileSystem) startPageDrop(opened *description, copies *pageCopies, index uint64) (dropped <-chan struct{}) {
 	done := make(chan struct{})
 	previous := copies.lastDrop.Swap(&done)
 	go func() { // ends with its notification
@@ -80,6 +88,7 @@ func (fs *fileSystem) startPageDrop(opened *description, copies *pageCopies, ind
 			fs.notifyOpenNode(target, target.handle, func(id uint64) { fs.device.InvalidateRange(id, index*pageBytes, pageBytes) })
 		}
 	}()
+	return done
 }
 
 // awaitPageDrops returns once the earlier calls of startPageDrop have taken effect. It precedes a cached read.

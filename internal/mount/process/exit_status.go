@@ -16,26 +16,31 @@ func (t Thread) mayReadExitStatus() bool {
 	return !errors.Is(err, os.ErrPermission)
 }
 
-// readExitStatus returns the status of the exiting t, or 0 if that is not readable. A root mount without CAP_SYS_PTRACE,
-// as in a container, reads it with the file system ids of t, like a file server. That needs CAP_SETUID and CAP_SETGID.
-func (t Thread) readExitStatus() unix.WaitStatus {
+// readExitStatus returns the status of the exiting t, or 0 if that is not readable.
+func (t Thread) readExitStatus() (status unix.WaitStatus) {
+	t.runWithAccess(func() { status = unix.WaitStatus(t.readStatNumber(exitCodeIndex)) })
+	return status
+}
+
+// runWithAccess calls inspect, unless t has ended. A root mount without CAP_SYS_PTRACE, as in a container, calls it with
+// the file system ids of t, like a file server. That needs CAP_SETUID and CAP_SETGID, or /proc still refuses.
+func (t Thread) runWithAccess(inspect func()) {
 	if !mayTrace || t.mayReadExitStatus() {
-		return unix.WaitStatus(t.readStatNumber(exitCodeIndex))
+		inspect()
+		return
 	}
 	uids, gids := t.readStatusLine("Uid"), t.readStatusLine("Gid")
 	if len(uids) == 0 || len(gids) == 0 {
-		return 0
+		return
 	}
 	uid, uidErr := strconv.Atoi(uids[0])
 	gid, gidErr := strconv.Atoi(gids[0])
-	var status unix.WaitStatus
 	if uidErr == nil && gidErr == nil {
 		runInDisposableThread(func() {
-			_, _ = unix.Setfsgid(gid), unix.Setfsuid(uid) // After a refusal, the status reads as 0.
-			status = unix.WaitStatus(t.readStatNumber(exitCodeIndex))
+			_, _ = unix.Setfsgid(gid), unix.Setfsuid(uid)
+			inspect()
 		})
 	}
-	return status
 }
 
 // runInDisposableThread calls run in a thread that ends afterwards, so that no other goroutine gets its credentials.

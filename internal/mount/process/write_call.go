@@ -3,6 +3,7 @@ package process
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"os"
 	"slices"
 	"strconv"
@@ -44,8 +45,18 @@ func (t Thread) HasWriteFlag(flag uint64) bool {
 
 // GetWriteLength returns the number of bytes of the write or writev in which t is blocked, or 0 if that is unknown.
 func (t Thread) GetWriteLength() (length uint64) {
+	if call := t.getWriteCall(); call != (Call{}) {
+		return t.readWriteLength(call)
+	}
+	if mayTrace && mayTraceOwnUser {
+		t.runWithAccess(func() { length = t.readWriteLength(t.getWriteCall()) })
+	}
+	return length
+}
+
+func (t Thread) readWriteLength(call Call) (length uint64) {
 	const maxVectorCount = 1024 // IOV_MAX
-	call, pointerBytes := t.getWriteCall().convertToNative()
+	call, pointerBytes := call.convertToNative()
 	if call[0] == unix.SYS_IO_SUBMIT {
 		call = t.readSubmittedWrite(call)
 	}
@@ -96,7 +107,14 @@ func (t Thread) readSubmittedWrite(call Call) Call {
 func (t Thread) readMemory(address uint64, byteCount int) []byte {
 	content := make([]byte, byteCount)
 	local := []unix.Iovec{{Base: &content[0], Len: uint64(byteCount)}}
-	if readCount, _ := unix.ProcessVMReadv(int(t), local, []unix.RemoteIovec{{Base: uintptr(address), Len: byteCount}}, 0); readCount != byteCount {
+	readCount, err := unix.ProcessVMReadv(int(t), local, []unix.RemoteIovec{{Base: uintptr(address), Len: byteCount}}, 0)
+	if err == unix.EPERM { // Only the file accepts the ids of runWithAccess.
+		if memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", t)); err == nil {
+			defer memory.Close()
+			readCount, _ = memory.ReadAt(content, int64(address))
+		}
+	}
+	if readCount != byteCount {
 		return nil
 	}
 	return content
