@@ -10,10 +10,10 @@
 | 103606 | A client's version is lost after its repair | The repair only restored the client's bytes at their key, and a later PUT replaced them | Gives such a repair no race window, unless a rename preceded |
 | 18931 | A needless copy of an upload below a client's delete | The gateway's own delete was throttled, which a load balancer can also report for a repeated request | Permits it, as after a failed condition |
 | 19967 | A needless copy after a repeated `chmod` | The second version equals a client's copy in place, which must be kept below a save | Permits it |
+| 204697, 488478, 857163 | A needless copy of the target of a rename | The target was a vacant alias. A new directory moved the file of the plain name there during the call, so the program did not mean to replace it | Permits the copy of that file alone |
+| 396695 | A needless copy of a multipart export | The upload that replaced it was already in progress when the export ended | Permits it while the gateway has seen such an upload |
+| 410607 | Bytes are lost to a PUT in their race window | They are an object client's. A `chmod` over that client's copy in place is no save | Dates a write by the version that it repeats, also below copies |
+| 413106, 820442 | A copied marker is lost to a PUT of a marker | Both are empty. Only the model gives the copy a token | Treats them as equal bytes |
 
-After these changes, 250,000 seeds of each of the 7 simulations gave one report. Seed 204697 of the plain one renames an imported file over another, between two shards,
-after a leader change and without an earlier lookup of the target. Nothing orders the two, so the copy is one of the [documented needless ones](../docs/sync.md#limits). The oracle has no exemption for it.
-
-A run up to seed 500,000 found [a marker that remained](marker-beside-restored-body.md), and three runs that left a pointer object behind. Both are fixed. By their programs or traces the other reports are
-further gaps, which the oracle still has: 410607 (it takes a `chmod` over a client's copy for a save), 413106 (a repair after a rename onto the same name), 396695
-(an upload that can have overlapped a multipart export), and 488478 (as 204697).
+The same searches found three bugs of the product: [a marker that remained](marker-beside-restored-body.md), pointer objects that remained, and
+[two effects of late writes](late-write-hid-a-delete.md). The simulation repeats the seeds from 204697 on in every run.

@@ -122,6 +122,8 @@ func (b *modelBucket) Head(_ context.Context, key string, id model.VersionID) (o
 	return object, err
 }
 
+func (*modelBucket) ConfirmObject(context.Context, *bucket.Object) error { return nil }
+
 // ReadRange returns a hash of the ETag, which stands for the bytes.
 func (b *modelBucket) ReadRange(_ context.Context, source *model.ObjectRef, _ uint64, destination []byte) error {
 	return b.serveRequest("GET", func() error {
@@ -226,8 +228,8 @@ func (b *modelBucket) writeConditionally(name, key string, condition bucket.Cond
 		}
 		version := b.insertVersion(key, 0, token, etag, metadata)
 		written, version.isLate, version.exportTime = version.ObjectRef, isLate, b.world.now
-		if current != nil && current.token == token {
-			version.exportTime = current.exportTime
+		if original := findOriginalVersion(b.histories[key][1:], token, etag); original != nil {
+			version.exportTime = original.exportTime
 		}
 		return nil
 	}
@@ -259,6 +261,18 @@ func (b *modelBucket) writeConditionally(name, key string, condition bucket.Cond
 		return model.ObjectRef{}, err
 	}
 	return written, nil
+}
+
+// findOriginalVersion returns the version with token that is first in history, or that only copies with etag have followed, or nil.
+func findOriginalVersion(history []*modelVersion, token, etag string) *modelVersion {
+	for _, version := range history {
+		if !version.IsDeleteMarker && version.token == token {
+			return version
+		} else if version.ETag != etag {
+			break
+		}
+	}
+	return nil
 }
 
 func (b *modelBucket) recordRefusedDelete(key, etag string) {

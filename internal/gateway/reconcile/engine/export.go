@@ -79,6 +79,9 @@ func (e *Engine) ExportKey(ctx context.Context, key *Key) error {
 				return err
 			}
 		}
+		if err := e.importHiddenChange(ctx, state); err != nil {
+			return err
+		}
 		if err := e.addOriginalVersions(ctx, source); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -123,4 +124,21 @@ func (e *Engine) isRetryBelowLateWrite(ctx context.Context, state keyState, vers
 		return false, err
 	}
 	return e.isOriginalExport(ctx, state.Name, version, export)
+}
+
+// importHiddenChange precedes an export. An abandoned write can have hidden a delete and restored the ETag of the last known
+// version, so that the condition of the export holds. If the current version is another one, it imports the key and fails with errChanged.
+func (e *Engine) importHiddenChange(ctx context.Context, state keyState) error {
+	known := state.Record.GetCurrent()
+	canRestoreETag := func(write keytable.AbandonedWrite) bool {
+		return write.DeletedETag == "" && (write.Size == nil || *write.Size == known.Size)
+	}
+	if !known.Exists() || !slices.ContainsFunc(state.Record.Abandoned, canRestoreETag) {
+		return nil
+	}
+	current, err := e.headListedObject(ctx, state.Name, "")
+	if err != nil || current == nil || current.ETag != known.ETag || current.Version == known.ID {
+		return err
+	}
+	return cmp.Or(e.ImportKey(ctx, state.Key, Hints{IsForced: true}), errChanged)
 }

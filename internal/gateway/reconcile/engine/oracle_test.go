@@ -69,12 +69,19 @@ func (o *oracle) newToken(etag string) string {
 
 func (o *oracle) getETag(token string) string { return o.etags[token] }
 
+func (o *oracle) getRecord(key string) *keytable.Record {
+	return keytable.InspectRecord(o.world.simulator.States[keytable.GetShard(key, shardCount)], key)
+}
+
 // recordShadowedWrite records an upload that ranks below above. It must survive if the gateway wrote that.
 func (o *oracle) recordShadowedWrite(token string, above *modelVersion) {
 	o.saved[token], o.replacedObjects[token] = true, o.foreignVersions[above]
 	if history := o.world.bucket.histories[above.Key]; len(history) > 1 {
 		o.saved[history[1].token] = false // the upload now supersedes it in the history
 		delete(o.racingCopies, history[1])
+		if save := o.getRecord(above.Key).Save; save != nil && save.MayOverlapUpload && !o.foreignVersions[history[1]] { // It can have begun during that export.
+			o.ambiguousTokens[history[1].token] = true
+		}
 	}
 	if o.foreignVersions[above] { // It no longer copies the export in place.
 		above.exportTime = 0
@@ -86,7 +93,7 @@ func (o *oracle) recordShadowedWrite(token string, above *modelVersion) {
 func (o *oracle) recordReplacement(current *modelVersion, isPlainPut bool) {
 	w, token := o.world, current.token
 	isInWindow := current.exportTime != 0 && w.now-current.exportTime < w.raceWindow.Fixed
-	record := keytable.InspectRecord(w.simulator.States[keytable.GetShard(current.Key, shardCount)], current.Key)
+	record := o.getRecord(current.Key)
 	isUnconfirmed := w.raceWindow.Fixed > 0 && (record.Intent != nil || record.Save != nil && !record.Save.IsConfirmed())
 	o.ambiguousTokens[token] = o.ambiguousTokens[token] || isInWindow || isUnconfirmed || current.isLate
 	// Until its repair, a late write stands for the version that it hides.
@@ -108,7 +115,7 @@ func (o *oracle) recordReplacement(current *modelVersion, isPlainPut bool) {
 // recordRestoredBytes records that an object client writes etag to key again, while the export of those bytes is still its base or intent.
 // The new version then stands for that export, even if a racing PUT lies between them.
 func (o *oracle) recordRestoredBytes(key, etag string) {
-	record := keytable.InspectRecord(o.world.simulator.States[keytable.GetShard(key, shardCount)], key)
+	record := o.getRecord(key)
 	canBeIntent := record.Intent != nil // An intent has written only versions above its base.
 	for _, version := range o.world.bucket.histories[key] {
 		isBase := record.Base.ID == version.Version.Version
@@ -139,6 +146,16 @@ func (o *oracle) recordAmbiguousUploads() {
 func (o *oracle) recordRename(versionCount int, path string) {
 	if imported := o.imports[path]; imported != nil && imported.number > versionCount {
 		o.racingTokens[imported.token] = true
+	}
+}
+
+// recordVacantAlias precedes a rename to location, at which a lookup has found no file. If that is an alias, a new directory can
+// move the file of the plain name there during the call. The program did not mean to replace that file, so it may get a conflict copy.
+func (o *oracle) recordVacantAlias(location model.Location) {
+	name, isAlias := strings.CutSuffix(location.Name, keymap.EncodeAlias(""))
+	location.Name = name
+	if entry := namespace.LoadEntry(o.world.simulator.States[location.Directory.Home()], location); isAlias && entry.IsVisible() {
+		o.ambiguousTokens[o.world.bucket.readToken(entry.Extents)] = true
 	}
 }
 

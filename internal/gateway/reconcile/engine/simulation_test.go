@@ -24,6 +24,9 @@ var (
 	deviationLimit = flag.Int("deviation-limit", 1, "faults and preemptions in each schedule of TestAllSchedulesKeepPromises")
 )
 
+// regressionSeeds have failed in deeper searches. Each random simulation runs them after its range of seeds.
+var regressionSeeds = []uint64{204697, 396695, 410607, 413106, 488478, 513622, 807271, 820442, 857163}
+
 var defaultRaceWindow = engine.RaceWindow{Fixed: 2 * time.Second, PerMiB: time.Second}
 
 // scenario is the input of one simulation, other than its schedule.
@@ -162,7 +165,11 @@ func TestRandomSchedulesWithMultipartExportsKeepPromises(t *testing.T) {
 func checkRandomSchedules(t *testing.T, generate func(*rand.Rand) scenario) {
 	group, ctx := errgroup.WithContext(t.Context())
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
+	for index := uint64(0); index < *seedCount+uint64(len(regressionSeeds)) && ctx.Err() == nil; index++ {
+		seed := *firstSeed + index
+		if index >= *seedCount {
+			seed = regressionSeeds[index-*seedCount]
+		}
 		group.Go(func() error {
 			s := generate(rand.New(rand.NewPCG(seed, 0)))
 			err := checkScenario(s, func() chooser {

@@ -92,9 +92,9 @@ func (w *world) runObjectOperation(verb, source, key string) {
 			etag = cmp.Or(etag, version.ETag)
 		}
 	}
-	current := b.findVersion(key, "")
-	if current != nil {
-		w.oracle.recordReplacement(current, verb == "PUT")
+	current, isMarker := b.findVersion(key, ""), strings.HasSuffix(key, "/") && verb == "PUT"
+	if current != nil { // A marker has the bytes of a copied marker, although only that has a token.
+		w.oracle.recordReplacement(current, verb == "PUT" && (!isMarker || current.ETag != w.oracle.getETag("")))
 	} else if len(history) > 0 && history[0].isLate {
 		w.oracle.recordReplacement(history[0], verb == "PUT")
 	}
@@ -102,7 +102,7 @@ func (w *world) runObjectOperation(verb, source, key string) {
 	switch {
 	case verb == "DELETE":
 		b.insertVersion(key, 0, "", "", nil)
-	case strings.HasSuffix(key, "/") && verb == "PUT":
+	case isMarker:
 		b.insertVersion(key, 0, "", w.oracle.getETag(""), nil)
 	default:
 		token := w.oracle.newToken(etag)
@@ -181,7 +181,11 @@ func (m mount) runFileOperation(verb, path, targetPath string) error {
 		}
 	case verb == "rename":
 		request := protocol.RenameRequest{Source: location}
-		if request.Target, _, err = m.lookupPath(targetPath); err == nil {
+		var target *model.Snapshot
+		if request.Target, target, err = m.lookupPath(targetPath); err == nil {
+			if target == nil {
+				m.oracle.recordVacantAlias(request.Target)
+			}
 			request.ID, m.oracle.hasRename = m.newID(), true
 			request.EarlierImport.IndexBeforeCall = m.findImportBefore(request.Target, startTime)
 			isSourceImported := m.findImportBefore(location, startTime) != 0

@@ -63,6 +63,9 @@ func adoptLateWrite(txn *statemachine.Txn, key string, record *Record, write *La
 	record.Abandoned = slices.DeleteFunc(record.Abandoned, func(other AbandonedWrite) bool { return other.DeletedETag == "" && other.Nonce == write.Nonce })
 	record.exemptCurrentFromAudit()
 	record.setLate(&write.Version)
+	if txn.ClusterVersion >= 3 { // Record.Abandoned no longer identifies the write, and a late delete can rank directly above it.
+		record.exemptCurrentFromAudit()
+	}
 	record.Sequence++
 	SendNotices(txn, Notice{Key: key})
 }

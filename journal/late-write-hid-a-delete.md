@@ -1,0 +1,10 @@
+# A late write hid a delete, or was recovered as a conflict copy
+
+- **Cases:** seeds 807271 and 513622. **Found by** the engine's simulation with late writes.
+- **Symptom:** a file that an object client had deleted returned for good (807271). The content of an unlinked file returned as a conflict copy (513622).
+- **Cause of the first:** a timed-out creation landed above the delete marker, with the ETag of the base. So the condition of the next export held, and nothing imported the delete.
+- **Cause of the second:** a record forgot a late write four versions after it had recognized it. If a late delete ranked directly above it, the audit then took it for a client's version.
+- **Fix:** an export first sends a HEAD if an abandoned write has the size of the base, and imports the key if another version has its ETag. A recognized late write is exempt from audits.
+- **Remaining:** the delete and the late write both land between that HEAD and the export. The file then keeps its name.
+- **Cost:** one HEAD for each export of such a key. Its record is no longer reclaimed after a delete.
+- **Tests:** `TestExportDoesNotOverrideDeleteThatLateWriteHides`, `TestLateWriteBelowLateDeleteIsNotRecovered`. Both run the engine against the model of the bucket.
