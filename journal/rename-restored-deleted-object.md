@@ -21,7 +21,7 @@ A rename whose check failed or took 3 s still restored the object. It now record
 Failing the call instead would let one key that the store does not serve block its rename.
 
 A file that was renamed again before the move reached it lost the recorded time (objects/10, found by the independent test of the object side). It now takes that time along.
-A hard link that is made in that interval still keeps the content under its new name, as a copy by a program would.
+A hard link that is made in that interval takes it too, with the version of its source, so each name becomes a conflict copy. That costs `link` one resolution of its directory.
 
 Of several recorded times for one prefix the move used the first, so a failed rename hid the deletes before the next one. It now uses the last. That was found by reading, and has no test.
 

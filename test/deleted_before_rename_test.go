@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"maps"
 	"syscall"
 	"testing"
 
@@ -56,6 +57,8 @@ func TestRenameOfLargeDirectoryDoesNotRestoreDeletedObject(t *testing.T) {
 	f.deleteObject("case/sub/kept") // The file has left this key.
 	require.NoError(t, f.hosts[0].Rename("interim", "moved"))
 	require.NoError(t, f.hosts[0].Rename("moved/sub/withdrawn", "renamed"))
+	f.hosts[0].runScript("cd moved/sub; ln erased erased-link; ln erased-link second-link; ln kept kept-link")
+	maps.Copy(expected, tree{"moved/sub/erased-link.conflict": "erased", "moved/sub/second-link.conflict": "erased", "moved/sub/kept-link": "kept"})
 	f.setStoreFaults(control.Faults{})
 	f.runTool("sync", f.directory)
 	f.waitForTree(expected)

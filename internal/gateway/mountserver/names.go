@@ -50,6 +50,9 @@ func (c *call) linkFile(ctx context.Context, request *protocol.LinkRequest) (*pr
 	if err := cmp.Or(c.checkLocation(request.File.Location), c.checkLocation(request.Location), c.Syncer.CheckNameLength(request.Location.Name, model.KindFile)); err != nil {
 		return nil, err
 	}
+	if err := c.refreshPrefix(ctx, request.Location.Directory); err != nil { // The link inherits the pending check of a move.
+		return nil, err
+	}
 	return c.runMutation(ctx, &mutation{
 		operation: namespace.Link.ID, command: &namespace.LinkCommand{Request: *request}, names: []model.Location{request.Location},
 	})

@@ -114,7 +114,7 @@ func (e *Engine) dropIfDeletedBeforeRename(ctx context.Context, source *namespac
 	if len(source.RenameTimes) == 0 {
 		return nil
 	}
-	former := source.Sync.Source
+	former := source.Sync.GetMovedObject()
 	if current, err := e.headListedObject(ctx, former.Key, ""); current != nil || err != nil {
 		return err
 	}

@@ -60,7 +60,7 @@ func getExportSource(view *statemachine.View, query *KeyLocation) (*namespace.Ex
 	directory.ApplyPendingMove(entry)
 	entry.ApplyFormerPath(query.Key)
 	source := namespace.NewExportSource(entry)
-	source.RenameTimes = listRenameTimes(directory, entry, query.Key)
+	source.RenameTimes = directory.ListRenameTimes(entry, query.Key)
 	return source, nil
 }
 
@@ -123,6 +123,7 @@ func (keyTablePeer) ApplyExport(txn *statemachine.Txn, export *keytable.Export) 
 	if export.ForwardCount == 0 || key == object.Key { // Otherwise the export to key must still inherit that name's metadata.
 		entry.Sync.Replaced, entry.Sync.Fallbacks, entry.Sync.OriginalKey, entry.Sync.OriginalBase = nil, nil, "", nil
 	}
+	entry.Sync.LinkedObject = nil
 	entry.ReferToExport(txn, export.Revision, object)
 	namespace.PutEntry(txn, entry)
 	return notices

@@ -44,17 +44,6 @@ func mergeUncheckedPrefixes(directory *namespace.Directory, additions []namespac
 	directory.Sync.UncheckedPrefixes = prefixes[:min(len(prefixes), maxUncheckedPrefixCount)]
 }
 
-// listRenameTimes returns the namespace.ExportSource.RenameTimes of entry, which is in directory and has key.
-func listRenameTimes(directory *namespace.Directory, entry *namespace.Entry, key string) (renameTimes []int64) {
-	if source := entry.Sync.Source; source != nil && source.Key != key && entry.Conflict == nil && !entry.IsDirectory() {
-		renameTimes = directory.ListUncheckedTimes(source.Key, key)
-		if unchecked := entry.Sync.UncheckedRename; unchecked != nil && source.Key == unchecked.Prefix {
-			renameTimes = append(renameTimes, unchecked.RenameTime)
-		}
-	}
-	return renameTimes
-}
-
 func dropMovedFile(txn *statemachine.Txn, request *namespace.DeletedVersions) (*wire.Empty, error) {
 	return dropReferringFile(txn, request, true)
 }
@@ -65,7 +54,7 @@ func dropUnmovedFile(txn *statemachine.Txn, request *namespace.DeletedVersions) 
 
 func dropReferringFile(txn *statemachine.Txn, request *namespace.DeletedVersions, needsCopy bool) (*wire.Empty, error) {
 	entry := namespace.LoadReferencedEntry(txn, request.File)
-	if entry != nil && entry.State == namespace.EntryLive && entry.Sync.Source != nil && slices.Contains(request.Objects, *entry.Sync.Source) {
+	if entry != nil && entry.State == namespace.EntryLive && entry.Sync.GetMovedObject() != nil && slices.Contains(request.Objects, *entry.Sync.GetMovedObject()) {
 		directory := namespace.LoadParent(txn, entry)
 		namespace.SeparateName(txn, entry)
 		if needsCopy || entry.Stat.Revision != entry.Stat.ImportRevision {

@@ -64,6 +64,8 @@ type EntrySync struct {
 	FormerPaths []FormerPath
 	// PermissionChange is set by a chmod or chown, even to the present values, until an export of the inode states them.
 	PermissionChange *PermissionChange
+	// LinkedObject is, in a link that has no Source yet, the version whose key UncheckedRename names.
+	LinkedObject *model.ObjectRef
 }
 
 // PermissionChange selects the permissions that file programs have set, the last one at Time.

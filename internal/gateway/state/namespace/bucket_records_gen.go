@@ -570,8 +570,8 @@ func (z *DirectorySync) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o = msgp.AppendString(o, z.Host)
 	if z.Source == nil {
 		o = msgp.AppendNil(o)
@@ -683,6 +683,15 @@ func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendUint8(o, uint8(z.PermissionChange.Mask))
 		o = msgp.AppendInt64(o, z.PermissionChange.Time)
+	}
+	if z.LinkedObject == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.LinkedObject.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LinkedObject")
+			return
+		}
 	}
 	return
 }
@@ -1143,6 +1152,25 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.LinkedObject = nil
+		} else {
+			if z.LinkedObject == nil {
+				z.LinkedObject = new(model.ObjectRef)
+			}
+			bts, err = z.LinkedObject.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LinkedObject")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1215,6 +1243,11 @@ func (z *EntrySync) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + msgp.Uint8Size + msgp.Int64Size
+	}
+	if z.LinkedObject == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.LinkedObject.Msgsize()
 	}
 	return
 }

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -93,4 +94,28 @@ func (d *Directory) ListUncheckedTimes(formerKey, key string) (renameTimes []int
 		}
 	}
 	return renameTimes
+}
+
+// GetMovedObject returns the version that an UncheckedPrefix can concern, or nil.
+func (s *EntrySync) GetMovedObject() *model.ObjectRef { return cmp.Or(s.Source, s.LinkedObject) }
+
+// ListRenameTimes returns the ExportSource.RenameTimes of entry, which is in d and has key.
+func (d *Directory) ListRenameTimes(entry *Entry, key string) (renameTimes []int64) {
+	if object := entry.Sync.GetMovedObject(); object != nil && object.Key != key && entry.Conflict == nil && !entry.IsDirectory() {
+		if entry.Sync.Source != nil {
+			renameTimes = d.ListUncheckedTimes(object.Key, key)
+		}
+		if unchecked := entry.Sync.UncheckedRename; unchecked != nil && object.Key == unchecked.Prefix {
+			renameTimes = append(renameTimes, unchecked.RenameTime)
+		}
+	}
+	return renameTimes
+}
+
+// inheritUncheckedRename gives e, a new link to source in directory, the check that the move of source has yet to make.
+func (e *Entry) inheritUncheckedRename(directory *Directory, source *Entry) {
+	if renameTimes := directory.ListRenameTimes(source, directory.GetKey(source.location.Name, model.KindFile)); len(renameTimes) > 0 {
+		e.Sync.LinkedObject = source.Sync.GetMovedObject()
+		e.Sync.UncheckedRename = &UncheckedPrefix{Prefix: e.Sync.LinkedObject.Key, RenameTime: slices.Max(renameTimes)}
+	}
 }

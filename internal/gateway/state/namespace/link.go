@@ -84,6 +84,7 @@ func linkFile(txn *statemachine.Txn, command *LinkCommand) (*Result, error) {
 		added.Change = source.Change
 	}
 	added.Sync.FormerPaths = source.Sync.FormerPaths
+	added.inheritUncheckedRename(directory, source)
 	added.ApplyFormerPath(directory.GetKey(request.Location.Name, model.KindFile))
 	settleLinkRace(txn, directory, added, request.LastRead)
 	onEntryArrived(txn, directory, added, Author{command.Origin.Host, request.User})
