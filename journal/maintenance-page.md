@@ -8,6 +8,9 @@
 - **Second fix:** a page that a proxy fetches from another bucket has those ids, and passed for a file, a write and an empty listing. A response of type `text/html` now answers
   no request but a read. A HEAD with that type needs the requested version id or a listing that agrees, and a GET needs the version id or the ETag.
   MinIO lists no key below an object, so there a second HEAD after a successful listing also suffices. That was tried on MinIO and SeaweedFS.
-- **Rejected:** a listing for every HEAD of a current version, which would double the requests of each import. So a page with S3 ids and another content type still passes for a file.
+- **Rejected:** a listing for every HEAD of a current version, which would double the requests of each import.
+- **Third fix:** a page of another content type still passed. The checks of writes, listings and reads no longer depend on the type, and the HEAD of a version must return its id.
+  An import of a version that no event or listing has named asks for its tags, which a page cannot imitate. If that fails, or the version is `null`, a listing decides.
 - **Cost:** one LIST and a second HEAD for each HEAD of an unversioned object, on a store without request ids. One LIST for each HEAD of the current version of an HTML object.
-- **Tests:** `TestPageFromAnotherBucketAnswersNoRequest`, `TestHTMLObjectsAreServed`, `TestMaintenancePageIsNotImported`, `TestMaintenancePageRemovesNoGateway`, `TestProxyPageAnswersNoRequest`.
+  One GetObjectTagging for each import that precedes its event.
+- **Tests:** `TestPageFromAnotherBucketAnswersNoRequest`, `TestPlainTextPageFromAnotherBucketIsNotImported`, `TestHTMLObjectsAreServed`, `TestMaintenancePageIsNotImported`, `TestMaintenancePageRemovesNoGateway`, `TestProxyPageAnswersNoRequest`.

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -8,6 +9,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 )
@@ -39,6 +42,39 @@ func TestHeadResponseWithoutAHeaderIsCompletedFromAListing(t *testing.T) {
 		expected[key] = "document+note"
 	}
 	f.waitForTree(expected)
+}
+
+// importByEvent calls write, and holds the scan until path exists, so that no listing supplies its size. It then runs sync.
+func (f *fixture) importByEvent(proxy *storeProxy, path string, write func()) {
+	f.waitForMeasuredFeed() // Until then, lookups send listings.
+	holdContext, releaseScan := context.WithCancel(f.t.Context())
+	defer releaseScan()
+	previous := *proxy.handler.Load()
+	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Get("prefix") == f.bucket.Prefix {
+			<-holdContext.Done()
+		}
+		previous(writer, request)
+	})
+	write()
+	f.waitUntil(func() error {
+		_, err := f.hosts[0].Stat(path)
+		return err
+	})
+	releaseScan()
+	f.runTool("sync", f.directory)
+}
+
+func TestHeadResponseWithoutLengthOfAnUnversionedObjectIsCompleted(t *testing.T) {
+	f, proxy := startClusterWithoutHeadHeaders(t, map[string][]string{"doc": {"Content-Length", "X-Amz-Version-Id"}})
+	f.importByEvent(proxy, "doc", func() { f.runWithoutVersioning(func() { f.putObject("doc", "document") }) })
+	f.hosts[0].requireContent("doc", "document")
+}
+
+func TestHeadResponseWithoutLengthOfAMarkerIsCompleted(t *testing.T) {
+	f, proxy := startClusterWithoutHeadHeaders(t, map[string][]string{"directory/": {"Content-Length"}})
+	f.importByEvent(proxy, "directory", func() { f.putObject("directory/", "body") })
+	require.Equal(t, "body", f.hosts[0].runScript("find directory -type f -exec cat {} +"))
 }
 
 // SeaweedFS lists a PUT by its start. The proxy lists the PUT after the export below it, and has no conditional batch delete.

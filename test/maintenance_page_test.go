@@ -1,9 +1,11 @@
 package test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,6 +45,38 @@ func appendDuringMaintenance(t *testing.T, servePage http.HandlerFunc) {
 	f.hosts[0].runScript("exec 3<>journal; cat <&3; printf ' second' >&3")
 	proxy.resetHandler()
 	require.NoError(t, f.syncAndCompare(tree{"journal": "first second"}))
+}
+
+// The page answers only the requests for one key, so the gateway keeps its contact with the bucket.
+func TestPlainTextPageFromAnotherBucketIsNotImported(t *testing.T) {
+	f, proxy := startProxiedCluster(t)
+	for key, pageVersion := range map[string]string{"unversioned-page": "", "versioned-page": "2"} {
+		f.importObject(key, "first")
+		f.runTool("sync", f.directory)
+		var requestCount atomic.Int32
+		proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+			if !isRequestTo(request, http.MethodHead, key) && !isRequestTo(request, http.MethodGet, key) || requestCount.Add(1) > 4 {
+				proxy.store.ServeHTTP(writer, request)
+				return
+			}
+			writer.Header().Set("Content-Type", "text/plain")
+			writer.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+			if pageVersion != "" {
+				writer.Header().Set("X-Amz-Version-Id", pageVersion)
+			}
+			servePageFromAnotherBucket(writer, request)
+		})
+		f.waitUntil(func() error {
+			if content, err := f.hosts[0].tryScript("cat <> " + key); err == nil { // A writer starts from the bucket's current version.
+				require.Equal(t, "first", content)
+			}
+			if count := requestCount.Load(); count <= 4 {
+				return fmt.Errorf("the page has answered %d requests, expected 4", count)
+			}
+			return nil
+		})
+		f.hosts[0].requireContent(key, "first")
+	}
 }
 
 func TestMaintenancePageRemovesNoGateway(t *testing.T) {

@@ -44,7 +44,7 @@ func TestFIPSEndpointIsResolved(t *testing.T) {
 }
 
 func TestServiceEndpointIsReachedWithCABundleThroughProxy(t *testing.T) {
-	server := httptest.NewTLSServer(addRequestID(func(writer http.ResponseWriter, _ *http.Request) { writer.Header().Set("ETag", `"1"`) }))
+	server := httptest.NewTLSServer(addRequestID(func(writer http.ResponseWriter, _ *http.Request) { setObjectHeaders(writer) }))
 	defer server.Close()
 	var tunnelCount atomic.Int32
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -86,7 +86,9 @@ func TestExpiredCredentialsAreReloadedAndHeadIsRetried(t *testing.T) {
 			writeError(writer, http.StatusBadRequest, "ExpiredToken", "")
 			return
 		}
-		writer.Header().Set("ETag", `"1"`)
+		if request.Method == http.MethodHead {
+			setObjectHeaders(writer)
+		}
 		writer.Header().Set("Content-Type", "application/pdf")
 		fmt.Fprint(writer, "<ListVersionsResult><IsTruncated>false</IsTruncated></ListVersionsResult>")
 	})

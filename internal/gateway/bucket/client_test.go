@@ -44,6 +44,13 @@ func addRequestID(handler http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
+// setObjectHeaders describes an empty object, as the response to a HEAD does.
+func setObjectHeaders(writer http.ResponseWriter) {
+	writer.Header().Set("ETag", `"1"`)
+	writer.Header().Set("Content-Length", "0")
+	writer.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+}
+
 func writeError(writer http.ResponseWriter, httpStatus int, code, message string) {
 	writer.WriteHeader(httpStatus)
 	if code != "" {
@@ -81,7 +88,7 @@ func TestResolveAmazonEndpoint(t *testing.T) {
 func TestCredentialChainReadsProfile(t *testing.T) {
 	headers := make(chan http.Header, 1)
 	_, server := openMockClient(t, func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set("ETag", `"1"`)
+		setObjectHeaders(writer)
 		headers <- request.Header
 	})
 	path := writeTestFile(t, "[profile gateway]\nregion = eu-west-3\naws_access_key_id = PROFILEKEY\naws_secret_access_key = s\naws_session_token = session\n")
@@ -198,7 +205,7 @@ func TestSignatureExpiresRelativeToIssueTimeOnTheStoresClock(t *testing.T) {
 
 func TestHeadRecoversFromClockSkew(t *testing.T) {
 	client, _ := openMockClient(t, func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set("ETag", `"1"`)
+		setObjectHeaders(writer)
 		writer.Header().Set("Date", "Tue, 01 May 2001 12:00:00 GMT")
 		if request.Header.Get("X-Amz-Date")[:8] != "20010501" {
 			writer.WriteHeader(http.StatusForbidden)

@@ -22,7 +22,7 @@ func (p *prober) hasLiteralKeys(ctx context.Context) (bool, error) {
 
 // hasObject takes a refusal of key for its absence.
 func (p *prober) hasObject(ctx context.Context, key string) (bool, error) {
-	object, err := p.client.Head(ctx, key, "")
+	object, err := p.client.headOrList(ctx, key, "")
 	if IsTransient(err) {
 		return false, err
 	}

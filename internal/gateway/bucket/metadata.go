@@ -78,6 +78,9 @@ type Object struct {
 	IsInArchiveTier bool
 	// Refusal is the error of a HEAD that the store refused for this object alone. Metadata is then unknown.
 	Refusal error
+
+	// lacksLength means that the response to the HEAD had no Content-Length header.
+	lacksLength bool
 }
 
 // GuessContentType returns the content type for the extension of key.

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,9 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
+// emptyETag is the MD5 digest of no bytes.
+const emptyETag = `"d41d8cd98f00b204e9800998ecf8427e"`
+
 // resultPattern matches the root element of each XML document that the client reads.
 var resultPattern = regexp.MustCompile(`<(\w+Result|Tagging|VersioningConfiguration)\b`)
 
@@ -20,9 +24,13 @@ var resultPattern = regexp.MustCompile(`<(\w+Result|Tagging|VersioningConfigurat
 // A proxy can serve a static page, with status 200 and an ETag, for every request.
 func isProxyPage(request *request, response *response) bool {
 	if response.httpStatus == http.StatusNoContent || response.header.Get("X-Amz-Request-Id") != "" || response.header.Get("X-Amz-Version-Id") != "" {
-		// A page that the proxy fetches from another bucket has those ids. confirmHTMLObject and sendRead check the reads of objects.
-		return request.operation != getObject && request.operation != getObjectRange &&
-			isHTML(response.header.Get("Content-Type")) && len(response.body) > 0 && !resultPattern.Match(response.body)
+		switch request.operation { // A page that the proxy fetches from another bucket has those ids.
+		case getObject, getObjectRange:
+			return false // sendRead checks the reads of objects.
+		case receiveMessage, deleteMessageBatch:
+			return isHTML(response.header.Get("Content-Type")) && len(response.body) > 0
+		}
+		return len(bytes.TrimSpace(response.body)) > 0 && !resultPattern.Match(response.body)
 	}
 	switch request.operation {
 	case receiveMessage, deleteMessageBatch:
@@ -44,9 +52,26 @@ func isRequestedVersion(actual, requested model.VersionID) bool {
 	return actual == requested && actual != NullVersion
 }
 
-// confirmHTMLObject fails if object, the result of a HEAD of version, can be a page from another bucket, and no listing has it.
-func (c *Client) confirmHTMLObject(ctx context.Context, object *Object, version model.VersionID) error {
-	if !isHTML(object.Metadata.ContentType) || isRequestedVersion(object.Version, version) || object.Size == 0 {
+// canBePage reports whether object, the result of a HEAD of version, is an HTML page or another version.
+func canBePage(object *Object, version model.VersionID) bool {
+	return !isRequestedVersion(object.Version, version) && (isHTML(object.Metadata.ContentType) && object.Size > 0 || version != "" && object.Version != version)
+}
+
+// ConfirmObject fails unless a document of the store shows that object, the result of a HEAD of the current version, exists.
+// The headers alone do not tell it from a page that a proxy has fetched from another bucket.
+func (c *Client) ConfirmObject(ctx context.Context, object *Object) error {
+	if object.Version != NullVersion {
+		if _, err := c.GetTags(ctx, object.Key, object.Version); err == nil {
+			return nil
+		}
+	}
+	return c.confirmByListing(ctx, object, "")
+}
+
+// confirmByListing fails unless a listing has object, the result of a HEAD of version.
+func (c *Client) confirmByListing(ctx context.Context, object *Object, version model.VersionID) error {
+	capabilities, _ := c.GetCapabilities()
+	if object.Refusal != nil || c.isMarkerKey(object.Key) && (object.Size == 0 || !capabilities.FlatKeys) { // Some stores list no versions of a marker.
 		return nil
 	}
 	isListed := false
@@ -57,22 +82,22 @@ func (c *Client) confirmHTMLObject(ctx context.Context, object *Object, version 
 	if err != nil || isListed {
 		return err
 	}
-	if capabilities, _ := c.GetCapabilities(); !capabilities.ListsBelowObjects { // The store has answered, but can omit the key.
+	if !capabilities.ListsBelowObjects { // The store has answered, but can omit the key.
 		if repeated, err := c.sendHead(ctx, object.Key, version); err == nil && repeated.ObjectRef == object.ObjectRef {
 			return nil
 		}
 	}
-	return status.Errorf(status.Unavailable, "HEAD describes an HTML page, but key %q has no listed version %q with ETag %s", object.Key, object.Version, object.ETag)
+	return status.Errorf(status.Unavailable, "HEAD can describe a page of a proxy: key %q has no listed version %q with ETag %s", object.Key, object.Version, object.ETag)
 }
 
-// sendRead sends read, and fails if the response is an HTML page that has neither the version id nor the ETag of source.
+// sendRead sends read, and fails if the response is a page that has neither the version id nor the ETag of source.
 func (c *Client) sendRead(ctx context.Context, read *request, source *model.ObjectRef) (*response, error) {
 	response, err := c.store.send(ctx, read)
-	if err != nil || !isHTML(response.header.Get("Content-Type")) || isRequestedVersion(getVersionID(response.header), source.Version) {
+	if err != nil || isRequestedVersion(getVersionID(response.header), source.Version) {
 		return response, err
 	}
-	if etag := quoteETag(response.header.Get("Etag")); source.ETag != "" && etag != source.ETag {
-		return nil, newTransportError(read, true, fmt.Errorf("the response is an HTML page with ETag %s, expected %s", etag, source.ETag))
+	if etag := quoteETag(strings.TrimPrefix(response.header.Get("Etag"), "W/")); source.ETag != "" && etag != source.ETag && (etag != "" || isHTML(response.header.Get("Content-Type"))) {
+		return nil, newTransportError(read, true, fmt.Errorf("the response is a page with ETag %s, expected %s", etag, source.ETag))
 	}
 	return response, nil
 }
@@ -116,4 +141,19 @@ func decodeListedObject(headErr error, listed *Version) *Object {
 		return object
 	}
 	return nil
+}
+
+// completeObject gives object, the result of a HEAD without a length, that of its listed version. checkHeadResponse covers only named versions.
+func (c *Client) completeObject(ctx context.Context, object *Object) error {
+	isListed := false
+	err := c.ScanHistory(ctx, object.Key, func(candidate *Version) bool {
+		if isListed = IsSameVersion(&candidate.ObjectRef, &object.ObjectRef); isListed {
+			object.Size = candidate.Size
+		}
+		return !isListed
+	})
+	if err != nil || isListed || c.isMarkerKey(object.Key) { // Some stores list no versions of a marker.
+		return err
+	}
+	return status.Errorf(status.Unavailable, "the response to the HEAD of key %q has no Content-Length header, and no listing has its version %q", object.Key, object.Version)
 }

@@ -11,34 +11,42 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
+const htmlPage = "<html><body>Maintenance</body></html>"
+
 func TestProxyPageAnswersNoRequest(t *testing.T) {
-	require.Zero(t, sendRequestsToPage(t).GetLastContact())
+	require.Zero(t, sendRequestsToPage(t, htmlPage).GetLastContact())
 }
 
 func TestPageFromAnotherBucketAnswersNoRequest(t *testing.T) {
-	sendRequestsToPage(t, "X-Amz-Request-Id")
-	sendRequestsToPage(t, "X-Amz-Request-Id", "X-Amz-Version-Id")
+	for _, page := range []string{htmlPage, "Maintenance"} {
+		sendRequestsToPage(t, page, "X-Amz-Request-Id")
+		sendRequestsToPage(t, page, "X-Amz-Request-Id", "X-Amz-Version-Id")
+	}
 }
 
 // sendRequestsToPage requires that each request fails on a server whose only response is a page with idHeaders.
-func sendRequestsToPage(t *testing.T, idHeaders ...string) *Client {
-	const page = "<html><body>Maintenance</body></html>"
+func sendRequestsToPage(t *testing.T, page string, idHeaders ...string) *Client {
 	client, _ := openMockClient(t, func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Del("X-Amz-Request-Id")
 		for _, name := range idHeaders {
 			writer.Header().Set(name, "2")
 		}
 		writer.Header().Set("ETag", `"65a1b2c3-56"`)
+		writer.Header().Set("Last-Modified", "Thu, 07 Jan 2027 18:49:27 GMT")
 		_, _ = io.WriteString(writer, page)
 	})
 	ctx, size := t.Context(), uint64(len(page))
-	_, headErr := client.Head(ctx, "a", "")
+	object, headErr := client.Head(ctx, "a", "")
+	if headErr == nil && page != htmlPage {
+		headErr = client.ConfirmObject(ctx, object)
+	}
+	_, versionErr := client.Head(ctx, "a", "1")
 	_, tagsErr := client.GetTags(ctx, "a", "1")
 	_, uploadsErr := client.HasUploads(ctx, "a")
 	_, putErr := client.Put(ctx, "a", nil, Condition{})
 	_, deleteErr := client.Delete(ctx, "a", Condition{ETag: `"1"`})
 	for name, err := range map[string]error{
-		"Head": headErr, "GetTags": tagsErr, "HasUploads": uploadsErr, "Put": putErr, "Delete": deleteErr, "CheckVersioning": client.CheckVersioning(ctx),
+		"Head": headErr, "Head of a version": versionErr, "GetTags": tagsErr, "HasUploads": uploadsErr, "Put": putErr, "Delete": deleteErr, "CheckVersioning": client.CheckVersioning(ctx),
 		"ReadRange":      client.ReadRange(ctx, &model.ObjectRef{Key: "a", Version: "1", ETag: `"1"`, Size: size}, 0, make([]byte, size)),
 		"ReadRange null": client.ReadRange(ctx, &model.ObjectRef{Key: "a", Version: NullVersion, ETag: `"1"`, Size: size}, 0, make([]byte, size)),
 	} {

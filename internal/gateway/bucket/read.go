@@ -15,8 +15,11 @@ import (
 // agrees. A version that the gateway may list but not read has Object.Refusal.
 func (c *Client) Head(ctx context.Context, key string, version model.VersionID) (*Object, error) {
 	object, err := c.headOrList(ctx, key, version)
-	if err == nil {
-		err = c.confirmHTMLObject(ctx, object, version)
+	if err == nil && object.lacksLength {
+		err = c.completeObject(ctx, object)
+	}
+	if err == nil && canBePage(object, version) {
+		err = c.confirmByListing(ctx, object, version)
 	}
 	if err == nil {
 		err = c.addArchivedPermissions(ctx, object)
@@ -84,6 +87,7 @@ func (c *Client) sendHead(ctx context.Context, key string, version model.Version
 	if err := checkHeadResponse(request, response); err != nil && !c.isMarkerKey(key) { // Some stores list no versions of a marker.
 		return nil, err
 	}
+	object.lacksLength = response.header.Get("Content-Length") == "" && object.ETag != emptyETag && object.ETag != directoryETag
 	return object, nil
 }
 

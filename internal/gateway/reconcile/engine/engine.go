@@ -24,6 +24,7 @@ import (
 // Store is the bucket. Its methods and errors are those of bucket.Client and content.Service.
 type Store interface {
 	Head(ctx context.Context, key string, version model.VersionID) (*bucket.Object, error)
+	ConfirmObject(ctx context.Context, object *bucket.Object) error
 	ReadRange(ctx context.Context, source *model.ObjectRef, offset uint64, destination []byte) error
 	ScanHistory(ctx context.Context, key string, visit func(*bucket.Version) bool) error
 	List(ctx context.Context, query bucket.ListRequest) (*bucket.Page, error)

@@ -27,6 +27,7 @@ func (h *Hints) Merge(other Hints) {
 	h.Created, h.Markers = appendMissing(h.Created, other.Created), appendMissing(h.Markers, other.Markers)
 	h.HasOtherEvent, h.IsForced = h.HasOtherEvent || other.HasOtherEvent, h.IsForced || other.IsForced
 	h.NeedsExport, h.FirstVersion = h.NeedsExport || other.NeedsExport, cmp.Or(other.FirstVersion, h.FirstVersion)
+	h.ListedETag = cmp.Or(other.ListedETag, h.ListedETag)
 }
 
 func appendMissing(list, additions []model.VersionID) []model.VersionID {
@@ -41,6 +42,11 @@ func appendMissing(list, additions []model.VersionID) []model.VersionID {
 func (h *Hints) areKnownTo(record *keytable.Record) bool {
 	isUnknown := func(version model.VersionID) bool { return version == bucket.NullVersion || !record.Knows(version) }
 	return !h.IsForced && !h.HasOtherEvent && !slices.ContainsFunc(h.Created, isUnknown) && !slices.ContainsFunc(h.Markers, isUnknown)
+}
+
+// confirmsObject reports whether an event or a listing in h shows that object is a version of its key.
+func (h *Hints) confirmsObject(object *bucket.Object) bool {
+	return h.ListedETag != "" && object.ETag == h.ListedETag || object.Version != bucket.NullVersion && slices.Contains(h.Created, object.Version)
 }
 
 func (h *Hints) getTrustedObject(key string) *bucket.Object {
@@ -75,6 +81,8 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 		isChanged := !isVersion(current, state.Record.GetCurrent().MakeRef(key.Name))
 		if err == nil && !isChanged {
 			isChanged, err = e.hasNewPermissions(ctx, state, current)
+		} else if err == nil && current != nil && !hints.confirmsObject(current) {
+			err = e.Store.ConfirmObject(ctx, current)
 		}
 		switch {
 		case err != nil:

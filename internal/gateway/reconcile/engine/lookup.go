@@ -204,5 +204,9 @@ func (e *Engine) headSource(ctx context.Context, entry *bucketsync.EntrySummary)
 	if source == nil {
 		return nil, nil
 	}
-	return e.headListedObject(ctx, source.Key, source.Version)
+	object, err := e.headListedObject(ctx, source.Key, source.Version)
+	if object != nil && !isVersion(object, source) { // Either a client has overwritten the version null, or a proxy has answered.
+		err = e.Store.ConfirmObject(ctx, object)
+	}
+	return object, err
 }

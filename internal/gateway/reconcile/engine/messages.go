@@ -27,6 +27,8 @@ type Hints struct {
 	Trusted *Announcement
 	// FirstVersion, if set, is known to have replaced no object.
 	FirstVersion model.VersionID
+	// ListedETag, if set, is that of a version of the key in a listing.
+	ListedETag string
 }
 
 // KeyHints is a key and the reasons to check it.

@@ -72,8 +72,8 @@ func (z Announcement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Hints) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Created)))
 	for za0001 := range z.Created {
 		o, err = z.Created[za0001].MarshalMsg(o)
@@ -107,6 +107,7 @@ func (z *Hints) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "FirstVersion")
 		return
 	}
+	o = msgp.AppendString(o, z.ListedETag)
 	return
 }
 
@@ -246,6 +247,14 @@ func (z *Hints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ListedETag, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ListedETag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -274,7 +283,7 @@ func (z *Hints) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.StringPrefixSize + len(z.Trusted.ETag) + msgp.Uint64Size + msgp.Int64Size
 	}
-	s += z.FirstVersion.Msgsize()
+	s += z.FirstVersion.Msgsize() + msgp.StringPrefixSize + len(z.ListedETag)
 	return
 }
 

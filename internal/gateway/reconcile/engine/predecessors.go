@@ -38,8 +38,10 @@ func (e *Engine) probeName(ctx context.Context, parent model.InodeID, key string
 	if err != nil {
 		return err
 	}
-	if len(page.Versions) > 0 && page.Versions[0].Key == key && isFirstVersion(page, 0) {
-		hints.FirstVersion = page.Versions[0].Version
+	if len(page.Versions) > 0 && page.Versions[0].Key == key {
+		if hints.ListedETag = page.Versions[0].ETag; isFirstVersion(page, 0) {
+			hints.FirstVersion = page.Versions[0].Version
+		}
 	}
 	if prefix := key + "/"; slices.Contains(page.Prefixes, prefix) || page.IsTruncated && page.NextKeyMarker < key+"0" {
 		err = e.probeSubdirectory(ctx, parent, prefix)

@@ -177,7 +177,7 @@ func (r *Repair) findDifferences(ctx context.Context, query *bucket.VersionsRequ
 		deleted = slices.DeleteFunc(deleted, func(key KeyHints) bool { return r.Engine.isBeingDeleted(ctx, key.Key) })
 		if len(bases) < request.Limit {
 			for _, key := range slices.Sorted(maps.Keys(differences)) {
-				deleted = append(deleted, forceKey(key))
+				deleted = append(deleted, KeyHints{key, Hints{IsForced: true, ListedETag: differences[key].ETag}})
 			}
 			return deleted, nil
 		}
