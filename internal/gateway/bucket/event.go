@@ -130,6 +130,8 @@ func decodeEventObject(object gjson.Result, eventTime string) Event {
 func classifyEventName(name string) EventKind {
 	category, action, _ := strings.Cut(strings.TrimPrefix(name, "s3:"), ":")
 	switch {
+	case action == "PutTagging" || action == "DeleteTagging" || action == "PutLegalHold" || action == "PutRetention":
+		return 0 // MinIO reports these as ObjectCreated, also for a noncurrent version.
 	case category == "ObjectCreated":
 		return EventCreated
 	case category != "ObjectRemoved" && category != "LifecycleExpiration":

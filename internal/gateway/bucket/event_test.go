@@ -16,3 +16,11 @@ func TestEventsOfImpossibleKeysAreDiscarded(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestMinIOEventsThatCreateNoVersionAreDiscarded(t *testing.T) {
+	for action, expectedCount := range map[string]int{"Put": 1, "Copy": 1, "PutTagging": 0, "DeleteTagging": 0, "PutLegalHold": 0, "PutRetention": 0} {
+		events, err := eventDecoder.appendEvents(nil, makeNotification("s3:ObjectCreated:"+action, "claims", "served/a"))
+		require.NoError(t, err)
+		require.Len(t, events, expectedCount, action)
+	}
+}
