@@ -25,7 +25,8 @@ type Syncer interface {
 	// CheckRenameSource imports the deletes of the objects that a rename of location would move, as far as it can in bounded time.
 	// It returns the namespace.RenameCommand.UncheckedTime. finishCheck follows a successful rename.
 	CheckRenameSource(ctx context.Context, location model.Location) (uncheckedTime int64, finishCheck func(context.Context))
-	// CheckNameLength fails with status.NameTooLong if the store refuses the key of an entry with name and kind.
+	// CheckNameLength fails with status.NameTooLong if the store refuses the key of an entry with name and kind,
+	// and with status.Unsupported if it would not list that key.
 	CheckNameLength(name string, kind model.Kind) error
 	// CheckDirectoryRemoval fails with status.Unsupported if the store cannot follow the removal or rename of directory, which is imported.
 	CheckDirectoryRemoval(ctx context.Context, directory model.InodeID) error

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"context"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
@@ -18,7 +19,8 @@ func (s *Service) CheckDirectoryRemoval(ctx context.Context, directory model.Ino
 
 // CheckNameLength implements mountserver.Syncer.
 func (s *Service) CheckNameLength(name string, kind model.Kind) error {
-	return s.bucket.CheckNameLength(keymap.DecodeName(name), kind == model.KindDirectory)
+	component, isDirectory := keymap.DecodeName(name), kind == model.KindDirectory
+	return cmp.Or(s.bucket.CheckNameLength(component, isDirectory), s.bucket.CheckListedName(component, isDirectory))
 }
 
 // CheckDirectoryName implements mountserver.Syncer.

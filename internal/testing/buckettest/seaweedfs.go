@@ -177,7 +177,7 @@ func (p *SeaweedFSProxy) selectItems(request *http.Request) (items []bucket.Vers
 				version.ETag = `"00000000000000000000000000000000-2"`
 			}
 		}
-		if hasPrefix && (version.Key > keyMarker || isPastMarker) {
+		if hasPrefix && !strings.Contains("/"+version.Key, "/.uploads") && (version.Key > keyMarker || isPastMarker) {
 			items = append(items, version)
 		}
 		isPastMarker = isPastMarker || version.Key == keyMarker && version.Version != "" && string(version.Version) == query.Get("version-id-marker")
