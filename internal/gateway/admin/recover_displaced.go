@@ -29,15 +29,21 @@ func (r *recovery) sendDisplacedVersions(ctx context.Context, step recoveryStep,
 	return sendBatches(ctx, r, versions, func(batch []model.ObjectRef) recoveryRequest { return recoveryRequest{Step: step, Displaced: batch} }, nil)
 }
 
-// keepDisplacedVersions makes a conflict copy of each displaced version that no unexported file refers to.
-func (p *exportPlan) keepDisplacedVersions(ctx context.Context) error {
+// keepDisplacedVersions makes a conflict copy of each displaced version that no unexported file refers to or succeeds.
+func (p *exportPlan) keepDisplacedVersions(ctx context.Context, unexported []*survivingFile) error {
 	versions, err := p.listDisplacedVersions(ctx)
 	if err != nil {
 		return err
 	}
+	hasSuccessor := map[model.ObjectRef]bool{}
+	for _, file := range unexported {
+		for _, predecessor := range file.Predecessors {
+			hasSuccessor[model.ObjectRef{Key: predecessor.Key, Version: predecessor.Version}] = true
+		}
+	}
 	for shard := range versions {
 		versions[shard] = slices.DeleteFunc(versions[shard], func(version model.ObjectRef) bool {
-			return slices.ContainsFunc(p.referrers[version.Key], func(file *survivingFile) bool { return file.Sync.RefersTo(version.Key, version.Version) })
+			return hasSuccessor[version] || slices.ContainsFunc(p.referrers[version.Key], func(file *survivingFile) bool { return file.Sync.RefersTo(version.Key, version.Version) })
 		})
 	}
 	return p.sendDisplacedVersions(ctx, stepKeepDisplaced, versions)

@@ -52,6 +52,55 @@ func TestRecoveryKeepsAReplacedFileWhoseRenameIsMissing(t *testing.T) {
 	f.waitForPointerCount(0)
 }
 
+func TestRecoveryKeepsAFileWhoseReplacementIsMissing(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
+	f.runScript(0, "mkdir a b c; for name in a/{known,renamed,twice,overwritten,unlinked} c/moved; do echo $name >$name; done")
+	f.requireCommand("sync", "/")
+	f.denyExports("b/")
+	const replace = `replace() { echo second >b/tmp; mv b/tmp "$1"; }; `
+	f.runScript(0, replace+"mv a/known b/known; replace b/known")
+	f.requireCommand("sync", "a/known")
+	f.requireCommand("node", "wait")
+	f.Gateways[0].Stop()
+	f.runScript(0, replace+`for name in renamed twice overwritten unlinked; do mv a/$name b/$name; replace b/$name; done
+		mv b/twice b/again; replace b/again; echo other >a/overwritten; rm b/unlinked
+		mv c b/c; replace b/c/moved; mv b/c/moved b/moved`)
+	for _, path := range []string{"a", "c/moved"} {
+		f.requireCommand("sync", path)
+	}
+	require.Equal(t, map[string]string{"a/overwritten": "other"}, f.readObjects(""))
+	f.waitForPointerCount(5)
+	f.Gateways[1].Kill()
+	f.Gateways[2].Kill()
+	f.setStoreFaults(control.Faults{})
+	require.NoError(t, f.Gateways[0].Restart(t.Context()))
+
+	report := getReport[admin.RecoveryReport](f, "recover", "--lost", "2,3")
+	expected := map[string]string{"a/overwritten": "other", "b/known": "second"}
+	var keys []string
+	for _, exception := range report.Exceptions {
+		expected[exception.ConflictKey], keys = exception.Key, append(keys, exception.Key)
+	}
+	require.ElementsMatch(t, []string{"a/renamed", "a/twice", "a/overwritten", "c/moved"}, keys)
+	require.Equal(t, expected, f.readObjects(""))
+	f.waitForPointerCount(0)
+}
+
+func TestPointerEndsWithTheExportOfTheReplacement(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1})
+	f.runScript(0, "mkdir a b; echo first >a/doc")
+	f.requireCommand("sync", "/")
+	f.denyExports("b/")
+	f.runScript(0, "mv a/doc b/doc; echo second >b/tmp; mv b/tmp b/doc; mv b/doc b/final")
+	f.requireCommand("sync", "a/doc")
+	f.waitForPointerCount(1)
+	f.setStoreFaults(control.Faults{})
+	f.waitForPointerCount(0)
+	require.Equal(t, map[string]string{"b/final": "second"}, f.readObjects(""))
+}
+
 func TestPointerEndsWithTheExportOfTheRenameUnderAnotherLeader(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1})

@@ -94,7 +94,7 @@ func (p *exportPlan) exportSaves(ctx context.Context) error {
 		return err
 	}
 	pending, isOrdered := p.selectUnexportedFiles(), true
-	if err := p.keepDisplacedVersions(ctx); err != nil {
+	if err := p.keepDisplacedVersions(ctx, pending); err != nil {
 		return err
 	}
 	for passCount := 1; len(pending) > 0; passCount++ {

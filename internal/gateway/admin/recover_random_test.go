@@ -24,7 +24,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 var recoverySeed = flag.Uint64("recovery-seed", 0, "seed of the randomized recovery tests; 0 chooses one")
@@ -219,11 +218,7 @@ func TestRecoveryDuringRandomChangesKeepsEveryDocumentOfTheBucket(t *testing.T) 
 			t.Logf("documents in the bucket: %d, exported: %d, exceptions: %d, undeleted: %d", len(atSuspension), report.ExportedCount, len(report.Exceptions), len(report.UndeletedKeys))
 			after := f.readLatestRevisions()
 			assert.NoError(t, findLostRevisions(atSuspension, after))
-			if violation := findLostRevisions(beforeRecovery, after); testCase.gatewayCount > 3 { // Some shards keep their majority.
-				devclustertest.LogViolation(t, "missing-replacement", violation)
-			} else {
-				assert.NoError(t, violation)
-			}
+			assert.NoError(t, findLostRevisions(beforeRecovery, after))
 			t.Logf("documents after the recovery: %d", len(after))
 		})
 	}

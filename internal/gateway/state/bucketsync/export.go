@@ -103,7 +103,9 @@ func (keyTablePeer) ApplyExport(txn *statemachine.Txn, export *keytable.Export) 
 	}
 	if entry == nil || entry.State != namespace.EntryLive || export.Change < entry.Sync.Change && txn.ClusterVersion >= 3 {
 		owner := &keytable.Owner{Inode: export.File.Inode, Change: export.Change, Revision: export.Revision}
-		return []keytable.Notice{{Key: object.Key, Released: object.Version, Owner: owner}}
+		release := keytable.Notice{Key: object.Key, Released: object.Version, Owner: owner}
+		namespace.AwaitSuccessor(txn, &release, export.File, object.Size)
+		return []keytable.Notice{release}
 	}
 	var notices []keytable.Notice
 	if previous := entry.Sync.Source; previous != nil && previous.Key != object.Key {

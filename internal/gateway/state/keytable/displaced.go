@@ -23,8 +23,26 @@ func (r *Record) FindDisplaced(version model.VersionID) *DisplacedVersion {
 // addDisplacedBase runs when r gains an intent.
 func (r *Record) addDisplacedBase() {
 	if r.Intent.DisplacesBase && r.FindDisplaced(r.Base.ID) == nil {
-		r.Displaced = appendBounded(r.Displaced, DisplacedVersion{ID: r.Base.ID, IsReleased: r.Released}, maxDisplacedCount)
+		r.Displaced = appendBounded(r.Displaced, DisplacedVersion{ID: r.Base.ID, IsReleased: !r.IsBaseNeeded()}, maxDisplacedCount)
 	}
+}
+
+// IsBaseNeeded reports whether r.Base can be the only version of a file in the bucket.
+func (r *Record) IsBaseNeeded() bool {
+	return r.Successor == SuccessorAwaited || r.Successor == SuccessorUnknown && !r.Released
+}
+
+// advanceSuccessor reports whether r has version, as its base or in a delivery.
+func (r *Record) advanceSuccessor(version model.VersionID, state SuccessorState) bool {
+	switch {
+	case version == r.Base.ID:
+		r.Successor = max(r.Successor, state)
+	case r.Delivery != nil && version == r.Delivery.Version.ID:
+		r.Delivery.Successor = max(r.Delivery.Successor, state)
+	default:
+		return false
+	}
+	return true
 }
 
 // releaseDisplaced reports whether r.Displaced has version.

@@ -1,6 +1,8 @@
 package keytable
 
 import (
+	"cmp"
+
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
@@ -35,7 +37,14 @@ func applyNotices(txn *statemachine.Txn, batch *NoticeBatch) {
 	for index := range batch.Notices {
 		notice := &batch.Notices[index]
 		record := getRecord(txn, notice.Key)
-		switch isDisplaced := record.releaseDisplaced(notice.Released); {
+		if notice.AwaitsSuccessor {
+			record.advanceSuccessor(notice.Released, SuccessorAwaited)
+		}
+		switch isDisplaced := !notice.AwaitsSuccessor && record.releaseDisplaced(cmp.Or(notice.Released, notice.Succeeded)); {
+		case notice.Succeeded != "":
+			if !record.advanceSuccessor(notice.Succeeded, SuccessorStored) && !isDisplaced {
+				continue
+			}
 		case notice.Released == "":
 		case notice.Released == record.Base.ID:
 			record.Released, record.IsUnlinked, record.Owner = true, notice.IsUnlinked, notice.Owner

@@ -203,6 +203,10 @@ type Notice struct {
 	IsUnlinked bool
 	// Owner is the inode that released the version, unless IsUnlinked is set.
 	Owner *Owner
+	// AwaitsSuccessor says that another Notice has Released as its Succeeded. Either can arrive first.
+	AwaitsSuccessor bool
+	// Succeeded is a version whose successor is in the bucket or was removed. The Notice then has no other field but Key.
+	Succeeded model.VersionID
 }
 
 // NoticeBatch is the payload of the message that carries notices.

@@ -1508,8 +1508,8 @@ func (z MarkQuery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Notice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint8(o, uint8(z.Class))
 	o, err = z.Directory.MarshalMsg(o)
@@ -1532,6 +1532,12 @@ func (z *Notice) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Owner")
 			return
 		}
+	}
+	o = msgp.AppendBool(o, z.AwaitsSuccessor)
+	o, err = z.Succeeded.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Succeeded")
+		return
 	}
 	return
 }
@@ -1616,6 +1622,22 @@ func (z *Notice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AwaitsSuccessor, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitsSuccessor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Succeeded.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Succeeded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1636,6 +1658,7 @@ func (z *Notice) Msgsize() (s int) {
 	} else {
 		s += z.Owner.Msgsize()
 	}
+	s += msgp.BoolSize + z.Succeeded.Msgsize()
 	return
 }
 

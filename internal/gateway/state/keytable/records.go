@@ -47,10 +47,22 @@ type Record struct {
 	Owner *Owner
 	// Displaced lists the versions that can have a pointer in the bucket.
 	Displaced []DisplacedVersion
+	// Successor is that of Base.
+	Successor SuccessorState
 
 	// unconfirmedKey is the row of the stored record in tableUnconfirmed, or nil.
 	unconfirmedKey []byte
 }
+
+// SuccessorState says whether the bucket has the content that follows a released version.
+type SuccessorState uint8
+
+// The successor states. A version only advances through them.
+const (
+	SuccessorUnknown SuccessorState = iota
+	SuccessorAwaited
+	SuccessorStored
+)
 
 // DisplacedVersion is a base that an export began to replace before its inode released it.
 type DisplacedVersion struct {
@@ -140,6 +152,7 @@ type Delivery struct {
 	// IsUnlinked and Owner are those of the Notice that set Released.
 	IsUnlinked bool
 	Owner      *Owner
+	Successor  SuccessorState
 }
 
 // History is what the audit needs to know about a key that the gateway wrote. Versions are hashed,

@@ -200,8 +200,8 @@ func (z *Deletion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Delivery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Version.ID.MarshalMsg(o)
@@ -233,6 +233,7 @@ func (z *Delivery) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint8(o, uint8(z.Successor))
 	return
 }
 
@@ -380,6 +381,18 @@ func (z *Delivery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Successor")
+				return
+			}
+			z.Successor = SuccessorState(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -400,6 +413,7 @@ func (z *Delivery) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Owner.Inode.Msgsize() + msgp.Uint64Size + z.Owner.Revision.Msgsize()
 	}
+	s += msgp.Uint8Size
 	return
 }
 
@@ -1162,8 +1176,8 @@ func (z *Owner) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Base.ID.MarshalMsg(o)
@@ -1280,6 +1294,7 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendBool(o, z.Displaced[za0002].IsReleased)
 	}
+	o = msgp.AppendUint8(o, uint8(z.Successor))
 	return
 }
 
@@ -1654,6 +1669,18 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0008 uint8
+			zb0008, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Successor")
+				return
+			}
+			z.Successor = SuccessorState(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1668,7 +1695,7 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Record) Msgsize() (s int) {
-	s = 1 + 1 + z.Base.ID.Msgsize() + msgp.StringPrefixSize + len(z.Base.ETag) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 3 + 1 + z.Base.ID.Msgsize() + msgp.StringPrefixSize + len(z.Base.ETag) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	if z.Mark == nil {
 		s += msgp.NilSize
 	} else {
@@ -1718,6 +1745,35 @@ func (z *Record) Msgsize() (s int) {
 	for za0002 := range z.Displaced {
 		s += 1 + z.Displaced[za0002].ID.Msgsize() + msgp.BoolSize
 	}
+	s += msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z SuccessorState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SuccessorState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = SuccessorState(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SuccessorState) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 

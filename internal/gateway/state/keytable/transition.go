@@ -145,6 +145,7 @@ func (r *Record) acceptDelivery(delivery *Delivery, stamp []byte) {
 		r.Save = save
 	}
 	r.Released, r.IsUnlinked, r.Owner = delivery.Released, delivery.IsUnlinked, delivery.Owner
+	r.Successor = delivery.Successor
 }
 
 func (r *Record) setBase(version Version) {
@@ -157,7 +158,7 @@ func (r *Record) setBase(version Version) {
 	r.setLate(nil)
 	r.resolveImportedVersion()
 	r.Base, r.Save = version, nil
-	r.Released, r.IsUnlinked, r.Owner = false, false, nil
+	r.Released, r.IsUnlinked, r.Owner, r.Successor = false, false, nil, SuccessorUnknown
 }
 
 // finishWrite ends the intent of record, and appends to exports what the namespace must be told.

@@ -183,6 +183,7 @@ type ExportSource struct {
 	Writer      keytable.Writer
 	// EncryptionSources is set by the exporter, for content.Upload.
 	EncryptionSources []model.ObjectRef
+	Predecessors      []Predecessor
 }
 
 // DirectoryList is a list of directories.
@@ -230,7 +231,7 @@ func (s *EntrySync) HasExported(key string, change uint64) bool {
 func NewExportSource(entry *Entry) *ExportSource {
 	source := &ExportSource{
 		File: entry.GetRef(), Change: entry.Change, Snapshot: model.Snapshot{Stat: entry.Stat, Extents: entry.Extents},
-		Sync: entry.Sync, NeedsMetadata: entry.NeedsMetadata,
+		Sync: entry.Sync, NeedsMetadata: entry.NeedsMetadata, Predecessors: entry.Predecessors,
 	}
 	if entry.Conflict == nil && entry.Stat.Kind != model.KindDirectory {
 		source.Began, source.FirstMove, source.Writer = entry.Began, entry.FirstMove, entry.Writer

@@ -1255,8 +1255,8 @@ func (z *EntrySync) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExportSource) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -1311,6 +1311,14 @@ func (z *ExportSource) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.EncryptionSources[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "EncryptionSources", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Predecessors)))
+	for za0003 := range z.Predecessors {
+		o, err = z.Predecessors[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Predecessors", za0003)
 			return
 		}
 	}
@@ -1477,6 +1485,27 @@ func (z *ExportSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Predecessors")
+			return
+		}
+		if cap(z.Predecessors) >= int(zb0005) {
+			z.Predecessors = (z.Predecessors)[:zb0005]
+		} else {
+			z.Predecessors = make([]Predecessor, zb0005)
+		}
+		for za0003 := range z.Predecessors {
+			bts, err = z.Predecessors[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Predecessors", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1511,6 +1540,10 @@ func (z *ExportSource) Msgsize() (s int) {
 	s += msgp.Uint8Size + msgp.ArrayHeaderSize
 	for za0002 := range z.EncryptionSources {
 		s += z.EncryptionSources[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Predecessors {
+		s += z.Predecessors[za0003].Msgsize()
 	}
 	return
 }

@@ -68,6 +68,7 @@ func ScanEntries(reader kv.Reader, directory model.InodeID, after string, visit 
 // PutEntry stores entry at entry.location.
 func PutEntry(txn *statemachine.Txn, entry *Entry) {
 	entry.recordSquashedBase()
+	entry.endExportedPredecessors(txn)
 	recordVisibleChange(txn, entry)
 	source, extents := entry.Sync.Source, entry.Extents
 	if len(extents) > maxEmbeddedExtents {
@@ -88,6 +89,7 @@ func PutEntry(txn *statemachine.Txn, entry *Entry) {
 func DeleteEntry(txn *statemachine.Txn, entry *Entry) {
 	entry.stored = visibleState{}
 	recordEntryChange(txn, entry)
+	entry.forwardPredecessors(txn)
 	txn.Delete(MakeEntryKey(entry.location))
 	updateIndex(txn, tableExtents, entry.location, &entry.HasSeparateExtents, false)
 	updateIndexes(txn, entry, entryIndexes{})
@@ -152,7 +154,11 @@ func unlinkEntry(txn *statemachine.Txn, directory *Directory, entry *Entry, remo
 	setExtents(txn, entry, nil)
 	DeleteEntry(txn, entry)
 	if entry.Stat.ChangeTime = txn.Time; !leaveInode(txn, entry) {
-		putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalUnlinked, Remover: remover, Replacer: replacer, Tail: tail})
+		forward := &Forward{RemovalReason: RemovalUnlinked, Remover: remover, Replacer: replacer, Tail: tail}
+		if replacer != 0 && txn.ClusterVersion >= 3 {
+			forward.ReplacerLocation = &entry.location
+		}
+		putForward(txn, entry.Stat.Inode, forward)
 	}
 }
 

@@ -149,6 +149,7 @@ func copyInode(txn *statemachine.Txn, target, source *Entry) {
 	target.location, target.entryIndexes, target.State, target.Extents = own.location, own.entryIndexes, own.State, own.Extents
 	target.Change, target.Sync, target.Conflict, target.NeedsMetadata, target.Provisional = own.Change, own.Sync, own.Conflict, false, nil
 	target.Began, target.Imported, target.Superseded, target.Stat.ImportIndex = own.Began, own.Imported, own.Superseded, own.Stat.ImportIndex
+	target.Predecessors = own.Predecessors
 	if target.FirstStamp, target.FirstMove = own.FirstStamp, own.FirstMove; own.Stat.Revision == source.Stat.Revision {
 		target.Provisional = own.Provisional
 	}

@@ -100,6 +100,7 @@ func releaseRemovedSource(txn *statemachine.Txn, entry *Entry, cause removalCaus
 		notice := keytable.Notice{Key: source.Key, Released: source.Version, IsUnlinked: cause == byUnlink && entry.Stat.ExtraLinkCount == 0}
 		if !notice.IsUnlinked {
 			notice.Owner = entry.GetSourceOwner()
+			AwaitSuccessor(txn, &notice, entry.GetRef(), source.Size)
 		}
 		keytable.SendNotices(txn, notice)
 		entry.Sync.Source = nil

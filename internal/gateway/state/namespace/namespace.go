@@ -179,6 +179,7 @@ func Register(registry *statemachine.Registry) {
 	directoryRelinked.Handle(registry, relinkDirectory)
 	renameDecided.Handle(registry, finishRename)
 	renameDequeued.Handle(registry, dequeueRename)
+	predecessorSent.Handle(registry, receivePredecessor)
 
 	SalvageFile.Handle(registry, salvageFile)
 	ListEmptyChecks.Handle(registry, listEmptyChecks)

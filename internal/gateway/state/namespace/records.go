@@ -12,6 +12,7 @@ import (
 //msgp:replace model.User with:uint32
 //msgp:replace keytable.Writer with:uint8
 //msgp:vartuple EntryHeader Entry Stamp WrittenRange Provisional Conflict Displacement Directory Forward RemovedTail LeaseRecord
+//msgp:vartuple Predecessor PredecessorTransfer
 //msgp:replace statemachine.ShardID with:uint32
 
 // EntryState says whether an entry can be used.
@@ -79,6 +80,8 @@ type Entry struct {
 	FirstMove *Stamp
 	// Writer is that of the import that the content is or was edited from. If it can be a gateway, the true Began is unknown.
 	Writer keytable.Writer
+	// Predecessors are the versions that await the export of this inode. See predecessors.go.
+	Predecessors []Predecessor
 
 	location model.Location
 	// stored is that of the record in the state, or zero.
@@ -86,6 +89,20 @@ type Entry struct {
 	// lacksExtents means that separate extents were not loaded, so PutEntry leaves them as they are.
 	lacksExtents bool
 	entryIndexes `msg:"-"`
+}
+
+// Predecessor is a released version whose successor is Revision of an entry.
+type Predecessor struct {
+	Key      string
+	Version  model.VersionID
+	Revision model.Revision
+}
+
+// PredecessorTransfer takes Predecessor to File, or to the inode that has replaced it.
+type PredecessorTransfer struct {
+	File         model.FileRef
+	Predecessor  Predecessor
+	ForwardCount uint8
 }
 
 // Stamp is the logical time of a command.
@@ -192,6 +209,8 @@ type Forward struct {
 	Replacer model.InodeID
 	// Tail is nil unless the last save before the removal only appended.
 	Tail *RemovedTail
+	// ReplacerLocation is the name that Replacer took.
+	ReplacerLocation *model.Location
 }
 
 // RemovedTail is the end of a removed file.

@@ -314,8 +314,8 @@ func (z *Displacement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 27
-	o = append(o, 0xdc, 0x0, 0x1b)
+	// array header, size 28
+	o = append(o, 0xdc, 0x0, 0x1c)
 	o, err = z.Stat.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stat")
@@ -464,6 +464,22 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint8(o, uint8(z.Writer))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Predecessors)))
+	for za0003 := range z.Predecessors {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Predecessors[za0003].Key)
+		o, err = z.Predecessors[za0003].Version.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Predecessors", za0003, "Version")
+			return
+		}
+		o, err = z.Predecessors[za0003].Revision.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Predecessors", za0003, "Revision")
+			return
+		}
+	}
 	return
 }
 
@@ -874,6 +890,61 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Predecessors")
+			return
+		}
+		if cap(z.Predecessors) >= int(zb0008) {
+			z.Predecessors = (z.Predecessors)[:zb0008]
+		} else {
+			z.Predecessors = make([]Predecessor, zb0008)
+		}
+		for za0003 := range z.Predecessors {
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Predecessors", za0003)
+				return
+			}
+			for zb0009 > 0 {
+				z.Predecessors[za0003].Key, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Predecessors", za0003, "Key")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				bts, err = z.Predecessors[za0003].Version.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Predecessors", za0003, "Version")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				bts, err = z.Predecessors[za0003].Revision.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Predecessors", za0003, "Revision")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				for ; zb0009 > 0; zb0009-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -942,7 +1013,10 @@ func (z *Entry) Msgsize() (s int) {
 	} else {
 		s += z.FirstMove.Msgsize()
 	}
-	s += msgp.Uint8Size
+	s += msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0003 := range z.Predecessors {
+		s += 1 + msgp.StringPrefixSize + len(z.Predecessors[za0003].Key) + z.Predecessors[za0003].Version.Msgsize() + z.Predecessors[za0003].Revision.Msgsize()
+	}
 	return
 }
 
@@ -1047,8 +1121,8 @@ func (z EntryState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Forward) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint8(o, uint8(z.RemovalReason))
 	o, err = z.Location.MarshalMsg(o)
 	if err != nil {
@@ -1091,6 +1165,15 @@ func (z *Forward) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Tail.Snapshot.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Tail", "Snapshot")
+			return
+		}
+	}
+	if z.ReplacerLocation == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.ReplacerLocation.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplacerLocation")
 			return
 		}
 	}
@@ -1240,6 +1323,25 @@ func (z *Forward) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.ReplacerLocation = nil
+		} else {
+			if z.ReplacerLocation == nil {
+				z.ReplacerLocation = new(model.Location)
+			}
+			bts, err = z.ReplacerLocation.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReplacerLocation")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1265,6 +1367,11 @@ func (z *Forward) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + msgp.StringPrefixSize + len(z.Tail.Key) + z.Tail.Snapshot.Msgsize()
+	}
+	if z.ReplacerLocation == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ReplacerLocation.Msgsize()
 	}
 	return
 }
@@ -1395,6 +1502,188 @@ func (z *LeaseRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LeaseRecord) Msgsize() (s int) {
 	s = 1 + z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.Host) + msgp.DurationSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Predecessor) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Key)
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Predecessor) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Key, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Revision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Predecessor) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Key) + z.Version.Msgsize() + z.Revision.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PredecessorTransfer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.File.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "File")
+		return
+	}
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Predecessor.Key)
+	o, err = z.Predecessor.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Predecessor", "Version")
+		return
+	}
+	o, err = z.Predecessor.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Predecessor", "Revision")
+		return
+	}
+	o = msgp.AppendUint8(o, z.ForwardCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PredecessorTransfer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.File.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "File")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Predecessor")
+			return
+		}
+		for zb0002 > 0 {
+			z.Predecessor.Key, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Predecessor", "Key")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Predecessor.Version.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Predecessor", "Version")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Predecessor.Revision.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Predecessor", "Revision")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ForwardCount, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ForwardCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PredecessorTransfer) Msgsize() (s int) {
+	s = 1 + z.File.Msgsize() + 1 + msgp.StringPrefixSize + len(z.Predecessor.Key) + z.Predecessor.Version.Msgsize() + z.Predecessor.Revision.Msgsize() + msgp.Uint8Size
 	return
 }
 

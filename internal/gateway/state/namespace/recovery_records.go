@@ -49,6 +49,7 @@ type SurvivingEntry struct {
 	RenameCount   uint64
 	HasOtherNames bool
 	Sync          EntrySync
+	Predecessors  []Predecessor
 }
 
 // Departure says that a program has taken an inode from a name on the shard.

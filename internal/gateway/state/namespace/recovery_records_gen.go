@@ -662,8 +662,8 @@ func (z *ReportRows) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SurvivingEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -681,6 +681,14 @@ func (z *SurvivingEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Sync")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Predecessors)))
+	for za0001 := range z.Predecessors {
+		o, err = z.Predecessors[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Predecessors", za0001)
+			return
+		}
 	}
 	return
 }
@@ -742,6 +750,27 @@ func (z *SurvivingEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Predecessors")
+			return
+		}
+		if cap(z.Predecessors) >= int(zb0002) {
+			z.Predecessors = (z.Predecessors)[:zb0002]
+		} else {
+			z.Predecessors = make([]Predecessor, zb0002)
+		}
+		for za0001 := range z.Predecessors {
+			bts, err = z.Predecessors[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Predecessors", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -756,6 +785,9 @@ func (z *SurvivingEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SurvivingEntry) Msgsize() (s int) {
-	s = 1 + z.File.Msgsize() + msgp.Uint64Size + z.Revision.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Sync.Msgsize()
+	s = 1 + z.File.Msgsize() + msgp.Uint64Size + z.Revision.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Sync.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Predecessors {
+		s += z.Predecessors[za0001].Msgsize()
+	}
 	return
 }

@@ -87,7 +87,7 @@ func ListDepartures(reader kv.Reader, inodes []model.InodeID) (departures []Depa
 func (r *Remainder) addEntry(entry *Entry) {
 	r.Entries = append(r.Entries, SurvivingEntry{
 		File: entry.GetRef(), Change: entry.Change, Revision: entry.Stat.Revision, RenameCount: entry.RenameCount,
-		HasOtherNames: entry.Stat.ExtraLinkCount > 0, Sync: entry.Sync,
+		HasOtherNames: entry.Stat.ExtraLinkCount > 0, Sync: entry.Sync, Predecessors: entry.Predecessors,
 	})
 }
 

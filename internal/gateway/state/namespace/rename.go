@@ -44,6 +44,7 @@ func beginRename(txn *statemachine.Txn, command *RenameCommand) (*Result, error)
 		return result, nil
 	}
 	rename := &PendingRename{Command: *command, Entry: *entry, Locks: locks.CopyForRename(txn, entry.Stat.Inode, request.Target.Directory), Ancestor: request.Target.Directory}
+	rename.Entry.Predecessors = nil // They follow once the source entry is deleted.
 	stampReplayedDeparture(txn, rename)
 	rename.Entry.recordDeparture(txn, directory, command)
 	dropRemovalRecord(txn, entry)
