@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 func TestSyncExportsTheMarkerOfAnEmptiedDirectory(t *testing.T) {
@@ -49,13 +48,18 @@ func TestSyncRemovesTheAncestorsOfADeletedKey(t *testing.T) {
 	require.Empty(t, f.hosts[0].runScript("ls"))
 }
 
-func TestKnownBugPrunedDirectoryIsFoundAfterAListingOmitsIt(t *testing.T) {
-	f := useSharedCluster(t)
-	f.importObject("report/part", "body")
-	f.deleteObject("report/part")
-	devclustertest.LogViolation(t, "history/02", f.findViolation("False", `
-while "report" in os.listdir(remote):
+func TestPrunedDirectoryIsNotFoundOnceAnotherHostHasMissedIt(t *testing.T) {
+	t.Parallel()
+	for name, isPresent := range map[string]string{"listing": `"report" in os.listdir(remote)`, "lookup": `os.path.exists(remote + "report")`} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.importObject("report/part", "body")
+			f.deleteObject("report/part")
+			require.NoError(t, f.findViolation("False", `
+while `+isPresent+`:
     os.path.exists(local + "report/part")
     time.sleep(0.02)
 print(os.path.isdir(local + "report"))`))
+		})
+	}
 }

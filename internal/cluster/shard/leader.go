@@ -168,13 +168,17 @@ func (l *Leader) publishEffects(txn *statemachine.Txn) {
 	for _, signal := range txn.Signals {
 		l.signals.raise(signal)
 	}
-	if len(txn.Events) == 0 {
+	l.publishEvents(txn.Events)
+}
+
+func (l *Leader) publishEvents(events []any) {
+	if len(events) == 0 {
 		return
 	}
 	l.mutex.Lock()
 	subscribers := l.subscribers
 	l.mutex.Unlock()
-	for _, event := range txn.Events {
+	for _, event := range events {
 		switch typed := event.(type) {
 		case statemachine.MessageQueued:
 			l.mailbox.enqueue(typed)

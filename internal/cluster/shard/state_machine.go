@@ -51,8 +51,11 @@ type applyResult struct {
 
 func (m *stateMachine) Apply(state kv.Txn, position replication.Position, command []byte) any {
 	result := m.runEncodedCommand(state, position, command)
-	if leader := m.leaders[position.Group].Load(); leader != nil && len(result.txn.ChangedScopes) > 0 {
-		leader.readLeases.recordChanges(result.txn.ChangedScopes)
+	if leader := m.leaders[position.Group].Load(); leader != nil {
+		if len(result.txn.ChangedScopes) > 0 {
+			leader.readLeases.recordChanges(result.txn.ChangedScopes)
+		}
+		leader.publishEvents(result.txn.EarlyEvents)
 	}
 	for _, defect := range result.txn.Defects {
 		defectCount.Inc()

@@ -53,8 +53,9 @@ type Txn struct {
 	kv.Txn
 	LogPosition
 	// Signals and Events collect the effects for the leader's memory. Followers discard them.
-	Signals []Signal
-	Events  []any
+	Signals     []Signal
+	Events      []any
+	EarlyEvents []any
 	// ChangedScopes may have duplicates.
 	ChangedScopes []Scope
 	// Defects describes each command that panicked and each message that was skipped. Both are bugs.
@@ -83,6 +84,9 @@ func (t *Txn) Raise(signal Signal) { t.Signals = append(t.Signals, signal) }
 // Emit passes event to the workers of the shard's leader, once the writes of this entry are
 // visible. Events are lost at a leader change, so a new leader recovers its work from the state.
 func (t *Txn) Emit(event any) { t.Events = append(t.Events, event) }
+
+// EmitEarly is Emit before any query can see the writes of this entry. The command can still be rolled back.
+func (t *Txn) EmitEarly(event any) { t.EarlyEvents = append(t.EarlyEvents, event) }
 
 // RecordChange keeps the leader from revealing this entry while a read lease on scope lasts.
 func (t *Txn) RecordChange(scope Scope) {

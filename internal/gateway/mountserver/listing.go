@@ -50,6 +50,9 @@ func (c *call) readDirectory(ctx context.Context, request *protocol.ReadDirector
 		}
 		reply, err = c.readSharedPage(ctx, query)
 	}
+	if err == nil {
+		err = c.term.prunes.awaitRecalls(ctx, model.Location{Directory: request.Directory})
+	}
 	return reply, err
 }
 

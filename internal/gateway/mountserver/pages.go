@@ -33,6 +33,10 @@ func (c *call) leasePage(ctx context.Context, request *protocol.PageRequest) (*p
 	if lease.ID == 0 {
 		return &protocol.Page{}, err
 	}
+	if len(c.term.prunes.listRecalls(model.Location{Directory: page.Lease.Directory})) > 0 {
+		c.term.leader.ReleaseReadLease(lease)
+		return &protocol.Page{}, nil
+	}
 	page.Lease.ID = lease.ID
 	c.Syncer.NoteListing(page.Lease.Directory) // The host can crash before it reports its use of the page.
 	for index := range page.Entries {

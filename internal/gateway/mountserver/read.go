@@ -50,6 +50,9 @@ func (c *call) describeName(ctx context.Context, request *protocol.LookupRequest
 		return nil, err
 	}
 	reply := &protocol.LookupReply{Found: err == nil}
+	if err := c.term.prunes.awaitRecalls(ctx, request.Location); err != nil {
+		return nil, err
+	}
 	if reply.Found {
 		c.term.progress.applyProgress(&result.Reply.Snapshot.Stat)
 		trimReply(&result.Reply, request.Content, false)

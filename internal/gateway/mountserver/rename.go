@@ -60,8 +60,12 @@ func (s *Server) recallReplacedDirectory(ctx context.Context, _ *rpc.Conn, recal
 	if err != nil {
 		return nil, err
 	}
-	defer term.directories.EndChange(recall.Directory)
-	return nil, term.directories.BeginChange(ctx, recall.Directory)
+	return nil, term.recallDirectory(ctx, recall.Directory)
+}
+
+func (t *term) recallDirectory(ctx context.Context, directory model.InodeID) error {
+	defer t.directories.EndChange(directory)
+	return t.directories.BeginChange(ctx, directory)
 }
 
 // listReplacedDirectory imports the directory at target and returns its id, or 0 if there is none.

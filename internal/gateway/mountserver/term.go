@@ -25,6 +25,7 @@ const retryDelay = 20 * time.Millisecond
 type term struct {
 	leader      *shard.Leader
 	directories *dirlease.Table[*rpc.Conn]
+	prunes      pruneRecalls
 	clock       *serviceClock
 	leases      *leaseKeeper
 	progress    progressTable
@@ -52,7 +53,7 @@ func (s *Server) runTerm(ctx context.Context, leader *shard.Leader) {
 		_, err := mountrpc.RecallDirectory.Call(ctx, conn, &dirlease.Recall{Shard: leader.Shard, Directory: directory})
 		return err
 	})
-	leader.Subscribe(t.handleEvent)
+	leader.Subscribe(func(event any) { t.handleEvent(ctx, event) })
 	for s.loadTerm(ctx, t) != nil {
 		if clock.Sleep(ctx, retryDelay) != nil {
 			return
@@ -93,7 +94,7 @@ func (s *Server) loadTerm(ctx context.Context, t *term) error {
 	return nil
 }
 
-func (t *term) handleEvent(event any) {
+func (t *term) handleEvent(ctx context.Context, event any) {
 	switch event := event.(type) {
 	case namespace.LeaseAcquired:
 		t.leases.addLease(event.Lease)
@@ -103,6 +104,8 @@ func (t *term) handleEvent(event any) {
 		t.leases.removeLease(event.Epoch)
 	case namespace.DirectoryChanged:
 		t.directories.RecordChange(dirlease.Change{Directory: event.Inode, ModifyTime: event.ModifyTime})
+	case namespace.DirectoryPruned:
+		t.prunes.startRecall(event.Directory.Location, func() { _ = t.recallDirectory(ctx, event.Directory.Inode) })
 	case namespace.ConflictInfo:
 		conflictCount.WithLabelValues(event.Conflict.Cause).Inc()
 		slog.Warn("conflict copy created", "audit", true, "path", event.Path, "original_path", event.Conflict.OriginalPath,

@@ -23,6 +23,9 @@ const (
 // EmptyCheckQueued is the event emitted when ListEmptyChecks gains a directory.
 type EmptyCheckQueued struct{}
 
+// DirectoryPruned is the event emitted when an implicit directory loses its entry.
+type DirectoryPruned struct{ Directory model.FileRef }
+
 // LoadMarker returns nil if directory is implicit.
 func LoadMarker(reader kv.Reader, directory model.InodeID) *Entry {
 	return LoadEntry(reader, model.Location{Directory: directory})
@@ -128,7 +131,7 @@ func queuePrune(txn *statemachine.Txn, directory *model.FileRef) {
 }
 
 // onDirectoryPruned runs on the shard of parent after the entry of an implicit directory was removed.
-func onDirectoryPruned(txn *statemachine.Txn, parent *Directory, directory model.InodeID) {
+func onDirectoryPruned(txn *statemachine.Txn, parent *Directory, directory model.FileRef) {
 	QueueEmptyCheck(txn, parent.ID, ObjectSide)
-	txn.Emit(DirectoryChanged{Inode: directory})
+	txn.EmitEarly(DirectoryPruned{directory})
 }

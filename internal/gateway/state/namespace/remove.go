@@ -136,7 +136,7 @@ func finishRemoval(txn *statemachine.Txn, removal *Removal) {
 	}
 	switch {
 	case removal.IsPrune && removal.Removed:
-		onDirectoryPruned(txn, parent, entry.Stat.Inode)
+		onDirectoryPruned(txn, parent, entry.GetRef())
 	case removal.IsPrune:
 	case removal.Rename == nil:
 		finishRequest(txn, removal.ID, result)
