@@ -30,6 +30,8 @@ var (
 // lease is one epoch and its request slots.
 type lease struct {
 	epoch model.LeaseEpoch
+	// duration is the --lease of the gateway that granted this epoch.
+	duration time.Duration
 	// trustedUntil is on clock.Now. Until then the host sends mutations, which a shard refuses once it has fenced the lease.
 	trustedUntil atomic.Int64
 	// renewedUntil is on clock.Now. Invariant: the home of the lease does not expire it before that time.
@@ -58,13 +60,13 @@ func (l *lease) isTrusted() bool {
 	return !l.isExpired.Load() && int64(clock.Now()) < l.trustedUntil.Load() || failpoint.IsDisabled(failpoint.Fencing)
 }
 
-func (l *lease) extendTrust(sendTime, duration time.Duration) {
-	l.trustedUntil.Store(int64(sendTime + duration*9/10))
+func (l *lease) extendTrust(sendTime time.Duration) {
+	l.trustedUntil.Store(int64(sendTime + l.duration*9/10))
 }
 
 // recordRenewal follows an answer of the home of l.
-func (l *lease) recordRenewal(sendTime, duration time.Duration) {
-	l.extendTrust(sendTime, duration)
+func (l *lease) recordRenewal(sendTime time.Duration) {
+	l.extendTrust(sendTime)
 	l.renewedUntil.Store(l.trustedUntil.Load())
 }
 
@@ -178,22 +180,24 @@ func (c *Client) acquireLease(ctx context.Context) (*protocol.Lease, error) {
 	if err != nil {
 		return nil, err
 	}
-	acquired := &lease{epoch: terms.Epoch, slotTokens: make(chan struct{}, model.SlotCount), changed: make(chan struct{}), waiters: newWaiterSlots()}
-	acquired.recordRenewal(sendTime, terms.Duration)
+	acquired := &lease{epoch: terms.Epoch, duration: terms.Duration, slotTokens: make(chan struct{}, model.SlotCount), changed: make(chan struct{}), waiters: newWaiterSlots()}
+	acquired.recordRenewal(sendTime)
 	c.lease.Store(acquired)
 	return terms, nil
 }
 
 // keepLease renews the lease, and replaces it after it has expired.
 func (c *Client) keepLease() {
-	c.tasks.Go(c.keepLocks)
-	interval := c.terms.Duration / renewalsPerLease
-	timer := time.NewTimer(interval)
-	defer timer.Stop()
+	var previous *lease
 	for {
-		c.rotations.clock.setLeaseDeadline(time.Duration(c.lease.Load().trustedUntil.Load()))
+		current := c.lease.Load()
+		if current != previous {
+			previous = current
+			c.tasks.Go(func() { c.keepLocks(current) })
+		}
+		c.rotations.clock.setLeaseDeadline(time.Duration(current.trustedUntil.Load()))
 		select {
-		case <-timer.C:
+		case <-time.After(current.duration / renewalsPerLease):
 		case <-c.renewalRequest:
 		case <-c.ctx.Done():
 			return
@@ -203,19 +207,18 @@ func (c *Client) keepLease() {
 				return
 			}
 		}
-		timer.Reset(interval)
 	}
 }
 
 func (c *Client) renewLease() (err error) {
-	ctx, cancel := context.WithTimeout(c.ctx, c.terms.Duration/2)
-	defer cancel()
 	current := c.lease.Load()
+	ctx, cancel := context.WithTimeout(c.ctx, current.duration/2)
+	defer cancel()
 	defer current.signalChange()
 	if !current.isExpired.Load() {
 		sendTime := clock.Now()
 		if _, err = call(ctx, c, mountrpc.RenewLease, &protocol.LeaseRequest{Epoch: current.epoch}); err == nil {
-			current.recordRenewal(sendTime, c.terms.Duration)
+			current.recordRenewal(sendTime)
 			c.publishLockDeadline(current)
 		} else if isOutcomeUnknown(err) {
 			c.confirmLeaseElsewhere(current)

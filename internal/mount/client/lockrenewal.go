@@ -96,7 +96,7 @@ func (t *lockTable) mayHaveExpired(inode model.InodeID, leaseDuration time.Durat
 // the lease does not show that, because each shard expires locks by itself.
 func (c *Client) awaitLockTrust(ctx context.Context, held *lease, inode model.InodeID) error {
 	err := c.awaitLease(ctx, held, func() bool {
-		return held.isFenced() || !held.locks.mayHaveExpired(inode, c.terms.Duration) || failpoint.IsDisabled(failpoint.Fencing)
+		return held.isFenced() || !held.locks.mayHaveExpired(inode, held.duration) || failpoint.IsDisabled(failpoint.Fencing)
 	})
 	if err == nil && !held.isFenced() && int64(clock.Now()) >= held.renewedUntil.Load() && !failpoint.IsDisabled(failpoint.Fencing) {
 		err = c.confirmLeaseAtFile(ctx, held, inode)
@@ -124,12 +124,13 @@ func (c *Client) confirmLeaseAtFile(ctx context.Context, held *lease, inode mode
 	return err
 }
 
-// keepLocks renews the locks of the current lease.
-func (c *Client) keepLocks() {
-	clock.Repeat(c.ctx, c.terms.Duration/lockChecksPerLease, func() bool {
-		if current := c.lease.Load(); !current.isExpired.Load() {
-			c.renewLocks(current)
+// keepLocks renews the locks of held until it expires.
+func (c *Client) keepLocks(held *lease) {
+	clock.Repeat(c.ctx, held.duration/lockChecksPerLease, func() bool {
+		if held.isExpired.Load() {
+			return false
 		}
+		c.renewLocks(held)
 		return true
 	})
 }
@@ -142,7 +143,7 @@ func (c *Client) renewLocks(held *lease) {
 	if len(traces) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, c.terms.Duration/renewalsPerLease)
+	ctx, cancel := context.WithTimeout(c.ctx, held.duration/renewalsPerLease)
 	defer cancel()
 	c.traceFiles(ctx, held.epoch, traces)
 	c.updateLockTable(held, traces, sendTime)
@@ -158,7 +159,7 @@ func (c *Client) renewLocks(held *lease) {
 func (c *Client) renewOnEveryShard(held *lease) {
 	for index := range c.router.ShardCount() {
 		c.tasks.Go(func() {
-			ctx, cancel := context.WithTimeout(c.ctx, c.terms.Duration/renewalsPerLease)
+			ctx, cancel := context.WithTimeout(c.ctx, held.duration/renewalsPerLease)
 			defer cancel()
 			_, _ = call(ctx, c, mountrpc.TraceFiles, &protocol.TraceRequest{Shard: statemachine.ShardID(index + 1), Epoch: held.epoch})
 		})
@@ -185,7 +186,7 @@ func (c *Client) updateLockTable(held *lease, renewals []*trace, sendTime time.D
 		table.includeRenewalLocked(locked)
 		if !hasHolder {
 			delete(table.files, inode)
-		} else if sendTime-locked.renewalTime >= c.terms.Duration/renewalsPerLease {
+		} else if sendTime-locked.renewalTime >= held.duration/renewalsPerLease {
 			due = append(due, newTrace(locked.ref))
 		}
 	}
@@ -212,12 +213,12 @@ func (c *Client) getLockState(held *lease, inode model.InodeID) (hasHolder, isAc
 // frees no lock before every shard has fenced the lease, so any shard can confirm it.
 func (c *Client) confirmLeaseElsewhere(held *lease) {
 	for range confirmationAttemptCount {
-		ctx, cancel := context.WithTimeout(c.ctx, c.terms.Duration/confirmationsPerLease)
+		ctx, cancel := context.WithTimeout(c.ctx, held.duration/confirmationsPerLease)
 		sendTime, shard := clock.Now(), statemachine.ShardID(1+rand.IntN(c.router.ShardCount()))
 		_, err := call(ctx, c, mountrpc.TraceFiles, &protocol.TraceRequest{Shard: shard, Epoch: held.epoch})
 		cancel()
 		if err == nil {
-			held.extendTrust(sendTime, c.terms.Duration)
+			held.extendTrust(sendTime)
 		}
 		if c.noteFencing(held, err); !isOutcomeUnknown(err) {
 			return

@@ -140,7 +140,7 @@ func (c *Client) findRemovedDirectory(request any) model.InodeID {
 
 // getChangeDeadline returns the time on clock.Now before which neither held nor any of its locks expires.
 func (c *Client) getChangeDeadline(held *lease) time.Duration {
-	return min(time.Duration(held.trustedUntil.Load()), held.locks.getDeadline(c.terms.Duration))
+	return min(time.Duration(held.trustedUntil.Load()), held.locks.getDeadline(held.duration))
 }
 
 // awaitChangeTrust waits until the change deadline of held is in the future. It fails if held has expired.

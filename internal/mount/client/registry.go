@@ -27,7 +27,7 @@ func (c *Client) publishLockDeadline(held *lease) {
 	held.locks.mutex.Lock()
 	defer held.locks.mutex.Unlock()
 	if !held.isExpired.Load() {
-		c.lockRegistry.SetDeadline(min(time.Duration(held.renewedUntil.Load()), held.locks.getDeadlineLocked(c.terms.Duration)))
+		c.lockRegistry.SetDeadline(min(time.Duration(held.renewedUntil.Load()), held.locks.getDeadlineLocked(held.duration)))
 	}
 }
 
