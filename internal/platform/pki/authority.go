@@ -21,12 +21,16 @@ const (
 	DefaultValidity = 365 * 24 * time.Hour
 
 	authorityValidity = 10 * DefaultValidity
-	// maxClockSkew backdates certificates so that a peer with a slow clock accepts them.
-	maxClockSkew = 24 * time.Hour
+	// validityParameter of the identity URI has the validity of a certificate. One without it is backdated by legacyClockSkew.
+	validityParameter = "validity"
+	legacyClockSkew   = 24 * time.Hour
 	// nodeServerName is in every node certificate and in no other. Clients verify it instead of a
 	// host name, so nodes can change address without a new certificate.
 	nodeServerName = "node.duplexfs.internal"
 )
+
+// notBefore starts every certificate, so that a signer whose clock is ahead cannot issue one that its peers refuse.
+var notBefore = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // Authority signs the certificates of one cluster.
 type Authority struct {
@@ -111,9 +115,13 @@ func (a *Authority) SignKey(identity Identity, publicKey crypto.PublicKey, valid
 	if _, err := ParseRole(identity.Role.String()); err != nil {
 		return nil, err
 	}
+	uri := identity.encodeURI()
+	query := uri.Query()
+	query.Set(validityParameter, validity.String())
+	uri.RawQuery = query.Encode()
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: identity.Name},
-		URIs:        []*url.URL{identity.encodeURI()},
+		URIs:        []*url.URL{uri},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
@@ -148,8 +156,7 @@ func (a *Authority) IssueDirectory(identity Identity, directory string) error {
 }
 
 func (a *Authority) signTemplate(template *x509.Certificate, publicKey crypto.PublicKey, validity time.Duration) (*x509.Certificate, error) {
-	now := time.Now()
-	template.NotBefore, template.NotAfter = now.Add(-maxClockSkew), now.Add(validity)
+	template.NotBefore, template.NotAfter = notBefore, time.Now().Add(validity)
 	der, err := x509.CreateCertificate(rand.Reader, template, a.Certificate, publicKey, a.key)
 	if err != nil {
 		return nil, fmt.Errorf("sign certificate %q: %w", template.Subject.CommonName, err)
@@ -159,7 +166,12 @@ func (a *Authority) signTemplate(template *x509.Certificate, publicKey crypto.Pu
 
 // GetValidity returns the validity with which SignKey made certificate.
 func GetValidity(certificate *x509.Certificate) time.Duration {
-	return certificate.NotAfter.Sub(certificate.NotBefore) - maxClockSkew
+	for _, uri := range certificate.URIs {
+		if validity, err := time.ParseDuration(uri.Query().Get(validityParameter)); err == nil {
+			return validity
+		}
+	}
+	return certificate.NotAfter.Sub(certificate.NotBefore) - legacyClockSkew
 }
 
 // CreateAuthority generates an authority and saves it in directory, which must not have one.
