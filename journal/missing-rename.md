@@ -15,7 +15,6 @@
 - **Cost:** such an export takes one more PUT, and its release a HEAD, a DELETE and a commit. In a swap of two directories that applies to each file whose new key is written second.
   On a shared machine, a swap of two directories of 5,000 files took 3.3, 3.2 and 2.2 s, against 3.5, 4.5 and 3.9 s on `f656427`, which also lacks other changes.
   A pointer whose release was lost with the majority leaves a needless conflict copy. If the store refuses the pointer, the export proceeds without it.
-- **Not covered:** a file that was renamed and then replaced under its new name, both before an export. A program has destroyed it, so its old key is deleted,
-  although the replacement can be among the missing changes. The test above logs that case with 5 gateways.
+- **Later:** [a file that was renamed and then replaced](missing-replacement.md).
 - **Tests:** `TestRecoveryKeepsAReplacedFileWhoseRenameIsMissing`, `TestPointerEndsWithTheExportOfTheRenameUnderAnotherLeader`, `TestRefusedPointerBlocksNoExport`.
   The engine's simulation checks that no pointer remains.
