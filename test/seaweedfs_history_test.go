@@ -1,10 +1,14 @@
 package test
 
 import (
+	"encoding/json"
 	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
+	"duplexfs.dev/duplexfs/internal/testing/buckettest"
 )
 
 func TestPlainMarkerHidesNoVersionOnSeaweedFS(t *testing.T) {
@@ -67,4 +71,27 @@ func TestRestoredFileInheritsNothingFromAnOpenedDirectoryOnSeaweedFS(t *testing.
 			require.Equal(t, "600", mode)
 		})
 	}
+}
+
+func TestRestoreSelectsTheWriteThatEndedLastOnSeaweedFS(t *testing.T) {
+	draftCountByKey := map[string]int{"claims/unchanged": 1, "claims/damaged": 1, "claims/busy": 20}
+	f := startSeaweedFSCluster(t, func(*fixture) {})
+	for key, draftCount := range draftCountByKey {
+		for range draftCount {
+			f.putObject(key, "draft")
+		}
+	}
+	f.hosts[0].runScript("sleep 1.5") // The store's times have whole seconds.
+	for key := range draftCountByKey {
+		f.putObject(key, buckettest.SlowBody)
+	}
+	moment := f.hosts[0].runScript("date -u +%FT%T.%NZ; sleep 1.5")
+	f.putObject("claims/damaged", "damage")
+	require.NotRegexp(t, "claims/(unchanged|busy)", f.runTool("restore", f.directory+"/claims", "--at", moment))
+	for key := range draftCountByKey {
+		f.hosts[0].requireContent(key, buckettest.SlowBody)
+	}
+	var history admin.History
+	require.NoError(t, json.Unmarshal([]byte(f.runTool("history", f.directory+"/claims/busy")), &history))
+	require.EqualValues(t, len(buckettest.SlowBody), history.Versions[0].Size)
 }

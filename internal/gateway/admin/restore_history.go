@@ -17,11 +17,8 @@ import (
 
 // listVersionsSince returns the history of a key from its current version down to oldest.
 func (r *restorer) listVersionsSince(ctx context.Context, oldest *bucket.Version) (history []bucket.Version, err error) {
-	isFound := false
-	if err = r.Bucket.ScanHistory(ctx, oldest.Key, func(version *bucket.Version) bool {
-		history, isFound = append(history, *version), version.Version == oldest.Version
-		return !isFound
-	}); !isFound {
+	history, isFound, err := r.readHistory(ctx, oldest.Key, func(version *bucket.Version) bool { return version.Version == oldest.Version })
+	if !isFound {
 		return nil, cmp.Or(err, status.Errorf(status.NotFound, "version %q has expired", oldest.Version))
 	}
 	return history, err

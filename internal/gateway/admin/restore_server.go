@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
@@ -57,50 +55,6 @@ func (s *Server) serveRestore(ctx context.Context, conn *rpc.Conn, request *rest
 	}
 	slices.SortFunc(r.reply.Keys, func(left, right RestoredKey) int { return strings.Compare(left.Key, right.Key) })
 	return &r.reply, err
-}
-
-// isRequested is meaningful if it was false for every newer version of the key.
-func (r *restorer) isRequested(version *bucket.Version) bool {
-	return version.Version == r.request.Version || !version.LastModified.After(r.request.Time)
-}
-
-// selectVersion returns the requested version of key, or nothing if the key did not exist then.
-func (r *restorer) selectVersion(ctx context.Context, key string) (selected []bucket.Version, err error) {
-	err = r.Bucket.ScanHistory(ctx, key, func(version *bucket.Version) bool {
-		if r.isRequested(version) && !version.IsDeleteMarker {
-			selected = []bucket.Version{*version}
-		}
-		return !r.isRequested(version)
-	})
-	return selected, err
-}
-
-// selectPage is selectVersion for each key in one page of the subtree.
-func (r *restorer) selectPage(ctx context.Context) (selected []bucket.Version, err error) {
-	query := bucket.VersionsRequest{KeyMarker: r.request.After}
-	if r.request.Key != "" {
-		query.Prefix = r.request.Key + "/"
-	}
-	page, err := r.Bucket.ListVersions(ctx, query)
-	if err != nil {
-		return nil, err
-	}
-	var lastKey, decidedKey string
-	for _, version := range page.Versions {
-		if lastKey = version.Key; lastKey != decidedKey && r.isRequested(&version) {
-			decidedKey, selected = lastKey, append(selected, version)
-		}
-	}
-	if page.IsTruncated {
-		if r.reply.Next = cmp.Or(lastKey, page.NextKeyMarker); r.reply.Next != decidedKey {
-			var last []bucket.Version
-			last, err = r.selectVersion(ctx, r.reply.Next)
-			selected = append(selected, last...)
-		}
-	}
-	return slices.DeleteFunc(selected, func(version bucket.Version) bool {
-		return version.IsDeleteMarker || strings.HasPrefix(version.Key, keymap.ReservedPrefix)
-	}), err
 }
 
 func (r *restorer) restoreSelected(ctx context.Context, version *bucket.Version) error {

@@ -136,21 +136,26 @@ func (c *Client) ScanHistory(ctx context.Context, key string, visit func(*Versio
 func (c *Client) scanHistoryUnder(ctx context.Context, prefix, key string, visit func(*Version) bool) error {
 	// The first page is small because it also holds the keys that have key as a prefix.
 	query := VersionsRequest{Prefix: prefix, Limit: 16}
-	for {
+	var unvisited []Version
+	for isLatestPending := !c.hasOrderedListings(); ; {
 		page, err := c.listVersions(ctx, query, query.KeyMarker != "" || query.VersionMarker != "")
 		if err != nil {
 			return err
 		}
 		// SeaweedFS can list the marker of the key's directory, whatever the prefix.
 		page.Versions = slices.DeleteFunc(page.Versions, func(version Version) bool { return version.Key != key && strings.HasPrefix(key, version.Key) })
+		unvisited = append(unvisited, page.Versions...)
 		// SeaweedFS lists versions by the start of their upload, but the one that ended last is current.
-		if index := slices.IndexFunc(page.Versions, func(version Version) bool { return version.Key == key && version.IsLatest }); index > 0 {
-			page.Versions = slices.Concat(page.Versions[index:index+1], page.Versions[:index], page.Versions[index+1:])
+		if index := slices.IndexFunc(unvisited, func(version Version) bool { return version.Key == key && version.IsLatest }); index >= 0 {
+			unvisited, isLatestPending = slices.Concat(unvisited[index:index+1], unvisited[:index], unvisited[index+1:]), false
 		}
-		for index := range page.Versions {
-			if version := &page.Versions[index]; version.Key != key || !visit(version) {
-				return nil
+		if !isLatestPending || !page.IsTruncated || slices.ContainsFunc(page.Versions, func(version Version) bool { return version.Key != key }) {
+			for index := range unvisited {
+				if version := &unvisited[index]; version.Key != key || !visit(version) {
+					return nil
+				}
 			}
+			unvisited = nil
 		}
 		if !page.IsTruncated {
 			return nil

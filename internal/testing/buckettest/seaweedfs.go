@@ -3,6 +3,7 @@ package buckettest
 import (
 	"bytes"
 	"cmp"
+	"crypto/md5"
 	"fmt"
 	"io"
 	"net/http"
@@ -147,10 +148,23 @@ func (p *SeaweedFSProxy) readVersions(request *http.Request, prefix string) (ver
 		page, err := p.Client.ListVersions(request.Context(), query)
 		requireSuccess(err)
 		if versions = append(versions, page.Versions...); !page.IsTruncated {
+			slices.SortStableFunc(versions, func(left, right bucket.Version) int {
+				return cmp.Or(strings.Compare(left.Key, right.Key), cmp.Compare(getStartRank(&left), getStartRank(&right)))
+			})
 			return versions
 		}
 		query.KeyMarker, query.VersionMarker = page.NextKeyMarker, page.NextVersionMarker
 	}
+}
+
+// SlowBody is the body of a PUT that SeaweedFSProxy lists as if it had begun before all other writes of its key.
+const SlowBody = "the body of a slow PUT"
+
+func getStartRank(version *bucket.Version) int {
+	if version.ETag == fmt.Sprintf(`"%x"`, md5.Sum([]byte(SlowBody))) {
+		return 1
+	}
+	return 0
 }
 
 // getStoredPath returns the components of the path at which SeaweedFS keeps version. A common prefix has no version id.
