@@ -4,8 +4,10 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,7 +44,7 @@ func Run(ctx context.Context, config *Config) error {
 	if err != nil {
 		return err
 	}
-	config.Bucket.RequireProbe = true
+	config.Bucket.RequireProbe, config.Bucket.CapabilitiesPath = true, filepath.Join(config.Node.DataDirectory, "capabilities.json")
 	client, err := bucket.Open(ctx, config.Bucket)
 	if err != nil {
 		return err
@@ -91,6 +93,12 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 		return err
 	}
 	enrollment.Serve(node, settings)
+	node.AddHealthCheck(func(_ context.Context, isForRemoval bool) error {
+		if auditLog.IsBlocked() && !isForRemoval {
+			return fmt.Errorf("writes to the audit log %s are blocked", config.AuditLog)
+		}
+		return nil
+	})
 	client.AwaitRemovalChecks()
 	node.DebugMux().HandleFunc("GET /debug/bucket-probe", func(writer http.ResponseWriter, _ *http.Request) {
 		if _, err := client.GetCapabilities(); err != nil {

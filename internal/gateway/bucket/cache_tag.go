@@ -26,7 +26,7 @@ func (p *Page) removeCacheTag() {
 func (c *Client) fetchPageAfter(ctx context.Context, request *request, name, marker string) (*Page, error) {
 	request.addQuery(name, c.config.Prefix+marker)
 	page, err := c.fetchPage(ctx, request)
-	if capabilities := c.capabilities.Load(); err != nil || page.IsTruncated || capabilities == nil || capabilities.UntaggedKeyMarkers || c.config.Prefix+marker == "" {
+	if capabilities := c.getListingCapabilities(); err != nil || page.IsTruncated || capabilities == nil || capabilities.UntaggedKeyMarkers || c.config.Prefix+marker == "" {
 		return page, err
 	}
 	confirmation := *request

@@ -40,6 +40,8 @@ type Config struct {
 	WebhookTokenFile string
 	// RequireProbe makes every write fail with status.Unavailable until Probe has succeeded.
 	RequireProbe bool
+	// CapabilitiesPath, if not empty, is the file that keeps the result of Probe for the next start.
+	CapabilitiesPath string
 	// Credentials replaces the standard AWS configuration.
 	Credentials aws.CredentialsProvider
 	Encryption  Encryption
@@ -70,6 +72,8 @@ type Client struct {
 	bucketPath string
 	// capabilities is nil while a required probe is outstanding.
 	capabilities atomic.Pointer[Capabilities]
+	// previousCapabilities is nil unless an earlier process has probed the bucket.
+	previousCapabilities *Capabilities
 	// defaultKMSKey is that of a write that inherits none. It is nil before the probe.
 	defaultKMSKey atomic.Pointer[string]
 	isUnversioned atomic.Bool
@@ -102,7 +106,7 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{config: config, bucketPath: strings.TrimSuffix(bucketURL.Path, "/")}
+	client := &Client{config: config, bucketPath: strings.TrimSuffix(bucketURL.Path, "/"), previousCapabilities: loadCapabilities(&config)}
 	if client.store, err = newEndpoint(bucketURL, "s3", config); err != nil {
 		return nil, err
 	}

@@ -38,7 +38,7 @@ func filterPrefixes(prefixes []string, isSelected func(prefix string) (bool, err
 
 // findEmptyPrefixes returns those of the sorted prefixes that no current object has.
 func (c *Client) findEmptyPrefixes(ctx context.Context, prefixes []string) ([]string, error) {
-	if isProbed := c.capabilities.Load() != nil; c.hasOrderedListings() {
+	if isProbed := c.getListingCapabilities() != nil; c.hasOrderedListings() {
 		return filterPrefixes(prefixes, func(prefix string) (bool, error) {
 			first, err := c.findFirstObject(ctx, prefix)
 			if first == nil && err == nil && !isProbed {

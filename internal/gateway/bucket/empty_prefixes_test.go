@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -49,6 +50,22 @@ func TestListingOmitsOnlyEmptiedSubdirectories(t *testing.T) {
 	client := openSeaweedFS(t)
 	expected := writeEmptiedSubdirectories(t, client)
 	require.Equal(t, expected, listSubdirectories(t, client))
+}
+
+func TestListingAfterARestartNeedsNoProbe(t *testing.T) {
+	t.Parallel()
+	config := startSeaweedFSProxy(t, s3simtest.Start(t, s3simtest.Options{}))
+	config.RequireProbe, config.CapabilitiesPath = true, filepath.Join(t.TempDir(), "capabilities.json")
+	expected := writeEmptiedSubdirectories(t, buckettest.OpenConfig(t, config))
+	restarted, err := bucket.Open(t.Context(), config)
+	require.NoError(t, err)
+	defer restarted.Close()
+	require.Equal(t, expected, listSubdirectories(t, restarted))
+	page, err := restarted.ListVersions(t.Context(), bucket.VersionsRequest{Prefix: "t/", Limit: 2})
+	require.NoError(t, err)
+	require.True(t, page.IsTruncated)
+	_, err = restarted.Put(t.Context(), "new", nil, bucket.Condition{})
+	require.ErrorContains(t, err, "has not been probed")
 }
 
 func TestEmptyListingOfASubdirectoryIsNotTrustedBeforeTheProbe(t *testing.T) {
@@ -108,7 +125,7 @@ func TestSubdirectoryWithACurrentVersionIsNotOmittedBeforeTheProbe(t *testing.T)
 func TestKnownBugSubdirectoryWithManyDeletedKeysFailsAListingBeforeTheProbe(t *testing.T) {
 	t.Parallel()
 	_, err := listBeforeProbe(t, startEmptiedPrefixStore(listedDeleteMarker+"<IsTruncated>true</IsTruncated><NextKeyMarker>t/east/a</NextKeyMarker>"))
-	require.ErrorContains(t, err, "is probed", "known bug late-sync/07 did not show")
+	require.ErrorContains(t, err, "is probed", "known bug late-sync/07 did not show for a gateway that has never probed the bucket")
 }
 
 func TestEmptiedSubdirectoriesShareVersionListings(t *testing.T) {

@@ -59,9 +59,9 @@ type Page struct {
 	hadCacheTag bool
 }
 
-// hasOrderedListings is true before the probe.
+// hasOrderedListings is true before the first probe.
 func (c *Client) hasOrderedListings() bool {
-	capabilities := c.capabilities.Load()
+	capabilities := c.getListingCapabilities()
 	return capabilities == nil || capabilities.OrderedListings
 }
 
@@ -86,7 +86,7 @@ func (c *Client) listObjects(ctx context.Context, query ListRequest) (*Page, err
 // ListVersions calls ListObjectVersions. A page can end inside a key, except the empty one, which is the
 // marker of Config.Prefix: as a KeyMarker it would restart the listing.
 func (c *Client) ListVersions(ctx context.Context, query VersionsRequest) (*Page, error) {
-	isProbed := c.capabilities.Load() != nil
+	isProbed := c.getListingCapabilities() != nil
 	if !c.hasOrderedListings() {
 		return c.listVersionsInOrder(ctx, query)
 	}

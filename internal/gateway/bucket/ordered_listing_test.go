@@ -31,6 +31,10 @@ func openSeaweedFS(t *testing.T) *bucket.Client {
 }
 
 func openSeaweedFSProxy(t *testing.T, store *s3simtest.Store) *bucket.Client {
+	return buckettest.OpenConfig(t, startSeaweedFSProxy(t, store))
+}
+
+func startSeaweedFSProxy(t *testing.T, store *s3simtest.Store) bucket.Config {
 	config := buckettest.MakeSimulatorConfig(store)
 	storeURL, err := url.Parse(config.Endpoint)
 	require.NoError(t, err)
@@ -39,7 +43,7 @@ func openSeaweedFSProxy(t *testing.T, store *s3simtest.Store) *bucket.Client {
 	proxy := httptest.NewServer(&buckettest.SeaweedFSProxy{Store: httputil.NewSingleHostReverseProxy(storeURL), Client: buckettest.OpenConfig(t, unprefixed), SDK: store.S3})
 	t.Cleanup(proxy.Close)
 	config.Endpoint = proxy.URL
-	return buckettest.OpenConfig(t, config)
+	return config
 }
 
 type keyHistory struct {

@@ -116,6 +116,7 @@ func (c *Client) Probe(ctx context.Context) error {
 		return fmt.Errorf("probe bucket %q: %w", c.config.Bucket, err)
 	}
 	c.defaultKMSKey.Store(&p.defaultKMSKey)
+	c.storeCapabilities(found)
 	c.capabilities.Store(&found)
 	if found != allCapabilities {
 		slog.Warn("the store lacks some features of Amazon S3; using safe equivalents", "capabilities", fmt.Sprintf("%+v", found))

@@ -22,11 +22,15 @@ var lostCount = promauto.NewCounter(prometheus.CounterOpts{
 })
 
 // Log is an audit log.
-type Log struct{ handler slog.Handler }
+type Log struct {
+	handler slog.Handler
+	output  *queuedWriter
+}
 
 // Install makes the default logger also append its audit records to the file at path. It returns nil
-// if path is empty. Log rotation needs no signal.
+// if path is empty. Log rotation needs no signal. From then on, neither a blocked file nor a blocked standard error stops a caller.
 func Install(path string) (*Log, error) {
+	log.SetOutput(startQueuedWriter(log.Writer(), func() {}))
 	if path == "" {
 		return nil, nil
 	}
@@ -34,23 +38,27 @@ func Install(path string) (*Log, error) {
 	if _, err := file.Write(nil); err != nil {
 		return nil, fmt.Errorf("open the audit log: %w", err)
 	}
-	handler := slog.NewJSONHandler(file, nil)
+	output := startQueuedWriter(file, lostCount.Inc)
+	handler := slog.NewJSONHandler(output, nil)
 	// slog's built-in handler writes through package log, which SetDefault would redirect into a cycle.
 	defer log.SetOutput(log.Writer())
 	defer log.SetFlags(log.Flags())
 	slog.SetDefault(slog.New(slog.NewMultiHandler(slog.Default().Handler(), auditFilter{handler})))
-	return &Log{handler}, nil
+	return &Log{handler, output}, nil
 }
+
+// IsBlocked reports whether records are queued or lost because a write has timed out. l can be nil.
+func (l *Log) IsBlocked() bool { return l != nil && l.output.isBlocked() }
 
 // RecordChange writes a record to the file only, because changes would flood the gateway's own log.
 func (l *Log) RecordChange(action string, attributes ...slog.Attr) {
 	record := slog.NewRecord(time.Now(), slog.LevelInfo, action, 0)
 	record.AddAttrs(slog.Bool("audit", true))
 	record.AddAttrs(attributes...)
-	_ = l.handler.Handle(context.Background(), record) // appendingFile counts the failure
+	_ = l.handler.Handle(context.Background(), record) // lostCount has the failure
 }
 
-// appendingFile relies on its slog handler to serialize writes.
+// appendingFile relies on its queuedWriter to serialize writes.
 type appendingFile struct {
 	path     string
 	file     *os.File
