@@ -29,4 +29,7 @@ func TestCertificatesOfAClockJumpAreValidAfterIt(t *testing.T) {
 	require.NoError(t, testbuild.SetClockOffset(clockDirectory, gateway.PID(), 0))
 	require.Equal(t, pki.DefaultValidity, pki.GetValidity(credentials.Certificate().Leaf))
 	f.runTool("node", "list")
+
+	require.NoError(t, testbuild.SetClockOffset(clockDirectory, gateway.PID(), -1000*24*time.Hour))
+	f.runTool("node", "list")
 }

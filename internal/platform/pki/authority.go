@@ -29,8 +29,8 @@ const (
 	nodeServerName = "node.duplexfs.internal"
 )
 
-// notBefore starts every certificate, so that a signer whose clock is ahead cannot issue one that its peers refuse.
-var notBefore = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
+// notBefore starts every certificate, so that none is refused because the signer's clock was ahead or the peer's is behind.
+var notBefore = time.Unix(0, 0)
 
 // Authority signs the certificates of one cluster.
 type Authority struct {

@@ -291,7 +291,7 @@ func TestClockOutsideCertificateValidityIsRecognized(t *testing.T) {
 	f := newFixture(t)
 	config := f.issueCredentials(pki.RoleHost, "host").ClientConfig()
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		_, err := state.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: x509.NewCertPool(), CurrentTime: time.Unix(0, 0)})
+		_, err := state.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: x509.NewCertPool(), CurrentTime: time.Unix(-3600, 0)})
 		return &tls.CertificateVerificationError{Err: err}
 	}
 	_, err := DialConfig(t.Context(), f.address, config, pki.RoleHost, NewMux())
