@@ -29,7 +29,8 @@ The first fix avoided the listing. It read only the versions that an event or a 
 
 The correction, its command and both hints are deleted.
 
-- **Cost:** one version listing for each imported write without permissions, so two requests instead of one. Amazon S3 bills a listing as a PUT. With `--trust-events` the first `stat` makes it.
+- **Regression:** SeaweedFS reads the whole directory for each listing, so a `sync` of 3,000 new keys took over 200 s instead of 6 s. A scan now passes the versions of its own page to the import (`TestScanListsNoHistoryThatItsPageHas`).
+- **Cost:** one version listing for each write without permissions that an event or a lookup imports, so two requests instead of one. Amazon S3 bills a listing as a PUT. With `--trust-events` the first `stat` makes it.
   `TestBucketRequestCounts` now expects that listing. The time was not measured.
 - **Tests:** in `test/moved_permissions_test.go`: `TestSkippedVersionWithoutAnEventKeepsItsPermissions`, `TestDirectoryRenameBeforeALateEventKeepsPermissions`,
   `TestSkippedVersionRevertsNoUnexportedPermissionChange`, `TestTrustedEventKeepsThePermissionsOfASkippedVersion`, and those of the earlier repairs.

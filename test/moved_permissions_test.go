@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -270,4 +271,17 @@ func TestTrustedEventKeepsThePermissionsOfASkippedVersion(t *testing.T) {
 	f.putObject("in/doc", "second")
 	f.waitForOutput(f.hosts[0], "cat in/doc", "second")
 	f.requirePermissions(map[string]string{"in/doc": "1001:1001 600"})
+}
+
+func TestScanListsNoHistoryThatItsPageHas(t *testing.T) {
+	const keyCount = 200
+	f := startMinimalCluster(t, "--queue-url=", "--scan-rate=1")
+	f.hosts[0].runScript("mkdir in")
+	f.runTool("sync", f.directory)
+	for index := range keyCount {
+		f.putObject(fmt.Sprint("in/", index), "body")
+	}
+	countListings := f.startRequestCounter("ListObjectVersions")
+	f.runTool("sync", f.directory)
+	require.Less(t, countListings(), keyCount/2)
 }

@@ -145,6 +145,8 @@ func (e *Engine) repeatWhileStale(ctx context.Context, step func() error) error 
 type keyState struct {
 	*Key
 	*keytable.RecordReply
+	// listedHistory is the Hints.History of an import.
+	listedHistory []ListedVersion
 }
 
 // guardTransition makes transition apply only to the record that was read.
@@ -161,7 +163,7 @@ func (e *Engine) getRecord(ctx context.Context, key string) (*keytable.RecordRep
 func (e *Engine) readSettledState(ctx context.Context, key *Key) (keyState, error) {
 	for {
 		reply, err := e.getRecord(ctx, key.Name)
-		state := keyState{key, reply}
+		state := keyState{Key: key, RecordReply: reply}
 		if err != nil || reply.Record.Intent == nil {
 			return state, err
 		}

@@ -266,5 +266,5 @@ func (e *Engine) renewTombstone(ctx context.Context, key string) error {
 		return err
 	}
 	// Any transition that invalidates this one renews the tombstone too.
-	return IgnoreStale(e.advanceRecord(ctx, keyState{&Key{Name: key}, reply}, keytable.Transition{}))
+	return IgnoreStale(e.advanceRecord(ctx, keyState{Key: &Key{Name: key}, RecordReply: reply}, keytable.Transition{}))
 }

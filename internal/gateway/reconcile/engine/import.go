@@ -28,6 +28,9 @@ func (h *Hints) Merge(other Hints) {
 	h.HasOtherEvent, h.IsForced = h.HasOtherEvent || other.HasOtherEvent, h.IsForced || other.IsForced
 	h.NeedsExport, h.FirstVersion = h.NeedsExport || other.NeedsExport, cmp.Or(other.FirstVersion, h.FirstVersion)
 	h.ListedETag = cmp.Or(other.ListedETag, h.ListedETag)
+	if other.History != nil {
+		h.History = other.History
+	}
 }
 
 func appendMissing(list, additions []model.VersionID) []model.VersionID {
@@ -65,6 +68,7 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 		if err != nil || hints.areKnownTo(&state.Record) {
 			return err
 		}
+		state.listedHistory = hints.History
 		isNew := state.Record.Sequence == 0
 		mayBeDeleted := len(hints.Markers) > 0 || hints.HasOtherEvent
 		// A new record has a History only after a recovery. It needs the audit, whether or not its directory is in use.
@@ -154,7 +158,7 @@ func (e *Engine) deliverVersion(ctx context.Context, state keyState, object *buc
 		if err := e.setImportAttributes(ctx, request, object); err != nil {
 			return err
 		}
-		if err := e.addSkippedPermissions(ctx, request, object, &state.Record); err != nil {
+		if err := e.addSkippedPermissions(ctx, request, object, state); err != nil {
 			return err
 		}
 		if !state.Record.Base.Exists() && !request.Mode.IsRecovery() {

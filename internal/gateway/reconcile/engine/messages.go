@@ -3,7 +3,7 @@ package engine
 import "duplexfs.dev/duplexfs/internal/api/model"
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Announcement Hints KeyHints
+//msgp:vartuple Announcement Hints KeyHints ListedVersion
 
 // Announcement is what an event says about a new version.
 type Announcement struct {
@@ -29,6 +29,15 @@ type Hints struct {
 	FirstVersion model.VersionID
 	// ListedETag, if set, is that of a version of the key in a listing.
 	ListedETag string
+	// History, if set, is from a listing. It runs from the version that was current to the oldest one or the next delete marker.
+	History []ListedVersion
+}
+
+// ListedVersion is an element of Hints.History.
+type ListedVersion struct {
+	ID             model.VersionID
+	WriteTime      int64
+	IsDeleteMarker bool
 }
 
 // KeyHints is a key and the reasons to check it.

@@ -72,8 +72,8 @@ func (z Announcement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Hints) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Created)))
 	for za0001 := range z.Created {
 		o, err = z.Created[za0001].MarshalMsg(o)
@@ -108,6 +108,18 @@ func (z *Hints) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendString(o, z.ListedETag)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.History)))
+	for za0003 := range z.History {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.History[za0003].ID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "History", za0003, "ID")
+			return
+		}
+		o = msgp.AppendInt64(o, z.History[za0003].WriteTime)
+		o = msgp.AppendBool(o, z.History[za0003].IsDeleteMarker)
+	}
 	return
 }
 
@@ -255,6 +267,61 @@ func (z *Hints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "History")
+			return
+		}
+		if cap(z.History) >= int(zb0005) {
+			z.History = (z.History)[:zb0005]
+		} else {
+			z.History = make([]ListedVersion, zb0005)
+		}
+		for za0003 := range z.History {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "History", za0003)
+				return
+			}
+			for zb0006 > 0 {
+				bts, err = z.History[za0003].ID.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "History", za0003, "ID")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.History[za0003].WriteTime, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "History", za0003, "WriteTime")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.History[za0003].IsDeleteMarker, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "History", za0003, "IsDeleteMarker")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -283,7 +350,10 @@ func (z *Hints) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.StringPrefixSize + len(z.Trusted.ETag) + msgp.Uint64Size + msgp.Int64Size
 	}
-	s += z.FirstVersion.Msgsize() + msgp.StringPrefixSize + len(z.ListedETag)
+	s += z.FirstVersion.Msgsize() + msgp.StringPrefixSize + len(z.ListedETag) + msgp.ArrayHeaderSize
+	for za0003 := range z.History {
+		s += 1 + z.History[za0003].ID.Msgsize() + msgp.Int64Size + msgp.BoolSize
+	}
 	return
 }
 
@@ -341,5 +411,71 @@ func (z *KeyHints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *KeyHints) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Key) + z.Hints.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ListedVersion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	o = msgp.AppendInt64(o, z.WriteTime)
+	o = msgp.AppendBool(o, z.IsDeleteMarker)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ListedVersion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.ID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WriteTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WriteTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsDeleteMarker, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDeleteMarker")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ListedVersion) Msgsize() (s int) {
+	s = 1 + z.ID.Msgsize() + msgp.Int64Size + msgp.BoolSize
 	return
 }

@@ -55,7 +55,7 @@ func (e *Engine) inheritFromPredecessors(ctx context.Context, metadata *namespac
 	if metadata.Missing&protocol.SetPermissions == 0 {
 		return nil
 	}
-	predecessors, err := e.listPredecessors(ctx, object, "")
+	predecessors, err := e.listPredecessors(ctx, object, "", nil)
 	if err != nil {
 		return err
 	}
@@ -157,18 +157,30 @@ type predecessorList struct {
 }
 
 // listPredecessors returns the versions between object and base, which may be empty, or the next older delete marker.
-func (e *Engine) listPredecessors(ctx context.Context, object *model.ObjectRef, base model.VersionID) (list predecessorList, err error) {
+// listed replaces the request if it is the Hints.History of object.
+func (e *Engine) listPredecessors(ctx context.Context, object *model.ObjectRef, base model.VersionID, listed []ListedVersion) (list predecessorList, err error) {
 	isOlder := false
-	err = e.Store.ScanHistory(ctx, object.Key, func(version *bucket.Version) bool {
+	addVersion := func(version ListedVersion) (needsMore bool) {
 		switch {
 		case !isOlder:
-			isOlder = version.Version == object.Version
-		case version.IsDeleteMarker || version.Version == base:
+			isOlder = version.ID == object.Version
+		case version.IsDeleteMarker || version.ID == base:
 			list.hasLowerBound = true
 		default:
-			list.versions, list.oldestWriteTime = append(list.versions, version.Version), version.LastModified
+			list.versions, list.oldestWriteTime = append(list.versions, version.ID), time.Unix(0, version.WriteTime)
 		}
 		return !list.hasLowerBound && len(list.versions) <= maxPredecessorCount
-	})
-	return list, err
+	}
+	if len(listed) == 0 || listed[0].ID != object.Version {
+		err = e.Store.ScanHistory(ctx, object.Key, func(version *bucket.Version) bool {
+			return addVersion(ListedVersion{version.Version, version.LastModified.UnixNano(), version.IsDeleteMarker})
+		})
+		return list, err
+	}
+	for _, version := range listed {
+		if !addVersion(version) {
+			break
+		}
+	}
+	return list, nil
 }

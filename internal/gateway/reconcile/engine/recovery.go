@@ -16,7 +16,7 @@ func (e *Engine) HasSaveLostRace(ctx context.Context, key string, record *keytab
 		return false, err
 	}
 	var request keytable.Import
-	err = e.checkRaceWindow(ctx, keyState{&Key{Name: key}, &keytable.RecordReply{Record: *record}}, current, &request)
+	err = e.checkRaceWindow(ctx, keyState{Key: &Key{Name: key}, RecordReply: &keytable.RecordReply{Record: *record}}, current, &request)
 	return request.IsRacing || request.RaceWindow > 0, err
 }
 

@@ -176,8 +176,9 @@ func (r *Repair) findDifferences(ctx context.Context, query *bucket.VersionsRequ
 		}
 		deleted = slices.DeleteFunc(deleted, func(key KeyHints) bool { return r.Engine.isBeingDeleted(ctx, key.Key) })
 		if len(bases) < request.Limit {
+			historyByKey := extractHistories(page, differences)
 			for _, key := range slices.Sorted(maps.Keys(differences)) {
-				deleted = append(deleted, KeyHints{key, Hints{IsForced: true, ListedETag: differences[key].ETag}})
+				deleted = append(deleted, KeyHints{key, Hints{IsForced: true, ListedETag: differences[key].ETag, History: historyByKey[key]}})
 			}
 			return deleted, nil
 		}

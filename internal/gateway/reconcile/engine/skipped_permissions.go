@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
@@ -12,14 +13,41 @@ import (
 // An import reads only the current version of a key. A version that it skips can have permissions for it to keep,
 // and the event of that one can be late or lost. See journal/skipped-permissions.md.
 
-// addSkippedPermissions completes request from the versions between the base of record and object.
-func (e *Engine) addSkippedPermissions(ctx context.Context, request *keytable.Import, object *bucket.Object, record *keytable.Record) error {
+// extractHistories returns the Hints.History of each key in currentByKey, unless page ends within that history.
+// It spares each import a listing, which on SeaweedFS reads the whole directory.
+func extractHistories(page *bucket.Page, currentByKey map[string]*model.ObjectRef) map[string][]ListedVersion {
+	historyByKey := map[string][]ListedVersion{}
+	for start, current := range page.Versions {
+		if currentByKey[current.Key] == nil || !current.IsLatest || start > 0 && page.Versions[start-1].Key == current.Key {
+			continue
+		}
+		var history []ListedVersion
+		isComplete := !page.IsTruncated || page.NextKeyMarker > current.Key
+		for _, version := range page.Versions[start:] {
+			if version.Key == current.Key {
+				history = append(history, ListedVersion{version.Version, version.LastModified.UnixNano(), version.IsDeleteMarker})
+			}
+			if version.Key != current.Key || version.IsDeleteMarker {
+				isComplete = true
+				break
+			}
+		}
+		if isComplete {
+			historyByKey[current.Key] = history
+		}
+	}
+	return historyByKey
+}
+
+// addSkippedPermissions completes request from the versions between the base of state and object.
+func (e *Engine) addSkippedPermissions(ctx context.Context, request *keytable.Import, object *bucket.Object, state keyState) error {
+	record := &state.Record
 	base := record.GetCurrent()
 	if request.Mode != keytable.ImportAnnounced && request.Mode != keytable.ImportCurrent || request.IsUnreadable ||
 		request.Missing&protocol.SetPermissions == 0 || base.ID == object.Version || !base.Exists() && !request.MayHavePredecessor {
 		return nil
 	}
-	predecessors, err := e.listPredecessors(ctx, &object.ObjectRef, base.ID)
+	predecessors, err := e.listPredecessors(ctx, &object.ObjectRef, base.ID, state.listedHistory)
 	if err != nil {
 		return err
 	}
