@@ -90,6 +90,7 @@ func DeleteEntry(txn *statemachine.Txn, entry *Entry) {
 	entry.stored = visibleState{}
 	recordEntryChange(txn, entry)
 	entry.forwardPredecessors(txn)
+	entry.recordLastPermissions(txn)
 	txn.Delete(MakeEntryKey(entry.location))
 	updateIndex(txn, tableExtents, entry.location, &entry.HasSeparateExtents, false)
 	updateIndexes(txn, entry, entryIndexes{})

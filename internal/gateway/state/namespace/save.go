@@ -359,10 +359,7 @@ func saveConflictCopy(txn *statemachine.Txn, command *SaveCommand, file *resolut
 	content := model.Snapshot{Stat: model.Stat{Kind: model.KindFile, Attributes: base.Stat.Attributes, Size: request.Size}, Extents: request.Writes}
 	request.Mask.Copy(&content.Stat.Attributes, &request.Attributes)
 	content.Stat.Attributes.ModifyTime = request.ModifyTime
-	content.Stat.Attributes.Mode = restrictCopyMode(txn, content.Stat.Attributes.Mode, winner)
-	if winner != nil && winner.Stat.ImportRevision <= request.Base && txn.ClusterVersion >= 3 { // Only a chown can have changed these.
-		((protocol.SetUID | protocol.SetGID) &^ request.Mask).Copy(&content.Stat.Attributes, &winner.Stat.Attributes)
-	}
+	restrictSavedCopy(txn, &content.Stat.Attributes, request, winner)
 	duplicate := createConflictCopy(txn, directory, request.File.Location.Name, &content, Author{command.Origin.Host, request.User}, cause)
 	if !request.LacksDirectory {
 		duplicate.inheritFromOriginal(directory, request.File.Location.Name)
