@@ -185,6 +185,8 @@ type FrontEnd interface {
 	// ListOtherHandles returns at least the handles of inode that thread has a descriptor of, besides the
 	// descriptor of its current lock request. isComplete is false if the mount may not inspect them all.
 	ListOtherHandles(thread process.Thread, inode model.InodeID) (handles []*Handle, isComplete bool)
+	// StartFirstWriteBacks starts to write back the pages of the handles that isSelected accepts, once for each, and returns those.
+	StartFirstWriteBacks(isSelected func(*Handle) bool) []*Handle
 }
 
 // SetFrontEnd installs frontEnd. A Client also works without one.

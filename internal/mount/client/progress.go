@@ -34,10 +34,27 @@ func (c *Client) reportProgress() {
 			}
 			handle.file.mutex.Unlock()
 		}
+		for _, handle := range c.startFirstWriteBacks() {
+			unsaved[handle] = handle.GetStat().Revision
+		}
 		if previous = unsaved; len(filesByShard) > 0 {
 			c.sendProgress(filesByShard)
 		}
 		return true
+	})
+}
+
+// startFirstWriteBacks finds out whether a handle is being filled through a mapping after a save, as of its size. The kernel
+// would keep the stores for 30 s. It does so only once, because it drops the pages. See journal/progress-of-a-mapping.md.
+func (c *Client) startFirstWriteBacks() []*Handle {
+	frontEnd := c.frontEnd.Load()
+	if frontEnd == nil {
+		return nil
+	}
+	return (*frontEnd).StartFirstWriteBacks(func(handle *Handle) bool {
+		handle.file.mutex.Lock()
+		defer handle.file.mutex.Unlock()
+		return handle.saveCount > 0 && !handle.state.NeedsSave() && handle.writeLease.getActive().isTrusted()
 	})
 }
 

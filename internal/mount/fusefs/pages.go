@@ -113,6 +113,23 @@ func (fs *fileSystem) writeBackStores(inode model.InodeID) {
 	}
 }
 
+// StartFirstWriteBacks implements client.FrontEnd.
+func (fs *fileSystem) StartFirstWriteBacks(isSelected func(*client.Handle) bool) (handles []*client.Handle) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	for cacher := range fs.open.pageCachers {
+		if handle := cacher.handle; !cacher.watch.hasFirstWriteBack && isSelected(handle) {
+			cacher.watch.hasFirstWriteBack, handles = true, append(handles, handle)
+			go func() { // ends with its notification
+				fs.mutex.Lock()
+				defer fs.mutex.Unlock()
+				fs.dropPages(cacher, handle)
+			}()
+		}
+	}
+	return handles
+}
+
 // expireAttributes makes the next fstat a request for each writable node, and for each node of the file that
 // locked has locked. The previous holder can have removed that file, or changed its attributes.
 func (fs *fileSystem) expireAttributes(locked *description) {
