@@ -19,10 +19,11 @@
 - **Regression:** a truncation to 0 without a write counted as a rewrite, although the hidden write still wins over it. The removal then dropped that write
   (late-mount/03, found by the last independent test of the mount). A rewrite now needs a write. That alone left an empty copy after a truncation that followed the save, so the gateway keeps no empty revision.
 - **Not done:** a copy whenever a process replaces a newer revision than it has read. The design requires that a write which begins after a save replaces it without one.
-- **Open:** so a rewrite in place after the save, as in `cp f g; cp g f`, drops the hidden write (retest-mount/08): `TestKnownBugRewriteInPlaceDropsAHiddenWrite`.
-  A copy there would also hit each status file that one process polls while others rewrite it. No fix was tried.
+- **Fix, for a rewrite in place** after the save, as in `cp f g; cp g f` (retest-mount/08): a truncation counts as a removal if the writes preceded the reader's open, and it comes from the reader or,
+  once that has ended, from its script: its parent or a sibling, or the same one level higher if the parent has ended too, as under `make`. Other processes and holders of a lock on the file are exempt, or each status file that one process polls while others rewrite it would get copies.
+  The model of the differential test omits such a truncation.
 - **Limits:** a mount keeps the latest 4,096 records, until it restarts. A script that polls a file must be able to remove its directory,
   so a complete read by a process with the reader's parent ends the record for unlinks by other processes.
 - **Cost:** a needless copy if the reader kept nothing, which makes `rm -r` of its directory fail once. One lookup at the removal of a name with a record. The time was not measured.
-- **Tests:** `TestWritesThatAReaderCouldNotSeeSurviveTheRemoval`, `TestHiddenWriteThatIsSavedBeforeTheRemovalIsKept`, `TestReaderOfSeveralFilesKeepsTheHiddenWritesOfEach`.
+- **Tests:** `TestWritesThatAReaderCouldNotSeeSurviveTheRemoval`, `TestHiddenWriteThatIsSavedBeforeTheRemovalIsKept`, `TestRewriteInPlaceByTheReadersScriptKeepsAHiddenWrite`, `TestReaderOfSeveralFilesKeepsTheHiddenWritesOfEach`.
   The model of the differential test has the same rules. No test forces the removal to overtake a save.

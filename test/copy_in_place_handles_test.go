@@ -21,6 +21,28 @@ func TestAppenderAndFollowerContinueAfterACopyInPlace(t *testing.T) {
 	f.waitForTree(tree{"log": "123"})
 }
 
+func TestWriterContinuesAfterACopyInPlace(t *testing.T) {
+	f := useSharedCluster(t)
+	f.importObject("table", "one")
+	editor := f.startProcess(0)
+	editor.requireContent("table", "one")
+	table := editor.startWrite("table", os.O_RDWR, "ON")
+	f.copyInPlace("table")
+	require.NoError(t, errors.Join(table.Sync(), table.WriteRange(2, []byte("E")), table.Close()))
+	f.waitForTree(tree{"table": "ONE"})
+}
+
+func TestWriterLosesToASaveBeforeACopyInPlace(t *testing.T) {
+	f := useSharedCluster(t)
+	f.hosts[0].writeFile("table", "one")
+	table := f.hosts[0].startWrite("table", os.O_RDWR, "ON")
+	f.hosts[1].writeFile("table", "two")
+	f.waitForObject("table", "two")
+	f.copyInPlace("table")
+	require.NoError(t, table.Close())
+	f.waitForTree(tree{"table": "two", "table.conflict": "ONe"})
+}
+
 func TestRewriteOfUnreadAppendLosesItsRaceAfterACopyInPlace(t *testing.T) {
 	f := useSharedCluster(t)
 	f.hosts[0].writeFile("log", "one")

@@ -1,10 +1,6 @@
 package test
 
-import (
-	"testing"
-
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
-)
+import "testing"
 
 func TestWritesThatAReaderCouldNotSeeSurviveTheRemoval(t *testing.T) {
 	for name, variant := range map[string]struct {
@@ -116,7 +112,7 @@ os.ftruncate(own, 0); os.pwrite(own, b"pid", 0); os.fsync(own); os.unlink(local 
 		"locked mark by the reader": {`write_table(); ` + copyTable + `; save_table(); mark = os.open(local + "table", os.O_WRONLY); fcntl.lockf(mark, fcntl.LOCK_EX, 1)
 os.write(mark, b"N"); os.close(mark); ` + replaceTable, tree{"table": "old", "table.conflict": "New"}},
 		"truncation by the reader":  {`write_table(); ` + copyTable + `; os.truncate(local + "table", 0); save_table(); ` + replaceTable, kept},
-		"truncation after the save": {`write_table(); ` + copyTable + `; save_table(); os.truncate(local + "table", 0); ` + replaceTable, tree{"table": "old"}},
+		"truncation after the save": {`write_table(); ` + copyTable + `; save_table(); os.truncate(local + "table", 0); ` + replaceTable, kept},
 		"read again by the reader":  {`write_table(); ` + copyTable + `; save_table(); ` + copyTable + `; ` + replaceTable, replaced},
 		"read again by the remover": {`write_table(); run_shell("cat table"); save_table(); run_shell("sed -i s/old/x/ table")`, replaced},
 		"write after the close":     {copyTable + `; write_table(); save_table(); ` + replaceTable, tree{"table": "old"}},
@@ -150,13 +146,27 @@ join_processes([start_process(archive_tables)])`)
 	f.waitForTree(tree{"archive": "---", "first.conflict": "first", "second.conflict": "second", "third.conflict": "third"})
 }
 
-func TestKnownBugRewriteInPlaceDropsAHiddenWrite(t *testing.T) {
-	devclustertest.ExpectViolation(t, "retest-mount/08", useSharedCluster(t).findViolation("True", savedWritePrelude+`
-write_table()
-run_shell("cp table archive")
-save_table()
-run_shell("cp archive table")
+func TestRewriteInPlaceByTheReadersScriptKeepsAHiddenWrite(t *testing.T) {
+	const saveTable = `printf s >&$0; head -c1 <&$1; `
+	for name, variant := range map[string]struct {
+		scripts  string
+		expected tree
+	}{
+		"copy back":         {`"cp table copy; ` + saveTable + `cp copy table; cp copy table"`, tree{"table": "old", "copy": "old", "table.conflict": "new"}},
+		"truncation":        {`"cp table copy; ` + saveTable + `: > table"`, tree{"table": "", "copy": "old", "table.conflict": "new"}},
+		"read again":        {`"cp table copy; ` + saveTable + `cp table copy; : > table"`, tree{"table": "", "copy": "new"}},
+		"shell per command": {`"cp table copy; true", "` + saveTable + `", "cp copy table; true"`, tree{"table": "old", "copy": "old", "table.conflict": "new"}},
+		"another script":    {`"(cat table; true); ` + saveTable + `", "printf status > table"`, tree{"table": "status"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.runPython(savedWritePrelude + `write_table()
+descriptors = request_pipe[1], reply_pipe[0]
+for script in [` + variant.scripts + `]:
+    subprocess.run(["bash", "-ec", script, *map(str, descriptors)], cwd=local, check=True, pass_fds=descriptors)
 os.close(request_pipe[1])
-join_processes([writer])
-print(any(read_file(remote + name) == b"new" for name in os.listdir(remote)))`))
+join_processes([writer])`)
+			f.waitForTree(variant.expected)
+		})
+	}
 }

@@ -16,6 +16,10 @@ while os.stat(local + "scan").st_mtime_ns == saved_time:
 	}{
 		"new file":   {`scan = start_scan(); run_shell("cp scan archive"); os.close(scan); run_shell("rm scan")`, tree{"archive": "", "scan.conflict": "new"}},
 		"saved file": {waitForReport + `run_shell("cp scan archive"); os.close(scan); run_shell("rm scan")`, tree{"archive": "old", "scan.conflict": "new"}},
+		"empty size": {`scan = start_scan(); subprocess.run(["tar", "-cf", "-", "scan"], cwd=local, stdout=subprocess.PIPE); os.close(scan); os.unlink(local + "scan")`,
+			tree{"scan.conflict": "new"}},
+		"polled size":            {`scan = start_scan(); os.stat(local + "scan"); os.close(scan); os.stat(local + "scan"); os.unlink(local + "scan"); run_shell("touch done")`, tree{"done": ""}},
+		"size in another script": {`scan = start_scan(); run_shell("(stat scan; true); true"); os.close(scan); run_shell("rm scan; touch done")`, tree{"done": ""}},
 		"read again": {`scan = start_scan(); read_file(local + "scan"); os.close(scan); write_file(local + "archive", read_file(local + "scan")); os.unlink(local + "scan")`,
 			tree{"archive": "new"}},
 		"read after the save": {waitForReport + `os.close(scan); run_shell("cp scan archive"); write_file(remote + "scan", b"later"); run_shell("rm scan")`, tree{"archive": "new"}},

@@ -49,6 +49,19 @@ func TestProgramThatRenamesReadsAndRemovesItsOwnLogLeavesNoCopy(t *testing.T) {
 	require.NoError(t, f.compareMounts(tree{}))
 }
 
+func TestLogRotationThatWaitsOneMinuteKeepsLines(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
+	for _, name := range []string{"first", "second"} {
+		f.hosts[0].runScript("echo 0 > " + name)
+		log := f.hosts[1].openFile(name, appendFlags)
+		f.hosts[0].runScript(fmt.Sprintf("mv %s %[1]s.1; cat %[1]s.1 >> archive", name))
+		require.NoError(t, errors.Join(log.WriteAll([]byte(name+"\n")), log.Close()))
+	}
+	time.Sleep(time.Minute + 2*time.Second)
+	f.hosts[0].runScript("cat second.1; rm first.1 second.1")
+	require.Equal(t, "0 0 first second", f.hosts[1].runScript("cat * | sort | xargs"))
+}
+
 func TestLogRotationWhoseHostIsPausedForOneMinuteKeepsLines(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
 	f.hosts[0].runScript("echo 0 > log")

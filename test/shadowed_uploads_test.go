@@ -40,7 +40,7 @@ func TestUnansweredDeleteRestoresNoEarlierUpload(t *testing.T) {
 		if batch < 2 {
 			f.deleteObject("batch")
 		} else {
-			require.NoError(t, f.hosts[0].Unlink("batch"))
+			f.hosts[0].runScript("rm batch") // The host's own process can have read an earlier batch, and would keep this one.
 		}
 		f.waitForTree(tree{"other": "keeps the directory"})
 	}

@@ -230,6 +230,7 @@ func (m *model) beginChange(h *handle, offset int) {
 
 func (m *model) resizeHandle(h *handle, size int) {
 	m.beginChange(h, size)
+	m.checkTruncatedWrites(h, size)
 	if h.hasRead {
 		m.checkUnreadAppends(h, allCells<<size)
 	}

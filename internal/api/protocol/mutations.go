@@ -101,6 +101,10 @@ type SaveRequest struct {
 	OmitsEqualStores bool
 	// BaseObject is sent with BaseSnapshot, and is a version that revision Base refers to, or nil. A conflict copy inherits its metadata.
 	BaseObject *model.ObjectRef
+	// HasInexactBase says that the changes apply to other bytes than those of revision Base.
+	HasInexactBase bool
+	// IncompleteRead is that of RemoveRequest, for a truncation of revision Base.
+	IncompleteRead *ReadPosition
 }
 
 // LastRead describes what the calling process last read under the name that it changes.
@@ -171,6 +175,10 @@ type RemoveRequest struct {
 	RequiredOwner model.User
 	// IncompleteRead, if set, is what the host has read while unsaved writes were hidden from the reader. A newer revision is kept as a conflict copy.
 	IncompleteRead *ReadPosition
+	// EarlierRotated is Rotated for a read that is not recent. It applies only if a handle that opened another name has written since.
+	EarlierRotated *ReadPosition
+	// LastRead omits the reads that the host only suspects. An object write that follows it is kept as a conflict copy.
+	LastRead LastRead
 }
 
 // ReadPosition says that a host has read the first Size bytes of Revision, or of an extension of it.

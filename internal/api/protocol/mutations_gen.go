@@ -673,8 +673,8 @@ func (z *ReadPosition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RemoveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -723,6 +723,28 @@ func (z *RemoveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		o = msgp.AppendUint64(o, z.IncompleteRead.Size)
+	}
+	if z.EarlierRotated == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.EarlierRotated.Inode.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierRotated", "Inode")
+			return
+		}
+		o, err = z.EarlierRotated.Revision.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierRotated", "Revision")
+			return
+		}
+		o = msgp.AppendUint64(o, z.EarlierRotated.Size)
+	}
+	o, err = z.LastRead.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastRead")
+		return
 	}
 	return
 }
@@ -906,6 +928,67 @@ func (z *RemoveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.EarlierRotated = nil
+		} else {
+			if z.EarlierRotated == nil {
+				z.EarlierRotated = new(ReadPosition)
+			}
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EarlierRotated")
+				return
+			}
+			for zb0006 > 0 {
+				bts, err = z.EarlierRotated.Inode.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EarlierRotated", "Inode")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				bts, err = z.EarlierRotated.Revision.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EarlierRotated", "Revision")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.EarlierRotated.Size, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EarlierRotated", "Size")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.LastRead.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastRead")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -932,6 +1015,12 @@ func (z *RemoveRequest) Msgsize() (s int) {
 	} else {
 		s += 1 + z.IncompleteRead.Inode.Msgsize() + z.IncompleteRead.Revision.Msgsize() + msgp.Uint64Size
 	}
+	if z.EarlierRotated == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.EarlierRotated.Inode.Msgsize() + z.EarlierRotated.Revision.Msgsize() + msgp.Uint64Size
+	}
+	s += z.LastRead.Msgsize()
 	return
 }
 
@@ -1217,8 +1306,8 @@ func (z *RenameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 37
-	o = append(o, 0xdc, 0x0, 0x25)
+	// array header, size 39
+	o = append(o, 0xdc, 0x0, 0x27)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1338,6 +1427,24 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "BaseObject")
 			return
 		}
+	}
+	o = msgp.AppendBool(o, z.HasInexactBase)
+	if z.IncompleteRead == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.IncompleteRead.Inode.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "IncompleteRead", "Inode")
+			return
+		}
+		o, err = z.IncompleteRead.Revision.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "IncompleteRead", "Revision")
+			return
+		}
+		o = msgp.AppendUint64(o, z.IncompleteRead.Size)
 	}
 	return
 }
@@ -1734,6 +1841,67 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasInexactBase, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasInexactBase")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.IncompleteRead = nil
+		} else {
+			if z.IncompleteRead == nil {
+				z.IncompleteRead = new(ReadPosition)
+			}
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IncompleteRead")
+				return
+			}
+			for zb0005 > 0 {
+				bts, err = z.IncompleteRead.Inode.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IncompleteRead", "Inode")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				bts, err = z.IncompleteRead.Revision.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IncompleteRead", "Revision")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.IncompleteRead.Size, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IncompleteRead", "Size")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1785,6 +1953,12 @@ func (z *SaveRequest) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.BaseObject.Msgsize()
+	}
+	s += msgp.BoolSize
+	if z.IncompleteRead == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.IncompleteRead.Inode.Msgsize() + z.IncompleteRead.Revision.Msgsize() + msgp.Uint64Size
 	}
 	return
 }

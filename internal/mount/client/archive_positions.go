@@ -63,9 +63,9 @@ func (a *archivePositions) recordRead(reader process.Thread, stat *model.Stat, i
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	now := a.clock.getTime()
+	now, isFull := a.clock.getTime(), len(a.byReader) >= maxArchiveReaderCount
 	maps.DeleteFunc(a.byReader, func(_ process.Thread, position timedPosition) bool {
-		return now-position.time >= rotationWindow || position.Revision < stat.AppendBase
+		return now-position.time >= rotationWindow && isFull || position.Revision < stat.AppendBase
 	})
 	if _, exists := a.byReader[reader]; !exists && len(a.byReader) >= maxArchiveReaderCount {
 		reader, isAtEnd = 0, false
@@ -74,7 +74,7 @@ func (a *archivePositions) recordRead(reader process.Thread, stat *model.Stat, i
 	switch {
 	case isAtEnd:
 		position = timedPosition{}
-	case !exists:
+	case !exists, now-position.time >= rotationWindow:
 		position = a.renewPosition(a.firstStat, maxStatDelay, stat)
 	}
 	if a.byReader == nil {
@@ -92,7 +92,11 @@ func (a *archivePositions) recordSave(request *protocol.SaveRequest, saved *mode
 	defer a.mutex.Unlock()
 	followSave := func(read timedPosition) timedPosition {
 		if read.Revision+1 == saved.Revision && read.Size+request.Size >= saved.Size+request.BaseSize {
-			return a.renewPosition(timedPosition{}, 0, saved)
+			followed := a.renewPosition(timedPosition{}, 0, saved)
+			if followed.time-read.time >= rotationWindow {
+				followed.time = read.time
+			}
+			return followed
 		}
 		return read
 	}
@@ -102,15 +106,23 @@ func (a *archivePositions) recordSave(request *protocol.SaveRequest, saved *mode
 	}
 }
 
-// findShortest returns nil if no process has read the file within rotationWindow.
-func (a *archivePositions) findShortest() (shortest *protocol.ReadPosition) {
+// findShortest returns the shortest position of a read within rotationWindow, and of an earlier one. Either can be nil.
+// The latter is if remover has a recent position, because it is then the archiver.
+func (a *archivePositions) findShortest(remover process.Thread) (recent, earlier *protocol.ReadPosition) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	now := a.clock.getTime()
 	for _, position := range a.byReader {
-		if now-position.time < rotationWindow && (shortest == nil || position.Size < shortest.Size) {
-			shortest = &position.ReadPosition
+		shortest := &earlier
+		if now-position.time < rotationWindow {
+			shortest = &recent
+		}
+		if *shortest == nil || position.Size < (*shortest).Size {
+			*shortest = &position.ReadPosition
 		}
 	}
-	return shortest
+	if own, exists := a.byReader[remover]; exists && now-own.time < rotationWindow {
+		earlier = nil
+	}
+	return recent, earlier
 }

@@ -44,3 +44,14 @@ func (c *Client) recordFormerNameRead(reader process.Thread, file *namedStat, is
 	}
 	return true
 }
+
+// isReplacedBackup reports whether renamer has moved a file to location, and this host has since put another at
+// its former name. That request has kept any object write that renamer had not read.
+func (c *Client) isReplacedBackup(renamer process.Thread, location model.Location) bool {
+	backup := c.rotations.findRotation(location)
+	if backup == nil || backup.source.renamer != renamer {
+		return false
+	}
+	created, renamed := c.sightings.creations.findSighting(backup.source.location), c.rotations.findRotation(backup.source.location)
+	return created != nil && created.time > backup.startTime || renamed != nil && renamed.startTime > backup.startTime
+}

@@ -143,6 +143,8 @@ type Handle struct {
 	hasHiddenWrites bool
 	// incompleteRead is nil unless writes were hidden from the reads of this handle.
 	incompleteRead *incompleteRead
+	// truncatedRead is the IncompleteRead of the next save, or nil.
+	truncatedRead *protocol.ReadPosition
 	// isTimerSaving means that the append timer is saving. See postponeRelative.
 	isTimerSaving         bool
 	hasPostponedRelatives bool

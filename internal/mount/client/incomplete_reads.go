@@ -36,12 +36,20 @@ type incompleteRead struct {
 	revision model.Revision
 	// parent is that of reader, or 0.
 	reader, parent process.Thread
-	scope          readScope
+	// grandparent is the parent of parent, or 0.
+	grandparent process.Thread
+	scope       readScope
 	// informedProcesses lists the writers, and the latest processes that have read a newer revision.
 	informedProcesses []process.Thread
 	// closeTime is on rotations.clock, or 0 while the handle is open.
 	closeTime time.Duration
+	// isStat means that the reader has only seen the size of a file that was never saved. It applies only if isRelatedTo.
+	isStat    bool
 	isDropped atomic.Bool
+}
+
+func (r *incompleteRead) isRecent(now time.Duration) bool {
+	return r.closeTime == 0 || now-r.closeTime < rotationWindow
 }
 
 // incompleteReads holds the latest maxIncompleteReadCount records, oldest first. Its mutex guards them, and is taken last.
@@ -55,6 +63,7 @@ type incompleteReads struct {
 
 func (r *incompleteReads) addRecord(added *incompleteRead) {
 	r.isUsed.Store(true)
+	added.grandparent = getParent(added.parent)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.records) == maxIncompleteReadCount {
@@ -169,11 +178,12 @@ func (c *Client) findIncompleteRead(thread process.Thread, file model.FileRef, i
 	defer r.mutex.Unlock()
 	var oldest *protocol.ReadPosition
 	for _, record := range r.records {
-		switch isRecent := record.closeTime == 0 || now-record.closeTime < rotationWindow; {
+		switch isRecent := record.isRecent(now); {
 		case record.file.Location != file.Location:
 		case record.file.Inode != file.Inode:
 			record.file.Location = model.Location{}
 		case oldest != nil && oldest.Revision <= record.revision, slices.Contains(record.informedProcesses, remover):
+		case record.isStat && (!isRecent || !record.isRelatedTo(remover)):
 		case record.reader == remover && record.scope >= ownScope, record.scope >= foreignScope && isRecent:
 			oldest = &protocol.ReadPosition{Inode: file.Inode, Revision: record.revision}
 		}

@@ -203,7 +203,10 @@ func (c *Client) RemoveEntry(thread process.Thread, request *protocol.RemoveRequ
 			return 0, err
 		}
 	}
-	c.describeRotation(request)
+	c.describeRotation(thread, request)
+	if !request.IsDirectory {
+		request.LastRead = c.getCertainLastRead(thread, request.Location)
+	}
 	if request.IncompleteRead, err = c.keepHiddenWrites(thread, request.Location, false); err != nil {
 		return 0, err
 	}

@@ -219,6 +219,33 @@ func (c *Client) getLastReadOfName(thread process.Thread, location model.Locatio
 	return c.reads.getLastRead(reader, location, c.getPathKey(location), file)
 }
 
+// getCertainLastRead returns the LastRead of an unlink of location by thread. If the history of its process has
+// overflowed or is incomplete, a suspected read does not count: mv would leave a copy of each file of a large tree.
+func (c *Client) getCertainLastRead(thread process.Thread, location model.Location) protocol.LastRead {
+	reader, file := thread.GetProcess(), c.reads.lookups.findLookup(location)
+	keys := []uint64{makeLocationKey(location)}
+	if c.isReplacedBackup(reader, location) {
+		file = nil
+	}
+	if file != nil {
+		keys = append(keys, makeInodeKey(file.stat.Inode))
+	}
+	if !c.reads.hasExactKey(reader, keys) {
+		return protocol.LastRead{}
+	}
+	return c.reads.getLastRead(reader, location, c.getPathKey(location), file)
+}
+
+func (r *readHistory) hasExactKey(reader process.Thread, keys []uint64) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	reads := r.readers[reader]
+	return reads != nil && slices.ContainsFunc(keys, func(key uint64) bool {
+		_, exists := reads.values[key]
+		return exists
+	})
+}
+
 // getLastRead returns the LastRead of a save of h. It must not be called under file.mutex.
 func (h *Handle) getLastRead() protocol.LastRead { return h.getLastReadBy(h.opener) }
 

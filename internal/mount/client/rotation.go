@@ -11,6 +11,7 @@ import (
 
 const (
 	// rotationWindow is the most time on activeClock between the last read of a rotated log and its removal.
+	// After it, lines are kept only if a handle that opened a former name has written.
 	rotationWindow = time.Minute
 	// rotationCount is how many of the latest renames are remembered.
 	rotationCount = 4096
@@ -87,10 +88,14 @@ func (h *Handle) ReadsRotatedLog() bool {
 		(stat.Revision > h.rotation.revision || h.openTime-h.rotation.startTime < rotationWindow)
 }
 
-// describeRotation completes request if this host has renamed the file, and read it within rotationWindow.
-func (c *Client) describeRotation(request *protocol.RemoveRequest) {
+// describeRotation completes the request of thread if this host has renamed and read the file.
+func (c *Client) describeRotation(thread process.Thread, request *protocol.RemoveRequest) {
 	r := c.rotations.findRotation(request.Location)
-	if r == nil || r.archive.findShortest() == nil {
+	if r == nil {
+		return
+	}
+	remover := thread.GetProcess()
+	if recent, earlier := r.archive.findShortest(remover); recent == nil && earlier == nil {
 		return
 	}
 	if file := c.findFile(r.file.Inode); file != nil { // A timer must not save the program's own lines beyond the position.
@@ -98,5 +103,5 @@ func (c *Client) describeRotation(request *protocol.RemoveRequest) {
 			_ = appender.Save() // its own fsync or close reports the error
 		}
 	}
-	request.Rotated = r.archive.findShortest()
+	request.Rotated, request.EarlierRotated = r.archive.findShortest(remover)
 }

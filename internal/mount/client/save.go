@@ -235,6 +235,9 @@ func (h *Handle) newSaveRequest(needsBase bool) *protocol.SaveRequest {
 			request.OpenTime = h.shardOpenTime
 		}
 		request.Writes, request.Locked = h.file.resolveSegments(request.Writes), (h.isLocked() || h.client.guards.isGuarded(h)) && !h.state.IsDisowned()
+		if !h.isLocked() { // The holder of a lock on a PID file replaces it on purpose.
+			request.IncompleteRead = h.truncatedRead
+		}
 	}
 	return request
 }
@@ -328,6 +331,9 @@ func (h *Handle) finishSave(request *protocol.SaveRequest, reply *protocol.FileR
 	}
 	if saved := &reply.Snapshot.Stat; saved.Inode == h.file.Ref.Inode && !request.Provisional && !request.Append && request.Retained == 0 && len(request.Writes) > 0 {
 		h.client.incompleteReads.recordRead(h.opener, saved.Inode, saved.Revision) // The file is now the process's own work.
+	}
+	if h.truncatedRead = nil; request.IncompleteRead != nil && request.Retained < request.BaseSize && reply.Snapshot.Stat.Inode == h.file.Ref.Inode {
+		h.client.incompleteReads.dropReadsBefore(h.file.Ref.Inode, request.Base)
 	}
 	if h.client.config.Strict && !request.Provisional {
 		h.needsExport.Store(true)

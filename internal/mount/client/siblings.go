@@ -109,6 +109,7 @@ func (h *Handle) joinWriters(ctx context.Context, options OpenOptions) error {
 	defer h.file.mutex.Unlock()
 	h.recordHiddenWrites()
 	if options.Truncate {
+		h.noteTruncation(h.opener)
 		h.state.Resize(0, time.Now().UnixNano())
 		h.client.incompleteReads.recordRead(h.opener, h.file.Ref.Inode, h.state.Base().Stat.Revision)
 		h.watchRewriter(h.opener)

@@ -89,6 +89,7 @@ func (h *Handle) resizeFile(caller Caller, size uint64, canShrink bool) error {
 	if size > MaxFileSize {
 		return errFileTooLarge
 	}
+	changer := cmp.Or(caller.Thread.GetProcess(), h.opener)
 	return h.changeContent(caller, size, 0, func(context.Context) error {
 		if canShrink {
 			h.checkStaleReads(size, math.MaxUint64)
@@ -96,6 +97,7 @@ func (h *Handle) resizeFile(caller Caller, size uint64, canShrink bool) error {
 		h.file.mutex.Lock()
 		defer h.file.mutex.Unlock()
 		if canShrink {
+			h.noteTruncation(changer)
 			h.state.Resize(size, time.Now().UnixNano())
 		} else {
 			h.state.Extend(size, time.Now().UnixNano())

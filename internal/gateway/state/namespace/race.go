@@ -262,12 +262,20 @@ func stampEdit(txn *statemachine.Txn, entry *Entry, openTime *model.ShardTime) {
 // preserveUnreadObject runs before a save applies to entry.
 func preserveUnreadObject(txn *statemachine.Txn, directory *Directory, entry *Entry, request *protocol.SaveRequest) {
 	isAppend := request.BaseSize > 0 && request.Retained == request.BaseSize && (len(request.Writes) == 0 || request.Writes[0].Offset >= request.BaseSize)
-	if isAppend || !request.LastRead.Exists {
+	if !isAppend {
+		preserveImportAfterRead(txn, directory, entry, request.LastRead)
+	}
+}
+
+// preserveImportAfterRead runs before a process with read replaces or removes the content of entry.
+func preserveImportAfterRead(txn *statemachine.Txn, directory *Directory, entry *Entry, read protocol.LastRead) {
+	write := entry.getObjectWrite()
+	isCopyInPlace := write != nil && write.Stamp.Inode == entry.Stat.Inode && entry.Stat.CopyFloor != 0
+	if !read.Exists || isCopyInPlace && read.Inode == entry.Stat.Inode && read.Revision > 0 && !entry.Stat.HasImportedBytesAfter(read.Revision) {
 		return
 	}
-	preserveMovedWrite(txn, directory, entry.location, entry, request.LastRead)
-	if write := entry.getObjectWrite(); request.LastRead.ImportIndex < entry.Stat.ImportIndex && write.followsRead(request.LastRead) &&
-		write.preserve(txn, directory, entry.location.Name) {
+	preserveMovedWrite(txn, directory, entry.location, entry, read)
+	if read.ImportIndex < entry.Stat.ImportIndex && write.followsRead(read) && write.preserve(txn, directory, entry.location.Name) {
 		entry.supersede(write)
 		PutEntry(txn, entry)
 	}

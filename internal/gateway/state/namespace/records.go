@@ -82,6 +82,8 @@ type Entry struct {
 	Writer keytable.Writer
 	// Predecessors are the versions that await the export of this inode. See predecessors.go.
 	Predecessors []Predecessor
+	// FormerNameRevision is the newest revision that was written through a handle that opened another name, or 0.
+	FormerNameRevision model.Revision
 
 	location model.Location
 	// stored is that of the record in the state, or zero.

@@ -314,8 +314,8 @@ func (z *Displacement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 28
-	o = append(o, 0xdc, 0x0, 0x1c)
+	// array header, size 29
+	o = append(o, 0xdc, 0x0, 0x1d)
 	o, err = z.Stat.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stat")
@@ -479,6 +479,11 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Predecessors", za0003, "Revision")
 			return
 		}
+	}
+	o, err = z.FormerNameRevision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "FormerNameRevision")
+		return
 	}
 	return
 }
@@ -945,6 +950,14 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.FormerNameRevision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerNameRevision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1017,6 +1030,7 @@ func (z *Entry) Msgsize() (s int) {
 	for za0003 := range z.Predecessors {
 		s += 1 + msgp.StringPrefixSize + len(z.Predecessors[za0003].Key) + z.Predecessors[za0003].Version.Msgsize() + z.Predecessors[za0003].Revision.Msgsize()
 	}
+	s += z.FormerNameRevision.Msgsize()
 	return
 }
 

@@ -29,6 +29,9 @@ func removeName(txn *statemachine.Txn, command *RemoveCommand) (*Result, error) 
 	case !entry.IsDirectory():
 		if !preserveHiddenWrites(txn, directory, entry, request.IncompleteRead) {
 			preserveUnreadAppends(txn, directory, entry, command)
+			if stat := &entry.Stat; stat.AppendBase <= stat.ImportRevision && stat.ExtraLinkCount == 0 {
+				preserveImportAfterRead(txn, directory, entry, request.LastRead)
+			}
 		}
 		remover := request.ID.Epoch
 		if rotated := request.Rotated; request.KeepsOwnSaves && rotated != nil && rotated.Inode == entry.Stat.Inode {
@@ -64,6 +67,10 @@ func preserveHiddenWrites(txn *statemachine.Txn, directory *Directory, entry *En
 // preserveUnreadAppends keeps the lines that reach a rotated log between its compression and its removal.
 func preserveUnreadAppends(txn *statemachine.Txn, directory *Directory, entry *Entry, command *RemoveCommand) {
 	read, stat := command.Request.Rotated, entry.Stat
+	if earlier := command.Request.EarlierRotated; earlier != nil && earlier.Revision >= stat.AppendBase && earlier.Revision < entry.FormerNameRevision &&
+		(read == nil || earlier.Size < read.Size) {
+		read = earlier
+	}
 	if read == nil || read.Inode != stat.Inode || read.Revision < stat.AppendBase || read.Size >= stat.Size || stat.ExtraLinkCount > 0 {
 		return
 	}

@@ -63,6 +63,9 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 	entry := file.entry
 	if outcome == protocol.OutcomeApplied || outcome == protocol.OutcomeMerged {
 		preserveUnreadObject(txn, file.directory, entry, request)
+		if request.Retained < request.BaseSize {
+			preserveHiddenWrites(txn, file.directory, entry, request.IncompleteRead)
+		}
 	}
 	switch {
 	case request.Abandon:
@@ -135,6 +138,8 @@ func classifySave(txn *statemachine.Txn, file *resolution, request *protocol.Sav
 		return protocol.OutcomeApplied // The sizes differ for the conflict copy of an append, which is shorter than its handle.
 	case isEmptySave(request):
 		return protocol.OutcomeMerged
+	case txn.ClusterVersion >= 3 && !request.HasInexactBase && entry.isOnlyCopiedSince(request.Base, request.BaseSize):
+		return protocol.OutcomeApplied
 	case entry.Stat.HasImportedBytesAfter(request.Base), request.Retained < request.BaseSize:
 		return protocol.OutcomeConflict
 	case request.BaseSize == 0 && entry.Stat.Size == 0 && entry.Stat.AppendBase <= request.Base:
@@ -157,6 +162,11 @@ func isDisjointFromNewer(entry *Entry, request *protocol.SaveRequest) bool {
 // isOnlyTruncatedSince reports whether the revisions after base exist and wrote no byte.
 func (e *Entry) isOnlyTruncatedSince(base model.Revision) bool {
 	return e.TruncationRevision == e.Stat.Revision && e.TruncationBase <= base && base < e.Stat.Revision
+}
+
+// isOnlyCopiedSince reports whether an import follows base, which had baseSize bytes, and e still has exactly those bytes.
+func (e *Entry) isOnlyCopiedSince(base model.Revision, baseSize uint64) bool {
+	return base < e.Stat.ImportRevision && !e.Stat.HasImportedBytesAfter(base) && e.Stat.AppendBase <= base && e.Stat.Size == baseSize
 }
 
 // recordTruncation follows the addition of a revision without writes.
@@ -224,6 +234,8 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 	stampEdit(txn, entry, request.OpenTime)
 	if len(writes) == 0 {
 		recordTruncation(txn, entry)
+	} else if opened := request.OpenLocation; opened != nil && *opened != entry.location {
+		entry.FormerNameRevision = entry.Stat.Revision
 	}
 	restrictSquashedMask(command, entry)
 	request.Mask.Copy(&entry.Stat.Attributes, &request.Attributes)
@@ -295,7 +307,7 @@ func findDisplacedBase(txn *statemachine.Txn, command *SaveCommand, file *resolu
 		displaced = file.entry.Displaced
 	}
 	// Unfinished content must not replace the confirmed save in that copy.
-	if displaced == nil || displaced.Revision != command.Request.Base || command.Request.Unfinished && txn.ClusterVersion >= 3 {
+	if displaced == nil || displaced.Revision != command.Request.Base || command.Request.HasInexactBase || command.Request.Unfinished && txn.ClusterVersion >= 3 {
 		return resolution{}, false
 	}
 	found, err := resolveFile(txn, &command.Origin, displaced.Copy)

@@ -86,6 +86,15 @@ func (b *builder) addSaveAfterStaleRead() {
 	b.addVersion(b.path, 3)
 }
 
+// addUnlinkAfterStaleRead adds PUT 1, a read of it, PUT 2, and an unlink by the reader with its export.
+func (b *builder) addUnlinkAfterStaleRead() {
+	b.addPut(1)
+	b.addRead(history.File, 1)
+	b.addPut(2)
+	b.addOperation(history.File, history.Delete, "")
+	b.Final.Versions[b.path] = append(b.Final.Versions[b.path], history.Version{ID: "marker", IsDeleteMarker: true})
+}
+
 // addFailedRenameAndNextLock adds save 1, save 2 that fails under a lock and ends in the file, and another lock.
 func (b *builder) addFailedRenameAndNextLock() {
 	b.addSave(history.Create, 1, 0)
@@ -168,6 +177,11 @@ func TestEachDefectViolatesItsPromise(t *testing.T) {
 			b.addVersion(copyPath, 1)
 		}},
 		{"PUT that a stale reader replaced is dropped", racePath, ConflictRule, (*builder).addSaveAfterStaleRead},
+		{"PUT that a stale reader unlinked is dropped", racePath, ConflictRule, (*builder).addUnlinkAfterStaleRead},
+		{"PUT that a stale reader unlinked is kept", racePath, "", func(b *builder) {
+			b.addUnlinkAfterStaleRead()
+			b.addVersion(copyPath, 2)
+		}},
 		{"save during a slow PUT is dropped", racePath, ConflictRule, func(b *builder) {
 			b.addSave(history.Create, 1, 0)
 			b.addVersion(racePath, 1)

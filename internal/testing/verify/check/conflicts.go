@@ -119,11 +119,12 @@ func (c *checker) canOverlapExport(upload *history.Operation) bool {
 	return false
 }
 
-// canLoseToSave reports whether a process may have replaced upload without having seen it: one that
+// canLoseToSave reports whether a process may have replaced or unlinked upload without having seen it: one that
 // had read an earlier version, or one that moved upload away from the name after its own write began.
 func canLoseToSave(document *document, upload *history.Operation) bool {
 	return slices.ContainsFunc(document.mutations, func(save *history.Operation) bool {
-		if !save.IsBlindSave() || save.GetCompletion() < upload.Call {
+		isUnlink := save.Side == history.File && save.Kind == history.Delete
+		if !save.IsBlindSave() && !isUnlink || save.GetCompletion() < upload.Call {
 			return false
 		}
 		if (save.MakesBackup() || canFollowUnlink(document, save, upload)) && !isVisibleOnMount(document, upload, save.Call) {

@@ -69,6 +69,8 @@ func canReplaceOnMount(document *document, mutation, write *history.Operation) b
 		return false
 	case mutation.Base != 0:
 		return mutation.Base == write.Value
+	case mutation.Kind == history.Delete && isAfterLastRead(document, write, mutation):
+		return false
 	case mutation.Kind == history.Delete, (mutation.Method == history.Replace || mutation.MakesBackup()) && write.Side == history.File:
 		// Only the writer's own host can discard unsaved writes, as a local file system does.
 		return mutation.GetCompletion() > published || (mutation.GetHost() == write.GetHost() && mutation.GetCompletion() > write.Call)

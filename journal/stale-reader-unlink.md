@@ -1,0 +1,11 @@
+# A program that read and unlinked a file dropped a PUT
+
+- **Case:** hosts/13. **Found by** the independent test of several hosts.
+- **Symptom:** a PUT replaced a file that a program such as `gzip` had read. The program then unlinked the file, and the PUT was only a noncurrent version.
+- **Cause:** only a save, a create, a link and a rename carried what their process had last read.
+- **Fix:** an unlink does too. The gateway keeps a later object write as a conflict copy, unless a save has since overwritten it or it was a copy in place.
+  The unlink of a backup whose former name has a new file makes no second copy.
+- **Limit:** only exact records count, which a process has for its latest 65,000 files or fewer. Otherwise `mv` of a larger tree to another file system would leave a copy of each object.
+- **Cost:** a process that once read a file, and deletes a later PUT on purpose without reading it, gets a needless copy. Its `rmdir` then fails once. One read of `/proc` for each unlink. The time was not measured.
+- **Tests:** `TestStaleReaderThatUnlinksFileKeepsThePut`, `TestUnlinkAfterACopyInPlaceLeavesNoCopy`. The checker requires the copy too.
+  `TestUnansweredDeleteRestoresNoEarlierUpload` now unlinks in a new process, because its polling process was such a reader.

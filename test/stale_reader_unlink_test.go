@@ -1,0 +1,52 @@
+package test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestStaleReaderThatUnlinksFileKeepsThePut(t *testing.T) {
+	for name, variant := range map[string]struct {
+		removeFile func(*fixture, *process) error
+		expected   tree
+	}{
+		"unlink": {func(_ *fixture, reader *process) error { return reader.Unlink("doc") }, tree{"doc.conflict": "object"}},
+		"rename first": {func(_ *fixture, reader *process) error {
+			return errors.Join(reader.Rename("doc", "old"), reader.Unlink("old"))
+		}, tree{"old.conflict": "object"}},
+		"create again": {func(_ *fixture, reader *process) error {
+			return errors.Join(reader.Unlink("doc"), reader.WriteFile("doc", []byte("new")))
+		}, tree{"doc": "new", "doc.conflict": "object"}},
+		"second read": {func(_ *fixture, reader *process) error {
+			reader.requireContent("doc", "object")
+			return reader.Unlink("doc")
+		}, tree{}},
+		"later save": {func(f *fixture, reader *process) error {
+			f.hosts[1].writeFile("doc", "saved")
+			return reader.Unlink("doc")
+		}, tree{}},
+		"another process": {func(f *fixture, _ *process) error { return f.hosts[0].Unlink("doc") }, tree{}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			reader := f.startProcess(0)
+			f.importObject("doc", "base")
+			reader.requireContent("doc", "base")
+			f.importObject("doc", "object")
+			require.NoError(t, variant.removeFile(f, reader))
+			f.waitForTree(variant.expected)
+		})
+	}
+}
+
+func TestUnlinkAfterACopyInPlaceLeavesNoCopy(t *testing.T) {
+	f := useSharedCluster(t)
+	reader := f.startProcess(0)
+	f.importObject("doc", "base")
+	reader.requireContent("doc", "base")
+	f.copyInPlace("doc")
+	require.NoError(t, reader.Unlink("doc"))
+	f.waitForTree(tree{})
+}
