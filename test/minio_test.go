@@ -123,6 +123,16 @@ func TestDirectoryThatWouldNotBeListedIsRefusedOnMinIO(t *testing.T) {
 	f.waitForTree(tree{"other/": ""})
 }
 
+func TestRenameThatWouldHideASubdirectoryIsRefusedOnMinIO(t *testing.T) {
+	f := startMinIOCluster(t)
+	f.hosts[0].runScript("mkdir -p claim/year next/year/notes; echo -n old > claim/year/notes; echo -n new > next/year/notes/first")
+	f.runTool("sync", f.directory)
+	f.hosts[0].runScript("rm -r claim")
+	require.ErrorIs(t, f.hosts[0].Rename("next", "claim"), syscall.ENOTSUP)
+	f.hosts[0].runScript("mv next/year/notes next/year/remarks; mv next claim")
+	f.waitForObject("claim/year/remarks/first", "new")
+}
+
 // MinIO dates a PUT before it waits for the key's lock, which a conditional PUT holds. The proxy stores the same order.
 func TestPutThatMinIORanksBelowAnExportIsKept(t *testing.T) {
 	f, proxy := startProxiedCluster(t, "--queue-url=")

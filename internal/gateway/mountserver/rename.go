@@ -97,6 +97,9 @@ func (c *call) prepareDirectoryRename(ctx context.Context, id model.InodeID, tar
 	if err := cmp.Or(c.Syncer.CheckNameLength(target.Name, model.KindDirectory), c.Syncer.CheckDirectoryRemoval(ctx, id), c.Syncer.CheckDirectoryName(ctx, target)); err != nil {
 		return err
 	}
+	if err := c.Syncer.CheckSubdirectoryNames(ctx, id, parent.GetKey(target.Name, model.KindDirectory)); err != nil {
+		return err
+	}
 	wasImported := directory.Sync.Coverage&namespace.CoverageSubtree != 0 // Otherwise updates of SuffixBound can be in transit.
 	// SuffixBound can lag behind keys of up to a quarter of the limit; longer ones update it at once.
 	prefix := parent.GetKey(target.Name, model.KindDirectory)

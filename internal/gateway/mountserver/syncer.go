@@ -32,6 +32,8 @@ type Syncer interface {
 	CheckDirectoryRemoval(ctx context.Context, directory model.InodeID) error
 	// CheckDirectoryName fails with status.Unsupported if the store would not list a new directory at location.
 	CheckDirectoryName(ctx context.Context, location model.Location) error
+	// CheckSubdirectoryNames is CheckDirectoryName for each directory below directory, which is imported, if that had prefix.
+	CheckSubdirectoryNames(ctx context.Context, directory model.InodeID, prefix string) error
 	// NoteOpen schedules a rate-limited check of a name that is in use, which heals a lost event.
 	// It does not block, and reports false if the caller must use CheckName instead.
 	NoteOpen(location model.Location) bool

@@ -37,3 +37,11 @@ func (s *Service) CheckDirectoryName(ctx context.Context, location model.Locatio
 	}
 	return s.bucket.CheckDirectoryKey(ctx, directory.GetKey(location.Name, model.KindFile))
 }
+
+// CheckSubdirectoryNames implements mountserver.Syncer.
+func (s *Service) CheckSubdirectoryNames(ctx context.Context, directory model.InodeID, prefix string) error {
+	if capabilities, err := s.bucket.GetCapabilities(); err != nil || capabilities.ListsBelowObjects {
+		return err
+	}
+	return s.engine.CheckMovedSubdirectories(ctx, directory, prefix, s.bucket.CheckDirectoryKey)
+}
