@@ -23,6 +23,7 @@ const checksPerMount = 64
 // checkFinalState compares both sides with each other and with every acknowledged write.
 func (g *generator) checkFinalState(ctx context.Context) error {
 	deadline := time.Now().Add(g.config.ConvergenceTimeout)
+	g.losesEvents = g.losesEvents || g.config.HasDroppedEvents != nil && g.config.HasDroppedEvents()
 	checks := g.listFinalChecks(ctx)
 	g.results.FinalChecks = len(checks)
 	var retries errgroup.Group

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -59,6 +60,8 @@ type Injector struct {
 	mutex       sync.Mutex
 	storeFaults control.Faults
 	crashes     []string
+
+	hasDroppedEvents atomic.Bool
 }
 
 type domainState struct {
