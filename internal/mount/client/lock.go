@@ -77,6 +77,12 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 	if lock.Mode == model.LockNone {
 		return cmp.Or(h.unlockRange(ctx, lock), h.checkUsable(ctx))
 	}
+	if options.Interrupt != nil && h.isNestedRequest(lock, options.Thread) {
+		// The queue can be waiting for the caller's other lock. A request that does not block passes it.
+		if err := h.changeLock(lock, LockOptions{Thread: options.Thread, Description: options.Description}); !status.Is(err, status.WouldBlock) {
+			return err
+		}
+	}
 	held, err := h.client.authorizeChange(waitCtx, options.Thread)
 	if err = cmp.Or(err, h.checkUsable(waitCtx)); err != nil {
 		return explainInterrupt(waitCtx, err)

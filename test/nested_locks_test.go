@@ -1,0 +1,50 @@
+package test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
+)
+
+func TestOnlyANestedSharedLockPassesAWaitingWriter(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
+	const nestedRequest = `until test -e queued; do sleep 0.1; done; flock -s -w 20 doc touch nested; until test -e end; do sleep 0.1; done`
+	for _, script := range []string{
+		"flock -s doc sh -c 'touch held; " + nestedRequest + "'",
+		"exec 9< doc; flock -s 9; touch held; " + nestedRequest,
+	} {
+		f.hosts[0].runScript("rm -f held queued nested end; touch doc")
+		job, finished := f.startProcess(0), make(chan error, 1)
+		go func() {
+			_, err := job.tryScript(script)
+			finished <- err
+		}()
+		waitForFile := func(path string) {
+			f.waitUntil(func() error {
+				_, err := f.hosts[0].Stat(path)
+				return err
+			})
+		}
+		waitForFile("held")
+		writer, reader := f.startProcess(1).openFile("doc", os.O_RDWR), f.startProcess(0).openFile("doc", os.O_RDONLY)
+		writerGrant, readerGrant := make(chan error, 1), make(chan error, 1)
+		go func() { writerGrant <- writer.Lock(exclusiveFlock) }()
+		f.waitForLockWaiters(1)
+		go func() { readerGrant <- reader.Lock(fileagent.Lock{Kind: fileagent.Flock, IsShared: true}) }()
+		f.waitForLockWaiters(2)
+
+		f.hosts[0].runScript("touch queued")
+		waitForFile("nested")
+		require.Empty(t, readerGrant)
+		f.hosts[0].runScript("touch end")
+		require.NoError(t, <-finished)
+		require.NoError(t, <-writerGrant)
+		require.NoError(t, writer.Close())
+		require.NoError(t, <-readerGrant)
+		require.NoError(t, reader.Close())
+	}
+}
