@@ -87,3 +87,13 @@ func TestUnlockSavesTruncationByOpen(t *testing.T) {
 	require.NoError(t, lock.Unlock(exclusiveFlock))
 	f.hosts[1].requireContent("queue", "")
 }
+
+func TestRenameOfASecondLinkSavesTheOpenFile(t *testing.T) {
+	f := useSharedCluster(t)
+	f.hosts[0].runScript("printf old > doc; touch draft")
+	f.hosts[0].startWrite("draft", rewriteFlags, "new")
+	f.hosts[0].runScript("ln draft tmp")
+	require.NoError(t, f.hosts[0].Rename("tmp", "doc"))
+	f.hosts[1].requireContent("doc", "new")
+	f.waitForTree(tree{"doc": "new", "draft": "new"})
+}

@@ -265,7 +265,8 @@ func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequ
 // never-saved source that would replace a file, because the target would otherwise have no object.
 func (c *Client) saveBeforeRename(thread process.Thread, request *protocol.RenameRequest) error {
 	for _, changed := range c.listHandles(func(h *Handle) bool {
-		return h.file.Ref.Location == request.Source && request.Source != request.Target && !h.file.IsUnlinked && h.state.IsDirty()
+		mayBeLink := h.file.Newest.ExtraLinkCount > 0 && h.file.Ref.Location.Directory == request.Source.Directory
+		return (h.file.Ref.Location == request.Source || mayBeLink) && request.Source != request.Target && !h.file.IsUnlinked && h.state.IsDirty()
 	}) {
 		ancestry := thread.ListAncestry()
 		changed.file.mutex.Lock()
