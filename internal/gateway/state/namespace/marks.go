@@ -30,6 +30,9 @@ func onEntryArrived(txn *statemachine.Txn, directory *Directory, entry *Entry, w
 	if entry.IsDirectory() {
 		PrefixUpdated.Send(txn, entry.Stat.Inode.Home(), MakePrefixUpdate(directory, entry))
 	} else if !entry.Unsaved {
+		if txn.ClusterVersion >= 3 && entry.Sync.HasExported(directory.GetKey(entry.location.Name, model.KindFile), entry.Change) {
+			entry.Change++ // The file has returned to its key, which can have had another version since.
+		}
 		MarkName(txn, directory, entry.location.Name)
 	}
 }
