@@ -180,14 +180,33 @@ func (o *oracle) listFileTokens(shard statemachine.ShardID, includesBusy bool) m
 	return tokens
 }
 
+// omitLockedLosers removes from previous the two tokens of a locked rename that has lost to an object, if its copy is not
+// among the existing inodes. Both tokens have changed their inodes, but one is in the copy and the other keeps the name.
+func (o *oracle) omitLockedLosers(shard statemachine.ShardID, existing, previous map[model.InodeID]string) {
+	state := o.world.simulator.States[shard]
+	kv.ScanPrefix(state, []byte{entryTable}, func(_, value []byte) bool {
+		entry := kv.DecodeRecord[namespace.Entry](value)
+		if entry.Displaced == nil || entry.Displaced.Revision+1 != entry.Stat.Revision {
+			return true
+		}
+		_, isOldCopy := existing[entry.Displaced.Copy.Inode]
+		if duplicate := namespace.LoadReferencedEntry(state, entry.Displaced.Copy); duplicate != nil && !isOldCopy {
+			kept := []string{o.world.bucket.readToken(entry.Extents), o.world.bucket.readToken(duplicate.Extents)}
+			maps.DeleteFunc(previous, func(_ model.InodeID, token string) bool { return slices.Contains(kept, token) })
+		}
+		return true
+	})
+}
+
 // observeCommand calls apply and, if id is a file operation, records the tokens that it replaced.
 func (o *oracle) observeCommand(shard statemachine.ShardID, id statemachine.OperationID, apply func()) {
 	if handler, _ := registry.GetHandler(id); id < firstFileOperation || handler.Apply == nil {
 		apply()
 		return
 	}
-	previous := o.listFileTokens(shard, false)
+	previous, existing := o.listFileTokens(shard, false), o.listFileTokens(shard, true)
 	apply()
+	o.omitLockedLosers(shard, existing, previous)
 	for shard := range listShards() {
 		for inode, token := range o.listFileTokens(shard, true) {
 			if previous[inode] == token {

@@ -141,6 +141,9 @@ func DisplaceToConflictCopy(txn *statemachine.Txn, directory *Directory, entry *
 	}
 	duplicate := createConflictCopy(txn, directory, entry.location.Name, content, writer, cause)
 	duplicate.Sync.Source, duplicate.NeedsMetadata = entry.Sync.Source, entry.NeedsMetadata
+	if txn.ClusterVersion >= 3 {
+		duplicate.ExtendedAttributes = entry.ExtendedAttributes
+	}
 	if own, passed := &entry.Sync, &duplicate.Sync; entry.NeedsMetadata {
 		passed.HasUnreadPredecessor, passed.KeepsPermissions = own.HasUnreadPredecessor, own.KeepsPermissions
 		passed.ImportedSource, passed.FormerSource = own.ImportedSource, own.FormerSource

@@ -70,9 +70,7 @@ func settleRenameRace(txn *statemachine.Txn, directory *Directory, rename *Pendi
 	source.stampFirstMove(txn)
 	switch verdict {
 	case verdictCopyFile:
-		source.supersede(nil)
-		request.Target = chooseConflictLocation(txn, directory, name, source.Stat.Inode, rename.Command.Origin.Host)
-		installConflictingRename(txn, directory, rename, name)
+		installLosingRename(txn, directory, rename, target)
 		return true
 	case verdictCopyObject:
 		write.preserve(txn, directory, name)

@@ -1,0 +1,11 @@
+# A rename that lost to a PUT took its lock to the conflict copy
+
+- **Case:** hosts/09. **Found by** the independent test of programs on the mount.
+- **Symptom:** a program locked a temporary file, and renamed it over a document after a PUT of that. Another host then got an exclusive lock on the document.
+- **Cause:** the renamed inode went to the name of the conflict copy, with its locks.
+- **Fix:** a locked inode takes the name and the winner's content, and only its own content becomes the copy (`locked_rename.go`). An import just after the rename does the same.
+  If the winner's permissions are narrower, the old handles do not reach that content.
+- **Rejected:** to keep the locks in force from the copy in every case. A request that was already queued on the replaced inode would get it, and its check of the inode number would pass.
+  That method, with this gap, remains for a source with hard links, and for a winner that is a symlink or has never been saved.
+- **Cost:** other hosts' open handles of the winner lose its name, as after any rename over it, so their saves become conflict copies.
+- **Tests:** `test/locked_rename_test.go`.

@@ -1,0 +1,108 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
+)
+
+// createLockedFile returns a saved file of the first host with the content "new" and an exclusive lock.
+func (f *fixture) createLockedFile(path string) *fileagent.File {
+	f.t.Helper()
+	file := f.hosts[0].openFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL)
+	require.NoError(f.t, errors.Join(file.Lock(exclusiveFlock), file.WriteAll([]byte("new")), file.Sync()))
+	return file
+}
+
+func TestRenameThatLosesToAPutTakesItsLockToTheName(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		source, script string
+		expected       tree
+	}{
+		"same directory":  {"tmp", "true", tree{"doc": "object"}},
+		"other directory": {"other/tmp", "true", tree{"doc": "object"}},
+		"edited object":   {"tmp", "printf edit >> doc", tree{"doc": "objectedit"}},
+		"large edit":      {"tmp", "head -c 300000 /dev/zero | tr '\\0' x > doc", tree{"doc": strings.Repeat("x", 300000)}},
+		"linked object":   {"tmp", "ln doc link", tree{"doc": "object", "link": "object"}},
+		"linked source":   {"tmp", "ln tmp link", tree{"doc": "object", "link": "new"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.hosts[0].runScript("mkdir other; printf other > other/file")
+			f.importObject("doc", "base")
+			file := f.createLockedFile(scenario.source)
+			f.importObject("doc", "object")
+			f.hosts[1].runScript(scenario.script)
+			require.NoError(t, f.hosts[0].Rename(scenario.source, "doc"))
+
+			rival := f.hosts[1].openFile("doc", os.O_RDWR)
+			require.ErrorIs(t, rival.Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
+			f.hosts[0].requireContent("doc", scenario.expected["doc"])
+			expected := scenario.expected
+			expected["doc.conflict"], expected["other/file"] = "new", "other"
+			f.waitForTree(expected)
+
+			require.NoError(t, errors.Join(file.WriteRange(0, []byte("NEW")), file.Close()))
+			require.NoError(t, errors.Join(rival.Lock(exclusiveFlock), rival.Truncate(0), rival.WriteRange(0, []byte("next")), rival.Close()))
+			if expected["doc"], expected["doc.conflict"] = "next", "NEW"; expected["link"] == "new" {
+				expected["link"] = "NEW"
+			}
+			f.waitForTree(expected)
+		})
+	}
+}
+
+// checkWaiterAfterLockedRename runs script before a rename that loses to a PUT. It returns an error if a request that was
+// queued on the target then has the lock of the inode at that name, although the renaming program still holds its own.
+func checkWaiterAfterLockedRename(t *testing.T, script string) error {
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
+	f.importObject("doc", "base")
+	former := f.hosts[0].openFile("doc", os.O_RDWR)
+	require.NoError(t, former.Lock(exclusiveFlock))
+	before, err := f.hosts[1].Stat("doc")
+	require.NoError(t, err)
+	waiter, granted := f.startProcess(1).openFile("doc", os.O_RDWR), make(chan error, 1)
+	go func() { granted <- waiter.Lock(exclusiveFlock) }()
+	f.waitForLockWaiters(1)
+	f.createLockedFile("tmp")
+	f.importObject("doc", "object")
+	f.hosts[0].runScript(script)
+	require.NoError(t, errors.Join(f.hosts[0].Rename("tmp", "doc"), former.Close(), <-granted))
+
+	after, err := f.hosts[1].Stat("doc")
+	require.NoError(t, err)
+	f.hosts[1].requireContent("doc", "object")
+	if before.Ino == after.Ino {
+		return fmt.Errorf("the waiter has locked inode %d, which still has the name", after.Ino)
+	}
+	return nil
+}
+
+func TestWaiterSeesThatALockedRenameHasReplacedItsFile(t *testing.T) {
+	require.NoError(t, checkWaiterAfterLockedRename(t, "true"))
+}
+
+func TestKnownBugLinkedLoserOfALockedRenameDoesNotExcludeAWaiter(t *testing.T) {
+	devclustertest.ExpectViolation(t, "hosts/09", checkWaiterAfterLockedRename(t, "ln tmp link"))
+}
+
+func TestLoserOfALockedRenameDoesNotReachAPrivateWinner(t *testing.T) {
+	f := useSharedCluster(t)
+	f.hosts[1].runScript("umask 077; printf base > doc; chown 1234 doc")
+	f.waitForObject("doc", "base")
+	file := f.createLockedFile("tmp")
+	f.importObject("doc", "secret")
+	require.NoError(t, errors.Join(f.hosts[0].Rename("tmp", "doc"), file.Unlock(exclusiveFlock)))
+	require.ErrorIs(t, file.Lock(exclusiveFlock), syscall.EIO)
+	requireHandleContent(t, file, "new")
+	f.hosts[1].runScript(`test "$(stat -c %u:%a doc)" = 1234:600`)
+}
