@@ -5,16 +5,29 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
-// The proxy delays the HEAD response for the import of "late" until the rename has read the entries of its directory.
 func TestImportThatCommitsDuringRenameDoesNotRestoreDeletedObject(t *testing.T) {
+	require.Equal(t, "kept", renameDuringImport(t, false))
+}
+
+// The import misses the rename on a slow machine.
+func TestKnownBugFailedCheckAfterRenameRestoresDeletedObject(t *testing.T) {
+	names := renameDuringImport(t, true)
+	devclustertest.LogViolation(t, "history/05", compareContent("kept", []byte(names)))
+}
+
+// renameDuringImport returns the ordinary names in the renamed directory. The proxy delays the HEAD response for the import of "late" until
+// the rename has read the entries of its directory. With failsCheck, the listings of that key then fail until the rename returns.
+func renameDuringImport(t *testing.T, failsCheck bool) string {
 	f, proxy := startProxiedCluster(t)
 	f.importObject("job/kept", "kept")
 	f.importObject("job/erased", "erased")
@@ -22,12 +35,18 @@ func TestImportThatCommitsDuringRenameDoesNotRestoreDeletedObject(t *testing.T) 
 	f.waitForMeasuredFeed()
 	response, isAnswered, isChecked := httptest.NewRecorder(), make(chan struct{}), make(chan struct{})
 	var answerOnce sync.Once
+	var isFailing atomic.Bool
 	finishCheck := sync.OnceFunc(func() { close(isChecked) })
 	defer finishCheck()
 	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
 		if isRequestTo(request, http.MethodHead, "job/erased") {
 			finishCheck()
 			time.Sleep(500 * time.Millisecond) // A slower import misses the rename, which is also correct.
+			isFailing.Store(failsCheck)
+		}
+		if isFailing.Load() && request.URL.Query().Get("prefix") == f.bucket.Prefix+"job/late" {
+			writeStoreError(writer, http.StatusInternalServerError, "InternalError")
+			return
 		}
 		if !isRequestTo(request, http.MethodHead, "job/late") || request.URL.Query().Has("versionId") {
 			proxy.store.ServeHTTP(writer, request)
@@ -53,7 +72,8 @@ func TestImportThatCommitsDuringRenameDoesNotRestoreDeletedObject(t *testing.T) 
 	f.deleteObject("job/erased")
 	require.NoError(t, f.hosts[0].Rename("job", "done"))
 	finishCheck()
+	proxy.resetHandler()
 	f.setStoreFaults(control.Faults{})
 	f.runTool("sync", f.directory)
-	require.Equal(t, "kept", f.hosts[0].runScript("ls done | grep -v conflict"))
+	return f.hosts[0].runScript("ls done | grep -v conflict")
 }

@@ -2,11 +2,13 @@ package test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 // startClusterWithQueuedCheck returns a cluster that has lost the event of the PUT of "new" to doc, which a host has looked up since.
@@ -41,4 +43,16 @@ func TestCheckOfALostEventSurvivesTheCrashOfItsGateway(t *testing.T) {
 	f.waitForHeldRequests(true) // No host has looked the name up again.
 	f.setStoreFaults(control.Faults{})
 	f.waitForOutput(f.hosts[0], "cat doc", "new")
+}
+
+// On a slow machine the feed can count as stale, and the last read then checks the name itself.
+func TestKnownBugCrashOfHostAndGatewayLosesTheCheckOfALostEvent(t *testing.T) {
+	const checkDelay = 40 * time.Second
+	f := startClusterWithQueuedCheck(t)
+	dueTime := time.Now().Add(checkDelay)
+	f.cluster.Hosts[0].Kill()
+	f.restartFirstGateway()
+	require.NoError(t, f.cluster.RestartAll(t.Context()))
+	time.Sleep(time.Until(dueTime) + 3*time.Second)
+	devclustertest.LogViolation(t, "outages/05", compareContent("new", []byte(f.startProcess(0).runScript("cat doc"))))
 }
