@@ -33,6 +33,7 @@ func LoadEntry(reader kv.Reader, location model.Location) *Entry {
 	if entry != nil && entry.HasSeparateExtents {
 		entry.Extents = *kv.DecodeRecord[model.Extents](reader.Get(makeLocationKey(tableExtents, location)))
 		entry.lacksExtents = false
+		entry.referToOwnObject()
 	}
 	return entry
 }
@@ -53,6 +54,7 @@ func DecodeEntry(location model.Location, value []byte) *Entry {
 	if entry.Sync.SourceIsFirstExtent {
 		entry.Sync.Source, entry.Sync.SourceIsFirstExtent = entry.Extents[0].Object, false
 	}
+	entry.referToOwnObject()
 	entry.entryIndexes, entry.stored = entry.listIndexes(), entry.getVisibleState()
 	return entry
 }
