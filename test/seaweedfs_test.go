@@ -19,6 +19,11 @@ import (
 // startSeaweedFSCluster returns a cluster without a feed whose gateway sees the defects of SeaweedFS.
 // writeObjects runs while the gateway is down.
 func startSeaweedFSCluster(t *testing.T, writeObjects func(*fixture)) *fixture {
+	f, _ := startProxiedSeaweedFSCluster(t, writeObjects)
+	return f
+}
+
+func startProxiedSeaweedFSCluster(t *testing.T, writeObjects func(*fixture)) (*fixture, *storeProxy) {
 	f, proxy := startProxiedCluster(t, "--queue-url=")
 	info := &f.cluster.Info
 	client := buckettest.OpenConfig(t, bucket.Config{
@@ -28,7 +33,7 @@ func startSeaweedFSCluster(t *testing.T, writeObjects func(*fixture)) *fixture {
 	proxy.setHandler((&buckettest.SeaweedFSProxy{Store: proxy.store, Client: client, SDK: f.bucket.SDK}).ServeHTTP)
 	writeObjects(f)
 	f.restartFirstGateway()
-	return f
+	return f, proxy
 }
 
 func TestRenameKeepsAGzipBodyOnSeaweedFS(t *testing.T) {

@@ -26,10 +26,7 @@ func (r *restorer) isRequested(version *bucket.Version) bool {
 }
 
 // listsByStart reports whether the store lists the versions of a key by the start of their writes, although their end decides which is current.
-func (r *restorer) listsByStart() bool {
-	capabilities, _ := r.Bucket.GetCapabilities()
-	return !capabilities.OrderedListings
-}
+func (r *restorer) listsByStart() bool { return r.Bucket.ListsVersionsByStart() }
 
 // sortByEnd sorts the history of one key from a store that listsByStart. Its times have whole seconds, so the listing decides a tie.
 func sortByEnd(history []bucket.Version) {

@@ -86,6 +86,12 @@ func (c *Client) IfMatchNeedsObject() bool {
 	return capabilities.IfMatchNeedsObject
 }
 
+// ListsVersionsByStart reports whether the store lists the versions of a key by the start of their writes, although their end decides which is current.
+func (c *Client) ListsVersionsByStart() bool {
+	capabilities, _ := c.GetCapabilities()
+	return !capabilities.OrderedListings
+}
+
 // CanReorderWrites reports whether a PUT can rank below a write that ended before it, as on MinIO. No test
 // shows that reliably, so it is assumed of each store that differs from Amazon S3 in any capability.
 func (c *Client) CanReorderWrites() bool {

@@ -298,6 +298,8 @@ func (*modelBucket) RanksUploadsByStart() bool { return true }
 
 func (*modelBucket) CanReorderWrites() bool { return false }
 
+func (*modelBucket) ListsVersionsByStart() bool { return false }
+
 func (*modelBucket) IfMatchNeedsObject() bool { return true }
 
 func (b *modelBucket) GetTime() time.Time { return time.Unix(0, int64(b.world.now+b.clockOffset)) }

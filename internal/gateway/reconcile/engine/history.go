@@ -145,6 +145,9 @@ func (e *Engine) auditVersions(ctx context.Context, state keyState, announced []
 		if isShadowed, err = e.isShadowedBy(ctx, state, above, suspect.Version); e.isRefusalOverdue(state.Key, err) {
 			isShadowed, err = true, nil
 		}
+		if isShadowed && err == nil && e.Store.ListsVersionsByStart() {
+			isShadowed, err = e.canFollowReplacedVersion(ctx, state, above, suspect)
+		}
 		if isShadowed && err == nil {
 			mode := keytable.ImportShadowed
 			if deletion := state.Record.History.FindBurial(above.ID, suspect.ID); deletion != nil && index == 1 && !deletion.IsInferred {
