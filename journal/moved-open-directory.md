@@ -1,11 +1,14 @@
 # Open files and directories kept their location after another host's rename
 
-- **Case:** locks/13, locks/14, locks/20. **Found by** the independent test of the locks.
+- **Case:** locks/13, locks/14, locks/20, known/01 (K9). **Found by** the independent test of the locks.
 - **Symptom:** `..` named the old parent, so the wrong file was written. `fchmod`, `fgetxattr` and a reopen gave `ENOENT`.
 - **Cause:** the kernel resolves `..` from its own entry. The mount used a node's first location, whose forwarding record ends.
 - **Fix:** an open file uses its handle's location, and a directory is located through its own shard (`LocateDirectory`). The kernel asks for a directory's attributes before it
   resolves `..`. If it has moved, the mount walks the new path before that reply, which moves the kernel's entry.
-- **Not done:** `getcwd` makes no request. The walk needs the mount's own permission for the new path, and ends after 2 s. A program's own lookup of the new path still gets `ESTALE` during
-  another rename (known/01): the kernel only tries that mutex, and a walk by the mount would wait for the program's lookup.
-- **Cost:** two requests for each directory of the new path, once.
-- **Tests:** `TestParentOfAWorkingDirectoryFollowsAnotherHostsMove`, `TestFchmodFollowsADirectoryToAnotherParent`, `TestIdleDescriptorsFollowAnotherHostsRename`.
+- **Not done:** `getcwd` makes no request. The walk needs the mount's own permission for the new path, and ends after 2 s.
+- **known/01 (K9), in part:** a program's own lookup of the new path got `ESTALE` during another rename, because the kernel only tries its rename mutex. That reply now waits for 20 ms without a rename between directories,
+  for at most 0.5 s. Meanwhile each thread that has finished one waits in its next lookup, which precedes the mutex. Beside a loop of renames by path, `ESTALE` fell from 34 of 40 lookups to 0 of 120.
+- **Open (known/01):** the caller's own rename, a caller that runs over 20 ms after the reply, and `renameat` with plain names, which takes the mutex before any request: 40 of 40 (`TestKnownMovedDirectoryIsStaleDuringAnotherRename`).
+  A second node for the directory would need no mutex, but the first would then keep its old `..` for ever.
+- **Cost:** two requests for each directory of the new path, once. For a moved directory that is in use, the waits above.
+- **Tests:** `TestMovedDirectoryIsFoundDuringRenamesByPath`, `TestParentOfAWorkingDirectoryFollowsAnotherHostsMove`, `TestFchmodFollowsADirectoryToAnotherParent`, `TestIdleDescriptorsFollowAnotherHostsRename`.

@@ -96,6 +96,7 @@ type Device struct {
 	workers    *workqueue.Pool[*buffer]
 	active     activeRequests
 	retrievals retrievals
+	renames    renameGate
 	// notifications is read-locked by each blocking notification, which needs the loop to keep running.
 	notifications sync.RWMutex
 	// unreadableByte is a mapping without access, for RaiseSize.
@@ -193,12 +194,18 @@ func (d *Device) answerRequest(request *buffer) {
 	header, startTime := viewRequest[fuse.InHeader](request), time.Now()
 	d.active.addRequest(header, startTime)
 	defer d.active.removeRequest(header)
+	if header.Opcode == opcodeLookup {
+		d.renames.delayLookup(header.Pid)
+	}
 	byteCount, code := 0, checkCaller(request)
 	if code.Ok() {
 		byteCount, code = d.server.HandleRequest([][]byte{request.bytes}, [][]byte{reply.bytes})
 	}
 	if !code.Ok() {
 		byteCount = copy(reply.bytes, viewBytes(&fuse.OutHeader{Length: outHeaderBytes, Status: -int32(code), Unique: header.Unique}))
+	}
+	if isRenameBetweenDirectories(header) {
+		d.renames.recordRename(header.Pid)
 	}
 	if byteCount > 0 {
 		d.writeNonblocking(reply.bytes[:byteCount])

@@ -10,7 +10,8 @@ import (
 
 // pruneMovedDirectory precedes the reply to a lookup that found directory at location. If the kernel has
 // it under another parent, it must move that entry. It fails with ESTALE instead while any rename between
-// directories is in progress on the mount, even the caller's own. So an unused entry is dropped first.
+// directories is in progress on the mount, even the caller's own. So an unused entry is dropped first,
+// and for a used one the other threads' renames are delayed.
 func (fs *fileSystem) pruneMovedDirectory(location model.Location, directory model.InodeID) {
 	var ids []uint64
 	fs.mutex.Lock()
@@ -20,6 +21,12 @@ func (fs *fileSystem) pruneMovedDirectory(location model.Location, directory mod
 	fs.mutex.Unlock()
 	for batch := range slices.Chunk(ids, prunedNodeCount) {
 		_ = fs.device.PruneNodes(batch) // The kernel then tries the move.
+	}
+	if len(ids) > 0 {
+		fs.device.AwaitRenameGap(func() bool {
+			_, isKnown := fs.findNode(ids[len(ids)-1])
+			return isKnown
+		})
 	}
 }
 
