@@ -263,12 +263,12 @@ func (b *modelBucket) writeConditionally(name, key string, condition bucket.Cond
 	return written, nil
 }
 
-// findOriginalVersion returns the version with token that is first in history, or that only copies with etag have followed, or nil.
+// findOriginalVersion returns the version with token that is first in history, or that only late writes and copies with etag have followed, or nil.
 func findOriginalVersion(history []*modelVersion, token, etag string) *modelVersion {
 	for _, version := range history {
 		if !version.IsDeleteMarker && version.token == token {
 			return version
-		} else if version.ETag != etag {
+		} else if version.ETag != etag && !version.isLate {
 			break
 		}
 	}

@@ -137,7 +137,7 @@ func (e *Engine) importHiddenChange(ctx context.Context, state keyState) error {
 		return nil
 	}
 	current, err := e.headListedObject(ctx, state.Name, "")
-	if err != nil || current == nil || current.ETag != known.ETag || current.Version == known.ID {
+	if err != nil || isVersion(current, known.MakeRef(state.Name)) {
 		return err
 	}
 	return cmp.Or(e.ImportKey(ctx, state.Key, Hints{IsForced: true}), errChanged)

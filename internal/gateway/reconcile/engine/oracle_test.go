@@ -79,6 +79,10 @@ func (o *oracle) recordShadowedWrite(token string, above *modelVersion) {
 	if history := o.world.bucket.histories[above.Key]; len(history) > 1 {
 		o.saved[history[1].token] = false // the upload now supersedes it in the history
 		delete(o.racingCopies, history[1])
+		for index := 1; history[index].isLate && index+1 < len(history); index++ { // A late write stands for the version that it hides.
+			hidden := history[index+1].token
+			o.replacedObjects[hidden], o.ambiguousTokens[hidden] = true, true
+		}
 		if save := o.getRecord(above.Key).Save; save != nil && save.MayOverlapUpload && !o.foreignVersions[history[1]] { // It can have begun during that export.
 			o.ambiguousTokens[history[1].token] = true
 		}
@@ -149,12 +153,14 @@ func (o *oracle) recordRename(versionCount int, path string) {
 	}
 }
 
-// recordVacantAlias precedes a rename to location, at which a lookup has found no file. If that is an alias, a new directory can
-// move the file of the plain name there during the call. The program did not mean to replace that file, so it may get a conflict copy.
-func (o *oracle) recordVacantAlias(location model.Location) {
+// recordTargetWithoutFile precedes a rename to location, at which a lookup has found no file. A directory that appears or vanishes during
+// the call moves a file between its plain name and its alias. The program did not mean to replace that file, so it may get a conflict copy.
+func (o *oracle) recordTargetWithoutFile(location model.Location) {
 	name, isAlias := strings.CutSuffix(location.Name, keymap.EncodeAlias(""))
-	location.Name = name
-	if entry := namespace.LoadEntry(o.world.simulator.States[location.Directory.Home()], location); isAlias && entry.IsVisible() {
+	if location.Name = name; !isAlias {
+		location.Name += keymap.EncodeAlias("")
+	}
+	if entry := namespace.LoadEntry(o.world.simulator.States[location.Directory.Home()], location); entry.IsVisible() {
 		o.ambiguousTokens[o.world.bucket.readToken(entry.Extents)] = true
 	}
 }

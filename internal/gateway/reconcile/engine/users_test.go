@@ -183,8 +183,8 @@ func (m mount) runFileOperation(verb, path, targetPath string) error {
 		request := protocol.RenameRequest{Source: location}
 		var target *model.Snapshot
 		if request.Target, target, err = m.lookupPath(targetPath); err == nil {
-			if target == nil {
-				m.oracle.recordVacantAlias(request.Target)
+			if target == nil || target.Stat.Kind == model.KindDirectory {
+				m.oracle.recordTargetWithoutFile(request.Target)
 			}
 			request.ID, m.oracle.hasRename = m.newID(), true
 			request.EarlierImport.IndexBeforeCall = m.findImportBefore(request.Target, startTime)
