@@ -112,6 +112,7 @@ func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, locat
 	// The file that the version replaces has left with its directory, so only the bucket has its permissions.
 	replacesMovedFile := entry == nil && !hasPrevious && request.Previous != "" && request.Missing&protocol.SetPermissions != 0 &&
 		!request.Mode.IsRecovery() && txn.ClusterVersion >= 3
+	vacatedWrites := namespace.FindVacatedWrites(txn, directory, location, entry, request.Previous != "")
 	if entry != nil && entry.Stat.Kind != request.Kind { // an inode never changes its kind
 		namespace.DestroyEntry(txn, entry)
 		entry = nil
@@ -137,6 +138,7 @@ func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, locat
 		entry.AddImportedRevision(txn, object)
 		entry.Writer = request.Writer
 	}
+	entry.Superseded = vacatedWrites
 	if isRevived {
 		entry.ExcludeOlderHandles(txn, attributes)
 	}

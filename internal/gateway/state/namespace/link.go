@@ -99,6 +99,7 @@ func settleLinkRace(txn *statemachine.Txn, directory *Directory, added *Entry, r
 	rename := &PendingRename{Entry: *added, Command: RenameCommand{Request: protocol.RenameRequest{LastRead: read}}}
 	if verdict, _ := judgeRename(txn, rename, nil, write); verdict != verdictReplace {
 		write.preserve(txn, directory, added.location.Name)
+		write.preserveVacated(txn, directory, added.location.Name, read, added)
 	}
 	if read.Inode != added.Stat.Inode {
 		preserveMovedWrite(txn, directory, added.location, nil, read)

@@ -46,12 +46,7 @@ const (
 // whether it has decided the rename; otherwise the file takes the name.
 func settleRenameRace(txn *statemachine.Txn, directory *Directory, rename *PendingRename, target *Entry) (isDecided bool) {
 	source, request := &rename.Entry, &rename.Command.Request
-	var write *ObjectWrite
-	if target.IsVisible() {
-		write = target.getObjectWrite()
-	} else {
-		write = getVacantWrite(txn, directory, request.Target)
-	}
+	write := getLastObjectWrite(txn, directory, request.Target, target)
 	source.ApplyFormerPath(directory.GetKey(request.Target.Name, model.KindFile))
 	verdict, unordered := judgeRename(txn, rename, target, write)
 	name := request.Target.Name
@@ -60,6 +55,9 @@ func settleRenameRace(txn *statemachine.Txn, directory *Directory, rename *Pendi
 		result.Unordered = unordered
 		decideRename(txn, rename, result)
 		return true
+	}
+	if verdict != verdictReplace && write.preserveVacated(txn, directory, name, request.LastRead, source) && target.IsVisible() {
+		PutEntry(txn, target)
 	}
 	source.Sync.PathImportIndex = request.LastRead.PathImportIndex
 	if source.Creator = 0; !HasRounds(txn) {
@@ -164,6 +162,7 @@ func (e *Entry) getObjectWrite() *ObjectWrite {
 		return e.Superseded
 	}
 	write := &ObjectWrite{Stamp: *e.Imported, Kind: e.Stat.Kind, Attributes: e.Stat.Attributes, NeedsMetadata: e.NeedsMetadata, IsExport: e.Writer == keytable.WriterGateway}
+	write.Vacated = e.Superseded
 	if source := e.Sync.Source; source != nil && source.Size > 0 && e.Sync.Revision <= e.Stat.ImportRevision {
 		write.Object = source
 	}
@@ -236,6 +235,7 @@ func settleCreationRace(txn *statemachine.Txn, directory *Directory, entry *Entr
 	preserveMovedWrite(txn, directory, entry.location, nil, read)
 	if entry.Sync.PathImportIndex = read.PathImportIndex; entry.Superseded.followsRead(read) {
 		entry.Superseded.preserve(txn, directory, entry.location.Name)
+		entry.Superseded.preserveVacated(txn, directory, entry.location.Name, read, nil)
 	}
 }
 
@@ -273,9 +273,12 @@ func preserveImportAfterRead(txn *statemachine.Txn, directory *Directory, entry 
 		return
 	}
 	preserveMovedWrite(txn, directory, entry.location, entry, read)
-	if read.ImportIndex < entry.Stat.ImportIndex && write.followsRead(read) && write.preserve(txn, directory, entry.location.Name) {
-		entry.supersede(write)
-		PutEntry(txn, entry)
+	if read.ImportIndex < entry.Stat.ImportIndex && write.followsRead(read) {
+		hasVacatedCopy := write.preserveVacated(txn, directory, entry.location.Name, read, nil)
+		if write.preserve(txn, directory, entry.location.Name) || hasVacatedCopy {
+			entry.supersede(write)
+			PutEntry(txn, entry)
+		}
 	}
 }
 
@@ -352,8 +355,10 @@ func getVacantWrite(reader kv.Reader, directory *Directory, location model.Locat
 	if value := findVacantRecord(reader, directory.Sync.VacantWriteEra, directory.getVacantWriteOwner(), location.Name); value != nil {
 		write := kv.DecodeRecord[ObjectWrite](value)
 		if directory.Sync.VacantWriteOwner != 0 && write.Directory != directory.ID { // The removed directory no longer protects it.
-			write.Attributes.Mode &= 0o700
-			write.NeedsMetadata = false
+			for element := write; element != nil; element = element.Vacated {
+				element.Attributes.Mode &= 0o700
+				element.NeedsMetadata = false
+			}
 		}
 		return write
 	}

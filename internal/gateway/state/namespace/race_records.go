@@ -19,6 +19,8 @@ type ObjectWrite struct {
 	Directory model.InodeID
 	// Revision is the ImportRevision of a moved write, whose Stamp has only Inode.
 	Revision model.Revision
+	// Vacated is the previous object write, if a file program had taken that from the key. See vacated_writes.go.
+	Vacated *ObjectWrite
 }
 
 // RemovedDirectory has the fields of DirectorySync that outlive a directory.

@@ -147,8 +147,8 @@ func (z *ClockReading) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ObjectWrite) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Stamp.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stamp")
@@ -184,6 +184,15 @@ func (z *ObjectWrite) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
 		return
+	}
+	if z.Vacated == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Vacated.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Vacated")
+			return
+		}
 	}
 	return
 }
@@ -272,6 +281,25 @@ func (z *ObjectWrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Vacated = nil
+		} else {
+			if z.Vacated == nil {
+				z.Vacated = new(ObjectWrite)
+			}
+			bts, err = z.Vacated.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vacated")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -293,6 +321,11 @@ func (z *ObjectWrite) Msgsize() (s int) {
 		s += z.Object.Msgsize()
 	}
 	s += z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.BoolSize + msgp.BoolSize + z.Directory.Msgsize() + z.Revision.Msgsize()
+	if z.Vacated == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Vacated.Msgsize()
+	}
 	return
 }
 

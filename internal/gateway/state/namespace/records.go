@@ -66,7 +66,7 @@ type Entry struct {
 	TruncationRevision model.Revision
 	// TouchTime is that of the last Touch or utimes call that set the times of a directory.
 	TouchTime int64
-	// Superseded is the last object write of the name, once Imported is nil.
+	// Superseded is the last object write of the name, once Imported is nil. Until then it is the ObjectWrite.Vacated of the import.
 	Superseded *ObjectWrite
 	// HasSeparateExtents means that the stored record lacks its long list of extents, which LoadEntry adds.
 	HasSeparateExtents bool

@@ -1,0 +1,66 @@
+package namespace
+
+import (
+	"cmp"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+)
+
+// An object write to a key that a file program has vacated does not replace the previous object write, whose bytes
+// can be only in a backup file. So the name remembers both, as a list of ObjectWrite.Vacated.
+
+// maxVacatedWriteCount bounds the length of that list.
+const maxVacatedWriteCount = 3
+
+// FindVacatedWrites returns the ObjectWrite.Vacated of an import to location. replaced is the entry there, or nil.
+// replacesObject says whether the key had an object.
+func FindVacatedWrites(txn *statemachine.Txn, directory *Directory, location model.Location, replaced *Entry, replacesObject bool) (first *ObjectWrite) {
+	if txn.ClusterVersion < 3 {
+		return nil
+	}
+	write := getLastObjectWrite(txn, directory, location, replaced)
+	if write != nil && replacesObject {
+		write = write.Vacated
+	}
+	for next, count := &first, 0; write != nil && count < maxVacatedWriteCount; write = write.Vacated {
+		if write.Object != nil && !write.IsExport {
+			element := *write
+			element.Vacated = nil
+			*next, next, count = &element, &element.Vacated, count+1
+		}
+	}
+	return first
+}
+
+// getLastObjectWrite returns the last object write of location, or nil. entry is the one there, or nil.
+func getLastObjectWrite(txn *statemachine.Txn, directory *Directory, location model.Location, entry *Entry) *ObjectWrite {
+	if entry.IsVisible() {
+		return entry.getObjectWrite()
+	}
+	return getVacantWrite(txn, directory, location)
+}
+
+// preserveVacated makes a conflict copy of each write in w.Vacated that the replacement of name can drop unseen, and reports whether it made any.
+// w may be nil. read is that of the replacing process, and source is the file that it renames or links, or nil.
+func (w *ObjectWrite) preserveVacated(txn *statemachine.Txn, directory *Directory, name string, read protocol.LastRead, source *Entry) (hasCopy bool) {
+	for ; w != nil && w.Vacated != nil; w = w.Vacated {
+		isUnseen := w.Vacated.followsRead(read)
+		if source != nil {
+			isUnseen = source.canDropUnseen(w.Vacated, read) && (isUnseen || source.canPrecede(w.Vacated))
+		}
+		hasCopy = isUnseen && w.Vacated.preserve(txn, directory, name) || hasCopy
+	}
+	return hasCopy
+}
+
+// canPrecede reports whether e can have become a temporary file before write, as far as the stamps alone tell.
+func (e *Entry) canPrecede(write *ObjectWrite) bool {
+	start := cmp.Or(e.FirstMove, e.Began)
+	if start == nil {
+		return false
+	}
+	isObjectOlder, _ := (&WritePair{Object: write.Stamp, File: *start}).OrderLogically()
+	return !isObjectOlder
+}
