@@ -75,6 +75,21 @@ func TestInvalidMessageBlocksNoLaterMessage(t *testing.T) {
 	requireCounterOnEveryReplica(t, c, 2, 2)
 }
 
+// K28. The sender learns of a delivery although the message had no effect.
+func TestKnownBugMessageThatPanicsIsAcknowledged(t *testing.T) {
+	c := startDefectiveCluster(t)
+	envelope := statemachine.Envelope{Sequence: 1, ID: panicAfterWrites.ID, Payload: wire.Encode(&wire.Empty{})}
+	position, err := statemachine.Deliver.Call(t.Context(), c.Node(1), 2, &statemachine.Delivery{Source: 3, Envelopes: []statemachine.Envelope{envelope}})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, position.Sequence,
+		"known bug K28 did not show: if it is fixed, assert the correct behaviour and remove it from the known issues in README.md")
+	c.WaitUntilHealthy()
+	require.NoError(t, c.Node(1).ReadLocal(2, func(view *statemachine.View) {
+		require.Nil(t, view.Get(abandonedKey))
+		require.Equal(t, wire.Encode(&envelope), view.Get(kv.MakeKey(0x05, 3, 1)), "the skipped message must be kept")
+	}))
+}
+
 func TestInvalidCommandIsNotProposed(t *testing.T) {
 	c := startDefectiveCluster(t)
 	topology := c.Node(1).Router().Topology().Clone()

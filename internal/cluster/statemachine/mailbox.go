@@ -14,6 +14,7 @@ const (
 	tableSent     = 0x02 // target: last sequence sent
 	tableReceived = 0x03 // source: last sequence applied
 	tableTrimmed  = 0x04 // target: last sequence deleted
+	tableSkipped  = 0x05 // source, sequence: Envelope that failed, for a repair by a later release
 
 	maxDeliveryBytes = 1 << 20
 )
@@ -145,6 +146,7 @@ func applyDelivery(txn *Txn, delivery *Delivery) (*OutboxPosition, error) {
 		if _, err := txn.Apply(envelope.ID, envelope.Payload); err != nil {
 			// A retry would fail in the same way, and block every later message of the source.
 			txn.Defects = append(txn.Defects, fmt.Errorf("skipped message %d from shard %d: %w", envelope.Sequence, delivery.Source, err))
+			kv.SetRecord(txn, kv.MakeKey(tableSkipped, uint64(delivery.Source), envelope.Sequence), &envelope)
 		}
 		received++
 	}
