@@ -98,6 +98,8 @@ type Key struct {
 	// SettleTime is when the key stops waiting for a write with an unknown outcome. It starts as the
 	// beginning of the term plus bucket.WriteLifetime.
 	SettleTime time.Duration
+	// hasSentWrite means that SettleTime belongs to a write of this term.
+	hasSentWrite bool
 	// refusedNonce is that of the last intent whose write the store refused.
 	refusedNonce uint64
 	// auditDeadline, if not 0, is when audits stop waiting for metadata that the store withholds.

@@ -74,6 +74,9 @@ func (e *Engine) ExportKey(ctx context.Context, key *Key) error {
 		if !needsWrite(state, source) {
 			return e.advanceRecord(ctx, state, keytable.Transition{ClearMark: state.Record.Mark.Count})
 		}
+		if state.Record.HasRecentWrite && e.Clock.Now() < key.SettleTime {
+			return ErrWritePending
+		}
 		if e.AdmitWrite != nil {
 			if err := e.AdmitWrite(key.Name, source.Snapshot.Stat.Size); err != nil {
 				return err
@@ -221,7 +224,7 @@ func (e *Engine) writeKey(ctx context.Context, state keyState, source *namespace
 	}
 
 	version, writeErr := e.sendWrite(ctx, state, source, condition)
-	state.SettleTime = e.Clock.Now()
+	state.SettleTime, state.hasSentWrite = e.Clock.Now(), true
 	if bucket.IsOutcomeUnknown(writeErr) { // even after a server error, the store can commit the write later
 		state.SettleTime += bucket.WriteLifetime
 		unknownOutcomeCount.Inc()

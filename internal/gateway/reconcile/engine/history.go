@@ -61,14 +61,25 @@ func (e *Engine) resolveIntent(ctx context.Context, state keyState) error {
 	if record.Intent.IsDelete() && !isSettled {
 		return ErrWritePending // a delete marker has no metadata that could identify it earlier
 	}
+	isOvertaken := !isSettled && e.isIntentOvertaken(ctx, state)
 	outcome, err := e.findOutcome(ctx, state)
 	if err != nil {
 		return err
 	}
-	if !outcome.Applied && !isSettled {
+	if outcome.IsPremature = !outcome.Applied && !isSettled; outcome.IsPremature && !isOvertaken {
 		return ErrWritePending
 	}
 	return e.finishWrite(ctx, state, outcome)
+}
+
+// isIntentOvertaken reports whether an earlier leader sent the write of state, and the current object fails its condition.
+// Imports then need not wait. Exports do, because they can restore that condition.
+func (e *Engine) isIntentOvertaken(ctx context.Context, state keyState) bool {
+	if state.hasSentWrite { // The next Key would lack this SettleTime.
+		return false
+	}
+	current, _ := e.headListedObject(ctx, state.Name, "") // After an error the key waits.
+	return current != nil && current.ETag != state.Record.GetCurrent().ETag
 }
 
 // findOutcome returns what the version history shows of the intent of state.

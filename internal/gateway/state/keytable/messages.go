@@ -66,6 +66,8 @@ type Outcome struct {
 	RemainingWait time.Duration
 	// IsAbandoned means that the write can still take effect.
 	IsAbandoned bool
+	// IsPremature sets Record.HasRecentWrite.
+	IsPremature bool
 }
 
 // TransitionBatch is the request of Apply. Its keys are distinct.

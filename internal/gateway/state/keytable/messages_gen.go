@@ -1732,8 +1732,8 @@ func (z *NoticeBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendBool(o, z.Applied)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
@@ -1751,6 +1751,7 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Nonce)
 	o = msgp.AppendDuration(o, z.RemainingWait)
 	o = msgp.AppendBool(o, z.IsAbandoned)
+	o = msgp.AppendBool(o, z.IsPremature)
 	return
 }
 
@@ -1824,6 +1825,14 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsPremature, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPremature")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1842,7 +1851,7 @@ func (z *Outcome) Msgsize() (s int) {
 	for za0001 := range z.CandidateMarkers {
 		s += z.CandidateMarkers[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -49,6 +49,8 @@ type Record struct {
 	Displaced []DisplacedVersion
 	// Successor is that of Base.
 	Successor SuccessorState
+	// HasRecentWrite means that the last write was abandoned within its lifetime, so the next one waits as for an Intent.
+	HasRecentWrite bool
 
 	// unconfirmedKey is the row of the stored record in tableUnconfirmed, or nil.
 	unconfirmedKey []byte

@@ -1176,8 +1176,8 @@ func (z *Owner) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Base.ID.MarshalMsg(o)
@@ -1295,6 +1295,7 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBool(o, z.Displaced[za0002].IsReleased)
 	}
 	o = msgp.AppendUint8(o, uint8(z.Successor))
+	o = msgp.AppendBool(o, z.HasRecentWrite)
 	return
 }
 
@@ -1681,6 +1682,14 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasRecentWrite, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasRecentWrite")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1745,7 +1754,7 @@ func (z *Record) Msgsize() (s int) {
 	for za0002 := range z.Displaced {
 		s += 1 + z.Displaced[za0002].ID.Msgsize() + msgp.BoolSize
 	}
-	s += msgp.Uint8Size
+	s += msgp.Uint8Size + msgp.BoolSize
 	return
 }
 

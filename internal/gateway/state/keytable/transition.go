@@ -168,7 +168,7 @@ func finishWrite(txn *statemachine.Txn, key string, record *Record, outcome *Out
 		return exports
 	}
 	intent, class := record.Intent, record.Mark.Class
-	record.Intent = nil
+	record.Intent, record.HasRecentWrite = nil, outcome.IsPremature
 	record.Sequence++
 	if record.History == nil && (outcome.Applied || outcome.IsAbandoned) {
 		record.History = &History{}
