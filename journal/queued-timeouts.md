@@ -5,8 +5,8 @@
 - **Cause:** the kernel holds the directory's lock for each create, and each request got a whole timeout.
 - **Fix:** a request within 1 s of a timeout in its directory fails unless the host has a lease within 0.1 s.
 - **Failed attempt:** shortening only lookups and changes. The kernel also asks for the attributes of the directory under its lock.
-- **Not done:** timeouts still add up while the lease is valid, as when only the bucket or one shard is unavailable.
-  A probe of the shard or the bucket would need a short timeout of its own. Each failure renews the 1 s, so after one timeout a busy directory would fail every call
-  for as long as a loaded cluster answers slower than that. The lease is the only sign of an outage that load does not imitate.
+- **Second fix,** for a shard that is unavailable while the lease is valid: a timeout starts a probe of its shard, which lasts until any answer. While that has been outstanding for 1 s, such a request fails too.
+  A probe with a short timeout of its own was rejected: each failure renews the 1 s, so a busy directory would fail every call for as long as a loaded cluster answers slower than that.
+- **Open:** timeouts still add up while only the bucket is unavailable. Many requests need no bucket, and the mount cannot tell which, so a probe of it would fail those too.
 - **Cost:** a program that repeats a call at once gets its later errors sooner.
-- **Test:** `TestTimeoutsOfCallsInOneDirectoryDoNotAddUp`.
+- **Tests:** `TestTimeoutsOfCallsInOneDirectoryDoNotAddUp`, `TestTimeoutsOfCallsInOneDirectoryDoNotAddUpUnderAValidLease`, `TestKnownBugTimeoutsInOneDirectoryAddUpWithoutTheBucket`.

@@ -5,12 +5,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 // The kernel runs the creates one after another. With a whole timeout of 2 s for each, they would need over 120 s.
-func TestTimeoutsOfCallsInOneDirectoryDoNotAddUp(t *testing.T) {
-	f, setPartitioned := startClusterWithShortTimeout(t, nil)
+func TestTimeoutsOfCallsInOneDirectoryDoNotAddUp(t *testing.T) { requireQueuedCallsFail(t, nil) }
+
+func TestTimeoutsOfCallsInOneDirectoryDoNotAddUpUnderAValidLease(t *testing.T) {
+	requireQueuedCallsFail(t, []string{"--lease=5m"})
+}
+
+func requireQueuedCallsFail(t *testing.T, gatewayArgs []string) {
+	f, setPartitioned := startClusterWithShortTimeout(t, gatewayArgs)
 	program := f.startSuspendedPython(`
 suspend_program()
 run_threads(*[lambda index=index: require_equal(get_errno(os.open, str(index), os.O_CREAT), errno.EIO) for index in range(60)])`)
@@ -21,16 +28,17 @@ run_threads(*[lambda index=index: require_equal(get_errno(os.open, str(index), o
 	f.waitUntil(func() error { return f.hosts[0].WriteFile("after", nil) })
 }
 
-func TestKnownBugTimeoutsInOneDirectoryAddUpWhileTheLeaseIsValid(t *testing.T) {
-	f, setPartitioned := startClusterWithShortTimeout(t, []string{"--lease=5m"})
+func TestKnownBugTimeoutsInOneDirectoryAddUpWithoutTheBucket(t *testing.T) {
+	f, _ := startClusterWithShortTimeout(t, longLease)
 	program := f.startSuspendedPython(`
 suspend_program()
 start_time = time.monotonic()
-run_threads(*[lambda index=index: get_errno(os.open, str(index), os.O_CREAT) for index in range(8)])
+run_threads(*[lambda index=index: get_errno(os.mkdir, str(index)) for index in range(8)])
 assert time.monotonic() - start_time < 12, "the timeouts add up"`)
-	setPartitioned(true)
+	f.applyToGateways(control.Rule{Action: control.Disconnect})
+	f.waitForClusterProblem("has no contact")
 	violation := program.finishScript()
-	if setPartitioned(false); violation != nil {
+	if f.setStoreFaults(control.Faults{}); violation != nil {
 		require.ErrorContains(t, violation, "the timeouts add up")
 	}
 	devclustertest.LogViolation(t, "outages/12", violation)

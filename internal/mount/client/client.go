@@ -91,6 +91,7 @@ type Client struct {
 	renewalRequest chan struct{}
 	offers         sync.Map // waiter id: *offeredLock
 	handovers      handoverSocket
+	shardProbes    sync.Map // statemachine.ShardID: *shardProbe
 	waiterCount    atomic.Uint64
 	heldChunks     sync.Map // chunkref.Ref of each unreleased chunk to its earliest release time, on clock.Now
 	chunkReleases  sync.Map // chunkref.Ref of each release of the last pin interval to a channel that the end of its call closes

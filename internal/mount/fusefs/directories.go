@@ -66,7 +66,7 @@ func (b *directoryBindings) unbindNode(target *node) {
 func (fs *fileSystem) runAtName(parent uint64, name string, creator *fuse.InHeader, operate func(model.Location) error) error {
 	for count := 0; ; count++ {
 		location := fs.makeLocation(parent, name)
-		err := fs.runQueuedCall(parent, func() error { return operate(location) })
+		err := fs.runQueuedCall(parent, location, func() error { return operate(location) })
 		if !status.Is(err, status.Stale) && !isRootRefused(parent, err) || count == maxSuccessorCount {
 			return err
 		}
@@ -168,7 +168,7 @@ func (fs *fileSystem) followReplacedDirectory(location model.Location, stat *mod
 // getDirectoryStat returns the last known attributes while the directory is pruned.
 func (fs *fileSystem) getDirectoryStat(target *node) (model.Stat, error) {
 	var stat model.Stat
-	err := fs.runQueuedCall(target.id, func() (err error) {
+	err := fs.runQueuedCall(target.id, target.location, func() (err error) {
 		stat, err = fs.client.LookupName(target.location) // only a lookup renews the lease
 		return err
 	})

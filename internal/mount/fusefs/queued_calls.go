@@ -3,12 +3,14 @@ package fusefs
 import (
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 // The kernel runs the changes of a directory one after another, and does not say how long a call has waited. So a
-// request that directly follows a timeout in its directory gets no timeout of its own while the host has no lease.
+// request that directly follows a timeout in its directory gets no timeout of its own while the host has no lease,
+// or its shard has not answered since.
 
 const (
 	// queuedCallWindow is the time after a timeout in which a request counts as having waited for it.
@@ -16,15 +18,18 @@ const (
 	queuedCallTimeout = 100 * time.Millisecond
 )
 
-// runQueuedCall runs operate, a request in the directory node parent, unless that has already waited too long.
-func (fs *fileSystem) runQueuedCall(parent uint64, operate func() error) (err error) {
+// runQueuedCall runs operate, a request for location under the lock of the directory node parent, unless that has already waited too long.
+func (fs *fileSystem) runQueuedCall(parent uint64, location model.Location, operate func() error) (err error) {
 	if directory, _ := fs.findNode(parent); clock.Now() < directory.queuedCallDeadline {
-		err = fs.client.AwaitContact(queuedCallTimeout)
+		if err = fs.client.AwaitContact(queuedCallTimeout); err == nil {
+			err = fs.client.AwaitShardProbe(location.Directory, queuedCallTimeout)
+		}
 	}
 	if err == nil {
 		err = operate()
 	}
 	if status.Is(err, status.Unavailable) {
+		fs.client.StartShardProbe(location.Directory)
 		fs.mutex.Lock()
 		defer fs.mutex.Unlock()
 		if directory := fs.nodes[parent]; directory != nil {

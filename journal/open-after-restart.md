@@ -1,0 +1,11 @@
+# An open waited 25 s after a restart
+
+- **Case:** K13. **Found by** the failover benchmark, as a stall of 22 to 29 s at peak load.
+- **Symptom:** three gateways were killed with 1,500 unanswered exports. Eight kinds of call and synchronization then took at most 1.4 s. The open for writing of a key that had also received a PUT took 26 s.
+  That duration fits the benchmark's, which was not repeated.
+- **Cause:** a writer starts from the current version, and the import of that PUT waited out the lifetime of the unanswered write.
+- **Fix:** if the current object fails the condition of a write of an earlier leader, that write is abandoned at once. The next export of the key still waits, because a delete or an
+  export of the former bytes could restore the condition while the write is in transit. The same open now takes 0.9 s, including the election.
+- **Cost:** one HEAD for each check of such a write. If the key has no export before a later leader change, its first one waits for 25 s from that change.
+- **Open:** an unanswered delete still delays the open, since on some stores it has no condition and its marker has no id. So does a write that timed out under the same leader.
+- **Tests:** `TestOpenAfterARestartDoesNotWaitForAnOvertakenExport`, `TestKnownBugOpenAfterARestartWaitsForAnUnansweredDelete`.
