@@ -13,7 +13,7 @@ import (
 
 func TestLockStaysUntilTruncationOfAnotherProcessIsPublished(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{Hosts: 1, GatewayArgs: longLease})
-	holder, directories := f.addHostWithShortTimeout(), f.createLedDirectories(3)
+	holder, directories := f.addHostWithShortTimeout(), f.createLedDirectories()
 	successor, mount, path, lockPath := f.hosts[0], f.cluster.Hosts[1], directories[0]+"/doc", directories[2]+"/lock"
 	successor.writeFile(path, "old")
 	successor.writeFile(lockPath, "old")

@@ -18,7 +18,7 @@ import (
 // The isolated leader still has its read lease, so it grants the lock, but it cannot commit the unlock.
 func TestLockPassesOnOnceWhenItsUnlockIsLostInALeaderChange(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{Hosts: 2, GatewayArgs: longLease})
-	path := f.createLedDirectories(3)[0] + "/doc"
+	path := f.createLedDirectories()[0] + "/doc"
 	f.hosts[0].writeFile(path, "old")
 	first, second := f.hosts[0].openFile(path, os.O_RDWR), f.hosts[1].openFile(path, os.O_RDWR)
 	require.NoError(t, errors.Join(first.Lock(exclusiveFlock), first.WriteAll([]byte("new")), first.Sync()))

@@ -14,7 +14,7 @@ import (
 // The host renews its lease through the other gateways, so only the lock's own deadline tells it of the loss.
 func TestReadUnderLockThatItsShardExpiredFails(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{Hosts: 1})
-	holder, path := f.addHostWithShortTimeout(), f.createLedDirectories(3)[0]+"/doc"
+	holder, path := f.addHostWithShortTimeout(), f.createLedDirectories()[0]+"/doc"
 	f.hosts[0].writeFile(path, "old")
 	expired, successor := holder.openFile(path, os.O_RDWR), f.hosts[0].openFile(path, os.O_RDWR)
 	f.waitUntil(func() error { return expired.Lock(exclusiveFlock) })

@@ -15,44 +15,58 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
-	"duplexfs.dev/duplexfs/internal/cluster/placement"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
 const defaultShardCount = 12
 
-// getPlacements returns the placement of each shard, once each gateway leads its share of them.
-func (f *fixture) getPlacements(replicaCount int) []membership.Placement {
-	var members []membership.Member
-	for _, gateway := range f.cluster.Info.Gateways {
-		members = append(members, membership.Member{ID: membership.NodeID(gateway.ID)})
-	}
-	placements := placement.NewLayout(members, defaultShardCount, replicaCount).Shards
-	leaderCounts := map[int]int{}
-	for _, shard := range placements {
-		leaderCounts[int(shard.Leader)]++
-	}
-	for _, gateway := range f.cluster.Info.Gateways {
-		f.waitUntil(func() error {
-			response, err := http.Get("http://" + gateway.DebugAddress + "/metrics")
-			if err != nil {
+// getPlacements returns the placement of each shard, once each gateway leads its share of them. A late start of the store
+// impairs the gateways, so the leaders can differ from those of the initial layout.
+func (f *fixture) getPlacements() (placements []membership.Placement) {
+	credentials, err := pki.LoadCredentials(f.cluster.Hosts[0].TLSDirectory)
+	require.NoError(f.t, err)
+	router := membership.NewRouter(f.cluster.Info.GetGatewayAddresses(), credentials, nil)
+	defer router.Close()
+	f.waitUntil(func() error {
+		if err := router.RefreshTopology(f.t.Context()); err != nil {
+			return err
+		}
+		topology, leaderCounts := router.Topology(), map[int]int{}
+		placements = topology.Shards
+		for _, shard := range placements {
+			leaderCounts[int(shard.Leader)]++
+		}
+		for _, gateway := range f.cluster.Info.Gateways {
+			if count := leaderCounts[gateway.ID]; count < defaultShardCount/len(topology.Members) {
+				return fmt.Errorf("the topology gives gateway %d only %d shards", gateway.ID, count)
+			}
+			if err := checkLeaderCount(gateway.DebugAddress, leaderCounts[gateway.ID]); err != nil {
 				return err
 			}
-			defer response.Body.Close()
-			metrics, err := io.ReadAll(response.Body)
-			if line := fmt.Sprintln("duplexfs_shards_led", leaderCounts[gateway.ID]); !strings.Contains(string(metrics), line) {
-				return fmt.Errorf("the metrics of gateway %d lack %q", gateway.ID, line)
-			}
-			return err
-		})
-	}
+		}
+		return nil
+	})
 	return placements
 }
 
+func checkLeaderCount(debugAddress string, expected int) error {
+	response, err := http.Get("http://" + debugAddress + "/metrics")
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	if line := fmt.Sprintln("duplexfs_shards_led", expected); !strings.Contains(string(metrics), line) {
+		return fmt.Errorf("the metrics at %s lack %q", debugAddress, line)
+	}
+	return err
+}
+
 // createLedDirectories returns a directory for each gateway, on a shard that it leads.
-func (f *fixture) createLedDirectories(replicaCount int) (names []string) {
-	placements := f.getPlacements(replicaCount)
+func (f *fixture) createLedDirectories() (names []string) {
+	placements := f.getPlacements()
 	for index := 0; len(names) < len(f.cluster.Gateways); index++ {
 		name := fmt.Sprint("d", index)
 		if int(placements[model.GetPrefixShard(f.directory+"/"+name+"/", defaultShardCount)].Leader) == len(names)+1 {
@@ -91,7 +105,7 @@ func (f *fixture) acquireExpiredLocks(locks ...*fileagent.File) {
 
 func TestFailedRenameDoesNotOutliveItsLock(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{Hosts: 1, GatewayArgs: longLease})
-	holder, directories := f.addHostWithShortTimeout(), f.createLedDirectories(3)
+	holder, directories := f.addHostWithShortTimeout(), f.createLedDirectories()
 	source, target, lockPath := directories[0]+"/new", directories[1]+"/doc", directories[2]+"/lock"
 	for _, path := range []string{source, target, lockPath} {
 		f.hosts[0].writeFile(path, "old")
@@ -111,7 +125,7 @@ func TestFailedRenameDoesNotOutliveItsLock(t *testing.T) {
 
 func TestCutLinkHoldsNeitherLockNorRenameOfKilledHost(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{Hosts: 4}) // Three holders, because the home of a lease is random.
-	holder, successor, directories := f.hosts[0], f.hosts[3], f.createLedDirectories(3)
+	holder, successor, directories := f.hosts[0], f.hosts[3], f.createLedDirectories()
 	source, target := directories[0]+"/new", directories[1]+"/doc"
 	holder.writeFile(source, "old")
 	holder.writeFile(target, "old")
@@ -148,7 +162,7 @@ func TestCutLinkHoldsNeitherLockNorRenameOfKilledHost(t *testing.T) {
 // The home of any of the three leases can be among the shards that are down.
 func TestLocksExpireAndRenewWhileOtherShardsAreDown(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{Hosts: 3, GatewayArgs: []string{"--replicas=1"}})
-	directories := f.createLedDirectories(1)
+	directories := f.createLedDirectories()
 	source, directory := directories[0]+"/live", directories[2]
 	f.hosts[0].writeFile(directory+"/killed", "lock")
 	f.hosts[1].writeFile(source, "lock")
@@ -165,7 +179,7 @@ func TestLocksExpireAndRenewWhileOtherShardsAreDown(t *testing.T) {
 
 func TestLockStaysUntilFailedCloseOfAnotherProcessIsSaved(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{Hosts: 1, GatewayArgs: longLease})
-	holder, directories := f.addHostWithShortTimeout(), f.createLedDirectories(3)
+	holder, directories := f.addHostWithShortTimeout(), f.createLedDirectories()
 	mount, path, lockPath := f.cluster.Hosts[1], directories[0]+"/doc", directories[2]+"/lock"
 	f.hosts[0].writeFile(path, "old")
 	f.hosts[0].writeFile(lockPath, "old")

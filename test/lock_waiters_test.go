@@ -80,7 +80,7 @@ assert open(os.environ["other"] + "/x.dat").read() == "new"`))
 func TestReadFailsUnderLockThatTheHomeOfItsLeaseHasFreed(t *testing.T) {
 	const holderCount = 12
 	f := startPrivateCluster(t, devcluster.Config{Stores: 1, Hosts: holderCount + 1})
-	directories, successor := f.createLedDirectories(3), f.hosts[holderCount]
+	directories, successor := f.createLedDirectories(), f.hosts[holderCount]
 	var holders errgroup.Group
 	var lossCount atomic.Int32
 	for host := range holderCount {
