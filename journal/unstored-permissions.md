@@ -48,3 +48,11 @@ The cluster is lost before the check. That takes a loss within about 10 s of the
 - A check at the event of each deleted version would shorten it. But a client that purges a key, version by version, would then race with the copy, and leave the purged bytes current.
 
 `recover` has [its own check](recovery-of-permissions.md).
+
+A `recover` shows the same interval if a shard has lost all its replicas. With 3 of 5 gateways lost directly after `chmod 777` of 30 directories, 3 imported files went from `0644` to `0666`, and none after a wait of 15 s
+(`TestKnownBugInheritedPermissionsAreLostSoonAfterAChmod`).
+
+| Attempt | Result |
+|---|---|
+| Run the check without the delay of 10 s (built, not kept) | One of three such runs still opened files. `chmod -R` of 1,000 imported files wrote 563 more versions, and `TestRecoveryKeepsPermissionsThatNoObjectStores` failed |
+| Let a new cluster inherit from the marker that was current at the object's time (not built) | A marker is exported after its `chown`, so the objects of that interval would belong to the former owner |

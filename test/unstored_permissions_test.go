@@ -136,6 +136,17 @@ func TestNewClusterHasThePermissionsOfAnArchivedObject(t *testing.T) {
 	f.requirePermissions(map[string]string{"opened/doc": "1001:1001 600", "opened/reused": "1001:1001 644"})
 }
 
+// The check can run before the loss on a slow machine, so this test only logs.
+func TestKnownBugInheritedPermissionsAreLostSoonAfterAChmod(t *testing.T) {
+	f := startSmallCluster(t)
+	f.hosts[0].runScript("mkdir -m 700 inbox")
+	f.importObject("inbox/doc", "body")
+	f.hosts[0].runScript("chmod 777 inbox")
+	f.runTool("sync", f.directory)
+	f.startSuccessorCluster()
+	devclustertest.LogViolation(t, "tools/10", compareContent("600", []byte(f.hosts[0].runScript("stat -c %a inbox/doc"))))
+}
+
 func TestKnownBugKeptPermissionsAreLostBeforeTheNextCheck(t *testing.T) {
 	f := startSmallCluster(t)
 	f.overwritePrivateFile("overwritten")
