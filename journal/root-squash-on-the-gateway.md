@@ -17,8 +17,19 @@
   A reader of root's file gets `EACCES` instead of newer revisions once the file or its directory becomes private.
 - **Tests:** `test/guards/squash_test.go`, `TestSquashedHostSavesWhatItOpenedBeforeRootTookTheFile`.
 
-Open: the gateway has no record of open handles. So a modified client can claim that a file or a directory in use was removed, and thereby add a conflict copy or a
-subdirectory to a directory of root (`TestKnownBugSquashedHostAddsNamesToADirectoryOfRoot`). It can also read a file that it may only write or execute.
+## Restored directories
+
+A mount restores a pruned directory that it still uses, with the permissions that it last saw. So a modified client could create a directory of its own in one of root, and any file in that.
+Each shard now remembers the prefixes of the last 16,384 directories that left their names while another user than root could write them. Without such a record, the restored directory belongs to root and only root can write it.
+
+- **Rejected:** refusing the request, since the save of an unmodified mount can need that directory.
+- **Cost:** two records for each such removal or rename, and up to a query per shard for a restore. After `recover`, the rename of an ancestor or 16,384 more records, a squashed host restores a user's directory in one of root as root's.
+- **Tests:** `TestSquashedHostGainsNoWritableDirectoryInOneOfRoot`, `TestSquashedHostRestoresItsPrunedDirectoryInOneOfRoot`.
+
+## Open
+
+The gateway has no record of open handles. So a modified client can claim that a file or a directory in use was removed, and thereby add a conflict copy, or a
+subdirectory that root owns, to a directory of root (`TestKnownBugSquashedHostAddsNamesToADirectoryOfRoot`). It can also read a file that it may only write or execute.
 Each fix that was considered can refuse the save of an unmodified mount, which is worse:
 
 | Option | Problem |

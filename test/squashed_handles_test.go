@@ -27,3 +27,20 @@ func TestSquashedHostSavesWhatItOpenedBeforeRootTookTheFile(t *testing.T) {
 	require.Equal(t, "123e secret 123e basesecret base23",
 		f.hosts[0].runScript("cd work; echo $(cat edited) $(cat raced) $(cat raced.conflict-*) $(cat log) $(cat log.conflict-*)"))
 }
+
+func TestSquashedHostRestoresItsPrunedDirectoryInOneOfRoot(t *testing.T) {
+	f := startSmallCluster(t)
+	f.hosts[0].runScript("mkdir -m 755 spool")
+	f.putObjectWithUserMetadata("spool/job/", "", map[string]string{"file-owner": "65534", "file-group": "65534", "file-permissions": "0040750"})
+	f.runTool("sync", f.directory)
+	host := f.addRestrictedHost(pki.Identity{RootSquash: true})
+	writer := host.startWrite("spool/job/result", os.O_WRONLY|os.O_CREATE, "first")
+	require.NoError(t, writer.Sync())
+	f.runTool("sync", f.directory)
+	f.deleteObject("spool/job/result")
+	f.deleteObject("spool/job/")
+	f.waitForOutput(f.hosts[0], "ls spool", "")
+	require.NoError(t, writer.WriteAll([]byte("second")))
+	require.NoError(t, writer.Close())
+	f.requirePermissions(map[string]string{"spool/job": "65534:65534 750"})
+}

@@ -96,6 +96,24 @@ func TestSquashedHostChangesNoFileOfRoot(t *testing.T) {
 	require.Equal(t, model.Attributes{Mode: 0o777}, mustCall(h, mountrpc.Save, save).Snapshot.Stat.Attributes.GetPermissions())
 }
 
+func TestSquashedHostGainsNoWritableDirectoryInOneOfRoot(t *testing.T) {
+	owner, h := startSquashedHost(t)
+	directory, _ := owner.createTree("tree")
+	former := owner.createEntry(directory.Inode, "former", model.KindDirectory)
+	owner.setMode(former, 0o777)
+	mustCall(owner, mountrpc.Remove, &protocol.RemoveRequest{ID: owner.nextID(), Location: former.Location, IsDirectory: true})
+	claimed := model.Attributes{UID: 1001, GID: 1001, Mode: 0o777}
+	for name, expected := range map[string]model.Attributes{"former": claimed, "added": {GID: 1001, Mode: 0o755}} {
+		create := h.newCreate(directory.Inode, name, model.KindDirectory)
+		create.Attributes, create.RestoresDirectory = claimed, true
+		require.Equal(t, expected, mustCall(h, mountrpc.Create, create).Snapshot.Stat.Attributes.GetPermissions())
+	}
+	mustCall(h, mountrpc.RestorePrefix, &protocol.RestorePrefixRequest{Prefix: "tree/prefix/", Permissions: &claimed})
+	if reply, err := callGateway(owner, time.Minute, mountrpc.Lookup, &protocol.LookupRequest{Location: model.Location{Directory: directory.Inode, Name: "prefix"}}); err == nil {
+		require.False(t, reply.Snapshot.Stat.Attributes.PermitsNonRoot(model.AccessWrite)) // The empty prefix can have been pruned.
+	}
+}
+
 func TestKnownBugSquashedHostAddsNamesToADirectoryOfRoot(t *testing.T) {
 	owner, h := startSquashedHost(t)
 	directory, file := owner.createTree("tree")

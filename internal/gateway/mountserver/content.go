@@ -76,16 +76,24 @@ func (s *Server) retainObject(ctx context.Context, identity pki.Identity, reques
 	return err
 }
 
-// authorizeRetiredObject asks every shard, starting at first, because the file can have had other directories.
 func (s *Server) authorizeRetiredObject(ctx context.Context, identity pki.Identity, first statemachine.ShardID, object *model.ObjectRef) error {
-	query, shardCount := &namespace.RetiredObjectQuery{Hash: namespace.HashObject(object), Prefix: identity.Prefix}, s.Node.ShardCount()
+	err := s.findRetiredObject(ctx, first, &namespace.RetiredObjectQuery{Hash: namespace.HashObject(object), Prefix: identity.Prefix})
+	if status.Is(err, status.NotFound) {
+		return status.Errorf(status.PermissionDenied, "key %q is outside prefix %q of host %q", object.Key, identity.Prefix, identity.Name)
+	}
+	return err
+}
+
+// findRetiredObject asks every shard, starting at first, because the file can have had other directories.
+func (s *Server) findRetiredObject(ctx context.Context, first statemachine.ShardID, query *namespace.RetiredObjectQuery) (err error) {
+	shardCount := s.Node.ShardCount()
 	for offset := range shardCount {
 		shard := statemachine.ShardID((int(first)-1+offset)%shardCount + 1)
-		if _, err := namespace.FindRetiredObject.Call(ctx, s.Node, shard, query); !status.Is(err, status.NotFound) {
-			return err
+		if _, err = namespace.FindRetiredObject.Call(ctx, s.Node, shard, query); !status.Is(err, status.NotFound) {
+			break
 		}
 	}
-	return status.Errorf(status.PermissionDenied, "key %q is outside prefix %q of host %q", object.Key, identity.Prefix, identity.Name)
+	return err
 }
 
 func (s *Server) writeChunk(ctx context.Context, conn *rpc.Conn, request *protocol.WriteChunkRequest) (*chunkref.Ref, error) {

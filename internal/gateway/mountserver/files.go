@@ -35,6 +35,9 @@ func (c *call) createEntry(ctx context.Context, request *protocol.CreateRequest)
 	command := &namespace.CreateCommand{Request: *request}
 	if request.RestoresDirectory && request.Kind == model.KindDirectory {
 		c.restrictFormerAttributes(&command.Request.Attributes, request.Kind)
+		if err := c.restrictRestoredEntry(ctx, &command.Request); err != nil {
+			return nil, err
+		}
 	} else {
 		c.restrictAttributes(&command.Request.Attributes)
 	}

@@ -43,6 +43,9 @@ func (c *call) restorePrefix(ctx context.Context, request *protocol.RestorePrefi
 	}
 	permissions := request.Permissions.GetPermissions()
 	c.restrictFormerAttributes(&permissions, model.KindDirectory)
+	if err := c.restrictRestoredDirectory(ctx, prefix, &permissions); err != nil {
+		return nil, err
+	}
 	return nil, c.Syncer.RestoreDirectory(ctx, prefix, permissions)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -99,6 +100,39 @@ func (s *Server) authorizeNames(ctx context.Context, command command) error {
 			s.authorizeEntryChange(ctx, origin, command.Request.Target.Directory, &command.Request.RequiredTargetOwner))
 	}
 	return nil
+}
+
+// restrictRestoredDirectory keeps a squashed host from gaining a writable directory, with prefix and attributes, in one of root.
+// Unless such a directory has had that prefix, it becomes root's. It is never refused, since a save can depend on it.
+func (c *call) restrictRestoredDirectory(ctx context.Context, prefix string, attributes *model.Attributes) error {
+	origin := makeOrigin(c.identity)
+	if !origin.IsSquashed || !attributes.PermitsNonRoot(model.AccessWrite) || prefix == origin.Prefix {
+		return nil
+	}
+	parentPrefix, _ := keymap.SplitKey(strings.TrimSuffix(prefix, "/"))
+	parent, err := c.authorizePath(ctx, &origin, parentPrefix, 0)
+	if err != nil || parent.Attributes.PermitsNonRoot(model.AccessWrite|model.AccessSearch) {
+		return err
+	}
+	err = c.findRetiredObject(ctx, c.term.leader.Shard, &namespace.RetiredObjectQuery{Hash: namespace.HashWritableDirectory(prefix)})
+	if status.Is(err, status.NotFound) {
+		attributes.UID, attributes.Mode, err = 0, attributes.Mode&^0o022, nil
+	}
+	return err
+}
+
+// restrictRestoredEntry is restrictRestoredDirectory for request. It leaves the error for a removed parent to the request itself.
+func (c *call) restrictRestoredEntry(ctx context.Context, request *protocol.CreateRequest) error {
+	if !c.identity.RootSquash {
+		return nil
+	}
+	parentPrefix, err := c.Syncer.GetPrefix(ctx, request.Location.Directory)
+	if status.Is(err, status.Stale) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return c.restrictRestoredDirectory(ctx, parentPrefix+keymap.DecodeName(request.Location.Name)+"/", &request.Attributes)
 }
 
 // authorizeEntryChange covers a new or removed name in directory. In a sticky directory of root, it keeps requiredOwner from permitting root's files.

@@ -93,6 +93,7 @@ func DeleteEntry(txn *statemachine.Txn, entry *Entry) {
 	recordEntryChange(txn, entry)
 	entry.forwardPredecessors(txn)
 	entry.recordLastPermissions(txn)
+	entry.recordWritableDirectory(txn)
 	txn.Delete(MakeEntryKey(entry.location))
 	updateIndex(txn, tableExtents, entry.location, &entry.HasSeparateExtents, false)
 	updateIndexes(txn, entry, entryIndexes{})

@@ -79,14 +79,14 @@ func (e *Entry) retireMovedObject(txn *statemachine.Txn, prefixes ...string) {
 		return
 	}
 	for _, prefix := range slices.Compact(prefixes) {
-		addRetiredObject(txn, makeRetiredObjectKey(e.MovedObject, prefix), e.Stat.Inode)
+		addRetiredObject(txn, []byte{tableRetiredObjectIndex}, makeRetiredObjectKey(e.MovedObject, prefix), e.Stat.Inode)
 	}
 	e.MovedObject = 0
 }
 
-// addRetiredObject replaces the oldest record in tableRetiredObject.
-func addRetiredObject(txn *statemachine.Txn, key []byte, inode model.InodeID) {
-	indexKey := kv.MakeKey(tableRetiredObjectIndex, kv.Increment(txn, []byte{tableRetiredObjectIndex})%retiredObjectCount)
+// addRetiredObject replaces the oldest record in tableRetiredObject among those with the same counterKey.
+func addRetiredObject(txn *statemachine.Txn, counterKey, key []byte, inode model.InodeID) {
+	indexKey := binary.BigEndian.AppendUint64(slices.Clone(counterKey), kv.Increment(txn, counterKey)%retiredObjectCount)
 	if oldest := txn.Get(indexKey); oldest != nil {
 		txn.Delete(slices.Clone(oldest))
 	}
@@ -96,7 +96,7 @@ func addRetiredObject(txn *statemachine.Txn, key []byte, inode model.InodeID) {
 
 func retainObject(txn *statemachine.Txn, request *RetiredObjectQuery) (*wire.Empty, error) {
 	if key := makeRetiredObjectKey(request.Hash, request.Prefix); txn.Get(key) == nil {
-		addRetiredObject(txn, key, 0)
+		addRetiredObject(txn, []byte{tableRetiredObjectIndex}, key, 0)
 	}
 	return nil, nil
 }

@@ -75,3 +75,18 @@ func checkSquashedChange(command *SetAttributesCommand, entry *Entry) error {
 	}
 	return nil
 }
+
+// HashWritableDirectory returns the RetiredObjectQuery.Hash that shows that a directory with prefix was writable for other users than root.
+func HashWritableDirectory(prefix string) uint64 { return HashObject(&model.ObjectRef{Key: prefix}) }
+
+// recordWritableDirectory runs when e leaves its name. A squashed host that still uses it can then restore it.
+func (e *Entry) recordWritableDirectory(txn *statemachine.Txn) {
+	if !e.IsDirectory() || !e.Stat.Attributes.PermitsNonRoot(model.AccessWrite) || txn.ClusterVersion < 3 {
+		return
+	}
+	if parent, err := LoadDirectory(txn, e.location.Directory); err == nil {
+		if key := makeRetiredObjectKey(HashWritableDirectory(parent.GetKey(e.location.Name, model.KindDirectory)), ""); txn.Get(key) == nil {
+			addRetiredObject(txn, []byte{tableRetiredObjectIndex, 'd'}, key, e.Stat.Inode)
+		}
+	}
+}
