@@ -136,12 +136,23 @@ func decodeResponseError(request *request, response *response) *Error {
 	}
 	// The response to HEAD has no body that could hold a code.
 	isFromStore := document.Code != "" || request.operation == headObject && response.header.Get("X-Amz-Request-Id") != ""
-	if !isFromStore && (response.httpStatus == http.StatusNotFound || response.httpStatus == http.StatusMethodNotAllowed || isRedirect(response.httpStatus)) {
+	if !isFromStore && needsStoreOrigin(request, response) {
 		failure := newTransportError(request, true, fmt.Errorf("HTTP %d without an S3 error code or request id", response.httpStatus))
 		failure.HTTPStatus, failure.isFromProxy = response.httpStatus, true
 		return failure
 	}
 	return newServiceError(request, response.httpStatus, document)
+}
+
+// needsStoreOrigin reports whether the status of response counts as an answer only if the store has sent it.
+func needsStoreOrigin(request *request, response *response) bool {
+	switch response.httpStatus {
+	case http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusProxyAuthRequired, http.StatusRequestTimeout:
+		return true
+	case http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden: // A store without request ids has no other way to refuse a HEAD.
+		return request.operation != headObject || isHTML(response.header.Get("Content-Type"))
+	}
+	return isRedirect(response.httpStatus)
 }
 
 func isRedirect(httpStatus int) bool {
