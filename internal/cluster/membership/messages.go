@@ -53,6 +53,8 @@ type Member struct {
 	IsDegraded bool
 	// HasCutLink is set, with IsImpaired, for the end of a cut link that must leave its shards even to impaired nodes.
 	HasCutLink bool
+	// IsDiskFull is set while the node lacks space. It then gets a replica only if no other node can take it.
+	IsDiskFull bool
 }
 
 // Placement is the location of one shard. Its lists are sorted.

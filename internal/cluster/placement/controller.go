@@ -169,7 +169,7 @@ func (c *controller) applyObservations(topology *membership.Topology) {
 		observed := c.observations[member.ID]
 		if report := observed.report; report != nil {
 			member.IsDown, member.IsLost, member.IsImpaired, member.IsDegraded = false, false, report.IsImpaired, report.IsDegraded
-			member.HasCutLink = false
+			member.HasCutLink, member.IsDiskFull = false, report.IsDiskFull
 			if member.State == membership.StateDraining && report.TopologyVersion == topology.Version {
 				member.IsDrained = report.UndrainedCount == 0 && topology.CountReplicas(member.ID) == 0
 			}

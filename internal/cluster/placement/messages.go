@@ -33,6 +33,7 @@ type NodeReport struct {
 	// IsDiskSlowAgain is replication.Runtime.IsDiskSlowAgain.
 	IsDiskSlowAgain bool
 	IsDegraded      bool
+	IsDiskFull      bool
 }
 
 // PeerLatency is the average round trip from the reporting node to Node.

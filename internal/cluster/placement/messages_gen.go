@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.TopologyVersion)
 	o = msgp.AppendBool(o, z.IsImpaired)
 	o = msgp.AppendInt(o, z.UndrainedCount)
@@ -38,6 +38,7 @@ func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsDiskSlowAgain)
 	o = msgp.AppendBool(o, z.IsDegraded)
+	o = msgp.AppendBool(o, z.IsDiskFull)
 	return
 }
 
@@ -187,6 +188,14 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsDiskFull, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDiskFull")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -205,7 +214,7 @@ func (z *NodeReport) Msgsize() (s int) {
 	for za0001 := range z.Shards {
 		s += z.Shards[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Latencies) * (16 + msgp.Uint64Size + msgp.DurationSize)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize
+	s += msgp.ArrayHeaderSize + (len(z.Latencies) * (16 + msgp.Uint64Size + msgp.DurationSize)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -38,10 +38,10 @@ func NewLayout(members []membership.Member, shardCount, replicaCount int) *membe
 type planner struct {
 	topology *membership.Topology
 	// candidates are the nodes that can receive a replica.
-	candidates     []membership.NodeID
-	zones          map[membership.NodeID]string
-	replicaCounts  map[membership.NodeID]int
-	incomingCounts map[membership.NodeID]int
+	candidates, candidatesWithSpace []membership.NodeID
+	zones                           map[membership.NodeID]string
+	replicaCounts                   map[membership.NodeID]int
+	incomingCounts                  map[membership.NodeID]int
 }
 
 // Plan modifies Replicas and Leader of each shard in topology. In order of priority, it restores
@@ -57,7 +57,9 @@ func Plan(topology *membership.Topology) {
 	for _, member := range topology.Members {
 		p.zones[member.ID] = member.Zone
 		if member.State == membership.StateActive && !member.IsDown {
-			p.candidates = append(p.candidates, member.ID)
+			if p.candidates = append(p.candidates, member.ID); !member.IsDiskFull {
+				p.candidatesWithSpace = append(p.candidatesWithSpace, member.ID)
+			}
 		}
 	}
 	for index := range topology.Shards {
@@ -105,15 +107,28 @@ func (p *planner) compareLoad(shard *membership.Placement, a, b membership.NodeI
 	return cmp.Or(p.countInZone(shard, a)-p.countInZone(shard, b), p.replicaCounts[a]-p.replicaCounts[b])
 }
 
-// findDestination returns the best candidate that holds no replica of shard, or 0.
-func (p *planner) findDestination(shard *membership.Placement) membership.NodeID {
+// findDestination returns the best of candidates that holds no replica of shard, or 0.
+func (p *planner) findDestination(shard *membership.Placement, candidates []membership.NodeID) membership.NodeID {
 	var best membership.NodeID
-	for _, id := range p.candidates {
+	for _, id := range candidates {
 		if !slices.Contains(shard.Replicas, id) && (best == 0 || p.compareLoad(shard, id, best) < 0) {
 			best = id
 		}
 	}
 	return best
+}
+
+// avoidFullDisks chooses another node for each replica of shard that is still being built on a full disk.
+func (p *planner) avoidFullDisks(shard *membership.Placement) {
+	for _, id := range slices.Clone(shard.Replicas) {
+		if !p.topology.GetMember(id).IsDiskFull || slices.Contains(shard.Voters, id) {
+			continue
+		}
+		if destination := p.findDestination(shard, p.candidatesWithSpace); destination != 0 {
+			p.removeReplica(shard, id)
+			p.addReplica(shard, destination)
+		}
+	}
 }
 
 // The reasons to take a replica from a node, by increasing urgency.
@@ -145,8 +160,9 @@ func (p *planner) repairShard(shard *membership.Placement, targetCount int) {
 	countUsable := func() int {
 		return countMatches(shard.Replicas, func(id membership.NodeID) bool { return p.getUrgency(id) < urgencyDraining })
 	}
+	p.avoidFullDisks(shard)
 	for countUsable() < targetCount {
-		destination := p.findDestination(shard)
+		destination := cmp.Or(p.findDestination(shard, p.candidatesWithSpace), p.findDestination(shard, p.candidates))
 		if destination == 0 {
 			break
 		}
@@ -204,7 +220,7 @@ func (p *planner) tryMigration(shard *membership.Placement, source membership.No
 		return false
 	}
 	p.removeReplica(shard, source)
-	destination := p.findDestination(shard)
+	destination := p.findDestination(shard, p.candidatesWithSpace)
 	if destination == 0 || p.incomingCounts[destination] >= maxIncomingMigrations || !isGain(destination) {
 		destination = source
 	}

@@ -160,7 +160,7 @@ func (n *Node) serveFetchReport(context.Context, *rpc.Conn, *wire.Empty) (*place
 	topology := n.router.Topology()
 	report := &placement.NodeReport{TopologyVersion: topology.Version, IsImpaired: n.isLocallyImpaired() || n.isStopping.Load(), IsSlow: n.IsSlow()}
 	report.Unreachable, report.IsDiskSlowAgain = n.listUnreachablePeers(), n.runtime.IsDiskSlowAgain()
-	report.IsDegraded = n.isDegraded.Load()
+	report.IsDegraded, report.IsDiskFull = n.isDegraded.Load(), n.IsDiskFull()
 	for node, roundTrip := range n.runtime.GetPeerLatencies() {
 		report.Latencies = append(report.Latencies, placement.PeerLatency{Node: node, RoundTrip: roundTrip})
 	}
