@@ -11,6 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/placement"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
@@ -51,6 +52,8 @@ type NodeOverview struct {
 	ClusterVersion  int    `json:"cluster_version,omitempty"`
 	// IsStorageStalled is set if Overview.Problems says that the node's disk is blocked.
 	IsStorageStalled bool `json:"-"`
+	// HasExpiredCertificate is set if the node runs, and either end of the connection to it finds the other's certificate expired.
+	HasExpiredCertificate bool `json:"-"`
 }
 
 // FetchOverview asks every node directly, so it needs no quorum. The cluster is healthy if every node
@@ -136,6 +139,8 @@ func (o *Overview) addUnreachableNode(node NodeOverview, member *membership.Memb
 		}
 		// Once its replicas are rebuilt elsewhere, no data depends on the node.
 		o.AddProblem(node.ReplicaCount > 0 || lacksReplicas && member.State == membership.StateActive, "gateway %d does not answer", node.ID)
+		node.HasExpiredCertificate = rpc.IsClockRefusal(err)
+		o.AddProblem(node.HasExpiredCertificate && node.ReplicaCount > 0, "gateway %d runs, but its certificate has expired or a clock is wrong: %v", node.ID, err)
 	}
 	o.Nodes = append(o.Nodes, node)
 }

@@ -105,6 +105,10 @@ func (s *Status) addTransferProblems(replies []membership.Reply[nodeStatus]) {
 // assessCluster sets s.Assessment from the other fields and the replies of the gateways that answered.
 func (s *Status) assessCluster(topology *membership.Topology, replies []membership.Reply[nodeStatus]) {
 	s.addTransferProblems(replies)
+	isExplained := !s.IsHealthy
+	for _, node := range s.Nodes {
+		s.AddProblem(!isExplained && node.Health == "impaired", "gateway %d is impaired: it is stopping, or has just recovered from a fault", node.ID)
+	}
 	serving, unavailableCount := assessService(topology, replies)
 	s.Assessment = Assessment{Serving: serving, InSync: s.assessSynchronization(), Actions: []string{}}
 	if s.Condition = "healthy"; s.IsHealthy {
@@ -120,7 +124,8 @@ func (s *Status) assessCluster(topology *membership.Topology, replies []membersh
 		s.addAction(node.IsStorageStalled, "Check the disk of gateway %d, and restart the gateway if it stays blocked.", node.ID)
 		if node.Health == "down" || node.Health == "lost" {
 			hasAbsentNode = true
-			s.addAction(true, "Start gateway %d (%s), or restore its network.", node.ID, node.Address)
+			s.addAction(!node.HasExpiredCertificate, "Start gateway %d (%s), or restore its network.", node.ID, node.Address)
+			s.addAction(node.HasExpiredCertificate, "Check the clock and the certificate of gateway %d (%s). If the certificate has expired, replace it with duplexfs certificate issue, or remove the gateway and join again.", node.ID, node.Address)
 		}
 	}
 	if unavailableCount > s.suspendedCount {
