@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"reflect"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 // Credentials supplies TLS configurations. When loaded from a directory it reads the files at each
@@ -52,6 +54,11 @@ func (c *Credentials) Certificate() *tls.Certificate { return &c.getCurrent().ce
 
 // AuthorityPEM returns the trusted authorities.
 func (c *Credentials) AuthorityPEM() []byte { return c.getCurrent().source.AuthorityPEM }
+
+// IsReadOnly reports whether the permissions or the file system of the TLS directory make Replace fail.
+func (c *Credentials) IsReadOnly() bool {
+	return c.directory != "" && unix.Faccessat(unix.AT_FDCWD, c.directory, unix.W_OK, unix.AT_EACCESS) != nil
+}
 
 // Replace validates and saves new authorities and a new certificate for the same key. An empty
 // certificatePEM keeps the certificate.

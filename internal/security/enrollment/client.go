@@ -85,7 +85,7 @@ func Renew(ctx context.Context, router *membership.Router, isForced bool) error 
 	credentials := router.Credentials()
 	// The call after an update confirms it to the cluster.
 	for ; ; isForced = false {
-		request := &renewRequest{credentials.Certificate().Leaf.Raw, credentials.AuthorityPEM(), isForced}
+		request := &renewRequest{credentials.Certificate().Leaf.Raw, credentials.AuthorityPEM(), isForced, credentials.IsReadOnly()}
 		reply, err := membership.CallShard(ctx, router, statemachine.SystemShard, renewMethod, request)
 		if err != nil || len(reply.AuthorityPEM) == 0 {
 			return err

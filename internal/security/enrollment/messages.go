@@ -101,6 +101,8 @@ type renewRequest struct {
 	CertificateDER []byte
 	AuthorityPEM   []byte
 	IsForced       bool
+	// IsReadOnly means that the holder could not store a new certificate.
+	IsReadOnly bool
 }
 
 type certificateReply struct {

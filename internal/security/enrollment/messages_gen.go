@@ -807,11 +807,12 @@ func (z *joinRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *renewRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBytes(o, z.CertificateDER)
 	o = msgp.AppendBytes(o, z.AuthorityPEM)
 	o = msgp.AppendBool(o, z.IsForced)
+	o = msgp.AppendBool(o, z.IsReadOnly)
 	return
 }
 
@@ -848,6 +849,14 @@ func (z *renewRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsReadOnly, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsReadOnly")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -862,7 +871,7 @@ func (z *renewRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *renewRequest) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.CertificateDER) + msgp.BytesPrefixSize + len(z.AuthorityPEM) + msgp.BoolSize
+	s = 1 + msgp.BytesPrefixSize + len(z.CertificateDER) + msgp.BytesPrefixSize + len(z.AuthorityPEM) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -243,6 +243,9 @@ func (s *service) renewCertificate(ctx context.Context, c call, request *renewRe
 	}
 	isSignerOutdated := !bytes.Equal(stored.RawIssuer, c.signer.Certificate.RawSubject)
 	if request.IsForced || isSignerOutdated || time.Until(stored.NotAfter) < update.Grant.Validity()/3 {
+		if request.IsReadOnly { // The inventory would have the expiry of a certificate that nobody holds.
+			return nil, status.Errorf(status.PermissionDenied, "the TLS directory of %s is not writable, so its certificate still expires at %s", identity.Name, stored.NotAfter.Format(time.RFC3339))
+		}
 		if holder != nil && countRecentCertificates(holder) >= maxRenewalsPerHour {
 			return nil, status.Errorf(status.PermissionDenied, "%s has renewed its certificate %d times within an hour", identity.Name, maxRenewalsPerHour)
 		}
