@@ -1,6 +1,12 @@
 package test
 
-import "testing"
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 func TestRewriteAfterFstatKeepsTheAppendThatItHasNotRead(t *testing.T) {
 	const rewrite = `os.ftruncate(notes, 0); os.pwrite(notes, b"ONE", 0)`
@@ -117,4 +123,48 @@ os.unlink(local + "pid")`)
 			f.waitForTree(variant.expected)
 		})
 	}
+}
+
+func TestOwnAppendIsNoReadOfTheAppendBeforeIt(t *testing.T) {
+	const appendOther = `write_file(remote + "journal", b"+other", os.O_APPEND); `
+	const appendOwn, appendByPath = `os.write(journal, b"+own"); os.fsync(journal); `, `write_file(local + "journal", b"+own", os.O_APPEND); `
+	const openAppender, useAppender = `appender = os.open(local + "journal", os.O_WRONLY | os.O_APPEND); `, `os.write(appender, b"+own"); os.close(appender); `
+	kept, replaced := tree{"journal": "old+other+own", "journal.conflict": "new"}, tree{"journal": "new"}
+	for name, variant := range map[string]struct {
+		calls    string
+		expected tree
+	}{
+		"merge":                   {appendOther + appendOwn, kept},
+		"two merges":              {appendOther + appendOwn + appendOther + appendOwn + `os.pread(journal, 99, 13); `, tree{"journal": "old+other+own+other+own", "journal.conflict": "new"}},
+		"merge with a rewrite":    {`write_file(remote + "journal", b"other"); ` + appendOwn, tree{"journal": "other+own", "journal.conflict": "new"}},
+		"another handle":          {appendOther + appendByPath, kept},
+		"merge of another handle": {openAppender + appendOther + useAppender, kept},
+		"read of the append":      {appendOther + appendOwn + `os.pread(journal, 6, 3); `, replaced},
+		"read by path":            {appendOther + `read_file(local + "journal"); ` + appendOwn, replaced},
+		"lock":                    {appendOther + appendOwn + `fcntl.flock(journal, fcntl.LOCK_EX); `, replaced},
+		"only own appends":        {appendOwn + appendByPath + openAppender + appendOwn + useAppender + appendOwn, replaced},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.runPython(`
+write_file(local + "journal", b"old")
+journal = os.open(local + "journal", os.O_RDWR | os.O_APPEND)
+os.pread(journal, 9, 0)
+` + variant.calls + `os.ftruncate(journal, 0); os.write(journal, b"new")`)
+			f.waitForTree(variant.expected)
+		})
+	}
+}
+
+func TestReadOfOwnAppendIsNoReadOfThePut(t *testing.T) {
+	f := useSharedCluster(t)
+	editor := f.startProcess(0)
+	f.importObject("doc", "base")
+	editor.requireContent("doc", "base")
+	f.importObject("doc", "object")
+	appender := editor.startWrite("doc", os.O_RDWR|os.O_APPEND, "+own")
+	require.NoError(t, appender.Sync())
+	_, err := appender.ReadRange(6, 4)
+	require.NoError(t, errors.Join(err, appender.Close(), editor.WriteFile("doc", []byte("edit"))))
+	f.waitForTree(tree{"doc": "edit", "doc.conflict": "object"})
 }

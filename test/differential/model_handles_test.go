@@ -449,10 +449,14 @@ func (m *model) publishRevision(saver *handle, saved revision) {
 			isUnknown := saver.isAppending && (h.isUnknown || h.base != previousIndex || h != saver && f.isReplacing)
 			mayLag := saver.isAppending && h.mayLag // Pending appends need not be merged yet.
 			m.rejectIf(h.replacesUnreadAppends)
-			if m.resetHandle(h); h != saver {
-				if h.unreadAppends = 0; h.streamBase == previousIndex {
-					h.streamed = ""
-				}
+			// The program's own append shows it nothing. Which earlier appends were those of its other handles?
+			if saver.isAppending && h.hasRead && (h.base != previousIndex || h != saver && h.unreadAppends != 0) {
+				h.unreadAppends, h.mayHaveReadAppends = makeCells(0, len(previous)), true
+			} else if h != saver {
+				h.unreadAppends = 0
+			}
+			if m.resetHandle(h); h != saver && h.streamBase == previousIndex {
+				h.streamed = ""
 			}
 			h.isUnknown, h.mayLag, h.expectsEmpty = isUnknown, mayLag, expectsEmpty
 		case h.written != 0 || h.isResized || h.conflictCopy != nil || h.base != previousIndex:

@@ -181,7 +181,9 @@ func (h *Handle) advanceTo(newer *model.Snapshot, wasLocked bool) error {
 	defer h.file.mutex.Unlock()
 	if h.state.Lineage() == filestate.Merged {
 		for _, relative := range h.listRelatives(&newer.Stat) {
+			finishAdvance := relative.KeepUnreadAppends(h.state, &newer.Stat)
 			relative.FollowMerge(newer)
+			finishAdvance()
 		}
 	}
 	h.state.Advance(newer, filestate.AdvanceOptions{WasLocked: wasLocked, HidesChanges: hidesChanges})

@@ -47,6 +47,7 @@ func (h *Handle) recordIncompleteReaders() {
 	for _, other := range h.file.handles {
 		if !other.state.IsWritable() && other.referenceCount > 0 && !other.hasIncompleteRead() && h.hidesWritesFrom(other) {
 			other.addIncompleteRead(h, scopeReaderRename)
+			other.notifyChange() // Its next cached read calls ObserveContent.
 		}
 	}
 }

@@ -295,12 +295,13 @@ func (h *Handle) RecordRead(thread process.Thread, start, end uint64, fillsPages
 	h.file.mutex.Lock()
 	isNew := (h.state.IsWritable() || h.state.GetAdvanceCounts().Replacements > 0 || h.awaitsRead) && h.state.ShowsBase(start, end)
 	h.awaitsRead = h.awaitsRead && !isNew
+	isOwnAppend := h.state.IsOwnExtension(start)
 	inode, revision := h.file.Ref.Inode, h.state.Base().Stat.Revision
 	h.file.mutex.Unlock()
 	if isNew {
 		h.client.incompleteReads.recordRead(h.opener, inode, revision)
 		for _, reader := range slices.Compact([]process.Thread{h.opener, cmp.Or(thread.GetProcess(), h.opener)}) {
-			h.recordBaseRead(reader, func() bool { return !fillsPages || !h.state.IsWritable() || thread.IsCallingRead() })
+			h.recordBaseRead(reader, func() bool { return !isOwnAppend && (!fillsPages || !h.state.IsWritable() || thread.IsCallingRead()) })
 		}
 	}
 }

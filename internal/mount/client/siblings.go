@@ -138,7 +138,11 @@ func (h *Handle) advanceToLocalSaves(ctx context.Context, wasLocked bool) error 
 }
 
 // ObserveContent records that h's user knows of all its bytes, so that its writes do not race with them.
+// It also precedes a read from the page cache.
 func (h *Handle) ObserveContent() {
+	if !h.state.IsWritable() {
+		h.updateIncompleteRead(0)
+	}
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
 	h.state.ObservePreview(MaxFileSize)

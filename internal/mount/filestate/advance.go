@@ -23,16 +23,9 @@ func (h *Handle) ExtendTo(newer *model.Snapshot) {
 	if !h.CanExtendTo(&newer.Stat) {
 		return
 	}
-	unread, read := h.unreadAppends, h.readAppends
-	if h.isWritable && newer.Stat.Size > h.size {
-		unread.SetRange(model.Range[bool]{Start: h.size, End: newer.Stat.Size, Value: true}, nil)
-	}
+	previous := h.getAppendReads()
 	h.replaceEmptyDraft(newer, &h.advanceCounts.Extensions)
-	h.unreadAppends, h.readAppends = unread, read
-	for _, appended := range read {
-		h.RecordReadRange(appended.Start, appended.End)
-	}
-	h.readAppends.SetRange(model.Range[bool]{End: h.size}, nil)
+	h.addUnreadAppends(previous, savedAppend{})
 	h.hasForeignExtension, h.unreadDraft = h.emptyDraft != nil, cmp.Or(h.unreadDraft, h.emptyDraft)
 	h.mayReplaceUnread = false
 }
@@ -72,6 +65,11 @@ type AdvanceOptions struct {
 // Advance moves h and its changes to newer, the newest revision when a lock was granted or a save
 // was merged. It stays behind if its next save could then replace bytes that its user has not seen.
 func (h *Handle) Advance(newer *model.Snapshot, options AdvanceOptions) {
+	if own := h.lastAppend; own != nil && options.WasLocked && (h.lineage == Merged || h.HasDeferredMerge()) {
+		previous := h.getAppendReads()
+		previous.size = min(previous.size, own.baseSize)
+		defer h.addUnreadAppends(previous, *own)
+	}
 	h.keepUnreadDraft()
 	h.unreadAppends = nil
 	h.hasLostSnapshot = h.hasLostSnapshot && h.lineage == Merged
@@ -145,6 +143,7 @@ func (h *Handle) RecordExtents(snapshot *model.Snapshot) {
 func (h *Handle) replaceDraft(replacement draft, counter *uint64) {
 	h.keepStream()
 	h.freezePreviews()
+	h.ownBytesStart = replacement.base.Stat.Size
 	h.draft, h.preview, h.emptyDraft, h.unreadAppends, h.readAppends = replacement, nil, nil, nil, nil
 	if h.condition == interrupted && !h.IsDirty() {
 		h.condition = usable

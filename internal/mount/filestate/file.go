@@ -41,7 +41,7 @@ type File struct {
 // Open adds a clean handle that reads base. onChange is called when the handle's content or
 // attributes change, or may have, other than by its own write.
 func (f *File) Open(base model.Snapshot, isWritable bool, onChange func()) *Handle {
-	opened := &Handle{draft: newDraft(base), creationRevision: base.Stat.CreationRevision, file: f, isWritable: isWritable, onChange: onChange}
+	opened := &Handle{draft: newDraft(base), creationRevision: base.Stat.CreationRevision, ownBytesStart: base.Stat.Size, file: f, isWritable: isWritable, onChange: onChange}
 	f.handles = append(f.handles, opened)
 	return opened
 }

@@ -59,8 +59,12 @@ type Handle struct {
 	hasReadEnd bool
 	// wasEmptied follows MarkEmptied or a truncation to 0.
 	wasEmptied bool
-	// unreadAppends is empty unless a writable handle was extended. Any other advance ends it, but a save does not.
+	// unreadAppends is empty unless a writable handle has advanced over appends. A lock ends it, but a save does not.
 	unreadAppends model.Ranges[bool]
+	// lastAppend describes the latest save of h, if that had only O_APPEND writes, and is otherwise nil.
+	lastAppend *savedAppend
+	// ownBytesStart is the size of the base at the open or the last advance. h has written all later bytes itself.
+	ownBytesStart uint64
 	// readAppends lists the bytes beyond size that the process has read through another handle, until an advance other than ExtendTo.
 	readAppends model.Ranges[bool]
 	stream      stream

@@ -16,3 +16,6 @@ func (h *Handle) ShowsBase(start, end uint64) bool {
 	}
 	return writtenBytes < end-start
 }
+
+// IsOwnExtension reports whether h has itself added all the bytes from start on.
+func (h *Handle) IsOwnExtension(start uint64) bool { return start > 0 && start >= h.ownBytesStart }

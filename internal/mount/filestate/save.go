@@ -77,6 +77,9 @@ func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileR
 			extent.Revision = saved.Stat.Revision
 		}
 	}
+	if h.lastAppend = nil; request.Append {
+		h.lastAppend = &savedAppend{request.BaseSize, saved.Stat.Size - (request.Size - request.BaseSize), saved.Stat.Size}
+	}
 	if saved.Stat.Inode == h.file.Ref.Inode {
 		h.savedRevision = saved.Stat.Revision
 		if h.file.RecordStat(reply.Location, &saved.Stat); !request.Locked {
@@ -116,6 +119,7 @@ func (h *Handle) GetSavedRevision() model.Revision {
 func (h *Handle) followSave(saver *Handle, request *protocol.SaveRequest, saved *model.Snapshot, isRelative bool) {
 	if isRelative {
 		h.endStreamAt(&saved.Stat)
+		defer h.KeepUnreadAppends(saver, &saved.Stat)()
 	}
 	switch {
 	case h.IsPreviewing(saver) && (h.preview.isObserved || !h.isWritable):

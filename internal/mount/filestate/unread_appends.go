@@ -6,8 +6,61 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 )
 
-// An fstat extends a handle over the appends of other writers. A program that then replaces
+// An fstat or its program's own append extends a handle over the appends of other writers. A program that then replaces
 // those bytes without reading them still races with their writer. See journal/unread-append.md.
+
+// Beyond maxUnreadRangeCount, the bytes between the unread ranges count as unread too.
+const maxUnreadRangeCount = 1024
+
+// savedAppend is a save of O_APPEND writes to baseSize bytes. They have become [start, end).
+type savedAppend struct{ baseSize, start, end uint64 }
+
+// appendReads is what the user of a handle knows of revision before an advance.
+type appendReads struct {
+	revision     model.Revision
+	size         uint64
+	unread, read model.Ranges[bool]
+}
+
+func (h *Handle) getAppendReads() appendReads {
+	return appendReads{h.base.Stat.Revision, h.size, h.unreadAppends, h.readAppends}
+}
+
+// addUnreadAppends follows an advance from previous. Of the new bytes, the program has written own.
+func (h *Handle) addUnreadAppends(previous appendReads, own savedAppend) {
+	base := &h.base.Stat
+	if !h.isWritable || h.conflictCopy != nil {
+		return
+	}
+	h.unreadAppends, h.readAppends = previous.unread, previous.read
+	if base.Revision <= previous.revision {
+		return
+	}
+	if base.AppendBase > previous.revision {
+		previous.size, h.readAppends = 0, nil
+	}
+	if previous.size < base.Size {
+		h.unreadAppends.SetRange(model.Range[bool]{Start: previous.size, End: base.Size, Value: true}, nil)
+	}
+	h.RecordReadRange(own.start, own.end)
+	for _, appended := range h.readAppends {
+		h.RecordReadRange(appended.Start, appended.End)
+	}
+	h.readAppends.SetRange(model.Range[bool]{End: base.Size}, nil)
+	if unread := h.unreadAppends; len(unread) > maxUnreadRangeCount {
+		h.unreadAppends = model.Ranges[bool]{{Start: unread[0].Start, End: unread[len(unread)-1].End, Value: true}}
+	}
+}
+
+// KeepUnreadAppends precedes the advance of h to newer, which has the latest save of saver, a handle of its own program. The caller
+// then calls finishAdvance. If that save only appended, what h has read still lacks the appends of others before it.
+func (h *Handle) KeepUnreadAppends(saver *Handle, newer *model.Stat) (finishAdvance func()) {
+	if saver.lastAppend == nil || !h.WasRead() || !h.CanExtendTo(newer) {
+		return func() {}
+	}
+	previous, own := h.getAppendReads(), *saver.lastAppend
+	return func() { h.addUnreadAppends(previous, own) }
+}
 
 // RecordReadRange records that h's user has read [start, end).
 func (h *Handle) RecordReadRange(start, end uint64) {
@@ -16,8 +69,8 @@ func (h *Handle) RecordReadRange(start, end uint64) {
 	}
 }
 
-// HasUnreadAppends reports whether ExtendTo has added bytes in [start, end) that h's user has not read, since
-// the last lock or the last save of another handle of its process.
+// HasUnreadAppends reports whether other writers have added bytes in [start, end) that h's user has not read, since
+// the last lock or the last rewrite through another handle of its process.
 func (h *Handle) HasUnreadAppends(start, end uint64) bool {
 	return len(h.unreadAppends.ListOverlaps(start, end)) > 0
 }
