@@ -8,6 +8,6 @@
   which the mount sends as `SaveRequest.BaseObject`. The size decides only if there is none, and matches only an export that precedes the winning object write.
 - **Rejected:** counting every delete as a replacement, which misses the base after a plain delete.
 - **Cost:** one optional field in a save that needs a conflict copy, and up to 4 more HEADs when the size decides.
-- **Limits:** a save that loses to an object write gets only the encryption if its base is empty, or refers to no version and is not among the last 4.
+- **Limits:** once the [record of the base](conflict-copy-of-an-unexported-base.md) has expired, a save that loses to an object write gets only the encryption if its base is empty, or refers to no version and is not among the last 4.
   If such a base is followed by a PUT, an export of the same size, and another PUT or a delete, the copy inherits from that export. Both follow from the code and were not run.
 - **Tests:** `TestConflictCopyOfSaveThatLosesToSavesKeepsTheTags`, `TestConflictCopyIgnoresPutWithTheSizeOfItsBase`.

@@ -19,3 +19,6 @@
 
 The same searches found three bugs of the product: [a marker that remained](marker-beside-restored-body.md), pointer objects that remained, and
 [two effects of late writes](late-write-hid-a-delete.md). The simulation repeats the seeds from 204697 on in every run.
+
+Seed 1420486 with hard links still fails, and has no exemption. A load balancer repeats the export of a `chmod` as its leader changes. The second version equals a client's
+copy in place, so a save that was waiting becomes a conflict copy. Nothing is lost.

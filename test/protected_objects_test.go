@@ -1,7 +1,6 @@
 package test
 
 import (
-	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 // importProtectedObject writes key with a KMS key, a tag and user metadata.
@@ -161,7 +159,7 @@ func TestConflictCopyIgnoresPutWithTheSizeOfItsBase(t *testing.T) {
 }
 
 // The export delay outlasts the interval between the save and the removal.
-func TestKnownBugConflictCopyOfAnUnexportedBaseLosesTheTags(t *testing.T) {
+func TestConflictCopyOfAnUnexportedBaseKeepsTheTags(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 2, GatewayArgs: append([]string{"--export-delay=20s"}, longLease...)})
 	for path, script := range map[string]string{"unlinked": "rm unlinked", "replaced": "echo second > draft; mv draft replaced"} {
 		f.importProtectedObject(path)
@@ -171,12 +169,47 @@ func TestKnownBugConflictCopyOfAnUnexportedBaseLosesTheTags(t *testing.T) {
 		f.runTool("sync", f.directory)
 		require.NoError(t, file.Close())
 		f.runTool("sync", f.directory)
-		head := f.headObject(f.hosts[0].runScript("ls " + path + ".conflict-*"))
-		require.Equal(t, "medical-key", aws.ToString(head.SSEKMSKeyId))
-		var violation error
-		if aws.ToInt32(head.TagCount) == 0 && head.Metadata["claim"] == "" {
-			violation = fmt.Errorf("the conflict copy of %q has no tags and no user metadata", path)
-		}
-		devclustertest.ExpectViolation(t, "late-sync/09", violation)
+		f.requireProtection(f.hosts[0].runScript("ls " + path + ".conflict-*"))
 	}
+}
+
+// Every version has the size of the base, and an export follows each PUT.
+func TestConflictCopyFindsItsExportedBaseBelowPutsAndSaves(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 2, GatewayArgs: append([]string{"--export-delay=20s"}, longLease...)})
+	f.importProtectedObject("doc")
+	f.hosts[0].writeFile("doc", "save")
+	file := f.hosts[0].startWrite("doc", os.O_WRONLY|os.O_TRUNC, "edited")
+	f.runTool("sync", f.directory)
+	for range 2 {
+		f.putObject("doc", "PUT!")
+		f.runTool("sync", f.directory)
+		f.hosts[1].writeFile("doc", "next")
+		f.runTool("sync", f.directory)
+	}
+	f.deleteObject("doc")
+	f.runTool("sync", f.directory)
+	require.NoError(t, file.Close())
+	f.runTool("sync", f.directory)
+	f.requireProtection(f.hosts[0].runScript("grep -lx edited doc.conflict-*"))
+}
+
+func TestTemporaryFileThatLosesItsRenameKeepsTheTags(t *testing.T) {
+	f := startMinimalCluster(t)
+	f.importProtectedObject("doc")
+	f.hosts[0].writeFile("doc.tmp", "edited")
+	f.importObject("doc", "plain")
+	require.NoError(t, f.hosts[0].Rename("doc.tmp", "doc"))
+	f.waitForTree(tree{"doc": "plain", "doc.conflict": "edited"})
+	f.requireProtection(f.hosts[0].runScript("ls doc.conflict-*"))
+}
+
+func TestTemporaryFileThatLosesToTwoPutsTakesTheTagsOfNeither(t *testing.T) {
+	f := startMinimalCluster(t)
+	f.importObject("doc", "base")
+	f.hosts[0].writeFile("doc.tmp", "edited")
+	f.importProtectedObject("doc")
+	f.importObject("doc", "plain")
+	require.NoError(t, f.hosts[0].Rename("doc.tmp", "doc"))
+	f.waitForTree(tree{"doc": "plain", "doc.conflict": "edited"})
+	require.Zero(t, aws.ToInt32(f.headObject(f.hosts[0].runScript("ls doc.conflict-*")).TagCount))
 }

@@ -47,6 +47,11 @@ func importVersion(txn *statemachine.Txn, directory *namespace.Directory, locati
 		entry.RestrictSkippedPermissions(txn, &request.Attributes, request.Skipped, entry.Sync.RefersTo(request.Key, request.Previous))
 	}
 	if entry.IsVisible() && !entry.Unsaved {
+		if isFile {
+			entry.RecordOrigins(txn, directory)
+		} else {
+			entry.RecordRemovedOrigins(txn, directory)
+		}
 		preserveUnexportedContent(txn, directory, entry, request)
 		if !isFile {
 			dropDeletedFile(txn, directory, entry)

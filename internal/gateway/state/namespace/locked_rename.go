@@ -16,6 +16,7 @@ import (
 func installLosingRename(txn *statemachine.Txn, directory *Directory, rename *PendingRename, winner *Entry) {
 	source, name := &rename.Entry, winner.location.Name
 	source.supersede(nil)
+	source.inheritFromReplacedContent(directory, winner)
 	if txn.ClusterVersion >= 3 && rename.Locks != nil && len(rename.Locks.Held) > 0 &&
 		source.Stat.ExtraLinkCount == 0 && source.Stat.Kind == model.KindFile && winner.Stat.Kind == model.KindFile && !winner.Unsaved {
 		installLockedLoser(txn, directory, rename, winner)

@@ -75,6 +75,7 @@ func getRemovalCause(replacer model.InodeID) removalCause { return replacer == 0
 // onEntryUnlinked runs before the file side destroys an inode: unlink, rmdir or a rename over it.
 func onEntryUnlinked(txn *statemachine.Txn, directory *Directory, entry *Entry, cause removalCause) {
 	onEntryLeft(txn, directory, entry)
+	entry.RecordRemovedOrigins(txn, directory)
 	releaseRemovedSource(txn, entry, cause)
 }
 

@@ -84,6 +84,8 @@ type Entry struct {
 	Predecessors []Predecessor
 	// FormerNameRevision is the newest revision that was written through a handle that opened another name, or 0.
 	FormerNameRevision model.Revision
+	// FormerOrigins has the newest first. See former_origins.go.
+	FormerOrigins []FormerOrigins
 
 	location model.Location
 	// stored is that of the record in the state, or zero.

@@ -314,8 +314,8 @@ func (z *Displacement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 29
-	o = append(o, 0xdc, 0x0, 0x1d)
+	// array header, size 30
+	o = append(o, 0xdc, 0x0, 0x1e)
 	o, err = z.Stat.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stat")
@@ -484,6 +484,14 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "FormerNameRevision")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerOrigins)))
+	for za0004 := range z.FormerOrigins {
+		o, err = z.FormerOrigins[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerOrigins", za0004)
+			return
+		}
 	}
 	return
 }
@@ -958,6 +966,27 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerOrigins")
+			return
+		}
+		if cap(z.FormerOrigins) >= int(zb0010) {
+			z.FormerOrigins = (z.FormerOrigins)[:zb0010]
+		} else {
+			z.FormerOrigins = make([]FormerOrigins, zb0010)
+		}
+		for za0004 := range z.FormerOrigins {
+			bts, err = z.FormerOrigins[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FormerOrigins", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1030,7 +1059,10 @@ func (z *Entry) Msgsize() (s int) {
 	for za0003 := range z.Predecessors {
 		s += 1 + msgp.StringPrefixSize + len(z.Predecessors[za0003].Key) + z.Predecessors[za0003].Version.Msgsize() + z.Predecessors[za0003].Revision.Msgsize()
 	}
-	s += z.FormerNameRevision.Msgsize()
+	s += z.FormerNameRevision.Msgsize() + msgp.ArrayHeaderSize
+	for za0004 := range z.FormerOrigins {
+		s += z.FormerOrigins[za0004].Msgsize()
+	}
 	return
 }
 

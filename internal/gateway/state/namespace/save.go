@@ -375,7 +375,7 @@ func saveConflictCopy(txn *statemachine.Txn, command *SaveCommand, file *resolut
 	duplicate := createConflictCopy(txn, directory, request.File.Location.Name, &content, Author{command.Origin.Host, request.User}, cause)
 	if !request.LacksDirectory {
 		duplicate.inheritFromOriginal(directory, request.File.Location.Name)
-		duplicate.inheritFromBase(request, winner, cause)
+		duplicate.inheritFromBase(txn, request, winner, cause)
 		PutEntry(txn, duplicate)
 	}
 	extendSquashedBase(txn, &command.Origin, duplicate)
