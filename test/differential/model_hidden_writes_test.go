@@ -12,17 +12,23 @@ type incompleteRead struct {
 	precedesOpen bool
 	// mayBeComplete means that a later call can have shown the writes to the reader or the remover.
 	mayBeComplete bool
+	// copier is the writer if it or a descendant has opened handle. Only its removal then keeps the writes.
+	copier *process
+}
+
+func (h *handle) hasInvisibleWrites() bool {
+	return h.written != 0 && h.conflictCopy == nil && h.base > 0 && (h.getBaseContent() != "" || h.isUnordered) || h.isAppending && h.file.isReplacing
 }
 
 func (h *handle) hidesWritesFrom(reader *handle) bool {
-	isHidden := h.written != 0 && h.conflictCopy == nil && h.base > 0 && (h.getBaseContent() != "" || h.isUnordered) || h.isAppending && h.file.isReplacing
-	return isHidden && h != reader && h.opener.host == reader.opener.host && !h.belongsTo(reader.opener)
+	return h.hasInvisibleWrites() && h != reader && h.opener.host == reader.opener.host && !h.belongsTo(reader.opener)
 }
 
 // recordHiddenWrites follows the open of reader.
 func (m *model) recordHiddenWrites(reader *handle) {
 	m.recordFileUse(reader.file)
 	for _, h := range reader.file.handles {
+		reader.recordOwnReads(h)
 		if !reader.isWritable() && h.hidesWritesFrom(reader) {
 			h.hasHiddenWrites = h.hasHiddenWrites || h.written != 0
 			reader.addIncompleteRead(h, true)
@@ -30,6 +36,18 @@ func (m *model) recordHiddenWrites(reader *handle) {
 			// The gateway knows of a file that was never saved. It learns of other changes only after a delay.
 			isKnown := reader.base == 0 && !reader.hasSibling(func(other *handle) bool { return other.opener.host == reader.opener.host && other.isWritable() })
 			h.file.incompleteReads = append(h.file.incompleteReads, &incompleteRead{handle: reader, base: reader.base, precedesOpen: true, mayBeComplete: !isKnown})
+		}
+	}
+}
+
+// recordOwnReads follows the open of h, for the writes of changed.
+func (h *handle) recordOwnReads(changed *handle) {
+	for copier := h.opener; copier != nil && !h.isWritable() && changed.hasInvisibleWrites(); copier = copier.parent {
+		if changed.belongsTo(copier) {
+			h.file.incompleteReads = append(h.file.incompleteReads, &incompleteRead{
+				handle: h, base: h.base, writers: []*process{copier}, copier: copier,
+				mayBeComplete: changed.isAppending || changed.base != h.base || copier != h.opener && copier != h.opener.parent, // A process between them can have ended.
+			})
 		}
 	}
 }
@@ -79,20 +97,23 @@ func (h *handle) addIncompleteRead(changed *handle, precedesOpen bool) {
 func (m *model) recordFileUse(f *file) {
 	for _, read := range f.incompleteReads {
 		isNewer := read.base < len(f.revisions)-1
-		read.mayBeComplete = read.mayBeComplete || isNewer || m.caller.hasHandle(read.handle) && !read.precedesOpen
+		read.mayBeComplete = read.mayBeComplete || isNewer || m.caller.hasHandle(read.handle) && !read.precedesOpen && read.copier == nil
 	}
 }
 
 // keepHiddenWrites precedes the unlink of f, or with isRename a rename over it.
 func (m *model) keepHiddenWrites(f *file, isRename bool) {
-	var isIncomplete, isOutdated bool
+	var isIncomplete, isOutdated, isCopier bool
 	for _, read := range f.incompleteReads {
 		isReader, isNewer := read.handle.opener == m.caller, read.base < len(f.revisions)-1
-		if read.handle.opener.host != m.caller.host || !isReader && !read.precedesOpen || slices.Contains(read.writers, m.caller) {
+		if read.copier == m.caller {
+			m.rejectIf(read.base < len(f.revisions)-2) // A second save of the copier ends the record.
+			isCopier = true
+		} else if read.copier != nil || read.handle.opener.host != m.caller.host || !isReader && !read.precedesOpen || slices.Contains(read.writers, m.caller) {
 			continue
 		}
 		m.rejectIf(read.mayBeComplete || isNewer && slices.ContainsFunc(f.handles, func(h *handle) bool { return h.isAppending }))
-		if read.precedesOpen || isRename {
+		if read.precedesOpen || isRename || read.copier != nil {
 			isIncomplete, isOutdated = true, isOutdated || isNewer
 		}
 	}
@@ -101,6 +122,6 @@ func (m *model) keepHiddenWrites(f *file, isRename bool) {
 	}
 	for _, h := range f.handles {
 		isUnread := h.hasHiddenWrites || isIncomplete && h.hidesWritesFrom(&handle{opener: m.caller})
-		h.isRotated = h.isRotated || isUnread && !h.belongsTo(m.caller)
+		h.isRotated = h.isRotated || isUnread && !h.belongsTo(m.caller) || isCopier && h.opener.host == m.caller.host && (h.hasHiddenWrites || h.hasInvisibleWrites())
 	}
 }

@@ -29,6 +29,7 @@ func (h *Handle) recordHiddenWrites() {
 			h.addIncompleteRead(other, scopeAnyRemoval)
 		}
 	}
+	h.recordOwnReads()
 	if !h.state.IsWritable() && h.hasRemoteWriter() {
 		h.incompleteRead = &incompleteRead{file: h.file.Ref, revision: h.state.Base().Stat.Revision, reader: h.opener, parent: getParent(h.opener), scope: scopeAnyRemoval}
 		h.client.incompleteReads.addRecord(h.incompleteRead)
@@ -123,7 +124,7 @@ func (c *Client) keepHiddenWrites(thread process.Thread, location model.Location
 	}) {
 		remover := thread.GetProcess()
 		handle.file.mutex.Lock()
-		if !handle.belongsTo(remover) {
+		if !handle.belongsTo(remover) || c.incompleteReads.hasOwnRead(remover, current.Inode) {
 			handle.state.MarkRotated()
 		}
 		handle.file.mutex.Unlock()

@@ -44,7 +44,9 @@ type incompleteRead struct {
 	// closeTime is on rotations.clock, or 0 while the handle is open.
 	closeTime time.Duration
 	// isStat means that the reader has only seen the size of a file that was never saved. It applies only if isRelatedTo.
-	isStat    bool
+	isStat bool
+	// isOwn means that reader is the writer, and that it or a descendant has opened the file.
+	isOwn     bool
 	isDropped atomic.Bool
 }
 
@@ -128,6 +130,12 @@ func (r *incompleteReads) recordLocation(file model.FileRef) {
 
 // recordRead notes that the process reader has read revision of inode, which completes its reads of older ones.
 func (r *incompleteReads) recordRead(reader process.Thread, inode model.InodeID, revision model.Revision) {
+	r.dropOwnReads(reader, inode, revision)
+	r.recordRewrite(reader, inode, revision)
+}
+
+// recordRewrite is recordRead for a revision that reader has written, which does not complete a copy that it has made before.
+func (r *incompleteReads) recordRewrite(reader process.Thread, inode model.InodeID, revision model.Revision) {
 	if !r.hasInode(inode) {
 		return
 	}
@@ -136,7 +144,7 @@ func (r *incompleteReads) recordRead(reader process.Thread, inode model.InodeID,
 	defer r.mutex.Unlock()
 	for index, record := range slices.Backward(r.records) {
 		switch {
-		case record.file.Inode != inode || record.revision >= revision:
+		case record.file.Inode != inode || record.revision >= revision || record.isOwn:
 		case record.reader == reader:
 			r.dropRecord(index)
 		case !slices.Contains(record.informedProcesses, reader):

@@ -330,8 +330,9 @@ func (h *Handle) finishSave(request *protocol.SaveRequest, reply *protocol.FileR
 		h.file.updateRegistry()
 	}
 	if saved := &reply.Snapshot.Stat; saved.Inode == h.file.Ref.Inode && !request.Provisional && !request.Append && request.Retained == 0 && len(request.Writes) > 0 {
-		h.client.incompleteReads.recordRead(h.opener, saved.Inode, saved.Revision) // The file is now the process's own work.
+		h.client.incompleteReads.recordRewrite(h.opener, saved.Inode, saved.Revision) // The file is now the process's own work.
 	}
+	h.client.incompleteReads.dropOwnReads(h.opener, request.File.Inode, request.Base)
 	if h.truncatedRead = nil; request.IncompleteRead != nil && request.Retained < request.BaseSize && reply.Snapshot.Stat.Inode == h.file.Ref.Inode {
 		h.client.incompleteReads.dropReadsBefore(h.file.Ref.Inode, request.Base)
 	}
