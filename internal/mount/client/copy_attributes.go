@@ -10,14 +10,14 @@ import (
 	"duplexfs.dev/duplexfs/internal/mount/process"
 )
 
-// SetCopyAttributes applies an fchmod, fchown or futimens of thread to the conflict copy of h, or to the one that
+// SetCopyAttributes applies an fchmod, fchown, futimens or fsetxattr of thread to the conflict copy of h or, except the last, to the one that
 // its next save will make. The program means the content that it has written, and not that of the winner.
 // If isApplied is false and err is nil, the change belongs to the file.
 func (h *Handle) SetCopyAttributes(thread process.Thread, request *protocol.SetAttributesRequest) (isApplied bool, err error) {
 	h.file.mutex.Lock()
 	mayHaveLost := (h.state.IsConflicted() || h.state.HasWrites() || h.state.GetSavedRevision() != 0) && !h.state.IsLocal()
 	h.file.mutex.Unlock()
-	if !mayHaveLost || request.Extended != nil || !h.isDescribedByCall(thread) {
+	if !mayHaveLost || !h.isDescribedByCall(thread) {
 		return false, nil
 	}
 	ctx := h.client.getContext()
@@ -40,9 +40,11 @@ func (h *Handle) SetCopyAttributes(thread process.Thread, request *protocol.SetA
 		if _, err = mutateAs(h.client, thread, mountrpc.SetAttributes, request, &request.ID); err == nil {
 			err = h.client.awaitExport(ctx, target)
 		}
-		if err != nil && !isGone(err) { // The next save replaces a copy that is gone.
+		if err != nil && (!isGone(err) || request.Extended != nil) { // The next save replaces a copy that is gone.
 			return false, err
 		}
+	} else if request.Extended != nil {
+		return false, nil
 	} else if willLose, err := h.predictConflict(ctx, request); !willLose {
 		return false, err
 	}
@@ -50,6 +52,14 @@ func (h *Handle) SetCopyAttributes(thread process.Thread, request *protocol.SetA
 	defer h.file.mutex.Unlock()
 	h.state.SetCopyAttributes(request)
 	return true, nil
+}
+
+// FindDescribedCopy returns the conflict copy of h, if it has one and the system call of thread names h by its descriptor.
+func (h *Handle) FindDescribedCopy(thread process.Thread) (model.FileRef, bool) {
+	h.file.mutex.Lock()
+	isConflicted, target := h.state.IsConflicted(), h.state.Target()
+	h.file.mutex.Unlock()
+	return target, isConflicted && h.isDescribedByCall(thread)
 }
 
 // predictConflict reports whether the unsaved writes of h have lost a race, and the file has the owner that request requires.

@@ -15,8 +15,14 @@ import (
 const userNamespace = "user."
 
 // getExtendedAttributes reads the file that now has the name, if another host has replaced it since the lookup.
-func (fs *fileSystem) getExtendedAttributes(id uint64) ([]model.ExtendedAttribute, fuse.Status) {
-	target := fs.copyNode(id)
+func (fs *fileSystem) getExtendedAttributes(header *fuse.InHeader) ([]model.ExtendedAttribute, fuse.Status) {
+	target := fs.copyNode(header.NodeId)
+	if target.handle != nil {
+		if conflictCopy, isFound := target.handle.FindDescribedCopy(getThread(header)); isFound {
+			attributes, err := fs.client.GetExtendedAttributes(conflictCopy)
+			return attributes, fs.convertError(err)
+		}
+	}
 	ref, stat, followsLookup := target.getRef(), target.stat, target.followsLookup()
 	if !stat.HasExtendedAttributes && (target.handle != nil || stat.Kind == model.KindDirectory) { // A call by descriptor has no lookup.
 		var err error
@@ -62,7 +68,7 @@ func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name st
 	if code := fs.checkSquashedAccess(header, header.NodeId, fuse.R_OK); !code.Ok() {
 		return 0, code
 	}
-	attributes, code := fs.getExtendedAttributes(header.NodeId)
+	attributes, code := fs.getExtendedAttributes(header)
 	if !code.Ok() {
 		return 0, code
 	}
@@ -75,7 +81,7 @@ func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name st
 }
 
 func (fs *fileSystem) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, target []byte) (uint32, fuse.Status) {
-	attributes, code := fs.getExtendedAttributes(header.NodeId)
+	attributes, code := fs.getExtendedAttributes(header)
 	if !code.Ok() {
 		return 0, code
 	}

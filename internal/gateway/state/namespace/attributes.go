@@ -74,6 +74,13 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 	return newChangeResult(outcome, file.directory, entry), nil
 }
 
+// inheritExtendedAttributes gives the conflict copy e those of original, which may be nil.
+func (e *Entry) inheritExtendedAttributes(txn *statemachine.Txn, original *Entry) {
+	if original != nil && txn.ClusterVersion >= 3 {
+		e.ExtendedAttributes, e.Stat.HasExtendedAttributes = slices.Clone(original.ExtendedAttributes), len(original.ExtendedAttributes) > 0
+	}
+}
+
 func changeExtendedAttribute(txn *statemachine.Txn, entry *Entry, change *protocol.AttributeChange) error {
 	name := change.Attribute.Name
 	count := len(entry.ExtendedAttributes)

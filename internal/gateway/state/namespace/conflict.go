@@ -140,6 +140,7 @@ func DisplaceToConflictCopy(txn *statemachine.Txn, directory *Directory, entry *
 		writer = BucketAuthor
 	}
 	duplicate := createConflictCopy(txn, directory, entry.location.Name, content, writer, cause)
+	duplicate.inheritExtendedAttributes(txn, entry)
 	duplicate.Sync.Source, duplicate.NeedsMetadata = entry.Sync.Source, entry.NeedsMetadata
 	if txn.ClusterVersion >= 3 {
 		duplicate.ExtendedAttributes = entry.ExtendedAttributes

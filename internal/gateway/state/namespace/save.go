@@ -376,6 +376,7 @@ func saveConflictCopy(txn *statemachine.Txn, command *SaveCommand, file *resolut
 	if !request.LacksDirectory {
 		duplicate.inheritFromOriginal(directory, request.File.Location.Name)
 		duplicate.inheritFromBase(txn, request, winner, cause)
+		duplicate.inheritExtendedAttributes(txn, winner)
 		PutEntry(txn, duplicate)
 	}
 	extendSquashedBase(txn, &command.Origin, duplicate)
