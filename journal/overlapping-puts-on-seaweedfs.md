@@ -5,5 +5,6 @@
 - **Cause:** SeaweedFS lists versions by their start. The overwritten PUT was directly below the gateway's write, so the audit took it for a shadowed one.
 - **Fix:** on that store a version is shadowed only if it can have ended after the one that the gateway replaced. Times have whole seconds. In a tie the condition decides:
   SeaweedFS 4.18 checks it under a lock as it commits, and none of 281 racing PUTs was shadowed in a test. Equal ETags and multipart exports are still kept.
+- **Regression:** before its probe a gateway applied that rule to every store, and dropped a shadowed multipart upload (gateway-fixes/04, found by the independent retest). Such an audit now waits for the probe.
 - **Cost:** one more listing for each version that the audit would keep on that store.
-- **Test:** `TestOverwrittenPutDoesNotReturnOnSeaweedFS`.
+- **Tests:** `TestOverwrittenPutDoesNotReturnOnSeaweedFS`, `TestAuditBeforeTheProbeKeepsAShadowedUpload`.

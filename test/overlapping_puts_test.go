@@ -1,13 +1,16 @@
 package test
 
 import (
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -47,4 +50,45 @@ func TestOverwrittenPutDoesNotReturnOnSeaweedFS(t *testing.T) {
 	f.restartFirstGateway() // It forgets which versions it has audited.
 	f.runTool("sync", f.directory)
 	require.Equal(t, "done\nedited", f.hosts[0].runScript("ls"))
+}
+
+// The proxy delays the probe beyond the event of the upload, and lists all versions of the key with one time.
+func TestAuditBeforeTheProbeKeepsAShadowedUpload(t *testing.T) {
+	f, proxy := startProxiedCluster(t)
+	f.importObject("doc", "placeholder")
+	_, err := f.bucket.PutMultipart(t.Context(), "doc", []byte("upload"), func() {
+		f.hosts[0].writeFile("doc", "file")
+		f.runTool("sync", f.directory)
+		f.cluster.Hosts[0].Stop() // Its lookups would repeat the audit.
+		f.cluster.Gateways[0].Stop()
+	})
+	require.NoError(t, err)
+	var listingCount atomic.Int32
+	var isProbeFailing atomic.Bool
+	isProbeFailing.Store(true)
+	timePattern := regexp.MustCompile(`<LastModified>[^<]*`)
+	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+		switch {
+		case isProbeFailing.Load() && request.Method == http.MethodPut && strings.Contains(request.URL.Path, "/probe/"),
+			request.URL.Query().Get("prefix") == f.bucket.Prefix: // The scan would repeat the audit.
+			writeStoreError(writer, http.StatusServiceUnavailable, "SlowDown")
+		case request.URL.Query().Get("prefix") == f.bucket.Prefix+"doc":
+			listingCount.Add(1)
+			listing := httptest.NewRecorder()
+			proxy.store.ServeHTTP(listing, request)
+			_, _ = io.WriteString(writer, timePattern.ReplaceAllString(listing.Body.String(), "<LastModified>2027-01-07T18:49:27.000Z"))
+		default:
+			proxy.store.ServeHTTP(writer, request)
+		}
+	})
+	require.NoError(t, f.cluster.Gateways[0].Restart(t.Context()))
+	f.waitUntil(func() error {
+		if count := listingCount.Load(); count < 3 {
+			return fmt.Errorf("the gateway has listed the key %d times, expected 3", count)
+		}
+		return nil
+	})
+	time.Sleep(time.Second) // An audit that does not wait for the probe ends meanwhile.
+	isProbeFailing.Store(false)
+	f.waitUntil(func() error { return f.compareBucket(tree{"doc": "file", "doc.conflict": "upload"}) })
 }

@@ -26,7 +26,10 @@ func (r *restorer) isRequested(version *bucket.Version) bool {
 }
 
 // listsByStart reports whether the store lists the versions of a key by the start of their writes, although their end decides which is current.
-func (r *restorer) listsByStart() bool { return r.Bucket.ListsVersionsByStart() }
+func (r *restorer) listsByStart() bool {
+	isByStart, _ := r.Bucket.ListsVersionsByStart() // No restore writes before the probe.
+	return isByStart
+}
 
 // sortByEnd sorts the history of one key from a store that listsByStart. Its times have whole seconds, so the listing decides a tie.
 func sortByEnd(history []bucket.Version) {

@@ -87,9 +87,13 @@ func (c *Client) IfMatchNeedsObject() bool {
 }
 
 // ListsVersionsByStart reports whether the store lists the versions of a key by the start of their writes, although their end decides which is current.
-func (c *Client) ListsVersionsByStart() bool {
-	capabilities, _ := c.GetCapabilities()
-	return !capabilities.OrderedListings
+// It fails while the probe is outstanding.
+func (c *Client) ListsVersionsByStart() (bool, error) {
+	if capabilities := c.capabilities.Load(); capabilities != nil {
+		return !capabilities.OrderedListings, nil
+	}
+	_, err := c.GetCapabilities()
+	return false, err
 }
 
 // CanReorderWrites reports whether a PUT can rank below a write that ended before it, as on MinIO. No test

@@ -298,7 +298,7 @@ func (*modelBucket) RanksUploadsByStart() bool { return true }
 
 func (*modelBucket) CanReorderWrites() bool { return false }
 
-func (*modelBucket) ListsVersionsByStart() bool { return false }
+func (*modelBucket) ListsVersionsByStart() (bool, error) { return false, nil }
 
 func (*modelBucket) IfMatchNeedsObject() bool { return true }
 

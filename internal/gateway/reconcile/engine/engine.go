@@ -33,7 +33,7 @@ type Store interface {
 	GetTime() time.Time
 	RanksUploadsByStart() bool
 	CanReorderWrites() bool
-	ListsVersionsByStart() bool
+	ListsVersionsByStart() (bool, error)
 	IfMatchNeedsObject() bool
 	Upload(ctx context.Context, upload *content.Upload) (model.ObjectRef, error)
 	Delete(ctx context.Context, key string, condition bucket.Condition) (model.VersionID, error)

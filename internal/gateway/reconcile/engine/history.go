@@ -156,7 +156,7 @@ func (e *Engine) auditVersions(ctx context.Context, state keyState, announced []
 		if isShadowed, err = e.isShadowedBy(ctx, state, above, suspect.Version); e.isRefusalOverdue(state.Key, err) {
 			isShadowed, err = true, nil
 		}
-		if isShadowed && err == nil && e.Store.ListsVersionsByStart() {
+		if isShadowed && err == nil {
 			isShadowed, err = e.canFollowReplacedVersion(ctx, state, above, suspect)
 		}
 		if isShadowed && err == nil {

@@ -13,6 +13,9 @@ import (
 
 // canFollowReplacedVersion reports whether suspect can have ended after the version that above, a gateway write, meant to replace.
 func (e *Engine) canFollowReplacedVersion(ctx context.Context, state keyState, above, suspect historyItem) (bool, error) {
+	if isByStart, err := e.Store.ListsVersionsByStart(); !isByStart {
+		return true, err
+	}
 	var isReplaced func(model.VersionID) bool
 	if deletion := state.Record.History.FindBurial(above.ID, suspect.ID); deletion != nil {
 		isReplaced = deletion.IsDeleteOf
