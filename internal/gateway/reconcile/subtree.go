@@ -67,6 +67,9 @@ func (t *term) newSubtreeImport() *engine.SubtreeImport {
 	subtree := t.engine.NewSubtreeImport()
 	if t.service.health.Feed.IsStale() {
 		subtree.RefreshDirectory = func(ctx context.Context, id model.InodeID) error { return t.service.ListDirectory(ctx, id, true) }
+		// Without ordered listings, one without a delimiter is itself a sequence of requests for each directory.
+		capabilities, _ := t.service.bucket.GetCapabilities()
+		subtree.UsesDigests = capabilities.OrderedListings
 	}
 	return subtree
 }

@@ -33,11 +33,15 @@ const (
 type SubtreeImport struct {
 	// RefreshDirectory, if not nil, compares a listed directory with the bucket. The import then trusts no earlier listing.
 	RefreshDirectory func(ctx context.Context, id model.InodeID) error
+	// UsesDigests spares the refresh of each directory that a listing without a delimiter shows to be current.
+	UsesDigests bool
 
 	engine *Engine
 	// spareWorkers bounds the goroutines of the import, other than the caller's.
 	spareWorkers *semaphore.Weighted
 	keyCount     atomic.Uint64
+	// digests is constant once Run has set it.
+	digests prefixDigests
 
 	mutex            sync.Mutex
 	generations      []uint64 // indexed by shard
@@ -55,17 +59,39 @@ func (s *SubtreeImport) GetKeyCount() uint64 { return s.keyCount.Load() }
 // Run returns once directory id has namespace.CoverageSubtree or no longer exists. It resumes from
 // the checkpoints of an earlier import.
 func (s *SubtreeImport) Run(ctx context.Context, id model.InodeID) error {
+	if s.UsesDigests {
+		directory, err := s.engine.GetCurrentDirectory(ctx, id)
+		if err == nil && directory.Listed {
+			s.digests, err = s.engine.listDigests(ctx, directory.Prefix)
+		}
+		if err != nil {
+			return IgnoreStale(err)
+		}
+	}
+	return s.importDirectory(ctx, id)
+}
+
+func (s *SubtreeImport) refreshIfDifferent(ctx context.Context, directory *namespace.Directory) error {
+	if isCurrent, err := s.engine.matchesDigest(ctx, directory, s.digests); isCurrent || err != nil {
+		return err
+	}
+	return s.RefreshDirectory(ctx, directory.ID)
+}
+
+func (s *SubtreeImport) importDirectory(ctx context.Context, id model.InodeID) error {
 	directory, err := s.engine.GetCurrentDirectory(ctx, id)
 	switch {
 	case err != nil || directory.Covers(namespace.CoverageSubtree) && s.RefreshDirectory == nil:
 		return IgnoreStale(err)
 	case directory.Listed:
 		if s.RefreshDirectory != nil {
-			if err := s.RefreshDirectory(ctx, id); err != nil {
+			if err := s.refreshIfDifferent(ctx, directory); err != nil {
 				return err
 			}
 		}
-		err = s.visitSubdirectories(ctx, id, s.Run)
+		if err = s.visitSubdirectories(ctx, id, s.importDirectory); directory.Covers(namespace.CoverageSubtree) {
+			return err
+		}
 	default:
 		if err = s.coverEvents(ctx, id); err == nil {
 			err = s.importRanges(ctx, directory)
