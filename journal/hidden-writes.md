@@ -21,7 +21,7 @@
 - **Not done:** a copy whenever a process replaces a newer revision than it has read. The design requires that a write which begins after a save replaces it without one.
 - **Fix, for a rewrite in place** after the save, as in `cp f g; cp g f` (retest-mount/08): a truncation counts as a removal if the writes preceded the reader's open, and it comes from the reader or,
   once that has ended, from its script: its parent or a sibling, or the same one level higher if the parent has ended too, as under `make`. Other processes and holders of a lock on the file are exempt, or each status file that one process polls while others rewrite it would get copies.
-  The model of the differential test omits such a truncation.
+  So is a truncation after another process has read the save. The model of the differential test omits such a truncation.
 - **Limits:** a mount keeps the latest 4,096 records, until it restarts. A script that polls a file must be able to remove its directory,
   so a complete read by a process with the reader's parent ends the record for unlinks by other processes.
 - **Cost:** a needless copy if the reader kept nothing, which makes `rm -r` of its directory fail once. One lookup at the removal of a name with a record. The time was not measured.

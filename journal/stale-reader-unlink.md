@@ -5,6 +5,8 @@
 - **Cause:** only a save, a create, a link and a rename carried what their process had last read.
 - **Fix:** an unlink does too. The gateway keeps a later object write as a conflict copy, unless a save has since overwritten it or it was a copy in place.
   The unlink of a backup whose former name has a new file makes no second copy.
+- **Regression:** the unlink of a new file restored an earlier PUT of its name, and that of a file write which was copied in place kept the write (mount-fixes/04, found by the independent retest).
+  The object write must now be the one whose bytes the file has.
 - **Limit:** only exact records count, which a process has for its latest 65,000 files or fewer. Otherwise `mv` of a larger tree to another file system would leave a copy of each object.
 - **Cost:** a process that once read a file, and deletes a later PUT on purpose without reading it, gets a needless copy. Its `rmdir` then fails once. One read of `/proc` for each unlink. The time was not measured.
 - **Tests:** `TestStaleReaderThatUnlinksFileKeepsThePut`, `TestUnlinkAfterACopyInPlaceLeavesNoCopy`. The checker requires the copy too.

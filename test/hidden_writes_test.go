@@ -154,11 +154,12 @@ func TestRewriteInPlaceByTheReadersScriptKeepsAHiddenWrite(t *testing.T) {
 		scripts  string
 		expected tree
 	}{
-		"copy back":         {`"cp table copy; ` + saveTable + `cp copy table; cp copy table"`, tree{"table": "old", "copy": "old", "table.conflict": "new"}},
-		"truncation":        {`"cp table copy; ` + saveTable + `: > table"`, tree{"table": "", "copy": "old", "table.conflict": "new"}},
-		"read again":        {`"cp table copy; ` + saveTable + `cp table copy; : > table"`, tree{"table": "", "copy": "new"}},
-		"shell per command": {`"cp table copy; true", "` + saveTable + `", "cp copy table; true"`, tree{"table": "old", "copy": "old", "table.conflict": "new"}},
-		"another script":    {`"(cat table; true); ` + saveTable + `", "printf status > table"`, tree{"table": "status"}},
+		"copy back":          {`"cp table copy; ` + saveTable + `cp copy table; cp copy table"`, tree{"table": "old", "copy": "old", "table.conflict": "new"}},
+		"truncation":         {`"cp table copy; ` + saveTable + `: > table"`, tree{"table": "", "copy": "old", "table.conflict": "new"}},
+		"read again":         {`"cp table copy; ` + saveTable + `cp table copy; : > table"`, tree{"table": "", "copy": "new"}},
+		"shell per command":  {`"cp table copy; true", "` + saveTable + `", "cp copy table; true"`, tree{"table": "old", "copy": "old", "table.conflict": "new"}},
+		"read in a subshell": {`"(cat table; true); ` + saveTable + `(cat table; true); printf status > table"`, tree{"table": "status"}},
+		"another script":     {`"(cat table; true); ` + saveTable + `", "printf status > table"`, tree{"table": "status"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := useSharedCluster(t)

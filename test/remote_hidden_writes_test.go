@@ -1,6 +1,22 @@
 package test
 
-import "testing"
+import (
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+)
+
+const remoteScanPrelude = `
+import subprocess
+def run_shell(script):
+    subprocess.run(["sh", "-ec", script], cwd=local, check=True, stdout=subprocess.PIPE)
+
+def start_scan():
+    descriptor = os.open(remote + "scan", os.O_WRONLY | os.O_CREAT)
+    os.write(descriptor, b"new")
+    return descriptor
+
+`
 
 func TestArchiverOnAnotherHostKeepsTheWritesThatItCouldNotSee(t *testing.T) {
 	const waitForReport = `
@@ -16,28 +32,47 @@ while os.stat(local + "scan").st_mtime_ns == saved_time:
 	}{
 		"new file":   {`scan = start_scan(); run_shell("cp scan archive"); os.close(scan); run_shell("rm scan")`, tree{"archive": "", "scan.conflict": "new"}},
 		"saved file": {waitForReport + `run_shell("cp scan archive"); os.close(scan); run_shell("rm scan")`, tree{"archive": "old", "scan.conflict": "new"}},
-		"empty size": {`scan = start_scan(); subprocess.run(["tar", "-cf", "-", "scan"], cwd=local, stdout=subprocess.PIPE); os.close(scan); os.unlink(local + "scan")`,
-			tree{"scan.conflict": "new"}},
-		"polled size":            {`scan = start_scan(); os.stat(local + "scan"); os.close(scan); os.stat(local + "scan"); os.unlink(local + "scan"); run_shell("touch done")`, tree{"done": ""}},
-		"size in another script": {`scan = start_scan(); run_shell("(stat scan; true); true"); os.close(scan); run_shell("rm scan; touch done")`, tree{"done": ""}},
+		"listed":     {`scan = start_scan(); run_shell("ls -l"); os.close(scan); run_shell("rm scan; touch done")`, tree{"done": ""}},
+		"polled":     {`scan = start_scan(); run_shell("cat scan"); os.close(scan); run_shell("cat scan > sorted; mv sorted scan")`, tree{"scan": "new"}},
 		"read again": {`scan = start_scan(); read_file(local + "scan"); os.close(scan); write_file(local + "archive", read_file(local + "scan")); os.unlink(local + "scan")`,
 			tree{"archive": "new"}},
 		"read after the save": {waitForReport + `os.close(scan); run_shell("cp scan archive"); write_file(remote + "scan", b"later"); run_shell("rm scan")`, tree{"archive": "new"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := useSharedCluster(t)
-			f.runPython(`
-import subprocess
-def run_shell(script):
-    subprocess.run(["sh", "-ec", script], cwd=local, check=True)
-
-def start_scan():
-    descriptor = os.open(remote + "scan", os.O_WRONLY | os.O_CREAT)
-    os.write(descriptor, b"new")
-    return descriptor
-
-` + variant.program)
+			f.runPython(remoteScanPrelude + variant.program)
 			f.waitForTree(variant.expected)
 		})
 	}
+}
+
+func TestHandleThatOnlyWaitedForALockLeavesNoCopy(t *testing.T) {
+	const openLock, takeLock = `lock = os.open(local + "table", os.O_RDONLY); `, `fcntl.flock(lock, fcntl.LOCK_EX); `
+	const localWrite = `write_table(); ` + openLock + `save_table(); `
+	const remoteWrite = `save_table(); os.unlink(local + "table"); other = os.open(remote + "table", os.O_WRONLY | os.O_CREAT); os.write(other, b"new"); ` + openLock + `os.close(other); `
+	for name, variant := range map[string]struct {
+		program  string
+		expected tree
+	}{
+		"rewrite":       {localWrite + takeLock + `write_file(local + "table", b"next")`, tree{"table": "next"}},
+		"rename":        {localWrite + takeLock + `run_shell("cp table copy; mv copy table")`, tree{"table": "new"}},
+		"another host":  {remoteWrite + takeLock + `run_shell("rm table; touch done")`, tree{"done": ""}},
+		"read the lock": {`write_table(); ` + openLock + `os.read(lock, 3); save_table(); ` + takeLock + `run_shell("rm table")`, tree{"table.conflict": "new"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.runPython(savedWritePrelude + variant.program + "\nos.close(request_pipe[1])\njoin_processes([writer])")
+			f.waitForTree(variant.expected)
+		})
+	}
+}
+
+// tar does not open a file whose size is 0, so the mount receives the same requests as for ls -l.
+func TestKnownBugArchiveOfAnEmptySizeDropsAnotherHostsFirstSave(t *testing.T) {
+	devclustertest.ExpectViolation(t, "hosts/02", useSharedCluster(t).findViolation("1", remoteScanPrelude+`
+scan = start_scan()
+run_shell("tar -cf - scan")
+os.close(scan)
+run_shell("rm scan")
+print(len(os.listdir(remote)))`))
 }

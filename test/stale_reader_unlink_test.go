@@ -27,6 +27,20 @@ func TestStaleReaderThatUnlinksFileKeepsThePut(t *testing.T) {
 			f.hosts[1].writeFile("doc", "saved")
 			return reader.Unlink("doc")
 		}, tree{}},
+		"new file": {func(f *fixture, reader *process) error {
+			f.hosts[1].runScript("rm doc; echo new > doc")
+			return reader.Unlink("doc")
+		}, tree{}},
+		"copy of a later file": {func(f *fixture, reader *process) error {
+			f.hosts[1].runScript("rm doc; printf new > doc")
+			f.waitForObject("doc", "new")
+			f.copyInPlace("doc")
+			return reader.Unlink("doc")
+		}, tree{}},
+		"append": {func(f *fixture, reader *process) error {
+			f.hosts[1].runScript("echo line >> doc")
+			return reader.Unlink("doc")
+		}, tree{"doc.conflict": "object"}},
 		"another process": {func(f *fixture, _ *process) error { return f.hosts[0].Unlink("doc") }, tree{}},
 	} {
 		t.Run(name, func(t *testing.T) {

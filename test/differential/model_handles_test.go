@@ -186,6 +186,9 @@ func (m *model) resetHandle(h *handle) {
 func (m *model) advanceHandle(h *handle) {
 	m.requireVisibleAppends(h.file)
 	h.unreadAppends = 0
+	for _, read := range h.file.incompleteReads { // A handle that has only waited for a lock has missed nothing.
+		read.mayBeComplete = read.mayBeComplete || read.handle == h && read.base < len(h.file.revisions)-1
+	}
 	m.rejectIf(h.replacesUnreadAppends)
 	m.rejectIf(h.conflictCopy != nil)                                                     // Only a lock of its own is said to end the saves to the copy.
 	m.rejectIf(h.isRemovedByOtherHost() && (h.isStale() || h.expectsEmpty && h.base > 0)) // Only the host that removed a file has its newest revision.

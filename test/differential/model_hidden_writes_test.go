@@ -52,13 +52,6 @@ func (h *handle) recordOwnReads(changed *handle) {
 	}
 }
 
-// recordHiddenSize follows a stat, which h stands for. Whether a removal keeps a later save depends on how its process is related to h's.
-func (h *handle) recordHiddenSize() {
-	if h.base == 0 && h.hasSibling(func(other *handle) bool { return other.opener.host != h.opener.host && other.isWritable() }) {
-		h.file.incompleteReads = append(h.file.incompleteReads, &incompleteRead{handle: h, precedesOpen: true, mayBeComplete: true})
-	}
-}
-
 // checkTruncatedWrites precedes a truncation of h. It keeps a save of hidden writes only if the caller is their reader or follows it in a script, and has not read since.
 func (m *model) checkTruncatedWrites(h *handle, size int) {
 	m.rejectIf(size < len(h.getBaseContent()) && slices.ContainsFunc(h.file.incompleteReads, func(read *incompleteRead) bool {

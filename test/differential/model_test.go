@@ -194,7 +194,6 @@ func (m *model) applyToPath(o operation) prediction {
 	case "stat":
 		h := m.openHandle(target, unix.O_RDONLY)
 		defer h.removeFromFile()
-		h.recordHiddenSize()
 		return convertToSizes(m.readHandle(h))
 	case "truncate":
 		h := m.openHandle(target, unix.O_WRONLY)

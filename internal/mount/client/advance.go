@@ -187,6 +187,7 @@ func (h *Handle) advanceTo(newer *model.Snapshot, wasLocked bool) error {
 		}
 	}
 	h.state.Advance(newer, filestate.AdvanceOptions{WasLocked: wasLocked, HidesChanges: hidesChanges})
+	h.dropUnusedRead()
 	return nil
 }
 

@@ -31,7 +31,7 @@ func (h *Handle) recordHiddenWrites() {
 	}
 	h.recordOwnReads()
 	if !h.state.IsWritable() && h.hasRemoteWriter() {
-		h.incompleteRead = &incompleteRead{file: h.file.Ref, revision: h.state.Base().Stat.Revision, reader: h.opener, parent: getParent(h.opener), scope: scopeAnyRemoval}
+		h.incompleteRead = &incompleteRead{file: h.file.Ref, revision: h.state.Base().Stat.Revision, reader: h.opener, parent: getParent(h.opener), scope: scopeAnyRemoval, isRemote: true}
 		h.client.incompleteReads.addRecord(h.incompleteRead)
 	}
 }
@@ -62,7 +62,7 @@ func (h *Handle) addIncompleteRead(changed *Handle, scope readScope) {
 	reads := &h.client.incompleteReads
 	if h.hasIncompleteRead() { // The writer of one handle does not know the writes of another.
 		reads.updateRecord(h.incompleteRead, func(record *incompleteRead) {
-			record.scope = max(record.scope, scope)
+			record.scope, record.isRemote = max(record.scope, scope), false
 			record.informedProcesses = slices.DeleteFunc(record.informedProcesses, func(id process.Thread) bool { return !changed.belongsTo(id) })
 		})
 		return
@@ -93,6 +93,13 @@ func (h *Handle) updateIncompleteRead(end uint64) {
 		if other.hidesWritesFrom(h) && (!h.state.IsWritable() || h.getWriteLock() == filestate.NoLock || other.getWriteLock() == filestate.NoLock) {
 			h.addIncompleteRead(other, scopeReader)
 		}
+	}
+}
+
+// dropUnusedRead follows an advance of h. A handle that has only waited for a lock, as that of flock(1), has missed nothing. It requires file.mutex.
+func (h *Handle) dropUnusedRead() {
+	if h.hasIncompleteRead() && !h.state.WasRead() && h.state.Base().Stat.Revision > h.incompleteRead.revision {
+		h.client.incompleteReads.removeRecord(h.incompleteRead)
 	}
 }
 

@@ -43,11 +43,11 @@ type incompleteRead struct {
 	informedProcesses []process.Thread
 	// closeTime is on rotations.clock, or 0 while the handle is open.
 	closeTime time.Duration
-	// isStat means that the reader has only seen the size of a file that was never saved. It applies only if isRelatedTo.
-	isStat bool
 	// isOwn means that reader is the writer, and that it or a descendant has opened the file.
-	isOwn     bool
-	isDropped atomic.Bool
+	isOwn bool
+	// isRemote means that the writes are those of another host. hasNewerRead means that another process has read their save.
+	isRemote, hasNewerRead bool
+	isDropped              atomic.Bool
 }
 
 func (r *incompleteRead) isRecent(now time.Duration) bool {
@@ -114,6 +114,14 @@ func (r *incompleteReads) hasOlderRead(inode model.InodeID, revision model.Revis
 	return slices.ContainsFunc(r.records, func(record *incompleteRead) bool { return record.file.Inode == inode && record.revision < revision })
 }
 
+func (r *incompleteReads) removeRecord(record *incompleteRead) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if index := slices.Index(r.records, record); index >= 0 {
+		r.dropRecord(index)
+	}
+}
+
 // recordLocation follows a lookup or a rename of file.
 func (r *incompleteReads) recordLocation(file model.FileRef) {
 	if !r.hasInode(file.Inode) {
@@ -145,9 +153,10 @@ func (r *incompleteReads) recordRewrite(reader process.Thread, inode model.Inode
 	for index, record := range slices.Backward(r.records) {
 		switch {
 		case record.file.Inode != inode || record.revision >= revision || record.isOwn:
-		case record.reader == reader:
+		case record.reader == reader, record.isRemote: // Scripts poll for the output of other hosts.
 			r.dropRecord(index)
 		case !slices.Contains(record.informedProcesses, reader):
+			record.hasNewerRead = true
 			if record.parent == parent || record.parent == reader { // A script that polls the file must be able to remove its directory.
 				record.scope = min(record.scope, scopeAnyRename)
 			}
@@ -191,7 +200,6 @@ func (c *Client) findIncompleteRead(thread process.Thread, file model.FileRef, i
 		case record.file.Inode != file.Inode:
 			record.file.Location = model.Location{}
 		case oldest != nil && oldest.Revision <= record.revision, slices.Contains(record.informedProcesses, remover):
-		case record.isStat && (!isRecent || !record.isRelatedTo(remover)):
 		case record.reader == remover && record.scope >= ownScope, record.scope >= foreignScope && isRecent:
 			oldest = &protocol.ReadPosition{Inode: file.Inode, Revision: record.revision}
 		}

@@ -284,7 +284,7 @@ func (h *Handle) recordOpen() {
 	if base.Size == 0 { // No read of an empty file reaches h.
 		h.client.incompleteReads.recordRead(h.opener, base.Inode, base.Revision)
 	}
-	h.awaitsRead = awaitsRead || h.hasDependentSibling() || base.Size > 0 && h.client.incompleteReads.hasOlderRead(base.Inode, base.Revision)
+	h.awaitsRead = awaitsRead || h.hasIncompleteRead() || h.hasDependentSibling() || base.Size > 0 && h.client.incompleteReads.hasOlderRead(base.Inode, base.Revision)
 }
 
 // RecordRead follows a READ request of thread for [start, end). One that fills the page cache of a writable

@@ -8,8 +8,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/mount/process"
 )
 
-// Pollers query sizes, and status files are rewritten, while other processes write. So a stat counts as an incompleteRead,
-// and a rewrite in place as a removal, only within one program or script. See journal/hidden-writes.md.
+// Status files are polled and rewritten while other processes write. So a rewrite in place counts as
+// a removal only within one program or script. See journal/hidden-writes.md.
 
 // isRelatedTo reports whether id is the reader, or follows it in a script. That is the reader's parent, or its
 // grandparent if each command has its own shell, as under make.
@@ -25,39 +25,6 @@ func (r *incompleteRead) isRelatedTo(id process.Thread) bool {
 	return script > 1 && index >= 0 && index <= depth
 }
 
-// RecordFileLookup follows a lookup by thread. An archiver such as tar does not open a file whose size is 0,
-// which is all that it sees of a file that another host has never saved.
-func (c *Client) RecordFileLookup(thread process.Thread, location model.Location, stat *model.Stat) {
-	r, file := &c.incompleteReads, model.FileRef{Location: location, Inode: stat.Inode}
-	isHidden := stat.Revision == 0 && !c.sightings.hasCreation(file) && !c.hasWritableHandle(stat.Inode)
-	if !isHidden && !r.hasInode(stat.Inode) {
-		return
-	}
-	reader := thread.GetProcess()
-	isOwn := func(record *incompleteRead) bool {
-		return record.isStat && record.file.Inode == stat.Inode && record.reader == reader
-	}
-	r.mutex.Lock()
-	hasRecord := slices.ContainsFunc(r.records, isOwn)
-	r.mutex.Unlock()
-	if !isHidden && !hasRecord || !thread.MayBeCallingStat() {
-		return
-	}
-	r.mutex.Lock()
-	if index := slices.IndexFunc(r.records, isOwn); index >= 0 {
-		r.dropRecord(index)
-	}
-	r.mutex.Unlock()
-	if isHidden {
-		r.addRecord(&incompleteRead{file: file, reader: reader, parent: getParent(reader), scope: scopeAnyRemoval, closeTime: c.rotations.clock.getTime(), isStat: true})
-	}
-}
-
-func (c *Client) hasWritableHandle(inode model.InodeID) bool {
-	file := c.findFile(inode)
-	return file != nil && len(file.listHandles(func(h *Handle) bool { return h.state.IsWritable() })) > 0
-}
-
 // noteTruncation precedes a truncation of h by the process changer. If that replaces a save whose writes were hidden from
 // a related reader, the next save of h keeps that as a conflict copy. It requires file.mutex.
 func (h *Handle) noteTruncation(changer process.Thread) {
@@ -69,7 +36,7 @@ func (h *Handle) noteTruncation(changer process.Thread) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, record := range r.records {
-		if record.file.Inode == base.Inode && record.revision < base.Revision && record.scope == scopeAnyRemoval && !record.isStat &&
+		if record.file.Inode == base.Inode && record.revision < base.Revision && record.scope == scopeAnyRemoval && !record.hasNewerRead &&
 			record.isRecent(now) && !slices.Contains(record.informedProcesses, changer) && record.isRelatedTo(changer) {
 			h.truncatedRead = &protocol.ReadPosition{Inode: base.Inode, Revision: record.revision}
 			return

@@ -71,9 +71,6 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 		}
 	}
 	isForOpen := stat.Kind == model.KindFile && isInOpen(thread)
-	if err == nil && stat.Kind == model.KindFile && !isForOpen {
-		fs.client.RecordFileLookup(thread, location, &stat)
-	}
 
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()

@@ -29,9 +29,7 @@ func removeName(txn *statemachine.Txn, command *RemoveCommand) (*Result, error) 
 	case !entry.IsDirectory():
 		if !preserveHiddenWrites(txn, directory, entry, request.IncompleteRead) {
 			preserveUnreadAppends(txn, directory, entry, command)
-			if stat := &entry.Stat; stat.AppendBase <= stat.ImportRevision && stat.ExtraLinkCount == 0 {
-				preserveImportAfterRead(txn, directory, entry, request.LastRead)
-			}
+			preserveUnlinkedImport(txn, directory, entry, request.LastRead)
 		}
 		remover := request.ID.Epoch
 		if rotated := request.Rotated; request.KeepsOwnSaves && rotated != nil && rotated.Inode == entry.Stat.Inode {
@@ -62,6 +60,19 @@ func preserveHiddenWrites(txn *statemachine.Txn, directory *Directory, entry *En
 	content := &model.Snapshot{Stat: entry.Stat, Extents: entry.Extents.Clip(0, entry.Stat.Size)}
 	createConflictCopy(txn, directory, entry.location.Name, content, entry.Sync.getAuthor(), CauseFileRemoval)
 	return true
+}
+
+// preserveUnlinkedImport precedes the unlink of entry by a process with read. Only an object write whose
+// bytes entry still has is kept: not an earlier one of the name, nor the copy in place of a file write.
+func preserveUnlinkedImport(txn *statemachine.Txn, directory *Directory, entry *Entry, read protocol.LastRead) {
+	stat, write := &entry.Stat, entry.getObjectWrite()
+	switch {
+	case stat.ExtraLinkCount > 0, stat.AppendBase > stat.ImportRevision, entry.getImportStamp() == nil, entry.Imported != nil && entry.Began != nil:
+	case write != nil && write.Stamp.Inode == stat.Inode:
+		preserveImportAfterRead(txn, directory, entry, read)
+	default:
+		preserveMovedWrite(txn, directory, entry.location, entry, read)
+	}
 }
 
 // preserveUnreadAppends keeps the lines that reach a rotated log between its compression and its removal.
