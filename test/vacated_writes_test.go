@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -47,6 +48,20 @@ func TestPutToTheVacantNameOfABackupSaveKeepsTheEarlierPut(t *testing.T) {
 			require.Equal(t, test.expected, strings.ReplaceAll(f.hosts[1].runScript("grep -h . doc* | sort"), "\n", ","))
 		})
 	}
+}
+
+func TestRenameThatLosesToAPutRestoresNoRemovedObject(t *testing.T) {
+	f := useSharedCluster(t)
+	f.hosts[0].writeFile("draft", "draft")
+	for _, body := range []string{"first", "second"} {
+		f.importObject("report", body)
+		f.hosts[0].runScript("rm report")
+		f.runTool("sync", f.directory)
+	}
+	f.importObject("report", "current")
+	time.Sleep(6 * time.Second) // Until then the last unlink can be part of the save.
+	require.NoError(t, f.hosts[0].Rename("draft", "report"))
+	require.NoError(t, f.syncAndCompare(tree{"report": "current", "report.conflict": "draft"}))
 }
 
 func readDocument(editor *process) error {

@@ -39,9 +39,9 @@ func onEntryArrived(txn *statemachine.Txn, directory *Directory, entry *Entry, w
 
 // onEntryLeft runs on the source shard of a rename that succeeded, before the old entry is deleted.
 // The old key stays until the inode releases it, after its export under the new one.
-func onEntryLeft(txn *statemachine.Txn, directory *Directory, entry *Entry) {
+func onEntryLeft(txn *statemachine.Txn, directory *Directory, entry *Entry, cause removalCause) {
 	recordFormerFile(txn, entry)
-	recordVacantWrite(txn, directory, entry)
+	recordVacantWrite(txn, directory, entry, cause)
 	QueueEmptyCheck(txn, directory.ID, FileSide)
 	if entry.IsDirectory() {
 		if !directory.Listed {
@@ -74,7 +74,7 @@ func getRemovalCause(replacer model.InodeID) removalCause { return replacer == 0
 
 // onEntryUnlinked runs before the file side destroys an inode: unlink, rmdir or a rename over it.
 func onEntryUnlinked(txn *statemachine.Txn, directory *Directory, entry *Entry, cause removalCause) {
-	onEntryLeft(txn, directory, entry)
+	onEntryLeft(txn, directory, entry, cause)
 	entry.RecordRemovedOrigins(txn, directory)
 	releaseRemovedSource(txn, entry, cause)
 }

@@ -330,8 +330,10 @@ func inheritVacantWrites(reader kv.Reader, directory *Directory) {
 }
 
 // recordVacantWrite runs before a file program takes entry from its name.
-func recordVacantWrite(txn *statemachine.Txn, directory *Directory, entry *Entry) {
-	putVacantWrite(txn, directory, entry.location.Name, entry.getObjectWrite())
+func recordVacantWrite(txn *statemachine.Txn, directory *Directory, entry *Entry, cause removalCause) {
+	write := entry.getObjectWrite()
+	write.setVacatedExpiry(txn, cause == byUnlink && entry.Stat.ExtraLinkCount == 0)
+	putVacantWrite(txn, directory, entry.location.Name, write)
 	if txn.ClusterVersion >= 3 {
 		putVacantWrite(txn, directory, entry.location.Name+movedWriteSuffix, entry.getMovedWrite())
 	}

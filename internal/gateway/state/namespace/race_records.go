@@ -21,6 +21,8 @@ type ObjectWrite struct {
 	Revision model.Revision
 	// Vacated is the previous object write, if a file program had taken that from the key. See vacated_writes.go.
 	Vacated *ObjectWrite
+	// VacatedExpiry is when the write stops counting as the Vacated of a later one, in Unix nanoseconds, or 0.
+	VacatedExpiry int64
 }
 
 // RemovedDirectory has the fields of DirectorySync that outlive a directory.

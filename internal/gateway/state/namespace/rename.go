@@ -172,7 +172,7 @@ func finishRename(txn *statemachine.Txn, decision *RenameDecision) {
 	directory := LoadParent(txn, entry)
 	isRenamed := decision.Result.Code == status.OK && decision.Result.Step == StepDone
 	if settleSentLocks(txn, entry.GetRef(), isRenamed); isRenamed {
-		onEntryLeft(txn, directory, entry)
+		onEntryLeft(txn, directory, entry, byReplacement)
 		DeleteEntry(txn, entry)
 		forwardRename(txn, entry, decision.Result.Reply.Location)
 		// The host shows the target's time for both directories until their entries have a later one.

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"cmp"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
@@ -11,8 +12,24 @@ import (
 // An object write to a key that a file program has vacated does not replace the previous object write, whose bytes
 // can be only in a backup file. So the name remembers both, as a list of ObjectWrite.Vacated.
 
-// maxVacatedWriteCount bounds the length of that list.
-const maxVacatedWriteCount = 3
+const (
+	// maxVacatedWriteCount bounds the length of that list.
+	maxVacatedWriteCount = 3
+	// An unlink is part of a save only if the replacement follows at once. A backup can last as long as an editing session.
+	unlinkedWriteLifetime = 5 * time.Second
+	movedWriteLifetime    = 24 * time.Hour
+)
+
+// setVacatedExpiry runs when a file program takes the file of w, which may be nil, from its name.
+func (w *ObjectWrite) setVacatedExpiry(txn *statemachine.Txn, isUnlinked bool) {
+	switch {
+	case w == nil:
+	case isUnlinked:
+		w.VacatedExpiry = txn.Time + int64(unlinkedWriteLifetime)
+	default:
+		w.VacatedExpiry = txn.Time + int64(movedWriteLifetime)
+	}
+}
 
 // FindVacatedWrites returns the ObjectWrite.Vacated of an import to location. replaced is the entry there, or nil.
 // replacesObject says whether the key had an object.
@@ -25,7 +42,7 @@ func FindVacatedWrites(txn *statemachine.Txn, directory *Directory, location mod
 		write = write.Vacated
 	}
 	for next, count := &first, 0; write != nil && count < maxVacatedWriteCount; write = write.Vacated {
-		if write.Object != nil && !write.IsExport {
+		if write.Object != nil && !write.IsExport && txn.Time < write.VacatedExpiry {
 			element := *write
 			element.Vacated = nil
 			*next, next, count = &element, &element.Vacated, count+1
@@ -50,7 +67,7 @@ func (w *ObjectWrite) preserveVacated(txn *statemachine.Txn, directory *Director
 		if source != nil {
 			isUnseen = source.canDropUnseen(w.Vacated, read) && (isUnseen || source.canPrecede(w.Vacated))
 		}
-		hasCopy = isUnseen && w.Vacated.preserve(txn, directory, name) || hasCopy
+		hasCopy = isUnseen && txn.Time < w.Vacated.VacatedExpiry && w.Vacated.preserve(txn, directory, name) || hasCopy
 	}
 	return hasCopy
 }
