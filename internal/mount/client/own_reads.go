@@ -45,3 +45,10 @@ func (r *incompleteReads) dropOwnReads(thread process.Thread, inode model.InodeI
 		}
 	}
 }
+
+// HidesWrites reports whether h has unsaved writes that a new reader cannot see.
+func (h *Handle) HidesWrites() bool {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	return h.hasInvisibleWrites()
+}

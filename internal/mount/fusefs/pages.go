@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -107,10 +108,37 @@ func (fs *fileSystem) dropWriterPages(thread process.Thread, isSelected func(*no
 // them to that reader or to keep them after its removal of the file. It requires fs.mutex, and releases it meanwhile.
 func (fs *fileSystem) writeBackStores(inode model.InodeID) {
 	for _, target := range slices.Clone(fs.open.byInode[inode]) {
-		if _, hasPages := fs.open.pageCachers[target]; hasPages {
-			fs.dropPages(target, target.handle)
+		if _, hasPages := fs.open.pageCachers[target]; hasPages && !target.handle.HidesWrites() {
+			fs.awaitStores(target, target.handle)
 		}
 	}
+}
+
+// awaitStores writes back the pages of target. The kernel sends them one by one, so it returns at the first store
+// that readers cannot see, which protects the others too. It requires fs.mutex, and releases it meanwhile.
+func (fs *fileSystem) awaitStores(target *node, handle *client.Handle) {
+	done := fs.startWriteBack(target, handle)
+	fs.mutex.Unlock()
+	defer fs.mutex.Lock()
+	for !handle.HidesWrites() {
+		select {
+		case <-done:
+			return
+		case <-time.After(time.Millisecond):
+		}
+	}
+}
+
+// startWriteBack runs dropPages in the background.
+func (fs *fileSystem) startWriteBack(target *node, handle *client.Handle) <-chan struct{} {
+	done := make(chan struct{})
+	go func() { // ends with its notification
+		defer close(done)
+		fs.mutex.Lock()
+		defer fs.mutex.Unlock()
+		fs.dropPages(target, handle)
+	}()
+	return done
 }
 
 // StartFirstWriteBacks implements client.FrontEnd.
@@ -120,11 +148,7 @@ func (fs *fileSystem) StartFirstWriteBacks(isSelected func(*client.Handle) bool)
 	for cacher := range fs.open.pageCachers {
 		if handle := cacher.handle; !cacher.watch.hasFirstWriteBack && isSelected(handle) {
 			cacher.watch.hasFirstWriteBack, handles = true, append(handles, handle)
-			go func() { // ends with its notification
-				fs.mutex.Lock()
-				defer fs.mutex.Unlock()
-				fs.dropPages(cacher, handle)
-			}()
+			fs.startWriteBack(cacher, handle)
 		}
 	}
 	return handles
