@@ -48,7 +48,7 @@ func TestNewClusterHasThePermissionsOfADirectoryOnSeaweedFS(t *testing.T) {
 
 // putPrivateObject writes claims/scan, which inherits 1001:1001 0640, and returns a time after that.
 func (f *fixture) putPrivateObject() (moment string) {
-	f.hosts[0].runScript("mkdir -m 750 claims; chown 1001:1001 claims")
+	f.hosts[0].runScript("mkdir -p claims; chmod 750 claims; chown 1001:1001 claims")
 	f.runTool("sync", f.directory)
 	f.hosts[0].runScript("sleep 1.5") // The store's times have whole seconds.
 	f.putObject("claims/scan", "secret")
@@ -58,10 +58,11 @@ func (f *fixture) putPrivateObject() (moment string) {
 
 func TestRestoreRevertsTheModeOfADirectoryOnSeaweedFS(t *testing.T) {
 	f := startSeaweedFSCluster(t, func(*fixture) {})
+	f.hosts[0].runScript("mkdir -m 700 claims claims/spool claims/spool/empty")
 	moment := f.putPrivateObject()
 	f.hosts[0].runScript("chmod -R 777 claims")
 	f.runTool("restore", f.directory+"/claims", "--at", moment)
-	f.requirePermissions(map[string]string{"claims": "1001:1001 750", "claims/scan": "1001:1001 640"})
+	f.requirePermissions(map[string]string{"claims": "1001:1001 750", "claims/scan": "1001:1001 640", "claims/spool": "0:0 700", "claims/spool/empty": "0:0 700"})
 	require.NotContains(t, f.runTool("restore", f.directory+"/claims", "--at", moment), "claims/")
 }
 

@@ -30,6 +30,19 @@ func (r *restorer) findReplacedMarker(ctx context.Context, prefix string, moment
 	return new(markers[index].Version), nil
 }
 
+// restoreChangedDirectory restores the recorded marker of prefix, if there is one. The directory need not have had a file.
+func (r *restorer) restoreChangedDirectory(ctx context.Context, prefix *string) error {
+	marker, err := r.findReplacedMarker(ctx, *prefix, r.request.Time)
+	if marker == nil {
+		return err
+	}
+	r.restoreVersion(ctx, marker)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.reply.FoundCount++
+	return ctx.Err()
+}
+
 // restoreReplacedMarker gives a directory the attributes of marker, unless its current marker has those permissions.
 func (r *restorer) restoreReplacedMarker(ctx context.Context, marker *bucket.Version, restored *RestoredKey) (isChanged bool, err error) {
 	current, err := r.headCurrent(ctx, marker.Key)

@@ -102,10 +102,11 @@ func (r *restorer) listHistories(ctx context.Context) (histories [][]bucket.Vers
 }
 
 // selectPage is selectVersion for each key in one page of the subtree. It reports the files whose requested version has expired.
-func (r *restorer) selectPage(ctx context.Context) (selected []bucket.Version, err error) {
+// changedPrefixes have a current marker, but none of the requested time.
+func (r *restorer) selectPage(ctx context.Context) (selected []bucket.Version, changedPrefixes []string, err error) {
 	histories, err := r.listHistories(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var oldestVersions []bucket.Version
 	for _, history := range histories {
@@ -115,9 +116,11 @@ func (r *restorer) selectPage(ctx context.Context) (selected []bucket.Version, e
 			selected = append(selected, history[index])
 		case index < 0 && !strings.HasSuffix(history[0].Key, "/"):
 			oldestVersions = append(oldestVersions, history[len(history)-1])
+		case index < 0 && !history[0].IsDeleteMarker:
+			changedPrefixes = append(changedPrefixes, history[0].Key)
 		}
 	}
-	return selected, runConcurrently(ctx, oldestVersions, r.reportIfExpired)
+	return selected, changedPrefixes, runConcurrently(ctx, oldestVersions, r.reportIfExpired)
 }
 
 // reportIfExpired lists the key of oldest as failed if that version, which follows the requested time, has replaced another.

@@ -37,9 +37,10 @@ const restoreRetryDuration = 15 * time.Second
 func (s *Server) serveRestore(ctx context.Context, conn *rpc.Conn, request *restoreRequest) (*restoreReply, error) {
 	r := &restorer{Server: s, request: request, operator: conn.Identity().Name}
 	var versions []bucket.Version
+	var changedPrefixes []string
 	var err error
 	if request.IsSubtree {
-		versions, err = r.selectPage(ctx)
+		versions, changedPrefixes, err = r.selectPage(ctx)
 	} else {
 		versions, err = r.selectVersion(ctx, request.Key)
 	}
@@ -48,6 +49,9 @@ func (s *Server) serveRestore(ctx context.Context, conn *rpc.Conn, request *rest
 	}
 	if r.reply.FoundCount = len(versions); err == nil {
 		err = r.restoreDirectories(ctx, versions)
+	}
+	if err == nil {
+		err = runConcurrently(ctx, changedPrefixes, r.restoreChangedDirectory)
 	}
 	if err == nil {
 		files := slices.DeleteFunc(versions, func(version bucket.Version) bool { return strings.HasSuffix(version.Key, "/") })
