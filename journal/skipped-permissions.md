@@ -30,6 +30,9 @@ The first fix avoided the listing. It read only the versions that an event or a 
 The correction, its command and both hints are deleted.
 
 - **Regression:** SeaweedFS reads the whole directory for each listing, so a `sync` of 3,000 new keys took over 200 s instead of 6 s. A scan now passes the versions of its own page to the import (`TestScanListsNoHistoryThatItsPageHas`).
+- **Two more regressions,** found by the independent test of these fixes:
+  - gateway-fixes/03: a delete marker counted as the base, so a purge of the base let older versions undo a `chmod`. Only the base itself now counts (`TestPurgeOfTheBaseAboveADeleteMarkerRevertsNoChmod`).
+  - gateway-fixes/02: a backlog of over 4,096 PUTs without permissions gave mode `0000`. An import now reads its whole backlog (`TestBacklogOfPlainVersionsRestrictsNoPermissions`).
 - **Cost:** one version listing for each write without permissions that an event or a lookup imports, so two requests instead of one. Amazon S3 bills a listing as a PUT. With `--trust-events` the first `stat` makes it.
   `TestBucketRequestCounts` now expects that listing. The time was not measured.
 - **Tests:** in `test/moved_permissions_test.go`: `TestSkippedVersionWithoutAnEventKeepsItsPermissions`, `TestDirectoryRenameBeforeALateEventKeepsPermissions`,

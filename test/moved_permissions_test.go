@@ -285,3 +285,19 @@ func TestScanListsNoHistoryThatItsPageHas(t *testing.T) {
 	f.runTool("sync", f.directory)
 	require.Less(t, countListings(), keyCount/2)
 }
+
+func TestPurgeOfTheBaseAboveADeleteMarkerRevertsNoChmod(t *testing.T) {
+	f := startSmallCluster(t)
+	for _, script := range []string{"echo earlier > doc", "rm doc", "echo public > doc; chmod 666 doc", "chown 1001:1001 doc; chmod 600 doc"} {
+		f.hosts[0].runScript(script)
+		f.runTool("sync", f.directory)
+	}
+	base := f.headObject("doc").VersionId
+	f.cluster.Gateways[0].Kill()
+	f.putObject("doc", "private")
+	_, err := f.bucket.SDK.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: f.bucket.Bucket, Key: f.bucket.GetFullKey("doc"), VersionId: base})
+	require.NoError(t, err)
+	f.restartFirstGateway()
+	f.waitForOutput(f.hosts[0], "cat doc", "private")
+	f.requirePermissions(map[string]string{"doc": "1001:1001 600"})
+}

@@ -29,7 +29,7 @@ type Hints struct {
 	FirstVersion model.VersionID
 	// ListedETag, if set, is that of a version of the key in a listing.
 	ListedETag string
-	// History, if set, is from a listing. It runs from the version that was current to the oldest one or the next delete marker.
+	// History, if set, is from a listing. It runs from the version that was current to the oldest one.
 	History []ListedVersion
 }
 

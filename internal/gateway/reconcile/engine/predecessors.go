@@ -55,15 +55,15 @@ func (e *Engine) inheritFromPredecessors(ctx context.Context, metadata *namespac
 	if metadata.Missing&protocol.SetPermissions == 0 {
 		return nil
 	}
-	predecessors, err := e.listPredecessors(ctx, object, "", nil)
+	predecessors, err := e.listPredecessors(ctx, object, "", nil, maxPredecessorCount)
 	if err != nil {
 		return err
 	}
-	return e.inheritFromVersions(ctx, metadata, object, predecessors.versions)
+	return e.inheritFromVersions(ctx, metadata, object, predecessors.versions, maxPredecessorCount)
 }
 
-// inheritFromVersions is inheritFromPredecessors for versions, which are the newest predecessors of object.
-func (e *Engine) inheritFromVersions(ctx context.Context, metadata *namespace.Metadata, object *model.ObjectRef, versions []model.VersionID) error {
+// inheritFromVersions is inheritFromPredecessors for versions, which are the newest predecessors of object, and for maxCount.
+func (e *Engine) inheritFromVersions(ctx context.Context, metadata *namespace.Metadata, object *model.ObjectRef, versions []model.VersionID, maxCount int) error {
 	if len(versions) == 0 {
 		return nil
 	}
@@ -76,12 +76,12 @@ func (e *Engine) inheritFromVersions(ctx context.Context, metadata *namespace.Me
 	boundary.AddVersion(newest)
 	// Each batch is about twice as long as the last, so a recent version with permissions costs few requests.
 	for start, end := 0, 0; end < len(versions); start = end {
-		if start == maxPredecessorCount {
+		if start == maxCount {
 			slog.Warn("object has too many versions without permissions, so its mode is restricted", "key", object.Key, "version_count", start)
 			supplyPermissions(metadata, missing, &model.Attributes{})
 			break
 		}
-		end = min(2*start+1, start+predecessorConcurrency, len(versions), maxPredecessorCount)
+		end = min(2*start+1, start+predecessorConcurrency, len(versions), maxCount)
 		predecessors := make([]*bucket.Object, end-start)
 		if err := e.runConcurrently(ctx, len(predecessors), predecessorConcurrency, func(ctx context.Context, index int) (err error) {
 			predecessors[index], err = e.headListedObject(ctx, object.Key, versions[start+index])
@@ -152,24 +152,27 @@ func (e *Engine) copyPermissions(metadata *namespace.Metadata, missing protocol.
 type predecessorList struct {
 	versions        []model.VersionID
 	oldestWriteTime time.Time
-	// hasLowerBound means that the base or a delete marker follows versions.
-	hasLowerBound bool
+	// hasBase means that the base is in the history, below versions.
+	hasBase bool
 }
 
 // listPredecessors returns the versions between object and base, which may be empty, or the next older delete marker.
-// listed replaces the request if it is the Hints.History of object.
-func (e *Engine) listPredecessors(ctx context.Context, object *model.ObjectRef, base model.VersionID, listed []ListedVersion) (list predecessorList, err error) {
-	isOlder := false
+// It stops once it has more than maxCount. listed replaces the request if it is the Hints.History of object.
+func (e *Engine) listPredecessors(ctx context.Context, object *model.ObjectRef, base model.VersionID, listed []ListedVersion, maxCount int) (list predecessorList, err error) {
+	isOlder, isBelowDelete := false, false
 	addVersion := func(version ListedVersion) (needsMore bool) {
 		switch {
 		case !isOlder:
 			isOlder = version.ID == object.Version
-		case version.IsDeleteMarker || version.ID == base:
-			list.hasLowerBound = true
+		case version.ID == base:
+			list.hasBase = true
+		case version.IsDeleteMarker || isBelowDelete:
+			isBelowDelete = true
+			return base != "" && len(list.versions) > 0 // The delete can also precede a base that is gone.
 		default:
 			list.versions, list.oldestWriteTime = append(list.versions, version.ID), time.Unix(0, version.WriteTime)
 		}
-		return !list.hasLowerBound && len(list.versions) <= maxPredecessorCount
+		return !list.hasBase && len(list.versions) <= maxCount
 	}
 	if len(listed) == 0 || listed[0].ID != object.Version {
 		err = e.Store.ScanHistory(ctx, object.Key, func(version *bucket.Version) bool {

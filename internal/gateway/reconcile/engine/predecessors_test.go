@@ -10,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
@@ -40,5 +41,16 @@ func TestPermissionsFailClosedOnlyIfVersionsRemainUnread(t *testing.T) {
 		metadata := &namespace.Metadata{Kind: model.KindFile, Attributes: inherited, Missing: protocol.SetPermissions}
 		require.NoError(t, engine.inheritFromPredecessors(t.Context(), metadata, &model.ObjectRef{Key: "file", Version: "0"}))
 		require.Equal(t, expected, metadata.Attributes, "%d predecessors", predecessorCount)
+	}
+}
+
+func TestBacklogOfPlainVersionsRestrictsNoPermissions(t *testing.T) {
+	const backlogCount = maxPredecessorCount + 100
+	for _, base := range []model.VersionID{model.VersionID(strconv.Itoa(backlogCount)), "purged"} {
+		engine := &Engine{Store: plainHistoryStore{predecessorCount: backlogCount}}
+		request := &keytable.Import{Kind: model.KindFile, Missing: protocol.SetPermissions}
+		state := keyState{RecordReply: &keytable.RecordReply{Record: keytable.Record{Base: keytable.Version{ID: base, ETag: "etag"}}}}
+		require.NoError(t, engine.addSkippedPermissions(t.Context(), request, &bucket.Object{ObjectRef: model.ObjectRef{Key: "file", Version: "0"}}, state))
+		require.Equal(t, protocol.SetPermissions, request.Missing, "base %q", base)
 	}
 }

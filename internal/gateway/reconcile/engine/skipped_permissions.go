@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"math"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
@@ -24,13 +25,11 @@ func extractHistories(page *bucket.Page, currentByKey map[string]*model.ObjectRe
 		var history []ListedVersion
 		isComplete := !page.IsTruncated || page.NextKeyMarker > current.Key
 		for _, version := range page.Versions[start:] {
-			if version.Key == current.Key {
-				history = append(history, ListedVersion{version.Version, version.LastModified.UnixNano(), version.IsDeleteMarker})
-			}
-			if version.Key != current.Key || version.IsDeleteMarker {
+			if version.Key != current.Key {
 				isComplete = true
 				break
 			}
+			history = append(history, ListedVersion{version.Version, version.LastModified.UnixNano(), version.IsDeleteMarker})
 		}
 		if isComplete {
 			historyByKey[current.Key] = history
@@ -47,18 +46,31 @@ func (e *Engine) addSkippedPermissions(ctx context.Context, request *keytable.Im
 		request.Missing&protocol.SetPermissions == 0 || base.ID == object.Version || !base.Exists() && !request.MayHavePredecessor {
 		return nil
 	}
-	predecessors, err := e.listPredecessors(ctx, &object.ObjectRef, base.ID, state.listedHistory)
+	maxCount := math.MaxInt
+	if !base.Exists() {
+		base.ID = ""
+		if directory, err := e.getDirectory(ctx, request.Directory); IgnoreStale(err) != nil {
+			return err
+		} else if err == nil && !directory.Listed { // The history is no backlog, and a first lookup can be waiting for it.
+			maxCount = maxPredecessorCount
+		}
+	}
+	predecessors, err := e.listPredecessors(ctx, &object.ObjectRef, base.ID, state.listedHistory, maxCount)
 	if err != nil {
 		return err
 	}
+	isBaseMissing := base.Exists() && !predecessors.hasBase
+	if isBaseMissing {
+		predecessors.versions = predecessors.versions[:min(len(predecessors.versions), maxPredecessorCount)]
+	}
 	metadata := &namespace.Metadata{Kind: request.Kind, Attributes: request.Attributes, Missing: request.Missing}
-	if err := e.inheritFromVersions(ctx, metadata, &object.ObjectRef, predecessors.versions); err != nil {
+	if err := e.inheritFromVersions(ctx, metadata, &object.ObjectRef, predecessors.versions, maxCount); err != nil {
 		return err
 	}
 	if supplied := request.Missing &^ metadata.Missing; supplied != 0 {
 		request.HasSkippedPermissions, request.Skipped = true, &keytable.SkippedVersions{
 			Mask: supplied, Age: e.Store.GetTime().Sub(predecessors.oldestWriteTime),
-			MayPrecedeBase: base.Exists() && !predecessors.hasLowerBound || len(record.Abandoned) > 0,
+			MayPrecedeBase: isBaseMissing || len(record.Abandoned) > 0,
 		}
 	}
 	request.Attributes, request.Missing = metadata.Attributes, metadata.Missing
