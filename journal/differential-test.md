@@ -81,3 +81,7 @@ K24: these seeds failed after the fixes of other bugs. Each change of the model 
 | 4347 | The mount | A reader whose close had yet to release its `flock` counted as open, so its process's rename made a needless copy of a later write. |
 | 856 | The model | It missed an unread save that the handle first truncated and then overwrote. It now omits that program. |
 | 1301, 1993 | The model | It predicted a needless copy of the remover's own truncation. It now omits a removal that follows a hidden write and a rewrite. |
+
+From seed 5000 on, three runners each stopped at a mismatch, after 101,626 calls in all. None is resolved. With 5105 and 5899 the mount gives the result of the local file system where the
+model expects a conflict copy, after a lock by another thread. With 6049, on a busy machine, the name lacked an `O_SYNC` write that followed another handle's append; that run was not repeated.
+`TestKnownBugSeedBeyondThoseOfCIDiffersFromTheModel` runs the first.

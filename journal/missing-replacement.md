@@ -12,5 +12,5 @@
 - **Cost:** each replacement of an exported file stores one key and version id until its export, and sends one more notice. A delete of a predecessor takes the PUT, HEAD and DELETE of a pointer.
   `recover` keeps a needless conflict copy if the majority is lost between the export and the removal of the pointer.
 - **Not covered:** an entry keeps 8 predecessors, and a file that has another hard link passes on none.
-- **Tests:** `TestRecoveryKeepsAFileWhoseReplacementIsMissing`, `TestPointerEndsWithTheExportOfTheReplacement`. The randomized test above now asserts what it only logged.
+- **Tests:** `TestRecoveryKeepsAFileWhoseReplacementIsMissing`, `TestPointerEndsWithTheExportOfTheReplacement`. The randomized test above now asserts what it only logged, and passed 70 of 70 runs with 5 gateways.
   In 60,000 random schedules of the engine no pointer remained.

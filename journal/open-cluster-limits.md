@@ -6,3 +6,4 @@
 | K28 | A message between shards whose handler panics is skipped | A retry would panic again and block every later message. No message is known to panic. The target shard now keeps the skipped message, so that the release with the fix can repair its effect. A retry at each start was rejected, because replicas with and without that fix would diverge. | `TestKnownBugMessageThatPanicsIsAcknowledged` |
 | K27 | Saved bytes are plain text in the data directory, and hosts have no quota | Both would be new features. The manual states them, and recommends disk encryption. | `TestKnownBugSavedBytesAreNotEncryptedAtRest` |
 | procedures/19 | A process that read an object client's file before a `recover` and rewrites it afterwards leaves a needless conflict copy | The mount identifies a read by its import, and the recovery imports the version again. It would need the version id for each read, or the shards a row for each imported key that outlives the recovery. | `TestKnownBugRewriteAfterRecoveryCopiesAnObjectThatWasRead` |
+| K11 | Under overload, imports were up to 82 s late and memory kept growing | Not attempted. | None: the lag takes over a minute of overload to exceed its limit |
