@@ -7,4 +7,6 @@
   which broke `TestSalvageKeepsTheIntactObjectOfAnOlderRevision`. Every `fsync` would also store a full version.
 - **No complete fix exists:** unless someone has read them, the unchanged bytes are only in that version. So `close` must either read them all or return without them, and the attempt above shows that it cannot wait for those reads.
   Copying the base into chunks needs the same reads. A read with a short timeout would protect small files on a healthy store, but adds a GET to each `fsync` that follows an export. It was not built.
-- **Test:** `TestKnownBugEditLosesTheBytesOfADeletedBase`.
+- **Partial fix:** if the gateway's memory cache has the whole version as one range, the export takes the bytes from there. That costs one lookup after a failed read.
+  A prototype that searched all cached ranges saved 4 of 4 files of 100 KB that had been read first, and none that was unread or had 12 MiB. Without it none of the 12 was whole.
+- **Tests:** `TestEditKeepsTheCachedBytesOfADeletedBase`, `TestKnownBugEditLosesTheBytesOfADeletedBase`.

@@ -9,6 +9,8 @@ other just before T, after its client read the export. S3 reports no start of a 
 a PUT in progress, and reads of a client are invisible to the gateway. So the gateway must act alike in both. The first run needs a conflict copy, and the second, a sequential
 edit, must have none. A wider window only moves T.
 
+**Measured.** On MinIO, the two runs with T = 5 s gave the same `LastModified` offset and the same order of versions. SeaweedFS lists the slow PUT below the export, which Amazon S3 does not promise.
+
 **Mitigation.** `--race-window` and `--race-window-per-mib`; `If-Match` or a multipart upload in the client.
 
 **Test.** `TestKnownBugPutSlowerThanItsRaceWindowDropsTheSave`, an expected failure.

@@ -37,6 +37,17 @@ func TestKnownBugEditLosesTheBytesOfADeletedBase(t *testing.T) {
 	f.waitForTree(tree{"doc.conflict": "new"})
 }
 
+func TestEditKeepsTheCachedBytesOfADeletedBase(t *testing.T) {
+	f := startMinimalCluster(t, "--export-delay=20s")
+	base := generateContent(1, 100_000)
+	f.importObject("doc", base)
+	f.hosts[0].requireContent("doc", base)
+	require.NoError(t, f.hosts[0].startWrite("doc", os.O_WRONLY, "new").Close())
+	f.deleteVersionPermanently("doc", *f.headObject("doc").VersionId)
+	f.waitForOutput(f.hosts[0], "ls | grep -c conflict", "1")
+	require.NoError(t, f.syncAndCompare(tree{"doc.conflict": "new" + base[3:]}))
+}
+
 func TestKnownBugLateExportShowsAnOlderWrite(t *testing.T) {
 	f, _ := startProxiedCluster(t)
 	f.applyToGateways(control.Rule{Action: control.Hold, Operations: []string{"PutObject"}, KeyPrefix: f.bucket.Prefix + "doc"})

@@ -138,6 +138,10 @@ func (s *Service) loadRange(ctx context.Context, source objectRange) (*cachedRan
 	cacheMisses.Inc()
 	data := make([]byte, source.length)
 	if err := s.bucket.ReadRange(ctx, &source.object, source.offset, data); err != nil {
+		// The export of an edit needs other ranges than the program has read, and the cache can have their only copy.
+		if whole, isCached := s.cache.GetIfPresent(objectRange{source.object, 0, source.object.Size}); isCached && status.Is(err, status.DataLoss) {
+			return &cachedRange{data: whole.data[source.offset:][:source.length]}, nil
+		}
 		return nil, err
 	}
 	return &cachedRange{data: data}, nil
