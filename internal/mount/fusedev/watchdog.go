@@ -1,7 +1,6 @@
 package fusedev
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -30,7 +29,12 @@ const (
 // StartWatchdog starts a process that aborts the connection of d if this process dies and cannot exit. The
 // program must call RunWatchdogIfRequested at its start. stop ends that process.
 func (d *Device) StartWatchdog() (stop func(), err error) {
-	command := exec.Command("/proc/self/exe", watchdogArgument, d.directory, strconv.FormatUint(d.number, 10))
+	command := exec.Command("/proc/self/exe", watchdogArgument, d.directory, strconv.FormatUint(readMountID(unix.AT_FDCWD, d.directory), 10))
+	// The open file stays with this connection, whereas the kernel reuses its number.
+	if abort, err := os.OpenFile(fmt.Sprintf("/sys/fs/fuse/connections/%d/abort", unix.Minor(d.number)), os.O_WRONLY, 0); err == nil {
+		defer abort.Close()
+		command.Stdout = abort
+	}
 	command.Args[0], command.Dir, command.Env = "duplexfs", "/", []string{"GOMAXPROCS=1"}
 	// A signal for the mount's process group must not end its watchdog too.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: deathSignal}
@@ -63,20 +67,31 @@ func RunWatchdogIfRequested() {
 	}()
 	<-killed
 	time.Sleep(exitTimeout)
-	if number, err := strconv.ParseUint(os.Args[3], 10, 64); err != nil || abortConnection(os.Args[2], number) != nil {
-		os.Exit(1)
+	_, _ = os.Stdout.WriteString("1") // It is the abort file, or else /dev/null.
+	if id, _ := strconv.ParseUint(os.Args[3], 10, 64); id != 0 {
+		forceUnmount(os.Args[2], id)
 	}
 	os.Exit(0)
 }
 
-// abortConnection fails all requests of the mount whose st_dev is number. A user other than root needs the fusectl file system.
-func abortConnection(directory string, number uint64) error {
-	if number == 0 {
-		return errors.New("the device number is unknown")
+// forceUnmount aborts the connection of the mount on directory, if id is its readMountID. It needs root.
+func forceUnmount(directory string, id uint64) {
+	root, err := unix.Open(directory, unix.O_PATH, 0)
+	if err != nil {
+		return
 	}
-	err := os.WriteFile(fmt.Sprintf("/sys/fs/fuse/connections/%d/abort", unix.Minor(number)), []byte("1"), 0)
-	if err != nil && readDeviceNumber(directory) == number {
-		return unix.Unmount(directory, unix.MNT_FORCE) // It aborts the connection even if it fails with EBUSY.
+	defer unix.Close(root)
+	if readMountID(root, "") == id {
+		_ = unix.Unmount(fmt.Sprintf("/proc/self/fd/%d", root), unix.MNT_FORCE) // It aborts the connection, and then fails with EBUSY.
 	}
-	return err
+}
+
+// readMountID returns an id that the kernel never reuses, or 0 before Linux 6.8. It sends no request.
+func readMountID(directory int, path string) uint64 {
+	var stat unix.Statx_t
+	err := unix.Statx(directory, path, unix.AT_STATX_DONT_SYNC|unix.AT_EMPTY_PATH, unix.STATX_MNT_ID_UNIQUE, &stat)
+	if err != nil || stat.Mask&unix.STATX_MNT_ID_UNIQUE == 0 {
+		return 0
+	}
+	return stat.Mnt_id
 }
