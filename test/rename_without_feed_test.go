@@ -41,6 +41,10 @@ func TestDirectoryRenameWithoutAFeedListsOnlyChangedSubdirectories(t *testing.T)
 		f.putObject("old/"+key, "changed")
 		expected["new/"+key] = "changed"
 	}
+	f.putObject("old/4/kept", "changed")
+	expected["new/4/kept"] = "changed"
+	f.deleteObject("old/4/0")
+	delete(expected, "new/4/0")
 	countListings := f.startRequestCounter("ListObjectVersions")
 	require.NoError(t, f.hosts[0].Rename("old", "new"))
 	require.Less(t, countListings(), directoryCount)

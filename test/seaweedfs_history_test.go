@@ -67,8 +67,10 @@ func TestRestoredFileInheritsNothingFromAnOpenedDirectoryOnSeaweedFS(t *testing.
 	t.Parallel()
 	for name, script := range map[string]string{"deleted": "rm claims/scan", "opened": "echo edit >claims/scan; chmod 644 claims/scan"} {
 		t.Run(name, func(t *testing.T) {
-			mode, _, _ := restorePrivateFile(t, script+"; chmod 755 claims")
+			mode, output, err := restorePrivateFile(t, script+"; chmod 755 claims")
 			require.Equal(t, "600", mode)
+			require.Error(t, err)
+			require.Contains(t, output, "check its owner and mode")
 		})
 	}
 }

@@ -15,24 +15,29 @@ const htmlPage = "<html><body>Maintenance</body></html>"
 
 func TestProxyPageAnswersNoRequest(t *testing.T) {
 	require.Zero(t, sendRequestsToPage(t, htmlPage).GetLastContact())
+	require.Zero(t, sendRequestsToPage(t, htmlPage, "Last-Modified").GetLastContact())
 }
 
 func TestPageFromAnotherBucketAnswersNoRequest(t *testing.T) {
 	for _, page := range []string{htmlPage, "Maintenance"} {
 		sendRequestsToPage(t, page, "X-Amz-Request-Id")
 		sendRequestsToPage(t, page, "X-Amz-Request-Id", "X-Amz-Version-Id")
+		sendRequestsToPage(t, page, "X-Amz-Request-Id", "Last-Modified")
+		sendRequestsToPage(t, page, "X-Amz-Request-Id", "X-Amz-Version-Id", "Last-Modified")
 	}
 }
 
-// sendRequestsToPage requires that each request fails on a server whose only response is a page with idHeaders.
-func sendRequestsToPage(t *testing.T, page string, idHeaders ...string) *Client {
+// sendRequestsToPage requires that each request fails on a server whose only response is a page with headerNames.
+func sendRequestsToPage(t *testing.T, page string, headerNames ...string) *Client {
 	client, _ := openMockClient(t, func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Del("X-Amz-Request-Id")
-		for _, name := range idHeaders {
+		for _, name := range headerNames {
 			writer.Header().Set(name, "2")
+			if name == "Last-Modified" {
+				writer.Header().Set(name, "Thu, 07 Jan 2027 18:49:27 GMT")
+			}
 		}
 		writer.Header().Set("ETag", `"65a1b2c3-56"`)
-		writer.Header().Set("Last-Modified", "Thu, 07 Jan 2027 18:49:27 GMT")
 		_, _ = io.WriteString(writer, page)
 	})
 	ctx, size := t.Context(), uint64(len(page))

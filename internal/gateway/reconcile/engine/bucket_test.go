@@ -228,7 +228,8 @@ func (b *modelBucket) writeConditionally(name, key string, condition bucket.Cond
 		}
 		version := b.insertVersion(key, 0, token, etag, metadata)
 		written, version.isLate, version.exportTime = version.ObjectRef, isLate, b.world.now
-		if original := findOriginalVersion(b.histories[key][1:], token, etag); original != nil {
+		// Only an object client's bytes lose their race window across other versions. Their exportTime is 0.
+		if original := findOriginalVersion(b.histories[key][1:], token, etag); original != nil && (original == current || original.exportTime == 0) {
 			version.exportTime = original.exportTime
 		}
 		return nil

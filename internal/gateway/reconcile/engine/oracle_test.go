@@ -42,6 +42,8 @@ type oracle struct {
 	racingCopies map[*modelVersion]bool
 	// repeatedTokens holds the tokens that a repeated request wrote over themselves. They can survive, but only as a conflict copy.
 	repeatedTokens map[string]bool
+	// copyableTokens holds the other replaced tokens that can survive only as a conflict copy.
+	copyableTokens map[string]bool
 	// creations holds the bucket's versionCount at the creation or first rename of the file of each token, and imports the
 	// object write that a lookup last found at each path.
 	creations                        map[string]int
@@ -56,7 +58,7 @@ func newOracle(w *world) *oracle {
 		world: w, etags: map[string]string{"": "empty"}, saved: map[string]bool{},
 		replacedFiles: map[string]bool{}, replacedObjects: map[string]bool{}, foreignVersions: map[*modelVersion]bool{},
 		ambiguousTokens: map[string]bool{}, racingTokens: map[string]bool{}, racingCopies: map[*modelVersion]bool{}, repeatedTokens: map[string]bool{},
-		settledTokens: map[string]bool{}, creations: map[string]int{}, imports: map[string]*modelVersion{},
+		copyableTokens: map[string]bool{}, settledTokens: map[string]bool{}, creations: map[string]int{}, imports: map[string]*modelVersion{},
 	}
 }
 
@@ -80,11 +82,12 @@ func (o *oracle) recordShadowedWrite(token string, above *modelVersion) {
 		o.saved[history[1].token] = false // the upload now supersedes it in the history
 		delete(o.racingCopies, history[1])
 		for index := 1; history[index].isLate && index+1 < len(history); index++ { // A late write stands for the version that it hides.
-			hidden := history[index+1].token
-			o.replacedObjects[hidden], o.ambiguousTokens[hidden] = true, true
+			if hidden := history[index+1]; o.foreignVersions[hidden] || hidden.exportTime == 0 {
+				o.replacedObjects[hidden.token], o.copyableTokens[hidden.token] = true, true
+			}
 		}
 		if save := o.getRecord(above.Key).Save; save != nil && save.MayOverlapUpload && !o.foreignVersions[history[1]] { // It can have begun during that export.
-			o.ambiguousTokens[history[1].token] = true
+			o.copyableTokens[history[1].token] = true
 		}
 	}
 	if o.foreignVersions[above] { // It no longer copies the export in place.
@@ -161,7 +164,7 @@ func (o *oracle) recordTargetWithoutFile(location model.Location) {
 		location.Name += keymap.EncodeAlias("")
 	}
 	if entry := namespace.LoadEntry(o.world.simulator.States[location.Directory.Home()], location); entry.IsVisible() {
-		o.ambiguousTokens[o.world.bucket.readToken(entry.Extents)] = true
+		o.copyableTokens[o.world.bucket.readToken(entry.Extents)] = true
 	}
 }
 
@@ -332,7 +335,7 @@ func (w *world) checkConvergence() {
 		switch {
 		case o.saved[token] && !isPresent && (!isReplaced || o.racingTokens[token]):
 			w.reportViolation("token %s is lost; the mount has %v", token, tree)
-		case o.racingTokens[token], o.ambiguousTokens[token], o.repeatedTokens[token] && !hasOrdinaryName(tree, token):
+		case o.racingTokens[token], o.ambiguousTokens[token], (o.repeatedTokens[token] || o.copyableTokens[token]) && !hasOrdinaryName(tree, token):
 		case token != "" && isPresent && (o.replacedFiles[token] || isReplaced && !o.hasRename && !o.hasEqualETags && !isAmbiguous):
 			w.reportViolation("token %s was replaced, but the mount has %v", token, tree)
 		}

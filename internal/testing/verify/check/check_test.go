@@ -182,6 +182,16 @@ func TestEachDefectViolatesItsPromise(t *testing.T) {
 			b.addUnlinkAfterStaleRead()
 			b.addVersion(copyPath, 2)
 		}},
+		{"replaced PUT returns after an unlink by a reader of its replacement", racePath, ConflictRule, func(b *builder) {
+			b.addPut(1)
+			b.addRead(history.File, 1)
+			b.addSave(history.Truncate, 2, 0)
+			b.addVersion(racePath, 2)
+			b.addRead(history.File, 2)
+			b.addOperation(history.File, history.Delete, "")
+			b.Final.Versions[racePath] = append(b.Final.Versions[racePath], history.Version{ID: "marker", IsDeleteMarker: true})
+			b.addVersion(copyPath, 1)
+		}},
 		{"save during a slow PUT is dropped", racePath, ConflictRule, func(b *builder) {
 			b.addSave(history.Create, 1, 0)
 			b.addVersion(racePath, 1)

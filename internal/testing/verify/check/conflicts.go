@@ -131,6 +131,9 @@ func canLoseToSave(document *document, upload *history.Operation) bool {
 			return true
 		}
 		read := document.findLastRead(save)
+		if isUnlink && read != nil && read.IsAcknowledged() && isVisibleOnMount(document, upload, read.Call) {
+			return false // By P4, the process has read upload or a later version.
+		}
 		return read != nil && (read.Value != upload.Value || !read.IsAcknowledged())
 	})
 }
