@@ -82,7 +82,7 @@ func (o *oracle) recordShadowedWrite(token string, above *modelVersion) {
 		o.saved[history[1].token] = false // the upload now supersedes it in the history
 		delete(o.racingCopies, history[1])
 		for index := 1; history[index].isLate && index+1 < len(history); index++ { // A late write stands for the version that it hides.
-			if hidden := history[index+1]; o.foreignVersions[hidden] || hidden.exportTime == 0 {
+			if hidden := history[index+1]; hidden.token != above.token && (o.foreignVersions[hidden] || hidden.exportTime == 0) {
 				o.replacedObjects[hidden.token], o.copyableTokens[hidden.token] = true, true
 			}
 		}
