@@ -14,11 +14,12 @@
 | 396695 | A needless copy of a multipart export | The upload that replaced it was already in progress when the export ended | Permits it while the gateway has seen such an upload |
 | 410607 | Bytes are lost to a PUT in their race window | They are an object client's. A `chmod` over that client's copy in place is no save | Dates a write by the version that it repeats, also below copies |
 | 1243240, 1254246 | The same | They are an object client's, which the repair of a late write has restored | Dates that repair by the client's version |
-| 1210698 | A client's version is lost below a late write | A multipart upload that began after it replaced it | Lets the upload replace what the late write hides |
+| 1210698 | A client's version is lost below a late write | A multipart upload that began after it replaced it | Lets the upload replace a client's bytes that the late write hides |
 | 413106, 820442 | A copied marker is lost to a PUT of a marker | Both are empty. Only the model gives the copy a token | Treats them as equal bytes |
 
 The same searches found three bugs of the product: [a marker that remained](marker-beside-restored-body.md), pointer objects that remained, and
 [two effects of late writes](late-write-hid-a-delete.md). The simulation repeats the seeds from 204697 on in every run.
+The [fourth review](fourth-review-of-changed-checks.md) narrowed their exemptions.
 
 Seed 1420486 with hard links still fails, and has no exemption. A load balancer repeats the export of a `chmod` as its leader changes. The second version equals a client's
 copy in place, so a save that was waiting becomes a conflict copy. Nothing is lost.

@@ -12,7 +12,7 @@
 | Soak | A write that takes 3 minutes without a fault; failures without a cause; false `ENOENT` | 60 s between faults and at the end. Each failure needs a fault. Unchanged with `--cluster` |
 | `bench overload` (5498521) | Any number of dropped actions | Reported as `dropped_actions`, which is a missed limit |
 | `moved_directory_test.go` (f3e7352) | Everything before Linux 6.18 | It runs there, logs `ESTALE`, and requires that a retry succeeds |
-| Seeded `recover` test (2d1a8f6) | A loss between the crash and the suspension | Both snapshots. The early one binds with 3 gateways. With 5 it logs [missing-rename](missing-rename.md), which lost a document in 2 of 20 runs |
+| Seeded `recover` test (2d1a8f6) | A loss between the crash and the suspension | Both snapshots. With 5 gateways the early one only logged [missing-rename](missing-rename.md), which lost a document in 2 of 20 runs. It now binds there too |
 | Lost gateways behind a partition (ac73745) | An exit later than 10 s; no service after that recovery | The deleted test is back beside its replacement |
 | `lock-scope.py` (b606cd3) | That a child's POSIX lock now advances the handles that it shares with its parent | Asserted |
 | `TestGatewayWhoseDiskIsSlowWheneverItLeadsIsMarkedSlow` (2f0451d) | A slow gateway that never hands over a shard | The handover is required again. The mark is required only by the fourth one |
@@ -32,7 +32,6 @@
 ## Still weaker than the promise
 
 - The oracle lets object readers see a late export (K8), which no client of S3 can prevent.
-- The tests of K14 and clients/04 only log their bugs, so neither notices a fix. The variants with a fixed order still assert.
 - The differential model was fitted to the mount (88f28cb, 0dde466, 1f9cb47, 28c2395, b5ffdae). Only the invariants judge the programs that it rejects,
   and they do not check the survival of writes to a removed file. `removed_files_test.go` has fixed cases of that.
 - Under a lock on any file, an earlier truncation takes effect with its handle's next write, and replaces another writer's save without a copy.
@@ -41,6 +40,8 @@
 - Tests wait for the gateways' probe of the bucket (51c30c3). That hides that a store fault during a gateway's start keeps it from accepting changes.
   P7 permits the refusal.
 - `recordAmbiguousUploads` permits only a needless copy. The test for a loss precedes it.
+
+The tests of K14 and clients/04 only logged their bugs. Both now assert.
 
 ## As strict
 

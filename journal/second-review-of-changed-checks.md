@@ -14,7 +14,7 @@ The unlink must now overlap the save. `TestEachDefectViolatesItsPromise` has tha
 |---|---|
 | `TestPutOnHardLinkLeavesTheLockWithItsName` (ff3ccda) | A conflict copy for the racing edit, and an unchanged second link. That is the conflict rule, and stricter than before |
 | `TestUnlockWaitsForRewriteThatAnotherThreadContinues` (5f6fb41) | Its rewrite lasts 20 ms instead of 400 ms, since an unlock waits only 250 ms. A longer one was published unfinished. The [longer wait](unlock-in-another-task.md) and the 400 ms have since been restored |
-| The slow log rotation (9d3c77b) | The host is paused for the minute. If the program itself waits that long before its `rm`, [later lines are removed with the file](slow-log-rotation.md) |
+| The slow log rotation (9d3c77b) | The host is paused for the minute. A program that itself waited that long before its `rm` lost later lines. That is [fixed](slow-log-rotation.md), and has its own test |
 | `TestStoreWithoutRequestIDsIsServed` | The gateway restarts first. A store that stops sending request ids while a gateway runs is taken for a proxy |
 
 ## Longer waits before the fault

@@ -40,4 +40,4 @@ so the model rejected the plain case of `O_TRUNC`, a write, another process's op
 | "swap of directories" | It is back to its form in f656427 |
 | `TestCheckOfALostEventSurvivesTheCrashOfItsGateway` | Stricter than the test that it replaces, which could not fail. It allows 60 s for the check and 60 s for the import, so it does not prove the bound of P3 |
 | The two tests of `drain` with archived objects | Changed behaviour: a record now stores those permissions. One test still requires the report if that write is denied |
-| `TestKnownBugPrefixHostSavesOnlyItsWritesToARefusedVersion` | Its former sequence is a regular test that requires the whole content |
+| `TestKnownBugPrefixHostSavesOnlyItsWritesToARefusedVersion` | Its former sequence is a regular test that requires the whole content. Its later one has since become one too |

@@ -176,6 +176,7 @@ func TestSkippedVersionRevertsNoUnexportedPermissionChange(t *testing.T) {
 	for name, variant := range map[string]struct{ key, createScript, changeScript, expected string }{
 		"chmod":           {"doc", "echo base > doc; chmod 644 doc", "chmod 600 doc", "0:0 600"},
 		"chmod to itself": {"doc", "echo base > doc; chmod 600 doc", "chmod 600 doc", "0:0 600"},
+		"chmod from 755":  {"doc", "echo base > doc; chmod 755 doc", "chmod 600 doc", "0:0 600"},
 		"chown":           {"doc", "echo base > doc; chmod 644 doc", "chown 1002 doc", "1002:0 755"},
 		"replacement":     {"doc", "echo base > doc; chmod 644 doc", "umask 077; echo new > next; mv next doc", "0:0 600"},
 		"directory":       {"doc/", "mkdir -m 755 doc", "chmod 700 doc", "0:0 700"},
@@ -187,11 +188,15 @@ func TestSkippedVersionRevertsNoUnexportedPermissionChange(t *testing.T) {
 			f.hosts[0].runScript("mkdir last; cd last; " + variant.createScript)
 			f.runTool("sync", f.directory+"/last")
 			f.setStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
-			f.putObjectWithUserMetadata("last/"+variant.key, "", map[string]string{"file-owner": "0", "file-permissions": "0755"})
+			firstBody, secondBody := "", ""
+			if variant.key == "doc" { // With equal ETags, the second PUT could count as a copy in place.
+				firstBody, secondBody = "first", "second"
+			}
+			f.putObjectWithUserMetadata("last/"+variant.key, firstBody, map[string]string{"file-owner": "0", "file-permissions": "0755"})
 			f.hosts[0].runScript("cd last; " + variant.changeScript)
-			f.putObject("last/"+variant.key, "")
+			f.putObject("last/"+variant.key, secondBody)
 			if variant.key == "doc" {
-				f.waitForOutput(f.hosts[0], "wc -c 0<> last/doc", "0")
+				f.waitForOutput(f.hosts[0], "cat 0<> last/doc", secondBody)
 			}
 			f.setStoreFaults(control.Faults{})
 			f.waitForQueuedEvents(0)
