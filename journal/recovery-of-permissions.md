@@ -7,4 +7,4 @@
   the missing markers and `.duplexfs/root`. An object that cannot be copied is reported, and its entry gets the permissions back as an annotation. A new leader of the root's shard also writes a missing `.duplexfs/root`.
 - **Rejected:** annotations for all entries. They apply only after service has resumed, so the files would be readable meanwhile.
 - **Cost:** a scan of the entries, one HEAD per private file that no gateway has exported, and the copies, all while the cluster is suspended. A file that is not exposed can still inherit another owner.
-- **Test:** `TestRecoveryKeepsPermissionsThatNoObjectStores`.
+- **Test:** `TestRecoveryKeepsPermissionsThatNoObjectStores`. It denies the permission records of archived objects: on a slow machine, the check that follows a chmod had stored one before the loss, and the report rightly omitted that key.

@@ -34,6 +34,11 @@ func (f *fixture) putArchivedObject(key string) {
 	require.NoError(f.t, err)
 }
 
+// denyPermissionRecords keeps the gateways from storing the permissions of archived objects.
+func (f *fixture) denyPermissionRecords() {
+	f.setStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Deny, Operations: []string{"PutObject"}, KeyPrefix: bucket.ReservedPrefix + "permissions/"}}})
+}
+
 func TestRecoveryKeepsPermissionsThatNoObjectStores(t *testing.T) {
 	f := startFixtureAsRoot(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
 	f.runScript(0, "mkdir -m 700 opened closed; chown 1001:1001 . opened closed; chmod 751 .")
@@ -41,6 +46,7 @@ func TestRecoveryKeepsPermissionsThatNoObjectStores(t *testing.T) {
 		f.putObject(key, "private")
 	}
 	unchanged := f.putObject("closed/doc", "private")
+	f.denyPermissionRecords() // Otherwise the check that follows a chmod by 10 s can precede the loss of the majority.
 	f.putArchivedObject("opened/archived")
 	_, err := f.bucket.Delete(t.Context(), reconcile.RootKey, bucket.Condition{Unconditional: true}) // as in cluster version 2
 	require.NoError(t, err)
@@ -65,7 +71,7 @@ func TestDrainListsAnArchivedObjectThatLacksItsPermissions(t *testing.T) {
 	f.runScript(0, "mkdir -m 700 opened")
 	f.putArchivedObject("opened/archived")
 	f.requireCommand("sync", "/")
-	f.setStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Deny, Operations: []string{"PutObject"}, KeyPrefix: bucket.ReservedPrefix + "permissions/"}}})
+	f.denyPermissionRecords()
 	f.runScript(0, "stat opened/archived; chmod 755 opened")
 	require.Equal(t, []string{"opened/archived"}, getReport[admin.Status](f, "drain").Archived.Keys)
 	f.setStoreFaults(control.Faults{})
