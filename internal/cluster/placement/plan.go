@@ -137,6 +137,7 @@ const (
 	urgencyDown // the node may be restarting, so its replicas are not replaced yet
 	urgencyDraining
 	urgencyLost
+	urgencyLostAndDraining // no replica is better than this one, which counts toward the size of a quorum
 	urgencyRemoved
 )
 
@@ -144,6 +145,8 @@ func (p *planner) getUrgency(id membership.NodeID) int {
 	switch member := p.topology.GetMember(id); {
 	case member.State == membership.StateRemoved:
 		return urgencyRemoved
+	case member.IsLost && member.State == membership.StateDraining:
+		return urgencyLostAndDraining
 	case member.IsLost:
 		return urgencyLost
 	case member.State == membership.StateDraining:
@@ -154,7 +157,7 @@ func (p *planner) getUrgency(id membership.NodeID) int {
 	return urgencyNone
 }
 
-// repairShard gives shard targetCount replicas on usable nodes. A lost or draining node keeps its
+// repairShard gives shard targetCount replicas on usable nodes. A node that is either lost or draining keeps its
 // replica while no other node can take it.
 func (p *planner) repairShard(shard *membership.Placement, targetCount int) {
 	countUsable := func() int {
@@ -168,11 +171,17 @@ func (p *planner) repairShard(shard *membership.Placement, targetCount int) {
 		}
 		p.addReplica(shard, destination)
 	}
+	for _, id := range slices.Clone(shard.Replicas) {
+		// The leader would wait for this replica to catch up before it removes another.
+		if p.getUrgency(id) == urgencyLost && !slices.Contains(shard.Voters, id) && len(shard.Replicas) > 1 && p.hasLostDrainingVoter(shard) {
+			p.removeReplica(shard, id)
+		}
+	}
 	for len(shard.Replicas) > 1 {
 		worst := slices.MaxFunc(shard.Replicas, func(a, b membership.NodeID) int {
 			return cmp.Or(p.getUrgency(a)-p.getUrgency(b), p.compareLoad(shard, a, b))
 		})
-		if len(shard.Replicas) <= targetCount && p.getUrgency(worst) != urgencyRemoved {
+		if len(shard.Replicas) <= targetCount && p.getUrgency(worst) < urgencyLostAndDraining {
 			return
 		}
 		if p.topology.IsUp(worst) && !p.areAllUp(shard) {
@@ -180,6 +189,10 @@ func (p *planner) repairShard(shard *membership.Placement, targetCount int) {
 		}
 		p.removeReplica(shard, worst)
 	}
+}
+
+func (p *planner) hasLostDrainingVoter(shard *membership.Placement) bool {
+	return slices.ContainsFunc(shard.Voters, func(id membership.NodeID) bool { return p.getUrgency(id) == urgencyLostAndDraining })
 }
 
 func (p *planner) areAllUp(shard *membership.Placement) bool {

@@ -120,6 +120,37 @@ func TestDownNodeKeepsReplicasUntilItIsLost(t *testing.T) {
 	require.Equal(t, 13, small.CountReplicas(3), "without a spare node, the replica count must not shrink")
 }
 
+func TestLostNodeIsDrainedWhileTheOnlySpareNodeIsLostToo(t *testing.T) {
+	for nodeCount, zoneCount := range map[int]int{6: 1, 7: 7} {
+		topology := newTopology(nodeCount, zoneCount, 12)
+		planUntilStable(t, topology)
+		for id := 5; id <= nodeCount; id++ {
+			member := topology.GetMember(membership.NodeID(id))
+			member.IsDown, member.IsLost = true, true
+		}
+		for id := membership.NodeID(5); int(id) <= nodeCount; id++ {
+			topology.GetMember(id).State = membership.StateDraining
+			planUntilStable(t, topology)
+			require.Zero(t, topology.CountReplicas(id))
+			topology.GetMember(id).State = membership.StateRemoved
+		}
+		for _, shard := range topology.Shards {
+			require.Equal(t, []membership.NodeID{1, 2, 3, 4}, shard.Replicas)
+		}
+	}
+}
+
+func TestMigrationToALostNodeIsCancelled(t *testing.T) {
+	topology := newTopology(6, 1, 1)
+	topology.GetMember(5).State = membership.StateDraining
+	Plan(topology)
+	require.Equal(t, []membership.NodeID{1, 2, 3, 4, 6}, topology.Shards[0].Replicas)
+	topology.GetMember(6).IsDown, topology.GetMember(6).IsLost = true, true
+	topology.GetMember(5).IsDown, topology.GetMember(5).IsLost = true, true
+	Plan(topology)
+	require.Equal(t, []membership.NodeID{1, 2, 3, 4}, topology.Shards[0].Replicas)
+}
+
 func TestPlanKeepsInvariantsUnderRandomChanges(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		topology := newTopology(rapid.IntRange(1, 9).Draw(t, "nodes"), rapid.IntRange(1, 4).Draw(t, "zones"), 16)
