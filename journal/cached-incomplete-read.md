@@ -6,4 +6,4 @@
 - **Fix:** a hidden write invalidates the attributes of each reader. The kernel then asks for them before a cached read, and that request counts as the read.
 - **Limit:** an access to a page that is already mapped sends no request.
 - **Cost:** that request before each later read of such a handle. An `lseek` to the end counts as a read too. The time was not measured.
-- **Test:** `TestHiddenWriteThatIsSavedBeforeTheRemovalIsKept` ("cached read after the write").
+- **Test:** `TestCachedReadKeepsTheWriteThatItCouldNotSee`.

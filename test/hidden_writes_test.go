@@ -115,10 +115,8 @@ os.write(mark, b"N"); os.close(mark); ` + replaceTable, tree{"table": "old", "ta
 		"truncation after the save": {`write_table(); ` + copyTable + `; save_table(); os.truncate(local + "table", 0); ` + replaceTable, kept},
 		"read again by the reader":  {`write_table(); ` + copyTable + `; save_table(); ` + copyTable + `; ` + replaceTable, replaced},
 		"read again by the remover": {`write_table(); run_shell("cat table"); save_table(); run_shell("sed -i s/old/x/ table")`, replaced},
-		"cached read after the write": {`reader = open(local + "table", "rb", 0); write_table(); write_file(local + "new", reader.read(3)); save_table(); os.unlink(local + "table")`,
-			tree{"new": "old", "table.conflict": "new"}},
-		"write after the close":  {copyTable + `; write_table(); save_table(); ` + replaceTable, tree{"table": "old"}},
-		"unlink of an open file": {openTable + `; write_table(); save_table(); os.unlink(local + "table")`, tree{"new": "old"}},
+		"write after the close":     {copyTable + `; write_table(); save_table(); ` + replaceTable, tree{"table": "old"}},
+		"unlink of an open file":    {openTable + `; write_table(); save_table(); os.unlink(local + "table")`, tree{"new": "old"}},
 		"polled": {`write_table(); subprocess.run(["cat", local + "table"]); save_table(); subprocess.run(["cat", local + "table"]); run_shell("rm table; touch new")`,
 			tree{"new": ""}},
 	} {
@@ -128,6 +126,17 @@ os.write(mark, b"N"); os.close(mark); ` + replaceTable, tree{"table": "old", "ta
 			f.waitForTree(variant.expected)
 		})
 	}
+}
+
+func TestCachedReadKeepsTheWriteThatItCouldNotSee(t *testing.T) {
+	f := useSharedCluster(t)
+	f.runPython(`
+write_file(remote + "claim", b"old")
+with open(local + "claim", "rb", 0) as reader:
+    join_processes([start_process(write_file, local + "claim", b"new")])
+    require_equal(reader.read(3), b"old")
+os.unlink(local + "claim")`)
+	f.waitForTree(tree{"claim.conflict": "new"})
 }
 
 func TestReaderOfSeveralFilesKeepsTheHiddenWritesOfEach(t *testing.T) {
