@@ -81,7 +81,8 @@ K24: these seeds failed after the fixes of other bugs. Each change of the model 
 | 4347 | The mount | A reader whose close had yet to release its `flock` counted as open, so its process's rename made a needless copy of a later write. |
 | 856 | The model | It missed an unread save that the handle first truncated and then overwrote. It now omits that program. |
 | 1301, 1993 | The model | It predicted a needless copy of the remover's own truncation. It now omits a removal that follows a hidden write and a rewrite. |
+| 6049 | The mount | [relative-of-deferred-merge](relative-of-deferred-merge.md) |
+| 5899 | The model | It expected the copy of a handle with `O_TRUNC` after an open with `O_CREAT`, `O_EXCL` and `O_TRUNC`. The kernel removes `O_TRUNC` from such an open, so the mount sees a plain creator, which may edit a save after a lock. The model now predicts that result. Without `O_EXCL` both make the copy. |
+| 5105 | The model | A sibling published a handle's truncation to 0, and the model still had that handle expect an empty file. It did not if the handle published the truncation itself. In both cases a lock advances the handle, and its write replaces visible bytes with no copy. |
 
-From seed 5000 on, three runners each stopped at a mismatch, after 101,626 calls in all. None is resolved. With 5105 and 5899 the mount gives the result of the local file system where the
-model expects a conflict copy, after a lock by another thread. With 6049, on a busy machine, the name lacked an `O_SYNC` write that followed another handle's append; that run was not repeated.
-`TestKnownBugSeedBeyondThoseOfCIDiffersFromTheModel` runs the first.
+The corrections for 5105 and 5899 omit no program, and change none of seeds 0 to 299. `regressions.yaml` has the shrunk programs of the last three rows.

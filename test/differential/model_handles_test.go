@@ -448,7 +448,9 @@ func (m *model) publishRevision(saver *handle, saved revision) {
 		case h == saver, followsCaller && m.caller.isOrDescendsFrom(h.opener):
 			// An unsaved truncation ends here if the save already has its effect.
 			m.rejectIf(h != saver && h.isResized && (saved.content != f.localContent || saver.isAppending))
-			expectsEmpty := h.expectsEmpty && saved.content == "" || h != saver && (h.expectsEmpty || h.isResized && h.retainedSize == 0)
+			// A truncation to 0 that is published as such ends, whichever handle has saved it.
+			isEmptying := h.isResized && h.retainedSize == 0 && saved.content != ""
+			expectsEmpty := h.expectsEmpty && saved.content == "" || h != saver && (h.expectsEmpty || isEmptying)
 			isUnknown := saver.isAppending && (h.isUnknown || h.base != previousIndex || h != saver && f.isReplacing)
 			mayLag := saver.isAppending && h.mayLag // Pending appends need not be merged yet.
 			m.rejectIf(h.replacesUnreadAppends)

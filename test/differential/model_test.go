@@ -181,6 +181,8 @@ func (m *model) openPath(o operation) (errno string) {
 		m.resizeHandle(h, 0)
 		m.recordUse(h)
 		h.writers = nil // O_TRUNC is not a write.
+		// The kernel removes O_TRUNC from an open with O_CREAT and O_EXCL.
+		h.wasEmptied = o.Flags&unix.O_EXCL == 0
 	}
 	return ""
 }
