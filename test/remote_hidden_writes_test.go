@@ -54,9 +54,11 @@ func TestHandleThatOnlyWaitedForALockLeavesNoCopy(t *testing.T) {
 		program  string
 		expected tree
 	}{
-		"rewrite":       {localWrite + takeLock + `write_file(local + "table", b"next")`, tree{"table": "next"}},
-		"rename":        {localWrite + takeLock + `run_shell("cp table copy; mv copy table")`, tree{"table": "new"}},
-		"another host":  {remoteWrite + takeLock + `run_shell("rm table; touch done")`, tree{"done": ""}},
+		"rewrite":      {localWrite + takeLock + `write_file(local + "table", b"next")`, tree{"table": "next"}},
+		"rename":       {localWrite + takeLock + `run_shell("cp table copy; mv copy table")`, tree{"table": "new"}},
+		"another host": {remoteWrite + takeLock + `run_shell("rm table; touch done")`, tree{"done": ""}},
+		"empty read": {`save_table(); os.unlink(local + "table"); other = os.open(remote + "table", os.O_WRONLY | os.O_CREAT); os.write(other, b"new"); ` + openLock +
+			`os.read(lock, 3); os.close(other); ` + takeLock + `run_shell("rm table")`, tree{"table.conflict": "new"}},
 		"read the lock": {`write_table(); ` + openLock + `os.read(lock, 3); save_table(); ` + takeLock + `run_shell("rm table")`, tree{"table.conflict": "new"}},
 	} {
 		t.Run(name, func(t *testing.T) {

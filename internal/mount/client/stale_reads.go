@@ -159,7 +159,7 @@ func (h *Handle) hasDependentSibling() bool {
 func (h *Handle) NeedsExactReads() bool {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	return h.hasDependentSibling()
+	return h.hasDependentSibling() || h.hasIncompleteRead() && h.state.Size() == 0 // The kernel answers a cached read of an empty file itself.
 }
 
 // recordReadRange follows a READ request of thread for [start, end). One that fills the page cache includes read-ahead, so only the range
