@@ -24,15 +24,20 @@ func TestShrunkProgramsPass(t *testing.T) {
 			if strings.HasSuffix(name, "with large cells") {
 				parsed.cellBytes = 50_000
 			}
-			for call := range strings.SplitSeq(text, ";") {
-				next, err := parseOperation(call)
-				require.NoError(t, err, call)
-				parsed.operations = append(parsed.operations, next)
-			}
-			require.NotNil(t, parsed.predictSteps(), "the rules permit more than one outcome")
+			parsed.parseOperations(t, text)
 			if report := startRunner(t).compareRuns(cluster, parsed, appendTimeout); report != "" {
 				t.Fatal(report)
 			}
 		})
 	}
+}
+
+// parseOperations appends the calls in text, which semicolons separate.
+func (p *program) parseOperations(t *testing.T, text string) {
+	for call := range strings.SplitSeq(text, ";") {
+		next, err := parseOperation(call)
+		require.NoError(t, err, call)
+		p.operations = append(p.operations, next)
+	}
+	require.NotNil(t, p.predictSteps(), "the rules permit more than one outcome")
 }
