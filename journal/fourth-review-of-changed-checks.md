@@ -13,12 +13,13 @@
 | `TestSkippedVersionRevertsNoUnexportedPermissionChange` | Both PUTs had become empty, so they had one ETag. No variant had a PUT with the file's initial mode | Different bodies, and that variant |
 | `sendRequestsToPage` (7b30841) | A page without `Last-Modified`, which takes another path | Pages with and without it |
 | `TestRestoredFileInheritsNothingFromAnOpenedDirectoryOnSeaweedFS` | A `restore` that reports success for a file with unknown permissions | The failure and its message are required |
+| `TestRecoveryKeepsPermissionsThatNoObjectStores` (983df78) | Its new denial of permission records also applied to `recover` | The denial ends before `recover` |
+| "cached read after the write" (deleted by d703b10) | A regression for a writer that opened before the reader. Its replacement has the other order | It is back beside the replacement |
 | `TestDirectoryRenameWithoutAFeedListsOnlyChangedSubdirectories` (2ddce4a) | A deleted key that the rename restores | One key is deleted |
 
 The narrower oracle passes all tests of its package, and seeds 2,000,000 to 2,014,999 of each random simulation. Seed 959503 was missing from the repeated seeds.
 
-The last row found one defect, which b4d552a has too. Without a feed, an object client deletes the only key of an implicit subdirectory, and a program then renames the parent.
-The subdirectory gets a marker under the new prefix instead of vanishing. No content returns.
+The last row found [one defect](emptied-subdirectory-in-rename.md), which b4d552a has too.
 
 ## Exact, but for changed behaviour
 
@@ -34,8 +35,10 @@ The subdirectory gets a marker under the new prefix instead of vanishing. No con
 - The soak (f06ba39): after one fault that drops events, each name of the final comparison has 60 s from its first check. That includes names that lost no event,
   or that a host had looked up before. The soak does not record which events were dropped. The limit for sampled writes is unchanged. Judged by reading.
 - The differential model omits more calls: some truncations and removals after hidden writes, and some writes of read-write streams. Seeds 0 to 999 have 79,028 operations at d2c34bd, and had 79,346.
-  Its new rules were fitted to the mount. The invariants are unchanged, and still ignore removed files.
+  Its new rules were fitted to the mount. That of hosts/07 requires one more conflict copy, and omits the programs in which the copier saves twice or may have read its writes.
+  The invariants are unchanged, and still ignore removed files.
 - `TestMovedDirectoryIsFoundDuringRenamesByPath` needs one series of 8 lookups in 100. It detects the former bug, but would pass if a third of the lookups failed.
+  The expected-failure test of known/01 now uses `renameat`, and only logs, as before.
 - The variant "empty size" of `TestArchiverOnAnotherHostKeepsTheWritesThatItCouldNotSee` became an expected failure (d2c34bd). That write is lost again.
 - The checker's `canOverlapExport` permits a conflict copy of any PUT that a delete marker follows before the next export. That rule is older, and permits no loss.
 - The oracle takes `MayOverlapUpload` from the gateway's own record. That permits only a needless copy.

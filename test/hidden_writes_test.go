@@ -115,8 +115,10 @@ os.write(mark, b"N"); os.close(mark); ` + replaceTable, tree{"table": "old", "ta
 		"truncation after the save": {`write_table(); ` + copyTable + `; save_table(); os.truncate(local + "table", 0); ` + replaceTable, kept},
 		"read again by the reader":  {`write_table(); ` + copyTable + `; save_table(); ` + copyTable + `; ` + replaceTable, replaced},
 		"read again by the remover": {`write_table(); run_shell("cat table"); save_table(); run_shell("sed -i s/old/x/ table")`, replaced},
-		"write after the close":     {copyTable + `; write_table(); save_table(); ` + replaceTable, tree{"table": "old"}},
-		"unlink of an open file":    {openTable + `; write_table(); save_table(); os.unlink(local + "table")`, tree{"new": "old"}},
+		"cached read after the write": {`reader = open(local + "table", "rb", 0); write_table(); write_file(local + "new", reader.read(3)); save_table(); os.unlink(local + "table")`,
+			tree{"new": "old", "table.conflict": "new"}},
+		"write after the close":  {copyTable + `; write_table(); save_table(); ` + replaceTable, tree{"table": "old"}},
+		"unlink of an open file": {openTable + `; write_table(); save_table(); os.unlink(local + "table")`, tree{"new": "old"}},
 		"polled": {`write_table(); subprocess.run(["cat", local + "table"]); save_table(); subprocess.run(["cat", local + "table"]); run_shell("rm table; touch new")`,
 			tree{"new": ""}},
 	} {

@@ -55,6 +55,7 @@ func TestRecoveryKeepsPermissionsThatNoObjectStores(t *testing.T) {
 	f.runScript(0, "ls -lR >/dev/null; chmod 755 opened")
 	f.requireCommand("sync", "/")
 	f.loseMajority()
+	f.setStoreFaults(control.Faults{})
 	require.Contains(t, f.requireCommand("recover", "--lost", "2,3"), "opened/archived")
 	f.requirePermissions(map[string]string{
 		".": "1001 751", "opened": "1001 755", "opened/doc": "1001 600", "opened/archived": "1001 600",
