@@ -41,6 +41,8 @@ The last row found [one defect](emptied-subdirectory-in-rename.md), which b4d552
   The expected-failure test of known/01 now uses `renameat`, and only logs, as before.
 - The variant "empty size" of `TestArchiverOnAnotherHostKeepsTheWritesThatItCouldNotSee` became an expected failure (d2c34bd). That write is lost again.
 - The checker's `canOverlapExport` permits a conflict copy of any PUT that a delete marker follows before the next export. That rule is older, and permits no loss.
+- The model follows the mount in two more predictions (e089d57). An open with `O_EXCL` and `O_TRUNC` no longer counts as a truncation, so the model accepts
+  that such a sequential writer continues inside bytes that it has not read. A published truncation to 0 protects no later save. Judged by reading.
 - The oracle takes `MayOverlapUpload` from the gateway's own record. That permits only a needless copy.
 
 ## As strict or stricter
