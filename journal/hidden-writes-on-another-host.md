@@ -10,7 +10,8 @@
 - **Open:** `tar` does not open a file of size 0, so a later `rm` drops the first save of another host's new file: `TestKnownBugArchiveOfAnEmptySizeDropsAnotherHostsFirstSave`.
 - **Failed attempt:** to count the `stat` of a never-saved file as a read within one script. After `ls -l` or `du`, `rm` then left a copy, and a queue consumer got its job twice (mount-fixes/02, same finder).
 - **Limit:** the first report follows the first write by up to 1.5 s. Until then, and as long after a failover or a move to another shard, the reader's host cannot know of changes to a saved file.
-  Nor is a file reported whose writer has set its mtime. The removal then replaces a visible save without a copy, as the design permits.
+  Nor is a file reported whose writer has set its mtime. The removal then replaces a visible save without a copy, as the design permits:
+  `TestKnownBugArchiveRightAfterAnotherHostsWriteDropsItsSave`.
 - **Not done:** a report before the first write returns. That would add a round trip to each edit.
 - **Cost:** the needless copies of that record now also follow a read on another host. One byte in each stored entry. The time was not measured.
 - **Tests:** `TestArchiverOnAnotherHostKeepsTheWritesThatItCouldNotSee`, `TestHandleThatOnlyWaitedForALockLeavesNoCopy`. The model of the differential test predicts the copy of a new file, and omits the programs whose result depends on a report.

@@ -1,7 +1,11 @@
 package test
 
 import (
+	"errors"
+	"os"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
@@ -77,4 +81,17 @@ run_shell("tar -cf - scan")
 os.close(scan)
 run_shell("rm scan")
 print(len(os.listdir(remote)))`))
+}
+
+func TestKnownBugArchiveRightAfterAnotherHostsWriteDropsItsSave(t *testing.T) {
+	f := useSharedCluster(t)
+	f.hosts[0].writeFile("doc", "old")
+	writer, archiver := f.hosts[0].startWrite("doc", os.O_WRONLY, "new"), f.startProcess(1)
+	archiver.requireContent("doc", "old")
+	require.NoError(t, errors.Join(writer.Close(), archiver.Unlink("doc")))
+	var violation error
+	if f.syncAndCompare(tree{}) == nil { // A slow run has time for the writer's first report.
+		violation = errors.New("no file has the saved bytes")
+	}
+	devclustertest.LogViolation(t, "hosts/02", violation)
 }

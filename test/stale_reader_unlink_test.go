@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 func TestStaleReaderThatUnlinksFileKeepsThePut(t *testing.T) {
@@ -63,4 +65,21 @@ func TestUnlinkAfterACopyInPlaceLeavesNoCopy(t *testing.T) {
 	f.copyInPlace("doc")
 	require.NoError(t, reader.Unlink("doc"))
 	f.waitForTree(tree{})
+}
+
+func TestKnownBugUnlinkAfterAnAppendAndACopyInPlaceDropsAnUnreadPut(t *testing.T) {
+	f := useSharedCluster(t)
+	reader := f.startProcess(0)
+	f.importObject("doc", "base")
+	reader.requireContent("doc", "base")
+	f.importObject("doc", "object")
+	f.hosts[1].runScript("printf line >> doc")
+	f.waitForObject("doc", "objectline")
+	f.copyInPlace("doc")
+	require.NoError(t, reader.Unlink("doc"))
+	var violation error
+	if f.syncAndCompare(tree{}) == nil {
+		violation = errors.New("no file has the bytes of the PUT")
+	}
+	devclustertest.ExpectViolation(t, "last-fixes/02", violation)
 }
