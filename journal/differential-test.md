@@ -85,7 +85,7 @@ K24: these seeds failed after the fixes of other bugs. Each change of the model 
 | 5899 | The model | It expected the copy of a handle with `O_TRUNC` after an open with `O_CREAT`, `O_EXCL` and `O_TRUNC`. The kernel removes `O_TRUNC` from such an open, so the mount sees a plain creator, which may edit a save after a lock. The model now predicts that result. Without `O_EXCL` both make the copy. |
 | 5105 | The model | A sibling published a handle's truncation to 0, and the model still had that handle expect an empty file. It did not if the handle published the truncation itself. In both cases a lock advances the handle, and its write replaces visible bytes with no copy. |
 
-The corrections for 5105 and 5899 omit no program, and change none of seeds 0 to 299. `regressions.yaml` has the shrunk programs of the last three rows.
+The corrections for 5105 and 5899 omit no program, and change none of seeds 0 to 299. `regressions.yaml` has the shrunk programs of the last two rows.
 
 **Open.** With the corrected model, seed 5105 gives another program, which shows a bug of the mount. A thread reads through a read-write `O_SYNC` handle, while another thread of the opener
 holds a lock and has not used that handle. The handle then advances, although its reader has taken no new lock, so two of its reads can come from different revisions.

@@ -7,6 +7,7 @@
 - **Regression:** `flock(1)` opens the file before it waits, and a polling script reads it early, so both left a copy of a file that they then read whole (mount-fixes/01 and 03, found by the independent retest).
   The record now ends when a lock advances a handle that has read nothing. One for another host's writes also ends when any process on the reader's host reads a newer revision.
   The read of an empty file then did not count, because the kernel answered it (last-fixes/01, found by the last independent test). Such a handle now bypasses the page cache.
+  A reader that trusts a size of 0 or uses `sendfile`, and then locks and unlinks the file, still drops the save.
 - **Open:** `tar` does not open a file of size 0, so a later `rm` drops the first save of another host's new file: `TestKnownBugArchiveOfAnEmptySizeDropsAnotherHostsFirstSave`.
 - **Failed attempt:** to count the `stat` of a never-saved file as a read within one script. After `ls -l` or `du`, `rm` then left a copy, and a queue consumer got its job twice (mount-fixes/02, same finder).
 - **Limit:** the first report follows the first write by up to 1.5 s. Until then, and as long after a failover or a move to another shard, the reader's host cannot know of changes to a saved file.

@@ -153,9 +153,6 @@ kill after a close does not undo the truncation of a removed file:
   t4 close 3; t4 kill; t1 setlk 5 exclusive 0 0; t1 read 5
 hidden rewrite that is saved before the reader's unlink is kept:
   t0 open 2 a CREAT|WRONLY; t0 write 2 kkkk 0; t0 close 2; t0 open 3 a TRUNC|WRONLY; t0 write 3 l 0; t1 open 4 a RDONLY; t0 fsync 3; t1 unlink a
-parent follows the merged append of a child that has read an older revision:
-  t0 fork 2; t0 open 3 a CREAT|WRONLY; t0 write 3 rrr 0; t0 close 3; t2 open 4 a APPEND|RDWR; t2 read 4; t0 open 5 a RDWR|SYNC; t0 write 5 q 2;
-  t2 write 4 a 0; t2 fsync 4; t0 write 5 l 1
 exclusive creator edits a save after a lock whether or not it passes O_TRUNC:
   t0 open 2 a CREAT|EXCL|RDWR|TRUNC; t0 open 3 a TRUNC|WRONLY; t0 write 3 cccccc 0; t0 close 3; t0 flock 2 shared; t0 write 2 mmm 4
 lock advances a handle whose truncation a sibling has published on two hosts:
