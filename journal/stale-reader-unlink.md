@@ -7,8 +7,9 @@
   The unlink of a backup whose former name has a new file makes no second copy.
 - **Regression:** the unlink of a new file restored an earlier PUT of its name, and that of a file write which was copied in place kept the write (mount-fixes/04, found by the independent retest).
   The object write must now be the one whose bytes the file has.
-- **Open:** that correction also drops the PUT if another host has appended to it and an object client has then copied the result in place (last-fixes/02, found by the last independent test).
-  No fix was tried: `TestKnownBugUnlinkAfterAnAppendAndACopyInPlaceDropsAnUnreadPut`.
+- **Second regression:** that correction skipped every copy in place of a file write, also of an append to the unread PUT (last-fixes/02, found by the last independent test).
+  It now skips one only if `Stat.CopyFloor` shows that the bytes do not extend an object write. A copy that gets a new ETag, as that of a multipart export does,
+  has no such floor, so a stale reader's unlink keeps it.
 - **Limit:** only exact records count, which a process has for its latest 65,000 files or fewer. Otherwise `mv` of a larger tree to another file system would leave a copy of each object.
 - **Cost:** a process that once read a file, and deletes a later PUT on purpose without reading it, gets a needless copy. Its `rmdir` then fails once. One read of `/proc` for each unlink. The time was not measured.
 - **Tests:** `TestStaleReaderThatUnlinksFileKeepsThePut`, `TestUnlinkAfterACopyInPlaceLeavesNoCopy`. The checker requires the copy too.

@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 func TestStaleReaderThatUnlinksFileKeepsThePut(t *testing.T) {
@@ -43,6 +41,25 @@ func TestStaleReaderThatUnlinksFileKeepsThePut(t *testing.T) {
 			f.hosts[1].runScript("echo line >> doc")
 			return reader.Unlink("doc")
 		}, tree{"doc.conflict": "object"}},
+		"copy of an append": {func(f *fixture, reader *process) error {
+			appendAndCopyInPlace(f, "objectline")
+			return reader.Unlink("doc")
+		}, tree{"doc.conflict": "objectline"}},
+		"copies of two appends": {func(f *fixture, reader *process) error {
+			appendAndCopyInPlace(f, "objectline")
+			appendAndCopyInPlace(f, "objectlineline")
+			return reader.Unlink("doc")
+		}, tree{"doc.conflict": "objectlineline"}},
+		"copy of an append after a second read": {func(f *fixture, reader *process) error {
+			reader.requireContent("doc", "object")
+			appendAndCopyInPlace(f, "objectline")
+			return reader.Unlink("doc")
+		}, tree{}},
+		"copy of a later save": {func(f *fixture, reader *process) error {
+			f.hosts[1].writeFile("doc", "saved")
+			appendAndCopyInPlace(f, "savedline")
+			return reader.Unlink("doc")
+		}, tree{}},
 		"another process": {func(f *fixture, _ *process) error { return f.hosts[0].Unlink("doc") }, tree{}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -67,19 +84,8 @@ func TestUnlinkAfterACopyInPlaceLeavesNoCopy(t *testing.T) {
 	f.waitForTree(tree{})
 }
 
-func TestKnownBugUnlinkAfterAnAppendAndACopyInPlaceDropsAnUnreadPut(t *testing.T) {
-	f := useSharedCluster(t)
-	reader := f.startProcess(0)
-	f.importObject("doc", "base")
-	reader.requireContent("doc", "base")
-	f.importObject("doc", "object")
+func appendAndCopyInPlace(f *fixture, expectedContent string) {
 	f.hosts[1].runScript("printf line >> doc")
-	f.waitForObject("doc", "objectline")
+	f.waitForObject("doc", expectedContent)
 	f.copyInPlace("doc")
-	require.NoError(t, reader.Unlink("doc"))
-	var violation error
-	if f.syncAndCompare(tree{}) == nil {
-		violation = errors.New("no file has the bytes of the PUT")
-	}
-	devclustertest.ExpectViolation(t, "last-fixes/02", violation)
 }

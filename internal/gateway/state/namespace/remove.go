@@ -67,12 +67,18 @@ func preserveHiddenWrites(txn *statemachine.Txn, directory *Directory, entry *En
 func preserveUnlinkedImport(txn *statemachine.Txn, directory *Directory, entry *Entry, read protocol.LastRead) {
 	stat, write := &entry.Stat, entry.getObjectWrite()
 	switch {
-	case stat.ExtraLinkCount > 0, stat.AppendBase > stat.ImportRevision, entry.getImportStamp() == nil, entry.Imported != nil && entry.Began != nil:
+	case stat.ExtraLinkCount > 0, stat.AppendBase > stat.ImportRevision, entry.getImportStamp() == nil, entry.isCopyOfFileWrite():
 	case write != nil && write.Stamp.Inode == stat.Inode:
 		preserveImportAfterRead(txn, directory, entry, read)
 	default:
 		preserveMovedWrite(txn, directory, entry.location, entry, read)
 	}
+}
+
+// isCopyOfFileWrite reports whether the content of e is the copy in place of a file write that is known not to extend an object write.
+func (e *Entry) isCopyOfFileWrite() bool {
+	stat := &e.Stat
+	return e.Imported != nil && e.Began != nil && stat.CopyFloor != 0 && (stat.AppendBase >= stat.CopyFloor || stat.CopyFloor <= stat.CreationRevision+1)
 }
 
 // preserveUnreadAppends keeps the lines that reach a rotated log between its compression and its removal.
