@@ -30,3 +30,28 @@ const (
 func (a Attributes) PermitsNonRoot(access uint32) bool {
 	return a.UID != 0 || a.Mode&access == access || a.GID != 0 && a.Mode>>3&access == access
 }
+
+// IsExposedBy reports whether next lets a user read, or a user other than its owner write or search, whom a does not.
+func (a Attributes) IsExposedBy(next Attributes) bool {
+	return next.Mode&0o477&^a.getGrantedMode(next) != 0
+}
+
+// RestrictMode clears the special bits of a, and each bit of its group and of other users that limit denies to them.
+func (a *Attributes) RestrictMode(limit Attributes) {
+	a.Mode &= 0o700 | limit.getGrantedMode(*a)
+}
+
+// getGrantedMode returns the access that a grants to the owner of next, to its group and to other users.
+func (a Attributes) getGrantedMode(next Attributes) uint32 {
+	other := a.Mode & 0o7
+	group, owner := other, other
+	if next.GID == a.GID {
+		group = a.Mode >> 3 & 0o7
+	} else {
+		other &= a.Mode >> 3
+	}
+	if next.UID == a.UID {
+		owner = 0o7
+	}
+	return owner<<6 | group<<3 | other
+}

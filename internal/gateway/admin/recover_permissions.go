@@ -12,7 +12,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
-	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -199,7 +198,7 @@ func (e *entryExporter) protectReplacement(ctx context.Context, source *namespac
 	}
 	permissions := source.Snapshot.Stat.Attributes.GetPermissions()
 	kept, _, err := e.findKeptAttributes(ctx, &bucket.Version{Object: *current})
-	if err = ignoreKeyRefusal(err); err != nil || kept != nil && !engine.IsExposedBy(permissions, *kept) {
+	if err = ignoreKeyRefusal(err); err != nil || kept != nil && !permissions.IsExposedBy(*kept) {
 		return err
 	}
 	if kept != nil {

@@ -12,7 +12,6 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
-	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
@@ -145,7 +144,7 @@ func (r *restorer) writeInheritedMarker(ctx context.Context, history, descendant
 		return false, cmp.Or(err, errMarkerUnknown)
 	}
 	attributes, err := r.findMarkerAttributes(ctx, &last, *inherited)
-	if attributes == nil || (!isProven || !isAbsenceKnown) && engine.IsExposedBy(*attributes, *inherited) { // The marker of a private directory can have been stuck.
+	if attributes == nil || (!isProven || !isAbsenceKnown) && attributes.IsExposedBy(*inherited) { // The marker of a private directory can have been stuck.
 		return false, err
 	}
 	if isChanged = current.IsDeleteMarker || attributes.GetPermissions() != *inherited; !isChanged || r.request.IsDryRun {

@@ -87,7 +87,7 @@ func (r *restorer) findInheritedPermissions(ctx context.Context, key string, cre
 	// A key of an existing bucket is imported at its first use. That time is unknown, so the narrower result counts.
 	atFirstUse, err := r.inheritFromMarkers(ctx, key, creationTime, r.request.Time)
 	if defaults := r.Syncer.GetDefaults(); atCreation == nil || atFirstUse == nil || *atCreation == defaults.File || *atCreation == defaults.Directory ||
-		!engine.IsExposedBy(*atCreation, *atFirstUse) {
+		!atCreation.IsExposedBy(*atFirstUse) {
 		return atFirstUse, err
 	}
 	atCreation.Mode &= atFirstUse.Mode | ^uint32(0o077)

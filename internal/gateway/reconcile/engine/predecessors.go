@@ -154,21 +154,23 @@ type predecessorList struct {
 	oldestWriteTime time.Time
 	// hasBase means that the base is in the history, below versions.
 	hasBase bool
+	// hasDeleteMarker means that a delete marker ends versions.
+	hasDeleteMarker bool
 }
 
 // listPredecessors returns the versions between object and base, which may be empty, or the next older delete marker.
 // It stops once it has more than maxCount. listed replaces the request if it is the Hints.History of object.
 func (e *Engine) listPredecessors(ctx context.Context, object *model.ObjectRef, base model.VersionID, listed []ListedVersion, maxCount int) (list predecessorList, err error) {
-	isOlder, isBelowDelete := false, false
+	isOlder := false
 	addVersion := func(version ListedVersion) (needsMore bool) {
 		switch {
 		case !isOlder:
 			isOlder = version.ID == object.Version
 		case version.ID == base:
 			list.hasBase = true
-		case version.IsDeleteMarker || isBelowDelete:
-			isBelowDelete = true
-			return base != "" && len(list.versions) > 0 // The delete can also precede a base that is gone.
+		case version.IsDeleteMarker || list.hasDeleteMarker:
+			list.hasDeleteMarker = true
+			return base != "" // The delete can also precede a base that is gone.
 		default:
 			list.versions, list.oldestWriteTime = append(list.versions, version.ID), time.Unix(0, version.WriteTime)
 		}

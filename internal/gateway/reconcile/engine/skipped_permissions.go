@@ -59,6 +59,7 @@ func (e *Engine) addSkippedPermissions(ctx context.Context, request *keytable.Im
 	if err != nil {
 		return err
 	}
+	request.FollowsDelete = predecessors.hasBase && predecessors.hasDeleteMarker
 	isBaseMissing := base.Exists() && !predecessors.hasBase
 	if isBaseMissing {
 		predecessors.versions = predecessors.versions[:min(len(predecessors.versions), maxPredecessorCount)]

@@ -133,7 +133,7 @@ func (d Defaults) needsStoredPermissions(entry *bucketsync.EntrySummary) bool {
 		}
 	}
 	isKept := entry.Stat.PermissionSource == model.PermissionsOwn || entry.Sync.HasUnreadPredecessor
-	return !entry.NeedsMetadata && current != inherited && (isKept || IsExposedBy(current, inherited))
+	return !entry.NeedsMetadata && current != inherited && (isKept || current.IsExposedBy(inherited))
 }
 
 // isEditedByHost reports whether entry has a change whose export stores its permissions. A rename is none, since it can be reversed first.
@@ -143,22 +143,7 @@ func isEditedByHost(entry *bucketsync.EntrySummary) bool {
 
 // NeedsProtection is needsStoredPermissions, but false for a file that d would not expose.
 func (d Defaults) NeedsProtection(entry *bucketsync.EntrySummary) bool {
-	return d.needsStoredPermissions(entry) && (entry.Stat.Kind == model.KindDirectory || IsExposedBy(entry.Stat.Attributes, d.File))
-}
-
-// IsExposedBy reports whether next lets a user read, or a user other than its owner write or search, whom current does not.
-func IsExposedBy(current, next model.Attributes) bool {
-	other := current.Mode & 0o7
-	group, owner := other, other
-	if next.GID == current.GID {
-		group = current.Mode >> 3 & 0o7
-	} else {
-		other &= current.Mode >> 3
-	}
-	if next.UID == current.UID {
-		owner = 0o7
-	}
-	return next.Mode&0o477&^(owner<<6|group<<3|other) != 0
+	return d.needsStoredPermissions(entry) && (entry.Stat.Kind == model.KindDirectory || entry.Stat.Attributes.IsExposedBy(d.File))
 }
 
 func (c *PermissionCheck) storeEntryPermissions(ctx context.Context, entry *bucketsync.EntrySummary) error {

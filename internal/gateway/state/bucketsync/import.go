@@ -218,12 +218,38 @@ func resolveImportedAttributes(txn *statemachine.Txn, directory *namespace.Direc
 	// along with other metadata. So neither shows that the content has changed.
 	switch {
 	case previous != nil:
+		inherited := attributes
 		(request.Missing & protocol.SetPermissions).Copy(&attributes, previous)
+		if replacesDeletedFile(txn, replaced, request) {
+			attributes = selectPermissionsAfterDelete(attributes, inherited, request.Missing)
+		}
 		attributes.ModifyTime = max(txn.Time, previous.ModifyTime+1)
 	case directory.Listed && request.Missing&protocol.SetModifyTime != 0:
 		attributes.ModifyTime = txn.Time
 	}
 	return attributes, previous != nil
+}
+
+// replacesDeletedFile reports whether an object client deleted the file at the name before request, which has the final
+// permissions of a new key. replaced is the entry there, or nil.
+func replacesDeletedFile(txn *statemachine.Txn, replaced *namespace.Entry, request *keytable.Import) bool {
+	isKeptForLocks := replaced != nil && !replaced.IsVisible() && !replaced.Unsaved
+	return (request.FollowsDelete || isKeptForLocks) && request.Missing&protocol.SetPermissions != 0 &&
+		!request.NeedsMetadata && !request.IsUnreadable && !request.Mode.IsRecovery() && txn.ClusterVersion >= 3
+}
+
+// selectPermissionsAfterDelete returns inherited, the attributes of a new key, as far as they do not expose the deleted file.
+// kept has that file's permissions in missing. See journal/put-directly-after-delete.md.
+func selectPermissionsAfterDelete(kept, inherited model.Attributes, missing protocol.AttributeMask) model.Attributes {
+	restrictedKept, restrictedInherited := kept, inherited
+	if missing&protocol.SetMode != 0 {
+		restrictedKept.RestrictMode(inherited)
+		restrictedInherited.RestrictMode(kept)
+	}
+	if kept.IsExposedBy(restrictedInherited) {
+		return restrictedKept
+	}
+	return restrictedInherited
 }
 
 func inheritsPermissions(request *keytable.Import) bool {

@@ -149,6 +149,8 @@ type Import struct {
 	HasSkippedPermissions bool
 	// Skipped is set if versions that were found above Previous supply them.
 	Skipped *SkippedVersions
+	// FollowsDelete means that a delete marker lies between Previous and Version. It is determined only if Missing has a permission.
+	FollowsDelete bool
 }
 
 // SkippedVersions describes the versions between the base of a key and an imported one.

@@ -615,8 +615,8 @@ func (z *ExportBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendString(o, z.Key)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
@@ -664,6 +664,7 @@ func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendDuration(o, z.Skipped.Age)
 		o = msgp.AppendBool(o, z.Skipped.MayPrecedeBase)
 	}
+	o = msgp.AppendBool(o, z.FollowsDelete)
 	return
 }
 
@@ -889,6 +890,14 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FollowsDelete, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FollowsDelete")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -909,6 +918,7 @@ func (z *Import) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint8Size + msgp.DurationSize + msgp.BoolSize
 	}
+	s += msgp.BoolSize
 	return
 }
 
