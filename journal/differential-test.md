@@ -87,9 +87,4 @@ K24: these seeds failed after the fixes of other bugs. Each change of the model 
 
 The corrections for 5105 and 5899 omit no program, and change none of seeds 0 to 299. `regressions.yaml` has the shrunk programs of the last two rows.
 
-**Open.** With the corrected model, seed 5105 gives another program, which shows a bug of the mount. A thread reads through a read-write `O_SYNC` handle, while another thread of the opener
-holds a lock and has not used that handle. The handle then advances, although its reader has taken no new lock, so two of its reads can come from different revisions.
-
-- **Cause:** such a read fills the page cache, and a [page fill counts as a use by each expected lock holder](page-filled-by-another-thread.md). The program passes without `O_SYNC`, or without either lock.
-- **Not done:** exempting the fills of `read` calls. The holder's own read could then be served from those pages with no request, and be stale under its lock. This follows from the code and was not run.
-- **Test:** `TestKnownBugSynchronousReadAdvancesForAnotherLockHolder`.
+With the corrected model, seed 5105 gave another program, which showed a [bug of the mount](synchronous-read-and-lock-holder.md).

@@ -82,3 +82,18 @@ os.close(reader)`)
 		})
 	}
 }
+
+func TestUnreadRelativeOfADeferredMergeKeepsAnotherHostsAppend(t *testing.T) {
+	useSharedCluster(t).runPython(`
+write_file(remote + "log", b"0123")
+appender = os.open(local + "log", os.O_RDWR | os.O_APPEND)
+os.pread(appender, 4, 0)
+write_file(remote + "log", b"abcd")
+writer = os.open(local + "log", os.O_RDWR)
+write_file(remote + "log", b"THEIRS", os.O_APPEND)
+os.write(appender, b"own")
+os.fsync(appender)
+os.pwrite(writer, b"XXXX", 4)
+os.close(writer)
+require_equal(sorted(read_file(remote + name) for name in os.listdir(remote)), [b"abcdTHEIRSown", b"abcdXXXX"])`)
+}

@@ -1,6 +1,10 @@
 package test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 // lockedMapping maps "table" and uses it once under lock, before another host rewrites it.
 const lockedMapping = `
@@ -36,4 +40,37 @@ func TestUnrelatedLockDoesNotAdvanceTheMappingOfAnotherThread(t *testing.T) {
 	useSharedCluster(t).runPython(lockedMapping + `
 fcntl.flock(unrelated_lock, fcntl.LOCK_EX)
 run_threads(lambda: require_equal(mapping[:], b"old"))`)
+}
+
+// The reads of an O_SYNC handle fill the page cache, as faults do.
+func TestSynchronousReadAdvancesOnlyForALockHolderThatUsesPages(t *testing.T) {
+	for name, variant := range map[string]struct{ readTable, expected string }{
+		"read":     {"read_table = lambda: os.pread(descriptor, 3, 0)", "old"},
+		"sendfile": {"read_table = lambda: send_file(descriptor)", "new"},
+		"mapping":  {"mapping = mmap.mmap(descriptor, 3)\nread_table = lambda: mapping[:]", "new"},
+		"late mapping": {`mappings = []
+def read_table():
+    if not mappings:
+        mappings.append(None)
+        return os.pread(descriptor, 3, 0)
+    return mappings[1][:]
+def after_first_lock():
+    mappings.append(mmap.mmap(descriptor, 3))`, "new"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.Equal(t, variant.expected, useSharedCluster(t).runPython(`
+write_file(remote + "table", b"old")
+descriptor, lock = os.open(local + "table", os.O_RDWR | os.O_SYNC), os.open(local + "table.lock", os.O_RDWR | os.O_CREAT)
+after_first_lock = lambda: None
+`+variant.readTable+`
+fcntl.flock(lock, fcntl.LOCK_EX)
+require_equal(read_table(), b"old")
+fcntl.flock(lock, fcntl.LOCK_UN)
+after_first_lock()
+write_file(remote + "table", b"new")
+fcntl.flock(lock, fcntl.LOCK_EX)
+run_threads(lambda: print(os.pread(descriptor, 3, 0).decode()))
+require_equal(read_table(), b"new")`))
+		})
+	}
 }

@@ -180,15 +180,20 @@ func (h *Handle) advanceTo(newer *model.Snapshot, wasLocked bool) error {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
 	if h.state.Lineage() == filestate.Merged {
-		for _, relative := range h.listRelatives(&newer.Stat) {
-			finishAdvance := relative.KeepUnreadAppends(h.state, &newer.Stat)
-			relative.FollowMerge(newer)
-			finishAdvance()
-		}
+		h.advanceRelatives(h.listRelatives(&newer.Stat), newer)
 	}
 	h.state.Advance(newer, filestate.AdvanceOptions{WasLocked: wasLocked, HidesChanges: hidesChanges})
 	h.dropUnusedRead()
 	return nil
+}
+
+// advanceRelatives moves relatives to newer, into which the latest save of h was merged. It requires file.mutex.
+func (h *Handle) advanceRelatives(relatives []*filestate.Handle, newer *model.Snapshot) {
+	for _, relative := range relatives {
+		finishAdvance := relative.KeepUnreadAppends(h.state, &newer.Stat)
+		relative.FollowMerge(newer)
+		finishAdvance()
+	}
 }
 
 // overwritesChanges reports whether newer differs from h's base in a byte that h has written.

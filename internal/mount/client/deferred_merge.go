@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/mount/filestate"
@@ -20,6 +21,28 @@ func (h *Handle) followDeferredMerge(ctx context.Context) {
 	if isDeferred {
 		_ = h.advanceToNewest(ctx, true) // The save is durable, and the next one repeats this call.
 	}
+}
+
+// extendRelatives follows h's save of saved. If h defers that merge, the relatives to which it only appends still follow it.
+func (h *Handle) extendRelatives(ctx context.Context, saved *model.Stat) {
+	h.file.mutex.Lock()
+	needsSnapshot := h.state.Lineage() == filestate.Deferred && len(h.listExtensibleRelatives(saved)) > 0
+	h.file.mutex.Unlock()
+	if !needsSnapshot {
+		return
+	}
+	if newer, _ := h.fetchSnapshot(ctx, true); newer != nil { // After an error, a write of a relative becomes a conflict copy.
+		h.file.mutex.Lock()
+		defer h.file.mutex.Unlock()
+		h.advanceRelatives(h.listExtensibleRelatives(&newer.Stat), newer)
+	}
+}
+
+// listExtensibleRelatives requires file.mutex.
+func (h *Handle) listExtensibleRelatives(newer *model.Stat) []*filestate.Handle {
+	return slices.DeleteFunc(h.listRelatives(newer), func(relative *filestate.Handle) bool {
+		return !relative.CanFollowAppendOf(h.state, newer)
+	})
 }
 
 // postponeRelative reports whether other must not follow h's save of saved yet, because the append

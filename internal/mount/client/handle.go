@@ -96,6 +96,8 @@ type Handle struct {
 
 	// lockFiles lists the latest maxLockFileCount files under whose locks the handle was used. Guarded by the mutex of the guardTable.
 	lockFiles []model.InodeID
+	// hasPageUser means that a first use under a lock has filled pages of a cached description without a read call.
+	hasPageUser atomic.Bool
 
 	// appendCall holds operation, or is nil.
 	appendCall atomic.Pointer[appendCall]

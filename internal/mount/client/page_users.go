@@ -14,18 +14,27 @@ const maxLockFileCount = 256
 
 // UsePages is Use for a READ of thread that fills the page cache. It also counts as a use by each
 // thread that can reach those pages, and has locked a file under whose lock h was used before.
-func (h *Handle) UsePages(thread process.Thread) error {
+// isDirect describes the description of the READ. If it is false, read calls fill pages too.
+func (h *Handle) UsePages(thread process.Thread, isDirect bool) error {
+	if !isDirect && h.state.IsWritable() && h.HasNewGrant(thread) {
+		h.hasPageUser.Store(true)
+	}
 	if err := h.Use(thread); err != nil || !h.state.IsWritable() {
 		return err
 	}
 	for _, locker := range h.client.guards.listExpectedUsers(h) {
-		if id := locker.GetProcess(); id == h.opener || h.client.mappers.isWatching(id, h) {
+		if id := locker.GetProcess(); (id == h.opener || h.client.mappers.isWatching(id, h)) && (isDirect || h.mayUsePagesFirst(locker)) {
 			if err := h.Use(locker); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// mayUsePagesFirst reports whether the first use of h by locker may need no request. A read call always begins with a GETATTR.
+func (h *Handle) mayUsePagesFirst(locker process.Thread) bool {
+	return h.hasPageUser.Load() || locker.MayHaveMapping(uint64(h.GetFileRef().Inode))
 }
 
 // addLockFile requires the mutex of the guardTable.

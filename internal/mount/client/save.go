@@ -289,6 +289,7 @@ func (h *Handle) resolveSave(ctx context.Context) error {
 		_, _ = h.fetchSnapshot(ctx, true)
 	}
 	_ = h.followMerge(ctx)
+	h.extendRelatives(ctx, &reply.Snapshot.Stat)
 	return nil
 }
 

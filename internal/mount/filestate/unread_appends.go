@@ -62,6 +62,13 @@ func (h *Handle) KeepUnreadAppends(saver *Handle, newer *model.Stat) (finishAdva
 	return func() { h.addUnreadAppends(previous, own) }
 }
 
+// CanFollowAppendOf reports whether h is writable, and newer only appends to it. KeepUnreadAppends does not protect
+// the appends of others from a handle that was never read, so newer must then add nothing but the latest save of saver.
+func (h *Handle) CanFollowAppendOf(saver *Handle, newer *model.Stat) bool {
+	own := saver.lastAppend
+	return own != nil && h.mayGainUnreadAppends(newer) && (h.WasRead() || own.start == h.size && own.end == newer.Size)
+}
+
 // RecordReadRange records that h's user has read [start, end).
 func (h *Handle) RecordReadRange(start, end uint64) {
 	if len(h.unreadAppends) > 0 && start < end {

@@ -54,7 +54,7 @@ func (fs *fileSystem) readPages(input *fuse.ReadIn, buffer []byte) (int, error) 
 		handle.RecordMapper(getThread(&input.InHeader))
 	}
 	replacementCount := handle.GetAdvanceCounts().Replacements
-	if err := handle.UsePages(getThread(&input.InHeader)); err != nil {
+	if err := handle.UsePages(getThread(&input.InHeader), opened.isDirect); err != nil {
 		return 0, err
 	}
 	if opened.isWritable && handle.GetAdvanceCounts().Replacements != replacementCount {

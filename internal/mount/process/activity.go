@@ -70,12 +70,25 @@ func (t Thread) awaitCall() (call Call, isKnown bool) {
 
 // HasMapping reports whether t has mapped a file whose inode number is inode.
 func (t Thread) HasMapping(inode uint64) bool {
+	isMapped, _ := t.findMapping(inode)
+	return isMapped
+}
+
+// MayHaveMapping is HasMapping that is also true if the mappings of t cannot be read in time.
+func (t Thread) MayHaveMapping(inode uint64) bool {
+	return inspectWithTimeout(func() bool {
+		isMapped, isKnown := t.findMapping(inode)
+		return isMapped || !isKnown
+	})
+}
+
+func (t Thread) findMapping(inode uint64) (isMapped, isKnown bool) {
 	inspected, err := procfs.NewProc(int(t))
 	if err != nil {
-		return false
+		return false, false
 	}
 	mappings, _ := inspected.ProcMaps()
-	return slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool { return mapping.Inode == inode })
+	return slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool { return mapping.Inode == inode }), len(mappings) > 0
 }
 
 // The indexes of fields of proc_pid_stat(5), counted from the one after the command name.

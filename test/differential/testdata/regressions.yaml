@@ -158,3 +158,9 @@ exclusive creator edits a save after a lock whether or not it passes O_TRUNC:
 lock advances a handle whose truncation a sibling has published on two hosts:
   t0 open 2 a CREAT|WRONLY; t0 write 2 h 0; t0 close 2; t0 open 3 a RDWR|TRUNC; t0 open 4 a RDWR; t0 ftruncate 4 0; t0 fsync 4;
   t1 open 5 a TRUNC|WRONLY; t1 write 5 YYYY 0; t1 close 5; t0 flock 3 exclusive; t0 write 3 f 2
+parent follows the merged append of a child that has read an older revision:
+  t0 fork 2; t0 open 3 a CREAT|WRONLY; t0 write 3 rrr 0; t0 close 3; t2 open 4 a APPEND|RDWR; t2 read 4; t0 open 5 a RDWR|SYNC; t0 write 5 q 2;
+  t2 write 4 a 0; t2 fsync 4; t0 write 5 l 1
+read with O_SYNC does not advance for another lock holder on two hosts:
+  t0 open 2 a CREAT|RDWR|SYNC; t0 open 3 a RDWR; t0 fork 4; t0 ofd-setlk 3 shared 4 2; t4 flock 2 shared; t4 write 2 d 3;
+  t1 open 5 a TRUNC|WRONLY; t1 write 5 XY 0; t1 close 5; t4 read 2
