@@ -22,7 +22,10 @@ func addClaimsBenchmark(command *cobra.Command, run func(context.Context, claims
 	var startAt int64
 	var target *benchTarget
 	target = addBenchmark(command, 8, defaultClaimsDocuments, func(ctx context.Context, info *devcluster.Info) (any, error) {
-		config.Cluster, config.SizeDivisor, config.ObjectLoad = info, target.layer.SizeDivisor, cmp.Or(config.ObjectLoad, config.FileLoad)
+		config.Cluster, config.SizeDivisor = info, target.layer.SizeDivisor
+		if !command.Flags().Changed("object-load") {
+			config.ObjectLoad = config.FileLoad
+		}
 		if !command.Flags().Changed("size-divisor") {
 			config.SizeDivisor = cmp.Or(info.BaseLayer.SizeDivisor, config.SizeDivisor)
 		}

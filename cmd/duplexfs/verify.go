@@ -45,7 +45,10 @@ Faults:
   duplexfs verify --gateways 5 --faults gateway-destroy --require-no-errors
   duplexfs verify --cluster /tmp/dev/cluster.json --duration 5m`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return runVerify(command.Context(), &options) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			options.IsIdleTimeSet = command.Flags().Changed("idle-time")
+			return runVerify(command.Context(), &options)
+		},
 	}
 	flags := command.Flags()
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the first run")

@@ -29,7 +29,7 @@ const (
 	defaultRepairDelay = time.Minute
 )
 
-// Config describes one node. AddFlags documents the fields; a zero value selects the default.
+// Config describes one node. AddFlags documents the fields, and sets their defaults.
 type Config struct {
 	ID             membership.NodeID
 	DataDirectory  string
@@ -75,9 +75,6 @@ func AddFlags(flags *pflag.FlagSet, c *Config) {
 func (c *Config) resolveDefaults(identity pki.Identity) error {
 	c.ID = cmp.Or(c.ID, identity.NodeID)
 	c.ShardCount = cmp.Or(c.ShardCount, min(max(4*len(c.Peers), 12), 256))
-	c.ReplicaCount = cmp.Or(c.ReplicaCount, DefaultReplicaCount)
-	c.RepairDelay = cmp.Or(c.RepairDelay, defaultRepairDelay)
-	c.CacheBytes = cmp.Or(c.CacheBytes, defaultCacheBytes)
 	switch {
 	case identity.Role != pki.RoleNode:
 		return fmt.Errorf("the certificate in --tls-dir %s has role %s, expected node", c.TLSDirectory, identity.Role)
@@ -85,8 +82,10 @@ func (c *Config) resolveDefaults(identity pki.Identity) error {
 		return fmt.Errorf("--id is %d, but the certificate in %s is for node %d", c.ID, c.TLSDirectory, identity.NodeID)
 	case c.ID == 0 || c.ID > math.MaxUint32:
 		return fmt.Errorf("--id %d is not between 1 and %d", c.ID, uint32(math.MaxUint32))
-	case c.RepairDelay < 0:
-		return fmt.Errorf("--repair-delay %s is negative", c.RepairDelay)
+	case c.RepairDelay <= 0:
+		return fmt.Errorf("--repair-delay is %s, expected more than 0", c.RepairDelay)
+	case c.CacheBytes <= 0:
+		return fmt.Errorf("--cache-size is %d, expected more than 0", c.CacheBytes)
 	}
 	return ValidateCounts(c.ShardCount, c.ReplicaCount)
 }

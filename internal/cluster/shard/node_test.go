@@ -250,13 +250,19 @@ func TestInvalidConfigurationNamesTheCause(t *testing.T) {
 		"belongs to no cluster":      func(config *shard.Config) { config.Join = nil },
 		`--peers entry "x"`:          func(config *shard.Config) { config.Peers = []string{"x"} },
 		"other machines can reach":   func(config *shard.Config) { config.Advertise = "0.0.0.0:1" },
+		"--replicas 0":               func(config *shard.Config) { config.ReplicaCount = 0 },
+		"--repair-delay is 0s":       func(config *shard.Config) { config.RepairDelay = 0 },
+		"--cache-size is 0":          func(config *shard.Config) { config.CacheBytes = 0 },
 		"--shards 5000":              func(config *shard.Config) { config.ShardCount = 5000 },
 		`is configured for "bucket"`: func(config *shard.Config) { config.Scope = "bucket" },
 		"belongs to node 1": func(config *shard.Config) {
 			require.NoError(t, shard.SaveTopology(config.DataDirectory, 1, c.Node(1).Router().Topology()))
 		},
 	} {
-		config := shard.Config{DataDirectory: t.TempDir(), TLSDirectory: tlsDirectory, Listen: "127.0.0.1:0", Join: c.Addresses(), Registry: statemachine.NewRegistry()}
+		config := shard.Config{
+			DataDirectory: t.TempDir(), TLSDirectory: tlsDirectory, Listen: "127.0.0.1:0", Join: c.Addresses(), Registry: statemachine.NewRegistry(),
+			ReplicaCount: shard.DefaultReplicaCount, RepairDelay: time.Minute, CacheBytes: 16 << 20,
+		}
 		change(&config)
 		node, err := shard.NewNode(t.Context(), config)
 		if err == nil {

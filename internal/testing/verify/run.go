@@ -35,6 +35,8 @@ type Config struct {
 	Workloads []string
 	// IdleTime is how long after the load the handles of the idle workload stay unused.
 	IdleTime time.Duration
+	// IsIdleTimeSet keeps HasVariants from replacing an IdleTime of 0.
+	IsIdleTimeSet bool
 	// ConvergenceTimeout is the time that both sides have to converge once load and faults have ended.
 	ConvergenceTimeout time.Duration
 	// RequireNoErrors makes each failed file operation a violation.

@@ -75,6 +75,8 @@ func TestSeedSelectsOnlySettingsThatAreNotGiven(t *testing.T) {
 	require.Equal(t, "--gateways=3 --idle-time=5m0s --mount-arg=--timeout=3s", config.applyVariant())
 	config = Config{Seed: 33, HasVariants: true, RequireNoErrors: true, IdleTime: time.Second, Cluster: devcluster.Config{Gateways: 4}}
 	require.Equal(t, "--gateways=4 --idle-time=1s", config.applyVariant())
+	config = Config{Seed: 33, HasVariants: true, RequireNoErrors: true, IsIdleTimeSet: true}
+	require.Equal(t, "--gateways=3 --idle-time=0s", config.applyVariant())
 }
 
 func TestPromisesHoldOnExistingCluster(t *testing.T) {

@@ -25,7 +25,9 @@ func (c *Config) applyVariant() string {
 		return ""
 	}
 	c.Cluster.Gateways = cmp.Or(c.Cluster.Gateways, selectBySeed(c.Seed, variantGatewayCounts))
-	c.IdleTime = cmp.Or(c.IdleTime, selectBySeed(c.Seed, variantIdleTimes[:]))
+	if !c.IsIdleTimeSet {
+		c.IdleTime = cmp.Or(c.IdleTime, selectBySeed(c.Seed, variantIdleTimes[:]))
+	}
 	if len(c.Cluster.MountArgs) == 0 && !c.RequireNoErrors {
 		c.Cluster.MountArgs = selectBySeed(c.Seed, variantMountArgs)
 	}

@@ -126,7 +126,8 @@ func (c *Cluster) StartNode(id membership.NodeID) *shard.Node {
 		Listen:        c.Addresses()[id-1],
 		Peers:         c.peers,
 		ShardCount:    cmp.Or(c.options.ShardCount, 4),
-		ReplicaCount:  c.options.ReplicaCount,
+		ReplicaCount:  cmp.Or(c.options.ReplicaCount, shard.DefaultReplicaCount),
+		RepairDelay:   time.Minute,
 		CacheBytes:    16 << 20,
 		Registry:      statemachine.NewRegistry(),
 	}
