@@ -18,6 +18,7 @@ type Config struct {
 	Profile               string
 	BaseLayer             simdata.Layer
 	Root                  control.Credentials
+	LostEventLog          control.LostEventLog
 }
 
 // AddFlags binds every field of c except Root, which must stay out of process arguments.
@@ -26,6 +27,7 @@ func AddFlags(flags *pflag.FlagSet, c *Config) {
 	flags.StringVar(&c.Bucket, "bucket", "", "`name` of the versioned bucket to create (required)")
 	flags.StringVar(&c.Queue, "queue", "events", "`name` of the queue that receives the bucket's events")
 	flags.StringVar(&c.Profile, "profile", "local", "faults to inject by default: local (none) or s3 (typical latency and feed)")
+	flags.StringVar((*string)(&c.LostEventLog), "lost-event-log", "", "`file` to which the key of each event that a fault drops is appended")
 	flags.IntVar(&c.BaseLayer.Count, "seed-objects", 0, "number of generated objects with which the bucket starts; they need no disk")
 	flags.Uint64Var(&c.BaseLayer.Seed, "seed", 0, "seed of the sizes and bytes of the generated objects")
 	flags.IntVar(&c.BaseLayer.SizeDivisor, "size-divisor", 64, "divisor of the generated objects' mean size of 700 KB")

@@ -64,7 +64,7 @@ func NewServer(node *shard.Node, config Config) (server *Server, err error) {
 	verifier := sigv4.NewVerifier(config.Region, config.Root.FindSecretKey)
 	injector := fault.NewInjector(server.getFaults, func() int { return node.Router().Topology().CountActiveNodes() })
 	server.s3 = s3api.Handler{
-		Region: config.Region, Verifier: verifier, Injector: injector,
+		Region: config.Region, Verifier: verifier, Injector: injector, LostEventLog: config.LostEventLog,
 		Backend: backend.New(node, server.chunks, server.choosePackShard), Catalog: backend.NewCatalog(node, server.announceRevision),
 	}
 	server.sqs = sqsapi.Handler{

@@ -31,6 +31,8 @@ type Handler struct {
 	Catalog  *backend.Catalog
 	Verifier *sigv4.Verifier
 	Injector *fault.Injector
+
+	LostEventLog control.LostEventLog
 }
 
 // exchange is the state of one request and its response.
@@ -129,8 +131,13 @@ func (x *exchange) injectFaults(keys ...string) (err error) {
 
 // newMutation returns a mutation of key in the request's bucket.
 func (x *exchange) newMutation(action objects.Action, key string, event objects.EventName) objects.Mutation {
-	if !x.bucket.HasFeed || rand.Float64() < x.Injector.GetFaults().Feed.LossRate {
+	if !x.bucket.HasFeed {
 		event = objects.NoEvent
+	} else if event != objects.NoEvent && rand.Float64() < x.Injector.GetFaults().Feed.LossRate {
+		event = objects.NoEvent
+		if err := x.LostEventLog.AppendKey(key); err != nil {
+			slog.Error("cannot write to --lost-event-log", "key", key, "error", err)
+		}
 	}
 	return objects.Mutation{
 		Action: action, Name: x.bucket.GetName(key), Versioning: x.bucket.Versioning, Event: event,

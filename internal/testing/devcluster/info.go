@@ -30,6 +30,8 @@ type Info struct {
 	StoreProfile      string        `json:"store_profile,omitempty"`
 	BaseLayer         simdata.Layer `json:"base_layer,omitzero"`
 	AdminTLSDirectory string        `json:"admin_tls_dir"`
+	// LostEventLog is set if the simulated store runs on this machine.
+	LostEventLog control.LostEventLog `json:"lost_event_log,omitempty"`
 	// RoundTrip is the injected one. EchoAddresses are where the network floor is measured.
 	RoundTrip     time.Duration `json:"round_trip,omitempty"`
 	EchoAddresses []string      `json:"echo_addresses,omitempty"`

@@ -89,7 +89,7 @@ func (c *Cluster) defineStores() error {
 	c.Info = Info{
 		S3Endpoint: "http://" + address, Region: simulatedRegion, Bucket: simulatedBucket,
 		AccessKey: credentials.AccessKey, SecretKey: credentials.SecretKey, QueueURL: "http://" + address + "/000000000000/" + simulatedQueue,
-		StoreProfile: c.Config.StoreProfile, BaseLayer: layer,
+		StoreProfile: c.Config.StoreProfile, BaseLayer: layer, LostEventLog: control.LostEventLog(c.joinPath("lost-events")),
 	}
 	authority, err := c.openAuthority("store-ca")
 	if err != nil {
@@ -100,6 +100,8 @@ func (c *Cluster) defineStores() error {
 	}
 	for _, store := range c.Stores {
 		store.environment = []string{control.AccessKeyVariable + "=" + credentials.AccessKey, control.SecretKeyVariable + "=" + credentials.SecretKey}
+		// An older Config.Binary would refuse the flag.
+		store.environment = append(store.environment, "DUPLEXFS_STORE_LOST_EVENT_LOG="+string(c.Info.LostEventLog))
 		store.Args = append(store.Args, "--s3-listen", address, "--region", simulatedRegion, "--bucket", simulatedBucket,
 			"--queue", simulatedQueue, "--profile", c.Config.StoreProfile)
 		if layer.Count > 0 {

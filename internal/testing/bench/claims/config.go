@@ -64,8 +64,6 @@ type Config struct {
 	DropsLateActions bool
 	// DuringLoad, if set, runs beside the load. Its context ends with the schedule.
 	DuringLoad func(ctx context.Context) error
-	// HasDroppedEvents, if set, reports after DuringLoad whether that has made the feed lose events.
-	HasDroppedEvents func() bool
 }
 
 func (c *Config) validate() error {

@@ -20,20 +20,29 @@ const maxRetriedCheckCount = 4096
 // checksPerMount consecutive checks use the same mount, and mostly the same directories.
 const checksPerMount = 64
 
+// finalCheck compares one key, or the listing of a key that ends in a slash.
+type finalCheck struct {
+	key     string
+	compare func(*execution) error
+}
+
 // checkFinalState compares both sides with each other and with every acknowledged write.
 func (g *generator) checkFinalState(ctx context.Context) error {
 	deadline := time.Now().Add(g.config.ConvergenceTimeout)
-	g.losesEvents = g.losesEvents || g.config.HasDroppedEvents != nil && g.config.HasDroppedEvents()
+	lostKeys, logErr := g.config.Cluster.LostEventLog.ReadKeys()
+	mayLoseAnyEvent := g.losesEvents && logErr != nil // The store is on another machine.
 	checks := g.listFinalChecks(ctx)
 	g.results.FinalChecks = len(checks)
 	var retries errgroup.Group
 	retries.SetLimit(maxRetriedCheckCount)
 	err := bench.RunParallel(ctx, "comparing both sides", bulkWorkerCount, len(checks), func(_, index int) error {
 		attempt := func() error {
-			return g.withExecution(ctx, action{random: uint64(index / checksPerMount)}, checks[index])
+			return g.withExecution(ctx, action{random: uint64(index / checksPerMount)}, checks[index].compare)
 		}
 		if attempt() != nil {
-			retries.Go(func() error { return g.retryCheck(ctx, deadline, attempt) })
+			retries.Go(func() error {
+				return g.retryCheck(ctx, deadline, mayLoseAnyEvent || lostKeys[checks[index].key], attempt)
+			})
 		}
 		return nil
 	})
@@ -41,21 +50,21 @@ func (g *generator) checkFinalState(ctx context.Context) error {
 }
 
 // listFinalChecks returns the checks in the order of their directories, after the slowest one.
-func (g *generator) listFinalChecks(ctx context.Context) (checks []func(*execution) error) {
-	checksByDirectory := map[string][]func(*execution) error{}
-	addCheck := func(directory string, check func(*execution) error) {
-		checksByDirectory[directory] = append(checksByDirectory[directory], check)
+func (g *generator) listFinalChecks(ctx context.Context) (checks []finalCheck) {
+	checksByDirectory := map[string][]finalCheck{}
+	addCheck := func(directory, key string, compare func(*execution) error) {
+		checksByDirectory[directory] = append(checksByDirectory[directory], finalCheck{key, compare})
 	}
 	var writtenRanks []int
 	for rank := range g.history.documents {
 		if g.history.documents[rank].isWritten.Load() {
 			writtenRanks = append(writtenRanks, rank)
-			addCheck(g.keys.getDirectory(rank), func(e *execution) error { return e.compareDocument(rank) })
+			addCheck(g.keys.getDirectory(rank), g.keys.getKey(rank), func(e *execution) error { return e.compareDocument(rank) })
 		}
 	}
 	expected := g.collectExpectations(ctx, writtenRanks)
 	for directory, expectedCounts := range expected.Counts {
-		addCheck(directory, func(e *execution) error {
+		addCheck(directory, directory+"/", func(e *execution) error {
 			counts, err := e.compareDirectory(directory)
 			if err == nil && !expected.HasProblems && counts != expectedCounts {
 				return fmt.Errorf("%s has %+v, expected %+v", directory, counts, expectedCounts)
@@ -70,7 +79,7 @@ func (g *generator) listFinalChecks(ctx context.Context) (checks []func(*executi
 			if directory == intakeDirectory { // spread over the whole comparison, so that their shard does not limit its rate
 				position = g.directories[index/checksPerMount*checksPerMount*len(g.directories)/len(files)]
 			}
-			addCheck(position, func(e *execution) error {
+			addCheck(position, g.makeNewKey(directory, int(file.GeneratorIndex), file.Number, documentSuffix), func(e *execution) error {
 				err := e.checkNewFile(fileSide, directory, file)
 				// The mount reads an uploaded object from the bucket, and the listing shows that its key is current.
 				if file.Creator == fileSide {
@@ -87,9 +96,9 @@ func (g *generator) listFinalChecks(ctx context.Context) (checks []func(*executi
 }
 
 // retryCheck records a violation if attempt, which has just failed, still fails after deadline.
-func (g *generator) retryCheck(ctx context.Context, deadline time.Time, attempt func() error) error {
+func (g *generator) retryCheck(ctx context.Context, deadline time.Time, hasLostEvent bool, attempt func() error) error {
 	// A lost event is repaired within the limit after the first lookup of its name, not after the write.
-	if repairDeadline := time.Now().Add(bench.ConvergenceLimit); g.losesEvents && repairDeadline.After(deadline) {
+	if repairDeadline := time.Now().Add(bench.ConvergenceLimit); hasLostEvent && repairDeadline.After(deadline) {
 		deadline = repairDeadline
 	}
 	if err := bench.WaitUntil(ctx, deadline, attempt); err != nil && ctx.Err() == nil {

@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -60,8 +59,6 @@ type Injector struct {
 	mutex       sync.Mutex
 	storeFaults control.Faults
 	crashes     []string
-
-	hasDroppedEvents atomic.Bool
 }
 
 type domainState struct {

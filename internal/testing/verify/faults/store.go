@@ -119,18 +119,12 @@ func interruptFeed(f *fault) error {
 
 func (f *fault) degradeFeed(feed control.FeedFaults, minimumSeconds, maximumSeconds int) error {
 	f.record.Target = fmt.Sprintf("%+v", feed)
-	if feed.LossRate > 0 {
-		f.hasDroppedEvents.Store(true)
-	}
 	if err := f.updateStoreFaults(f.ctx, func(faults *control.Faults) { faults.Feed = feed }); err != nil {
 		return err
 	}
 	f.sleepBetween(minimumSeconds, maximumSeconds)
 	return f.updateStoreFaults(f.ctx, func(faults *control.Faults) { faults.Feed = control.FeedFaults{} })
 }
-
-// HasDroppedEvents reports whether a fault has made the feed lose events.
-func (i *Injector) HasDroppedEvents() bool { return i.hasDroppedEvents.Load() }
 
 func (f *fault) drawFeedDelay() time.Duration {
 	return drawDuration(f.random, time.Second, 20*time.Second).Round(time.Second)

@@ -85,8 +85,6 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	} else { // The times of the faults are unknown, and they can continue during the final comparison.
 		load.ConvergenceTimeout = visibilityTimeout
 	}
-	var hasDroppedEvents bool
-	load.HasDroppedEvents = func() bool { return hasDroppedEvents }
 	load.DuringLoad = func(schedule context.Context) error {
 		var samplers sync.WaitGroup
 		defer samplers.Wait()
@@ -102,7 +100,6 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 			})
 			report.addFinding(errors.Join(injector.Run(ctx, schedule), injector.RepairCluster(ctx)))
 			report.Findings = append(report.Findings, injector.GetCrashes()...)
-			hasDroppedEvents = injector.HasDroppedEvents()
 		}
 		return nil
 	}
