@@ -58,6 +58,13 @@ Against the invariants, 2,500 seeds from 21,000 had passed shortly before (267,7
 of a never-saved file, their writer loses a race to a third handle, and the first then stores to a mapping. Its content kept only the stored pages.
 The handle now takes the bytes that it has seen as its base, under its old revision number, so its save becomes a whole conflict copy.
 
+## Optional conflict copies
+
+Each new rule for [hidden writes](hidden-writes.md) had made the model omit the truncations and removals that the rule might affect. It rejected 86 of the 1,000 programs of b4d552a.
+In most of them only one fact is open: whether the replaced revision survives as a conflict copy. The model now generates those calls, predicts every other result,
+and permits at most one more copy for each, with exactly that content. It rejects 9 of those programs, in which a newer rule can also divert an open handle's writes to a copy.
+Seeds 0 to 999 have 79,291 operations, against 79,028 before and 79,346 at b4d552a. The mount passed them.
+
 ## Other stores
 
 SeaweedFS lists versions by the start of their upload but makes the last to end current, so a save during a slow PUT got no conflict
@@ -82,9 +89,9 @@ K24: these seeds failed after the fixes of other bugs. Each change of the model 
 | 856 | The model | It missed an unread save that the handle first truncated and then overwrote. It now omits that program. |
 | 1301, 1993 | The model | It predicted a needless copy of the remover's own truncation. It now omits a removal that follows a hidden write and a rewrite. |
 | 6049 | The mount | [relative-of-deferred-merge](relative-of-deferred-merge.md) |
-| 5899 | The model | It expected the copy of a handle with `O_TRUNC` after an open with `O_CREAT`, `O_EXCL` and `O_TRUNC`. The kernel removes `O_TRUNC` from such an open, so the mount sees a plain creator, which may edit a save after a lock. The model now predicts that result. Without `O_EXCL` both make the copy. |
+| 5899 | The mount | It expected the copy of a handle with `O_TRUNC` after an open with `O_CREAT`, `O_EXCL` and `O_TRUNC`. The kernel removes `O_TRUNC` from such an open, so the mount sees a plain creator, which may edit a save after a lock. That correction was undone, and [the mount was fixed](exclusive-truncating-open.md). |
 | 5105 | The model | A sibling published a handle's truncation to 0, and the model still had that handle expect an empty file. It did not if the handle published the truncation itself. In both cases a lock advances the handle, and its write replaces visible bytes with no copy. |
 
-The corrections for 5105 and 5899 omit no program, and change none of seeds 0 to 299. `regressions.yaml` has the shrunk programs of the last two rows.
+The correction for 5105 omits no program, and changes none of seeds 0 to 299. `regressions.yaml` has the shrunk programs of the last two rows.
 
 With the corrected model, seed 5105 gave another program, which showed a [bug of the mount](synchronous-read-and-lock-holder.md).

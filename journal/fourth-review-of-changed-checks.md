@@ -32,6 +32,8 @@ The last row found [one defect](emptied-subdirectory-in-rename.md), which b4d552
 
 ## Still weaker than the promise
 
+Three of these were tightened later: [the soak](soak-lost-event-keys.md), [the omitted calls](differential-test.md#optional-conflict-copies) and [`O_EXCL` with `O_TRUNC`](exclusive-truncating-open.md).
+
 - The soak (f06ba39): after one fault that drops events, each name of the final comparison has 60 s from its first check. That includes names that lost no event,
   or that a host had looked up before. The soak does not record which events were dropped. The limit for sampled writes is unchanged. Judged by reading.
 - The differential model omits more calls: some truncations and removals after hidden writes, and some writes of read-write streams. Seeds 0 to 999 have 79,028 operations at d2c34bd, and had 79,346.

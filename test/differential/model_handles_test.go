@@ -93,6 +93,8 @@ type handle struct {
 	isLagging, mayLag bool
 	// isRotated means that an unrelated process on its host has renamed the file under this appender.
 	isRotated bool
+	// mayKeepReplaced means that the next save may keep the revision that it replaces as a conflict copy.
+	mayKeepReplaced bool
 	// isUnknown means that the rules permit more than one content until the next advance.
 	isUnknown bool
 }
@@ -212,7 +214,7 @@ func (m *model) readHandle(h *handle) prediction {
 	if m.rejectIf(h.isUnknown); h.isLagging {
 		m.requireVisibleAppends(h.file)
 	}
-	result := prediction{h.file.localContent, h.content, h.mayLag}
+	result := prediction{local: h.file.localContent, mount: h.content, mayLag: h.mayLag}
 	if writer := h.findVisibleWriter(); writer != nil {
 		result.mount = writer.content
 	}
@@ -421,6 +423,10 @@ func (m *model) saveToCopy(h *handle) {
 func (m *model) publishRevision(saver *handle, saved revision) {
 	f, writers := saver.file, saver.writers
 	previousIndex, previous := len(f.revisions)-1, f.getNewestContent()
+	if saver.mayKeepReplaced {
+		saver.mayKeepReplaced = false
+		m.permitCopy(previous)
+	}
 	keepsBytes := strings.HasPrefix(saved.content, previous)
 	isAppend := keepsBytes && (previousIndex == 0 || !saved.isResized && !saved.isMapped && !saved.replacesTruncation &&
 		saved.written == makeCells(len(previous), len(saved.content)-len(previous)))

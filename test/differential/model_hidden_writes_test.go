@@ -53,12 +53,19 @@ func (h *handle) recordOwnReads(changed *handle) {
 }
 
 // checkTruncatedWrites precedes a truncation of h. It keeps a save of hidden writes only if the caller is their reader or follows it in a script, and has not read since.
+// The model does not track all of that, so the copy is optional.
 func (m *model) checkTruncatedWrites(h *handle, size int) {
-	m.rejectIf(size < len(h.getBaseContent()) && slices.ContainsFunc(h.file.incompleteReads, func(read *incompleteRead) bool {
+	h.mayKeepReplaced = h.mayKeepReplaced || size < len(h.getBaseContent()) && slices.ContainsFunc(h.file.incompleteReads, func(read *incompleteRead) bool {
 		reader := read.handle.opener
 		isRelated := reader == m.caller || !m.hasProcess(func(other *process) bool { return other == reader })
 		return read.precedesOpen && read.base < h.base && reader.host == m.caller.host && isRelated && !slices.Contains(read.writers, m.caller)
-	}))
+	})
+}
+
+func (m *model) permitCopy(content string) {
+	if content != "" {
+		m.optionalCopies = append(m.optionalCopies, content)
+	}
 }
 
 // recordIncompleteReaders follows a change of h.
@@ -96,22 +103,32 @@ func (m *model) recordFileUse(f *file) {
 
 // keepHiddenWrites precedes the unlink of f, or with isRename a rename over it.
 func (m *model) keepHiddenWrites(f *file, isRename bool) {
-	var isIncomplete, isOutdated, isCopier bool
+	var isIncomplete, isOutdated, mayBeOutdated, isCopier bool
+	// Whether the save of such a handle is kept also decides what it reads.
+	hasLocalWriter := slices.ContainsFunc(f.handles, func(h *handle) bool {
+		return h.opener.host == m.caller.host && (h.hasHiddenWrites || h.hasInvisibleWrites())
+	})
 	for _, read := range f.incompleteReads {
 		isReader, isNewer := read.handle.opener == m.caller, read.base < len(f.revisions)-1
-		if read.copier == m.caller {
-			m.rejectIf(read.base < len(f.revisions)-2) // A second save of the copier ends the record.
-			isCopier = true
-		} else if read.copier != nil || read.handle.opener.host != m.caller.host || !isReader && !read.precedesOpen || slices.Contains(read.writers, m.caller) {
+		isOwn := read.copier == m.caller
+		if !isOwn && (read.copier != nil || read.handle.opener.host != m.caller.host || !isReader && !read.precedesOpen || slices.Contains(read.writers, m.caller)) {
 			continue
 		}
-		m.rejectIf(read.mayBeComplete || isNewer && slices.ContainsFunc(f.handles, func(h *handle) bool { return h.isAppending }))
+		m.rejectIf(isNewer && slices.ContainsFunc(f.handles, func(h *handle) bool { return h.isAppending }))
+		if read.mayBeComplete || isOwn && read.base < len(f.revisions)-2 { // A second save of the copier ends the record.
+			m.rejectIf(hasLocalWriter)
+			mayBeOutdated = mayBeOutdated || isNewer
+			continue
+		}
+		isCopier = isCopier || isOwn
 		if read.precedesOpen || isRename || read.copier != nil {
 			isIncomplete, isOutdated = true, isOutdated || isNewer
 		}
 	}
 	if isOutdated && f.getNewestContent() != "" {
 		m.copies = append(m.copies, new(f.getNewestContent()))
+	} else if mayBeOutdated {
+		m.permitCopy(f.getNewestContent())
 	}
 	for _, h := range f.handles {
 		isUnread := h.hasHiddenWrites || isIncomplete && h.hidesWritesFrom(&handle{opener: m.caller})

@@ -14,6 +14,8 @@ type prediction struct {
 	local, mount string
 	// mayLag means that the result includes an append that the handle need not see at once.
 	mayLag bool
+	// optionalCopies lists the contents of conflict copies that the mount may have besides those in the result.
+	optionalCopies []string
 }
 
 func predictSame(result string) prediction { return prediction{local: result, mount: result} }
@@ -39,6 +41,8 @@ type model struct {
 	files   map[string]*file
 	copies  []*string
 	grants  []*grant
+	// optionalCopies are saves of hidden writes, of which the rules do not say whether their remover has seen them.
+	optionalCopies []string
 	// time counts operations. thread and caller make the current one.
 	time, thread int
 	caller       *process
@@ -153,7 +157,7 @@ func (m *model) applyOperation(o operation) prediction {
 			contents = append(contents, "["+*content+"]")
 		}
 		slices.Sort(contents)
-		return prediction{mount: strings.Join(contents, "")}
+		return prediction{mount: strings.Join(contents, ""), optionalCopies: m.optionalCopies}
 	default:
 		return m.applyToPath(o)
 	}
@@ -161,7 +165,7 @@ func (m *model) applyOperation(o operation) prediction {
 }
 
 func convertToSizes(contents prediction) prediction {
-	return prediction{strconv.Itoa(len(contents.local)), strconv.Itoa(len(contents.mount)), contents.mayLag}
+	return prediction{local: strconv.Itoa(len(contents.local)), mount: strconv.Itoa(len(contents.mount)), mayLag: contents.mayLag}
 }
 
 func (m *model) openPath(o operation) (errno string) {
@@ -181,8 +185,6 @@ func (m *model) openPath(o operation) (errno string) {
 		m.resizeHandle(h, 0)
 		m.recordUse(h)
 		h.writers = nil // O_TRUNC is not a write.
-		// The kernel removes O_TRUNC from an open with O_CREAT and O_EXCL.
-		h.wasEmptied = o.Flags&unix.O_EXCL == 0
 	}
 	return ""
 }

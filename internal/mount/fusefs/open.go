@@ -213,6 +213,9 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 		return code
 	}
 	options := newOpenOptions(header, input.Flags)
+	if options.Exclusive && options.Write { // The kernel removes O_TRUNC from such a request.
+		options.Truncate = options.Thread.HasOpenFlag(syscall.O_TRUNC)
+	}
 	watch := fs.watchChanges(&options)
 	defer fs.cacheForRing(header, &out.OpenOut)
 	var location model.Location

@@ -29,6 +29,12 @@ func (t Thread) getWriteCall() Call {
 	return call
 }
 
+// HasOpenFlag reports whether t is known to be blocked in an open or openat with flag.
+func (t Thread) HasOpenFlag(flag int) bool {
+	_, flags, isOpen := t.getWriteCall().ParseOpen()
+	return isOpen && flags&flag != 0
+}
+
 // HasWriteFlag reports whether t is known to be blocked in a pwritev2 with flag, a unix.RWF_ bit.
 func (t Thread) HasWriteFlag(flag uint64) bool {
 	const flagsIndex = 6 // after the call's number and five arguments
