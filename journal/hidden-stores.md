@@ -8,4 +8,4 @@
   One hidden store protects the others, so the open now waits only for that, and starts no write-back if the handle already has one: 1 to 10 ms, in five opens.
 - **Limit:** a store after that open is still unknown until its write-back. The removal discards it, as a local file system does with a store after the read, unless earlier stores were hidden too.
 - **Cost:** no notification writes pages back without dropping them, so the writer reads its pages again after such an open. The open of a never-saved file still waits for all its stores.
-- **Test:** `TestMappedStoresSurviveACopyAndRemoval`.
+- **Tests:** `TestMappedStoresSurviveACopyAndRemoval`, `TestOpenStartsNoWriteBackOfAHandleWithAHiddenWrite`. Only a time limit could show that the open returns at the first store, so no test does.

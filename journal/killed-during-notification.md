@@ -10,4 +10,4 @@
   The watchdog now inherits the open `abort` file, and forces an unmount only through a descriptor with the mount's unique id.
 - **Limits:** a mount that is not root, or any before Linux 6.8, needs `/sys/fs/fuse/connections`. That file was tried only as root, in a build without the unmount. A kill of both processes still needs `umount -f`.
 - **Cost:** one more process for each mount, with 4 MiB of private memory.
-- **Test:** `TestMountThatIsKilledWhileItWaitsForItselfFailsItsCallers`.
+- **Tests:** `TestMountThatIsKilledWhileItWaitsForItselfFailsItsCallers`, and `TestLateWatchdogAbortsNoLaterMount`, which fails with the failed attempt.

@@ -26,6 +26,7 @@ The first fix avoided the listing. It read only the versions that an event or a 
 | retest-sync/05 | Without a feed, no event named the version | [A listing for new keys](new-prefix-without-a-feed.md) |
 | retest-sync/04 | The directory was renamed before the late event, which then found no file | None |
 | objects/07 | The event was lost | None |
+| core/01 | The late event of an imported version reverted a `chown` that had lost a race | None. `TestLateEventOfAnImportedVersionRevertsNoPermissionChange` fails before 41c4b96 |
 
 The correction, its command and both hints are deleted.
 

@@ -5,4 +5,4 @@
 - **Cause:** MinIO reports changes of tags, legal holds and retention as `ObjectCreated`, with the id of the old version.
 - **Fix:** the gateway discards those four events.
 - **Cost:** none.
-- **Test:** `TestMinIOEventsThatCreateNoVersionAreDiscarded`.
+- **Tests:** `TestMinIOEventsThatCreateNoVersionAreDiscarded`, and `TestMinIOEventOfATaggedOldVersionRestoresNoFile`, which posts those events to a gateway process.

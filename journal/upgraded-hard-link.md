@@ -5,4 +5,4 @@
 - **Cause:** version 2 left extents that refer to the version of another name, and only a failed export corrected them.
 - **Fix:** the decoder of an entry makes each extent that its own object holds refer to that object. No migration is needed.
 - **Cost:** one comparison for each extent of a decoded entry.
-- **Test:** `TestLinkOfClusterVersion2RefersToItsOwnObject`. No archived data directory has such a link.
+- **Tests:** `TestLinkOfClusterVersion2RefersToItsOwnObject`, and `TestHardLinkOfVersion2OutlastsTheVersionsOfItsFormerName` on a data directory that 02de6a0 wrote.

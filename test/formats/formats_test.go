@@ -155,11 +155,7 @@ func TestEarlierDataDirectoriesOpen(t *testing.T) {
 	}
 }
 
-func checkArchive(t *testing.T, archive string) {
-	config, trees := devcluster.Config{Directory: t.TempDir()}, []string{"exported", "pending", "logged"}
-	if filepath.Base(archive) == "v1.tar.gz" { // has one gateway and no state.json
-		config.Gateways, config.Stores, trees = 1, 1, trees[:2]
-	}
+func openArchive(t *testing.T, archive string, config devcluster.Config) *devcluster.Cluster {
 	runCommand(t, "tar", "-xzf", archive, "--no-same-owner", "-C", config.Directory)
 	c := devclustertest.Start(t, config)
 	require.NoError(t, c.StoreAdmin().SetFaults(t.Context(), control.Faults{}))
@@ -167,6 +163,15 @@ func checkArchive(t *testing.T, archive string) {
 		topology, _ := os.ReadFile(filepath.Join(c.Gateways[0].DataDirectory, "topology"))
 		return bytes.Contains(topology, []byte(c.Gateways[0].Address))
 	}, waitTimeout, pollInterval, "the gateway has not registered its new address")
+	return c
+}
+
+func checkArchive(t *testing.T, archive string) {
+	config, trees := devcluster.Config{Directory: t.TempDir()}, []string{"exported", "pending", "logged"}
+	if filepath.Base(archive) == "v1.tar.gz" { // has one gateway and no state.json
+		config.Gateways, config.Stores, trees = 1, 1, trees[:2]
+	}
+	c := openArchive(t, archive, config)
 	host, err := c.AddHost(t.Context())
 	require.NoError(t, err)
 	checkTrees := func() {

@@ -153,7 +153,7 @@ kill after a close does not undo the truncation of a removed file:
   t4 close 3; t4 kill; t1 setlk 5 exclusive 0 0; t1 read 5
 hidden rewrite that is saved before the reader's unlink is kept:
   t0 open 2 a CREAT|WRONLY; t0 write 2 kkkk 0; t0 close 2; t0 open 3 a TRUNC|WRONLY; t0 write 3 l 0; t1 open 4 a RDONLY; t0 fsync 3; t1 unlink a
-exclusive creator edits a save after a lock whether or not it passes O_TRUNC:
+exclusive creator with O_TRUNC is not mixed with a save after a lock:
   t0 open 2 a CREAT|EXCL|RDWR|TRUNC; t0 open 3 a TRUNC|WRONLY; t0 write 3 cccccc 0; t0 close 3; t0 flock 2 shared; t0 write 2 mmm 4
 lock advances a handle whose truncation a sibling has published on two hosts:
   t0 open 2 a CREAT|WRONLY; t0 write 2 h 0; t0 close 2; t0 open 3 a RDWR|TRUNC; t0 open 4 a RDWR; t0 ftruncate 4 0; t0 fsync 4;
