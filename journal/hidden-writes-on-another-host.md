@@ -8,11 +8,12 @@
   The record now ends when a lock advances a handle that has read nothing. One for another host's writes also ends when any process on the reader's host reads a newer revision.
   The read of an empty file then did not count, because the kernel answered it (last-fixes/01, found by the last independent test). Such a handle now bypasses the page cache.
   A reader that trusts a size of 0 or uses `sendfile`, and then locks and unlinks the file, still drops the save.
-- **Open:** `tar` does not open a file of size 0, so a later `rm` drops the first save of another host's new file: `TestKnownBugArchiveOfAnEmptySizeDropsAnotherHostsFirstSave`.
-- **Failed attempt:** to count the `stat` of a never-saved file as a read within one script. After `ls -l` or `du`, `rm` then left a copy, and a queue consumer got its job twice (mount-fixes/02, same finder).
-- **Limit:** the first report follows the first write by up to 1.5 s. Until then, and as long after a failover or a move to another shard, the reader's host cannot know of changes to a saved file.
-  Nor is a file reported whose writer has set its mtime. The removal then replaces a visible save without a copy, as the design permits:
-  `TestKnownBugArchiveRightAfterAnotherHostsWriteDropsItsSave`.
-- **Not done:** a report before the first write returns. That would add a round trip to each edit.
-- **Cost:** the needless copies of that record now also follow a read on another host. One byte in each stored entry. The time was not measured.
+- **Size 0:** `tar` does not open such a file, so a later `rm` dropped the first save of another host's new file. A lookup by a program named `tar`, `gtar` or `bsdtar` now counts as the read.
+- **Failed attempt:** to count every `stat` of a never-saved file as a read within one script. After `ls -l` or `du`, `rm` then left a copy, and a queue consumer got its job twice (mount-fixes/02, same finder).
+  Both programs send the same requests as `tar`, so only the name separates them. Another program that trusts a size of 0 counts as `ls`.
+- **First write:** the first report followed it by up to 1.5 s, and a file whose writer had set its mtime was never reported. Now the first write after each save returns only after a report, for which it waits up to 0.75 s.
+  A lock holder sends that report without waiting, because a round trip would add half to each cycle of a contended lock.
+- **Open:** the reader's host does not know of an `O_APPEND` write in the 250 ms before its save: `TestKnownBugArchiveRightAfterAnotherHostsAppendDropsItsSave`. A report would make each removal of an active log keep the whole log,
+  where a rotation keeps only its unread lines. Nor does it know of a lock holder's write while the report is in transit, or of any write for 1.5 s after a failover or a move to another shard.
+- **Cost:** the needless copies of that record now also follow a read on another host. One byte in each stored entry. One request for each edit of a saved file, which is one more round trip unless the writer holds a lock. The time was not measured.
 - **Tests:** `TestArchiverOnAnotherHostKeepsTheWritesThatItCouldNotSee`, `TestHandleThatOnlyWaitedForALockLeavesNoCopy`. The model of the differential test predicts the copy of a new file, and omits the programs whose result depends on a report.

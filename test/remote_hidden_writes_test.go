@@ -34,10 +34,14 @@ while os.stat(local + "scan").st_mtime_ns == saved_time:
 		program  string
 		expected tree
 	}{
-		"new file":   {`scan = start_scan(); run_shell("cp scan archive"); os.close(scan); run_shell("rm scan")`, tree{"archive": "", "scan.conflict": "new"}},
-		"saved file": {waitForReport + `run_shell("cp scan archive"); os.close(scan); run_shell("rm scan")`, tree{"archive": "old", "scan.conflict": "new"}},
-		"listed":     {`scan = start_scan(); run_shell("ls -l"); os.close(scan); run_shell("rm scan; touch done")`, tree{"done": ""}},
-		"polled":     {`scan = start_scan(); run_shell("cat scan"); os.close(scan); run_shell("cat scan > sorted; mv sorted scan")`, tree{"scan": "new"}},
+		"new file":       {`scan = start_scan(); run_shell("cp scan archive"); os.close(scan); run_shell("rm scan")`, tree{"archive": "", "scan.conflict": "new"}},
+		"saved file":     {waitForReport + `run_shell("cp scan archive"); os.close(scan); run_shell("rm scan")`, tree{"archive": "old", "scan.conflict": "new"}},
+		"size 0":         {`scan = start_scan(); run_shell("tar -cf - scan"); os.close(scan); run_shell("rm scan")`, tree{"scan.conflict": "new"}},
+		"saved size 0":   {`write_file(remote + "scan", b""); scan = start_scan(); run_shell("tar -cf - scan || test $? = 1"); os.close(scan); run_shell("rm scan")`, tree{"scan.conflict": "new"}},
+		"archived again": {`scan = start_scan(); run_shell("tar -cf - scan"); os.close(scan); run_shell("tar -cf - scan; rm scan; touch done")`, tree{"done": ""}},
+		"first write":    {`write_file(remote + "scan", b"old"); scan = start_scan(); read_file(local + "scan"); os.close(scan); os.unlink(local + "scan")`, tree{"scan.conflict": "new"}},
+		"listed":         {`scan = start_scan(); run_shell("ls -l"); os.close(scan); run_shell("rm scan; touch done")`, tree{"done": ""}},
+		"polled":         {`scan = start_scan(); run_shell("cat scan"); os.close(scan); run_shell("cat scan > sorted; mv sorted scan")`, tree{"scan": "new"}},
 		"read again": {`scan = start_scan(); read_file(local + "scan"); os.close(scan); write_file(local + "archive", read_file(local + "scan")); os.unlink(local + "scan")`,
 			tree{"archive": "new"}},
 		"read after the save": {waitForReport + `os.close(scan); run_shell("cp scan archive"); write_file(remote + "scan", b"later"); run_shell("rm scan")`, tree{"archive": "new"}},
@@ -73,25 +77,17 @@ func TestHandleThatOnlyWaitedForALockLeavesNoCopy(t *testing.T) {
 	}
 }
 
-// tar does not open a file whose size is 0, so the mount receives the same requests as for ls -l.
-func TestKnownBugArchiveOfAnEmptySizeDropsAnotherHostsFirstSave(t *testing.T) {
-	devclustertest.ExpectViolation(t, "hosts/02", useSharedCluster(t).findViolation("1", remoteScanPrelude+`
-scan = start_scan()
-run_shell("tar -cf - scan")
-os.close(scan)
-run_shell("rm scan")
-print(len(os.listdir(remote)))`))
-}
-
-func TestKnownBugArchiveRightAfterAnotherHostsWriteDropsItsSave(t *testing.T) {
+// A slow run saves the append before the read, so this test only logs.
+func TestKnownBugArchiveRightAfterAnotherHostsAppendDropsItsSave(t *testing.T) {
 	f := useSharedCluster(t)
 	f.hosts[0].writeFile("doc", "old")
-	writer, archiver := f.hosts[0].startWrite("doc", os.O_WRONLY, "new"), f.startProcess(1)
-	archiver.requireContent("doc", "old")
-	require.NoError(t, errors.Join(writer.Close(), archiver.Unlink("doc")))
+	archiver := f.startProcess(1)
+	writer := f.hosts[0].startWrite("doc", os.O_WRONLY|os.O_APPEND, "new")
+	archive, err := archiver.ReadFile("doc")
+	require.NoError(t, errors.Join(err, writer.Close(), archiver.Unlink("doc")))
 	var violation error
-	if f.syncAndCompare(tree{}) == nil { // A slow run has time for the writer's first report.
-		violation = errors.New("no file has the saved bytes")
+	if f.syncAndCompare(tree{}) == nil {
+		violation = compareContent("oldnew", archive)
 	}
 	devclustertest.LogViolation(t, "hosts/02", violation)
 }

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"math"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 )
@@ -11,6 +13,9 @@ import (
 
 // MaxProgressFiles is the most files in one ProgressReport.
 const MaxProgressFiles = 1024
+
+// NoModifyTime is the ModifyTime of a FileProgress that does not advance the mtime.
+const NoModifyTime = math.MinInt64
 
 // FileProgress says that a handle had unsaved changes to revision Base at ModifyTime.
 type FileProgress struct {

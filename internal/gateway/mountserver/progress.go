@@ -40,6 +40,13 @@ func (p *progressTable) recordProgress(stat *model.Stat, modifyTime int64, lifet
 		maps.DeleteFunc(p.files, func(_ model.InodeID, progress fileProgress) bool { return now.After(progress.expiry) })
 		p.nextSweepTime = now.Add(lifetime)
 	}
+	switch previous, found := p.files[stat.Inode]; {
+	case !found || now.After(previous.expiry):
+	case previous.revision > stat.Revision:
+		return
+	case previous.changeTime == stat.ChangeTime && modifyTime == protocol.NoModifyTime:
+		modifyTime = previous.modifyTime
+	}
 	p.files[stat.Inode] = fileProgress{stat.ChangeTime, modifyTime, now.Add(lifetime), stat.Revision}
 }
 

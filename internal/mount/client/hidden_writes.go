@@ -31,16 +31,38 @@ func (h *Handle) recordHiddenWrites() {
 	}
 	h.recordOwnReads()
 	if !h.state.IsWritable() && h.hasRemoteWriter() {
-		h.incompleteRead = &incompleteRead{file: h.file.Ref, revision: h.state.Base().Stat.Revision, reader: h.opener, parent: getParent(h.opener), scope: scopeAnyRemoval, isRemote: true}
+		h.incompleteRead = newRemoteRead(h.file.Ref, h.state.Base().Stat.Revision, h.opener)
 		h.client.incompleteReads.addRecord(h.incompleteRead)
 	}
 }
 
 // hasRemoteWriter reports whether the base of h is known to have unsaved changes that are not those of this host. It requires file.mutex.
 func (h *Handle) hasRemoteWriter() bool {
-	base := &h.state.Base().Stat
-	return (base.HasUnsavedChanges || base.Revision == 0 && !h.client.sightings.hasCreation(h.file.Ref)) &&
-		!slices.ContainsFunc(h.file.handles, func(other *Handle) bool { return other.state.IsDirty() && !other.state.IsConflicted() })
+	return h.client.mayHaveRemoteWriter(h.file.Ref, &h.state.Base().Stat) && !slices.ContainsFunc(h.file.handles, hasLocalChanges)
+}
+
+func (c *Client) mayHaveRemoteWriter(ref model.FileRef, stat *model.Stat) bool {
+	return stat.HasUnsavedChanges || stat.Revision == 0 && !c.sightings.hasCreation(ref)
+}
+
+func hasLocalChanges(h *Handle) bool { return h.state.IsDirty() && !h.state.IsConflicted() }
+
+func newRemoteRead(ref model.FileRef, revision model.Revision, reader process.Thread) *incompleteRead {
+	return &incompleteRead{file: ref, revision: revision, reader: reader, parent: getParent(reader), scope: scopeAnyRemoval, isRemote: true}
+}
+
+// RecordEmptyFileLookup follows a lookup by thread that has found a file of size 0. tar archives such a file without an open,
+// and sends the same requests as ls -l, so only the name of the program shows that the lookup is a read.
+func (c *Client) RecordEmptyFileLookup(thread process.Thread, location model.Location, stat *model.Stat) {
+	ref := model.FileRef{Location: location, Inode: stat.Inode}
+	if !c.mayHaveRemoteWriter(ref, stat) || !thread.IsTar() {
+		return
+	}
+	if file := c.findFile(stat.Inode); file == nil || len(file.listHandles(hasLocalChanges)) == 0 {
+		record := newRemoteRead(ref, stat.Revision, thread.GetProcess())
+		record.closeTime = c.rotations.clock.getTime()
+		c.incompleteReads.addRecord(record)
+	}
 }
 
 // recordIncompleteReaders follows a change of h. It requires file.mutex.

@@ -10,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/mount/filestate"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
@@ -28,7 +29,10 @@ func (c *Client) reportProgress() {
 			progress := protocol.FileProgress{File: handle.state.Target(), Base: handle.state.Base().Stat.Revision, ModifyTime: time.Now().UnixNano()}
 			unsaved[handle] = progress.Base
 			// The save must not repeat a time that other hosts have seen with the previous content.
-			if base, found := previous[handle]; found && base == progress.Base && handle.state.AdvanceModifyTime(progress.ModifyTime+1) {
+			if base, found := previous[handle]; found && base == progress.Base {
+				if !handle.state.AdvanceModifyTime(progress.ModifyTime + 1) {
+					progress.ModifyTime = protocol.NoModifyTime
+				}
 				shard := progress.File.Location.Directory.Home()
 				filesByShard[shard] = append(filesByShard[shard], progress)
 			}
@@ -42,6 +46,24 @@ func (c *Client) reportProgress() {
 		}
 		return true
 	})
+}
+
+// reportFirstWrite tells the readers on other hosts that h has unsaved writes. A lock holder does not wait
+// for the reply, which would delay each handover. See journal/hidden-writes-on-another-host.md.
+func (h *Handle) reportFirstWrite() {
+	h.file.mutex.Lock()
+	progress := protocol.FileProgress{File: h.state.Target(), Base: h.state.Base().Stat.Revision, ModifyTime: protocol.NoModifyTime}
+	needsReport := progress.Base > 0 && h.state.NeedsSave() && h.writeLease.getActive().isTrusted()
+	isLocking := h.getWriteLock() != filestate.NoLock
+	h.file.mutex.Unlock()
+	filesByShard := map[statemachine.ShardID][]protocol.FileProgress{progress.File.Location.Directory.Home(): {progress}}
+	switch {
+	case !needsReport:
+	case isLocking:
+		go h.client.sendProgress(filesByShard) // ends within progressInterval
+	default:
+		h.client.sendProgress(filesByShard)
+	}
 }
 
 // startFirstWriteBacks finds out whether a handle is being filled through a mapping after a save, as of its size. The kernel

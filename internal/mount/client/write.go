@@ -71,12 +71,20 @@ func (h *Handle) WriteAt(caller Caller, data []byte, offset uint64) error {
 	if offset != AppendOffset && offset+uint64(len(data)) > MaxFileSize {
 		return errFileTooLarge
 	}
-	return h.changeContent(caller, offset, uint64(len(data)), func(ctx context.Context) error {
+	var isFirstWrite bool
+	err := h.changeContent(caller, offset, uint64(len(data)), func(ctx context.Context) error {
+		h.file.mutex.Lock()
+		isFirstWrite = !h.state.HasWrites()
+		h.file.mutex.Unlock()
 		h.checkStream(offset, len(data))
 		h.extendUnlockedRun(caller.Thread, offset, uint64(len(data)))
 		h.bufferBytes(ctx, data, offset)
 		return h.compactExtents()
 	})
+	if err == nil && caller.Thread != 0 && offset != AppendOffset && isFirstWrite {
+		h.reportFirstWrite()
+	}
+	return err
 }
 
 // SetSize is ftruncate.

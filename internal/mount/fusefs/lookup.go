@@ -71,6 +71,9 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 		}
 	}
 	isForOpen := stat.Kind == model.KindFile && isInOpen(thread)
+	if err == nil && stat.Kind == model.KindFile && stat.Size == 0 && !isForOpen {
+		fs.client.RecordEmptyFileLookup(thread, location, &stat)
+	}
 
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
