@@ -41,6 +41,8 @@ type Version struct {
 	Object
 	IsLatest       bool
 	IsDeleteMarker bool
+	// OverlappedCount is set by ScanHistory for the latest version. That many of the next versions began after it, and ended before it.
+	OverlappedCount int
 }
 
 func (v *Version) isCurrent() bool { return v.IsLatest && !v.IsDeleteMarker }
@@ -147,6 +149,7 @@ func (c *Client) scanHistoryUnder(ctx context.Context, prefix, key string, visit
 		unvisited = append(unvisited, page.Versions...)
 		// SeaweedFS lists versions by the start of their upload, but the one that ended last is current.
 		if index := slices.IndexFunc(unvisited, func(version Version) bool { return version.Key == key && version.IsLatest }); index >= 0 {
+			unvisited[index].OverlappedCount = index
 			unvisited, isLatestPending = slices.Concat(unvisited[index:index+1], unvisited[:index], unvisited[index+1:]), false
 		}
 		if !isLatestPending || !page.IsTruncated || slices.ContainsFunc(page.Versions, func(version Version) bool { return version.Key != key }) {

@@ -91,20 +91,25 @@ func (e *Engine) checkRaceWindow(ctx context.Context, state keyState, current *b
 	return nil
 }
 
-// hasSpanningWrite reports whether an object write that ended after export is listed below it. SeaweedFS lists
-// writes by their start, so that one has replaced export.
+// hasSpanningWrite reports whether an object write that ended after export began before it. SeaweedFS lists
+// writes by their start, so that one is listed below export, unless it is the latest.
 func (e *Engine) hasSpanningWrite(ctx context.Context, state keyState, export historyItem) (isFound bool, err error) {
-	olderCount := -1
+	olderCount, overlappedCount := -1, 0
+	isObjectWrite := func(version *bucket.Version) bool {
+		return !version.IsDeleteMarker && version.ETag != export.ETag && !state.Record.Knows(version.Version)
+	}
 	err = e.Store.ScanHistory(ctx, state.Name, func(version *bucket.Version) bool {
 		if olderCount < 0 {
 			if version.Version == export.ID {
-				olderCount = 0
+				olderCount, isFound = 0, overlappedCount > 0
+			} else if overlappedCount--; version.IsLatest && isObjectWrite(version) {
+				overlappedCount = version.OverlappedCount
 			}
-			return true
+			return !isFound
 		}
 		// Times have a resolution of 1 s, so an equal one counts only directly below export.
 		isLater := version.LastModified.After(export.writeTime) || olderCount == 0 && version.LastModified.Equal(export.writeTime)
-		isFound = isLater && !version.IsDeleteMarker && version.ETag != export.ETag && !state.Record.Knows(version.Version)
+		isFound = isLater && isObjectWrite(version)
 		olderCount++
 		return !isFound && olderCount < maxSpannedVersionCount
 	})
