@@ -37,6 +37,7 @@ const (
 const (
 	opcodeLookup      = 1
 	opcodeForget      = 2
+	opcodeGetAttr     = 3
 	opcodeRename      = 12
 	opcodeRead        = 15
 	opcodeWrite       = 16
@@ -97,6 +98,9 @@ type Device struct {
 	active     activeRequests
 	retrievals retrievals
 	renames    renameGate
+	moves      pendingMoves
+	// walkers holds the threads of this process that are in WalkPath.
+	walkers sync.Map // uint32: nil
 	// notifications is read-locked by each blocking notification, which needs the loop to keep running.
 	notifications sync.RWMutex
 	// unreadableByte is a mapping without access, for RaiseSize.
@@ -194,7 +198,8 @@ func (d *Device) answerRequest(request *buffer) {
 	header, startTime := viewRequest[fuse.InHeader](request), time.Now()
 	d.active.addRequest(header, startTime)
 	defer d.active.removeRequest(header)
-	if header.Opcode == opcodeLookup {
+	if header.Opcode == opcodeLookup || header.Opcode == opcodeGetAttr {
+		d.finishPendingMove(header)
 		d.renames.delayLookup(header.Pid)
 	}
 	byteCount, code := 0, checkCaller(request)
@@ -204,14 +209,19 @@ func (d *Device) answerRequest(request *buffer) {
 	if !code.Ok() {
 		byteCount = copy(reply.bytes, viewBytes(&fuse.OutHeader{Length: outHeaderBytes, Status: -int32(code), Unique: header.Unique}))
 	}
-	if isRenameBetweenDirectories(header) {
-		d.renames.recordRename(header.Pid)
+	if isRenameBetweenDirectories(header) && d.renames.recordRename(header.Pid) {
+		// A renameat with plain names makes no other request before it takes the mutex.
+		d.InvalidateAttributes(header.NodeId)
+		d.InvalidateAttributes(viewRequest[fuse.RenameIn](request).Newdir)
+	}
+	if header.Opcode == opcodeLookup && byteCount > 0 {
+		d.recordLookup(header, reply)
 	}
 	if byteCount > 0 {
 		d.writeNonblocking(reply.bytes[:byteCount])
 	}
 	if header.Opcode == opcodeLookup && byteCount > int(outHeaderBytes) && time.Since(startTime) > lateReplyDelay {
-		d.expireLateEntry((*fuse.EntryOut)(unsafe.Pointer(&reply.bytes[outHeaderBytes])))
+		d.expireLateEntry(viewEntry(reply))
 	}
 }
 
@@ -251,6 +261,10 @@ func transferNonblocking(trap, descriptor uintptr, data []byte) (int, syscall.Er
 }
 
 func viewRequest[T any](request *buffer) *T { return (*T)(unsafe.Pointer(&request.bytes[0])) }
+
+func viewEntry(reply *buffer) *fuse.EntryOut {
+	return (*fuse.EntryOut)(unsafe.Pointer(&reply.bytes[outHeaderBytes]))
+}
 
 func viewBytes[T any](value *T) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))

@@ -18,7 +18,7 @@ const (
 	renameGapPollPeriod = time.Millisecond
 )
 
-// renameGate delays the next lookup of each thread that has renamed between directories since it was closed. See journal/moved-open-directory.md.
+// renameGate delays the next LOOKUP or GETATTR of each thread that has renamed between directories since it was closed. See journal/moved-open-directory.md.
 type renameGate struct {
 	mutex             sync.Mutex
 	closeCount        int
@@ -30,12 +30,13 @@ func isRenameBetweenDirectories(header *fuse.InHeader) bool {
 	return (header.Opcode == opcodeRename || header.Opcode == opcodeRename2) && (*fuse.RenameIn)(unsafe.Pointer(header)).Newdir != header.NodeId
 }
 
-func (g *renameGate) recordRename(thread uint32) {
+func (g *renameGate) recordRename(thread uint32) (isDelayed bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.lastEndTime = time.Now(); g.closeCount > 0 {
 		g.isDelayedByThread[thread] = true
 	}
+	return g.closeCount > 0
 }
 
 func (g *renameGate) isDelayed(thread uint32) bool {
@@ -59,7 +60,7 @@ func (g *renameGate) getIdleTime() time.Duration {
 	return time.Since(g.lastEndTime)
 }
 
-// delayLookup precedes each lookup of thread.
+// delayLookup precedes each LOOKUP and GETATTR of thread.
 func (g *renameGate) delayLookup(thread uint32) {
 	if !g.isDelayed(thread) {
 		return

@@ -11,7 +11,7 @@ import (
 // pruneMovedDirectory precedes the reply to a lookup that found directory at location. If the kernel has
 // it under another parent, it must move that entry. It fails with ESTALE instead while any rename between
 // directories is in progress on the mount, even the caller's own. So an unused entry is dropped first,
-// and for a used one the other threads' renames are delayed.
+// and for a used one the other threads' renames are delayed, and the mount repeats the move before the caller's retry.
 func (fs *fileSystem) pruneMovedDirectory(location model.Location, directory model.InodeID) {
 	var ids []uint64
 	fs.mutex.Lock()
@@ -22,11 +22,23 @@ func (fs *fileSystem) pruneMovedDirectory(location model.Location, directory mod
 	for batch := range slices.Chunk(ids, prunedNodeCount) {
 		_ = fs.device.PruneNodes(batch) // The kernel then tries the move.
 	}
-	if len(ids) > 0 {
-		fs.device.AwaitRenameGap(func() bool {
-			_, isKnown := fs.findNode(ids[len(ids)-1])
-			return isKnown
-		})
+	if len(ids) == 0 {
+		return
+	}
+	id := ids[len(ids)-1]
+	hasEntry := func() bool {
+		_, isKnown := fs.findNode(id)
+		return isKnown
+	}
+	if fs.device.AwaitRenameGap(hasEntry); hasEntry() {
+		fs.device.ExpectMove(id, fs.getNodeID(location.Directory), func() { fs.walkTo(location) })
+	}
+}
+
+// walkTo moves the kernel's entry of the directory at location. A directory outside the mount keeps its entry.
+func (fs *fileSystem) walkTo(location model.Location) {
+	if names, err := fs.client.ListPathNames(location); err == nil {
+		fs.device.WalkPath(names)
 	}
 }
 
@@ -38,9 +50,7 @@ func (fs *fileSystem) followMovedDirectory(target *node) (model.Stat, error) {
 	}
 	location, stat, err := fs.client.LocateDirectory(target.stat.Inode)
 	if err == nil {
-		if names, err := fs.client.ListPathNames(location); err == nil { // A directory outside the mount keeps its entry.
-			fs.device.WalkPath(names)
-		}
+		fs.walkTo(location)
 	}
 	return stat, err
 }
