@@ -52,13 +52,17 @@ func (f *fixture) getPlacements() (placements []membership.Placement) {
 }
 
 func checkLeaderCount(debugAddress string, expected int) error {
+	return checkMetric(debugAddress, "duplexfs_shards_led", expected)
+}
+
+func checkMetric(debugAddress, name string, expected int) error {
 	response, err := http.Get("http://" + debugAddress + "/metrics")
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
 	metrics, err := io.ReadAll(response.Body)
-	if line := fmt.Sprintln("duplexfs_shards_led", expected); !strings.Contains(string(metrics), line) {
+	if line := fmt.Sprintln(name, expected); !strings.Contains(string(metrics), line) {
 		return fmt.Errorf("the metrics at %s lack %q", debugAddress, line)
 	}
 	return err

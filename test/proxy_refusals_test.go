@@ -3,6 +3,7 @@ package test
 import (
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -59,4 +60,25 @@ func TestRefusalPageDeniesNoRead(t *testing.T) {
 	timer := time.AfterFunc(outageDuration, proxy.resetHandler)
 	defer timer.Stop()
 	f.hosts[0].requireContent("document", "first")
+}
+
+func TestRefusalPageLeavesNoExportWithAnUnknownOutcome(t *testing.T) {
+	f, proxy := startProxiedCluster(t)
+	var withheldCount, forwardedCount atomic.Int32
+	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+		switch {
+		case isRequestTo(request, http.MethodPut, "withheld") && withheldCount.Add(1) == 1:
+			newRefusalPage(http.StatusForbidden)(writer, request)
+		case isRequestTo(request, http.MethodPut, "forwarded") && forwardedCount.Add(1) == 1:
+			proxy.store.ServeHTTP(httptest.NewRecorder(), copyRequest(request))
+			newRefusalPage(http.StatusForbidden)(writer, request)
+		default:
+			proxy.store.ServeHTTP(writer, request)
+		}
+	})
+	f.hosts[0].runScript("echo -n saved > withheld; echo -n saved > forwarded")
+	f.runTool("sync", f.directory)
+	f.waitForTree(tree{"withheld": "saved", "forwarded": "saved"})
+	require.EqualValues(t, 1, forwardedCount.Load())
+	require.NoError(t, checkMetric(f.cluster.Gateways[0].DebugAddress, "duplexfs_export_unknown_outcomes_total", 0))
 }

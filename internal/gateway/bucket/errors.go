@@ -139,6 +139,9 @@ func decodeResponseError(request *request, response *response) *Error {
 	if !isFromStore && needsStoreOrigin(request, response) {
 		failure := newTransportError(request, true, fmt.Errorf("HTTP %d without an S3 error code or request id", response.httpStatus))
 		failure.HTTPStatus, failure.isFromProxy = response.httpStatus, true
+		if failure.isOutcomeUnknown && isProxyRefusal(response.httpStatus) {
+			failure.isOutcomeUnknown, failure.isWriteRefused = false, true
+		}
 		return failure
 	}
 	return newServiceError(request, response.httpStatus, document)
@@ -153,6 +156,12 @@ func needsStoreOrigin(request *request, response *response) bool {
 		return request.operation != headObject || isHTML(response.header.Get("Content-Type"))
 	}
 	return isRedirect(response.httpStatus)
+}
+
+// isProxyRefusal reports whether a proxy that answers with httpStatus has withheld the request, or the store's response to it.
+// Either way the request is no longer in progress.
+func isProxyRefusal(httpStatus int) bool {
+	return httpStatus == http.StatusUnauthorized || httpStatus == http.StatusForbidden || httpStatus == http.StatusProxyAuthRequired
 }
 
 func isRedirect(httpStatus int) bool {
