@@ -76,6 +76,26 @@ func TestRestoreGivesARemovedDirectoryItsPermissionsOnMinIO(t *testing.T) {
 	f.requirePermissions(map[string]string{"claims": "1001:1001 750", "claims/scan": "1001:1001 640"})
 }
 
+func TestRestoreBringsBackRemovedEmptyDirectoriesOnMinIO(t *testing.T) {
+	f := startMinIOCluster(t)
+	f.hosts[0].runScript("umask 077; mkdir -p claims/spool/empty claims/earlier claims-other/empty; chown 1001:1001 claims/spool")
+	f.runTool("sync", f.directory)
+	f.hosts[0].runScript("rmdir claims/earlier")
+	moment := f.putPrivateObject()
+	f.hosts[0].runScript("mkdir claims/later")
+	f.runTool("sync", f.directory)
+	f.hosts[0].runScript("rm -r claims claims-other")
+	f.runTool("sync", f.directory)
+	f.purgeVersions(func(key string) bool { return strings.Contains(key, "/claims") && strings.HasSuffix(key, "/") }) // as MinIO does
+	require.Contains(t, f.runTool("restore", f.directory+"/claims", "--at", moment, "--dry-run"), "claims/spool/empty/")
+	require.Empty(t, f.hosts[0].runScript("ls"))
+	f.runTool("restore", f.directory+"/claims", "--at", moment)
+	require.Equal(t, "./claims\n./claims/scan\n./claims/spool\n./claims/spool/empty", f.hosts[0].runScript("find . -mindepth 1 | sort"))
+	f.runTool("restore", f.directory+"/claims-other/empty", "--at", moment)
+	f.requirePermissions(map[string]string{"claims/spool": "1001:1001 700", "claims/spool/empty": "0:0 700", "claims-other": "0:0 700", "claims-other/empty": "0:0 700"})
+	require.NotContains(t, f.runTool("restore", f.directory+"/claims", "--at", moment), "claims/")
+}
+
 func TestGatewayStartsIfObjectLockProtectsMarkersOnMinIO(t *testing.T) {
 	f, proxy := startProxiedCluster(t, "--queue-url=")
 	minIO := &minIOProxy{f, proxy.store}

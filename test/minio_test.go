@@ -68,6 +68,7 @@ func (p *minIOProxy) headMarker(writer http.ResponseWriter, request *http.Reques
 		return
 	}
 	writer.Header().Set("ETag", sealedETag)
+	writer.Header().Set("Last-Modified", marker.LastModified.UTC().Format(http.TimeFormat))
 	for name, value := range marker.Metadata {
 		writer.Header().Set("X-Amz-Meta-"+name, value)
 	}

@@ -67,7 +67,8 @@ func (c *Client) Restore(ctx context.Context, options RestoreOptions) (*RestoreR
 		}
 		report.UnchangedCount, foundCount = report.UnchangedCount+reply.UnchangedCount, foundCount+reply.FoundCount
 		options.ReportProgress(foundCount)
-		request.After, hasMore = reply.Next, reply.Next != "" || !request.IsSubtree && !isFileOnly
+		request.After, hasMore = reply.Next, reply.Next != "" || !request.SelectsRemovedDirectories && !isFileOnly
+		request.SelectsRemovedDirectories = request.SelectsRemovedDirectories || request.IsSubtree && reply.Next == ""
 	}
 	if foundCount == 0 {
 		return nil, status.Errorf(status.NotFound, "the bucket has no such version at or below %q; see duplexfs history", options.Path)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -37,22 +38,27 @@ func (r *restorer) restoreDirectories(ctx context.Context, versions []bucket.Ver
 			markerByPrefix[version.Key], descendantsByPrefix[version.Key] = &version, nil
 		}
 	}
+	return runByDepth(ctx, maps.Keys(descendantsByPrefix), func(ctx context.Context, prefix *string) error {
+		switch marker := markerByPrefix[*prefix]; {
+		case marker != nil:
+			return r.restoreSelected(ctx, marker)
+		case len(*prefix) <= len(r.request.Key):
+			return r.undeleteAncestor(ctx, *prefix, &versions[0])
+		default:
+			return r.restoreUnselectedDirectory(ctx, *prefix, descendantsByPrefix[*prefix])
+		}
+	})
+}
+
+// runByDepth calls run for each of prefixes, outermost first, and concurrently for those of equal depth.
+func runByDepth(ctx context.Context, prefixes iter.Seq[string], run func(context.Context, *string) error) error {
 	prefixesByDepth := map[int][]string{}
-	for prefix := range descendantsByPrefix {
+	for prefix := range prefixes {
 		depth := strings.Count(prefix, "/")
 		prefixesByDepth[depth] = append(prefixesByDepth[depth], prefix)
 	}
 	for _, depth := range slices.Sorted(maps.Keys(prefixesByDepth)) {
-		if err := runConcurrently(ctx, prefixesByDepth[depth], func(ctx context.Context, prefix *string) error {
-			switch marker := markerByPrefix[*prefix]; {
-			case marker != nil:
-				return r.restoreSelected(ctx, marker)
-			case len(*prefix) <= len(r.request.Key):
-				return r.undeleteAncestor(ctx, *prefix, &versions[0])
-			default:
-				return r.restoreUnselectedDirectory(ctx, *prefix, descendantsByPrefix[*prefix])
-			}
-		}); err != nil {
+		if err := runConcurrently(ctx, prefixesByDepth[depth], run); err != nil {
 			return err
 		}
 	}

@@ -2,7 +2,9 @@ package admin
 
 import (
 	"context"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -41,6 +43,40 @@ func (r *restorer) restoreChangedDirectory(ctx context.Context, prefix *string) 
 	defer r.mutex.Unlock()
 	r.reply.FoundCount++
 	return ctx.Err()
+}
+
+// restoreRemovedDirectories restores the directories of the requested tree, in one page of the marker records, that have no
+// marker and no restored key below them. It includes their removed ancestors.
+func (r *restorer) restoreRemovedDirectories(ctx context.Context) error {
+	records, next, err := r.Bucket.ListMarkerRecords(ctx, r.request.Time, r.request.After)
+	if err != nil {
+		return err
+	}
+	r.reply.Next = next
+	prefixes := map[string]bool{}
+	if err := runConcurrently(ctx, records, func(ctx context.Context, record *model.ObjectRef) error {
+		key, err := r.Bucket.ReadMarkerKey(ctx, record)
+		if key == "" || r.request.Key != "" && !strings.HasPrefix(key, r.request.Key+"/") {
+			return err
+		}
+		marker, err := r.findReplacedMarker(ctx, key, r.request.Time)
+		if marker != nil {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			for _, prefix := range append(listAncestors(key), key) {
+				prefixes[prefix] = true
+			}
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	return runByDepth(ctx, maps.Keys(prefixes), func(ctx context.Context, prefix *string) error {
+		if current, err := r.headCurrent(ctx, *prefix); err != nil || current.Version != "" {
+			return err
+		}
+		return r.restoreChangedDirectory(ctx, prefix)
+	})
 }
 
 // restoreReplacedMarker gives a directory the attributes of marker, unless its current marker has those permissions.

@@ -36,6 +36,9 @@ const restoreRetryDuration = 15 * time.Second
 
 func (s *Server) serveRestore(ctx context.Context, conn *rpc.Conn, request *restoreRequest) (*restoreReply, error) {
 	r := &restorer{Server: s, request: request, operator: conn.Identity().Name}
+	if request.SelectsRemovedDirectories {
+		return &r.reply, r.restoreRemovedDirectories(ctx)
+	}
 	var versions []bucket.Version
 	var changedPrefixes []string
 	var err error

@@ -21,6 +21,7 @@ const (
 	// A record below currentMarkerPrefix has the user metadata of the last marker that a gateway wrote.
 	currentMarkerPrefix = ReservedPrefix + "markers/current/"
 	// Each version of a record below replacedMarkerPrefix has that of a marker which a gateway was about to replace or delete.
+	// Its body is the key of the marker.
 	replacedMarkerPrefix = ReservedPrefix + "markers/replaced/"
 	// markerTimeName is the item in which such a version has the LastModified of its marker, in Unix nanoseconds.
 	markerTimeName = gatewayItemPrefix + "marker-time"
@@ -60,7 +61,7 @@ func (c *Client) recordMarker(ctx context.Context, key string, next *Metadata, c
 		if err == nil && replaced.Size == 0 && replaced.Metadata.HasAttributes() {
 			record := &Metadata{User: replaced.Metadata.User}
 			record.SetUser(markerTimeName, strconv.FormatInt(replaced.LastModified.UnixNano(), 10)+"ns")
-			_, err = c.Put(ctx, makeMarkerRecordKey(replacedMarkerPrefix, key), record, recordCondition)
+			_, err = c.Put(ctx, makeMarkerRecordKey(replacedMarkerPrefix, key), record, recordCondition, []byte(key))
 		}
 		if err != nil && !status.Is(err, status.NotFound) {
 			return describeRecordFailure(key, err)
@@ -92,6 +93,39 @@ func (c *Client) addMarkerRecord(ctx context.Context, object *Object) error {
 	}
 	object.Metadata.User, object.Refusal = maps.Clone(record.Metadata.User), record.Refusal
 	return nil
+}
+
+// ListMarkerRecords returns one page of the records, in the whole bucket, of the markers that were replaced or deleted after moment.
+// after and next are the positions before and after the page. next is empty for the last one.
+func (c *Client) ListMarkerRecords(ctx context.Context, moment time.Time, after string) (records []model.ObjectRef, next string, err error) {
+	if _, hasReplaced := c.selectMarkerRecords("/"); !hasReplaced {
+		return nil, "", nil
+	}
+	page, err := c.ListVersions(ctx, VersionsRequest{Prefix: replacedMarkerPrefix, KeyMarker: after})
+	if err != nil {
+		return nil, "", err
+	}
+	for _, version := range page.Versions {
+		if version.IsLatest && !version.IsDeleteMarker && version.LastModified.After(moment) {
+			records = append(records, version.ObjectRef)
+		}
+	}
+	if page.IsTruncated {
+		next = page.NextKeyMarker
+	}
+	return records, next, nil
+}
+
+// ReadMarkerKey returns the key of the marker that record describes, or "" if its body is not that key.
+func (c *Client) ReadMarkerKey(ctx context.Context, record *model.ObjectRef) (string, error) {
+	if record.Size > maxPointerBytes {
+		return "", nil
+	}
+	body := make([]byte, record.Size)
+	if err := c.ReadRange(ctx, record, 0, body); err != nil || makeMarkerRecordKey(replacedMarkerPrefix, string(body)) != record.Key {
+		return "", err
+	}
+	return string(body), nil
 }
 
 // ListReplacedMarkers returns the recorded markers of prefix, oldest first.
