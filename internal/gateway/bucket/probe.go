@@ -166,6 +166,11 @@ func (p *prober) findCapabilities(ctx context.Context) (found Capabilities, err 
 			return found, err
 		}
 	}
+	if !found.OrderedListings {
+		if err := p.checkAtomicConditions(ctx); err != nil {
+			return found, err
+		}
+	}
 	if _, err = retryTest(ctx, func() (bool, error) { return true, p.testMarkers(ctx, &found) }); err != nil {
 		return found, err
 	}
