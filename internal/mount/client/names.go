@@ -179,6 +179,7 @@ func (c *Client) CreateEntry(thread process.Thread, request *protocol.CreateRequ
 
 // LinkFile gives a file another name. It first saves a file that this host has created and never saved.
 func (c *Client) LinkFile(thread process.Thread, request *protocol.LinkRequest) (model.Stat, error) {
+	c.transferStaleRead(thread, request.File.Location)
 	request.LastRead = c.getLastReadOfName(thread, request.Location)
 	reply, err := mutateAs(c, thread, mountrpc.Link, request, &request.ID)
 	if file := c.findFile(request.File.Inode); file != nil && status.Is(err, status.Unsupported) {
@@ -234,6 +235,7 @@ func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequ
 		return 0, err
 	}
 	startTime := clock.Now()
+	c.transferStaleRead(thread, request.Source)
 	request.LastRead = c.getLastReadOfName(thread, request.Target)
 	if err := c.reportReadsBelowTarget(thread, request); err != nil {
 		return 0, err
