@@ -6,6 +6,7 @@
 - **Fix:** a locked inode takes the name and the winner's content, and only its own content becomes the copy (`locked_rename.go`). An import just after the rename does the same.
   If the winner's permissions are narrower, the old handles do not reach that content.
 - **Rejected:** to keep the locks in force from the copy in every case. A request that was already queued on the replaced inode would get it, and its check of the inode number would pass.
-  That method, with this gap, remains for a source with hard links, and for a winner that is a symlink or has never been saved.
+- **Fix, for a source with hard links:** its inode must keep its content, so its locks cover the name from the copy. A winner with a lock or a waiter also moves to a new inode, so that the check fails.
+- **Limit:** a winner that has never been saved keeps its inode, because its creator's first save needs it. That takes a PUT, a delete and a create between the source's creation and its rename. No test covers it.
 - **Cost:** other hosts' open handles of the winner lose its name, as after any rename over it, so their saves become conflict copies.
 - **Tests:** `test/locked_rename_test.go`.

@@ -2,7 +2,6 @@ package test
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"strings"
 	"syscall"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
@@ -61,38 +59,45 @@ func TestRenameThatLosesToAPutTakesItsLockToTheName(t *testing.T) {
 	}
 }
 
-// checkWaiterAfterLockedRename runs script before a rename that loses to a PUT. It returns an error if a request that was
-// queued on the target then has the lock of the inode at that name, although the renaming program still holds its own.
-func checkWaiterAfterLockedRename(t *testing.T, script string) error {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
-	f.importObject("doc", "base")
-	former := f.hosts[0].openFile("doc", os.O_RDWR)
-	require.NoError(t, former.Lock(exclusiveFlock))
-	before, err := f.hosts[1].Stat("doc")
-	require.NoError(t, err)
-	waiter, granted := f.startProcess(1).openFile("doc", os.O_RDWR), make(chan error, 1)
-	go func() { granted <- waiter.Lock(exclusiveFlock) }()
-	f.waitForLockWaiters(1)
-	f.createLockedFile("tmp")
-	f.importObject("doc", "object")
-	f.hosts[0].runScript(script)
-	require.NoError(t, errors.Join(f.hosts[0].Rename("tmp", "doc"), former.Close(), <-granted))
-
-	after, err := f.hosts[1].Stat("doc")
-	require.NoError(t, err)
-	f.hosts[1].requireContent("doc", "object")
-	if before.Ino == after.Ino {
-		return fmt.Errorf("the waiter has locked inode %d, which still has the name", after.Ino)
-	}
-	return nil
-}
-
 func TestWaiterSeesThatALockedRenameHasReplacedItsFile(t *testing.T) {
-	require.NoError(t, checkWaiterAfterLockedRename(t, "true"))
-}
+	for name, scenario := range map[string]struct {
+		script   string
+		expected tree
+	}{
+		"plain source":  {"true", tree{"doc": "object"}},
+		"linked source": {"ln tmp link", tree{"doc": "object", "link": "new"}},
+		"both linked":   {"ln tmp link; ln doc other", tree{"doc": "object", "link": "new", "other": "object"}},
+		"edited object": {"ln tmp link; head -c 300000 /dev/zero | tr '\\0' x >> doc", tree{"doc": "object" + strings.Repeat("x", 300000), "link": "new"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
+			f.importObject("doc", "base")
+			former := f.hosts[0].openFile("doc", os.O_RDWR)
+			require.NoError(t, former.Lock(exclusiveFlock))
+			before, err := f.hosts[1].Stat("doc")
+			require.NoError(t, err)
+			waiter, granted := f.startProcess(1).openFile("doc", os.O_RDWR), make(chan error, 1)
+			go func() { granted <- waiter.Lock(exclusiveFlock) }()
+			f.waitForLockWaiters(1)
+			renamed := f.createLockedFile("tmp")
+			f.importObject("doc", "object")
+			f.hosts[0].runScript(scenario.script)
+			require.NoError(t, errors.Join(f.hosts[0].Rename("tmp", "doc"), former.Close(), <-granted))
 
-func TestKnownBugLinkedLoserOfALockedRenameDoesNotExcludeAWaiter(t *testing.T) {
-	devclustertest.ExpectViolation(t, "hosts/09", checkWaiterAfterLockedRename(t, "ln tmp link"))
+			after, err := f.hosts[1].Stat("doc")
+			require.NoError(t, err)
+			require.NotEqual(t, before.Ino, after.Ino, "the waiter has locked the inode that still has the name")
+			reopened := f.hosts[1].openFile("doc", os.O_RDWR)
+			require.ErrorIs(t, reopened.Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
+			expected := scenario.expected
+			expected["doc.conflict"] = "new"
+			f.waitForTree(expected)
+
+			require.NoError(t, errors.Join(renamed.Close(), reopened.Lock(exclusiveFlock), reopened.WriteRange(0, []byte("O")), reopened.Close()))
+			expected["doc"] = "O" + expected["doc"][1:]
+			f.waitForTree(expected)
+		})
+	}
 }
 
 func TestLoserOfALockedRenameDoesNotReachAPrivateWinner(t *testing.T) {

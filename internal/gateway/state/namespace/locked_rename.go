@@ -6,6 +6,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/locks"
 )
 
 // A program that locks a temporary file and renames it relies on that lock to cover the target name. If the
@@ -18,9 +19,14 @@ func installLosingRename(txn *statemachine.Txn, directory *Directory, rename *Pe
 	source.supersede(nil)
 	source.inheritFromReplacedContent(directory, winner)
 	if txn.ClusterVersion >= 3 && rename.Locks != nil && len(rename.Locks.Held) > 0 &&
-		source.Stat.ExtraLinkCount == 0 && source.Stat.Kind == model.KindFile && winner.Stat.Kind == model.KindFile && !winner.Unsaved {
-		installLockedLoser(txn, directory, rename, winner)
-		return
+		source.Stat.Kind == model.KindFile && winner.Stat.Kind == model.KindFile && !winner.Unsaved {
+		if source.Stat.ExtraLinkCount == 0 {
+			installLockedLoser(txn, directory, rename, winner)
+			return
+		}
+		if locks.LoadRecord(txn, winner.Stat.Inode) != nil {
+			winner = replaceWinnerInode(txn, directory, rename, winner)
+		}
 	}
 	rename.Command.Request.Target = chooseConflictLocation(txn, directory, name, source.Stat.Inode, rename.Command.Origin.Host)
 	installConflictingRename(txn, directory, rename, name)
@@ -32,19 +38,36 @@ func installLosingRename(txn *statemachine.Txn, directory *Directory, rename *Pe
 
 // installLockedLoser gives the renamed inode the name and the content of winner.
 func installLockedLoser(txn *statemachine.Txn, directory *Directory, rename *PendingRename, winner *Entry) {
-	name, kept := winner.location.Name, *winner
+	name := winner.location.Name
 	rename.Entry.restrictToWinner(txn, directory, name)
 	rename.Entry.inheritFromOriginal(directory, name)
-	winner.Extents, winner.Sync = nil, EntrySync{} // The unlink must release neither the chunks nor the object.
-	unlinkEntry(txn, directory, winner, rename.Command.Request.ID.Epoch, rename.Entry.Stat.Inode)
+	kept := unlinkWinner(txn, directory, rename, winner, rename.Entry.Stat.Inode)
 	rename.Entry.Provisional = nil
 	entry := storeRenamedEntry(txn, directory, rename)
 	if !entry.Unsaved {
 		DisplaceToConflictCopy(txn, directory, entry, CauseObjectWrite)
 	}
-	entry.takeContent(txn, &kept)
+	entry.takeContent(txn, kept)
 	PutEntry(txn, entry)
 	decideRename(txn, rename, newResult(protocol.OutcomeConflict, entry))
+}
+
+// replaceWinnerInode moves the name and the content of winner to a new inode, and returns its entry. The holders and
+// waiters of the old inode then see that the rename has replaced their file.
+func replaceWinnerInode(txn *statemachine.Txn, directory *Directory, rename *PendingRename, winner *Entry) *Entry {
+	entry := NewEntry(txn, winner.location, model.KindFile, 0, winner.Stat.Attributes)
+	entry.takeContent(txn, unlinkWinner(txn, directory, rename, winner, entry.Stat.Inode))
+	PutEntry(txn, entry)
+	MarkName(txn, directory, entry.location.Name)
+	return entry
+}
+
+// unlinkWinner returns the donor for the takeContent of the inode replacer.
+func unlinkWinner(txn *statemachine.Txn, directory *Directory, rename *PendingRename, winner *Entry, replacer model.InodeID) (donor *Entry) {
+	donor = new(*winner)
+	winner.Extents, winner.Sync = nil, EntrySync{} // The unlink must release neither the chunks nor the object.
+	unlinkEntry(txn, directory, winner, rename.Command.Request.ID.Epoch, replacer)
+	return donor
 }
 
 // takeContent moves the content and attributes of donor, which is no longer stored, to e. For the handles of e that is an import.
