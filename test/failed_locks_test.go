@@ -1,7 +1,9 @@
 package test
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -12,9 +14,7 @@ import (
 )
 
 func TestLockCallThatTimedOutLeavesNoLockOnAnOpenFile(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: longLease})
-	host, err := f.cluster.AddHost(t.Context(), "--timeout=3s")
-	require.NoError(t, err)
+	f, host := startHostWithTimeout(t, "3s")
 	program, lock := f.startProcessOnMount(host.MountPath), fileagent.Lock{Kind: fileagent.POSIX, IsNonBlocking: true, Length: 10}
 	var acquired, released *fileagent.File
 	for name, file := range map[string]**fileagent.File{"acquired": &acquired, "released": &released} {
@@ -36,4 +36,144 @@ func TestLockCallThatTimedOutLeavesNoLockOnAnOpenFile(t *testing.T) {
 		file := f.hosts[0].openFile(name, os.O_RDWR)
 		f.waitUntil(func() error { return file.Lock(lock) })
 	}
+}
+
+// startHostWithTimeout returns a cluster whose first host has the default --timeout, and a second host that has timeout.
+func startHostWithTimeout(t *testing.T, timeout string) (*fixture, *devcluster.Process) {
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: longLease})
+	host, err := f.cluster.AddHost(t.Context(), "--timeout="+timeout)
+	require.NoError(t, err)
+	return f, host
+}
+
+func TestSQLiteConnectionThatClosesDuringAnOutageLeavesNoLock(t *testing.T) {
+	const openDatabase = `
+import sqlite3
+def open_database(path): return sqlite3.connect(path + "/claims.db", isolation_level=None)`
+	// A row that exceeds the cache is written to the database before the commit.
+	for name, rowSize := range map[string]int{"before-the-exclusive-lock": 1, "with-unsaved-pages": 100_000} {
+		t.Run(name, func(t *testing.T) {
+			f, host := startHostWithTimeout(t, "1s") // About 12 calls time out, one after the other.
+			f.hosts[0].runScript(formatPython(openDatabase + `
+open_database(".").execute("CREATE TABLE claims (body)")`))
+			script := f.startSuspendedScript(formatPython(openDatabase + fmt.Sprintf(`
+while True: # On a loaded machine, these calls can time out too.
+    connections = []
+    try:
+        for _ in range(2): connections.append(open_database(%q))
+        connections[0].executescript("PRAGMA cache_size = 1; BEGIN IMMEDIATE; INSERT INTO claims VALUES (randomblob(%d))")
+        break
+    except sqlite3.DatabaseError:
+        for connection in connections: connection.close()
+suspend()
+try:
+    connections[0].execute("COMMIT")
+    sys.exit("the commit succeeded without a gateway")
+except sqlite3.DatabaseError:
+    connections[0].close()
+open("closed", "w").close()
+while not os.path.exists("end"): time.sleep(0.1)`, filepath.Join(host.MountPath, f.directory), rowSize)))
+
+			require.NoError(t, host.SetBlockedPeers(t.Context(), f.cluster.Gateways, f.cluster.Gateways))
+			finished := make(chan error, 1)
+			go func() { finished <- script.finishScript() }()
+			f.waitForPath("closed")
+			require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
+			f.waitUntil(func() error {
+				_, err := f.hosts[0].tryScript(formatPython(openDatabase + `
+assert open_database(".").execute("INSERT INTO claims VALUES (1)").connection.execute("SELECT body FROM claims").fetchall() == [(1,)]`))
+				return err
+			})
+			f.hosts[0].writeFile("end", "")
+			require.NoError(t, <-finished)
+		})
+	}
+}
+
+// openAndLock opens a new file on host, and takes locks.
+func (f *fixture) openAndLock(host *devcluster.Process, path string, locks ...fileagent.Lock) (file *fileagent.File) {
+	f.hosts[0].writeFile(path, "data")
+	program := f.startProcessOnMount(host.MountPath)
+	f.waitUntil(func() (err error) {
+		file, err = program.Open(path, os.O_RDWR)
+		return err
+	})
+	for _, lock := range locks {
+		f.waitUntil(func() error { return file.Lock(lock) })
+	}
+	return file
+}
+
+func newByteLock(offset int64, isShared bool) fileagent.Lock {
+	return fileagent.Lock{Kind: fileagent.POSIX, IsNonBlocking: true, IsShared: isShared, Offset: offset, Length: 1}
+}
+
+func TestPartialUnlockFailsIfItsSaveTimesOut(t *testing.T) {
+	f, host := startHostWithTimeout(t, "3s")
+	file := f.openAndLock(host, "doc", newByteLock(0, false), newByteLock(2, false))
+	f.waitUntil(func() error { return file.WriteRange(0, []byte("D")) })
+	require.NoError(t, host.SetBlockedPeers(t.Context(), f.cluster.Gateways, f.cluster.Gateways))
+	for range 2 {
+		require.ErrorIs(t, file.Unlock(newByteLock(0, false)), syscall.EIO)
+	}
+	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
+
+	other := f.hosts[0].openFile("doc", os.O_RDWR)
+	f.waitUntil(func() error { return other.Lock(newByteLock(0, false)) })
+	requireHandleContent(t, other, "Data")
+	require.ErrorIs(t, other.Lock(newByteLock(2, true)), syscall.EAGAIN)
+}
+
+func TestUpgradeThatTimedOutLeavesTheSharedLock(t *testing.T) {
+	for name, shared := range map[string]fileagent.Lock{"range": newByteLock(0, true), "flock": {Kind: fileagent.Flock, IsNonBlocking: true, IsShared: true}} {
+		t.Run(name, func(t *testing.T) {
+			f, host := startHostWithTimeout(t, "3s")
+			file, exclusive := f.openAndLock(host, "doc", shared), shared
+			exclusive.IsShared = false
+			require.NoError(t, host.SetBlockedPeers(t.Context(), nil, f.cluster.Gateways))
+			require.ErrorIs(t, file.Lock(exclusive), syscall.EIO, "only the reply is lost")
+			require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
+
+			other := f.hosts[0].openFile("doc", os.O_RDWR)
+			f.waitUntil(func() error { return other.Lock(shared) })
+			require.ErrorIs(t, other.Lock(exclusive), syscall.EAGAIN)
+			require.NoError(t, other.Unlock(shared))
+			f.waitUntil(func() error { return file.Unlock(shared) })
+			f.waitUntil(func() error { return other.Lock(exclusive) })
+		})
+	}
+}
+
+func TestLockCallsOfSeveralThreadsThatTimedOutLeaveNoLock(t *testing.T) {
+	f, host := startHostWithTimeout(t, "3s")
+	f.hosts[0].writeFile("doc", "data")
+	script := f.startSuspendedScript(formatPython(fmt.Sprintf(`
+from concurrent.futures import ThreadPoolExecutor
+descriptor = -1
+while descriptor < 0: descriptor = ctypes.CDLL(None).open(b%q, os.O_RDWR)
+suspend()
+with ThreadPoolExecutor(3) as pool:
+    calls = [pool.submit(fcntl.lockf, descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB, 2, start) for start in (0, 1, 10)]
+assert all(call.exception() for call in calls)
+open("failed", "w").close()
+while not os.path.exists("end"): time.sleep(0.1)`, filepath.Join(host.MountPath, f.directory, "doc"))))
+	f.openAndLock(host, "warm", newByteLock(0, false)) // The host then knows the clock of the shard, so that its first request applies.
+	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, f.cluster.Gateways))
+	finished := make(chan error, 1)
+	go func() { finished <- script.finishScript() }()
+	f.waitForPath("failed")
+	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
+
+	other := f.hosts[0].openFile("doc", os.O_RDWR)
+	f.waitUntil(func() error { return other.Lock(fileagent.Lock{Kind: fileagent.POSIX, IsNonBlocking: true}) })
+	f.hosts[0].writeFile("end", "")
+	require.NoError(t, <-finished)
+}
+
+func (f *fixture) waitForPath(path string) {
+	f.t.Helper()
+	f.waitUntil(func() error {
+		_, err := f.hosts[0].Stat(path)
+		return err
+	})
 }

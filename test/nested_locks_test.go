@@ -23,13 +23,7 @@ func TestOnlyANestedSharedLockPassesAWaitingWriter(t *testing.T) {
 			_, err := job.tryScript(script)
 			finished <- err
 		}()
-		waitForFile := func(path string) {
-			f.waitUntil(func() error {
-				_, err := f.hosts[0].Stat(path)
-				return err
-			})
-		}
-		waitForFile("held")
+		f.waitForPath("held")
 		writer, reader := f.startProcess(1).openFile("doc", os.O_RDWR), f.startProcess(0).openFile("doc", os.O_RDONLY)
 		writerGrant, readerGrant := make(chan error, 1), make(chan error, 1)
 		go func() { writerGrant <- writer.Lock(exclusiveFlock) }()
@@ -38,7 +32,7 @@ func TestOnlyANestedSharedLockPassesAWaitingWriter(t *testing.T) {
 		f.waitForLockWaiters(2)
 
 		f.hosts[0].runScript("touch queued")
-		waitForFile("nested")
+		f.waitForPath("nested")
 		require.Empty(t, readerGrant)
 		f.hosts[0].runScript("touch end")
 		require.NoError(t, <-finished)
@@ -47,4 +41,25 @@ func TestOnlyANestedSharedLockPassesAWaitingWriter(t *testing.T) {
 		require.NoError(t, <-readerGrant)
 		require.NoError(t, reader.Close())
 	}
+}
+
+func TestNestedLockRequestIsInterruptedWhileTheGatewaysDoNotAnswer(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
+	f.hosts[1].writeFile("doc", "base")
+	script := f.startSuspendedScript(formatPython(`
+outer, inner = os.open("doc", os.O_RDONLY), os.open("doc", os.O_RDONLY)
+fcntl.flock(outer, fcntl.LOCK_SH)
+os.chdir("/")
+del os.environ["PWD"]
+suspend()
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.alarm(1)
+assert ctypes.CDLL(None, use_errno=True).flock(inner, fcntl.LOCK_SH) == -1
+assert os.strerror(ctypes.get_errno()) == "Interrupted system call", ctypes.get_errno()`))
+	host := f.cluster.Hosts[0]
+	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, f.cluster.Gateways)) // Only the replies are lost.
+	require.NoError(t, script.finishScript())
+	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
+	file := f.hosts[1].openFile("doc", os.O_RDWR)
+	f.waitUntil(func() error { return file.Lock(nonBlockingFlock) })
 }

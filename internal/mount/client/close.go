@@ -28,7 +28,9 @@ type deferredClose struct {
 	rewriters []*Handle
 	// hasSuccessors means that it can start other deferred closes of the file.
 	hasSuccessors bool
-	done          chan struct{}
+	// isWithdrawal means that it cancels a queued lock request.
+	isWithdrawal bool
+	done         chan struct{}
 }
 
 // PredictClose reports whether a close of h could now save it, or release a lock.

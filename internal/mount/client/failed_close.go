@@ -27,7 +27,7 @@ func (h *Handle) recordCloseFailure(thread process.Thread) {
 	}
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	h.closeFailure = max(h.closeFailure, failure)
+	h.closeFailure, h.informedThread = max(h.closeFailure, failure), thread
 }
 
 // reportLostChanges follows the last close of h. saveErr is the result of its last save, if it had one.

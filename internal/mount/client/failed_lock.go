@@ -8,23 +8,29 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
-	"duplexfs.dev/duplexfs/internal/mount/process"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 // SetLock acquires, converts or releases a lock. An unlock or a downgrade saves first, and a grant
 // advances h to the newest revision.
 //
 // Programs neither repeat a failed unlock nor unlock after a failed request, and can keep the file open
-// for ever. So after a timeout an unlock continues in the background, and an acquisition is undone.
+// for ever. So after a timeout an unlock continues in the background, and an acquisition or upgrade is undone.
 func (h *Handle) SetLock(lock model.Lock, options LockOptions) error {
-	unheld := h.file.listUnheldRanges(lock)
+	if lock.Mode != model.LockNone {
+		err := h.changeLock(lock, options)
+		if err != nil && lock.Mode == model.LockShared && h.file.isWeakenedBy(lock) {
+			h.recordResult(options.Thread, err)
+		}
+		return err
+	}
+	canOmitError := h.canOmitUnlockError(lock, options.Thread)
 	err := h.changeLock(lock, options)
-	switch {
-	case !isOutcomeUnknown(err) || errors.Is(err, ErrInterrupted):
-	case lock.Mode == model.LockNone:
+	if isOutcomeUnknown(err) {
 		h.continueUnlock(lock)
-	default:
-		h.undoAcquisition(unheld, options.Thread)
+	}
+	if err != nil && canOmitError && !status.Is(err, status.Fenced) && (isOutcomeUnknown(err) || !h.file.isWeakenedBy(lock)) {
+		return nil
 	}
 	return err
 }
@@ -34,53 +40,108 @@ func (h *Handle) continueUnlock(unlock model.Lock) {
 	h.client.startDeferredClose(&deferredClose{file: h.GetFileRef()}, func(ctx context.Context) error { return h.unlockRange(ctx, unlock) }, func() {})
 }
 
-// listUnheldRanges returns an unlock for each part of lock that its owner does not hold.
-func (f *file) listUnheldRanges(lock model.Lock) (unlocks []model.Lock) {
+// isWeakenedBy reports whether the owner of lock holds a byte of its range in a higher mode.
+func (f *file) isWeakenedBy(lock model.Lock) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	lock.Mode = model.LockNone
-	addRange := func(end uint64) {
-		if unlock := lock; lock.Start < end {
-			unlock.End = end
-			unlocks = append(unlocks, unlock)
-		}
-	}
-	if holder := f.findHolder(Owner(lock.Owner), lock.Flock); holder != nil {
-		for _, held := range holder.ranges.ListOverlaps(lock.Start, lock.End) {
-			addRange(held.Start)
-			lock.Start = held.End
-		}
-	}
-	addRange(lock.End)
-	return unlocks
+	holder := f.findHolder(Owner(lock.Owner), lock.Flock)
+	return holder != nil && len(holder.listWeakened(lock)) > 0
 }
 
-// undoAcquisition sends unlocks without a save. It keeps what another thread of the owner has obtained or is requesting.
-func (h *Handle) undoAcquisition(unlocks []model.Lock, thread process.Thread) {
-	isOfOtherThread := func(held model.Range[grantedMode]) bool { return held.Value.grant.thread != thread }
-	var holder *lockHolder
-	var requests []*protocol.LockRequest
+// listWeakerRanges returns the parts of lock that l holds in a lower mode or not at all, each with that mode.
+func (l *lockHolder) listWeakerRanges(lock model.Lock) (weaker []model.Lock) {
+	part := lock
+	addRange := func(end uint64, mode model.LockMode) {
+		if part.End, part.Mode = min(end, lock.End), mode; part.Start < part.End && mode < lock.Mode {
+			weaker = append(weaker, part)
+		}
+		part.Start = max(part.Start, part.End)
+	}
+	for _, held := range l.ranges.ListOverlaps(lock.Start, lock.End) {
+		addRange(held.Start, model.LockNone)
+		addRange(held.End, held.Value.mode)
+	}
+	addRange(lock.End, model.LockNone)
+	return weaker
+}
+
+// recordFailedRequest notes that a gateway can have granted lock, unless err rules that out. It requires file.mutex.
+func (l *lockHolder) recordFailedRequest(lock model.Lock, err error) {
+	l.isUncertain = l.isUncertain || isOutcomeUnknown(err)
+	if !status.Is(err, status.WouldBlock) && !status.Is(err, status.Fenced) && !errors.Is(err, ErrInterrupted) {
+		l.isUncertain, l.failedLocks = true, append(l.failedLocks, lock)
+	}
+}
+
+// revokeGrant undoes granted, whose caller gets err. It keeps what other threads of the owner have obtained since.
+func (h *Handle) revokeGrant(holder *lockHolder, granted *grant, lock model.Lock, err error) {
+	defer h.undoFailedRequests(holder)
 	h.file.mutex.Lock()
-	for _, unlock := range unlocks {
-		holder = h.file.findHolder(Owner(unlock.Owner), unlock.Flock)
-		if holder != nil && holder.requestCount == 0 && !slices.ContainsFunc(holder.ranges.ListOverlaps(unlock.Start, unlock.End), isOfOtherThread) {
-			holder.setRange(unlock, nil, &h.client.guards)
-			requests = append(requests, &protocol.LockRequest{File: h.file.Ref, Lock: unlock, GrantedWaiterID: holder.grantedWaiterID})
+	defer h.file.mutex.Unlock()
+	if status.Is(err, status.Fenced) { // The loss of the lock lasts until the close.
+		return
+	}
+	for _, previous := range granted.previousRanges {
+		var owner *grant
+		if previous.Mode != model.LockNone {
+			owner = granted
+		}
+		for _, held := range slices.Clone(holder.ranges.ListOverlaps(previous.Start, previous.End)) {
+			if part := previous; held.Value.grant == granted {
+				part.Start, part.End = max(part.Start, held.Start), min(part.End, held.End)
+				holder.setRange(part, owner, &h.client.guards)
+			}
 		}
 	}
+	holder.recordFailedRequest(lock, err)
+}
+
+// undoFailedRequests follows the end of each request of holder. In the range of each failed lock, it lowers the gateway's
+// locks to holder.ranges, without a save. A range stays in failedLocks while a request of another thread overlaps it.
+func (h *Handle) undoFailedRequests(holder *lockHolder) {
+	var requests []*protocol.LockRequest
+	h.file.mutex.Lock()
+	holder.failedLocks = slices.DeleteFunc(holder.failedLocks, func(failed model.Lock) bool {
+		if slices.ContainsFunc(holder.pendingLocks, func(pending model.Lock) bool { return pending.Start < failed.End && failed.Start < pending.End }) {
+			return false
+		}
+		for _, lock := range holder.listWeakerRanges(failed) {
+			requests = append(requests, &protocol.LockRequest{File: h.file.Ref, Lock: lock, GrantedWaiterID: holder.grantedWaiterID})
+		}
+		return true
+	})
 	if len(requests) > 0 {
 		holder.blockRequests()
 	}
+	h.file.dropIdleHolders()
 	h.file.mutex.Unlock()
 	if len(requests) == 0 {
 		return
 	}
-	h.client.startDeferredClose(&deferredClose{file: requests[0].File}, func(ctx context.Context) error {
-		for ; len(requests) > 0; requests = requests[1:] {
-			if _, err := mutate(ctx, h.client, holder.lease, mountrpc.SetLock, requests[0], &requests[0].ID); err != nil {
-				return err
+	ref := requests[0].File
+	h.client.startDeferredClose(&deferredClose{file: ref}, func(ctx context.Context) error {
+		// A request that is still queued could be granted after its undo.
+		err := h.client.awaitDeferredCloses(ctx, func(pending *deferredClose) bool { return pending.isWithdrawal && pending.file.Inode == ref.Inode })
+		for err == nil && len(requests) > 0 {
+			if err = h.client.lowerLock(ctx, holder.lease, requests[0]); err == nil {
+				requests = requests[1:]
 			}
 		}
-		return nil
+		return err
 	}, func() { h.file.unblockRequests(holder) })
+}
+
+// lowerLock sends an unlock, or the downgrade of an upgrade that has applied. A gateway without
+// contact with the bucket refuses both an upgrade and a downgrade, and the owner's unlock must not wait for that.
+func (c *Client) lowerLock(ctx context.Context, held *lease, request *protocol.LockRequest) error {
+	if request.Lock.Mode == model.LockShared {
+		test := &protocol.LockRequest{ID: model.RequestID{Epoch: held.epoch}, File: request.File, Lock: request.Lock}
+		test.Lock.Owner = ^request.Lock.Owner
+		conflict, err := call(ctx, c, mountrpc.TestLock, test)
+		if err != nil || conflict.Epoch != held.epoch || conflict.Owner != request.Lock.Owner {
+			return err
+		}
+	}
+	_, err := mutate(ctx, c, held, mountrpc.SetLock, request, &request.ID)
+	return err
 }

@@ -20,6 +20,8 @@ type grant struct {
 	sequence, firstSequence uint64
 	// recordLockFile is the locked file if the request was exclusive, and for less than the whole file. Otherwise it is 0.
 	recordLockFile model.InodeID
+	// previousRanges lists the parts of the request that its owner held in a lower mode or not at all.
+	previousRanges []model.Lock
 	// rangeCount is guarded by the mutex of the locked file.
 	rangeCount int
 	element    *list.Element

@@ -136,6 +136,8 @@ type Handle struct {
 	// killedCloser made the latest close while the file was locked, or is 0 if that process was not killed.
 	killedCloser process.Thread
 	closeFailure closeFailure
+	// informedThread got an error from a write or a save after the last change, or is 0.
+	informedThread process.Thread
 	// isTailChecked means that fetchRemovedTail has nothing more for h.
 	isTailChecked bool
 	// siblingFailure is the result of the next TakeSiblingFailure.

@@ -20,16 +20,20 @@ type lockHolder struct {
 	// ranges lists what the owner was told that it holds.
 	ranges model.Ranges[grantedMode]
 	// isUncertain means that a request timed out, so the gateway may hold more than ranges.
-	isUncertain  bool
-	isReleasing  bool
-	requestCount int
+	isUncertain bool
+	isReleasing bool
+	// pendingLocks lists the locks and unlocks that are in progress. blockCount counts the calls of blockRequests that are.
+	pendingLocks []model.Lock
+	blockCount   int
+	// failedLocks lists the failed requests whose undo has not started.
+	failedLocks []model.Lock
 	// guardedAtClose lists the handles that the locks guarded when isReleasing was set.
 	guardedAtClose []*Handle
 	// killedCloser is the killed process whose exit ends the locks, or 0.
 	killedCloser process.Thread
 	// grantedWaiterID is protocol.LockRequest.GrantedWaiterID.
 	grantedWaiterID uint64
-	// finalUnlock is closed, and then nil, once a final unlock has applied. The owner's requests wait for that.
+	// finalUnlock is closed, and then nil, once a final unlock or an undo has applied. The owner's requests wait for that.
 	finalUnlock chan struct{}
 	// isContended means that ranges is one exclusive lock on the whole file, for which the owner had to wait.
 	isContended bool
@@ -77,6 +81,17 @@ func (l *lockHolder) listWeakened(lock model.Lock) map[process.Thread]uint64 {
 	return sequences
 }
 
+// removePendingLock follows the end of the request for lock.
+func (l *lockHolder) removePendingLock(lock model.Lock) {
+	index := slices.Index(l.pendingLocks, lock)
+	l.pendingLocks = slices.Delete(l.pendingLocks, index, index+1)
+}
+
+// isAcquiring reports whether a request other than an unlock is in progress.
+func (l *lockHolder) isAcquiring() bool {
+	return slices.ContainsFunc(l.pendingLocks, func(pending model.Lock) bool { return pending.Mode != model.LockNone })
+}
+
 func (l *lockHolder) hasExclusiveLock() bool {
 	return slices.ContainsFunc(l.ranges, func(held model.Range[grantedMode]) bool { return held.Value.mode == model.LockExclusive })
 }
@@ -93,7 +108,7 @@ func (f *file) findHolder(owner Owner, isFlock bool) *lockHolder {
 func (f *file) dropIdleHolders() {
 	f.updateRegistry()
 	f.holders = slices.DeleteFunc(f.holders, func(holder *lockHolder) bool {
-		return len(holder.ranges) == 0 && !holder.isUncertain && holder.requestCount == 0
+		return len(holder.ranges) == 0 && !holder.isUncertain && len(holder.pendingLocks)+len(holder.failedLocks)+holder.blockCount == 0
 	})
 }
 

@@ -32,6 +32,16 @@ type LockOptions struct {
 	// Interrupt makes the request wait until it is granted or the channel is closed. If it is nil,
 	// a conflicting request fails with status.WouldBlock.
 	Interrupt <-chan struct{}
+	// isNonBlocking makes a conflicting request fail although it has an Interrupt.
+	isNonBlocking bool
+}
+
+// getQueueInterrupt returns nil for a request that must not be queued.
+func (o *LockOptions) getQueueInterrupt() <-chan struct{} {
+	if o.isNonBlocking {
+		return nil
+	}
+	return o.Interrupt
 }
 
 // TestLock returns a lock that conflicts with lock, or one with model.LockNone. The PID of a lock
@@ -77,9 +87,11 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 	if lock.Mode == model.LockNone {
 		return cmp.Or(h.unlockRange(ctx, lock), h.checkUsable(ctx))
 	}
-	if options.Interrupt != nil && h.isNestedRequest(lock, options.Thread) {
+	if options.getQueueInterrupt() != nil && h.isNestedRequest(lock, options.Thread) {
 		// The queue can be waiting for the caller's other lock. A request that does not block passes it.
-		if err := h.changeLock(lock, LockOptions{Thread: options.Thread, Description: options.Description}); !status.Is(err, status.WouldBlock) {
+		attempt := options
+		attempt.isNonBlocking = true
+		if err := h.changeLock(lock, attempt); !status.Is(err, status.WouldBlock) {
 			return err
 		}
 	}
@@ -107,7 +119,7 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 	mustLeaveCopy := h.state.IsConflicted() && !wasLocked
 	holder.handle, holder.description, holder.process = h, options.Description, process.Thread(lock.PID)
 	holder.isReleasing = false
-	holder.requestCount++
+	holder.pendingLocks = append(holder.pendingLocks, lock)
 	request := &protocol.LockRequest{File: file.Ref, Lock: lock, KnownRevision: h.state.Base().Stat.Revision, GrantedWaiterID: holder.grantedWaiterID}
 	file.mutex.Unlock()
 
@@ -122,7 +134,7 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 		held.locks.recordRequest(request.File)
 		var isDetached bool
 		if options.Interrupt == nil || len(weakened) > 0 { // A downgrade cannot be undone.
-			reply, err = h.client.requestLock(ctx, held, request, options.Interrupt)
+			reply, err = h.client.requestLock(ctx, held, request, options.getQueueInterrupt())
 		} else if reply, isDetached, err = h.requestLockOrDetach(ctx, held, holder, request, options); isDetached {
 			return err
 		}
@@ -144,21 +156,24 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 	if err != nil {
 		return err
 	}
-	if err := h.advanceAfterGrant(granted, reply, wasLocked); err != nil || lock.Flock {
-		return err
+	if err = h.advanceAfterGrant(granted, reply, wasLocked); err == nil && !lock.Flock {
+		err = h.advanceProcessHandles(holder, granted, reply, wasLocked)
 	}
-	return h.advanceProcessHandles(holder, granted, reply, wasLocked)
+	if err != nil {
+		h.revokeGrant(holder, granted, lock, err)
+	}
+	return err
 }
 
 func (h *Handle) finishLockRequest(holder *lockHolder, request *protocol.LockRequest, options LockOptions, reply *protocol.FileReply, err error) (*grant, error) {
+	defer h.undoFailedRequests(holder)
 	file := h.file
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
-	defer file.dropIdleHolders()
-	holder.requestCount--
+	holder.removePendingLock(request.Lock)
 	switch {
 	case err != nil:
-		holder.isUncertain = holder.isUncertain || isOutcomeUnknown(err)
+		holder.recordFailedRequest(request.Lock, err)
 		return nil, err
 	case holder.lease.isFenced():
 		return nil, errFenced // noteFencing may have run already
@@ -169,6 +184,7 @@ func (h *Handle) finishLockRequest(holder *lockHolder, request *protocol.LockReq
 	if reply.IsEarlyGrant {
 		holder.grantedWaiterID = request.WaiterID
 	}
+	granted.previousRanges = holder.listWeakerRanges(request.Lock)
 	holder.setRange(request.Lock, granted, &h.client.guards)
 	holder.isContended = request.HandoverAddress != ""
 	if received := request.Handover; received != nil {
@@ -257,31 +273,13 @@ func (c *Client) awaitLock(request *protocol.LockRequest, interrupt <-chan struc
 	return reply, err
 }
 
-// abandonLockRequest withdraws a queued request whose caller was told of a failure, and undoes its
-// grant unless the owner holds other locks, whose release then covers it. Lock requests for the
-// file wait until then.
+// abandonLockRequest withdraws a queued request whose caller was told of a failure. undoFailedRequests
+// then undoes any grant. Lock requests for the file wait until then.
 func (c *Client) abandonLockRequest(held *lease, cancellation *protocol.LockRequest) {
-	c.startDeferredClose(&deferredClose{file: cancellation.File}, func(ctx context.Context) error {
-		reply, err := mutate(ctx, c, held, mountrpc.SetLock, cancellation, &cancellation.ID)
-		if err != nil || reply.Outcome == protocol.OutcomeQueued || c.isHolder(cancellation.File.Inode, cancellation.Lock) {
-			return err
-		}
-		unlock := &protocol.LockRequest{File: cancellation.File, Lock: cancellation.Lock}
-		unlock.Lock.Mode = model.LockNone
-		_, err = mutate(ctx, c, held, mountrpc.SetLock, unlock, &unlock.ID)
+	c.startDeferredClose(&deferredClose{file: cancellation.File, isWithdrawal: true}, func(ctx context.Context) error {
+		_, err := mutate(ctx, c, held, mountrpc.SetLock, cancellation, &cancellation.ID)
 		return err
 	}, func() {})
-}
-
-func (c *Client) isHolder(inode model.InodeID, lock model.Lock) bool {
-	file := c.findFile(inode)
-	if file == nil {
-		return false
-	}
-	file.mutex.Lock()
-	defer file.mutex.Unlock()
-	holder := file.findHolder(Owner(lock.Owner), lock.Flock)
-	return holder != nil && len(holder.ranges) > 0
 }
 
 // advanceAfterGrant also makes the end of granted save h, unless that is nil.

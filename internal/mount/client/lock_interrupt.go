@@ -43,10 +43,10 @@ func (h *Handle) requestLockOrDetach(ctx context.Context, held *lease, holder *l
 ) (_ *protocol.FileReply, isDetached bool, _ error) {
 	var reply *protocol.FileReply
 	var err error
-	ref, unheld, done := request.File, h.file.listUnheldRanges(request.Lock), make(chan struct{})
+	ref, done := request.File, make(chan struct{})
 	go func() {
 		defer close(done)
-		reply, err = h.client.requestLock(ctx, held, request, options.Interrupt)
+		reply, err = h.client.requestLock(ctx, held, request, options.getQueueInterrupt())
 	}()
 	interrupted, cancel := withInterrupt(context.WithoutCancel(ctx), options.Interrupt)
 	defer cancel()
@@ -57,8 +57,7 @@ func (h *Handle) requestLockOrDetach(ctx context.Context, held *lease, holder *l
 	}
 	h.client.startDeferredClose(&deferredClose{file: ref, hasSuccessors: true}, func(context.Context) error {
 		<-done
-		_, _ = h.finishLockRequest(holder, request, options, nil, ErrInterrupted)
-		h.undoAcquisition(unheld, options.Thread)
+		_, _ = h.finishLockRequest(holder, request, options, nil, context.Canceled)
 		return nil
 	}, func() {})
 	return nil, true, ErrInterrupted

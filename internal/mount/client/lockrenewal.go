@@ -203,7 +203,7 @@ func (c *Client) getLockState(held *lease, inode model.InodeID) (hasHolder, isAc
 	defer file.mutex.Unlock()
 	for _, holder := range file.holders {
 		if holder.lease == held {
-			hasHolder, isActive = true, isActive || len(holder.ranges) > 0 || holder.requestCount > 0 && holder.finalUnlock == nil
+			hasHolder, isActive = true, isActive || len(holder.ranges) > 0 || holder.isAcquiring()
 		}
 	}
 	return hasHolder, isActive

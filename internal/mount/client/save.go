@@ -34,6 +34,7 @@ func (h *Handle) Save() error { return h.Sync(h.opener) }
 // Sync is the fsync of thread, which publishes the unsaved changes atomically. It also saves the bytes
 // of other handles that h can read.
 func (h *Handle) Sync(thread process.Thread) (err error) {
+	defer func() { h.recordResult(thread, err) }()
 	err = h.awaitClosedHandles(h.client.getContext())
 	h.recordSaver(thread)
 	defer h.followDeferredMerge(h.client.getContext())

@@ -55,20 +55,24 @@ func (h *Handle) unlockRange(ctx context.Context, lock model.Lock) error {
 		file.mutex.Unlock()
 		return nil
 	}
-	weakened := holder.listWeakened(lock)
-	if unlocked := holder.finalUnlock; !holder.isUncertain && len(weakened) == 0 {
+	if unlocked := holder.finalUnlock; unlocked != nil {
 		file.mutex.Unlock()
-		if unlocked != nil {
-			return awaitDeferredClose(ctx, unlocked)
+		if err := awaitDeferredClose(ctx, unlocked); err != nil {
+			return err
 		}
+		return h.unlockRange(ctx, lock)
+	}
+	weakened := holder.listWeakened(lock)
+	if !holder.isUncertain && len(weakened) == 0 {
+		file.mutex.Unlock()
 		return nil
 	}
 	request := &protocol.LockRequest{File: file.Ref, Lock: lock, GrantedWaiterID: holder.grantedWaiterID}
-	holder.requestCount++
+	holder.pendingLocks = append(holder.pendingLocks, lock)
 	needsSave := !h.isRewrittenBySurvivor(holder.killedCloser)
 	file.mutex.Unlock()
 	defer h.client.holdBases(ctx, file)
-	defer file.endLockRequest(holder)
+	defer h.endUnlock(holder, lock)
 	defer h.followDeferredMerge(ctx)
 	guardedErr := h.saveGuardedHandles(ctx, holder, weakened)
 	if isOutcomeUnknown(guardedErr) {
@@ -101,7 +105,7 @@ func (h *Handle) unlockRange(ctx context.Context, lock model.Lock) error {
 func (h *Handle) beginFinalUnlock(holder *lockHolder, unlock *protocol.LockRequest) bool {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	if !unlock.Lock.IsEntire(model.LockNone) || holder.requestCount > 1 || holder.isUncertain {
+	if !unlock.Lock.IsEntire(model.LockNone) || len(holder.pendingLocks) > 1 || holder.blockCount > 0 || holder.isUncertain {
 		return false
 	}
 	if planned := holder.handover; planned != nil {
@@ -132,21 +136,24 @@ func (h *Handle) sendFinalUnlock(ctx context.Context, holder *lockHolder, unlock
 
 // blockRequests makes the owner's lock requests wait until unblockRequests. It requires file.mutex.
 func (l *lockHolder) blockRequests() {
-	l.requestCount++
-	l.finalUnlock = make(chan struct{})
+	if l.blockCount++; l.blockCount == 1 {
+		l.finalUnlock = make(chan struct{})
+	}
 }
 
 func (f *file) unblockRequests(holder *lockHolder) {
 	f.mutex.Lock()
-	close(holder.finalUnlock)
-	holder.finalUnlock = nil
-	f.mutex.Unlock()
-	f.endLockRequest(holder)
+	defer f.mutex.Unlock()
+	if holder.blockCount--; holder.blockCount == 0 {
+		close(holder.finalUnlock)
+		holder.finalUnlock = nil
+	}
+	f.dropIdleHolders()
 }
 
-func (f *file) endLockRequest(holder *lockHolder) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	holder.requestCount--
-	f.dropIdleHolders()
+func (h *Handle) endUnlock(holder *lockHolder, unlock model.Lock) {
+	h.file.mutex.Lock()
+	holder.removePendingLock(unlock)
+	h.file.mutex.Unlock()
+	h.undoFailedRequests(holder)
 }

@@ -132,7 +132,8 @@ func (h *Handle) ZeroRange(caller Caller, start, end uint64) error {
 
 // changeContent runs change, which has length bytes at offset. If it is refused or times out before it has begun, h
 // cannot be saved until it has been repeated. After any other failure, h can never be saved again.
-func (h *Handle) changeContent(caller Caller, offset, length uint64, change func(context.Context) error) error {
+func (h *Handle) changeContent(caller Caller, offset, length uint64, change func(context.Context) error) (err error) {
+	defer func() { h.recordResult(caller.Thread, err) }()
 	ctx := h.client.getContext()
 	if caller.Thread != 0 {
 		if _, err := h.client.authorizeChange(ctx, caller.Thread); errors.Is(err, errLockLost) {
@@ -149,7 +150,7 @@ func (h *Handle) changeContent(caller Caller, offset, length uint64, change func
 		h.saveSiblings(ctx)
 	}
 	useErr, previewErr := h.Use(caller.Thread), h.savePreviewedWriter(ctx, offset)
-	err := cmp.Or(useErr, previewErr, h.client.limitBuffers(ctx))
+	err = cmp.Or(useErr, previewErr, h.client.limitBuffers(ctx))
 	changer := writer{cmp.Or(caller.Thread.GetProcess(), h.opener), caller.Owner}
 	h.operation.Lock()
 	defer h.operation.Unlock()
@@ -205,7 +206,7 @@ func (h *Handle) recordWriter(changer writer, isAppend bool) {
 		h.state.AdoptConflictedPreview()
 	}
 	h.state.EndPreview()
-	h.closeFailure = noCloseFailure
+	h.closeFailure, h.informedThread = noCloseFailure, 0
 	if h.state.Phase() <= filestate.Durable { // Like O_TRUNC, a truncation to 0 does not make its process a writer of later bytes.
 		h.writers = nil
 	}

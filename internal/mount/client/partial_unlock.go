@@ -1,0 +1,47 @@
+package client
+
+import (
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/mount/process"
+)
+
+// SQLite releases its locks in several calls, and omits the rest after an error. It does not close the descriptor while
+// its process has another connection, so those locks would stay. See journal/lock-after-faults.md.
+
+// canOmitUnlockError reports whether unlock leaves its owner another lock on the file, and saves only changes
+// whose failure thread has already been told of.
+func (h *Handle) canOmitUnlockError(unlock model.Lock, thread process.Thread) bool {
+	h.file.mutex.Lock()
+	holder := h.file.findHolder(Owner(unlock.Owner), unlock.Flock)
+	if holder == nil || len(holder.ranges) == 0 || unlock.Start <= holder.ranges[0].Start && holder.ranges[len(holder.ranges)-1].End <= unlock.End {
+		h.file.mutex.Unlock()
+		return false
+	}
+	// The oldest grant counts too, because the unlock can be the repetition of one whose range has already ended on this host.
+	weakened := holder.listWeakened(model.Lock{End: model.LockEnd})
+	h.file.mutex.Unlock()
+	saved := append(h.file.listHandles(holder.isWriterOf), h)
+	for locker, sequence := range weakened {
+		saved = slices.Concat(saved, h.client.guards.listGuarded(locker, sequence), h.client.listPendingCloses(sequence))
+	}
+	return !slices.ContainsFunc(saved, func(other *Handle) bool { return other.hasUnreportedChanges(thread) })
+}
+
+// hasUnreportedChanges reports whether h has changes that are not known to be saved, and no call has failed for thread since the last of them.
+func (h *Handle) hasUnreportedChanges(thread process.Thread) bool {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	hasChanges := h.state.IsDirty() || h.isSaving || h.state.Failure() != nil || len(h.overdueWriteBacks.delayed) > 0 || h.needsExport.Load()
+	return hasChanges && (thread == 0 || h.informedThread != thread)
+}
+
+// recordResult notes that thread gets err from a write, an fsync or a downgrade through h.
+func (h *Handle) recordResult(thread process.Thread, err error) {
+	if err != nil && thread != 0 {
+		h.file.mutex.Lock()
+		defer h.file.mutex.Unlock()
+		h.informedThread = thread
+	}
+}
