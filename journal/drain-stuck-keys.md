@@ -6,3 +6,12 @@
 - **Fix:** each shard counts the marks and the unconfirmed saves in the records of its stuck keys.
 - **Cost:** one more request per shard and poll, while any key is stuck.
 - **Test:** `TestDrainFailsForAStuckExportAndNotForAStuckImport`.
+
+## A stuck race check
+
+- **Case:** runbook/09. **Found by** the independent test of the runbooks.
+- **Symptom:** a PUT raced with an export while the store throttled that key. Once the key was stuck, `drain` succeeded, and a new cluster had no conflict copy of the save.
+- **Cause:** `drain` stopped waiting for the unconfirmed saves of stuck keys, but failed only for their exports.
+- **Fix:** it fails for those saves too, and names a key and its cause.
+- **Cost:** `drain` also fails if that key had no race, until the store answers for it.
+- **Test:** `TestDrainFailsWhileTheRaceCheckOfASaveIsStuck`.

@@ -70,6 +70,9 @@ func (c *Client) awaitExports(ctx context.Context, reportRemaining func(keyCount
 			return nil, fmt.Errorf("keys that cannot be exported: %d, such as %q: %s", stuck.ExportCount, stuck.Key, stuck.Cause)
 		}
 	}
+	if stuck.UnconfirmedCount > 0 {
+		return nil, fmt.Errorf("exported saves that cannot be checked for a race: %d, such as %q: %s", stuck.UnconfirmedCount, stuck.Key, stuck.Cause)
+	}
 	return current, nil
 }
 
@@ -88,6 +91,8 @@ func (c *Client) sumStuckWork(ctx context.Context, current *Status) (total stuck
 	for _, part := range parts {
 		if total.UnconfirmedCount += part.UnconfirmedCount; part.ExportCount > 0 {
 			total.ExportCount, total.Key, total.Cause = total.ExportCount+part.ExportCount, part.Key, part.Cause
+		} else if total.ExportCount == 0 && part.Key != "" {
+			total.Key, total.Cause = part.Key, part.Cause
 		}
 	}
 	return total, err
@@ -110,7 +115,9 @@ func (s *Server) serveStuckWork(ctx context.Context, _ *rpc.Conn, request *stuck
 				work.ExportCount, work.Key, work.Cause = work.ExportCount+1, stuck.Key, stuck.Cause
 			}
 			if record.Save != nil && !record.Save.IsConfirmed() {
-				work.UnconfirmedCount++
+				if work.UnconfirmedCount++; work.ExportCount == 0 {
+					work.Key, work.Cause = stuck.Key, stuck.Cause
+				}
 			}
 		}
 	})

@@ -9,7 +9,7 @@ type stuckWorkRequest struct{ Shard uint32 }
 type stuckWork struct {
 	ExportCount      uint64
 	UnconfirmedCount uint64
-	// Key and Cause describe one of the exports.
+	// Key and Cause describe one of the exports, or else one of the unconfirmed saves.
 	Key, Cause string
 }
 

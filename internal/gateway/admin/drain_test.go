@@ -32,3 +32,13 @@ func TestDrainFailsForAStuckExportAndNotForAStuckImport(t *testing.T) {
 	_, err := f.bucket.Head(t.Context(), "empty", "")
 	require.NoError(t, err)
 }
+
+func TestDrainFailsWhileTheRaceCheckOfASaveIsStuck(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: []string{"--race-window=2m"}})
+	f.runScript(0, "printf file >doc")
+	f.requireCommand("sync", "/")
+	f.setStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Throttle, AccessKeys: []string{f.Gateways[0].AccessKey}, KeyPrefix: "doc"}}})
+	f.putObject("doc", "object")
+	f.requireCommandError(`cannot be checked for a race: 1, such as "doc"`, "drain")
+}
