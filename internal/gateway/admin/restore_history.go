@@ -162,12 +162,25 @@ func (r *restorer) findMarkerAttributes(ctx context.Context, marker *bucket.Vers
 }
 
 // findAttributes returns the attributes to store in a copy of the last version of history, or nil if the copy needs none.
-// An object write without attributes keeps those of the file that it replaces. isEstimate is set for a result of estimatePermissions.
-func (r *restorer) findAttributes(ctx context.Context, history []bucket.Version) (found *model.Attributes, isEstimate bool, err error) {
+// warning is set if they are an estimate.
+func (r *restorer) findAttributes(ctx context.Context, history []bucket.Version) (found *model.Attributes, warning, err error) {
 	version := history[len(history)-1]
 	if err = r.fetchMetadata(ctx, &version); err != nil || version.Metadata.HasAttributes() {
-		return nil, false, err
+		return nil, nil, err
 	}
+	found, isEstimate, err := r.deriveAttributes(ctx, history, version)
+	if isEstimate {
+		return found, errPermissionsUnknown, err
+	}
+	if err != nil || found == nil || strings.HasSuffix(version.Key, "/") {
+		return found, nil, err
+	}
+	return r.applyLaterPermissions(ctx, history, *found)
+}
+
+// deriveAttributes is findAttributes for version, the last of history, which stores none. Such an object write keeps
+// those of the file that it replaces. isEstimate is set for a result of estimatePermissions.
+func (r *restorer) deriveAttributes(ctx context.Context, history []bucket.Version, version bucket.Version) (found *model.Attributes, isEstimate bool, err error) {
 	found, creationTime, err := r.findKeptAttributes(ctx, &version)
 	if err != nil || found != nil {
 		return found, false, err

@@ -154,7 +154,7 @@ func (r *restorer) copyVersion(ctx context.Context, history []bucket.Version) er
 	if source.Snapshot.Stat.Size = version.Size; version.Size > 0 {
 		source.Snapshot.Extents = model.Extents{{Length: version.Size, Object: &version.ObjectRef}}
 	}
-	attributes, isEstimate, err := r.findAttributes(ctx, history)
+	attributes, warning, err := r.findAttributes(ctx, history)
 	if err != nil {
 		return err
 	}
@@ -162,10 +162,10 @@ func (r *restorer) copyVersion(ctx context.Context, history []bucket.Version) er
 		source.NeedsMetadata = false
 		source.Snapshot.Stat.Kind, source.Snapshot.Stat.Attributes = version.GetAttributes(*attributes)
 	}
-	if err = r.uploadSource(ctx, source, version.Version, &history[0]); err == nil && isEstimate {
-		return errPermissionsUnknown
+	if err = r.uploadSource(ctx, source, version.Version, &history[0]); err != nil {
+		return err
 	}
-	return err
+	return warning
 }
 
 // uploadSource writes source, which restores version, unless its key has changed since the version or delete marker current.

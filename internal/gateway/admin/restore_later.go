@@ -1,0 +1,55 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+)
+
+var errPermissionsRestricted = errors.New("the content is restored with restricted permissions, because its version stores none and a later one is more private: check its owner and mode")
+
+// applyLaterPermissions corrects derived, which older versions or directories give to the last version of history. That object write
+// can have kept permissions that were unexported, or whose version has expired. Only the next export has those.
+func (r *restorer) applyLaterPermissions(ctx context.Context, history []bucket.Version, derived model.Attributes) (found *model.Attributes, warning, err error) {
+	next, replaced, err := r.findNextExport(ctx, history)
+	if next == nil {
+		return &derived, nil, err
+	}
+	kind, later := next.GetAttributes(derived)
+	export := engine.DescribeExport(&next.Object)
+	isCopy := export.Replaced == replaced.Version && next.ETag == replaced.ETag
+	if isCopy && export.IsPermissionCopy() && replaced.Version == history[len(history)-1].Version {
+		return &later, nil, nil
+	}
+	// An export with the same bytes and mtime is that of a chmod or chown, which the restore must revert.
+	_, previous := replaced.GetAttributes(derived)
+	if kind != model.KindFile || !later.IsExposedBy(derived) || isCopy && !export.IsPermissionCopy() && later.ModifyTime/1e9 == previous.ModifyTime/1e9 {
+		return &derived, nil, nil
+	}
+	if later.UID != derived.UID { // Either owner can have lacked access.
+		derived.UID = 0
+	}
+	derived.RestrictMode(later)
+	return &derived, errPermissionsRestricted, nil
+}
+
+// findNextExport returns the first version with attributes above the last one of history, and its predecessor.
+// Both are nil if an object client has written it, or if a delete precedes it.
+func (r *restorer) findNextExport(ctx context.Context, history []bucket.Version) (next, replaced *bucket.Version, err error) {
+	for index, later := range slices.Backward(history[:len(history)-1]) {
+		if err := r.fetchMetadata(ctx, &later); err != nil || later.IsDeleteMarker {
+			return nil, nil, err
+		}
+		if later.Metadata.HasAttributes() {
+			if engine.DescribeExport(&later.Object).ID == "" {
+				break
+			}
+			return &later, &history[index+1], nil
+		}
+	}
+	return nil, nil, nil
+}

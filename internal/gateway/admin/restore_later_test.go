@@ -1,0 +1,64 @@
+package admin_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
+)
+
+// putOverUnexportedPermissions leaves a PUT of "doc" that has kept the mode 0600, which no version stores. It returns a time after that PUT.
+func putOverUnexportedPermissions(t *testing.T, hasOlderVersion bool) (f *fixture, moment string) {
+	f = startFixtureAsRoot(t, smallCluster)
+	if hasOlderVersion {
+		f.putObject("doc", "public")
+		f.markTime()
+	}
+	f.denyExports("doc")
+	f.runScript(0, "umask 077; : >>doc; chmod 600 doc")
+	f.putObject("doc", "private")
+	require.Equal(t, "private", f.runScript(0, `until [ "$(cat 0<>doc)" = private ]; do sleep 0.1; done; cat doc`))
+	f.setStoreFaults(control.Faults{})
+	moment = f.markTime()
+	f.requirePermissions(map[string]string{"doc": "0 600"})
+	return f, moment
+}
+
+func TestRestoreKeepsPermissionsThatOnlyALaterVersionStores(t *testing.T) {
+	t.Parallel()
+	for name, variant := range map[string]struct {
+		hasOlderVersion, isDrained bool
+		damage                     string
+	}{
+		"permission copy and save":   {true, true, "echo damage >doc"},
+		"permission copy and unlink": {false, true, "rm doc"},
+		"save":                       {false, false, "echo damage >doc"},
+		"touch":                      {true, false, "touch -d 2020-01-01 doc"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, moment := putOverUnexportedPermissions(t, variant.hasOlderVersion)
+			if variant.isDrained {
+				f.requireCommand("drain")
+			}
+			f.runScript(0, variant.damage)
+			output, err := f.runCommand("restore", "doc", "--at", moment)
+			if variant.isDrained {
+				require.NoError(t, err)
+			} else {
+				require.Contains(t, output, "restored with restricted permissions")
+				f.requireCommand("restore", "doc", "--at", moment)
+			}
+			require.Equal(t, "600\nprivate", f.runScript(0, "stat -c %a doc; cat doc"))
+		})
+	}
+}
+
+func TestRestoreRevertsAChmodThatHasClosedAnObject(t *testing.T) {
+	f := startFixtureAsRoot(t, smallCluster)
+	f.putObject("doc", "public")
+	moment := f.markTime()
+	f.runScript(0, "chown 1001 doc; chmod 000 doc")
+	f.requireCommand("restore", "doc", "--at", moment)
+	f.requirePermissions(map[string]string{"doc": "0 644"})
+}

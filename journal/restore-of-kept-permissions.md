@@ -1,0 +1,17 @@
+# `restore` opened a PUT that had kept private permissions
+
+- **Case:** runbook/07. **Found by** the independent test of the runbooks.
+- **Symptom:** a PUT without attributes kept the mode `0600`, which was not exported yet or whose version expired. After a later change, `restore` gave the file `0644` and succeeded.
+- **Cause:** it derived the permissions only from older versions and from the directories.
+- **Fix:** it also reads the first later export with attributes, unless a delete precedes that.
+
+| That export | The restored file gets |
+|---|---|
+| Is the permission copy of the restored version | Its permissions |
+| Is not more private than the derived permissions | The derived ones |
+| Has the bytes and the mtime of its predecessor, so a `chmod` or `chown` has caused it | The derived ones |
+| Is any other | What both permit, and root as its owner if theirs differ. The key is listed as failed, once |
+
+- **Rejected:** restricting in the third row too. A restore could then not revert `chmod -R 000` of imported files.
+- **Cost:** one HEAD for each version up to that export. A public object that a program has replaced by a private file comes back private, with a failure that says so.
+- **Tests:** `TestRestoreKeepsPermissionsThatOnlyALaterVersionStores`, `TestRestoreRevertsAChmodThatHasClosedAnObject`.
