@@ -365,6 +365,12 @@ func (m *model) saveHandle(h *handle) {
 	case h.isRemovedByOtherHost():
 		m.rejectIf(h.written == 0) // Only writes are said to be kept.
 		m.saveToCopy(h)
+	case intervening.written == 0 && h.mayMergeWithTruncations():
+		m.rejectIf(h.mayBeUnlocked || h.isResized || h.isMapped || slices.ContainsFunc(f.revisions[h.base+1:], func(newer revision) bool {
+			return newer.mayBeUnlocked || !strings.HasPrefix(h.getBaseContent(), newer.content) // A truncation can have preceded an extension.
+		}))
+		saved.content = h.applyWrites(f.getNewestContent())
+		m.publishRevision(h, saved)
 	case h.base == len(f.revisions)-1, h.written != 0 && intervening.written == 0: // A truncation alone never beats written bytes.
 		saved.replacesTruncation = h.base < len(f.revisions)-1 && f.getNewestContent() != ""
 		m.publishRevision(h, saved)
@@ -378,6 +384,14 @@ func (m *model) saveHandle(h *handle) {
 		m.saveToCopy(h)
 	}
 	h.hasUnreadBase = false
+}
+
+// mayMergeWithTruncations reports whether lock holders have saved since the base of h, and have kept the cells that h has written under a lock.
+func (h *handle) mayMergeWithTruncations() bool {
+	newer := h.file.revisions[h.base+1:]
+	return h.written != 0 && h.mayBeLocked && len(newer) > 0 && !slices.ContainsFunc(newer, func(saved revision) bool {
+		return !saved.mayBeLocked || h.written&^makeCells(0, len(saved.content)) != 0
+	})
 }
 
 // recordContentRead follows a read. One that follows an overwrite of the base is too late.

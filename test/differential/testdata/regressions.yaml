@@ -164,3 +164,6 @@ parent follows the merged append of a child that has read an older revision:
 read with O_SYNC does not advance for another lock holder on two hosts:
   t0 open 2 a CREAT|RDWR|SYNC; t0 open 3 a RDWR; t0 fork 4; t0 ofd-setlk 3 shared 4 2; t4 flock 2 shared; t4 write 2 d 3;
   t1 open 5 a TRUNC|WRONLY; t1 write 5 XY 0; t1 close 5; t4 read 2
+record save merges with another lock holder's truncation on two hosts:
+  t0 open 2 a CREAT|RDWR; t0 write 2 abc 0; t0 fsync 2; t0 setlk 2 exclusive 0 1; t1 open 3 a RDWR; t1 setlk 3 exclusive 2 0; t1 ftruncate 3 2; t1 fsync 3;
+  t0 write 2 x 0; t0 fsync 2; t0 read 2

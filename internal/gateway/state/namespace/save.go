@@ -154,6 +154,9 @@ func isDisjointFromNewer(entry *Entry, request *protocol.SaveRequest) bool {
 	if request.OmitsEqualStores && !entry.Stat.SharesRecordLock(request.RecordLockFiles, request.Base) {
 		return false // The host compares the pages, and repeats the save if nobody has changed them.
 	}
+	if request.Size > request.BaseSize && entry.hasLockedTruncationAfter(request.Base) {
+		return false
+	}
 	return request.Base >= entry.MergeFloor && !slices.ContainsFunc(entry.Written, func(written WrittenRange) bool {
 		return written.Revision > request.Base && len(request.Writes.Clip(written.Start, written.End)) > 0
 	})
@@ -216,6 +219,9 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 	retained, size, writes := request.Retained, request.Size, request.Writes
 	if isMerge {
 		retained, size = entry.Stat.Size, max(size, entry.Stat.Size)
+		if !request.Append && entry.hasLockedTruncationAfter(request.Base) {
+			size = entry.Stat.Size
+		}
 	}
 	if added := writes.CountInlineBytes(); added > 0 && added+entry.Extents.CountInlineBytes() > maxEntryInlineBytes &&
 		entry.Extents.Clip(0, retained).Overlay(writes).CountInlineBytes() > maxEntryInlineBytes {
@@ -246,6 +252,9 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 	if isMergeable {
 		entry.MergeFloor, entry.Written, entry.Stat.UnmergeableRevision = floor, written, unmergeable
 		recordWrittenRanges(txn, entry, writes)
+	} else if truncated := listTruncatedRanges(txn, request); truncated != nil {
+		entry.MergeFloor, entry.Written = floor, written
+		recordWrittenRanges(txn, entry, truncated)
 	}
 	CommitChange(txn, file.directory, entry, Author{command.Origin.Host, request.User})
 	extendSquashedBase(txn, &command.Origin, entry)
