@@ -100,6 +100,21 @@ func TestWaiterSeesThatALockedRenameHasReplacedItsFile(t *testing.T) {
 	}
 }
 
+func TestDescriptorOfARenameThatLostCannotLockItsConflictCopy(t *testing.T) {
+	f := useSharedCluster(t)
+	f.importObject("doc", "base")
+	file := f.createLockedFile("tmp")
+	require.NoError(t, file.Unlock(exclusiveFlock))
+	f.importObject("doc", "object")
+	require.NoError(t, f.hosts[0].Rename("tmp", "doc"))
+	require.ErrorIs(t, file.Lock(exclusiveFlock), syscall.EIO)
+	f.hosts[0].runScript("flock doc.conflict-* true")
+
+	f.hosts[1].runScript("cat doc; mv doc.conflict-* doc")
+	f.waitUntil(func() error { return file.Lock(exclusiveFlock) })
+	require.ErrorIs(t, f.hosts[1].openFile("doc", os.O_RDWR).Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
+}
+
 func TestLoserOfALockedRenameDoesNotReachAPrivateWinner(t *testing.T) {
 	f := useSharedCluster(t)
 	f.hosts[1].runScript("umask 077; printf base > doc; chown 1234 doc")

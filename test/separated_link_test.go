@@ -2,7 +2,9 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"strconv"
 	"syscall"
 	"testing"
 
@@ -84,6 +86,65 @@ func TestOldDescriptorOfSeparatedNameCannotLock(t *testing.T) {
 				require.ErrorIs(t, doc.Lock(lock), syscall.EIO)
 				remote := f.hosts[1].openFile("other", os.O_RDWR)
 				require.NoError(t, errors.Join(remote.Lock(lock), remote.Unlock(lock), other.Lock(lock), other.Unlock(lock)))
+			}
+		})
+	}
+}
+
+func TestOldDescriptorOfSeparatedNameCannotLockAfterTheOtherNameIsRemoved(t *testing.T) {
+	for name, removeOther := range map[string]func(*fixture){
+		"unlink":     func(f *fixture) { f.hosts[1].runScript("rm other") },
+		"own unlink": func(f *fixture) { f.hosts[0].runScript("rm other") },
+		"rename":     func(f *fixture) { f.hosts[1].runScript("printf next > next; mv next other") },
+		"delete":     deleteLockedLink,
+		"later file": func(f *fixture) { deleteLockedLink(f); f.hosts[1].writeFile("other", "next") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.createLinkedFile()
+			doc := f.hosts[0].openFile("doc", os.O_RDWR)
+			f.importObject("doc", "object")
+			removeOther(f)
+			require.ErrorIs(t, doc.Lock(nonBlockingFlock), syscall.EIO)
+		})
+	}
+}
+
+// deleteLockedLink deletes the object of other while a lock keeps its inode.
+func deleteLockedLink(f *fixture) {
+	require.NoError(f.t, f.hosts[1].openFile("other", os.O_RDWR).Lock(fileagent.Lock{Kind: fileagent.POSIX}))
+	f.deleteObject("other")
+	f.waitForAbsence(1, "other")
+}
+
+func TestDescriptorThatIsOpenedAfterASeparationLocksItsUnlinkedFile(t *testing.T) {
+	f := useSharedCluster(t)
+	f.createLinkedFile()
+	f.importObject("doc", "object")
+	other := f.hosts[0].openFile("other", os.O_RDWR)
+	require.NoError(t, errors.Join(f.hosts[1].Unlink("other"), other.Lock(nonBlockingFlock)))
+}
+
+func TestLocksCoverANameAfterSeveralSeparations(t *testing.T) {
+	for name, separate := range separationByName {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.importObject("doc", "base")
+			var holders []*fileagent.File
+			for index := range int64(3) {
+				holders = append(holders, f.startProcess(0).openFile("doc", os.O_RDWR))
+				if index != 1 { // The second inode has no lock.
+					require.NoError(t, holders[index].Lock(newByteLock(index, false)))
+				}
+				f.hosts[1].runScript(fmt.Sprintf("printf %[1]d > doc; ln doc link%[1]d", index))
+				f.waitForObject("doc", strconv.FormatInt(index, 10))
+				f.waitForObject(fmt.Sprintf("link%d", index), strconv.FormatInt(index, 10))
+				separate(f)
+			}
+			rival := f.hosts[1].openFile("doc", os.O_RDWR)
+			for _, index := range []int64{2, 0} {
+				require.ErrorIs(t, rival.Lock(newByteLock(index, false)), syscall.EAGAIN)
+				require.NoError(t, errors.Join(holders[index].Close(), rival.Lock(newByteLock(index, false))))
 			}
 		})
 	}

@@ -56,7 +56,9 @@ func (c *call) addContent(ctx context.Context, request *protocol.LockRequest, re
 	result, err := namespace.FindFile(ctx, c.term.leader, query)
 	switch {
 	case status.Is(err, status.NotFound):
-		return &protocol.FileReply{Outcome: protocol.OutcomeUnlinked, IsEarlyGrant: reply.IsEarlyGrant}, nil
+		unlinked := &protocol.FileReply{Outcome: protocol.OutcomeUnlinked, IsEarlyGrant: reply.IsEarlyGrant}
+		unlinked.Snapshot.Stat.SeparationCount = reply.Snapshot.Stat.SeparationCount
+		return unlinked, nil
 	case err != nil:
 		return nil, err
 	}

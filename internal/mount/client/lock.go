@@ -145,8 +145,12 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 			err = h.checkNamelessGrant(holder, reply)
 		} else if !wasLocked && h.state.IsExcludedFrom(&reply.Snapshot.Stat) {
 			err = errFileReplaced
-		} else if len(weakened) == 0 {
+		}
+		if err == nil && len(weakened) == 0 {
 			err = h.checkSeparation(&reply.Snapshot.Stat)
+		}
+		if err == nil && !wasLocked {
+			err = h.checkRenameTarget()
 		}
 	}
 	granted, err := h.finishLockRequest(holder, request, options, reply, err)

@@ -257,6 +257,7 @@ func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequ
 		c.markRotatedAppenders(thread, stat.Inode, 0)
 		c.rotations.recordRename(model.FileRef{Location: reply.Location, Inode: stat.Inode}, stat.Revision, source, startTime)
 	}
+	c.recordRenameTarget(request.Target, reply)
 	c.settleLastRead(thread, request.Target, request.LastRead, reply)
 	c.expireFilesAt(request.Target)
 	c.observeStat(reply.Location, stat)

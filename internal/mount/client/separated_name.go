@@ -15,12 +15,18 @@ func (h *Handle) checkSeparation(stat *model.Stat) error {
 	if stat.SeparationCount <= h.separationCount.Load() {
 		return nil
 	}
-	current, err := h.client.LookupName(h.openLocation)
-	if isGone(err) || err == nil && current.Inode != stat.Inode {
-		return errNameSeparated
-	}
+	err := h.checkName(h.openLocation, errNameSeparated)
 	if err == nil {
 		h.separationCount.Store(stat.SeparationCount)
+	}
+	return err
+}
+
+// checkName returns mismatch unless location has the file of h.
+func (h *Handle) checkName(location model.Location, mismatch error) error {
+	current, err := h.client.LookupName(location)
+	if isGone(err) || err == nil && current.Inode != h.GetFileRef().Inode {
+		return mismatch
 	}
 	return err
 }

@@ -64,7 +64,9 @@ func replaceHiddenEntry(txn *statemachine.Txn, hidden, entry *Entry) {
 	}
 	entry.Stat.Inode, entry.Change, entry.RenameCount = hidden.Stat.Inode, hidden.Change, hidden.RenameCount
 	entry.Stat.Revision, entry.Stat.AppendBase, entry.Stat.ImportRevision, entry.MergeFloor = revision, revision, revision, revision
-	entry.Stat.CopyFloor = 0
+	if entry.Stat.CopyFloor = 0; txn.ClusterVersion >= 3 {
+		entry.Stat.SeparationCount, entry.EarlierInodes = hidden.Stat.SeparationCount, hidden.EarlierInodes
+	}
 }
 
 // excludesHandlesOf reports whether the new file e can deny access to a user who has opened hidden, or was created with O_EXCL.

@@ -162,6 +162,9 @@ func unlinkEntry(txn *statemachine.Txn, directory *Directory, entry *Entry, remo
 		if replacer != 0 && txn.ClusterVersion >= 3 {
 			forward.ReplacerLocation = &entry.location
 		}
+		if txn.ClusterVersion >= 3 {
+			forward.SeparationCount = entry.Stat.SeparationCount
+		}
 		putForward(txn, entry.Stat.Inode, forward)
 	}
 }
@@ -169,7 +172,7 @@ func unlinkEntry(txn *statemachine.Txn, directory *Directory, entry *Entry, remo
 // DropDeletedEntry destroys an inode whose object was deleted. A later save to it makes a conflict copy.
 func DropDeletedEntry(txn *statemachine.Txn, entry *Entry) {
 	setExtents(txn, entry, nil)
-	if locks.Load(txn, entry.Stat.Inode) != nil || loadFormerLocks(txn, entry) != nil || entry.isSuspended() {
+	if locks.Load(txn, entry.Stat.Inode) != nil || len(loadFormerLocks(txn, entry)) > 0 || entry.isSuspended() {
 		entry.State, entry.Conflict, entry.Provisional = EntryHidden, nil, nil
 		PutEntry(txn, entry)
 		return

@@ -36,7 +36,8 @@ func FindFile(ctx context.Context, caller statemachine.Caller, query *FileQuery)
 // locked inode under any name.
 func TraceFile(reader kv.Reader, file model.FileRef) protocol.FileTrace {
 	forward, _ := getForward(reader, file.Inode)
-	isUnlinked := forward.RemovalReason == RemovalUnlinked
+	// A host that remembers an unlink accepts locks for ever, and would miss a separation once forward has expired.
+	isUnlinked := forward.RemovalReason == RemovalUnlinked && forward.SeparationCount == 0
 	switch lockSet := locks.LoadRecord(reader, file.Inode); {
 	case lockSet == nil:
 	case lockSet.Destination != 0:

@@ -191,9 +191,12 @@ func SeparateName(txn *statemachine.Txn, entry *Entry) {
 	}
 	if leaveInode(txn, entry) {
 		DeleteEntry(txn, entry)
+		earlier := listFormerInodes(txn, entry)
 		entry.Stat.FormerInode = entry.Stat.Inode
 		entry.Stat.Inode, entry.Stat.ExtraLinkCount = allocateInode(txn, 0), 0
-		retainFormerLocks(txn, entry, entry.Stat.FormerInode)
+		for _, former := range append(earlier, entry.Stat.FormerInode) {
+			retainFormerLocks(txn, entry, former)
+		}
 		PutEntry(txn, entry)
 	}
 }

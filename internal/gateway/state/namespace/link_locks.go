@@ -15,29 +15,45 @@ import (
 
 // retainFormerLocks keeps the locks of former, if it has any, in force on entry. The caller stores entry.
 func retainFormerLocks(txn *statemachine.Txn, entry *Entry, former model.InodeID) {
-	if lockSet := locks.Load(txn, former); lockSet != nil && txn.ClusterVersion >= 3 {
-		entry.FormerInode, lockSet.Separated = former, append(lockSet.Separated, entry.GetRef())
-		commitLocks(txn, lockSet)
+	if locks.LoadRecord(txn, former) == nil || txn.ClusterVersion < 3 {
+		return
 	}
+	entry.EarlierInodes = slices.DeleteFunc(listFormerInodes(txn, entry), func(inode model.InodeID) bool { return inode == former })
+	lockSet := locks.Load(txn, former)
+	otherNames := slices.DeleteFunc(lockSet.Separated, func(file model.FileRef) bool { return file.Location == entry.location })
+	entry.FormerInode, lockSet.Separated = former, append(otherNames, entry.GetRef())
+	commitLocks(txn, lockSet)
 }
 
-// loadFormerLocks returns the set that retainFormerLocks has kept in force on entry, or nil.
-func loadFormerLocks(reader kv.Reader, entry *Entry) *locks.Set {
+// loadFormerLocks returns the sets that retainFormerLocks has kept in force on entry.
+func loadFormerLocks(reader kv.Reader, entry *Entry) (lockSets []*locks.Set) {
 	if entry.FormerInode == 0 {
 		return nil
 	}
-	lockSet := locks.Load(reader, entry.FormerInode)
-	if lockSet == nil || !slices.ContainsFunc(lockSet.Separated, func(file model.FileRef) bool { return file.Inode == entry.Stat.Inode }) {
-		return nil
+	for _, former := range append(slices.Clone(entry.EarlierInodes), entry.FormerInode) {
+		lockSet := locks.Load(reader, former)
+		if lockSet != nil && slices.ContainsFunc(lockSet.Separated, func(file model.FileRef) bool { return file.Inode == entry.Stat.Inode }) {
+			lockSets = append(lockSets, lockSet)
+		}
 	}
-	return lockSet
+	return lockSets
+}
+
+// listFormerInodes returns the inode of each set of loadFormerLocks.
+func listFormerInodes(reader kv.Reader, entry *Entry) (inodes []model.InodeID) {
+	for _, lockSet := range loadFormerLocks(reader, entry) {
+		inodes = append(inodes, lockSet.File.Inode)
+	}
+	return inodes
 }
 
 // findFormerConflict returns a lock of loadFormerLocks that conflicts with request, or nil.
 func findFormerConflict(reader kv.Reader, request *protocol.LockRequest) *model.Lock {
 	if entry := getEntryRecord(reader, request.File.Location); entry != nil && entry.Stat.Inode == request.File.Inode {
-		if lockSet := loadFormerLocks(reader, entry); lockSet != nil {
-			return lockSet.FindConflict(request.Lock)
+		for _, lockSet := range loadFormerLocks(reader, entry) {
+			if conflict := lockSet.FindConflict(request.Lock); conflict != nil {
+				return conflict
+			}
 		}
 	}
 	return nil

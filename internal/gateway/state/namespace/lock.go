@@ -44,7 +44,11 @@ func resolveLocks(reader kv.Reader, command *LockCommand) (*locks.Set, *Result, 
 		return nil, nil, err
 	}
 	result := newResult(protocol.OutcomeUnlinked, nil)
-	result.Reply.IsNameLost = file.forward.RemovalReason != RemovalUnlinked && LoadReferencedEntry(reader, ref) == nil
+	hidden := LoadReferencedEntry(reader, ref)
+	result.Reply.IsNameLost = file.forward.RemovalReason != RemovalUnlinked && hidden == nil
+	if result.Reply.Snapshot.Stat.SeparationCount = file.forward.SeparationCount; hidden != nil {
+		result.Reply.Snapshot.Stat.SeparationCount = hidden.Stat.SeparationCount
+	}
 	return lockSet, result, nil
 }
 

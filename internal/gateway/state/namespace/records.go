@@ -72,7 +72,7 @@ type Entry struct {
 	HasSeparateExtents bool
 	// FirstStamp, if set, is that of the import that the content is or was edited from. Unlike Imported, it moves with the inode.
 	FirstStamp *Stamp
-	// FormerInode is the locked inode from which SeparateName has taken this name, or 0. See link_locks.go.
+	// FormerInode is the last locked inode from which SeparateName has taken this name, or 0. See link_locks.go.
 	FormerInode model.InodeID
 	// MovedObject identifies the version in another directory that the content last referred to. Open handles can still need it.
 	MovedObject uint64
@@ -86,6 +86,8 @@ type Entry struct {
 	FormerNameRevision model.Revision
 	// FormerOrigins has the newest first. See former_origins.go.
 	FormerOrigins []FormerOrigins
+	// EarlierInodes lists the locked inodes that had the name before FormerInode.
+	EarlierInodes []model.InodeID
 
 	location model.Location
 	// stored is that of the record in the state, or zero.
@@ -215,6 +217,8 @@ type Forward struct {
 	Tail *RemovedTail
 	// ReplacerLocation is the name that Replacer took.
 	ReplacerLocation *model.Location
+	// SeparationCount is that of the inode when its last name was unlinked.
+	SeparationCount uint32
 }
 
 // RemovedTail is the end of a removed file.

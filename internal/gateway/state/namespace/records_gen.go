@@ -314,8 +314,8 @@ func (z *Displacement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 30
-	o = append(o, 0xdc, 0x0, 0x1e)
+	// array header, size 31
+	o = append(o, 0xdc, 0x0, 0x1f)
 	o, err = z.Stat.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stat")
@@ -490,6 +490,14 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.FormerOrigins[za0004].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "FormerOrigins", za0004)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlierInodes)))
+	for za0005 := range z.EarlierInodes {
+		o, err = z.EarlierInodes[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierInodes", za0005)
 			return
 		}
 	}
@@ -987,6 +995,27 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierInodes")
+			return
+		}
+		if cap(z.EarlierInodes) >= int(zb0011) {
+			z.EarlierInodes = (z.EarlierInodes)[:zb0011]
+		} else {
+			z.EarlierInodes = make([]model.InodeID, zb0011)
+		}
+		for za0005 := range z.EarlierInodes {
+			bts, err = z.EarlierInodes[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EarlierInodes", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1062,6 +1091,10 @@ func (z *Entry) Msgsize() (s int) {
 	s += z.FormerNameRevision.Msgsize() + msgp.ArrayHeaderSize
 	for za0004 := range z.FormerOrigins {
 		s += z.FormerOrigins[za0004].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.EarlierInodes {
+		s += z.EarlierInodes[za0005].Msgsize()
 	}
 	return
 }
@@ -1167,8 +1200,8 @@ func (z EntryState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Forward) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint8(o, uint8(z.RemovalReason))
 	o, err = z.Location.MarshalMsg(o)
 	if err != nil {
@@ -1223,6 +1256,7 @@ func (z *Forward) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint32(o, z.SeparationCount)
 	return
 }
 
@@ -1388,6 +1422,14 @@ func (z *Forward) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SeparationCount, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SeparationCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1419,6 +1461,7 @@ func (z *Forward) Msgsize() (s int) {
 	} else {
 		s += z.ReplacerLocation.Msgsize()
 	}
+	s += msgp.Uint32Size
 	return
 }
 
