@@ -18,6 +18,7 @@ A lost cluster cannot be drained, so the gateways run the same check themselves.
 | Trigger | Covers |
 |---|---|
 | 10 s after a change of a directory's permissions, or the rename of one that has inherited them | That directory, down to the subdirectories that have their own |
+| 10 s after an object write has kept permissions that were not exported yet | That file |
 | Every `--permission-check-interval` (6 h), and 10 minutes after an election on the root's shard | Every imported entry. S3 keeps a noncurrent version for at least a day, and a new cluster reads kept permissions from it meanwhile |
 
 A full check and `drain` first read the metadata of each unread directory, and of each unread file that has older versions. They used to skip those, so that

@@ -2,10 +2,14 @@ package admin_test
 
 import (
 	"testing"
+	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/verify/s3client"
 )
 
 // putOverUnexportedPermissions leaves a PUT of "doc" that has kept the mode 0600, which no version stores. It returns a time after that PUT.
@@ -28,20 +32,30 @@ func putOverUnexportedPermissions(t *testing.T, hasOlderVersion bool) (f *fixtur
 func TestRestoreKeepsPermissionsThatOnlyALaterVersionStores(t *testing.T) {
 	t.Parallel()
 	for name, variant := range map[string]struct {
-		hasOlderVersion, isDrained bool
-		damage                     string
+		isDrained bool
+		damage    string
 	}{
-		"permission copy and save":   {true, true, "echo damage >doc"},
-		"permission copy and unlink": {false, true, "rm doc"},
-		"save":                       {false, false, "echo damage >doc"},
-		"touch":                      {true, false, "touch -d 2020-01-01 doc"},
+		"permission copy and save":   {true, "echo damage >doc"},
+		"permission copy and unlink": {true, "rm doc"},
+		"save":                       {false, "echo damage >doc"},
+		"touch":                      {false, "touch -d 2020-01-01 doc"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, moment := putOverUnexportedPermissions(t, variant.hasOlderVersion)
-			if variant.isDrained {
+			f := startFixtureAsRoot(t, smallCluster)
+			f.runScript(0, "umask 077; echo first >doc")
+			f.markTime()
+			expired := getReport[admin.History](f, "history", "doc").Versions[0].ID
+			f.putObject("doc", "private")
+			moment := f.markTime()
+			if f.requirePermissions(map[string]string{"doc": "0 600"}); variant.isDrained {
 				f.requireCommand("drain")
 			}
 			f.runScript(0, variant.damage)
+			f.requireCommand("sync", "/")
+			objects := s3client.New(&f.Info, "")
+			_, err := objects.SDK.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: objects.Bucket, Key: new("doc"), VersionId: new(string(expired))})
+			require.NoError(t, err)
+
 			output, err := f.runCommand("restore", "doc", "--at", moment)
 			if variant.isDrained {
 				require.NoError(t, err)
@@ -50,6 +64,22 @@ func TestRestoreKeepsPermissionsThatOnlyALaterVersionStores(t *testing.T) {
 				f.requireCommand("restore", "doc", "--at", moment)
 			}
 			require.Equal(t, "600\nprivate", f.runScript(0, "stat -c %a doc; cat doc"))
+		})
+	}
+}
+
+func TestRestoreAfterAnUnlinkKeepsUnexportedPermissionsWithoutADrain(t *testing.T) {
+	t.Parallel()
+	for name, hasOlderVersion := range map[string]bool{"chmod": true, "create": false} {
+		t.Run(name, func(t *testing.T) {
+			f, moment := putOverUnexportedPermissions(t, hasOlderVersion)
+			require.Eventually(t, func() bool {
+				object, err := f.bucket.Head(t.Context(), "doc", "")
+				return err == nil && object.Metadata.HasAttributes()
+			}, 2*time.Minute, 100*time.Millisecond, "no permission copy has followed the PUT")
+			f.runScript(0, "rm doc")
+			f.requireCommand("restore", "doc", "--at", moment)
+			f.requirePermissions(map[string]string{"doc": "0 600"})
 		})
 	}
 }

@@ -25,29 +25,34 @@ const (
 
 // changedDirectories holds the directories whose entries a new cluster would give other permissions than before.
 type changedDirectories struct {
-	mutex   sync.Mutex
-	ids     map[model.InodeID]struct{}
-	pending trigger
+	mutex sync.Mutex
+	// locations has an empty Name for a whole directory.
+	locations map[model.Location]struct{}
+	pending   trigger
 }
 
 func newChangedDirectories() *changedDirectories {
-	return &changedDirectories{ids: map[model.InodeID]struct{}{}, pending: make(trigger, 1)}
+	return &changedDirectories{locations: map[model.Location]struct{}{}, pending: make(trigger, 1)}
 }
 
 func (d *changedDirectories) addDirectory(id model.InodeID) {
+	d.addLocation(model.Location{Directory: id})
+}
+
+func (d *changedDirectories) addLocation(location model.Location) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if len(d.ids) < maxChangedDirectoryCount {
-		d.ids[id] = struct{}{}
+	if len(d.locations) < maxChangedDirectoryCount {
+		d.locations[location] = struct{}{}
 	}
 	d.pending.fire()
 }
 
-func (d *changedDirectories) takeDirectories() (ids map[model.InodeID]struct{}) {
+func (d *changedDirectories) takeLocations() (locations map[model.Location]struct{}) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	ids, d.ids = d.ids, map[model.InodeID]struct{}{}
-	return ids
+	locations, d.locations = d.locations, map[model.Location]struct{}{}
+	return locations
 }
 
 func (s *Service) checkPermissions(ctx context.Context, id model.InodeID, isLocal bool) error {
@@ -56,21 +61,31 @@ func (s *Service) checkPermissions(ctx context.Context, id model.InodeID, isLoca
 			return err
 		}
 	}
+	return s.newPermissionCheck(isLocal).CheckTree(ctx, id)
+}
+
+func (s *Service) newPermissionCheck(isLocal bool) *engine.PermissionCheck {
 	check := &engine.PermissionCheck{Engine: s.engine, IsLocal: isLocal, OnlyExposed: true, AwaitExport: func(ctx context.Context, file model.FileRef) {
 		ctx, cancel := context.WithTimeout(ctx, permissionExportTimeout)
 		defer cancel()
 		_ = s.AwaitExport(ctx, file) // The key stays marked, and is reported if it is stuck.
 	}}
 	check.StoreArchived = s.newArchivedStorer(func(string) {}) // The next check of all entries repeats a failure.
-	return check.CheckTree(ctx, id)
+	return check
 }
 
 // checkChangedDirectories belongs to the node and not to a term, so that a transfer of leadership drops no check.
 func (s *Service) checkChangedDirectories(ctx context.Context) {
 	for s.changedDirectories.pending.wait(ctx) == nil && clock.Sleep(ctx, permissionCheckDelay) == nil {
-		for id := range s.changedDirectories.takeDirectories() {
-			if s.checkPermissions(ctx, id, true) != nil {
-				s.changedDirectories.addDirectory(id)
+		for location := range s.changedDirectories.takeLocations() {
+			var err error
+			if location.Name == "" {
+				err = s.checkPermissions(ctx, location.Directory, true)
+			} else {
+				err = s.newPermissionCheck(true).CheckFile(ctx, location)
+			}
+			if err != nil {
+				s.changedDirectories.addLocation(location)
 			}
 		}
 	}

@@ -165,6 +165,8 @@ func (t *term) receiveEvent(event any) {
 		t.walksPending.fire()
 	case namespace.InheritanceChanged:
 		t.service.changedDirectories.addDirectory(event.Directory)
+	case namespace.UnexportedPermissionsKept:
+		t.service.changedDirectories.addLocation(event.Location)
 	case namespace.EmptyCheckQueued:
 		t.emptyChecksPending.fire()
 	}

@@ -54,6 +54,19 @@ func (c *PermissionCheck) CheckTree(ctx context.Context, id model.InodeID) error
 	return IgnoreStale(err)
 }
 
+// CheckFile checks the file at location and its ancestors, if it would be exposed.
+func (c *PermissionCheck) CheckFile(ctx context.Context, location model.Location) error {
+	defaults, err := c.CheckPath(ctx, location.Directory)
+	if err != nil {
+		return IgnoreStale(err)
+	}
+	entry, err := c.GetSummary(ctx, location)
+	if entry != nil && defaults.NeedsProtection(entry) {
+		err = c.storeEntryPermissions(ctx, entry)
+	}
+	return IgnoreStale(err)
+}
+
 // CheckPath checks the directories from the root to id, and returns the defaults that a new cluster would use in id.
 func (c *PermissionCheck) CheckPath(ctx context.Context, id model.InodeID) (Defaults, error) {
 	directory, err := c.GetCurrentDirectory(ctx, id)

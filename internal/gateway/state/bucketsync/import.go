@@ -43,6 +43,9 @@ func importVersion(txn *statemachine.Txn, directory *namespace.Directory, locati
 		importMarker(txn, directory, request, request.Version.Exists() && !isFile)
 	}
 	formerSource := findFormerSource(entry, request)
+	if isFile && !isMarkerKey && entry.IsVisible() && request.Missing&protocol.SetPermissions != 0 && (entry.Unsaved || entry.HasUnexportedPermissions(request.Key)) {
+		txn.Emit(namespace.UnexportedPermissionsKept{Location: location})
+	}
 	if isFile && entry.IsVisible() && entry.Stat.Kind == request.Kind {
 		entry.RestrictSkippedPermissions(txn, &request.Attributes, request.Skipped, entry.Sync.RefersTo(request.Key, request.Previous))
 	}

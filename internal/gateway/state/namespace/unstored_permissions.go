@@ -36,6 +36,14 @@ func exportPermissions(txn *statemachine.Txn, request *Metadata) (*wire.Empty, e
 	return nil, nil
 }
 
+// UnexportedPermissionsKept is the event emitted when an object write keeps permissions that no version of its key stores.
+type UnexportedPermissionsKept struct{ Location model.Location }
+
+// HasUnexportedPermissions reports whether no version of key can have the permissions of e.
+func (e *Entry) HasUnexportedPermissions(key string) bool {
+	return e.Change > e.Sync.Change && (e.Sync.PermissionChange != nil || e.Sync.Source == nil || e.Sync.Source.Key != key)
+}
+
 // InheritanceChanged is the event emitted when a new cluster would derive other permissions in Directory than before.
 type InheritanceChanged struct{ Directory model.InodeID }
 
