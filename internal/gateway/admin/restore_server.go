@@ -83,9 +83,14 @@ func (r *restorer) restoreVersion(ctx context.Context, version *bucket.Version) 
 			return r.restoreReplacedMarker(ctx, version, restored)
 		}
 		history, err := r.listVersionsSince(ctx, version)
+		if err == nil {
+			history, err = r.skipBuriedUpload(ctx, history)
+		}
 		if err != nil {
 			return false, err
 		}
+		selected := &history[len(history)-1]
+		restored.Version, restored.Time, restored.Size = selected.Version, selected.LastModified, selected.Size
 		if isRestored, err := r.isRestored(ctx, history); err != nil || isRestored {
 			return false, err
 		}

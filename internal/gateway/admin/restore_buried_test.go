@@ -1,0 +1,38 @@
+package admin_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/verify/s3client"
+)
+
+func TestRestoreSkipsOnlyAnUploadThatWasNeverCurrent(t *testing.T) {
+	t.Parallel()
+	for expected, isBuried := range map[string]bool{"first": true, "upload": false} {
+		t.Run(expected, func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t, smallCluster)
+			f.putObject("doc", "first")
+			var moment string
+			saveDamage := func() {
+				moment = f.markTime()
+				f.runScript(0, "echo damage >doc")
+				f.requireCommand("sync", "/")
+			}
+			_, err := s3client.New(&f.Info, "").PutMultipart(t.Context(), "doc", []byte("upload"), func() {
+				if isBuried {
+					saveDamage()
+				}
+			})
+			if require.NoError(t, err); !isBuried {
+				saveDamage()
+			}
+			for range 2 {
+				f.requireCommand("restore", "doc", "--at", moment)
+				require.Equal(t, expected, f.runScript(0, "cat doc"))
+			}
+		})
+	}
+}
