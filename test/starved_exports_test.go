@@ -34,6 +34,26 @@ func TestLargeFileThatIsRenamedDuringEachUploadIsExported(t *testing.T) {
 	f.waitForTree(tree{"0/": "", "1/": "", path: path + strings.Repeat("\x00", size-len(path))})
 }
 
+func TestLargeFileThatIsRecreatedDuringEachUploadIsExported(t *testing.T) {
+	for name, vacateName := range map[string]string{"unlink": "rm report", "backup": "mv report backup; rm backup"} {
+		t.Run(name, func(t *testing.T) {
+			const size = 9 << 20
+			f := startMinimalCluster(t)
+			f.applyToGateways(control.Rule{Action: control.Delay, Delay: 4 * time.Second, Operations: []string{"UploadPart"}, KeyPrefix: f.bucket.Prefix})
+			createFile := fmt.Sprintf("truncate -s %d report", size)
+			f.waitUntil(func() error {
+				f.hosts[0].runScript(createFile + "; sleep 1; " + vacateName + "; sleep 1.5") // The gateway checks an upload once per second.
+				if len(f.readAllVersions()["report"]) == 0 {
+					return errors.New("the bucket has no version of the file")
+				}
+				return nil
+			})
+			f.setStoreFaults(control.Faults{})
+			f.waitForTree(tree{})
+		})
+	}
+}
+
 // renameDuringExport renames a new file from "old" to "new" while its export is in flight. existing has the other keys of the bucket.
 func (f *fixture) renameDuringExport(existing tree) {
 	t := f.t

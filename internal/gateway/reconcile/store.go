@@ -47,7 +47,7 @@ func (s store) withPeerCopies(peers *peercopy.Service, isShared func(key string)
 }
 
 func (s *store) Upload(ctx context.Context, upload *content.Upload) (model.ObjectRef, error) {
-	upload.IsObsolete = func(ctx context.Context) bool { return s.uploads.isObsolete(ctx, upload) }
+	upload.IsObsolete = s.uploads.newObsolescenceCheck(upload)
 	defer s.uploads.finishUpload(upload)
 	object, err := s.upload(ctx, upload)
 	if err == nil {

@@ -3,11 +3,20 @@ package reconcile
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/maypok86/otter/v2"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/content"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+const (
+	// abortedKeyLifetime is how long a key remembers that it has lost its file during an upload.
+	abortedKeyLifetime = 10 * time.Minute
+	// maxVacancyDuration is how long the next upload of such a key continues without a file.
+	maxVacancyDuration = 20 * time.Second
 )
 
 // uploadMonitor decides which multipart uploads of this gateway are aborted.
@@ -17,21 +26,39 @@ type uploadMonitor struct {
 	renamedInodes *otter.Cache[model.InodeID, struct{}]
 	// continuedUploads maps a model.InodeID to the one *content.Upload that continues under a former key of the file.
 	continuedUploads sync.Map
+	// abortedKeys holds the keys that have lost their file during an upload.
+	abortedKeys *otter.Cache[string, struct{}]
 }
 
 func newUploadMonitor(service *Service) *uploadMonitor {
-	return &uploadMonitor{service: service, renamedInodes: otter.Must(&otter.Options[model.InodeID, struct{}]{MaximumSize: 10_000})}
+	return &uploadMonitor{
+		service: service, renamedInodes: otter.Must(&otter.Options[model.InodeID, struct{}]{MaximumSize: 10_000}),
+		abortedKeys: otter.Must(&otter.Options[string, struct{}]{MaximumSize: 10_000, ExpiryCalculator: otter.ExpiryWriting[string, struct{}](abortedKeyLifetime)}),
+	}
 }
 
-// isObsolete reports whether the file at the key of upload has at most half its size. A busy file would never be exported
-// if a newer revision of a similar size, or every rename, ended an upload. So after its first rename, one upload
-// of bytes that the bucket lacks continues under the former key.
-func (m *uploadMonitor) isObsolete(ctx context.Context, upload *content.Upload) bool {
-	inode, halfSize := upload.File.Inode, upload.Snapshot.Stat.Size/2
-	size, err := m.service.engine.GetSourceSize(ctx, upload.Key)
-	if err != nil || size > 0 {
-		return err == nil && size <= halfSize
+// newObsolescenceCheck returns the IsObsolete of upload, which is true if the file at its key has at most half its size. A busy
+// file would never be exported if a newer revision of a similar size, or every removal before its replacement, ended an upload.
+func (m *uploadMonitor) newObsolescenceCheck(upload *content.Upload) func(context.Context) bool {
+	lastFileTime := clock.Now()
+	return func(ctx context.Context) bool {
+		size, err := m.service.engine.GetSourceSize(ctx, upload.Key)
+		if err != nil || size > 0 {
+			lastFileTime = clock.Now()
+			return err == nil && size <= upload.Snapshot.Stat.Size/2
+		}
+		if !m.isFileGone(ctx, upload) {
+			return false
+		}
+		_, isFirstAbort := m.abortedKeys.Set(upload.Key, struct{}{})
+		return isFirstAbort || clock.Now()-lastFileTime > maxVacancyDuration
 	}
+}
+
+// isFileGone decides about an upload whose key is vacant or empty. After the first rename of its file, one upload
+// of bytes that the bucket lacks continues under the former key.
+func (m *uploadMonitor) isFileGone(ctx context.Context, upload *content.Upload) bool {
+	inode, halfSize := upload.File.Inode, upload.Snapshot.Stat.Size/2
 	entry, err := m.service.findInode(ctx, upload.File)
 	if err != nil || entry == nil || entry.Stat.Size <= halfSize || entry.Sync.Revision >= upload.Snapshot.Stat.Revision {
 		return err == nil
