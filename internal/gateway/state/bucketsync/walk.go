@@ -36,6 +36,9 @@ func updatePrefix(txn *statemachine.Txn, update *namespace.PrefixUpdate) {
 		return
 	}
 	walk := &WalkInfo{Prefix: update.Prefix, PreviousPrefix: directory.Prefix}
+	if txn.ClusterVersion >= 3 && update.Order.RenameCount > directory.Sync.Order.RenameCount && namespace.AwaitsPrune(txn, directory.ID) {
+		namespace.QueueEmptyCheck(txn, directory.ID, namespace.FileSide) // A program has renamed this directory itself.
+	}
 	directory.StartMove(update)
 	directory.Prefix, directory.Sync.Order = update.Prefix, update.Order
 	directory.Sync.WalkCount++
@@ -118,7 +121,7 @@ func (w *walker) advanceWalk(directory *namespace.Directory, walk *WalkInfo) boo
 	for _, update := range updates {
 		namespace.PrefixUpdated.Send(w.txn, update.Directory.Home(), update)
 	}
-	if walk.Cursor == "" {
+	if walk.Cursor == "" && (w.txn.ClusterVersion < 3 || !namespace.AwaitsPrune(w.txn, directory.ID)) {
 		namespace.QueueEmptyCheck(w.txn, directory.ID, namespace.FileSide)
 	}
 	return w.remainingCount > 0

@@ -66,6 +66,12 @@ func HasEmptyCheck(reader kv.Reader, directory model.InodeID) bool {
 	return reader.Get(kv.MakeKey(tableEmptyCheck, uint64(directory))) != nil
 }
 
+// AwaitsPrune reports whether the queued check of directory follows the delete of an object client.
+func AwaitsPrune(reader kv.Reader, directory model.InodeID) bool {
+	remover := reader.Get(kv.MakeKey(tableEmptyCheck, uint64(directory)))
+	return remover != nil && side(remover[0]) == ObjectSide
+}
+
 func listEmptyChecks(view *statemachine.View, page *DirectoryPage) (*DirectoryList, error) {
 	list := &DirectoryList{}
 	ScanDirectoryTable(view, tableEmptyCheck, page, func(id model.InodeID, _ []byte) { list.Directories = append(list.Directories, id) })

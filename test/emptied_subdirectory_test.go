@@ -1,0 +1,15 @@
+package test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRenameDoesNotKeepAnEmptiedSubdirectory(t *testing.T) {
+	f, expected := importTreeWithoutFeed(t, 20, 1)
+	f.deleteObject("old/5/0")
+	delete(expected, "new/5/0")
+	require.NoError(t, f.hosts[0].Rename("old", "new"))
+	f.waitForTree(expected)
+}
