@@ -15,19 +15,27 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
+const listOrdinaryNames = "ls done | grep -v conflict"
+
 func TestImportThatCommitsDuringRenameDoesNotRestoreDeletedObject(t *testing.T) {
-	require.Equal(t, "kept", renameDuringImport(t, false))
+	f := renameDuringImport(t, false, func(*fixture) {})
+	require.Equal(t, "kept", f.hosts[0].runScript(listOrdinaryNames))
+}
+
+func TestFailedCheckAfterRenameIsRepeated(t *testing.T) {
+	f := renameDuringImport(t, true, func(*fixture) {})
+	f.waitForOutput(f.hosts[0], listOrdinaryNames, "kept")
 }
 
 // The import misses the rename on a slow machine.
-func TestKnownBugFailedCheckAfterRenameRestoresDeletedObject(t *testing.T) {
-	names := renameDuringImport(t, true)
-	devclustertest.LogViolation(t, "history/05", compareContent("kept", []byte(names)))
+func TestKnownBugCrashBeforeTheCheckAfterRenameRestoresDeletedObject(t *testing.T) {
+	f := renameDuringImport(t, true, (*fixture).restartFirstGateway)
+	devclustertest.LogViolation(t, "history/05", compareContent("kept", []byte(f.hosts[0].runScript(listOrdinaryNames))))
 }
 
-// renameDuringImport returns the ordinary names in the renamed directory. The proxy delays the HEAD response for the import of "late" until
-// the rename has read the entries of its directory. With failsCheck, the listings of that key then fail until the rename returns.
-func renameDuringImport(t *testing.T, failsCheck bool) string {
+// renameDuringImport renames "job" to "done". The proxy delays the HEAD response for the import of "late" until the rename
+// has read the entries of its directory. With failsCheck, the listings of that key then fail until afterRename returns.
+func renameDuringImport(t *testing.T, failsCheck bool, afterRename func(*fixture)) *fixture {
 	f, proxy := startProxiedCluster(t)
 	f.importObject("job/kept", "kept")
 	f.importObject("job/erased", "erased")
@@ -72,8 +80,9 @@ func renameDuringImport(t *testing.T, failsCheck bool) string {
 	f.deleteObject("job/erased")
 	require.NoError(t, f.hosts[0].Rename("job", "done"))
 	finishCheck()
+	afterRename(f)
 	proxy.resetHandler()
 	f.setStoreFaults(control.Faults{})
 	f.runTool("sync", f.directory)
-	return f.hosts[0].runScript("ls done | grep -v conflict")
+	return f
 }

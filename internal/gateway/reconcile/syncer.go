@@ -62,13 +62,8 @@ func (s *Service) CheckRenameSource(ctx context.Context, location model.Location
 	defer cancel()
 	check, err := s.engine.ImportDeletesOfSource(checkCtx, location)
 	finishCheck = func(ctx context.Context) {
-		if check == nil {
-			return
-		}
-		ctx, cancel := context.WithTimeout(ctx, renameCheckTimeout)
-		defer cancel()
-		if err := s.engine.DropLateImports(ctx, check); err != nil {
-			slog.Debug("a renamed directory was not checked for late imports", "name", location.Name, "error", err)
+		if check != nil {
+			s.finishRenameCheck(ctx, renameCheck{check, clock.Now() + renameCheckLifetime})
 		}
 	}
 	if engine.IgnoreStale(err) == nil {

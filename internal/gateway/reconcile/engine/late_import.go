@@ -21,10 +21,26 @@ type DirectoryCheck struct {
 	prefix    string
 	isListed  map[string]bool
 	isVisited map[model.InodeID]bool
+	// lateFiles and formerKeys are valid once hasLateFiles is set. A retry must not add objects that were written under the new prefix.
+	lateFiles    []model.FileRef
+	formerKeys   []string
+	hasLateFiles bool
 }
 
 // DropLateImports follows the rename of the directory of check. It removes the files that check has not visited, if their former keys are deleted.
+// It may be repeated after a failure.
 func (e *Engine) DropLateImports(ctx context.Context, check *DirectoryCheck) error {
+	if !check.hasLateFiles {
+		if err := e.findLateFiles(ctx, check); err != nil {
+			return err
+		}
+	}
+	return e.runConcurrently(ctx, len(check.lateFiles), metadataConcurrency, func(ctx context.Context, index int) error {
+		return e.dropIfDeleted(ctx, check.lateFiles[index], check.formerKeys[index])
+	})
+}
+
+func (e *Engine) findLateFiles(ctx context.Context, check *DirectoryCheck) error {
 	var files []model.FileRef
 	var formerKeys []string
 	directories := []namespace.Directory{{ID: check.root, Prefix: check.prefix}}
@@ -42,9 +58,8 @@ func (e *Engine) DropLateImports(ctx context.Context, check *DirectoryCheck) err
 			}
 		}
 	}
-	return e.runConcurrently(ctx, len(files), metadataConcurrency, func(ctx context.Context, index int) error {
-		return e.dropIfDeleted(ctx, files[index], formerKeys[index])
-	})
+	check.lateFiles, check.formerKeys, check.hasLateFiles = files, formerKeys, true
+	return nil
 }
 
 // dropIfDeleted removes file if an object client has deleted its bytes at formerKey.
