@@ -135,6 +135,7 @@ func (c *Client) Recover(ctx context.Context, options RecoveryOptions) error {
 		{"exporting saves", true, func() error { return exports.exportSaves(ctx) }},
 		{"exporting deletes", true, func() error { return exports.deleteObsolete(ctx) }},
 		{"storing permissions", true, func() error { return exports.storePermissions(ctx) }},
+		{"waiting for racing object writes", true, func() error { return exports.settleExports(ctx) }},
 		{"removing pointers", true, func() error { return run.removePointers(ctx) }},
 		{"storing the report", true, func() error { return run.storeExportReport(ctx, &exports.report, report.RecoveryReport) }},
 		{"clearing shards", false, func() error { return run.clearShards(ctx) }},

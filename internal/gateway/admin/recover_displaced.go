@@ -77,7 +77,7 @@ func (s *Server) readPointers(ctx context.Context, cursor []byte) (versions []mo
 
 // keepDisplacedVersion skips a version that is still current, which exportPlan protects.
 func (s *Server) keepDisplacedVersion(ctx context.Context, caller shard.RecoveryCaller, version *model.ObjectRef) error {
-	current, err := s.headCurrent(ctx, version.Key)
+	current, err := s.headRecoveredKey(ctx, version.Key)
 	if err != nil || current.Version == version.Version {
 		return err
 	}

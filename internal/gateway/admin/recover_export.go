@@ -20,6 +20,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -51,7 +52,11 @@ func (s *Server) newExporters(ctx context.Context, caller shard.RecoveryCaller, 
 		for index, order := range orders {
 			if entry := namespace.LoadEntry(view, order.Location); entry != nil {
 				directory := namespace.LoadParent(view, entry)
+				if directory.Prefix != order.Prefix { // The move has not arrived, so the reads of its process are unknown.
+					entry.Sync.PathImportIndex = new(uint64(0))
+				}
 				directory.Prefix = order.Prefix
+				directory.Sync.UncheckedPrefixes = append(directory.Sync.UncheckedPrefixes, order.UncheckedPrefixes...)
 				key := directory.GetKey(order.Location.Name, model.KindFile)
 				exporters = append(exporters, entryExporter{s, caller, &orders[index], entry, directory, key, exportResult{Save: RecoveredSave{Key: key}}})
 			}
@@ -92,7 +97,7 @@ func (s *Server) probeWrites(ctx context.Context) error {
 }
 
 func (e *entryExporter) exportEntry(ctx context.Context) (err error) {
-	source, save := namespace.NewExportSource(e.entry), &e.result.Save
+	source, save := e.directory.MakeExportSource(e.entry, e.key), &e.result.Save
 	if e.order.Location.Name == "" {
 		source.Snapshot.Stat.Kind = model.KindDirectory
 		if err = e.exportMarker(ctx, source); isKeyRefused(err) {
@@ -119,13 +124,19 @@ func (e *entryExporter) exportEntry(ctx context.Context) (err error) {
 
 // exportFile stores source under its key or, if another version keeps that, as a conflict copy.
 func (e *entryExporter) exportFile(ctx context.Context, source *namespace.ExportSource) (*model.ObjectRef, error) {
-	replaceable := e.order.Replaceable
-	if e.order.NeedsBackup {
-		if err := e.backUpVersion(ctx, replaceable); isKeyRefused(err) || status.Is(err, status.NotFound) || status.Is(err, status.DataLoss) {
-			replaceable = nil
-		} else if err != nil {
-			return nil, err
-		}
+	if isDeleted, err := e.Syncer.IsDeletedBeforeRename(ctx, source); err != nil {
+		return nil, err
+	} else if isDeleted {
+		return e.storeConflictCopy(ctx, e.order.Prefix, source)
+	}
+	replaceable, err := e.order.Replaceable, e.keepUnseenImport(ctx, source)
+	if err == nil && e.order.NeedsBackup {
+		err = e.backUpVersion(ctx, replaceable)
+	}
+	if isKeyRefused(err) || status.Is(err, status.NotFound) || status.Is(err, status.DataLoss) {
+		replaceable = nil
+	} else if err != nil {
+		return nil, err
 	}
 	if stored, err := e.storeSave(ctx, e.key, source, replaceable); err != nil || stored != nil {
 		return stored, err
@@ -133,13 +144,18 @@ func (e *entryExporter) exportFile(ctx context.Context, source *namespace.Export
 	return e.storeConflictCopy(ctx, e.order.Prefix, source)
 }
 
-// backUpVersion stores its row of the report itself, because a later run cannot tell that version was replaced.
 func (e *entryExporter) backUpVersion(ctx context.Context, version *model.ObjectRef) error {
 	object, err := e.Bucket.Head(ctx, version.Key, version.Version)
 	if err != nil {
 		return err
 	}
-	source := &namespace.ExportSource{Sync: namespace.EntrySync{Host: causeRecovery}}
+	object.ObjectRef = *version
+	return e.backUpObject(ctx, object)
+}
+
+// backUpObject stores its row of the report itself, because a later run cannot tell that object was replaced.
+func (e *entryExporter) backUpObject(ctx context.Context, object *bucket.Object) (err error) {
+	version, source := &object.ObjectRef, &namespace.ExportSource{Sync: namespace.EntrySync{Host: causeRecovery}}
 	stat := &source.Snapshot.Stat
 	stat.Kind, stat.Attributes = object.GetAttributes(model.Attributes{Mode: 0o600})
 	stat.Attributes.Mode &= ownerModeMask
@@ -163,7 +179,7 @@ func setSourceVersion(source *namespace.ExportSource, version *model.ObjectRef) 
 // keepRefusedFile leaves the bytes of source at the key of their last export, or else stores them where the store accepts them.
 func (e *entryExporter) keepRefusedFile(ctx context.Context, source namespace.ExportSource) (*model.ObjectRef, error) {
 	if version := source.Sync.Source; version != nil && source.Sync.Revision == source.Snapshot.Stat.Revision {
-		if current, err := e.headCurrent(ctx, version.Key); err != nil && !isKeyRefused(err) {
+		if current, err := e.headRecoveredKey(ctx, version.Key); err != nil && !isKeyRefused(err) {
 			return nil, err
 		} else if err == nil && bucket.IsSameVersion(&current.ObjectRef, version) {
 			e.result.Save.SourceKey = version.Key
@@ -172,7 +188,7 @@ func (e *entryExporter) keepRefusedFile(ctx context.Context, source namespace.Ex
 	}
 	stored, err := e.storeInNearestDirectory(ctx, source)
 	if isKeyRefused(err) { // the metadata that the copy would inherit can be unreadable
-		source.Sync.Source, source.Sync.Replaced, source.Sync.Fallbacks = nil, nil, nil
+		source.Sync.Source, source.Sync.Replaced, source.Sync.Fallbacks, source.Sync.OriginalKey = nil, nil, nil, ""
 		source.Snapshot.Stat.Attributes.Mode &= ownerModeMask
 		return e.storeInNearestDirectory(ctx, source)
 	}
@@ -183,7 +199,7 @@ func (e *entryExporter) keepRefusedFile(ctx context.Context, source namespace.Ex
 // become a conflict copy with holes. Otherwise the file gets its last exported version.
 func (e *entryExporter) keepReadableParts(ctx context.Context, source namespace.ExportSource) error {
 	written := source
-	written.Sync.Source, written.Sync.Replaced, written.Sync.Fallbacks = nil, nil, nil
+	written.Sync.Source, written.Sync.Replaced, written.Sync.Fallbacks, written.Sync.OriginalKey = nil, nil, nil, ""
 	written.Snapshot.Stat.Attributes.Mode &= ownerModeMask
 	written.Snapshot.Extents = slices.DeleteFunc(slices.Clone(source.Snapshot.Extents), func(extent model.Extent) bool { return extent.Object != nil })
 	if len(written.Snapshot.Extents) == 0 {
@@ -235,7 +251,7 @@ func (e *entryExporter) storeCopy(ctx context.Context, prefix string, source *na
 // otherwise. It writes only while replaceable, which may be nil, is current.
 func (s *Server) storeSave(ctx context.Context, key string, source *namespace.ExportSource, replaceable *model.ObjectRef) (*model.ObjectRef, error) {
 	for {
-		current, err := s.headCurrent(ctx, key)
+		current, err := s.headRecoveredKey(ctx, key)
 		if err != nil {
 			return nil, err
 		}
@@ -252,11 +268,17 @@ func (s *Server) storeSave(ctx context.Context, key string, source *namespace.Ex
 }
 
 func (s *Server) replaceVersion(ctx context.Context, key string, source *namespace.ExportSource, current *bucket.Object) (*model.ObjectRef, error) {
-	upload := engine.NewUpload(key, source, rand.Uint64(), current.Version)
+	upload, err := s.Syncer.PrepareUpload(ctx, key, *source, current.Version)
+	if err == nil {
+		err = s.recordWrite(ctx, keytable.DirectWrite{Key: key})
+	}
+	if err != nil {
+		return nil, err
+	}
 	upload.Condition.ETag = current.ETag
-	stored, err := s.Content.Upload(ctx, upload)
+	stored, err := retryKeyRequest(ctx, s, func() (model.ObjectRef, error) { return s.Content.Upload(ctx, upload) })
 	if status.Is(err, status.Stale) && !bucket.IsWriteConflict(err) { // The callers repeat a stale write.
-		if next, headErr := s.headCurrent(ctx, key); headErr == nil && bucket.IsSameVersion(&next.ObjectRef, &current.ObjectRef) {
+		if next, headErr := s.headRecoveredKey(ctx, key); headErr == nil && bucket.IsSameVersion(&next.ObjectRef, &current.ObjectRef) {
 			err = status.Errorf(status.Unsupported, "the store refuses a condition that the key meets: %v", err)
 		}
 	}
@@ -281,7 +303,7 @@ func (s *Server) hasSameBytes(ctx context.Context, snapshot *model.Snapshot, ver
 // exportMarker makes no conflict copy. If the order of the two markers is unknown, the directory gets the mode bits that both have.
 func (e *entryExporter) exportMarker(ctx context.Context, source *namespace.ExportSource) error {
 	for {
-		current, err := e.headCurrent(ctx, e.key)
+		current, err := e.headRecoveredKey(ctx, e.key)
 		if err != nil {
 			return err
 		}
@@ -322,11 +344,16 @@ func (e *entryExporter) mergePermissions(ctx context.Context, source *namespace.
 	}
 	_, stored := current.GetAttributes(*attributes)
 	if stored.GetPermissions() != attributes.GetPermissions() {
-		e.result.Save.LossCause = fmt.Sprintf("the directory had %d:%d %04o and its marker %d:%d %04o; it keeps the mode bits that both have",
-			attributes.UID, attributes.GID, attributes.Mode, stored.UID, stored.GID, stored.Mode)
+		attributes.Mode, e.result.Save.LossCause = intersectModes(*attributes, stored)
 	}
-	attributes.Mode = attributes.Mode&stored.Mode | (attributes.Mode|stored.Mode)&syscall.S_ISVTX
 	return stored.GetPermissions() != attributes.GetPermissions(), nil
+}
+
+// intersectModes returns the mode of a directory that had surviving and whose marker has stored, and its RecoveredSave.LossCause.
+func intersectModes(surviving, stored model.Attributes) (mode uint32, lossCause string) {
+	return surviving.Mode&stored.Mode | (surviving.Mode|stored.Mode)&syscall.S_ISVTX,
+		fmt.Sprintf("the directory had %d:%d %04o and its marker %d:%d %04o; it keeps the mode bits that both have",
+			surviving.UID, surviving.GID, surviving.Mode, stored.UID, stored.GID, stored.Mode)
 }
 
 func hasPermissions(marker *bucket.Object) bool {
@@ -353,7 +380,7 @@ func (s *Server) deleteVersions(ctx context.Context, versions []model.ObjectRef)
 }
 
 func (s *Server) deleteIfCurrent(ctx context.Context, version *model.ObjectRef) error {
-	current, err := s.headCurrent(ctx, version.Key)
+	current, err := s.headRecoveredKey(ctx, version.Key)
 	if err != nil || !bucket.IsSameVersion(&current.ObjectRef, version) {
 		return err
 	}
@@ -366,8 +393,13 @@ func (s *Server) deleteIfCurrent(ctx context.Context, version *model.ObjectRef) 
 			return status.Errorf(status.NotEmpty, "the marker has the permissions for the keys that remain below it")
 		}
 	}
-	_, err = s.Bucket.Delete(ctx, version.Key, bucket.Condition{ETag: version.ETag})
-	return engine.IgnoreStale(err)
+	marker, err := retryKeyRequest(ctx, s, func() (model.VersionID, error) {
+		return s.Bucket.Delete(ctx, version.Key, bucket.Condition{ETag: version.ETag})
+	})
+	if err != nil {
+		return engine.IgnoreStale(err)
+	}
+	return s.recordWrite(ctx, keytable.DirectWrite{Key: version.Key, Marker: marker, Deleted: version.Version})
 }
 
 func isMarkerVersion(version *model.ObjectRef) bool {

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"time"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
@@ -37,6 +39,9 @@ const (
 	stepResetKeyRecords
 	stepResume
 	stepAnnotate
+	stepRecordWrite
+	stepGetRaceWindow
+	stepKeepRacedExports
 	stepStoreReport
 	stepReadReport
 )
@@ -57,6 +62,8 @@ type recoveryRequest struct {
 
 	PermissionOrders []permissionOrder
 	Displaced        []model.ObjectRef
+	Exported         []model.ObjectRef
+	Write            keytable.DirectWrite
 }
 
 type recoveryReply struct {
@@ -75,6 +82,7 @@ type recoveryReply struct {
 	// PermissionOrders continue those of the request.
 	PermissionOrders []permissionOrder
 	Displaced        []model.ObjectRef
+	RaceWindow       time.Duration
 }
 
 // inspectedKey is the current version of a key, and what the key's record knows about it.
@@ -89,6 +97,9 @@ type inspectedKey struct {
 	Owner      *keytable.Owner
 	// UnknownDeleteTime is the result of engine.Engine.FindUnknownDelete in Unix nanoseconds, or 0. It does not depend on IsKnown.
 	UnknownDeleteTime int64
+	// LastImport and ExportedInode, the History.Inode of the record, do not depend on IsKnown either.
+	LastImport    *keytable.LastImport
+	ExportedInode model.InodeID
 }
 
 // exportOrder names an entry of a suspended shard, and the version that its export may replace.
@@ -100,6 +111,11 @@ type exportOrder struct {
 	Replaceable *model.ObjectRef
 	// NeedsBackup means that Replaceable must be copied to a conflict key first.
 	NeedsBackup bool
+	// LastImport and ExportedInode are those of the inspectedKey.
+	LastImport    *keytable.LastImport
+	ExportedInode model.InodeID
+	// UncheckedPrefixes are those that the walk of a move has yet to give the directory.
+	UncheckedPrefixes []namespace.UncheckedPrefix
 }
 
 // permissionOrder names the entries after the name After in Directory, whose own entry is at Location.

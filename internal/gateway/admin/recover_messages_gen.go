@@ -146,8 +146,8 @@ func (z UndeletedKey) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *exportOrder) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Location.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Location")
@@ -164,6 +164,28 @@ func (z *exportOrder) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.NeedsBackup)
+	if z.LastImport == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.LastImport.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LastImport")
+			return
+		}
+	}
+	o, err = z.ExportedInode.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ExportedInode")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UncheckedPrefixes)))
+	for za0001 := range z.UncheckedPrefixes {
+		o, err = z.UncheckedPrefixes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "UncheckedPrefixes", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -219,6 +241,54 @@ func (z *exportOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.LastImport = nil
+		} else {
+			if z.LastImport == nil {
+				z.LastImport = new(keytable.LastImport)
+			}
+			bts, err = z.LastImport.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastImport")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.ExportedInode.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExportedInode")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UncheckedPrefixes")
+			return
+		}
+		if cap(z.UncheckedPrefixes) >= int(zb0002) {
+			z.UncheckedPrefixes = (z.UncheckedPrefixes)[:zb0002]
+		} else {
+			z.UncheckedPrefixes = make([]namespace.UncheckedPrefix, zb0002)
+		}
+		for za0001 := range z.UncheckedPrefixes {
+			bts, err = z.UncheckedPrefixes[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UncheckedPrefixes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -240,6 +310,15 @@ func (z *exportOrder) Msgsize() (s int) {
 		s += z.Replaceable.Msgsize()
 	}
 	s += msgp.BoolSize
+	if z.LastImport == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.LastImport.Msgsize()
+	}
+	s += z.ExportedInode.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.UncheckedPrefixes {
+		s += z.UncheckedPrefixes[za0001].Msgsize()
+	}
 	return
 }
 
@@ -360,8 +439,8 @@ func (z *exportResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *inspectedKey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Current.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Current")
@@ -381,6 +460,20 @@ func (z *inspectedKey) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, z.UnknownDeleteTime)
+	if z.LastImport == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.LastImport.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LastImport")
+			return
+		}
+	}
+	o, err = z.ExportedInode.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ExportedInode")
+		return
+	}
 	return
 }
 
@@ -460,6 +553,33 @@ func (z *inspectedKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.LastImport = nil
+		} else {
+			if z.LastImport == nil {
+				z.LastImport = new(keytable.LastImport)
+			}
+			bts, err = z.LastImport.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastImport")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.ExportedInode.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExportedInode")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -481,6 +601,12 @@ func (z *inspectedKey) Msgsize() (s int) {
 		s += z.Owner.Msgsize()
 	}
 	s += msgp.Int64Size
+	if z.LastImport == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.LastImport.Msgsize()
+	}
+	s += z.ExportedInode.Msgsize()
 	return
 }
 
@@ -642,8 +768,8 @@ func (z *permissionOrder) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendBytes(o, z.Cursor)
 	o, err = z.Suspension.MarshalMsg(o)
 	if err != nil {
@@ -715,6 +841,7 @@ func (z *recoveryReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendDuration(o, z.RaceWindow)
 	return
 }
 
@@ -953,6 +1080,14 @@ func (z *recoveryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RaceWindow, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RaceWindow")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -999,14 +1134,15 @@ func (z *recoveryReply) Msgsize() (s int) {
 	for za0008 := range z.Displaced {
 		s += z.Displaced[za0008].Msgsize()
 	}
+	s += msgp.DurationSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendBytes(o, z.Cursor)
@@ -1066,6 +1202,19 @@ func (z *recoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Displaced", za0008)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Exported)))
+	for za0009 := range z.Exported {
+		o, err = z.Exported[za0009].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Exported", za0009)
+			return
+		}
+	}
+	o, err = z.Write.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Write")
+		return
 	}
 	return
 }
@@ -1287,6 +1436,35 @@ func (z *recoveryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Exported")
+			return
+		}
+		if cap(z.Exported) >= int(zb0012) {
+			z.Exported = (z.Exported)[:zb0012]
+		} else {
+			z.Exported = make([]model.ObjectRef, zb0012)
+		}
+		for za0009 := range z.Exported {
+			bts, err = z.Exported[za0009].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Exported", za0009)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Write.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Write")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1329,6 +1507,11 @@ func (z *recoveryRequest) Msgsize() (s int) {
 	for za0008 := range z.Displaced {
 		s += z.Displaced[za0008].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0009 := range z.Exported {
+		s += z.Exported[za0009].Msgsize()
+	}
+	s += z.Write.Msgsize()
 	return
 }
 

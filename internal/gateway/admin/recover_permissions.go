@@ -12,6 +12,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
 	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -70,6 +71,11 @@ func (s *Server) runPermissionOrders(ctx context.Context, caller shard.RecoveryC
 			page = bucketsync.ReadSummaries(view, &bucketsync.SummaryQuery{Directory: order.Directory, After: order.After, Limit: permissionPageLength})
 		}); err != nil {
 			return err
+		}
+		if order.Directory == model.RootParent {
+			if err := reportRefusal(ctx, caller, "permissions", "/", "store the permissions of the root", s.updateRootPermissions(ctx, caller)); err != nil {
+				return err
+			}
 		}
 		exposed, children := s.selectExposedEntries(order, page)
 		mutex.Lock()
@@ -136,6 +142,40 @@ func (s *Server) storeDirectoryPermissions(ctx context.Context, caller shard.Rec
 	return s.storeKeyPermissions(ctx, caller, &unstoredPermissions{key: order.Prefix, permissions: *order.Inherited})
 }
 
+// updateRootPermissions exports a change of the root that the bucket lacks. If its shard is behind, the bucket can have a
+// later one instead. Only wall clocks order the two, so they select the owner, and the root keeps the mode bits that both have.
+func (s *Server) updateRootPermissions(ctx context.Context, caller shard.RecoveryCaller) error {
+	var root *namespace.Entry
+	var suspension *statemachine.Suspension
+	err := readUncleared(ctx, caller.Leader, func(view *statemachine.View) {
+		root, suspension = namespace.LoadEntry(view, model.RootRef.Location), statemachine.GetSuspension(view)
+	})
+	if root == nil || root.Stat.PermissionSource != model.PermissionsOwn {
+		return err
+	}
+	object, err := s.headRecoveredKey(ctx, reconcile.RootKey)
+	if err != nil || object.Version == "" || object.Refusal != nil {
+		return err
+	}
+	_, attributes := object.GetAttributes(s.Syncer.GetDefaults().Directory)
+	surviving, stored := root.Stat.Attributes.GetPermissions(), attributes.GetPermissions()
+	permissions := surviving
+	if suspension.IsBehind && surviving != stored {
+		if object.LastModified.Add(namespace.WriteTimeResolution).UnixNano() > suspension.LastCommandTime {
+			permissions = stored
+		}
+		save := RecoveredSave{Key: "/"}
+		permissions.Mode, save.LossCause = intersectModes(surviving, stored)
+		if err := storeReportRows(ctx, caller, makeExceptionRow("root", save)); err != nil {
+			return err
+		}
+	}
+	if permissions == stored {
+		return nil
+	}
+	return s.Syncer.ReplaceRootPermissions(ctx, permissions)
+}
+
 // storeKeyPermissions reports a key that the store refuses. The entry of such a file gets its permissions from an annotation.
 func (s *Server) storeKeyPermissions(ctx context.Context, caller shard.RecoveryCaller, unstored *unstoredPermissions) error {
 	refusal := s.addPermissions(ctx, unstored.key, unstored.permissions)
@@ -162,7 +202,7 @@ func (s *Server) storeKeyPermissions(ctx context.Context, caller shard.RecoveryC
 // addPermissions copies the object at key onto itself, with those of permissions that it lacks. It creates an absent marker.
 func (s *Server) addPermissions(ctx context.Context, key string, permissions model.Attributes) error {
 	for {
-		current, err := s.headCurrent(ctx, key)
+		current, err := s.headRecoveredKey(ctx, key)
 		if err != nil {
 			return err
 		}
@@ -191,7 +231,7 @@ func (e *entryExporter) protectReplacement(ctx context.Context, source *namespac
 	if source.NeedsMetadata || source.Snapshot.Stat.Kind != model.KindFile {
 		return nil
 	}
-	current, err := e.headCurrent(ctx, e.key)
+	current, err := e.headRecoveredKey(ctx, e.key)
 	if err != nil || current.Version == "" || current.Metadata.HasAttributes() ||
 		e.order.Replaceable != nil && bucket.IsSameVersion(&current.ObjectRef, e.order.Replaceable) {
 		return ignoreKeyRefusal(err)

@@ -41,6 +41,9 @@ type exportPlan struct {
 	isFinal map[string]bool
 	backups []backup
 	report  RecoveryReport
+	// exported has the versions with the bytes of saves and moved files, by the shards of their keys. The last one was visible at exportTime.
+	exported   map[statemachine.ShardID][]model.ObjectRef
+	exportTime time.Time
 }
 
 type survivingFile struct {
@@ -73,7 +76,7 @@ func newExportPlan(run *recovery) *exportPlan {
 	return &exportPlan{
 		recovery: run, tree: directoryTree{}, keys: map[string]*inspectedKey{}, files: map[model.InodeID][]*survivingFile{},
 		referrers: map[string][]*survivingFile{}, formerShards: map[model.InodeID][]statemachine.ShardID{},
-		replacers: map[model.InodeID]model.InodeID{}, isFinal: map[string]bool{},
+		replacers: map[model.InodeID]model.InodeID{}, isFinal: map[string]bool{}, exported: map[statemachine.ShardID][]model.ObjectRef{},
 	}
 }
 
@@ -154,7 +157,11 @@ func (p *exportPlan) scanShards(ctx context.Context) error {
 }
 
 func (p *exportPlan) makeOrder(location model.Location) exportOrder {
-	return exportOrder{Location: location, Prefix: p.tree.getPrefix(location.Directory)}
+	order := exportOrder{Location: location}
+	if node := p.tree[location.Directory]; node != nil {
+		order.Prefix, order.UncheckedPrefixes = node.prefix, node.pendingPrefixes
+	}
+	return order
 }
 
 func (p *exportPlan) addFiles(shard statemachine.ShardID, remainder *namespace.Remainder) {
@@ -282,7 +289,7 @@ func (p *exportPlan) runExportPass(ctx context.Context, pending []*survivingFile
 	for _, file := range pending {
 		key, order := p.keys[file.key], p.makeOrder(file.File.Location)
 		if !p.isFinal[file.key] && p.precedesFile(key, file) {
-			order.Replaceable = &key.Current
+			order.Replaceable, order.LastImport, order.ExportedInode = &key.Current, key.LastImport, key.ExportedInode
 			order.NeedsBackup = key.Current.Version != "" && !p.isUnlinked(key) && !p.isStoredElsewhere(key) && !slices.Contains(p.listSuccessors(key), file)
 		}
 		if isTaken[file.key] || order.NeedsBackup && isOrdered {
@@ -304,6 +311,10 @@ func (p *exportPlan) runExportPass(ctx context.Context, pending []*survivingFile
 func (p *exportPlan) addResult(file *survivingFile, result *exportResult) {
 	if p.isFinal[file.key], file.isStored = true, result.Stored != nil; file.isStored {
 		p.isFinal[result.Stored.Key] = true
+	}
+	if stored := result.Stored; stored != nil && stored.Key == file.key && stored.Size > 0 {
+		shard := p.getKeyShard(stored.Key)
+		p.exported[shard], p.exportTime = append(p.exported[shard], *stored), time.Now()
 	}
 	if result.Backup != nil {
 		p.backups = append(p.backups, backup{p.keys[file.key], *result.Backup, file.getShard()})

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"slices"
+
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
@@ -18,17 +20,22 @@ type directoryNode struct {
 	prefix    string
 	order     namespace.PrefixOrder
 	walkCount uint64
+	// uncheckedPrefixes are those of the record. pendingPrefixes are those that the walk has yet to add.
+	uncheckedPrefixes, pendingPrefixes []namespace.UncheckedPrefix
 
 	hasRecord, isVisited, isResolved bool
 }
 
 func (t directoryTree) addRemainder(remainder *namespace.Remainder) {
 	for _, entry := range remainder.Entries {
-		t.addLocation(entry.File, entry.RenameCount)
+		if node, unchecked := t.addLocation(entry.File, entry.RenameCount), entry.Sync.UncheckedRename; unchecked != nil {
+			node.pendingPrefixes = append(node.pendingPrefixes, *unchecked)
+		}
 	}
 	for _, directory := range remainder.Directories {
 		node := t.addLocation(directory.GetRef(), directory.RenameCount)
 		node.prefix, node.order, node.walkCount, node.hasRecord = directory.Prefix, directory.Sync.Order, directory.Sync.WalkCount, true
+		node.uncheckedPrefixes = directory.Sync.UncheckedPrefixes
 	}
 }
 
@@ -59,6 +66,10 @@ func (t directoryTree) resolvePrefixes() (moved []model.InodeID) {
 			isAheadOfParent := parent.hasRecord && node.order.IsAfter(namespace.PrefixOrder{RenameCount: node.renameCount, ParentWalkCount: parent.walkCount})
 			if prefix := parent.prefix + keymap.DecodeName(node.location.Name) + "/"; prefix != node.prefix && !isAheadOfParent {
 				node.prefix, moved = prefix, append(moved, id)
+				for _, unchecked := range slices.Concat(parent.uncheckedPrefixes, parent.pendingPrefixes) {
+					unchecked.Prefix += prefix[len(parent.prefix):]
+					node.pendingPrefixes = append(node.pendingPrefixes, unchecked)
+				}
 			}
 		} else if !node.hasRecord {
 			return false

@@ -16,20 +16,21 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
+func (f *fixture) startUpload(key string) (completeUpload func()) {
+	upload, err := f.bucket.CreateUpload(f.t.Context(), key, nil)
+	require.NoError(f.t, err)
+	part, err := upload.PutPart(f.t.Context(), 1, []byte("object:"+key+"\n"))
+	require.NoError(f.t, err)
+	return func() {
+		_, err := upload.Complete(f.t.Context(), []bucket.Part{part}, bucket.Condition{Unconditional: true})
+		require.NoError(f.t, err)
+	}
+}
+
 func TestRecoveryKeepsTheLosersOfPendingRaces(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1, GatewayArgs: []string{"--race-window", "5m"}})
-	startUpload := func(key string) (completeUpload func()) {
-		upload, err := f.bucket.CreateUpload(t.Context(), key, nil)
-		require.NoError(t, err)
-		part, err := upload.PutPart(t.Context(), 1, []byte("object:"+key+"\n"))
-		require.NoError(t, err)
-		return func() {
-			_, err := upload.Complete(t.Context(), []bucket.Part{part}, bucket.Condition{Unconditional: true})
-			require.NoError(t, err)
-		}
-	}
-	completeEarly, completeLate := startUpload("b/early"), startUpload("c/late")
+	completeEarly, completeLate := f.startUpload("b/early"), f.startUpload("c/late")
 	f.runScript(0, "mkdir a b c; for path in a/put b/early c/late; do echo save:$path >$path; done")
 	f.requireCommand("sync", "/")
 	f.loseMajority()

@@ -74,6 +74,12 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 		})
 	case step == stepKeepRacedSaves:
 		reply.Cursor, err = s.keepRacedSaves(ctx, caller, request.Cursor)
+	case step == stepRecordWrite:
+		_, err = keytable.RecordDirectWrite.Call(ctx, caller, request.Shard, &request.Write)
+	case step == stepGetRaceWindow:
+		reply.RaceWindow = s.Syncer.GetFinalConfirmationAge()
+	case step == stepKeepRacedExports:
+		err = s.keepRacedExports(ctx, caller, request.Exported)
 	case step == stepListDisplaced:
 		reply.Displaced, reply.Cursor, err = s.readPointers(ctx, request.Cursor)
 	case step == stepKeepDisplaced:
@@ -136,6 +142,10 @@ func (s *Server) inspectKeys(ctx context.Context, leader *shard.Leader, names []
 	err := leader.Read(ctx, func(view *statemachine.View) {
 		for index, name := range names {
 			keys[index].Current.Key, records[name] = name, keytable.InspectRecord(view, name)
+			keys[index].LastImport = keytable.InspectLastImport(view, name)
+			if history := records[name].History; history != nil {
+				keys[index].ExportedInode = history.Inode
+			}
 		}
 	})
 	if err != nil {
@@ -151,7 +161,7 @@ func (s *Server) inspectKeys(ctx context.Context, leader *shard.Leader, names []
 
 // compareWithRecord completes key, which has only its name.
 func (s *Server) compareWithRecord(ctx context.Context, key *inspectedKey, record *keytable.Record) error {
-	current, err := s.headCurrent(ctx, key.Current.Key)
+	current, err := s.headRecoveredKey(ctx, key.Current.Key)
 	if err != nil {
 		return err
 	}

@@ -74,6 +74,15 @@ func (s *Service) StoreFirstRootPermissions(ctx context.Context, permissions mod
 	return engine.IgnoreStale(s.putRoot(ctx, permissions, ""))
 }
 
+// ReplaceRootPermissions stores permissions for the root directory, whose shard is suspended.
+func (s *Service) ReplaceRootPermissions(ctx context.Context, permissions model.Attributes) error {
+	_, etag, err := s.headRoot(ctx)
+	if err != nil {
+		return err
+	}
+	return s.putRoot(ctx, permissions, etag)
+}
+
 // SetRootPermissions changes the root directory, and returns once the hosts and the bucket have the change.
 func (s *Service) SetRootPermissions(ctx context.Context, permissions model.Attributes) error {
 	change := &namespace.Annotation{Location: model.RootRef.Location, Permissions: &permissions}

@@ -34,6 +34,8 @@ func (e *Engine) identifyWriter(ctx context.Context, object *bucket.Object) keyt
 	id, replaced := parseExportMetadata(object)
 	if export := DescribeExport(object); id == "" || isMarker(object) || export.IsPermissionCopy() {
 		return keytable.WriterObjectClient // A permission copy has the bytes of an object write.
+	} else if export.Host == "" {
+		return keytable.WriterUnknown // So can a version that only a directory move has copied.
 	}
 	if reply, err := e.getRecord(ctx, object.Key); err != nil {
 		return keytable.WriterUnknown

@@ -5,8 +5,14 @@ import (
 	"context"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/content"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
 // HasSaveLostRace reports whether an import of key would make a conflict copy of the base of record. It changes no shard.
@@ -16,8 +22,44 @@ func (e *Engine) HasSaveLostRace(ctx context.Context, key string, record *keytab
 		return false, err
 	}
 	var request keytable.Import
-	err = e.checkRaceWindow(ctx, keyState{Key: &Key{Name: key}, RecordReply: &keytable.RecordReply{Record: *record}}, current, &request)
+	err = e.checkRaceWindow(ctx, makeSuspendedState(key, record), current, &request)
 	return request.IsRacing || request.RaceWindow > 0, err
+}
+
+func makeSuspendedState(key string, record *keytable.Record) keyState {
+	return keyState{Key: &Key{Name: key}, RecordReply: &keytable.RecordReply{Record: *record}}
+}
+
+// suspendedCaller fails each call at once, since a suspended shard would never answer it.
+type suspendedCaller struct{ statemachine.Caller }
+
+func (suspendedCaller) Call(_ context.Context, shard statemachine.ShardID, _ statemachine.OperationID, _ wire.Message) (wire.Message, error) {
+	return nil, status.Errorf(status.Unsupported, "shard %d is suspended", shard)
+}
+
+// GetFinalConfirmationAge returns the age at which a save gets its last check for a racing object write.
+func (e *Engine) GetFinalConfirmationAge() time.Duration {
+	return e.RaceWindow.getDuration(confirmedSizes[len(confirmedSizes)-1])
+}
+
+// FindUnseenImport returns the object of which the export of source to key would make a conflict copy, or nil.
+// Suspended shards do not report their boot clocks, so two writes that only those could order count as a race.
+func (e *Engine) FindUnseenImport(ctx context.Context, key string, record *keytable.Record, source *namespace.ExportSource) (*bucket.Object, error) {
+	suspended := *e
+	suspended.Caller = suspendedCaller{e.Caller}
+	suspended.OrderWrites = func(context.Context, *namespace.WritePair) (*namespace.WriteOrder, error) {
+		return &namespace.WriteOrder{}, nil
+	}
+	return suspended.findUnseenImport(ctx, makeSuspendedState(key, record), source)
+}
+
+// PrepareUpload is NewUpload with the encryption and the permissions that an export takes from other versions.
+func (e *Engine) PrepareUpload(ctx context.Context, key string, source namespace.ExportSource, replaced model.VersionID) (*content.Upload, error) {
+	if err := e.addOriginalVersions(ctx, &source); err != nil {
+		return nil, err
+	}
+	upload := NewUpload(key, &source, e.GenerateNonce(), replaced)
+	return upload, e.addKeptPermissions(ctx, upload, &source)
 }
 
 // FindUnknownDelete returns when key, which is absent, was deleted after an export that record lacks. Otherwise it returns the zero time.

@@ -108,30 +108,35 @@ func (e *Engine) AwaitRenameTime(ctx context.Context, storeTime time.Time) (int6
 	return renameTime.UnixNano(), e.Clock.Sleep(ctx, max(0, renameTime.Sub(e.Store.GetTime())))
 }
 
-// dropIfDeletedBeforeRename replaces source by a conflict copy, and then fails with errChanged, if its former key was
-// deleted before the rename that moved it. The content is kept because only the store's clock shows that order.
-func (e *Engine) dropIfDeletedBeforeRename(ctx context.Context, source *namespace.ExportSource) error {
+// IsDeletedBeforeRename reports whether the former key of source was deleted before the rename that moved it.
+func (e *Engine) IsDeletedBeforeRename(ctx context.Context, source *namespace.ExportSource) (bool, error) {
 	if len(source.RenameTimes) == 0 {
-		return nil
+		return false, nil
 	}
 	former := source.Sync.GetMovedObject()
 	if current, err := e.headListedObject(ctx, former.Key, ""); current != nil || err != nil {
-		return err
+		return false, err
 	}
 	history, err := e.readHistory(ctx, former.Key, former.Version)
 	index := findHistoryIndex(history, former.Version)
 	if err != nil || index < 0 {
-		return err
+		return false, err
 	}
 	// A rename with an earlier time has failed or was reversed, since the directory had the prefix again.
 	renameTimes := slices.DeleteFunc(slices.Clone(source.RenameTimes), func(renameTime int64) bool { return renameTime <= history[index].writeTime.UnixNano() })
 	isEarlierDelete := func(item historyItem) bool {
 		return item.isMarker && item.writeTime.UnixNano() < slices.Max(renameTimes)
 	}
-	if len(renameTimes) == 0 || !slices.ContainsFunc(history[:index], isEarlierDelete) {
-		return nil
+	return len(renameTimes) > 0 && slices.ContainsFunc(history[:index], isEarlierDelete), nil
+}
+
+// dropIfDeletedBeforeRename replaces source by a conflict copy, and then fails with errChanged, if IsDeletedBeforeRename.
+// The content is kept because only the store's clock shows that order.
+func (e *Engine) dropIfDeletedBeforeRename(ctx context.Context, source *namespace.ExportSource) error {
+	if isDeleted, err := e.IsDeletedBeforeRename(ctx, source); !isDeleted {
+		return err
 	}
-	request := &namespace.DeletedVersions{File: source.File, Objects: []model.ObjectRef{*former}}
-	_, err = bucketsync.DropMovedFile.Call(ctx, e.Caller, source.File.Location.Directory.Home(), request)
+	request := &namespace.DeletedVersions{File: source.File, Objects: []model.ObjectRef{*source.Sync.GetMovedObject()}}
+	_, err := bucketsync.DropMovedFile.Call(ctx, e.Caller, source.File.Location.Directory.Home(), request)
 	return cmp.Or(err, errChanged)
 }

@@ -24,24 +24,33 @@ func findUnorderedImport(record *keytable.Record, source *namespace.ExportSource
 	return stamp
 }
 
-// preserveUnseenImport makes the last import of a key a conflict copy, and then fails with errChanged, if the writer of
-// source can have begun before it, or last read the path before it. It covers the races that a rename cannot detect:
-// those in which a directory has moved, or the record of the vacant name has expired.
+// preserveUnseenImport makes the result of findUnseenImport a conflict copy, and then fails with errChanged.
 func (e *Engine) preserveUnseenImport(ctx context.Context, state keyState, source *namespace.ExportSource) error {
+	object, err := e.findUnseenImport(ctx, state, source)
+	if object == nil {
+		return err
+	}
+	return cmp.Or(e.deliverVersion(ctx, state, object, &keytable.Import{Mode: keytable.ImportUnseen}), errChanged)
+}
+
+// findUnseenImport returns the last import of a key, restricted to its owner, if the writer of source can have begun
+// before it, or last read the path before it. Otherwise it returns nil. It covers the races that a rename cannot detect:
+// those in which a directory has moved, or the record of the vacant name has expired.
+func (e *Engine) findUnseenImport(ctx context.Context, state keyState, source *namespace.ExportSource) (*bucket.Object, error) {
 	last, stamp := state.Record.LastImport, findUnorderedImport(&state.Record, source)
 	// The first export to the key decides, since the clocks that order the two do not survive a restart.
 	if history := state.Record.History; stamp == nil || history != nil && history.Inode == source.File.Inode {
-		return nil
+		return nil, nil
 	}
 	isOlder, err := e.isImportReplaceable(ctx, stamp, last.IsDetached, source)
 	if err != nil || isOlder && (source.Sync.PathImportIndex != nil || !e.canBeEarlierExport(ctx, source)) {
-		return err
+		return nil, err
 	}
 	object, err := e.headRecoveredVersion(ctx, state.Key, last.Version)
 	if object == nil || isOlder && e.identifyWriter(ctx, object) == keytable.WriterGateway {
-		return err // A lifecycle rule can have expired the version.
+		return nil, err // A lifecycle rule can have expired the version.
 	}
-	return cmp.Or(e.deliverVersion(ctx, state, e.restrictToOwner(object, stamp.Owner), &keytable.Import{Mode: keytable.ImportUnseen}), errChanged)
+	return e.restrictToOwner(object, stamp.Owner), nil
 }
 
 // isImportReplaceable reports whether the stamps and the last read of source show that its writer meant to replace the import with stamp.

@@ -57,11 +57,7 @@ func getExportSource(view *statemachine.View, query *KeyLocation) (*namespace.Ex
 	if !entry.IsVisible() || entry.Unsaved {
 		return &namespace.ExportSource{}, nil
 	}
-	directory.ApplyPendingMove(entry)
-	entry.ApplyFormerPath(query.Key)
-	source := namespace.NewExportSource(entry)
-	source.RenameTimes = directory.ListRenameTimes(entry, query.Key)
-	return source, nil
+	return directory.MakeExportSource(entry, query.Key), nil
 }
 
 func getExportSources(view *statemachine.View, query *KeyLocations) (*ExportSources, error) {

@@ -11,7 +11,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple KeyQuery RecordReply Transition LateWrite Outcome TransitionBatch TransitionResults Import ImportBatch ImportResult ImportResults
 //msgp:vartuple Export ExportBatch Notice NoticeBatch MarkQuery KeyList RangeQuery KeyVersion RangeReply Reclamation PrefixPage Statistics
-//msgp:vartuple DueSaveQuery DueSave DueSaves Confirmation ConfirmationBatch SkippedVersions
+//msgp:vartuple DueSaveQuery DueSave DueSaves Confirmation ConfirmationBatch SkippedVersions DirectWrite
 //msgp:replace statemachine.ShardID with:uint32
 //msgp:replace protocol.AttributeMask with:uint8
 //msgp:replace Class with:uint8
@@ -161,6 +161,12 @@ type SkippedVersions struct {
 	Age time.Duration
 	// MayPrecedeBase means that the base is no longer listed, or that one of them can be a late write of the gateway.
 	MayPrecedeBase bool
+}
+
+// DirectWrite is a write of an operator's command to Key, which has no Intent. For a delete, Marker has hidden Deleted.
+type DirectWrite struct {
+	Key             string
+	Marker, Deleted model.VersionID
 }
 
 // ImportBatch is the payload of the message that carries imports.

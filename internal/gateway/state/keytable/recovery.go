@@ -5,19 +5,47 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
 const resetBatchLength = 4096
 
 // AuditTables are the tables that a recovery passes to ResetRecords instead of clearing them.
-var AuditTables = []byte{tableRecord, tableTombstone, tableGeneration}
+var AuditTables = []byte{tableRecord, tableTombstone, tableGeneration, tableLastImport}
+
+// RecordDirectWrite lets the audit find an upload that completes below a write. It precedes a write of an object, and follows a delete.
+var RecordDirectWrite = statemachine.NewCommand[DirectWrite, wire.Empty](729, "keytable.record_direct_write")
+
+// RegisterRecovery adds RecordDirectWrite to registry.
+func RegisterRecovery(registry *statemachine.Registry) {
+	RecordDirectWrite.Handle(registry, recordDirectWrite)
+}
+
+func recordDirectWrite(txn *statemachine.Txn, write *DirectWrite) (*wire.Empty, error) {
+	record := getRecord(txn, write.Key)
+	if record.History == nil {
+		record.History = &History{}
+	}
+	if write.Marker != "" && !record.History.HasMarker(write.Marker) {
+		record.History.addDeletion(txn, Deletion{Marker: hashVersion(write.Marker), Replaced: hashVersion(write.Deleted)})
+		record.resolveImportedVersion()
+	}
+	putRecord(txn, write.Key, record)
+	return nil, nil
+}
 
 // ResetRecords reduces a batch of records, from the row start on, to tombstones with their History. A multipart upload
-// can still complete below a write of the gateway. It returns the start of the next batch, or nil after the last one.
+// can still complete below a write of the gateway. A last import that no longer has its key is kept for a later rename to that key.
+// It returns the start of the next batch, or nil after the last one.
 func ResetRecords(txn *statemachine.Txn, start []byte) (next []byte) {
 	keys, next := listRowKeys(txn, tableRecord, len(makeRecordKey("")), start, resetBatchLength)
 	for _, key := range keys {
-		history := getRecord(txn, key).History
+		record := getRecord(txn, key)
+		if last := record.LastImport; last != nil && last.Version == "" { // The next import of the base replaces it.
+			record.LastImport = &LastImport{}
+		}
+		archiveLastImport(txn, key, record)
+		history := record.History
 		if history != nil {
 			history.Inode, history.Change = 0, 0
 		}
@@ -49,6 +77,14 @@ func listRowKeys(reader kv.Reader, table byte, keyOffset int, start []byte, limi
 
 // InspectRecord returns the record of key, without waiting for a Delivery.
 func InspectRecord(reader kv.Reader, key string) *Record { return getRecord(reader, key) }
+
+// InspectLastImport returns the LastImport that an export to key would read, or nil.
+func InspectLastImport(reader kv.Reader, key string) *LastImport {
+	record := getRecord(reader, key)
+	record.Mark = &Mark{}
+	completeLastImport(reader, key, record)
+	return record.LastImport
+}
 
 // ListMarkedKeys returns up to limit marked keys of class that sort after the key after.
 func ListMarkedKeys(reader kv.Reader, class Class, after string, limit int) []string {

@@ -69,6 +69,15 @@ func (e *Entry) ApplyFormerPath(key string) {
 	}
 }
 
+// MakeExportSource is NewExportSource for entry, which is in d and has key, with the effects of the moves of d.
+func (d *Directory) MakeExportSource(entry *Entry, key string) *ExportSource {
+	d.ApplyPendingMove(entry)
+	entry.ApplyFormerPath(key)
+	source := NewExportSource(entry)
+	source.RenameTimes = d.ListRenameTimes(entry, key)
+	return source
+}
+
 func precedesOnShard(a, b *Stamp) bool { return a.Shard == b.Shard && a.Index < b.Index }
 
 // recordDeparture runs on the copy of an entry that command takes from directory.

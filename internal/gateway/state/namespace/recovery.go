@@ -45,6 +45,7 @@ func RegisterRecovery(registry *statemachine.Registry) {
 	StoreAnnotations.Handle(registry, storeAnnotations)
 	ApplyAnnotation.Handle(registry, applyAnnotation)
 	StoreReportRows.Handle(registry, storeReportRows)
+	keytable.RegisterRecovery(registry)
 }
 
 // FormatConflictKey returns a key in d for a conflict copy of source, whose name was name. Each attempt has another.

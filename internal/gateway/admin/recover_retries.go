@@ -1,0 +1,43 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+// Server errors count as the refusal of a key once they have lasted for keyFailureTimeout, and the store has accepted other writes meanwhile.
+const (
+	keyFailureTimeout = 15 * time.Second
+	keyRetryDelay     = time.Second
+)
+
+// retryKeyRequest repeats sendRequest while the store answers it with a server error. After keyFailureTimeout its error
+// satisfies isKeyRefused, so that one key cannot keep all shards suspended. Throttling has no such limit.
+func retryKeyRequest[Result any](ctx context.Context, s *Server, sendRequest func() (Result, error)) (Result, error) {
+	for deadline := time.Duration(0); ; {
+		result, err := sendRequest()
+		failure, isFromStore := errors.AsType[*bucket.Error](err)
+		if !isFromStore || failure.HTTPStatus < http.StatusInternalServerError || !status.Is(err, status.Unavailable) || s.probeWrites(ctx) != nil {
+			return result, err
+		}
+		if now := clock.Now(); deadline == 0 {
+			deadline = now + keyFailureTimeout
+		} else if now > deadline {
+			return result, status.Errorf(status.Unsupported, "the store has failed for %v on this key alone: %v", keyFailureTimeout, err)
+		}
+		if clock.Sleep(ctx, keyRetryDelay) != nil {
+			return result, err
+		}
+	}
+}
+
+// headRecoveredKey is headCurrent with retryKeyRequest.
+func (s *Server) headRecoveredKey(ctx context.Context, key string) (*bucket.Object, error) {
+	return retryKeyRequest(ctx, s, func() (*bucket.Object, error) { return s.headCurrent(ctx, key) })
+}
