@@ -10,7 +10,9 @@
 - **Second regression:** that correction skipped every copy in place of a file write, also of an append to the unread PUT (last-fixes/02, found by the last independent test).
   It now skips one only if `Stat.CopyFloor` shows that the bytes do not extend an object write. A copy that gets a new ETag, as that of a multipart export does,
   has no such floor, so a stale reader's unlink keeps it.
-- **Limit:** only exact records count, which a process has for its latest 65,000 files or fewer. Otherwise `mv` of a larger tree to another file system would leave a copy of each object.
+- **Large trees:** only exact records count, or `mv` of a large tree to another file system would leave a copy of each object. A process lost all of them after each 65,000 files, so that `mv` dropped a PUT
+  (desktop/03, found by the independent test of desktop programs). A full table now becomes a sorted run of 3 MiB, and a process keeps 16 of those: about a million files, and up to 57 MiB instead of 9 by calculation.
+  `TestUnlinkAfterTheReadOfALargeTreeReportsTheRead` shows that, and `TestKnownBugUnlinkAfterAMillionReadsForgetsTheFirst` the remaining limit.
 - **Cost:** a process that once read a file, and deletes a later PUT on purpose without reading it, gets a needless copy. Its `rmdir` then fails once. One read of `/proc` for each unlink. The time was not measured.
 - **Tests:** `TestStaleReaderThatUnlinksFileKeepsThePut`, `TestUnlinkAfterACopyInPlaceLeavesNoCopy`. The checker requires the copy too.
   `TestUnansweredDeleteRestoresNoEarlierUpload` now unlinks in a new process, because its polling process was such a reader.

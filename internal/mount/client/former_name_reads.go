@@ -40,7 +40,8 @@ func (c *Client) recordFormerNameRead(reader process.Thread, file *namedStat, is
 	defer c.reads.mutex.Unlock()
 	reads := c.reads.addReader(reader)
 	for _, key := range []uint64{makeLocationKey(source.location), pathKey} {
-		reads.setValue(key, max(reads.values[key], source.importIndex))
+		previous, _ := reads.getExactValue(key)
+		reads.setValue(key, max(previous, source.importIndex))
 	}
 	return true
 }

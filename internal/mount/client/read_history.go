@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// The two limits hold the history of one process to about 9 MiB. Each file that it reads has three keys.
+	// The three limits hold the history of one process to about 57 MiB. Each file that it reads has three keys.
 	maxExactKeyCount = 3 << 16
+	maxReadRunCount  = 16
 	readFilterBytes  = 4 << 20
 	// readerSweepInterval is far below the time after which the kernel reuses a process id.
 	readerSweepInterval = time.Second
@@ -53,7 +54,9 @@ type namedStat struct {
 // The path of each ancestor has a key too.
 type processReads struct {
 	values map[uint64]uint64
-	// filter is a Bloom filter of the keys that values had no room for. They count as read
+	// runs holds the earlier contents of values, oldest first.
+	runs []readRun
+	// filter is a Bloom filter of the keys that runs had no room for. They count as read
 	// before every object write, which can cause a needless conflict copy but loses nothing.
 	filter *[readFilterBytes]byte
 	// isIncomplete means that an earlier mount has not logged all reads of the process, so that any key counts as in filter.
@@ -68,19 +71,13 @@ func (p *processReads) setValue(key, value uint64) {
 		return
 	}
 	if !exists && len(p.values) == maxExactKeyCount {
-		if p.filter == nil {
-			p.filter = new([readFilterBytes]byte)
-		}
-		for evicted := range p.values {
-			p.filter[evicted/8%readFilterBytes] |= 1 << (evicted % 8)
-		}
-		clear(p.values)
+		p.evictValues()
 	}
 	p.values[key], p.unloggedRecords = value, appendReadRecord(p.unloggedRecords, key, value)
 }
 
 func (p *processReads) getValue(key uint64) (value uint64, exists bool) {
-	value, exists = p.values[key]
+	value, exists = p.getExactValue(key)
 	return value, exists || p.isIncomplete || p.filter != nil && p.filter[key/8%readFilterBytes]&(1<<(key%8)) != 0
 }
 
@@ -124,7 +121,7 @@ func (r *readHistory) recordRead(reader process.Thread, file *namedStat, pathKey
 		reads.setValue(makeAncestorKey(pathKey), 0)
 	}
 	// A file without an import index says nothing about the object writes of its path.
-	if _, exists := reads.values[pathKeys[0]]; !exists || file.stat.ImportIndex != 0 {
+	if _, exists := reads.getExactValue(pathKeys[0]); !exists || file.stat.ImportIndex != 0 {
 		reads.setValue(pathKeys[0], file.getImportIndex(revision))
 	}
 	reads.setValue(makeInodeKey(file.stat.Inode), uint64(revision))
@@ -241,7 +238,7 @@ func (r *readHistory) hasExactKey(reader process.Thread, keys []uint64) bool {
 	defer r.mutex.Unlock()
 	reads := r.readers[reader]
 	return reads != nil && slices.ContainsFunc(keys, func(key uint64) bool {
-		_, exists := reads.values[key]
+		_, exists := reads.getExactValue(key)
 		return exists
 	})
 }

@@ -19,7 +19,7 @@ func (c *Client) transferStaleRead(thread process.Thread, source model.Location)
 	c.reads.mutex.Lock()
 	defer c.reads.mutex.Unlock()
 	reads := c.reads.addReader(reader)
-	if _, exists := reads.values[key]; !exists {
+	if _, exists := reads.getExactValue(key); !exists {
 		reads.setValue(key, uint64(file.stat.ImportRevision-1))
 	}
 }
