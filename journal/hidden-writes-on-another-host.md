@@ -7,7 +7,10 @@
 - **Regression:** `flock(1)` opens the file before it waits, and a polling script reads it early, so both left a copy of a file that they then read whole (mount-fixes/01 and 03, found by the independent retest).
   The record now ends when a lock advances a handle that has read nothing. One for another host's writes also ends when any process on the reader's host reads a newer revision.
   The read of an empty file then did not count, because the kernel answered it (last-fixes/01, found by the last independent test). Such a handle now bypasses the page cache.
-  A reader that trusts a size of 0 or uses `sendfile`, and then locks and unlinks the file, still drops the save.
+  Its `fstat` or `lseek` is a request too, and a size of 0 counts as the read (`TestSizeOfAnEmptyFileCountsAsItsRead`). The finder's 288 variants then lost no save; 30 did before.
+  A program that locks and removes such a file after `fstat`, without a read, now leaves a needless copy.
+- **Open (last-fixes/01):** a `sendfile` of an empty file without `fstat`, followed by a lock and a removal: `TestKnownBugLockAfterAnEmptySendfileDropsTheSave`. The kernel answers it even for a direct handle.
+  The [requests](requests-that-are-equal.md) are those of a program that only locks, whose removal must leave no copy.
 - **Size 0:** `tar` does not open such a file, so a later `rm` dropped the first save of another host's new file. A lookup by a program named `tar`, `gtar` or `bsdtar` now counts as the read.
 - **Failed attempt:** to count every `stat` of a never-saved file as a read within one script. After `ls -l` or `du`, `rm` then left a copy, and a queue consumer got its job twice (mount-fixes/02, same finder).
   Both programs send the same requests as `tar`, so only the name separates them. Another program that trusts a size of 0 counts as `ls`.

@@ -63,3 +63,26 @@ assert os.strerror(ctypes.get_errno()) == "Interrupted system call", ctypes.get_
 	file := f.hosts[1].openFile("doc", os.O_RDWR)
 	f.waitUntil(func() error { return file.Lock(nonBlockingFlock) })
 }
+
+func TestNestedRequestThatHasToWaitPassesTheQueue(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
+	f.hosts[1].writeFile("doc", "01")
+	transaction, backup := f.hosts[1].openFile("doc", os.O_RDWR), f.startProcess(1).openFile("doc", os.O_RDWR)
+	require.NoError(t, transaction.Lock(newByteLock(1, false)))
+	script := f.startSuspendedScript(formatPython(`
+fcntl.lockf(os.open("doc", os.O_RDWR), fcntl.LOCK_EX, 1, 0)
+suspend()
+if os.fork() == 0:
+    fcntl.lockf(os.open("doc", os.O_RDWR), fcntl.LOCK_EX, 1, 1)
+else:
+    sys.exit(os.wait()[1] != 0)`))
+	backupGrant, finished := make(chan error, 1), make(chan error, 1)
+	go func() { backupGrant <- backup.Lock(fileagent.Lock{Kind: fileagent.POSIX}) }()
+	f.waitForLockWaiters(1)
+	go func() { finished <- script.finishScript() }()
+	f.waitForLockWaiters(2)
+	require.NoError(t, transaction.Close())
+	require.NoError(t, <-finished)
+	require.NoError(t, <-backupGrant)
+	f.waitForLockWaiters(0)
+}

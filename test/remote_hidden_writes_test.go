@@ -54,6 +54,33 @@ while os.stat(local + "scan").st_mtime_ns == saved_time:
 	}
 }
 
+// lockAfterEmptyRead returns a program that prints what remains of a file that it reads with call while another host writes it, and then locks and unlinks.
+func lockAfterEmptyRead(call string) string {
+	return `
+writer = os.open(remote + "table", os.O_WRONLY | os.O_CREAT)
+os.write(writer, b"new")
+reader = os.open(local + "table", os.O_RDONLY)
+require_equal(` + call + `, 0)
+os.close(writer)
+fcntl.flock(reader, fcntl.LOCK_EX)
+os.unlink(local + "table")
+print([read_file(remote + name) for name in os.listdir(remote)])`
+}
+
+func TestSizeOfAnEmptyFileCountsAsItsRead(t *testing.T) {
+	for name, call := range map[string]string{"fstat": "os.fstat(reader).st_size", "seek": "os.lseek(reader, 0, os.SEEK_END)"} {
+		t.Run(name, func(t *testing.T) {
+			require.NoError(t, useSharedCluster(t).findViolation("[b'new']", lockAfterEmptyRead(call)))
+		})
+	}
+}
+
+// The kernel answers that sendfile, so the mount receives the same requests as from flock(1).
+func TestKnownBugLockAfterAnEmptySendfileDropsTheSave(t *testing.T) {
+	devclustertest.ExpectViolation(t, "last-fixes/01",
+		useSharedCluster(t).findViolation("[b'new']", lockAfterEmptyRead(`os.sendfile(os.memfd_create("archive"), reader, 0, 9)`)))
+}
+
 func TestHandleThatOnlyWaitedForALockLeavesNoCopy(t *testing.T) {
 	const openLock, takeLock = `lock = os.open(local + "table", os.O_RDONLY); `, `fcntl.flock(lock, fcntl.LOCK_EX); `
 	const localWrite = `write_table(); ` + openLock + `save_table(); `

@@ -34,6 +34,24 @@ func (h *Handle) recordHiddenWrites() {
 		h.incompleteRead = newRemoteRead(h.file.Ref, h.state.Base().Stat.Revision, h.opener)
 		h.client.incompleteReads.addRecord(h.incompleteRead)
 	}
+	if h.hasEmptyIncompleteRead() { // Its fstat must be a request.
+		h.notifyChange()
+	}
+}
+
+// hasEmptyIncompleteRead requires file.mutex.
+func (h *Handle) hasEmptyIncompleteRead() bool { return h.hasIncompleteRead() && h.state.Size() == 0 }
+
+// recordEmptySize follows a GETATTR of thread for h. A program that is told a size of 0 need not read, and its sendfile makes no request.
+func (h *Handle) recordEmptySize(thread process.Thread, hasHandle bool) {
+	h.file.mutex.Lock()
+	isUnread := !h.state.IsWritable() && h.hasEmptyIncompleteRead() && !h.state.WasRead()
+	h.file.mutex.Unlock()
+	if isUnread && (hasHandle || thread.IsSameProcess(h.opener) && thread.MayBeCallingStat()) {
+		h.file.mutex.Lock()
+		defer h.file.mutex.Unlock()
+		h.state.RecordEndRead()
+	}
 }
 
 // hasRemoteWriter reports whether the base of h is known to have unsaved changes that are not those of this host. It requires file.mutex.

@@ -34,6 +34,8 @@ type LockOptions struct {
 	Interrupt <-chan struct{}
 	// isNonBlocking makes a conflicting request fail although it has an Interrupt.
 	isNonBlocking bool
+	// isNested is the result of isNestedRequest.
+	isNested bool
 }
 
 // getQueueInterrupt returns nil for a request that must not be queued.
@@ -87,7 +89,7 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 	if lock.Mode == model.LockNone {
 		return cmp.Or(h.unlockRange(ctx, lock), h.checkUsable(ctx))
 	}
-	if options.getQueueInterrupt() != nil && h.isNestedRequest(lock, options.Thread) {
+	if options.isNested = options.getQueueInterrupt() != nil && h.isNestedRequest(lock, options.Thread); options.isNested {
 		// The queue can be waiting for the caller's other lock. A request that does not block passes it.
 		attempt := options
 		attempt.isNonBlocking = true
@@ -134,7 +136,7 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 		held.locks.recordRequest(request.File)
 		var isDetached bool
 		if options.Interrupt == nil || len(weakened) > 0 { // A downgrade cannot be undone.
-			reply, err = h.client.requestLock(ctx, held, request, options.getQueueInterrupt())
+			reply, err = h.client.requestLock(ctx, held, request, options)
 		} else if reply, isDetached, err = h.requestLockOrDetach(ctx, held, holder, request, options); isDetached {
 			return err
 		}
@@ -202,7 +204,8 @@ func (h *Handle) finishLockRequest(holder *lockHolder, request *protocol.LockReq
 }
 
 // requestLock returns the reply that grants request.
-func (c *Client) requestLock(ctx context.Context, held *lease, request *protocol.LockRequest, interrupt <-chan struct{}) (*protocol.FileReply, error) {
+func (c *Client) requestLock(ctx context.Context, held *lease, request *protocol.LockRequest, options LockOptions) (*protocol.FileReply, error) {
+	interrupt := options.getQueueInterrupt()
 	if interrupt != nil {
 		request.WaiterID = c.waiterCount.Add(1)
 	}
@@ -231,6 +234,8 @@ func (c *Client) requestLock(ctx context.Context, held *lease, request *protocol
 		c.noteFencing(held, err)
 		if status.Is(err, status.WouldBlock) { // Another thread of the owner has undone the grant.
 			reply, err = mutate(c.getContext(), c, held, mountrpc.SetLock, request, &request.ID)
+		} else if options.isNested && err == nil && reply.Outcome == protocol.OutcomeQueued {
+			c.passQueue(held, *request)
 		}
 	}
 	isRefusedWaiter := admitted != nil && err != nil && !isOutcomeUnknown(err) && !held.isFenced()

@@ -46,7 +46,7 @@ func (h *Handle) requestLockOrDetach(ctx context.Context, held *lease, holder *l
 	ref, done := request.File, make(chan struct{})
 	go func() {
 		defer close(done)
-		reply, err = h.client.requestLock(ctx, held, request, options.getQueueInterrupt())
+		reply, err = h.client.requestLock(ctx, held, request, options)
 	}()
 	interrupted, cancel := withInterrupt(context.WithoutCancel(ctx), options.Interrupt)
 	defer cancel()

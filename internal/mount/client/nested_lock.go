@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/mount/process"
 )
 
@@ -37,4 +39,12 @@ func (h *Handle) isNestedRequest(lock model.Lock, thread process.Thread) bool {
 		slices.ContainsFunc(slices.Compact(lockers), func(locker process.Thread) bool {
 			return locker == thread || slices.Index(ancestry, locker.GetProcess()) > 0
 		})
+}
+
+// passQueue repeats the queued request without blocking. If no holder conflicts, its owner becomes a holder, so the gateway also grants the queued one.
+func (c *Client) passQueue(held *lease, request protocol.LockRequest) {
+	if conflict, err := call(c.getContext(), c, mountrpc.TestLock, &request); err == nil && conflict.Mode == model.LockNone {
+		request.WaiterID, request.HandoverAddress = 0, ""
+		_, _ = mutate(c.getContext(), c, held, mountrpc.SetLock, &request, &request.ID) // The next wait reports the grant or the error.
+	}
 }
