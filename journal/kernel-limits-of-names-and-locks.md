@@ -1,6 +1,6 @@
 # Two bugs that the kernel's interface keeps open
 
-**Found by** the review of the documented limits. No fix was built: each option below was rejected from reading.
+**Found by** the review of the documented limits. The first option for K7 was built, and failed in [an experiment](requests-that-are-equal.md). The others were rejected from reading.
 
 ## A flock outlasts its last close (K7)
 

@@ -7,6 +7,6 @@
 - **Fix:** each handle remembers the files under whose locks it was used. A READ that fills pages also counts as a use by each thread that now holds a newer lock on one of those,
   if its process has opened or mapped the handle. 0 of 370 runs failed.
 - **Open (locks/29):** the first use under each lock file. Until then the requests equal those of a program whose lock has nothing to do with the mapping.
-  To advance would give that program's reader a mix of two revisions, and the unlock would publish its unfinished stores. The stale holder's update is kept as a conflict copy.
+  In [an experiment](requests-that-are-equal.md), an advance gave that program's reader a mix of two revisions, and the unlock would publish its unfinished stores. The stale holder's update is kept as a conflict copy.
 - **Cost:** a holder that does not use the mapping this time still advances and saves it, if another thread faults meanwhile. Each such READ visits the threads that hold locks. The time was not measured.
 - **Tests:** `TestLockHolderUsesAPageThatAnotherThreadHasFaultedIn`, `TestUnrelatedLockDoesNotAdvanceTheMappingOfAnotherThread`, `TestKnownResidentPageIsStaleUnderAnotherFilesLock`.

@@ -10,7 +10,7 @@
   A log has no older bytes after its end, so only that case now has a short limit.
 - **Open:** a rewrite that begins under the lock, has only run in the locking thread, or outlasts the wait. The mount then receives the same requests, from the same thread, as from a program whose lock guards that file, and whose unlock must save it.
   `runtime.LockOSThread` from the lock to the unlock keeps other goroutines out of the thread.
-- **Why no fix is left:** the contract requires the unlock to save each handle that its thread has used, and a request names a thread, never a task.
+- **Why no fix is left:** the contract requires the unlock to save each handle that its thread has used, and a request names a thread, never a task ([an experiment](requests-that-are-equal.md)).
   `/proc` shows a goroutine's stack pointer, but that changes when its stack grows. A guarded write would then pass for another task's, and the lock would pass on before its save.
 - **Not done:** omitting every handle with a write from outside a lock. A file that the main thread has initialized and not saved would never be saved by the workers' unlocks.
 - **Cost:** that wait, for one unlock.
