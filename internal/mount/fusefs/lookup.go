@@ -70,7 +70,10 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 			stat = prepared.GetStat()
 		}
 	}
-	isForOpen := stat.Kind == model.KindFile && isInOpen(thread)
+	var isForOpen, isForPathOpen bool
+	if stat.Kind == model.KindFile {
+		isForOpen, isForPathOpen = classifyOpen(thread)
+	}
 	if err == nil && stat.Kind == model.KindFile && stat.Size == 0 && !isForOpen {
 		fs.client.RecordEmptyFileLookup(thread, location, &stat)
 	}
@@ -94,7 +97,12 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 		return statusStale
 	}
 	fs.directoryLookups.setDirectory(thread, found)
-	selected := fs.selectNode(location, &stat, thread, isRetry)
+	var selected *node
+	if isForPathOpen {
+		selected = fs.reserveNode(location, &stat, thread)
+	} else {
+		selected = fs.selectNode(location, &stat, thread, isRetry)
+	}
 	selected.fallback, selected.lookupThread, selected.lookupTime = content, thread, clock.Now()
 	selected.prepared, selected.isLookupForOpen = prepared, isForOpen
 	fs.recordEntryChange(selected.id, entryChangeTime)
@@ -117,10 +125,10 @@ func (fs *fileSystem) recordFailedLookup(thread process.Thread, location model.L
 	}
 }
 
-// isInOpen reports whether thread, which waits for a lookup, is known to be in an open that leads to OPEN.
-func isInOpen(thread process.Thread) bool {
-	_, flags, isOpen := thread.PeekCall().ParseOpen()
-	return isOpen && flags&(unix.O_PATH|unix.O_DIRECTORY|unix.O_EXCL) == 0
+// classifyOpen reports whether thread, which waits for the lookup of a file, is known to be in an open that leads to OPEN, or in one with O_PATH.
+func classifyOpen(thread process.Thread) (sendsOpen, isPathOpen bool) {
+	_, flags, isOpen := thread.ReadLookupCall().ParseOpen()
+	return isOpen && flags&(unix.O_PATH|unix.O_DIRECTORY|unix.O_EXCL) == 0, isOpen && flags&(unix.O_PATH|unix.O_DIRECTORY) == unix.O_PATH
 }
 
 // followsLookup reports whether a request for the file n is probably part of a system call that has just found it by name.

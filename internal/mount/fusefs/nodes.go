@@ -66,6 +66,8 @@ type node struct {
 	lookupTime   time.Duration
 	// isLookupForOpen means that the system call of that lookup is known to be an open that sends OPEN.
 	isLookupForOpen bool
+	// reservation is nil unless a process may have an O_PATH descriptor of the node.
+	reservation *reservation
 	// prepared is the revision that the lookup of a retried open has presented, or nil.
 	prepared *client.PreparedOpen
 	// fallback is the content that the lookup of a retried open found. That open cannot be retried again.

@@ -72,11 +72,12 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	if !options.WriteOnly && !options.Truncate {
 		fs.writeBackStores(target.stat.Inode)
 	}
+	isReserved := target.useCount == 0 && fs.isReservedByOther(target, options.Thread)
 	_, isRetry := fs.findRetry(options.Thread)
 	delete(fs.retries, options.Thread)
 	// Running programs take no locks, so they share a handle. That keeps /proc/self/exe valid.
 	isSecondRun := target.handle != nil && target.isExecutable && input.Flags&openFlagExecute != 0
-	if target.useCount > 0 && !isRetry && !isSecondRun {
+	if (target.useCount > 0 || isReserved) && !isRetry && !isSecondRun {
 		return fs.requestRetry(options)
 	}
 	target.useCount++

@@ -23,10 +23,10 @@ func (fs *fileSystem) inspectReopen(target *node, options client.OpenOptions) (i
 	handle, isWritable := target.handle, target.isWritable
 	fs.mutex.Unlock()
 	ref := handle.GetFileRef()
-	descriptors := options.Thread.ListDescriptors(uint64(ref.Inode))
+	hasDescriptor := options.Thread.HasWritableDescriptor(uint64(ref.Inode))
 	if newest, err := fs.client.GetStat(ref); err == nil {
 		isShared = isWritable && options.Write && newest.Revision == handle.GetStat().Revision &&
-			(len(descriptors) > 0 || options.Thread == 0 || options.Thread.IsDescendantOf(handle.Opener()))
+			(hasDescriptor || options.Thread == 0 || options.Thread.IsDescendantOf(handle.Opener()))
 	} else {
 		isShared = fs.convertError(err) == fuse.ENOENT && (isWritable || !options.Write)
 	}

@@ -141,12 +141,18 @@ func (c Call) MayBeStat() bool {
 	return c == Call{}
 }
 
-// ReadStatPath returns the path of the stat for whose lookup t waits, or "" for any other or an unknown call.
-func (t Thread) ReadStatPath() string {
+// ReadLookupCall is PeekCall that waits for t to block.
+func (t Thread) ReadLookupCall() Call {
 	call := t.PeekCall()
 	if call == (Call{}) && t != 0 && mayTrace {
 		call, _ = t.awaitCall()
 	}
+	return call
+}
+
+// ReadStatPath returns the path of the stat for whose lookup t waits, or "" for any other or an unknown call.
+func (t Thread) ReadStatPath() string {
+	call := t.ReadLookupCall()
 	if path, hasPath := call.ParsePath(); hasPath && call.MayBeStat() {
 		return t.ReadPath(path)
 	}

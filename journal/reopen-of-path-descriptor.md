@@ -1,0 +1,12 @@
+# Samba's open shared another process's handle or pages
+
+- **Cases:** desktop/06, desktop/07. **Found by** the independent test of the mount.
+- **Symptom:** a process opened a file with `O_PATH`, and reopened that descriptor through `/proc/self/fd`, as Samba does. Its `fsync` published another writer's bytes too, and that writer's close then replaced its save.
+  Its truncation or its stores also cut or mixed the `sendfile` of a reader that had opened the path.
+- **Cause:** the lookup of the first call returned the other process's node, and the reopen has no lookup that could get a private one. The mount also took the `O_PATH` descriptor for proof that the caller reopened its own handle.
+- **Fix:** only a writable descriptor is such proof. The lookup of an open with `O_PATH` gets a node that is not in use, and reserves it.
+  While that process has such a descriptor, the opens of other processes get other nodes. The kernel reports no close of it, so the mount then reads `/proc/PID/fdinfo`.
+- **Rejected:** a private node for each such lookup. The next `stat` would replace its entry, which detaches a container's mount on that file.
+- **Limits:** the reservation needs a mount that runs as root, and `open` or `openat`. Otherwise, and between two such descriptors of one process, the reopen shares a page cache [like a bind-mounted file](mappings-of-bind-mounted-file.md).
+- **Cost:** an `O_PATH` open of a file in use now [detaches a mount on it](kernel-limits-of-names-and-locks.md), as any other open does. The next open by another process reads `fdinfo` once. The time was not measured.
+- **Tests:** `TestReopenOfAPathDescriptorDoesNotShareAnotherWritersHandle`, `TestReopenOfAPathDescriptorLeavesAnotherReadersPages`, `TestClosedPathDescriptorReservesNoNode`.

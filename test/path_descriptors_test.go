@@ -1,0 +1,85 @@
+package test
+
+import "testing"
+
+// pathDescriptorPrelude defines two openers that are not related. Each runs a function in its own process, one call at a time.
+const pathDescriptorPrelude = `
+import ctypes, multiprocessing
+
+def serve_calls(connection):
+    for statement in iter(connection.recv, None):
+        exec(statement, globals())
+        connection.send(None)
+
+def start_opener():
+    connection, child_connection = multiprocessing.Pipe()
+    multiprocessing.Process(target=serve_calls, args=(child_connection,), daemon=True).start()
+    child_connection.close()
+    return lambda statement: (connection.send(statement), connection.recv())
+
+def open_with_openat2(flags):
+    return ctypes.CDLL(None).syscall(437, -100, path.encode(), (ctypes.c_uint64 * 3)(flags), ctypes.c_size_t(24))
+
+def reopen_reference(flags):
+    return os.open(f"/proc/self/fd/{reference}", flags)
+
+path = local + "claim"
+run_first, run_second = start_opener(), start_opener()
+`
+
+func TestReopenOfAPathDescriptorDoesNotShareAnotherWritersHandle(t *testing.T) {
+	// The mount does not recognize the lookup of openat2, so that reopen reaches the node of the other writer.
+	for name, openReference := range map[string]string{"openat": "os.open(path, os.O_PATH)", "openat2": "open_with_openat2(os.O_PATH)"} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.runPython(pathDescriptorPrelude + `
+write_file(path, b"0000")
+for run_statement in (run_first, run_second):
+    run_statement("reference = ` + openReference + `; descriptor = reopen_reference(os.O_RDWR)")
+run_second("os.pwrite(descriptor, b'BBBB', 0)")
+run_first("os.pwrite(descriptor, b'AA', 0)")
+run_second("os.close(descriptor)")
+run_first("os.pwrite(descriptor, b'AA', 2); os.close(descriptor)")`)
+			f.waitForTree(tree{"claim": "BBBB", "claim.conflict": "AAAA"})
+		})
+	}
+}
+
+func TestReopenOfAPathDescriptorLeavesAnotherReadersPages(t *testing.T) {
+	skipUnlessRoot(t)
+	useSharedCluster(t).runPython(pathDescriptorPrelude + `
+import itertools
+SIZE = 300000
+open_reference = "reference = os.open(path, os.O_PATH)"
+open_readers = ("reader = os.open(path, os.O_RDONLY)", open_reference + "; reader = reopen_reference(os.O_RDONLY); os.close(reference)")
+rewrites = ("writer = reopen_reference(os.O_WRONLY | os.O_TRUNC); os.write(writer, b'B')",
+            f"writer = reopen_reference(os.O_RDWR); mapping = mmap.mmap(writer, {SIZE}); mapping[:] = b'B' * {SIZE}; mapping.flush(); mapping.close()")
+for open_reader, rewrite, is_reference_older in itertools.product(open_readers, rewrites, (False, True)):
+    write_file(path, b"A" * SIZE)
+    if is_reference_older:
+        run_second(open_reference)
+    run_first(open_reader + "; send_file(reader); os.lseek(reader, 0, os.SEEK_SET)")
+    if not is_reference_older:
+        run_second(open_reference)
+    run_second(rewrite + "; os.close(writer); os.close(reference)")
+    run_first(f"require_equal(send_file(reader), b'A' * {SIZE}); os.close(reader)")
+    os.unlink(path)`)
+}
+
+// A container runtime mounts on a file through an O_PATH descriptor. Another node for that name would detach the mount.
+func TestClosedPathDescriptorReservesNoNode(t *testing.T) {
+	skipUnlessRoot(t)
+	useSharedCluster(t).runPython(pathDescriptorPrelude + `
+write_file(path, b"shared")
+override = tempfile.NamedTemporaryFile()
+write_file(override.name, b"private")
+run_first("""
+libc, CLONE_NEWNS, MS_BIND, MS_REC, MS_SLAVE = ctypes.CDLL(None), 0x20000, 0x1000, 0x4000, 0x80000
+assert libc.unshare(CLONE_NEWNS) == 0 and libc.mount(None, b"/", None, MS_REC | MS_SLAVE, None) == 0
+reference = os.open(path, os.O_PATH)
+assert libc.mount(b"%s", b"/proc/self/fd/%%d" %% reference, None, MS_BIND, None) == 0
+os.close(reference)""" % override.name)
+run_second("os.close(os.open(path, os.O_PATH))")
+require_equal(read_file(path), b"shared")
+run_first("require_equal(read_file(path), b'private')")`)
+}
