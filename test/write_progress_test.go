@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 // waitForModifyTimeAdvances waits until command, which prints a time, has printed three larger ones.
@@ -51,21 +49,81 @@ func TestPollerTakesOnlyFinishedFile(t *testing.T) {
 	f.waitForTree(tree{"taken": "123456789101112"})
 }
 
-func TestModifyTimeAdvancesWhileAMappingIsFilledAfterTheClose(t *testing.T) {
-	useSharedCluster(t).runPython(`
-import ctypes
-libc, descriptor = ctypes.CDLL(None), os.open(local + "scan", os.O_RDWR | os.O_CREAT)
+// mappedScan defines map_scan, which sets the size of "scan", maps it and closes its descriptor.
+const mappedScan = `
+import ctypes, signal
+libc, MS_SYNC = ctypes.CDLL(None), 4
 libc.mmap.restype = ctypes.c_size_t
-os.ftruncate(descriptor, 4096)
-address = libc.mmap(None, ctypes.c_size_t(4096), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
-os.close(descriptor)
-modify_times, deadline = set(), time.monotonic() + 25  # The kernel writes the page back after 30 s.
-while len(modify_times) < 3:
-    assert time.monotonic() < deadline, f"the other host has seen only the times {modify_times}"
-    ctypes.memset(address, ord("A"), 4096)
-    modify_times.add(os.stat(remote + "scan").st_mtime_ns)
-    time.sleep(0.1)
-require_equal(read_file(remote + "scan"), bytes(4096))`)
+
+def map_scan(size, flags):
+    descriptor = os.open(local + "scan", os.O_RDWR | flags)
+    os.ftruncate(descriptor, size)
+    address = libc.mmap(None, ctypes.c_size_t(size), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
+    os.close(descriptor)
+    return address
+
+def wait_for_modify_time_advances():
+    modify_times, deadline = set(), time.monotonic() + 25  # The kernel writes the page back after 30 s.
+    while len(modify_times) < 3:
+        assert time.monotonic() < deadline, f"the other host has seen only the times {modify_times}"
+        modify_times.add(os.stat(remote + "scan").st_mtime_ns)
+        time.sleep(0.1)
+`
+
+func TestCloseDoesNotPublishTheZerosOfAFileThatIsFilledThroughAMapping(t *testing.T) {
+	for name, previous := range map[string]string{"new file": "", "rewrite": "old"} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			if previous != "" {
+				f.hosts[0].writeFile("scan", previous)
+			}
+			f.runPython(mappedScan + `
+address = map_scan(4, os.O_CREAT | os.O_TRUNC)
+wait_for_modify_time_advances()
+require_equal(read_file(remote + "scan"), b"` + previous + `")
+ctypes.memset(address, ord("A"), 2)
+libc.munmap(ctypes.c_size_t(address), ctypes.c_size_t(4))
+require_equal(read_file(local + "scan"), b"AA\0\0")`)
+			f.waitForTree(tree{"scan": "AA\x00\x00"})
+		})
+	}
+}
+
+func TestSizeOfAMappedFileWithoutStoresIsPublishedAtTheExit(t *testing.T) {
+	f := useSharedCluster(t)
+	f.runPython(mappedScan + `
+map_scan(2, os.O_CREAT)
+require_equal(read_file(local + "scan"), bytes(2))`)
+	f.waitForTree(tree{"scan": "\x00\x00"})
+}
+
+func TestKilledRewriteThroughAMappingLeavesThePreviousRevisionInsteadOfZeros(t *testing.T) {
+	f := useSharedCluster(t)
+	f.hosts[0].writeFile("scan", "old")
+	f.runPython(mappedScan + `
+def fill_half():
+    ctypes.memset(map_scan(2, os.O_TRUNC), ord("A"), 1)
+    os.kill(os.getpid(), signal.SIGKILL)
+
+os.waitpid(start_process(fill_half), 0)`)
+	f.waitForTree(tree{"scan": "old", "scan.conflict": "A\x00"})
+}
+
+func TestModifyTimeAdvancesDuringStoresThatBeginLate(t *testing.T) {
+	useSharedCluster(t).runPython(mappedScan + `
+SIZE = 1 << 20
+write_file(local + "scan", b"." * SIZE)
+address = map_scan(SIZE, 0)
+for offset in (0, SIZE - 1):
+    ctypes.string_at(address, SIZE)
+    time.sleep(2)
+    ctypes.memset(address + offset, ord("A"), 1)
+    wait_for_modify_time_advances()
+    require_equal(libc.msync(ctypes.c_size_t(address), ctypes.c_size_t(SIZE), MS_SYNC), 0)
+modify_time = os.stat(remote + "scan").st_mtime_ns
+ctypes.string_at(address, SIZE)
+time.sleep(2)
+require_equal(os.stat(remote + "scan").st_mtime_ns, modify_time)`)
 }
 
 func TestModifyTimeStaysWhileAWritableMappingIsOnlyRead(t *testing.T) {
@@ -77,18 +135,4 @@ mapping, modify_time = mmap.mmap(descriptor, 0), os.stat(remote + "table").st_mt
 for _ in range(30):
     require_equal((mapping[:], os.stat(remote + "table").st_mtime_ns), (b"content", modify_time))
     time.sleep(0.1)`)
-}
-
-func TestKnownBugModifyTimeStaysDuringStoresThatBeginLate(t *testing.T) {
-	// Any sync on the machine writes the page back.
-	devclustertest.LogViolation(t, "hosts/14", useSharedCluster(t).findViolation("True", `
-write_file(local + "table", b"content")
-mapping = mmap.mmap(os.open(local + "table", os.O_RDWR), 0)
-mapping[0:1] = b"A"
-mapping.flush()
-time.sleep(2)
-modify_time = os.stat(remote + "table").st_mtime_ns
-mapping[1:2] = b"B"
-time.sleep(4)
-print(os.stat(remote + "table").st_mtime_ns > modify_time)`))
 }

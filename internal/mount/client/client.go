@@ -143,7 +143,8 @@ func Connect(ctx context.Context, router *membership.Router, mux *rpc.Mux, confi
 	defer context.AfterFunc(ctx, c.cancel)()
 	c.tasks.Go(c.keepLease)
 	c.tasks.Go(c.keepFiles)
-	c.tasks.Go(c.reportProgress)
+	c.tasks.Go(func() { c.reportProgress(c.listUnsavedHandles) })
+	c.tasks.Go(c.reportStores)
 	if err = c.findRoot(); err != nil {
 		c.Close()
 		return nil, err
@@ -186,8 +187,8 @@ type FrontEnd interface {
 	// ListOtherHandles returns at least the handles of inode that thread has a descriptor of, besides the
 	// descriptor of its current lock request. isComplete is false if the mount may not inspect them all.
 	ListOtherHandles(thread process.Thread, inode model.InodeID) (handles []*Handle, isComplete bool)
-	// StartFirstWriteBacks starts to write back the pages of the handles that isSelected accepts, once for each, and returns those.
-	StartFirstWriteBacks(isSelected func(*Handle) bool) []*Handle
+	// ListHandlesWithStores returns the handles that isSelected accepts, and whose mappings have stores that were not written back.
+	ListHandlesWithStores(isSelected func(*Handle) bool) []*Handle
 }
 
 // SetFrontEnd installs frontEnd. A Client also works without one.

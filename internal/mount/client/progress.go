@@ -17,14 +17,12 @@ import (
 // progressInterval is below half of the 2 s within which the mtime of a file in progress must advance.
 const progressInterval = 750 * time.Millisecond
 
-// reportProgress advances, on all hosts, the mtime of each file that stays unsaved for a whole interval.
-func (c *Client) reportProgress() {
+// reportProgress advances, on all hosts, the mtime of the file of each handle that listUnsaved returns for a whole interval.
+func (c *Client) reportProgress(listUnsaved func() []*Handle) {
 	var previous map[*Handle]model.Revision
 	clock.Repeat(c.ctx, progressInterval, func() bool {
 		unsaved, filesByShard := map[*Handle]model.Revision{}, map[statemachine.ShardID][]protocol.FileProgress{}
-		for _, handle := range c.listHandles(func(handle *Handle) bool {
-			return handle.state.NeedsSave() && handle.writeLease.getActive().isTrusted()
-		}) {
+		for _, handle := range listUnsaved() {
 			handle.file.mutex.Lock()
 			progress := protocol.FileProgress{File: handle.state.Target(), Base: handle.state.Base().Stat.Revision, ModifyTime: time.Now().UnixNano()}
 			unsaved[handle] = progress.Base
@@ -37,9 +35,6 @@ func (c *Client) reportProgress() {
 				filesByShard[shard] = append(filesByShard[shard], progress)
 			}
 			handle.file.mutex.Unlock()
-		}
-		for _, handle := range c.startFirstWriteBacks() {
-			unsaved[handle] = handle.GetStat().Revision
 		}
 		if previous = unsaved; len(filesByShard) > 0 {
 			c.sendProgress(filesByShard)
@@ -66,17 +61,28 @@ func (h *Handle) reportFirstWrite() {
 	}
 }
 
-// startFirstWriteBacks finds out whether a handle is being filled through a mapping after a save, as of its size. The kernel
-// would keep the stores for 30 s. It does so only once, because it drops the pages. See journal/progress-of-a-mapping.md.
-func (c *Client) startFirstWriteBacks() []*Handle {
-	frontEnd := c.frontEnd.Load()
-	if frontEnd == nil {
-		return nil
-	}
-	return (*frontEnd).StartFirstWriteBacks(func(handle *Handle) bool {
-		handle.file.mutex.Lock()
-		defer handle.file.mutex.Unlock()
-		return handle.saveCount > 0 && !handle.state.NeedsSave() && handle.writeLease.getActive().isTrusted()
+func (c *Client) listUnsavedHandles() []*Handle {
+	return c.listHandles(func(handle *Handle) bool {
+		return handle.state.NeedsSave() && handle.writeLease.getActive().isTrusted()
+	})
+}
+
+// reportStores is reportProgress for the handles whose only changes are stores that the kernel has yet to write back.
+func (c *Client) reportStores() {
+	const pausePerScanTime = 10 // bounds the share of a core that the scans take
+	var nextScanTime time.Duration
+	c.reportProgress(func() []*Handle {
+		frontEnd := c.frontEnd.Load()
+		if delay := nextScanTime - clock.Now(); frontEnd == nil || delay > 0 && clock.Sleep(c.ctx, delay) != nil {
+			return nil
+		}
+		startTime := clock.Now()
+		defer func() { nextScanTime = startTime + pausePerScanTime*(clock.Now()-startTime) }()
+		return (*frontEnd).ListHandlesWithStores(func(handle *Handle) bool {
+			handle.file.mutex.Lock()
+			defer handle.file.mutex.Unlock()
+			return !handle.state.IsDirty() && !handle.state.IsLocal() && handle.state.Failure() == nil && handle.writeLease.getActive().isTrusted()
+		})
 	})
 }
 

@@ -141,19 +141,6 @@ func (fs *fileSystem) startWriteBack(target *node, handle *client.Handle) <-chan
 	return done
 }
 
-// StartFirstWriteBacks implements client.FrontEnd.
-func (fs *fileSystem) StartFirstWriteBacks(isSelected func(*client.Handle) bool) (handles []*client.Handle) {
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	for cacher := range fs.open.pageCachers {
-		if handle := cacher.handle; !cacher.watch.hasFirstWriteBack && isSelected(handle) {
-			cacher.watch.hasFirstWriteBack, handles = true, append(handles, handle)
-			fs.startWriteBack(cacher, handle)
-		}
-	}
-	return handles
-}
-
 // expireAttributes makes the next fstat a request for each writable node, and for each node of the file that
 // locked has locked. The previous holder can have removed that file, or changed its attributes.
 func (fs *fileSystem) expireAttributes(locked *description) {

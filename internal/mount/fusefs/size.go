@@ -32,8 +32,6 @@ type changeWatch struct {
 	hasChanged atomic.Bool
 	// announcement is held while the kernel is told of a change, so that a second caller waits for its end.
 	announcement sync.Mutex
-	// hasFirstWriteBack follows StartFirstWriteBacks. It is guarded by fileSystem.mutex.
-	hasFirstWriteBack bool
 }
 
 // sizeBounds is a closed interval of sizes.
