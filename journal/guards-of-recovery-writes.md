@@ -12,6 +12,9 @@
 | runbook/03 | The root lost a `chmod` that the store had refused | The surviving entry replaces `.duplexfs/root`. If its shard is behind, the root gets the mode bits that both have, and the report says so |
 | runbook/10 | A replacement that spanned the recovery dropped a PUT that a program had moved or unlinked | The last import of a vacant key survives. An export without an author, as that of a moved PUT, can be an object write |
 | runbook/11 | Server errors for one key kept all shards suspended | After 15 s in which the store accepts other writes, they count as a refusal |
+| runbook/13 | A survivor that was behind wrote a former owner and mode over a newer PUT | No permission copy is made if a version above the entry's states all permissions |
+| runbook/14 | A file that got an extended attribute as service resumed lost its earlier ones | The two sets are merged by name, also by a second run. Until then the file lacks the earlier ones |
+| runbook/04 | The report omitted a save that was renamed into a lost shard | The leader of the source shard records that rename, and can be a survivor. `--audit-logs` now asks for the logs of all gateways |
 
 - **Rejected:** recording each export as an unconfirmed save in its key record. A second run decides from those records what the first one has written.
 - **Cost:** a recovery that exports a file suspends the shards for up to 10 s more by default. Each write costs one commit, and each exported file one more HEAD.

@@ -25,10 +25,10 @@ func init() {
 		Long: "Rebuild the cluster from its surviving replicas and the bucket, and report which saves may be missing.\n" +
 			"Start every gateway that still has its disk first. Hosts keep their certificates and mounts, and lose their locks.\n" +
 			"If the command is interrupted, run it again.",
-		Example: "  duplexfs recover --lost 2,3 --dry-run\n  duplexfs recover --lost 2,3 --audit-logs gateway2.log,gateway3.log",
+		Example: "  duplexfs recover --lost 2,3 --dry-run\n  duplexfs recover --lost 2,3 --audit-logs gateway1.log,gateway2.log,gateway3.log",
 	}).Flags()
 	flags.UintSliceVar(&options.lost, "lost", nil, "`ids` of the gateways that are gone for good; they are removed and must never start again")
-	flags.StringSliceVar(&options.auditLogPaths, "audit-logs", nil, "audit log `files` of the lost gateways, to name the changes that may be missing")
+	flags.StringSliceVar(&options.auditLogPaths, "audit-logs", nil, "audit log `files` of all gateways, lost or not, to name the changes that may be missing")
 	flags.BoolVar(&options.IsDryRun, "dry-run", false, "report the shards and the changes, and change nothing")
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
@@ -184,4 +186,48 @@ func TestServerErrorsOfOneKeyDoNotBlockARecovery(t *testing.T) {
 	report := getReport[admin.RecoveryReport](f, "recover", "--lost", "2,3")
 	require.Len(t, report.Exceptions, 1)
 	require.Equal(t, map[string]string{report.Exceptions[0].ConflictKey: "save"}, f.readObjects(""))
+}
+
+func TestRecoveryKeepsLaterPermissionsThatTheSurvivorHasMissed(t *testing.T) {
+	f := startFixtureAsRoot(t, threeGateways)
+	replaceDocument := func(script, expected string) {
+		f.runScript(0, script)
+		f.requireCommand("sync", "/")
+		f.putObject("doc", expected)
+		f.requireCommand("sync", "/")
+		f.requirePermissions(map[string]string{"doc": expected})
+	}
+	replaceDocument(": >doc; chown 1001:1001 doc; chmod 660 doc", "1001 660")
+	f.requireCommand("node", "wait")
+	f.Gateways[0].Stop()
+	replaceDocument("chown 1002:1002 doc; chmod 600 doc", "1002 600")
+	f.Gateways[1].Kill()
+	f.Gateways[2].Kill()
+	require.NoError(t, f.Gateways[0].Restart(t.Context()))
+	f.requireCommand("recover", "--lost", "2,3")
+	f.requirePermissions(map[string]string{"doc": "1002 600"})
+}
+
+func TestRecoveryAddsExtendedAttributesToThoseSetSinceServiceResumed(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, threeGateways)
+	f.runScript(0, "echo body >doc")
+	file := filepath.Join(f.Hosts[0].MountPath, "doc")
+	for _, name := range []string{"user.kept", "user.replaced"} {
+		require.NoError(t, unix.Setxattr(file, name, []byte("old"), 0))
+	}
+	f.requireCommand("sync", "/")
+	f.loseMajority()
+	// No annotation is applied before the root exists again, which needs this key.
+	f.setStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Throttle, KeyPrefix: ".duplexfs/root"}}})
+	f.interruptRecovery("restoring extended attributes")
+	f.setStoreFaults(control.Faults{})
+	require.Eventually(t, func() bool { return unix.Setxattr(file, "user.replaced", []byte("new"), 0) == nil }, conditionTimeout, 10*time.Millisecond)
+	f.requireCommand("recover")
+	for name, expected := range map[string]string{"user.kept": "old", "user.replaced": "new"} {
+		value := make([]byte, len(expected))
+		_, err := unix.Getxattr(file, name, value)
+		require.NoError(t, err, name)
+		require.Equal(t, expected, string(value))
+	}
 }

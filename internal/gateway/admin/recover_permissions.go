@@ -101,6 +101,8 @@ type unstoredPermissions struct {
 	key         string
 	location    model.Location
 	permissions model.Attributes
+	// source is the version of the entry that had permissions, or nil if a chmod or chown has followed it.
+	source *model.ObjectRef
 }
 
 func (s *Server) selectExposedEntries(order *permissionOrder, page *bucketsync.EntrySummaries) (files []unstoredPermissions, next []permissionOrder) {
@@ -120,7 +122,7 @@ func (s *Server) selectExposedEntries(order *permissionOrder, page *bucketsync.E
 			}
 			next = append(next, child)
 		} else if isUnstored {
-			files = append(files, unstoredPermissions{order.Prefix + keymap.DecodeName(entry.Location.Name), entry.Location, permissions})
+			files = append(files, unstoredPermissions{order.Prefix + keymap.DecodeName(entry.Location.Name), entry.Location, permissions, entry.Sync.Source})
 		}
 	}
 	if page.Next != "" {
@@ -178,7 +180,10 @@ func (s *Server) updateRootPermissions(ctx context.Context, caller shard.Recover
 
 // storeKeyPermissions reports a key that the store refuses. The entry of such a file gets its permissions from an annotation.
 func (s *Server) storeKeyPermissions(ctx context.Context, caller shard.RecoveryCaller, unstored *unstoredPermissions) error {
-	refusal := s.addPermissions(ctx, unstored.key, unstored.permissions)
+	isOutdated, refusal := s.hasLaterPermissions(ctx, unstored.key, unstored.source)
+	if refusal == nil && !isOutdated {
+		refusal = s.addPermissions(ctx, unstored.key, unstored.permissions)
+	}
 	if !isKeyRefused(refusal) {
 		return refusal
 	}
@@ -197,6 +202,35 @@ func (s *Server) storeKeyPermissions(ctx context.Context, caller shard.RecoveryC
 	}
 	save := RecoveredSave{Key: unstored.key, RefusalCause: "the object lacks its permissions: " + refusal.Error()}
 	return storeReportRows(ctx, caller, makeExceptionRow("permissions "+unstored.key, save))
+}
+
+// hasLaterPermissions reports whether a version of key above source, which may be nil, states all permissions.
+// A shard that is behind has missed that one, and an import takes them from it.
+func (s *Server) hasLaterPermissions(ctx context.Context, key string, source *model.ObjectRef) (bool, error) {
+	if source == nil || source.Key != key {
+		return false, nil
+	}
+	var later []bucket.Version
+	hasSource := false
+	if err := s.Bucket.ScanHistory(ctx, key, func(version *bucket.Version) bool {
+		if hasSource = version.Version == source.Version; !hasSource {
+			later = append(later, *version)
+		}
+		return !hasSource
+	}); err != nil || !hasSource {
+		return false, ignoreKeyRefusal(err)
+	}
+	for _, version := range later {
+		if version.IsDeleteMarker {
+			break
+		}
+		if err := s.fetchMetadata(ctx, &version); ignoreKeyRefusal(err) != nil {
+			return false, err
+		} else if version.Metadata.FindMissingAttributes()&protocol.SetPermissions == 0 {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // addPermissions copies the object at key onto itself, with those of permissions that it lacks. It creates an absent marker.
@@ -244,7 +278,11 @@ func (e *entryExporter) protectReplacement(ctx context.Context, source *namespac
 	if kept != nil {
 		permissions.Mode &= kept.Mode
 	}
-	return e.storeKeyPermissions(ctx, e.caller, &unstoredPermissions{e.key, e.order.Location, permissions})
+	unstored := &unstoredPermissions{key: e.key, location: e.order.Location, permissions: permissions}
+	if source.Sync.PermissionChange == nil {
+		unstored.source = source.Sync.Source
+	}
+	return e.storeKeyPermissions(ctx, e.caller, unstored)
 }
 
 // ignoreKeyRefusal also ignores a version that has expired.

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -108,6 +109,12 @@ func resetKeyRecords(txn *statemachine.Txn, request *Clearing) (*Clearing, error
 func storeAnnotations(txn *statemachine.Txn, list *AnnotationList) (*wire.Empty, error) {
 	for _, annotation := range list.Annotations {
 		if key := append(kv.MakeKey(tableAnnotation), annotation.Path...); annotation.hasContent() {
+			if stored := kv.GetRecord[Annotation](txn, key); stored != nil && txn.ClusterVersion >= 3 { // An interrupted run has not applied it.
+				merged := &Entry{ExtendedAttributes: annotation.ExtendedAttributes, Conflict: annotation.Conflict}
+				merged.mergeAnnotation(txn, stored)
+				annotation.ExtendedAttributes, annotation.Conflict = merged.ExtendedAttributes, merged.Conflict
+				annotation.Permissions = cmp.Or(annotation.Permissions, stored.Permissions)
+			}
 			kv.SetRecord(txn, key, &annotation)
 		} else {
 			txn.Delete(key)
@@ -130,6 +137,8 @@ func applyAnnotation(txn *statemachine.Txn, annotation *Annotation) (*wire.Empty
 		if len(entry.ExtendedAttributes) == 0 && entry.Conflict == nil {
 			entry.ExtendedAttributes, entry.Conflict = annotation.ExtendedAttributes, annotation.Conflict
 			entry.Stat.HasExtendedAttributes = len(entry.ExtendedAttributes) > 0
+		} else if txn.ClusterVersion >= 3 {
+			entry.mergeAnnotation(txn, annotation)
 		}
 		if annotation.Permissions != nil {
 			protocol.SetPermissions.Copy(&entry.Stat.Attributes, annotation.Permissions)
@@ -141,6 +150,16 @@ func applyAnnotation(txn *statemachine.Txn, annotation *Annotation) (*wire.Empty
 		}
 	}
 	return nil, nil
+}
+
+// mergeAnnotation adds what e lacks. Programs can have changed e since service resumed.
+func (e *Entry) mergeAnnotation(txn *statemachine.Txn, annotation *Annotation) {
+	e.Conflict = cmp.Or(e.Conflict, annotation.Conflict)
+	for _, attribute := range annotation.ExtendedAttributes {
+		if !slices.ContainsFunc(e.ExtendedAttributes, func(other model.ExtendedAttribute) bool { return other.Name == attribute.Name }) {
+			_ = changeExtendedAttribute(txn, e, &protocol.AttributeChange{Attribute: attribute}) // The newer attributes can have filled the limit.
+		}
+	}
 }
 
 func storeReportRows(txn *statemachine.Txn, list *ReportRows) (*wire.Empty, error) {
