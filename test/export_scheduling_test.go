@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
 func (f *fixture) waitForFirstRequest(countRequests func() int) {
@@ -25,22 +26,27 @@ func (f *fixture) waitForFirstRequest(countRequests func() int) {
 	})
 }
 
-func TestBacklogOfLargeFilesSlowsOnlyTheirWriters(t *testing.T) {
+func saveLargeFile(writer *process, path string) error {
+	file, err := writer.Open(path, os.O_CREATE|os.O_WRONLY)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.WriteRange(20<<20, []byte("end")), file.Close())
+}
+
+// fillLargeFileBacklog returns a cluster whose first host waits for room in the export backlog.
+func fillLargeFileBacklog(t *testing.T, hostCount int) *fixture {
 	const fileCount = 600
 	var writer sync.WaitGroup
 	t.Cleanup(writer.Wait) // the end of the cluster fails the save that waits
-	f := startMinimalCluster(t)
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: hostCount, GatewayArgs: longLease})
 	f.applyToGateways(control.Rule{Action: control.Hold, Operations: []string{"UploadPart"}})
 	process, results := f.startProcess(0), make(chan error, fileCount)
 	t.Cleanup(f.cluster.Hosts[0].Kill)
 	writer.Go(func() {
 		defer close(results)
 		for index := range fileCount {
-			file, err := process.Open(fmt.Sprint("large-", index), os.O_CREATE|os.O_WRONLY)
-			if err == nil {
-				err = errors.Join(file.WriteRange(20<<20, []byte("end")), file.Close())
-			}
-			results <- err
+			results <- saveLargeFile(process, fmt.Sprint("large-", index))
 		}
 	})
 	f.waitForHeldRequests(true)
@@ -53,6 +59,11 @@ func TestBacklogOfLargeFilesSlowsOnlyTheirWriters(t *testing.T) {
 			isWaiting = true
 		}
 	}
+	return f
+}
+
+func TestBacklogOfLargeFilesSlowsOnlyTheirWriters(t *testing.T) {
+	f := fillLargeFileBacklog(t, 1)
 	f.hosts[0].writeFile("small", "content")
 	f.waitForObject("small", "content")
 }
