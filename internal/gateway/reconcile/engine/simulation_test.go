@@ -25,7 +25,7 @@ var (
 )
 
 // regressionSeeds have failed in deeper searches. Each random simulation runs them after its range of seeds.
-var regressionSeeds = []uint64{204697, 396695, 410607, 413106, 488478, 513622, 807271, 820442, 857163, 959503, 1110385, 1130088, 1210698, 1243240, 1254246, 1335350, 1377927, 2006183}
+var regressionSeeds = []uint64{204697, 396695, 410607, 413106, 488478, 513622, 807271, 820442, 857163, 959503, 1110385, 1130088, 1210698, 1243240, 1254246, 1335350, 1377927, 2006183, 3218498}
 
 var defaultRaceWindow = engine.RaceWindow{Fixed: 2 * time.Second, PerMiB: time.Second}
 
@@ -170,19 +170,27 @@ func checkRandomSchedules(t *testing.T, generate func(*rand.Rand) scenario) {
 		if index >= *seedCount {
 			seed = regressionSeeds[index-*seedCount]
 		}
-		group.Go(func() error {
-			s := generate(rand.New(rand.NewPCG(seed, 0)))
-			err := checkScenario(s, func() chooser {
-				random := rand.New(rand.NewPCG(seed, 1))
-				return &randomChooser{random, 5 + random.IntN(90), random.IntN(30), random.IntN(5), s.lateWritePercent}
-			})
-			if err != nil {
-				return fmt.Errorf("%w (-first-seed %d)", err, seed)
-			}
-			return nil
-		})
+		group.Go(func() error { return checkSeed(seed, generate) })
 	}
 	require.NoError(t, group.Wait())
+}
+
+func checkSeed(seed uint64, generate func(*rand.Rand) scenario) error {
+	s := generate(rand.New(rand.NewPCG(seed, 0)))
+	err := checkScenario(s, func() chooser {
+		random := rand.New(rand.NewPCG(seed, 1))
+		return &randomChooser{random, 5 + random.IntN(90), random.IntN(30), random.IntN(5), s.lateWritePercent}
+	})
+	if err != nil {
+		return fmt.Errorf("%w (-first-seed %d)", err, seed)
+	}
+	return nil
+}
+
+// See journal/repeated-export-at-failover.md. A change of the engine's requests can move the bug to another seed.
+func TestKnownBugRepeatedExportMakesASaveAConflictCopy(t *testing.T) {
+	err := checkSeed(1723011, func(random *rand.Rand) scenario { return generateScenario(random, "") })
+	require.ErrorContains(t, err, "was replaced, but the mount has", "the known bug did not show")
 }
 
 // deviation is a decision other than the default.
