@@ -19,3 +19,12 @@ The check of a file now runs 10 s after an object write has kept its unexported 
 - **Rejected:** restricting in the third row too. A restore could then not revert `chmod -R 000` of imported files.
 - **Cost:** one HEAD for each version up to that export. A public object that a program has replaced by a private file comes back private, with a failure that says so.
 - **Tests:** `TestRestoreKeepsPermissionsThatOnlyALaterVersionStores`, `TestRestoreAfterAnUnlinkKeepsUnexportedPermissionsWithoutADrain`, `TestRestoreRevertsAChmodThatHasClosedAnObject`.
+
+## A PUT that states only some permissions
+
+- **Case:** runbook/15. **Found by** the independent test of the runbooks.
+- **Symptom:** a PUT with a mode and no owner kept the file's owner. After an unlink, `restore` gave it the owner and group of its directory.
+- **Cause:** `restore` took any version with a mode for complete, whereas an import resolves the mode, the owner and the group separately.
+- **Fix:** `restore` does that too. Its copy also keeps the owner, group and times that a PUT without a mode has stated.
+- **Cost:** the HEADs of older versions, as for a PUT without attributes.
+- **Test:** `TestRestoreCombinesTheStatedAndTheKeptPermissionsOfAPut`.

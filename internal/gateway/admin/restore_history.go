@@ -162,13 +162,13 @@ func (r *restorer) findMarkerAttributes(ctx context.Context, marker *bucket.Vers
 }
 
 // findAttributes returns the attributes to store in a copy of the last version of history, or nil if the copy needs none.
-// warning is set if they are an estimate.
+// warning is set if they are an estimate. It fills the Metadata of that version, whose own attributes take precedence.
 func (r *restorer) findAttributes(ctx context.Context, history []bucket.Version) (found *model.Attributes, warning, err error) {
-	version := history[len(history)-1]
-	if err = r.fetchMetadata(ctx, &version); err != nil || version.Metadata.HasAttributes() {
+	version := &history[len(history)-1]
+	if err = r.fetchMetadata(ctx, version); err != nil || findMissingPermissions(version) == 0 {
 		return nil, nil, err
 	}
-	found, isEstimate, err := r.deriveAttributes(ctx, history, version)
+	found, isEstimate, err := r.deriveAttributes(ctx, history, *version)
 	if isEstimate {
 		return found, errPermissionsUnknown, err
 	}
@@ -178,25 +178,33 @@ func (r *restorer) findAttributes(ctx context.Context, history []bucket.Version)
 	return r.applyLaterPermissions(ctx, history, *found)
 }
 
-// deriveAttributes is findAttributes for version, the last of history, which stores none. Such an object write keeps
+func findMissingPermissions(version *bucket.Version) protocol.AttributeMask {
+	return version.Metadata.FindMissingAttributes() & protocol.SetPermissions
+}
+
+// deriveAttributes is findAttributes for version, the last of history, which lacks permissions. Such an object write keeps
 // those of the file that it replaces. isEstimate is set for a result of estimatePermissions.
 func (r *restorer) deriveAttributes(ctx context.Context, history []bucket.Version, version bucket.Version) (found *model.Attributes, isEstimate bool, err error) {
-	found, creationTime, err := r.findKeptAttributes(ctx, &version)
-	if err != nil || found != nil {
-		return found, false, err
+	kept, err := r.findKeptPermissions(ctx, &version, findMissingPermissions(&version))
+	if err != nil || kept.missing == 0 {
+		return &kept.attributes, false, err
 	}
 	hasChanged := slices.ContainsFunc(history[:len(history)-1], func(later bucket.Version) bool {
 		err = r.fetchMetadata(ctx, &later)
-		return err != nil || later.IsDeleteMarker || later.Metadata.HasAttributes()
+		return err != nil || later.IsDeleteMarker || findMissingPermissions(&later) != protocol.SetPermissions
 	})
 	if err != nil || !hasChanged {
 		return nil, false, err
 	}
-	if found, err = r.findInheritedPermissions(ctx, version.Key, creationTime); err != nil || found != nil || strings.HasSuffix(version.Key, "/") {
-		return found, false, err
+	found, err = r.findInheritedPermissions(ctx, version.Key, kept.creationTime)
+	if isEstimate = err == nil && found == nil && !strings.HasSuffix(version.Key, "/"); isEstimate {
+		found, err = r.estimatePermissions(ctx, history)
 	}
-	found, err = r.estimatePermissions(ctx, history)
-	return found, true, err
+	if found == nil {
+		return nil, false, err
+	}
+	kept.missing.Copy(&kept.attributes, found)
+	return &kept.attributes, isEstimate, err
 }
 
 // estimatePermissions returns the last permissions that history stores, or else those of a new file in its directory.
@@ -222,10 +230,26 @@ func (r *restorer) estimatePermissions(ctx context.Context, history []bucket.Ver
 	return &permissions, nil
 }
 
-// findKeptAttributes returns the attributes that version, which stores none, keeps from an older one. If that
-// result is nil, creationTime is when its file was first written.
+// findKeptAttributes returns the attributes that version, which stores none, keeps from older ones, or nil if those store no mode.
 func (s *Server) findKeptAttributes(ctx context.Context, version *bucket.Version) (found *model.Attributes, creationTime time.Time, err error) {
-	isOlder, creationTime := false, version.LastModified
+	kept, err := s.findKeptPermissions(ctx, version, protocol.SetPermissions)
+	if kept.missing&protocol.SetMode == 0 {
+		found = &kept.attributes
+	}
+	return found, kept.creationTime, err
+}
+
+// keptPermissions is what the older versions of a file store.
+type keptPermissions struct {
+	attributes model.Attributes
+	// missing selects what none of them stores. Unless it is 0, creationTime is when the file was first written.
+	missing      protocol.AttributeMask
+	creationTime time.Time
+}
+
+// findKeptPermissions takes each permission in missing from the newest version below version that stores it.
+func (s *Server) findKeptPermissions(ctx context.Context, version *bucket.Version, missing protocol.AttributeMask) (kept keptPermissions, err error) {
+	isOlder, kept := false, keptPermissions{missing: missing, creationTime: version.LastModified}
 	var boundary engine.HistoryBoundary
 	boundary.AddVersion(&version.Object)
 	scanErr := s.Bucket.ScanHistory(ctx, version.Key, func(candidate *bucket.Version) bool {
@@ -236,12 +260,13 @@ func (s *Server) findKeptAttributes(ctx context.Context, version *bucket.Version
 		if err = cmp.Or(s.fetchMetadata(ctx, candidate), candidate.Refusal); err != nil || candidate.IsDeleteMarker || boundary.AddVersion(&candidate.Object) {
 			return false
 		}
-		if !candidate.Metadata.HasAttributes() {
-			creationTime = candidate.LastModified
-		} else if kind, attributes := candidate.GetAttributes(model.Attributes{}); kind != model.KindSymlink {
-			found = &attributes
+		kind, attributes := candidate.GetAttributes(model.Attributes{})
+		if kind == model.KindSymlink {
+			return false
 		}
-		return !candidate.Metadata.HasAttributes()
+		(kept.missing | protocol.SetModifyTime | protocol.SetAccessTime).Copy(&kept.attributes, &attributes)
+		kept.missing, kept.creationTime = kept.missing&findMissingPermissions(candidate), candidate.LastModified
+		return kept.missing != 0
 	})
-	return found, creationTime, cmp.Or(err, scanErr)
+	return kept, cmp.Or(err, scanErr)
 }

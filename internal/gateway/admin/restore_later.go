@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 )
@@ -25,8 +26,12 @@ func (r *restorer) applyLaterPermissions(ctx context.Context, history []bucket.V
 	if isCopy && export.IsPermissionCopy() && replaced.Version == history[len(history)-1].Version {
 		return &later, nil, nil
 	}
-	// An export with the same bytes and mtime is that of a chmod or chown, which the restore must revert.
 	_, previous := replaced.GetAttributes(derived)
+	_, stated := history[len(history)-1].GetAttributes(derived)
+	statedMask := protocol.SetPermissions &^ findMissingPermissions(&history[len(history)-1])
+	statedMask.Copy(&derived, &stated)
+	statedMask.Copy(&later, &stated)
+	// An export with the same bytes and mtime is that of a chmod or chown, which the restore must revert.
 	if kind != model.KindFile || !later.IsExposedBy(derived) || isCopy && !export.IsPermissionCopy() && later.ModifyTime/1e9 == previous.ModifyTime/1e9 {
 		return &derived, nil, nil
 	}

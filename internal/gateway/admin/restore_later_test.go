@@ -92,3 +92,29 @@ func TestRestoreRevertsAChmodThatHasClosedAnObject(t *testing.T) {
 	f.requireCommand("restore", "doc", "--at", moment)
 	f.requirePermissions(map[string]string{"doc": "0 644"})
 }
+
+func TestRestoreCombinesTheStatedAndTheKeptPermissionsOfAPut(t *testing.T) {
+	f := startFixtureAsRoot(t, smallCluster)
+	mode, owner := map[string]string{"file-permissions": "0100640"}, map[string]string{"file-owner": "1002"}
+	putsByKey := map[string][]map[string]string{
+		"d/mode": {mode}, "d/owner": {owner}, "d/both": {mode, owner, nil}, "d/malformed": {{"file-permissions": "rw"}}, "d/new": {mode, nil},
+	}
+	f.runScript(0, "mkdir d; chown 2000:2000 d; cd d; echo first | tee mode owner both malformed; chown 1001:1001 *; chmod 660 *")
+	f.markTime()
+	for key, puts := range putsByKey {
+		for _, metadata := range puts {
+			_, err := s3client.New(&f.Info, "").PutWithMetadata(t.Context(), key, []byte("second"), metadata)
+			require.NoError(t, err)
+			f.requireCommand("sync", "/")
+		}
+	}
+	moment := f.markTime()
+	const describeFiles = "cd d; stat -c '%n %u:%g %a' both malformed mode new owner"
+	const expected = "both 1002:1001 640\nmalformed 1001:1001 660\nmode 1001:1001 640\nnew 2000:2000 640\nowner 1002:1001 660"
+	require.Equal(t, expected, f.runScript(0, describeFiles))
+	for _, damage := range []string{"chown 3000:3000 d/*", "rm d/*"} {
+		f.runScript(0, damage)
+		f.requireCommand("restore", "d", "--at", moment)
+		require.Equal(t, expected, f.runScript(0, describeFiles), damage)
+	}
+}
