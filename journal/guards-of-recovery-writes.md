@@ -6,7 +6,7 @@
 |---|---|---|
 | runbook/01 | A PUT that overlapped an export of `recover` dropped the save | `recover` waits out the race window after its last export, and applies the import's check to each |
 | runbook/02 | A directory swap replaced PUTs that its files predate | The export first copies the result of `FindUnseenImport`. Two writes that only boot clocks could order count as a race |
-| runbook/05 | A multipart upload that completed below a write or delete of `recover` was only a noncurrent version | Each such write gives its key an audit history, with `keytable.RecordDirectWrite` |
+| runbook/05 | A multipart upload that completed below a write or delete of `recover` was only a noncurrent version | Each such write gives its key an audit history, with `keytable.RecordDirectWrite`. So does each write of `restore` |
 | runbook/06 | A move opened files whose permissions only an older version stated | `PrepareUpload` adds those, and the encryption of a conflict copy |
 | runbook/08 | A move restored objects that were deleted before the rename | `IsDeletedBeforeRename` makes them conflict copies. The plan passes the unchecked prefixes to directories that the walk has not reached |
 | runbook/03 | The root lost a `chmod` that the store had refused | The surviving entry replaces `.duplexfs/root`. If its shard is behind, the root gets the mode bits that both have, and the report says so |

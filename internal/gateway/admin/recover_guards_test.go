@@ -231,3 +231,16 @@ func TestRecoveryAddsExtendedAttributesToThoseSetSinceServiceResumed(t *testing.
 		require.Equal(t, expected, string(value))
 	}
 }
+
+func TestUploadThatSpansARestoreIsKept(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1})
+	first := f.putObject("doc", "first")
+	f.putObject("doc", "second")
+	f.requireCommand("sync", "/")
+	completeUpload := f.startUpload("doc")
+	f.requireCommand("restore", "doc", "--version", string(first.Version))
+	completeUpload()
+	waitForReport(f, func(conflicts []admin.Conflict) bool { return len(conflicts) > 0 }, "conflicts", "list")
+	require.ElementsMatch(t, []string{"first", "object:doc"}, strings.Fields(f.runScript(0, "for name in doc*; do cat $name; echo; done")))
+}

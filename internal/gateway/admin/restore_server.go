@@ -14,6 +14,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
@@ -178,6 +179,9 @@ func (r *restorer) uploadSource(ctx context.Context, source *namespace.ExportSou
 	var replaced model.ObjectRef
 	if !current.IsDeleteMarker {
 		replaced = current.ObjectRef
+	}
+	if _, err := keytable.RecordDirectWrite.Call(ctx, r.Node, keytable.GetShard(current.Key, r.Node.ShardCount()), &keytable.DirectWrite{Key: current.Key}); err != nil {
+		return err
 	}
 	source.Sync.Host = r.operator
 	upload := engine.NewUpload(current.Key, source, makeRestoreNonce(version, current.Version), replaced.Version)
