@@ -5,6 +5,7 @@
 - **Cause:** only the mode, the owner and the times followed a handle to its copy, and a copy started without attributes.
 - **Fix:** the calls on the descriptor reach the copy. The copy of a losing or displaced save starts with the attributes that the file has then.
 - **Cost:** the copy stores up to 64 KiB more. If a PUT displaces a save and the handle has not saved since, it sets attributes on the copy, but still reads those of the file.
-- **Open, not attempted:** an attribute that is set before the losing save reaches the winner as well as the copy. The mount would have to defer the change, and could then report neither `EEXIST` nor `ENOSPC`.
-  An open file without a name has no attributes, and its conflict copy gets none. Each open would have to fetch them.
-- **Tests:** `TestExtendedAttributesOfALosingHandleAreThoseOfItsCopy`, `TestSaveThatAPutDisplacesKeepsItsExtendedAttributes`; for the rest, `TestKnownBugExtendedAttributeBeforeALosingSaveReachesTheWinner` and `TestKnownBugOpenFileLosesItsExtendedAttributesWithItsName`.
+- **Remainder:** an attribute that was set before the losing save reached the winner as well. If the handle has already lost, the change is now part of its save, as `fchmod` is.
+  The mount checks its conditions, and defers attributes of up to 32 KiB in all. A larger first change still reaches the winner. Each `fsetxattr` through a handle with unsaved writes costs one more request.
+- **Open, not attempted:** an open file without a name has no attributes, and its conflict copy gets none. Each open would have to fetch them.
+- **Tests:** `TestExtendedAttributesOfALosingHandleAreThoseOfItsCopy`, `TestSaveThatAPutDisplacesKeepsItsExtendedAttributes`, `TestExtendedAttributeBeforeALosingSaveReachesOnlyItsCopy`; for the rest, `TestKnownBugOpenFileLosesItsExtendedAttributesWithItsName`.

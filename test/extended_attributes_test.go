@@ -49,10 +49,29 @@ os.setxattr(local + "doc", "user.class", b"medical")`)
 	require.Equal(t, "['user.class']", f.runPython(`print(os.listxattr(remote + max(os.listdir(remote))))`))
 }
 
-func TestKnownBugExtendedAttributeBeforeALosingSaveReachesTheWinner(t *testing.T) {
-	devclustertest.ExpectViolation(t, "hosts/12", useSharedCluster(t).findViolation(separateAttributes, extendedAttributeRace+`
-os.setxattr(descriptor, "user.digest", b"loser")
+func TestExtendedAttributeBeforeALosingSaveReachesOnlyItsCopy(t *testing.T) {
+	require.Equal(t, "['user.class'] ['user.digest', 'user.later']", useSharedCluster(t).runPython(extendedAttributeRace+`
+def get_errno(call, *arguments):
+    try:
+        call(descriptor, *arguments)
+    except OSError as error:
+        return error.errno
+
+os.setxattr(descriptor, "user.digest", b"first")
+os.setxattr(descriptor, "user.digest", b"loser", os.XATTR_REPLACE)
+require_equal(get_errno(os.setxattr, "user.digest", b"", os.XATTR_CREATE), errno.EEXIST)
+require_equal(get_errno(os.setxattr, "user.large", bytes(65000)), errno.ENOSPC)
+os.removexattr(descriptor, "user.class")
+require_equal(get_errno(os.removexattr, "user.class"), errno.ENODATA)
+require_equal(os.listxattr(descriptor), ["user.digest"])
+require_equal(os.listxattr(local + "doc"), ["user.class"])
+os.fsync(descriptor)
+require_equal(os.getxattr(descriptor, "user.digest"), b"loser")
+os.setxattr(descriptor, "user.digest", b"saved")
+os.setxattr(descriptor, "user.later", b"")
+os.write(descriptor, b"again")
 os.close(descriptor)
+require_equal(os.getxattr(remote + max(os.listdir(remote)), "user.digest"), b"saved")
 print_attributes()`))
 }
 

@@ -105,6 +105,8 @@ type SaveRequest struct {
 	HasInexactBase bool
 	// IncompleteRead is that of RemoveRequest, for a truncation of revision Base.
 	IncompleteRead *ReadPosition
+	// ExtendedChanges apply to the inode that receives the save. One that fails is omitted.
+	ExtendedChanges []AttributeChange
 }
 
 // LastRead describes what the calling process last read under the name that it changes.

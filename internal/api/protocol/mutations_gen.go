@@ -1306,8 +1306,8 @@ func (z *RenameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 39
-	o = append(o, 0xdc, 0x0, 0x27)
+	// array header, size 40
+	o = append(o, 0xdc, 0x0, 0x28)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1445,6 +1445,14 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		o = msgp.AppendUint64(o, z.IncompleteRead.Size)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ExtendedChanges)))
+	for za0002 := range z.ExtendedChanges {
+		o, err = z.ExtendedChanges[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ExtendedChanges", za0002)
+			return
+		}
 	}
 	return
 }
@@ -1902,6 +1910,27 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExtendedChanges")
+			return
+		}
+		if cap(z.ExtendedChanges) >= int(zb0006) {
+			z.ExtendedChanges = (z.ExtendedChanges)[:zb0006]
+		} else {
+			z.ExtendedChanges = make([]AttributeChange, zb0006)
+		}
+		for za0002 := range z.ExtendedChanges {
+			bts, err = z.ExtendedChanges[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExtendedChanges", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1959,6 +1988,10 @@ func (z *SaveRequest) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + z.IncompleteRead.Inode.Msgsize() + z.IncompleteRead.Revision.Msgsize() + msgp.Uint64Size
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.ExtendedChanges {
+		s += z.ExtendedChanges[za0002].Msgsize()
 	}
 	return
 }

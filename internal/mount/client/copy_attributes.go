@@ -8,9 +8,10 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/mount/filestate"
 	"duplexfs.dev/duplexfs/internal/mount/process"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
-// SetCopyAttributes applies an fchmod, fchown, futimens or fsetxattr of thread to the conflict copy of h or, except the last, to the one that
+// SetCopyAttributes applies an fchmod, fchown, futimens or fsetxattr of thread to the conflict copy of h or to the one that
 // its next save will make. The program means the content that it has written, and not that of the winner.
 // If isApplied is false and err is nil, the change belongs to the file.
 func (h *Handle) SetCopyAttributes(thread process.Thread, request *protocol.SetAttributesRequest) (isApplied bool, err error) {
@@ -44,7 +45,7 @@ func (h *Handle) SetCopyAttributes(thread process.Thread, request *protocol.SetA
 			return false, err
 		}
 	} else if request.Extended != nil {
-		return false, nil
+		return h.deferExtendedChange(ctx, request)
 	} else if willLose, err := h.predictConflict(ctx, request); !willLose {
 		return false, err
 	}
@@ -52,6 +53,51 @@ func (h *Handle) SetCopyAttributes(thread process.Thread, request *protocol.SetA
 	defer h.file.mutex.Unlock()
 	h.state.SetCopyAttributes(request)
 	return true, nil
+}
+
+// maxDeferredAttributeBytes is half the gateway's limit, since a save cannot report that its extended attributes exceed that.
+const maxDeferredAttributeBytes = 32 << 10
+
+// deferExtendedChange leaves request.Extended to the next save of h, if that will lose. It requires h.operation.
+func (h *Handle) deferExtendedChange(ctx context.Context, request *protocol.SetAttributesRequest) (isDeferred bool, err error) {
+	h.file.mutex.Lock()
+	hasDeferred := h.state.HasDeferredChanges()
+	h.file.mutex.Unlock()
+	if !hasDeferred {
+		if willLose, err := h.predictConflict(ctx, request); !willLose {
+			return false, err
+		}
+	}
+	attributes, err := h.client.GetExtendedAttributes(h.GetFileRef())
+	if err != nil && !isGone(err) {
+		return false, err
+	}
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	if attributes, err = request.Extended.Apply(h.state.ApplyDeferredChanges(attributes)); err != nil {
+		return false, err
+	}
+	byteCount := 0
+	for _, attribute := range attributes {
+		byteCount += len(attribute.Name) + 1 + len(attribute.Value)
+	}
+	if isDeferred = byteCount <= maxDeferredAttributeBytes; isDeferred {
+		h.state.DeferExtendedChange(request.Extended)
+	} else if hasDeferred { // The change of the file would not replace a deferred one.
+		err = status.Errorf(status.NoSpace, "extended attributes would have %d bytes; the limit before the save is %d", byteCount, maxDeferredAttributeBytes)
+	}
+	return isDeferred, err
+}
+
+// AddDeferredChanges returns attributes, those of the file, as the system call of thread must see them.
+func (h *Handle) AddDeferredChanges(thread process.Thread, attributes []model.ExtendedAttribute) []model.ExtendedAttribute {
+	h.file.mutex.Lock()
+	hasDeferred, changed := h.state.HasDeferredChanges(), h.state.ApplyDeferredChanges(attributes)
+	h.file.mutex.Unlock()
+	if hasDeferred && h.isDescribedByCall(thread) {
+		return changed
+	}
+	return attributes
 }
 
 // FindDescribedCopy returns the conflict copy of h, if it has one and the system call of thread names h by its descriptor.

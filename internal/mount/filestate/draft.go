@@ -61,6 +61,8 @@ type draft struct {
 	// deferredMask selects the deferredAttributes that the next save sets.
 	deferredMask       protocol.AttributeMask
 	deferredAttributes model.Attributes
+	// deferredChanges are the changes of extended attributes that the next save makes, one for each name.
+	deferredChanges []protocol.AttributeChange
 }
 
 func newDraft(base model.Snapshot) draft {
@@ -218,7 +220,7 @@ func (d *draft) rebaseOnto(newer model.Snapshot) draft {
 // copyAttributesTo gives the unsaved attributes of d to result, if that has changes.
 func (d *draft) copyAttributesTo(result *draft) {
 	if result.IsDirty() {
-		result.isTimeExplicit = d.isTimeExplicit
+		result.isTimeExplicit, result.deferredChanges = d.isTimeExplicit, d.deferredChanges
 		result.modifyTime, result.deferredMask, result.deferredAttributes = d.modifyTime, d.deferredMask, d.deferredAttributes
 	}
 }

@@ -108,6 +108,24 @@ func (f *File) ClearExplicitTimes() {
 	}
 }
 
+// DeferExtendedChange makes change, without its conditions, part of the next save of h.
+func (h *Handle) DeferExtendedChange(change *protocol.AttributeChange) {
+	attribute := model.ExtendedAttribute{Name: change.Attribute.Name, Value: slices.Clone(change.Attribute.Value)}
+	others := slices.DeleteFunc(slices.Clone(h.deferredChanges), func(other protocol.AttributeChange) bool { return other.Attribute.Name == attribute.Name })
+	h.deferredChanges = append(others, protocol.AttributeChange{Attribute: attribute, Remove: change.Remove})
+}
+
+// ApplyDeferredChanges returns the extended attributes that the next save of h would make of attributes.
+func (h *Handle) ApplyDeferredChanges(attributes []model.ExtendedAttribute) []model.ExtendedAttribute {
+	for _, change := range h.deferredChanges {
+		attributes, _ = change.Apply(attributes)
+	}
+	return attributes
+}
+
+// HasDeferredChanges reports whether the next save of h changes an extended attribute.
+func (h *Handle) HasDeferredChanges() bool { return len(h.deferredChanges) > 0 }
+
 // SetCopyAttributes records a change of h's conflict copy. If h has none yet, request becomes part of its next save.
 func (h *Handle) SetCopyAttributes(request *protocol.SetAttributesRequest) {
 	if h.conflictCopy == nil {

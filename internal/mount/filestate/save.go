@@ -27,7 +27,7 @@ func (h *Handle) describeChanges(needsBase bool) *protocol.SaveRequest {
 		File: h.Target(), Base: h.base.Stat.Revision, BaseSize: h.base.Stat.Size, Retained: h.retained, Size: h.size,
 		Writes: h.ListWrites(), ModifyTime: h.modifyTime, Append: h.phase == Appended,
 		Mask: h.deferredMask, Attributes: h.deferredAttributes, AdvancesTime: !h.isTimeExplicit, Unfinished: h.condition == interrupted,
-		SurvivesRemoval: h.survivesRemoval(), HasInexactBase: h.lineage != Exact,
+		SurvivesRemoval: h.survivesRemoval(), HasInexactBase: h.lineage != Exact, ExtendedChanges: h.deferredChanges,
 	}
 	if mode := h.base.Stat.Attributes.Mode; h.conflictCopy != nil && mode&h.revokedCopyMode != 0 {
 		request.Mask, request.Attributes.Mode = request.Mask|protocol.SetMode, mode&^h.revokedCopyMode

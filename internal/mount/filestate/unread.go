@@ -55,7 +55,7 @@ func (h *Handle) SeparateFromUnreadBase() {
 		restored.setSize(h.size)
 	}
 	restored.modifyTime, restored.isTimeExplicit = h.modifyTime, h.isTimeExplicit
-	restored.deferredMask, restored.deferredAttributes = h.deferredMask, h.deferredAttributes
+	restored.deferredMask, restored.deferredAttributes, restored.deferredChanges = h.deferredMask, h.deferredAttributes, h.deferredChanges
 	h.unreadDraft = nil
 	h.replaceDraft(*restored, &h.advanceCounts.Replacements)
 }

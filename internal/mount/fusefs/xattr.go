@@ -14,20 +14,27 @@ import (
 // userNamespace is the only supported one. ENOTSUP for the others also makes ls stop asking for them.
 const userNamespace = "user."
 
-// getExtendedAttributes reads the file that now has the name, if another host has replaced it since the lookup.
+// getExtendedAttributes includes what the descriptor of the call has left to its next save.
 func (fs *fileSystem) getExtendedAttributes(header *fuse.InHeader) ([]model.ExtendedAttribute, fuse.Status) {
 	target := fs.copyNode(header.NodeId)
-	if target.handle != nil {
-		if conflictCopy, isFound := target.handle.FindDescribedCopy(getThread(header)); isFound {
-			attributes, err := fs.client.GetExtendedAttributes(conflictCopy)
-			return attributes, fs.convertError(err)
-		}
+	if target.handle == nil {
+		return fs.readExtendedAttributes(&target)
 	}
+	if conflictCopy, isFound := target.handle.FindDescribedCopy(getThread(header)); isFound {
+		attributes, err := fs.client.GetExtendedAttributes(conflictCopy)
+		return attributes, fs.convertError(err)
+	}
+	attributes, code := fs.readExtendedAttributes(&target)
+	return target.handle.AddDeferredChanges(getThread(header), attributes), code
+}
+
+// readExtendedAttributes reads the file that now has the name, if another host has replaced it since the lookup.
+func (fs *fileSystem) readExtendedAttributes(target *node) ([]model.ExtendedAttribute, fuse.Status) {
 	ref, stat, followsLookup := target.getRef(), target.stat, target.followsLookup()
 	if !stat.HasExtendedAttributes && (target.handle != nil || stat.Kind == model.KindDirectory) { // A call by descriptor has no lookup.
 		var err error
 		if stat.Kind == model.KindDirectory {
-			stat, err = fs.getDirectoryStat(&target)
+			stat, err = fs.getDirectoryStat(target)
 		} else {
 			stat, err = fs.client.GetStat(ref)
 		}

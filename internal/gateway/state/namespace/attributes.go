@@ -81,24 +81,24 @@ func (e *Entry) inheritExtendedAttributes(txn *statemachine.Txn, original *Entry
 	}
 }
 
+// applyExtendedChanges runs when e receives the save request. The host has checked the conditions and the limit.
+func (e *Entry) applyExtendedChanges(txn *statemachine.Txn, request *protocol.SaveRequest) {
+	for _, change := range request.ExtendedChanges {
+		_ = changeExtendedAttribute(txn, e, &change)
+	}
+}
+
 func changeExtendedAttribute(txn *statemachine.Txn, entry *Entry, change *protocol.AttributeChange) error {
-	name := change.Attribute.Name
-	count := len(entry.ExtendedAttributes)
-	list := slices.DeleteFunc(entry.ExtendedAttributes, func(attribute model.ExtendedAttribute) bool { return attribute.Name == name })
-	switch existed := len(list) < count; {
-	case existed && change.MustCreate:
-		return status.Errorf(status.AlreadyExists, "extended attribute %q exists", name)
-	case !existed && (change.Remove || change.MustReplace):
-		return status.Errorf(status.NotFound, "no extended attribute %q", name)
-	case !change.Remove:
-		list = append(list, change.Attribute)
+	list, err := change.Apply(entry.ExtendedAttributes)
+	if err != nil {
+		return err
 	}
 	byteCount, listByteCount := 0, 0
 	for _, attribute := range list {
 		byteCount += len(attribute.Name) + len(attribute.Value)
 		listByteCount += len(attribute.Name) + 1 // listxattr terminates each name
 	}
-	if len(list) > count && txn.ClusterVersion >= 3 {
+	if len(list) > len(entry.ExtendedAttributes) && txn.ClusterVersion >= 3 {
 		byteCount = max(byteCount, listByteCount)
 	}
 	if byteCount > maxExtendedAttributeBytes {

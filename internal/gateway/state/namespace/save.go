@@ -244,6 +244,9 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 		entry.FormerNameRevision = entry.Stat.Revision
 	}
 	restrictSquashedMask(command, entry)
+	if !entry.excludesWriter(&command.Origin) {
+		entry.applyExtendedChanges(txn, request)
+	}
 	request.Mask.Copy(&entry.Stat.Attributes, &request.Attributes)
 	if request.ClearsPrivileges {
 		entry.Stat.Attributes.Mode = model.ClearPrivileges(entry.Stat.Attributes.Mode)
@@ -386,6 +389,8 @@ func saveConflictCopy(txn *statemachine.Txn, command *SaveCommand, file *resolut
 		duplicate.inheritFromOriginal(directory, request.File.Location.Name)
 		duplicate.inheritFromBase(txn, request, winner, cause)
 		duplicate.inheritExtendedAttributes(txn, winner)
+	}
+	if duplicate.applyExtendedChanges(txn, request); !request.LacksDirectory || len(request.ExtendedChanges) > 0 {
 		PutEntry(txn, duplicate)
 	}
 	extendSquashedBase(txn, &command.Origin, duplicate)
