@@ -21,5 +21,5 @@ The same searches found three bugs of the product: [a marker that remained](mark
 [two effects of late writes](late-write-hid-a-delete.md). The simulation repeats the seeds from 204697 on in every run.
 The [fourth review](fourth-review-of-changed-checks.md) narrowed their exemptions.
 
-Seeds 1420486 and 1723011 showed [a needless copy after a repeated export](repeated-export-at-failover.md).
+Seed 1420486 with hard links and seed 1723011 of the plain simulation still fail, and have no exemption: [a needless copy after a repeated export](repeated-export-at-failover.md).
 Seed 1660607 with clock steps reported replaced content under its former name in one build, and passes in a later one. Its trace was not read.

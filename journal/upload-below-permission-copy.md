@@ -11,3 +11,7 @@
 Open: a client that deletes its version by id does not delete the permission copy, so those bytes stay current
 (`TestKnownBugPermissionCopyOutlivesTheDeleteOfItsSourceVersion`). That request equals a cleanup of noncurrent versions, which must not change the file.
 Without the copies, a lost cluster would expose private files, which is worse.
+
+An attempt stored the permissions of every such file in a record of its version, as for an archived object, and made no copy. The delete then restored the previous version, and a new cluster had the permissions of a drained one.
+It was not kept. Each HEAD of an object without permissions needs a second one, nothing deletes the records, and a record does not follow a client's copy of its object.
+`TestKeptPermissionsReachTheBucketWithoutADrain` and `TestInheritedPermissionsReachTheBucketWithoutADrain`, which require the permissions on the object itself, failed.
