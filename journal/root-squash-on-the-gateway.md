@@ -38,5 +38,9 @@ Each fix that was considered can refuse the save of an unmodified mount, which i
 | Mark each directory that has had a writable file | Existing data has no mark, and a restored directory or the root receives copies from other directories |
 | Sign each opened file for its host | The signature must name the directory, which renames change while the file is open |
 
+The mark of directories was built and run, and not kept. The gateway accepted the copy of a removed file only in the certificate's root, or in a directory that a writable file had left.
+That refused the forged save. But after root had removed its directory with an open `0666` file, an unmodified mount put the copy into its root,
+and one with `--subdirectory` failed the `fsync` with `ENOENT` and lost the edit. Without the change both keep it beside the file's path.
+
 A write-only handle needs the extents of its base for a conflict copy, and the kernel reads an executable through ordinary requests.
 The check of reads relies on version ids that cannot be guessed, and those of the simulated store are not random.
