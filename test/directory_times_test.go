@@ -29,12 +29,22 @@ for name, expected in times_by_name.items():
     assert get_times(name) == expected, f"the times of {name} changed without a change of its entries"`))
 }
 
-func TestKnownBugDirectoryTimesAreLateThroughAnOlderDescriptor(t *testing.T) {
+func TestDirectoryTimesAreCurrentThroughAnOlderDescriptor(t *testing.T) {
+	skipUnlessRoot(t)
+	useSharedCluster(t).runPython(`
+descriptor = os.open(local, os.O_RDONLY)
+for name in "abcdefgh":
+    previous = os.stat(descriptor).st_mtime_ns
+    os.symlink("target", remote + name)
+    os.lstat(local + name)
+    assert os.stat(descriptor).st_mtime_ns > previous, f"the descriptor shows no change for {name}"`)
+}
+
+func TestKnownBugDirectoryTimesAreLateThroughTheWorkingDirectory(t *testing.T) {
 	f := useSharedCluster(t)
 	output := f.hosts[0].runScript("export other=" + f.hosts[1].directory + "; " + formatPython(`
-descriptor = os.open(".", os.O_RDONLY)
-previous = os.stat(descriptor).st_mtime_ns
+previous = os.stat(".").st_mtime_ns
 os.symlink("target", os.environ["other"] + "/entry")
-print("current" if os.stat(descriptor).st_mtime_ns > previous else "late")`))
+print("current" if os.stat(".").st_mtime_ns > previous else "late")`))
 	devclustertest.LogViolation(t, "known/04", compareContent("current", []byte(output)))
 }

@@ -61,7 +61,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 	stat, err := target.stat, error(nil)
 	switch {
 	case stat.Kind == model.KindDirectory:
-		if stat, err = fs.getDirectoryStat(&target); err == nil && getThread(&input.InHeader).PeekCall().MayBeStat() {
+		if stat, err = fs.getDirectoryStat(&target); err == nil && target.mayBeInStat(getThread(&input.InHeader)) {
 			fs.refreshEntryChangeTime(input.NodeId)
 		}
 	case recordSizeProbe(&input.InHeader):

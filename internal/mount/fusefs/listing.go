@@ -90,9 +90,10 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.O
 	if code := fs.checkSquashedAccess(&input.InHeader, input.NodeId, fuse.R_OK); !code.Ok() {
 		return code
 	}
-	fs.device.InvalidateAttributes(input.NodeId) // The first fstat must get current times.
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
+	fs.nodes[input.NodeId].listingCount++
+	fs.device.InvalidateAttributes(input.NodeId) // The first fstat must get current times.
 	fs.descriptionCount++
 	out.Fh, fs.listings[fs.descriptionCount] = fs.descriptionCount, &listing{}
 	return fuse.OK
@@ -155,6 +156,7 @@ func (fs *fileSystem) ReleaseDir(input *fuse.ReleaseIn) {
 	defer fs.mutex.Unlock()
 	released := fs.listings[input.Fh]
 	delete(fs.listings, input.Fh)
+	fs.nodes[input.NodeId].listingCount--
 	released.mutex.Lock() // Only limitListings can hold it now.
 	defer released.mutex.Unlock()
 	released.entries = nil

@@ -250,7 +250,9 @@ func (fs *fileSystem) applyDirectoryLease(directory *node) time.Duration {
 		return 0
 	}
 	directory.stat = stat
-	directory.recordPermissions(stat.Attributes)
+	if directory.recordPermissions(stat.Attributes); directory.reportsEachStat() {
+		return 0
+	}
 	return remaining
 }
 

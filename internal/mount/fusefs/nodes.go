@@ -85,6 +85,8 @@ type node struct {
 
 	// entryChangeTime is when this host last changed a directory's entries, on the gateway's clock.
 	entryChangeTime int64
+	// listingCount counts the open descriptions of a directory.
+	listingCount int32
 	// queuedCallDeadline is queuedCallWindow after the last timeout in a directory, on clock.Now.
 	queuedCallDeadline time.Duration
 	// boundDirectories lists the directories that directoryBindings maps to the node, oldest first.

@@ -33,6 +33,9 @@ const (
 // An unprivileged mount would make the kernel log each refusal.
 var mayTrace = unix.Geteuid() == 0
 
+// MayTrace reports whether PeekCall can succeed.
+func MayTrace() bool { return mayTrace }
+
 // PeekCall returns the system call in which t is blocked, without waiting for it to block. t must be
 // waiting for a lookup: execve cannot hold the lock of the file then, so no step blocks, and each can bypass the
 // scheduler, which would wake its monitor thread in an idle process.
