@@ -18,4 +18,5 @@ The effect is a late release, never a second holder. An explicit unlock is exact
 ## A second open detaches a mount on that file (known/03)
 
 Each handle has [its own kernel inode](mount-snapshots.md#which-node-a-handle-gets). A name gets another inode only if its entry is invalidated, and that detaches the mounts on it in every namespace.
-Sharing the inode would give two revisions one size and one page cache, which mixes bytes. No request tells the mount that a file is a mount point. Test: `TestKnownSecondOpenDetachesAMountOnTheFile`.
+Sharing the inode would give two revisions one size and one page cache, which mixes bytes. No request tells the mount that a file is a mount point.
+A [minimal server](minimal-fuse-server.md) showed all three. Test: `TestKnownSecondOpenDetachesAMountOnTheFile`.
