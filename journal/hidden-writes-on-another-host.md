@@ -16,7 +16,9 @@
   Both programs send the same requests as `tar`, so only the name separates them. Another program that trusts a size of 0 counts as `ls`.
 - **First write:** the first report followed it by up to 1.5 s, and a file whose writer had set its mtime was never reported. Now the first write after each save returns only after a report, for which it waits up to 0.75 s.
   A lock holder sends that report without waiting, because a round trip would add half to each cycle of a contended lock.
+- **Second regression:** with that report, a host that polled a file and took turns to replace it left a copy, and `TestHandles/concurrent-opens` failed in 6 of 12 runs. Those requests equal those of `sed -i`, and the design
+  lets a write that follows a visible save replace it. So the first report now counts only for an unlink. A rename or a truncation still needs 1.5 s of unsaved writes: `TestKnownBugRenameOfAnEarlyCopyDropsAnotherHostsSave`.
 - **Open:** the reader's host does not know of an `O_APPEND` write in the 250 ms before its save: `TestKnownBugArchiveRightAfterAnotherHostsAppendDropsItsSave`. A report would make each removal of an active log keep the whole log,
   where a rotation keeps only its unread lines. Nor does it know of a lock holder's write while the report is in transit, or of any write for 1.5 s after a failover or a move to another shard.
-- **Cost:** the needless copies of that record now also follow a read on another host. One byte in each stored entry. One request for each edit of a saved file, which is one more round trip unless the writer holds a lock. The time was not measured.
+- **Cost:** the needless copies of that record now also follow a read on another host. Two bytes in each stored entry. One request for each edit of a saved file, which is one more round trip unless the writer holds a lock. The time was not measured.
 - **Tests:** `TestArchiverOnAnotherHostKeepsTheWritesThatItCouldNotSee`, `TestHandleThatOnlyWaitedForALockLeavesNoCopy`. The model of the differential test predicts the copy of a new file, and omits the programs whose result depends on a report.

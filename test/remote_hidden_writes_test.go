@@ -40,6 +40,7 @@ while os.stat(local + "scan").st_mtime_ns == saved_time:
 		"saved size 0":   {`write_file(remote + "scan", b""); scan = start_scan(); run_shell("tar -cf - scan || test $? = 1"); os.close(scan); run_shell("rm scan")`, tree{"scan.conflict": "new"}},
 		"archived again": {`scan = start_scan(); run_shell("tar -cf - scan"); os.close(scan); run_shell("tar -cf - scan; rm scan; touch done")`, tree{"done": ""}},
 		"first write":    {`write_file(remote + "scan", b"old"); scan = start_scan(); read_file(local + "scan"); os.close(scan); os.unlink(local + "scan")`, tree{"scan.conflict": "new"}},
+		"rename":         {waitForReport + `run_shell("cp scan copy"); os.close(scan); run_shell("mv copy scan")`, tree{"scan": "old", "scan.conflict": "new"}},
 		"listed":         {`scan = start_scan(); run_shell("ls -l"); os.close(scan); run_shell("rm scan; touch done")`, tree{"done": ""}},
 		"polled":         {`scan = start_scan(); run_shell("cat scan"); os.close(scan); run_shell("cat scan > sorted; mv sorted scan")`, tree{"scan": "new"}},
 		"read again": {`scan = start_scan(); read_file(local + "scan"); os.close(scan); write_file(local + "archive", read_file(local + "scan")); os.unlink(local + "scan")`,
@@ -117,4 +118,11 @@ func TestKnownBugArchiveRightAfterAnotherHostsAppendDropsItsSave(t *testing.T) {
 		violation = compareContent("oldnew", archive)
 	}
 	devclustertest.LogViolation(t, "hosts/02", violation)
+}
+
+// A slow run has time for the writer's periodic report, so this test only logs.
+func TestKnownBugRenameOfAnEarlyCopyDropsAnotherHostsSave(t *testing.T) {
+	f := useSharedCluster(t)
+	f.runPython(remoteScanPrelude + `write_file(remote + "scan", b"old"); scan = start_scan(); run_shell("cp scan copy"); os.close(scan); run_shell("mv copy scan")`)
+	devclustertest.LogViolation(t, "hosts/02", f.compareMounts(tree{"scan": "old", "scan.conflict": "new"}))
 }

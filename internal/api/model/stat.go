@@ -82,6 +82,8 @@ type Stat struct {
 	CopyFloor Revision
 	// HasUnsavedChanges is set only in a reply. A host has recently reported unsaved changes of Revision.
 	HasUnsavedChanges bool
+	// HasLongUnsavedChanges is set only in a reply. Those changes have been unsaved for long enough to advance the mtime.
+	HasLongUnsavedChanges bool
 }
 
 // HasImportedBytesAfter reports whether an import that can have changed bytes follows base.

@@ -259,8 +259,8 @@ func (z *Snapshot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Stat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
@@ -333,6 +333,7 @@ func (z *Stat) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.HasUnsavedChanges)
+	o = msgp.AppendBool(o, z.HasLongUnsavedChanges)
 	return
 }
 
@@ -533,6 +534,14 @@ func (z *Stat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasLongUnsavedChanges, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasLongUnsavedChanges")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -551,6 +560,6 @@ func (z *Stat) Msgsize() (s int) {
 	for za0001 := range z.RecordLockFiles {
 		s += z.RecordLockFiles[za0001].Msgsize()
 	}
-	s += z.RecordLockBase.Msgsize() + z.CopyFloor.Msgsize() + msgp.BoolSize
+	s += z.RecordLockBase.Msgsize() + z.CopyFloor.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }

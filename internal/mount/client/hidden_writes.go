@@ -31,7 +31,7 @@ func (h *Handle) recordHiddenWrites() {
 	}
 	h.recordOwnReads()
 	if !h.state.IsWritable() && h.hasRemoteWriter() {
-		h.incompleteRead = newRemoteRead(h.file.Ref, h.state.Base().Stat.Revision, h.opener)
+		h.incompleteRead = newRemoteRead(h.file.Ref, &h.state.Base().Stat, h.opener)
 		h.client.incompleteReads.addRecord(h.incompleteRead)
 	}
 	if h.hasEmptyIncompleteRead() { // Its fstat must be a request.
@@ -65,8 +65,11 @@ func (c *Client) mayHaveRemoteWriter(ref model.FileRef, stat *model.Stat) bool {
 
 func hasLocalChanges(h *Handle) bool { return h.state.IsDirty() && !h.state.IsConflicted() }
 
-func newRemoteRead(ref model.FileRef, revision model.Revision, reader process.Thread) *incompleteRead {
-	return &incompleteRead{file: ref, revision: revision, reader: reader, parent: getParent(reader), scope: scopeAnyRemoval, isRemote: true}
+func newRemoteRead(ref model.FileRef, stat *model.Stat, reader process.Thread) *incompleteRead {
+	return &incompleteRead{
+		file: ref, revision: stat.Revision, reader: reader, parent: getParent(reader), scope: scopeAnyRemoval,
+		isRemote: true, isOnlyForUnlink: stat.Revision > 0 && !stat.HasLongUnsavedChanges,
+	}
 }
 
 // RecordEmptyFileLookup follows a lookup by thread that has found a file of size 0. tar archives such a file without an open,
@@ -77,7 +80,7 @@ func (c *Client) RecordEmptyFileLookup(thread process.Thread, location model.Loc
 		return
 	}
 	if file := c.findFile(stat.Inode); file == nil || len(file.listHandles(hasLocalChanges)) == 0 {
-		record := newRemoteRead(ref, stat.Revision, thread.GetProcess())
+		record := newRemoteRead(ref, stat, thread.GetProcess())
 		record.closeTime = c.rotations.clock.getTime()
 		c.incompleteReads.addRecord(record)
 	}
@@ -102,7 +105,7 @@ func (h *Handle) addIncompleteRead(changed *Handle, scope readScope) {
 	reads := &h.client.incompleteReads
 	if h.hasIncompleteRead() { // The writer of one handle does not know the writes of another.
 		reads.updateRecord(h.incompleteRead, func(record *incompleteRead) {
-			record.scope, record.isRemote = max(record.scope, scope), false
+			record.scope, record.isRemote, record.isOnlyForUnlink = max(record.scope, scope), false, false
 			record.informedProcesses = slices.DeleteFunc(record.informedProcesses, func(id process.Thread) bool { return !changed.belongsTo(id) })
 		})
 		return

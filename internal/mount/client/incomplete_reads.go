@@ -47,7 +47,9 @@ type incompleteRead struct {
 	isOwn bool
 	// isRemote means that the writes are those of another host. hasNewerRead means that another process has read their save.
 	isRemote, hasNewerRead bool
-	isDropped              atomic.Bool
+	// isOnlyForUnlink means that those writes had just begun. Pollers overlap such writes while hosts take turns to replace a file.
+	isOnlyForUnlink bool
+	isDropped       atomic.Bool
 }
 
 func (r *incompleteRead) isRecent(now time.Duration) bool {
@@ -199,7 +201,7 @@ func (c *Client) findIncompleteRead(thread process.Thread, file model.FileRef, i
 		case record.file.Location != file.Location:
 		case record.file.Inode != file.Inode:
 			record.file.Location = model.Location{}
-		case oldest != nil && oldest.Revision <= record.revision, slices.Contains(record.informedProcesses, remover):
+		case oldest != nil && oldest.Revision <= record.revision, slices.Contains(record.informedProcesses, remover), isRename && record.isOnlyForUnlink:
 		case record.reader == remover && record.scope >= ownScope, record.scope >= foreignScope && isRecent:
 			oldest = &protocol.ReadPosition{Inode: file.Inode, Revision: record.revision}
 		}

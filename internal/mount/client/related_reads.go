@@ -36,7 +36,7 @@ func (h *Handle) noteTruncation(changer process.Thread) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, record := range r.records {
-		if record.file.Inode == base.Inode && record.revision < base.Revision && record.scope == scopeAnyRemoval && !record.hasNewerRead &&
+		if record.file.Inode == base.Inode && record.revision < base.Revision && record.scope == scopeAnyRemoval && !record.hasNewerRead && !record.isOnlyForUnlink &&
 			record.isRecent(now) && !slices.Contains(record.informedProcesses, changer) && record.isRelatedTo(changer) {
 			h.truncatedRead = &protocol.ReadPosition{Inode: base.Inode, Revision: record.revision}
 			return
