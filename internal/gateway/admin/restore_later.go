@@ -4,12 +4,16 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 )
+
+// versionTimeTolerance covers the difference between the time of a version in its event, in a listing and in a HEAD.
+const versionTimeTolerance = 2 * time.Second
 
 var errPermissionsRestricted = errors.New("the content is restored with restricted permissions, because its version stores none and a later one is more private: check its owner and mode")
 
@@ -31,8 +35,9 @@ func (r *restorer) applyLaterPermissions(ctx context.Context, history []bucket.V
 	statedMask := protocol.SetPermissions &^ findMissingPermissions(&history[len(history)-1])
 	statedMask.Copy(&derived, &stated)
 	statedMask.Copy(&later, &stated)
-	// An export with the same bytes and mtime is that of a chmod or chown, which the restore must revert.
-	if kind != model.KindFile || !later.IsExposedBy(derived) || isCopy && !export.IsPermissionCopy() && later.ModifyTime/1e9 == previous.ModifyTime/1e9 {
+	// An export with the same bytes and atime is that of a chmod or chown, which the restore must revert. The mtime can be that of the import.
+	hasSameAccessTime := time.Duration(later.AccessTime-previous.AccessTime).Abs() <= versionTimeTolerance
+	if kind != model.KindFile || !later.IsExposedBy(derived) || isCopy && !export.IsPermissionCopy() && hasSameAccessTime {
 		return &derived, nil, nil
 	}
 	if later.UID != derived.UID { // Either owner can have lacked access.

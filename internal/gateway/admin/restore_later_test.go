@@ -86,7 +86,10 @@ func TestRestoreAfterAnUnlinkKeepsUnexportedPermissionsWithoutADrain(t *testing.
 
 func TestRestoreRevertsAChmodThatHasClosedAnObject(t *testing.T) {
 	f := startFixtureAsRoot(t, smallCluster)
+	f.runScript(0, "ls")
+	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{MinDelay: 4 * time.Second, MaxDelay: 4 * time.Second}})
 	f.putObject("doc", "public")
+	f.runScript(0, `until [ -n "$(ls)" ]; do sleep 0.1; done; cat doc`) // The late import gives it another mtime than its version has.
 	moment := f.markTime()
 	f.runScript(0, "chown 1001 doc; chmod 000 doc")
 	f.requireCommand("restore", "doc", "--at", moment)
