@@ -10,6 +10,8 @@
 - **Second regression:** that correction skipped every copy in place of a file write, also of an append to the unread PUT (last-fixes/02, found by the last independent test).
   It now skips one only if `Stat.CopyFloor` shows that the bytes do not extend an object write. A copy that gets a new ETag, as that of a multipart export does,
   has no such floor, so a stale reader's unlink keeps it.
+- **Edits:** any save that changed a byte of the PUT counted as its overwrite, so the unlink dropped the other bytes (with desktop/02, found by the independent test of desktop programs).
+  `Entry.IsEditOfImport` now says that each save has kept some bytes, which costs one byte in each entry. Several edits that together cover the PUT leave a needless copy. An edit after a rename to another name still counts as an overwrite: `TestKnownBugUnlinkAfterARenameAndAnEditDropsAnUnreadPut`.
 - **Large trees:** only exact records count, or `mv` of a large tree to another file system would leave a copy of each object. A process lost all of them after each 65,000 files, so that `mv` dropped a PUT
   (desktop/03, found by the independent test of desktop programs). A full table now becomes a sorted run of 3 MiB, and a process keeps 16 of those: about a million files, and up to 57 MiB instead of 9 by calculation.
   `TestUnlinkAfterTheReadOfALargeTreeReportsTheRead` shows that, and `TestKnownBugUnlinkAfterAMillionReadsForgetsTheFirst` the remaining limit.

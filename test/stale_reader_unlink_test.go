@@ -2,6 +2,7 @@ package test
 
 import (
 	"errors"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -60,6 +61,24 @@ func TestStaleReaderThatUnlinksFileKeepsThePut(t *testing.T) {
 			appendAndCopyInPlace(f, "savedline")
 			return reader.Unlink("doc")
 		}, tree{}},
+		"edit": {func(f *fixture, reader *process) error {
+			return errors.Join(f.hosts[1].startWrite("doc", os.O_WRONLY, "O").Close(), reader.Unlink("doc"))
+		}, tree{"doc.conflict": "object"}},
+		"copy of an edit": {func(f *fixture, reader *process) error {
+			err := f.hosts[1].startWrite("doc", os.O_WRONLY, "O").Close()
+			appendAndCopyInPlace(f, "Objectline")
+			return errors.Join(err, reader.Unlink("doc"))
+		}, tree{"doc.conflict": "Objectline"}},
+		"edit of all bytes": {func(f *fixture, reader *process) error {
+			return errors.Join(f.hosts[1].startWrite("doc", os.O_WRONLY, "OBJECT").Close(), reader.Unlink("doc"))
+		}, tree{}},
+		"own edit after a second read": {func(_ *fixture, reader *process) error {
+			reader.requireContent("doc", "object")
+			return errors.Join(reader.startWrite("doc", os.O_WRONLY, "O").Close(), reader.Unlink("doc"))
+		}, tree{}},
+		"own edit": {func(_ *fixture, reader *process) error {
+			return errors.Join(reader.startWrite("doc", os.O_WRONLY, "O").Close(), reader.Unlink("doc"))
+		}, tree{"doc.conflict": "object"}},
 		"another process": {func(f *fixture, _ *process) error { return f.hosts[0].Unlink("doc") }, tree{}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -51,6 +51,8 @@ func checkChunks(txn *statemachine.Txn, extents model.Extents) error {
 // writes and extended to size. It takes ownership of writes. No older save can merge with it.
 func addRevision(txn *statemachine.Txn, entry *Entry, retained uint64, writes model.Extents, size uint64) {
 	stat := &entry.Stat
+	hasImportedBytes := entry.IsEditOfImport || stat.ImportRevision > 0 && stat.Revision == stat.ImportRevision && entry.Began == nil
+	entry.IsEditOfImport = txn.ClusterVersion >= 3 && hasImportedBytes && countBytes(writes.Clip(0, retained)) < retained
 	stat.Revision++
 	for index := range writes {
 		writes[index].Revision = stat.Revision
@@ -64,6 +66,13 @@ func addRevision(txn *statemachine.Txn, entry *Entry, retained uint64, writes mo
 	entry.MergeFloor, entry.Written, stat.UnmergeableRevision = stat.Revision, nil, stat.Revision
 	clear(stat.RecordLockFiles[:])
 	stat.RecordLockBase = 0
+}
+
+func countBytes(extents model.Extents) (byteCount uint64) {
+	for index := range extents {
+		byteCount += extents[index].Length
+	}
+	return byteCount
 }
 
 // AddImportedRevision replaces the content of e with object, and makes a hidden entry visible.

@@ -187,8 +187,9 @@ func (e *Entry) stampImport(txn *statemachine.Txn) {
 func (e *Entry) AddCopiedRevision(txn *statemachine.Txn, object *model.ObjectRef) {
 	began, firstMove, imported := e.Began, e.FirstMove, e.getImportStamp()
 	writer := min(e.Writer, keytable.WriterUnknown)
-	previous, source := e.Stat, e.Sync.Source
+	previous, source, isEditOfImport := e.Stat, e.Sync.Source, e.IsEditOfImport
 	e.AddImportedRevision(txn, object)
+	e.IsEditOfImport = isEditOfImport
 	if txn.ClusterVersion >= 3 && source != nil && source.ETag != "" && source.ETag == object.ETag && source.Size == object.Size {
 		e.Stat.AppendBase, e.Stat.CopyFloor = previous.AppendBase, cmp.Or(previous.CopyFloor, previous.ImportRevision+1)
 	}

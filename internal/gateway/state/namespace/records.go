@@ -88,6 +88,8 @@ type Entry struct {
 	FormerOrigins []FormerOrigins
 	// EarlierInodes lists the locked inodes that had the name before FormerInode.
 	EarlierInodes []model.InodeID
+	// IsEditOfImport means that each revision since the last import that changed bytes has kept some bytes of the previous one.
+	IsEditOfImport bool
 
 	location model.Location
 	// stored is that of the record in the state, or zero.

@@ -63,11 +63,11 @@ func preserveHiddenWrites(txn *statemachine.Txn, directory *Directory, entry *En
 }
 
 // preserveUnlinkedImport precedes the unlink of entry by a process with read. Only an object write whose
-// bytes entry still has is kept: not an earlier one of the name, nor the copy in place of a file write.
+// bytes entry still has, at least in part, is kept: not an earlier one of the name, nor the copy in place of a file write.
 func preserveUnlinkedImport(txn *statemachine.Txn, directory *Directory, entry *Entry, read protocol.LastRead) {
 	stat, write := &entry.Stat, entry.getObjectWrite()
 	switch {
-	case stat.ExtraLinkCount > 0, stat.AppendBase > stat.ImportRevision, entry.getImportStamp() == nil, entry.isCopyOfFileWrite():
+	case stat.ExtraLinkCount > 0, entry.getImportStamp() == nil, !entry.IsEditOfImport && (stat.AppendBase > stat.ImportRevision || entry.isCopyOfFileWrite()):
 	case write != nil && write.Stamp.Inode == stat.Inode:
 		preserveImportAfterRead(txn, directory, entry, read)
 	default:

@@ -1,0 +1,32 @@
+package test
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+)
+
+func TestKnownBugUnlinkAfterARenameAndAnEditDropsAnUnreadPut(t *testing.T) {
+	f := useSharedCluster(t)
+	reader := f.startProcess(0)
+	f.importObject("doc", "base")
+	reader.requireContent("doc", "base")
+	f.importObject("doc", "object")
+	require.NoError(t, errors.Join(f.hosts[1].Rename("doc", "done"), f.hosts[1].startWrite("done", os.O_WRONLY, "O").Close(), reader.Unlink("done")))
+	devclustertest.ExpectViolation(t, "desktop/02", f.syncAndCompare(tree{"done.conflict": "object"}))
+}
+
+func TestKnownBugLinkOfANeverSavedFileFailsOrPublishesItsHalf(t *testing.T) {
+	f := useSharedCluster(t)
+	writer := f.hosts[0].startWrite("doc", os.O_WRONLY|os.O_CREATE, "half")
+	devclustertest.ExpectViolation(t, "ledger/05", f.hosts[1].Link("doc", "remote"))
+	require.NoError(t, f.startProcess(0).Link("doc", "local"))
+	f.runTool("sync", f.directory)
+	devclustertest.ExpectViolation(t, "ledger/05", f.compareBucket(tree{}))
+	require.NoError(t, writer.Close())
+	f.waitForTree(tree{"doc": "half", "local": "half"})
+}
