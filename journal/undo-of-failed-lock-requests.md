@@ -1,6 +1,6 @@
 # A lock request that had timed out left its lock
 
-**Found by** reading the paths of each lock call with an unknown outcome, after [a database stayed locked](lock-after-faults.md). In each case other hosts were excluded until the program closed the file.
+**Found by** reading the paths of each lock call with an unknown outcome, after [a database stayed locked](lock-after-faults.md). The independent check of a ledger's requests also found the upgrade and the downgrade (ledger/06), and suspected the last two cases.
 
 | Case | Cause | Fix |
 |---|---|---|
@@ -8,9 +8,12 @@
 | Several threads of one owner timed out | The undo was omitted while any other request of the owner was in progress | It waits only for an overlapping request, and follows its end |
 | A queued request failed, and its owner held other ranges | Its undo could precede its cancellation, and a grant could come between them | The undo waits for the cancellation |
 | A request failed after its grant, with an error other than a timeout | Only timeouts were undone | Every error is, except a conflict, an interrupt and fencing |
+| A downgrade failed but had applied, so its program wrote beside a reader | The reply was lost | Once its changes are saved, it succeeds and continues in the background. One that also acquires bytes fails its handle |
 | A [nested request](nested-shared-lock.md) ignored signals until `--timeout` | Its first attempt had no interrupt, because that also meant "may wait" | The two are separate options |
+| An unlock that continued in the background published half of a later rewrite | Each attempt saved the current changes | It saves only the handles that had changes at the timeout, and have not been saved since |
+| After an interrupted `flock` upgrade, the next lock did not show a PUT | The mount still counted the shared lock, which the gateway had dropped | It drops that too |
 
-- **Unchanged:** a downgrade that timed out may have applied. Its owner was not told that it has, so the lock lasts until the unlock in either mode.
 - **Rejected:** to send the downgrade of a failed upgrade at once. A gateway without the bucket refuses both, and the owner's unlock would wait for that. A query first shows whether the upgrade has applied.
-- **Cost:** that query. A `close` waits for an undo that is in progress.
-- **Tests:** `TestUpgradeThatTimedOutLeavesTheSharedLock`, `TestLockCallsOfSeveralThreadsThatTimedOutLeaveNoLock`, `TestNestedLockRequestIsInterruptedWhileTheGatewaysDoNotAnswer`. The third and fourth cases were not reproduced.
+- **Cost:** that query. A `close` or an unlock waits for an undo or a downgrade that is in progress, and so for the bucket.
+- **Tests:** `TestUpgradeThatTimedOutLeavesTheSharedLock`, `TestLockCallsOfSeveralThreadsThatTimedOutLeaveNoLock`, `TestNestedLockRequestIsInterruptedWhileTheGatewaysDoNotAnswer`,
+  `TestDowngradeThatTimesOutSucceeds`, `TestFailedDowngradeThatAlsoAcquiresBytesFailsItsHandle`, `TestUnlockThatTimedOutDoesNotPublishALaterRewrite`, `TestInterruptedFlockUpgradeHoldsNoLock`. The third and fourth cases were not reproduced.

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
@@ -46,24 +48,27 @@ func startHostWithTimeout(t *testing.T, timeout string) (*fixture, *devcluster.P
 	return f, host
 }
 
-func TestSQLiteConnectionThatClosesDuringAnOutageLeavesNoLock(t *testing.T) {
-	const openDatabase = `
+const openDatabase = `
 import sqlite3
 def open_database(path): return sqlite3.connect(path + "/claims.db", isolation_level=None)`
-	// A row that exceeds the cache is written to the database before the commit.
-	for name, rowSize := range map[string]int{"before-the-exclusive-lock": 1, "with-unsaved-pages": 100_000} {
-		t.Run(name, func(t *testing.T) {
-			f, host := startHostWithTimeout(t, "1s") // About 12 calls time out, one after the other.
-			f.hosts[0].runScript(formatPython(openDatabase + `
+
+// failCommitInAnOutage cuts a host off during a SQLite transaction that has inserted rowSize bytes. Its program runs beforeCommit, fails to
+// commit, and closes one of its two connections. The outage then ends, and the program stays alive until check returns.
+func failCommitInAnOutage(t *testing.T, rowSize int, beforeCommit string, check func(*fixture)) {
+	f, host := startHostWithTimeout(t, "1s") // About 12 calls time out, one after the other.
+	f.hosts[0].runScript(formatPython(openDatabase + `
+open("log", "w").close()
 open_database(".").execute("CREATE TABLE claims (body)")`))
-			script := f.startSuspendedScript(formatPython(openDatabase + fmt.Sprintf(`
+	script := f.startSuspendedScript(formatPython(openDatabase + fmt.Sprintf(`
 while True: # On a loaded machine, these calls can time out too.
     connections = []
     try:
-        for _ in range(2): connections.append(open_database(%q))
-        connections[0].executescript("PRAGMA cache_size = 1; BEGIN IMMEDIATE; INSERT INTO claims VALUES (randomblob(%d))")
+        log = os.open(%[1]q + "/log", os.O_WRONLY)
+        for _ in range(2): connections.append(open_database(%[1]q))
+        connections[0].executescript("PRAGMA cache_size = 1; BEGIN IMMEDIATE; INSERT INTO claims VALUES (randomblob(%[2]d))")
+        %[3]s
         break
-    except sqlite3.DatabaseError:
+    except (OSError, sqlite3.DatabaseError):
         for connection in connections: connection.close()
 suspend()
 try:
@@ -72,22 +77,43 @@ try:
 except sqlite3.DatabaseError:
     connections[0].close()
 open("closed", "w").close()
-while not os.path.exists("end"): time.sleep(0.1)`, filepath.Join(host.MountPath, f.directory), rowSize)))
+while not os.path.exists("end"): time.sleep(0.1)`, filepath.Join(host.MountPath, f.directory), rowSize, beforeCommit)))
 
-			require.NoError(t, host.SetBlockedPeers(t.Context(), f.cluster.Gateways, f.cluster.Gateways))
-			finished := make(chan error, 1)
-			go func() { finished <- script.finishScript() }()
-			f.waitForPath("closed")
-			require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
-			f.waitUntil(func() error {
-				_, err := f.hosts[0].tryScript(formatPython(openDatabase + `
+	require.NoError(t, host.SetBlockedPeers(t.Context(), f.cluster.Gateways, f.cluster.Gateways))
+	finished := make(chan error, 1)
+	go func() { finished <- script.finishScript() }()
+	f.waitForPath("closed")
+	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
+	check(f)
+	f.hosts[0].writeFile("end", "")
+	require.NoError(t, <-finished)
+}
+
+// insertOnlyRow fails unless it can commit a row within 5 s, and that is the only one.
+func (f *fixture) insertOnlyRow() error {
+	_, err := f.hosts[0].tryScript(formatPython(openDatabase + `
 assert open_database(".").execute("INSERT INTO claims VALUES (1)").connection.execute("SELECT body FROM claims").fetchall() == [(1,)]`))
-				return err
-			})
-			f.hosts[0].writeFile("end", "")
-			require.NoError(t, <-finished)
+	return err
+}
+
+func TestSQLiteConnectionThatClosesDuringAnOutageLeavesNoLock(t *testing.T) {
+	// A row that exceeds the cache is written to the database before the commit.
+	for name, rowSize := range map[string]int{"before-the-exclusive-lock": 1, "with-unsaved-pages": 100_000} {
+		t.Run(name, func(t *testing.T) {
+			failCommitInAnOutage(t, rowSize, "", func(f *fixture) { f.waitUntil(f.insertOnlyRow) })
 		})
 	}
+}
+
+// The partial unlock must save the log, and report that it could not.
+func TestKnownBugSQLiteKeepsItsLockIfItsThreadHasWrittenAnotherFile(t *testing.T) {
+	failCommitInAnOutage(t, 1, `os.pwrite(log, b"line", 0)`, func(f *fixture) {
+		f.waitUntil(func() error {
+			content, err := f.hosts[0].ReadFile("log")
+			return errors.Join(err, compareContent("line", content))
+		})
+		devclustertest.ExpectViolation(t, "ledger/07", f.insertOnlyRow())
+	})
 }
 
 // openAndLock opens a new file on host, and takes locks.
@@ -142,6 +168,71 @@ func TestUpgradeThatTimedOutLeavesTheSharedLock(t *testing.T) {
 			f.waitUntil(func() error { return other.Lock(exclusive) })
 		})
 	}
+}
+
+func TestDowngradeThatTimesOutSucceeds(t *testing.T) {
+	for name, isRequestLost := range map[string]bool{"lost request": true, "lost reply": false} {
+		t.Run(name, func(t *testing.T) {
+			f, host := startHostWithTimeout(t, "3s")
+			file := f.openAndLock(host, "doc", newByteLock(0, false))
+			var blockedReceivers []*devcluster.Process
+			if isRequestLost {
+				blockedReceivers = f.cluster.Gateways
+			}
+			require.NoError(t, host.SetBlockedPeers(t.Context(), blockedReceivers, f.cluster.Gateways))
+			require.NoError(t, file.Lock(newByteLock(0, true)))
+			require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
+
+			other := f.hosts[0].openFile("doc", os.O_RDWR)
+			f.waitUntil(func() error { return other.Lock(newByteLock(0, true)) })
+			require.ErrorIs(t, other.Lock(newByteLock(0, false)), syscall.EAGAIN)
+		})
+	}
+}
+
+func TestFailedDowngradeThatAlsoAcquiresBytesFailsItsHandle(t *testing.T) {
+	f, host := startHostWithTimeout(t, "3s")
+	file, wider := f.openAndLock(host, "doc", newByteLock(0, false)), newByteLock(0, true)
+	wider.Length = 2
+	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, f.cluster.Gateways))
+	require.ErrorIs(t, file.Lock(wider), syscall.EIO)
+	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
+	other := f.hosts[0].openFile("doc", os.O_RDWR)
+	f.waitUntil(func() error { return other.Lock(newByteLock(1, false)) })
+	require.ErrorIs(t, file.WriteRange(0, []byte("D")), syscall.EIO)
+}
+
+func TestUnlockThatTimedOutDoesNotPublishALaterRewrite(t *testing.T) {
+	f, host := startHostWithTimeout(t, "3s")
+	file := f.openAndLock(host, "doc", newByteLock(0, false))
+	require.NoError(t, host.SetBlockedPeers(t.Context(), f.cluster.Gateways, f.cluster.Gateways))
+	require.ErrorIs(t, file.Unlock(newByteLock(0, false)), syscall.EIO)
+	require.NoError(t, file.WriteRange(0, []byte("DA")))
+	require.ErrorIs(t, file.Lock(newByteLock(1, false)), syscall.EIO, "the request waits for the unlock, which is repeated meanwhile")
+	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
+
+	other := f.hosts[0].openFile("doc", os.O_RDWR)
+	f.waitUntil(func() error { return other.Lock(newByteLock(0, false)) })
+	requireHandleContent(t, other, "data")
+}
+
+func TestInterruptedFlockUpgradeHoldsNoLock(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
+	f.importObject("doc", "base")
+	reader := f.hosts[1].openFile("doc", os.O_RDONLY)
+	require.NoError(t, reader.Lock(fileagent.Lock{Kind: fileagent.Flock, IsShared: true}))
+	script := f.startSuspendedScript(formatPython(`
+descriptor = os.open("doc", os.O_RDWR)
+fcntl.flock(descriptor, fcntl.LOCK_SH)
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 1, 1)
+assert ctypes.CDLL(None).flock(descriptor, fcntl.LOCK_EX) == -1
+signal.alarm(0)
+suspend()
+fcntl.flock(descriptor, fcntl.LOCK_EX)
+assert os.read(descriptor, 9) == b"object"`))
+	f.importObject("doc", "object")
+	require.NoError(t, errors.Join(reader.Close(), script.finishScript()))
 }
 
 func TestLockCallsOfSeveralThreadsThatTimedOutLeaveNoLock(t *testing.T) {

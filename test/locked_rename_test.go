@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
@@ -113,6 +114,41 @@ func TestDescriptorOfARenameThatLostCannotLockItsConflictCopy(t *testing.T) {
 	f.hosts[1].runScript("cat doc; mv doc.conflict-* doc")
 	f.waitUntil(func() error { return file.Lock(exclusiveFlock) })
 	require.ErrorIs(t, f.hosts[1].openFile("doc", os.O_RDWR).Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
+}
+
+// checkSecondHolder returns an error if both files get an exclusive lock.
+func checkSecondHolder(first, second *fileagent.File) error {
+	if errors.Join(first.Lock(nonBlockingFlock), second.Lock(nonBlockingFlock)) == nil {
+		return errors.New("both descriptors have an exclusive lock")
+	}
+	return nil
+}
+
+func TestKnownBugOtherHostLocksTheCopyOfARenameThatLost(t *testing.T) {
+	f := useSharedCluster(t)
+	f.importObject("doc", "base")
+	f.hosts[0].writeFile("tmp", "new")
+	file := f.hosts[1].openFile("tmp", os.O_RDWR)
+	f.importObject("doc", "object")
+	require.NoError(t, f.hosts[0].Rename("tmp", "doc"))
+	devclustertest.ExpectViolation(t, "ledger/03", checkSecondHolder(file, f.hosts[0].openFile("doc", os.O_RDWR)))
+}
+
+func TestKnownBugNeverSavedWinnerOfALockedRenameKeepsItsHolder(t *testing.T) {
+	f := useSharedCluster(t)
+	f.createLockedFile("tmp")
+	f.importObject("doc", "object")
+	require.NoError(t, f.hosts[1].Unlink("doc"))
+	require.NoError(t, f.hosts[1].openFile("doc", os.O_RDWR|os.O_CREATE).Lock(exclusiveFlock))
+	before, err := f.hosts[1].Stat("doc")
+	require.NoError(t, errors.Join(err, f.hosts[0].Rename("tmp", "doc")))
+	after, err := f.hosts[1].Stat("doc")
+	require.NoError(t, err)
+	var violation error
+	if before.Ino == after.Ino {
+		violation = errors.New("the other holder's inode still has the name")
+	}
+	devclustertest.ExpectViolation(t, "hosts/09", violation)
 }
 
 func TestLoserOfALockedRenameDoesNotReachAPrivateWinner(t *testing.T) {

@@ -53,8 +53,9 @@ os.chdir("/")
 del os.environ["PWD"]
 suspend()
 signal.signal(signal.SIGALRM, lambda *_: None)
-signal.alarm(1)
+signal.setitimer(signal.ITIMER_REAL, 1, 1)
 assert ctypes.CDLL(None, use_errno=True).flock(inner, fcntl.LOCK_SH) == -1
+signal.alarm(0)
 assert os.strerror(ctypes.get_errno()) == "Interrupted system call", ctypes.get_errno()`))
 	host := f.cluster.Hosts[0]
 	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, f.cluster.Gateways)) // Only the replies are lost.

@@ -35,9 +35,52 @@ func (h *Handle) SetLock(lock model.Lock, options LockOptions) error {
 	return err
 }
 
-// continueUnlock makes later lock requests for the file wait until unlock has applied.
+// continueUnlock makes later lock requests for the file wait until unlock has applied. It does not publish
+// a rewrite that the program begins in the meantime.
 func (h *Handle) continueUnlock(unlock model.Lock) {
-	h.client.startDeferredClose(&deferredClose{file: h.GetFileRef()}, func(ctx context.Context) error { return h.unlockRange(ctx, unlock) }, func() {})
+	scope := unsavedChanges{}
+	h.client.listHandles(func(other *Handle) bool {
+		if other.mayHaveUnsavedChanges() {
+			scope[other] = unsavedChange{other.saveCount, len(other.overdueWriteBacks.delayed) > 0}
+		}
+		return false
+	})
+	h.client.startDeferredClose(&deferredClose{file: h.GetFileRef()}, func(ctx context.Context) error { return h.saveAndUnlock(ctx, unlock, scope) }, func() {})
+}
+
+// unsavedChanges lists the handles that had changes when an unlock timed out. If it is nil, it includes every handle.
+type unsavedChanges map[*Handle]unsavedChange
+
+type unsavedChange struct {
+	saveCount uint64
+	// hasDelayedStores means that the next save does not have all of the changes.
+	hasDelayedStores bool
+}
+
+// includes reports whether h can still have changes from that time. It requires file.mutex.
+func (u unsavedChanges) includes(h *Handle) bool {
+	change, isListed := u[h]
+	return u == nil || isListed && (change.saveCount == h.saveCount || change.hasDelayedStores)
+}
+
+// continueDowngrade follows the timeout err of the request for lock, whose changes are saved. A program keeps using the exclusive
+// lock after a failure, but another host can already have a shared one. So the downgrade succeeds, and continues in the background.
+// If it would also acquire bytes, it must fail: the result is then false, and h can save nothing more.
+func (h *Handle) continueDowngrade(holder *lockHolder, lock model.Lock, err error) bool {
+	defer h.undoFailedRequests(holder)
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	if len(holder.listWeakerRanges(lock)) > 0 || holder.lease.isFenced() {
+		h.state.Fail(status.Errorf(status.DataLoss, "a downgrade through the handle failed, and can have applied: %v", err))
+		return false
+	}
+	holder.removePendingLock(lock)
+	for _, held := range slices.Clone(holder.ranges.ListOverlaps(lock.Start, lock.End)) {
+		holder.setRange(model.Lock{Mode: lock.Mode, Start: max(lock.Start, held.Start), End: min(lock.End, held.End)}, held.Value.grant, &h.client.guards)
+	}
+	lock.Mode = model.LockExclusive // as if an upgrade had failed
+	holder.recordFailedRequest(lock, err)
+	return true
 }
 
 // isWeakenedBy reports whether the owner of lock holds a byte of its range in a higher mode.

@@ -127,7 +127,7 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 
 	switch {
 	case len(weakened) > 0:
-		err = cmp.Or(h.saveGuardedHandles(ctx, holder, weakened), h.saveChanges(ctx))
+		err = cmp.Or(h.saveGuardedHandles(ctx, holder, weakened, nil), h.saveChanges(ctx))
 	case mustLeaveCopy:
 		request.KnownRevision, err = math.MaxUint64, h.saveChanges(ctx)
 	}
@@ -139,6 +139,9 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 			reply, err = h.client.requestLock(ctx, held, request, options)
 		} else if reply, isDetached, err = h.requestLockOrDetach(ctx, held, holder, request, options); isDetached {
 			return err
+		}
+		if len(weakened) > 0 && status.Is(err, status.Unavailable) && h.continueDowngrade(holder, lock, err) {
+			return nil
 		}
 	}
 	if err == nil {
@@ -165,6 +168,9 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 	if err = h.advanceAfterGrant(granted, reply, wasLocked); err == nil && !lock.Flock {
 		err = h.advanceProcessHandles(holder, granted, reply, wasLocked)
 	}
+	if len(weakened) > 0 && len(granted.previousRanges) == 0 && status.Is(err, status.Unavailable) {
+		return nil // The downgrade has applied, and no other owner can have changed its bytes.
+	}
 	if err != nil {
 		h.revokeGrant(holder, granted, lock, err)
 	}
@@ -179,6 +185,9 @@ func (h *Handle) finishLockRequest(holder *lockHolder, request *protocol.LockReq
 	holder.removePendingLock(request.Lock)
 	switch {
 	case err != nil:
+		if isInterrupted := errors.Is(err, ErrInterrupted) || errors.Is(err, context.Canceled); isInterrupted && request.Cancel && request.Lock.Flock {
+			holder.setRange(model.Lock{End: model.LockEnd}, nil, &h.client.guards) // A conversion that waits gives up the old lock.
+		}
 		holder.recordFailedRequest(request.Lock, err)
 		return nil, err
 	case holder.lease.isFenced():

@@ -24,7 +24,7 @@ func (h *Handle) canOmitUnlockError(unlock model.Lock, thread process.Thread) bo
 	h.file.mutex.Unlock()
 	saved := append(h.file.listHandles(holder.isWriterOf), h)
 	for locker, sequence := range weakened {
-		saved = slices.Concat(saved, h.client.guards.listGuarded(locker, sequence), h.client.listPendingCloses(sequence))
+		saved = append(saved, h.client.guards.listGuarded(locker, sequence)...)
 	}
 	return !slices.ContainsFunc(saved, func(other *Handle) bool { return other.hasUnreportedChanges(thread) })
 }
@@ -33,8 +33,12 @@ func (h *Handle) canOmitUnlockError(unlock model.Lock, thread process.Thread) bo
 func (h *Handle) hasUnreportedChanges(thread process.Thread) bool {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	hasChanges := h.state.IsDirty() || h.isSaving || h.state.Failure() != nil || len(h.overdueWriteBacks.delayed) > 0 || h.needsExport.Load()
-	return hasChanges && (thread == 0 || h.informedThread != thread)
+	return h.mayHaveUnsavedChanges() && (thread == 0 || h.informedThread != thread)
+}
+
+// mayHaveUnsavedChanges requires file.mutex.
+func (h *Handle) mayHaveUnsavedChanges() bool {
+	return h.state.IsDirty() || h.isSaving || h.state.Failure() != nil || len(h.overdueWriteBacks.delayed) > 0 || h.needsExport.Load()
 }
 
 // recordResult notes that thread gets err from a write, an fsync or a downgrade through h.

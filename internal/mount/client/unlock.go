@@ -11,8 +11,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/mount/process"
 )
 
-// saveGuardedHandles saves the handles other than h whose changes the weakened locks of holder protect.
-func (h *Handle) saveGuardedHandles(ctx context.Context, holder *lockHolder, weakened map[process.Thread]uint64) (err error) {
+// saveGuardedHandles saves the handles other than h whose changes the weakened locks of holder protect, if scope includes them.
+func (h *Handle) saveGuardedHandles(ctx context.Context, holder *lockHolder, weakened map[process.Thread]uint64, scope unsavedChanges) (err error) {
 	guarded := h.file.listHandles(holder.isWriterOf)
 	var closed []*Handle
 	for thread, sequence := range weakened {
@@ -29,7 +29,7 @@ func (h *Handle) saveGuardedHandles(ctx context.Context, holder *lockHolder, wea
 	h.file.mutex.Unlock()
 	for index, other := range slices.Concat(guarded, closed) {
 		other.file.mutex.Lock()
-		hasChanges := len(other.writers) > 0 && !other.isRewrittenBySurvivor(killed) || other.isClosing()
+		hasChanges := (len(other.writers) > 0 && !other.isRewrittenBySurvivor(killed) || other.isClosing()) && scope.includes(other)
 		other.file.mutex.Unlock()
 		if other == h || !hasChanges {
 			continue
@@ -48,6 +48,11 @@ func (h *Handle) saveGuardedHandles(ctx context.Context, holder *lockHolder, wea
 
 // unlockRange saves and then unlocks. While a save's outcome is unknown the lock stays.
 func (h *Handle) unlockRange(ctx context.Context, lock model.Lock) error {
+	return h.saveAndUnlock(ctx, lock, nil)
+}
+
+// saveAndUnlock is unlockRange that saves only the handles that scope includes.
+func (h *Handle) saveAndUnlock(ctx context.Context, lock model.Lock, scope unsavedChanges) error {
 	file := h.file
 	file.mutex.Lock()
 	holder := file.findHolder(Owner(lock.Owner), lock.Flock)
@@ -60,7 +65,7 @@ func (h *Handle) unlockRange(ctx context.Context, lock model.Lock) error {
 		if err := awaitDeferredClose(ctx, unlocked); err != nil {
 			return err
 		}
-		return h.unlockRange(ctx, lock)
+		return h.saveAndUnlock(ctx, lock, scope)
 	}
 	weakened := holder.listWeakened(lock)
 	if !holder.isUncertain && len(weakened) == 0 {
@@ -74,12 +79,15 @@ func (h *Handle) unlockRange(ctx context.Context, lock model.Lock) error {
 	defer h.client.holdBases(ctx, file)
 	defer h.endUnlock(holder, lock)
 	defer h.followDeferredMerge(ctx)
-	guardedErr := h.saveGuardedHandles(ctx, holder, weakened)
+	guardedErr := h.saveGuardedHandles(ctx, holder, weakened, scope)
 	if isOutcomeUnknown(guardedErr) {
 		return guardedErr
 	}
 	h.operation.Lock()
 	isUnlocked, saveErr := false, error(nil)
+	file.mutex.Lock()
+	needsSave = needsSave && scope.includes(h)
+	file.mutex.Unlock()
 	if needsSave {
 		isUnlocked, saveErr = h.publishDraft(ctx, request)
 	}
