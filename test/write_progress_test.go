@@ -51,7 +51,7 @@ func TestPollerTakesOnlyFinishedFile(t *testing.T) {
 
 // mappedScan defines map_scan, which sets the size of "scan", maps it and closes its descriptor.
 const mappedScan = `
-import ctypes, signal
+import ctypes
 libc, MS_SYNC = ctypes.CDLL(None), 4
 libc.mmap.restype = ctypes.c_size_t
 
@@ -70,43 +70,19 @@ def wait_for_modify_time_advances():
         time.sleep(0.1)
 `
 
-func TestCloseDoesNotPublishTheZerosOfAFileThatIsFilledThroughAMapping(t *testing.T) {
-	for name, previous := range map[string]string{"new file": "", "rewrite": "old"} {
-		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			if previous != "" {
-				f.hosts[0].writeFile("scan", previous)
-			}
-			f.runPython(mappedScan + `
-address = map_scan(4, os.O_CREAT | os.O_TRUNC)
+func TestModifyTimeAdvancesWhileAMappingIsFilledAfterTheClose(t *testing.T) {
+	useSharedCluster(t).runPython(mappedScan + `
+ctypes.memset(map_scan(4096, os.O_CREAT), ord("A"), 4096)
 wait_for_modify_time_advances()
-require_equal(read_file(remote + "scan"), b"` + previous + `")
-ctypes.memset(address, ord("A"), 2)
-libc.munmap(ctypes.c_size_t(address), ctypes.c_size_t(4))
-require_equal(read_file(local + "scan"), b"AA\0\0")`)
-			f.waitForTree(tree{"scan": "AA\x00\x00"})
-		})
-	}
+require_equal(read_file(remote + "scan"), bytes(4096))`)
 }
 
-func TestSizeOfAMappedFileWithoutStoresIsPublishedAtTheExit(t *testing.T) {
-	f := useSharedCluster(t)
-	f.runPython(mappedScan + `
-map_scan(2, os.O_CREAT)
-require_equal(read_file(local + "scan"), bytes(2))`)
-	f.waitForTree(tree{"scan": "\x00\x00"})
-}
-
-func TestKilledRewriteThroughAMappingLeavesThePreviousRevisionInsteadOfZeros(t *testing.T) {
-	f := useSharedCluster(t)
-	f.hosts[0].writeFile("scan", "old")
-	f.runPython(mappedScan + `
-def fill_half():
-    ctypes.memset(map_scan(2, os.O_TRUNC), ord("A"), 1)
-    os.kill(os.getpid(), signal.SIGKILL)
-
-os.waitpid(start_process(fill_half), 0)`)
-	f.waitForTree(tree{"scan": "old", "scan.conflict": "A\x00"})
+// The next holder of an O_EXCL lock file relies on that close, because the removal of such a lock saves nothing.
+func TestCloseOfAMappedFilePublishesItsSize(t *testing.T) {
+	useSharedCluster(t).runPython(mappedScan + `
+write_file(local + "scan", b"old")
+map_scan(8, os.O_TRUNC)
+require_equal(read_file(remote + "scan"), bytes(8))`)
 }
 
 func TestModifyTimeAdvancesDuringStoresThatBeginLate(t *testing.T) {

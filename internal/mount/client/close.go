@@ -126,8 +126,6 @@ func (h *Handle) saveAtClose(ctx context.Context, thread process.Thread, closer 
 	}
 	switch {
 	case err != nil:
-	case phase == filestate.Resized && isWriter && !hasFailed && !hasDelayedStores && h.isMappedPlaceholder(closer.process):
-		err = h.saveProvisionally(ctx, closer.process)
 	case hasFailed, hasDelayedStores, (isWriter || needsRetry) && phase > filestate.Durable:
 		err = h.saveChanges(ctx)
 	// The kernel reports the last close only after close has returned, too late to wait for an export.

@@ -30,7 +30,7 @@ const (
 	Touched
 	// Bare is a create or a truncation to 0, which only the last close publishes.
 	Bare
-	// Durable is Bare, or a Resized that IsPlaceholder, after a provisional save.
+	// Durable is Bare after a provisional save.
 	Durable
 	Resized
 	Appended

@@ -58,7 +58,7 @@ func (h *Handle) FinishWithdrawal() { h.hasProvisionalSave = false }
 func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileReply, relatives []*Handle) {
 	switch {
 	case request.Provisional:
-		if h.hasProvisionalSave = true; h.phase == Bare || h.phase == Resized {
+		if h.hasProvisionalSave = true; h.phase == Bare {
 			h.phase = Durable
 		}
 		return

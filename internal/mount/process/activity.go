@@ -82,11 +82,6 @@ func (t Thread) MayHaveMapping(inode uint64) bool {
 	})
 }
 
-// MayLackMapping is the negation of HasMapping. It is also true if the mappings of t cannot be read in time.
-func (t Thread) MayLackMapping(inode uint64) bool {
-	return inspectWithTimeout(func() bool { return !t.HasMapping(inode) })
-}
-
 func (t Thread) findMapping(inode uint64) (isMapped, isKnown bool) {
 	inspected, err := procfs.NewProc(int(t))
 	if err != nil {
