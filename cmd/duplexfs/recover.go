@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -33,14 +34,18 @@ func init() {
 }
 
 func (o *recoverOptions) recoverCluster(ctx context.Context, call systemCall) error {
-	var auditLogs []*os.File
+	var auditLogs []io.Reader
 	for _, path := range o.auditLogPaths {
 		file, err := os.Open(path)
 		if err != nil {
 			return fmt.Errorf("--audit-logs: %w", err)
 		}
 		defer file.Close()
-		auditLogs = append(auditLogs, file)
+		auditLog, err := admin.DecodeAuditLog(file)
+		if err != nil {
+			return fmt.Errorf("--audit-logs %s: %w", path, err)
+		}
+		auditLogs = append(auditLogs, auditLog)
 	}
 	for _, id := range o.lost {
 		o.Lost = append(o.Lost, uint64(id))
