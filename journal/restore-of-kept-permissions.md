@@ -9,16 +9,17 @@
 |---|---|
 | Is the permission copy of the restored version | Its permissions |
 | Is not more private than the derived permissions | The derived ones |
-| Has the bytes and the atime of its predecessor, as after a `chmod` or `chown` | The derived ones |
+| Has the bytes and the atime of its predecessor, as after a `chmod` or `chown`, or is over 10 minutes younger than the restored version | The derived ones |
 | Is any other | What both permit, and root as its owner if theirs differ. The key is listed as failed, once |
 
 Without a later export, as after an unlink, only a [permission copy](unstored-permissions.md) helps, and that took up to 6 hours.
 The check of a file now runs 10 s after an object write has kept its unexported permissions. It makes only the copy that the full check would have made later.
 
-- **Open:** the file is deleted, or its mode changed, before its permission copy. The interval is 10 s after a race, and up to 6 hours if the older version is deleted by id. That is the interval of tools/10.
-- **Failed attempt:** the mtime in the third row. An import sets it to its own time, so a `chmod` was not reverted if the import came in a later second than the PUT.
+- **Open:** the file is deleted or given another mode, or such an upload is rewritten with the same size, before its permission copy. The interval is 10 s after a race, and up to 6 hours if the older version is deleted by id. That is the interval of tools/10.
+- **Regression** (tool-changes/01, found by the independent test of these changes): the third row first compared the ETag and the mtime, so a `chmod` or `chown` was often not reverted.
+  An import sets the mtime to its own time, and the copy of a multipart upload has another ETag. For that and SSE-KMS, equal sizes now count as equal bytes. The limit of 10 minutes came with that fix: by then a private object has its permission copy.
 - **Rejected:** restricting in the third row too. A restore could then not revert `chmod -R 000` of imported files.
-- **Cost:** one HEAD for each version up to that export. A public object that a program has replaced by a private file comes back private, with a failure that says so.
+- **Cost:** one HEAD for each version up to that export. A public object that a program has replaced by a private file within 10 minutes comes back private, with a failure that says so.
 - **Tests:** `TestRestoreKeepsPermissionsThatOnlyALaterVersionStores`, `TestRestoreAfterAnUnlinkKeepsUnexportedPermissionsWithoutADrain`, `TestRestoreRevertsAChmodThatHasClosedAnObject`.
 
 ## A PUT that states only some permissions

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -14,6 +15,9 @@ import (
 
 // versionTimeTolerance covers the difference between the time of a version in its event, in a listing and in a HEAD.
 const versionTimeTolerance = 2 * time.Second
+
+// permissionCopyTimeout is the age after which an object write without a permission copy is taken to have kept no unexported permissions.
+const permissionCopyTimeout = 10 * time.Minute
 
 var errPermissionsRestricted = errors.New("the content is restored with restricted permissions, because its version stores none and a later one is more private: check its owner and mode")
 
@@ -26,7 +30,7 @@ func (r *restorer) applyLaterPermissions(ctx context.Context, history []bucket.V
 	}
 	kind, later := next.GetAttributes(derived)
 	export := engine.DescribeExport(&next.Object)
-	isCopy := export.Replaced == replaced.Version && next.ETag == replaced.ETag
+	isCopy := export.Replaced == replaced.Version && mayHaveSameBytes(next, replaced)
 	if isCopy && export.IsPermissionCopy() && replaced.Version == history[len(history)-1].Version {
 		return &later, nil, nil
 	}
@@ -37,7 +41,8 @@ func (r *restorer) applyLaterPermissions(ctx context.Context, history []bucket.V
 	statedMask.Copy(&later, &stated)
 	// An export with the same bytes and atime is that of a chmod or chown, which the restore must revert. The mtime can be that of the import.
 	hasSameAccessTime := time.Duration(later.AccessTime-previous.AccessTime).Abs() <= versionTimeTolerance
-	if kind != model.KindFile || !later.IsExposedBy(derived) || isCopy && !export.IsPermissionCopy() && hasSameAccessTime {
+	isLate := next.LastModified.Sub(history[len(history)-1].LastModified) > permissionCopyTimeout
+	if kind != model.KindFile || isLate || !later.IsExposedBy(derived) || isCopy && !export.IsPermissionCopy() && hasSameAccessTime {
 		return &derived, nil, nil
 	}
 	if later.UID != derived.UID { // Either owner can have lacked access.
@@ -45,6 +50,12 @@ func (r *restorer) applyLaterPermissions(ctx context.Context, history []bucket.V
 	}
 	derived.RestrictMode(later)
 	return &derived, errPermissionsRestricted, nil
+}
+
+// mayHaveSameBytes compares only the sizes if an ETag is no digest of the bytes. next must have its Metadata.
+func mayHaveSameBytes(next, replaced *bucket.Version) bool {
+	hasOpaqueETag := isUpload(*next) || isUpload(*replaced) || strings.HasPrefix(next.Metadata.Headers["x-amz-server-side-encryption"], "aws:kms")
+	return next.Size == replaced.Size && (next.ETag == replaced.ETag || hasOpaqueETag)
 }
 
 // findNextExport returns the first version with attributes above the last one of history, and its predecessor.

@@ -89,11 +89,13 @@ func TestRestoreRevertsAChmodThatHasClosedAnObject(t *testing.T) {
 	f.runScript(0, "ls")
 	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{MinDelay: 4 * time.Second, MaxDelay: 4 * time.Second}})
 	f.putObject("doc", "public")
-	f.runScript(0, `until [ -n "$(ls)" ]; do sleep 0.1; done; cat doc`) // The late import gives it another mtime than its version has.
+	_, err := s3client.New(&f.Info, "").PutMultipart(t.Context(), "upload", []byte("public"), func() {})
+	require.NoError(t, err)
+	f.runScript(0, `until [ "$(ls | wc -l)" = 2 ]; do sleep 0.1; done; cat *`) // The late import gives it another mtime than its version has.
 	moment := f.markTime()
-	f.runScript(0, "chown 1001 doc; chmod 000 doc")
-	f.requireCommand("restore", "doc", "--at", moment)
-	f.requirePermissions(map[string]string{"doc": "0 644"})
+	f.runScript(0, "chown 1001 *; chmod 000 *")
+	f.requireCommand("restore", "/", "--at", moment)
+	f.requirePermissions(map[string]string{"doc": "0 644", "upload": "0 644"})
 }
 
 func TestRestoreCombinesTheStatedAndTheKeptPermissionsOfAPut(t *testing.T) {
