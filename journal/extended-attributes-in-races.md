@@ -8,4 +8,7 @@
 - **Remainder:** an attribute that was set before the losing save reached the winner as well. If the handle has already lost, the change is now part of its save, as `fchmod` is.
   The mount checks its conditions, and defers attributes of up to 32 KiB in all. A larger first change still reaches the winner. Each `fsetxattr` through a handle with unsaved writes costs one more request.
 - **Open, not attempted:** an open file without a name has no attributes, and its conflict copy gets none. Each open would have to fetch them.
+- **Regression of that (mount-changes/04, found by the independent test of the changes):** a lock advanced the handle, so its save won, and applied the deferred change over another host's later one.
+  A handle that has advanced now reads the attributes before its save, and drops each change whose attribute differs from what the file had at that call. That costs one request.
+  A change that arrives during the save, or repeats the old value, is still replaced. Test: `TestDeferredExtendedAttributeOfAWinningSaveKeepsALaterChange`.
 - **Tests:** `TestExtendedAttributesOfALosingHandleAreThoseOfItsCopy`, `TestSaveThatAPutDisplacesKeepsItsExtendedAttributes`, `TestExtendedAttributeBeforeALosingSaveReachesOnlyItsCopy`; for the rest, `TestKnownBugOpenFileLosesItsExtendedAttributesWithItsName`.

@@ -9,4 +9,7 @@
 - **Rejected:** a private node for each such lookup. The next `stat` would replace its entry, which detaches a container's mount on that file.
 - **Limits:** the reservation needs a mount that runs as root, and `open` or `openat`. Otherwise, and between two such descriptors of one process, the reopen shares a page cache [like a bind-mounted file](mappings-of-bind-mounted-file.md).
 - **Cost:** an `O_PATH` open of a file in use now [detaches a mount on it](kernel-limits-of-names-and-locks.md), as any other open does. The next open by another process reads `fdinfo` once. The time was not measured.
+- **Open, caused by the fix (mount-changes/05):** each new node for a name unhashes the earlier entry. So the `/proc` link of an `O_PATH` descriptor ends in ` (deleted)` after another process's open, as that of
+  any other descriptor does, and so does the `exe` link of a running program after an `O_PATH` open. The reserved node has no handle, so it cannot be reopened after an unlink.
+  The shared node had neither effect, but mixed bytes, so the fix stays: `TestKnownBugPathDescriptorLosesItsNameAtAnotherOpen`, `TestKnownBugPathDescriptorCannotReopenAnUnlinkedOpenFile`.
 - **Tests:** `TestReopenOfAPathDescriptorDoesNotShareAnotherWritersHandle`, `TestReopenOfAPathDescriptorLeavesAnotherReadersPages`, `TestClosedPathDescriptorReservesNoNode`.

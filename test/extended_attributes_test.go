@@ -86,3 +86,20 @@ try:
 except OSError as error:
     print(error.strerror)`))
 }
+
+func TestDeferredExtendedAttributeOfAWinningSaveKeepsALaterChange(t *testing.T) {
+	useSharedCluster(t).runPython(`
+write_file(local + "doc", b"....")
+os.setxattr(local + "doc", "user.removed", b"original")
+descriptor = os.open(local + "doc", os.O_RDWR)
+os.pwrite(descriptor, b"A", 3)
+write_file(remote + "doc", b"B", 0)
+for name in ("user.kept", "user.removed", "user.replaced"):
+    os.setxattr(descriptor, name, b"earlier")
+os.setxattr(remote + "doc", "user.replaced", b"later")
+fcntl.flock(descriptor, fcntl.LOCK_EX)
+os.removexattr(remote + "doc", "user.removed")
+os.close(descriptor)
+require_equal((os.listdir(remote), read_file(remote + "doc")), (["doc"], b"B..A"))
+require_equal({name: os.getxattr(remote + "doc", name) for name in os.listxattr(remote + "doc")}, {"user.kept": b"earlier", "user.replaced": b"later"})`)
+}

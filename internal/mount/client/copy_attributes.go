@@ -68,13 +68,14 @@ func (h *Handle) deferExtendedChange(ctx context.Context, request *protocol.SetA
 			return false, err
 		}
 	}
-	attributes, err := h.client.GetExtendedAttributes(h.GetFileRef())
+	stored, err := h.client.GetExtendedAttributes(h.GetFileRef())
 	if err != nil && !isGone(err) {
 		return false, err
 	}
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	if attributes, err = request.Extended.Apply(h.state.ApplyDeferredChanges(attributes)); err != nil {
+	attributes, err := request.Extended.Apply(h.state.ApplyDeferredChanges(stored))
+	if err != nil {
 		return false, err
 	}
 	byteCount := 0
@@ -82,11 +83,27 @@ func (h *Handle) deferExtendedChange(ctx context.Context, request *protocol.SetA
 		byteCount += len(attribute.Name) + 1 + len(attribute.Value)
 	}
 	if isDeferred = byteCount <= maxDeferredAttributeBytes; isDeferred {
+		h.state.RecordDeferralOrigin(request.Extended.Attribute.Name, stored)
 		h.state.DeferExtendedChange(request.Extended)
 	} else if hasDeferred { // The change of the file would not replace a deferred one.
 		err = status.Errorf(status.NoSpace, "extended attributes would have %d bytes; the limit before the save is %d", byteCount, maxDeferredAttributeBytes)
 	}
 	return isDeferred, err
+}
+
+// dropSupersededChanges precedes a save. If the file's attributes cannot be read, all changes stay. It requires h.operation.
+func (h *Handle) dropSupersededChanges() {
+	h.file.mutex.Lock()
+	hasAdvanced := h.state.HasAdvancedWithDeferredChanges()
+	h.file.mutex.Unlock()
+	if !hasAdvanced {
+		return
+	}
+	if stored, err := h.client.GetExtendedAttributes(h.GetFileRef()); err == nil {
+		h.file.mutex.Lock()
+		defer h.file.mutex.Unlock()
+		h.state.DropSupersededChanges(stored)
+	}
 }
 
 // AddDeferredChanges returns attributes, those of the file, as the system call of thread must see them.
