@@ -208,6 +208,16 @@ func TestRecoveryKeepsLaterPermissionsThatTheSurvivorHasMissed(t *testing.T) {
 	f.requirePermissions(map[string]string{"doc": "1002 600"})
 }
 
+// interruptRecoveryBeforeAnnotations leaves a cluster that serves again, and lacks its extended attributes.
+func (f *fixture) interruptRecoveryBeforeAnnotations() {
+	f.requireCommand("sync", "/")
+	f.loseMajority()
+	// No annotation is applied before the root exists again, which needs this key.
+	f.setStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Throttle, KeyPrefix: ".duplexfs/root"}}})
+	f.interruptRecovery("restoring extended attributes")
+	f.setStoreFaults(control.Faults{})
+}
+
 func TestRecoveryAddsExtendedAttributesToThoseSetSinceServiceResumed(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, threeGateways)
@@ -216,12 +226,7 @@ func TestRecoveryAddsExtendedAttributesToThoseSetSinceServiceResumed(t *testing.
 	for _, name := range []string{"user.kept", "user.replaced"} {
 		require.NoError(t, unix.Setxattr(file, name, []byte("old"), 0))
 	}
-	f.requireCommand("sync", "/")
-	f.loseMajority()
-	// No annotation is applied before the root exists again, which needs this key.
-	f.setStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Throttle, KeyPrefix: ".duplexfs/root"}}})
-	f.interruptRecovery("restoring extended attributes")
-	f.setStoreFaults(control.Faults{})
+	f.interruptRecoveryBeforeAnnotations()
 	require.Eventually(t, func() bool { return unix.Setxattr(file, "user.replaced", []byte("new"), 0) == nil }, conditionTimeout, 10*time.Millisecond)
 	f.requireCommand("recover")
 	for name, expected := range map[string]string{"user.kept": "old", "user.replaced": "new"} {
