@@ -11,9 +11,9 @@
   The write of a lock holder, or through a handle that was never read, is exempt only if the unread bytes under it are zeros: a record can lie in a hole, which an export fills.
 - **Fix, for the program's own append** (hosts/18, same finder)**:** its merge, or its save through another handle, advanced a handle that had been read over the earlier appends and ended the record. Those now count as unread,
   and after a merge with a rewrite all other bytes do. Nor does reading back such an append count as a read of the PUT before it. The model of the differential test omits a change of those bytes.
-- **Fix, for a merge of lock holders' ranges** (hosts/18)**:** a daemon with a PID file lock read a table, its save merged with another holder's range, and it then overwrote that range unread.
-  The newer extents now count as unread, for each handle of the program that has been read. An export hides which bytes have changed, so the handle keeps the extents that it had seen, and an overwrite compares them.
-  That costs a read of both ranges, and a needless copy if the older chunks are gone. Tests: `TestMergeIsNoReadOfAnotherLockHoldersRange`, `TestMergeAfterAnExportKeepsOnlyTheChangedRange`.
+- **Open (hosts/18):** the same for a merge of lock holders' ranges: `TestKnownBugMergeCountsAsAReadOfAnotherLockHoldersRange`. It takes a write to a range that the program has not locked.
+- **Failed attempt** (3406d8d, reverted)**:** the newer extents counted as unread, and because an export hides which bytes have changed, an overwrite compared them with the earlier extents. That kept the range.
+  But the independent test of the mount's changes got conflict copies from correct programs: after a truncation, once the earlier chunks were freed, and after a save through the holder's second descriptor (mount-changes/01, 03 and 06).
 - **Not done:** the same for a truncation through a handle that has never been read, so that a logger can still empty a shared log when `fstat` shows that it is large.
 - **Fix, for a read by path before the `fstat`** (retest-mount/12, same finder)**:** the handle remembers which bytes beyond its end its process has read. Without the `fstat` that save is still a copy.
 - **Fix, for read-ahead** (late-mount/04, found by the last independent test of the mount)**:** a page fill counted as a read, so a rewrite after a `sendfile` of the first bytes dropped the append.

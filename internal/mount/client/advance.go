@@ -173,32 +173,15 @@ func (h *Handle) recordReply(request *protocol.GetFileRequest, reply *protocol.F
 
 // advanceTo applies filestate.Handle.Advance. It requires h.operation.
 func (h *Handle) advanceTo(newer *model.Snapshot, wasLocked bool) error {
-	return h.applyAdvance(newer, wasLocked, false)
-}
-
-// advanceForMerge is advanceTo without a new lock, so h's user does not expect the bytes of newer.
-func (h *Handle) advanceForMerge(newer *model.Snapshot) error {
-	return h.applyAdvance(newer, true, true)
-}
-
-func (h *Handle) applyAdvance(newer *model.Snapshot, wasLocked, isMerge bool) error {
 	hidesChanges, err := h.overwritesChanges(newer)
 	if err != nil {
 		return err
 	}
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	var relatives []*filestate.Handle
 	if h.state.Lineage() == filestate.Merged {
-		relatives = h.listRelatives(&newer.Stat)
+		h.advanceRelatives(h.listRelatives(&newer.Stat), newer)
 	}
-	if isMerge {
-		defer h.state.KeepUnreadRanges(h.state)()
-		for _, relative := range relatives {
-			defer relative.KeepUnreadRanges(h.state)()
-		}
-	}
-	h.advanceRelatives(relatives, newer)
 	h.state.Advance(newer, filestate.AdvanceOptions{WasLocked: wasLocked, HidesChanges: hidesChanges})
 	h.dropUnusedRead()
 	return nil

@@ -336,12 +336,9 @@ func (h *Handle) advanceProcessHandles(holder *lockHolder, granted *grant, reply
 	if len(outdated)+len(current) == 0 || granted.thread.IsRequestingOFDLock() {
 		return nil
 	}
-	h.file.mutex.Lock()
 	for _, other := range current {
-		other.state.ClearUnreadRanges()
 		h.client.guards.recordUse(granted, other)
 	}
-	h.file.mutex.Unlock()
 	for _, other := range outdated {
 		guard := granted
 		if other.opener != granted.thread.GetProcess() { // It can have another process's unfinished writes. A use makes it guarded.

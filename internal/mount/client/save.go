@@ -191,7 +191,7 @@ func (h *Handle) rebaseLockedWrites(ctx context.Context, request *protocol.SaveR
 		return false
 	}
 	newer, _ := h.fetchSnapshot(ctx, true) // After an error the writes become a conflict copy.
-	if newer == nil || max(newer.Stat.UnmergeableRevision, newer.Stat.ImportRevision) > request.Base || h.advanceForMerge(newer) != nil {
+	if newer == nil || max(newer.Stat.UnmergeableRevision, newer.Stat.ImportRevision) > request.Base || h.advanceTo(newer, true) != nil {
 		return false
 	}
 	return h.GetStat().Revision > request.Base
@@ -307,7 +307,7 @@ func (h *Handle) followMerge(ctx context.Context) error {
 	if newer == nil {
 		return err
 	}
-	return h.advanceForMerge(newer)
+	return h.advanceTo(newer, true)
 }
 
 func (h *Handle) cancelSave() {

@@ -135,12 +135,12 @@ func (h *Handle) checkUnreadAppends(start, end uint64) {
 	}
 	isRace := h.state.WasRead() // Otherwise a logger can empty a shared log when fstat shows that it is large.
 	// A record can lie in a hole of the extension, which an export fills with zeros.
-	if isTruncation, seen := end == math.MaxUint64, h.state.GetSeenExtents(); !isTruncation && (!isRace || seen != nil || h.getWriteLock() != filestate.NoLock) {
+	if isTruncation := end == math.MaxUint64; !isTruncation && (!isRace || h.getWriteLock() != filestate.NoLock) {
 		unread, extents, reader := h.state.ListUnreadAppends(start, end), h.state.Base().Extents, blockReader{client: h.client, file: h.state.Target()}
 		isLocal := h.state.IsLocal()
 		h.file.mutex.Unlock()
 		isRace = !isLocal && slices.ContainsFunc(unread, func(appended model.Range[bool]) bool {
-			differs, _ := reader.compareRange(seen, extents, max(start, appended.Start), min(end, appended.End))
+			differs, _ := reader.compareRange(nil, extents, max(start, appended.Start), min(end, appended.End))
 			return differs
 		})
 		h.file.mutex.Lock()

@@ -71,7 +71,7 @@ func (h *Handle) Advance(newer *model.Snapshot, options AdvanceOptions) {
 		defer h.addUnreadAppends(previous, *own)
 	}
 	h.keepUnreadDraft()
-	h.ClearUnreadRanges()
+	h.unreadAppends = nil
 	h.hasLostSnapshot = h.hasLostSnapshot && h.lineage == Merged
 	if h.emptyDraft = nil; h.lineage == Merged || h.lineage == Deferred {
 		h.lineage = Diverged
@@ -144,8 +144,7 @@ func (h *Handle) replaceDraft(replacement draft, counter *uint64) {
 	h.keepStream()
 	h.freezePreviews()
 	h.ownBytesStart = replacement.base.Stat.Size
-	h.draft, h.preview, h.emptyDraft, h.readAppends = replacement, nil, nil, nil
-	h.ClearUnreadRanges()
+	h.draft, h.preview, h.emptyDraft, h.unreadAppends, h.readAppends = replacement, nil, nil, nil, nil
 	if h.condition == interrupted && !h.IsDirty() {
 		h.condition = usable
 	}

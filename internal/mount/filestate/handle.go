@@ -59,10 +59,8 @@ type Handle struct {
 	hasReadEnd bool
 	// wasEmptied follows MarkEmptied or a truncation to 0.
 	wasEmptied bool
-	// unreadAppends is empty unless a writable handle has advanced over appends or merged ranges. A lock ends it, but a save does not.
+	// unreadAppends is empty unless a writable handle has advanced over appends. A lock ends it, but a save does not.
 	unreadAppends model.Ranges[bool]
-	// seenExtents is the result of GetSeenExtents.
-	seenExtents model.Extents
 	// lastAppend describes the latest save of h, if that had only O_APPEND writes, and is otherwise nil.
 	lastAppend *savedAppend
 	// ownBytesStart is the size of the base at the open or the last advance. h has written all later bytes itself.

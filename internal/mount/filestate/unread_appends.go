@@ -20,15 +20,10 @@ type appendReads struct {
 	revision     model.Revision
 	size         uint64
 	unread, read model.Ranges[bool]
-	seen         model.Extents
 }
 
 func (h *Handle) getAppendReads() appendReads {
-	return appendReads{h.base.Stat.Revision, h.size, h.unreadAppends, h.readAppends, h.seenExtents}
-}
-
-func (h *Handle) setAppendReads(reads appendReads) {
-	h.unreadAppends, h.readAppends, h.seenExtents = reads.unread, reads.read, reads.seen
+	return appendReads{h.base.Stat.Revision, h.size, h.unreadAppends, h.readAppends}
 }
 
 // addUnreadAppends follows an advance from previous. Of the new bytes, the program has written own.
@@ -37,12 +32,12 @@ func (h *Handle) addUnreadAppends(previous appendReads, own savedAppend) {
 	if !h.isWritable || h.conflictCopy != nil {
 		return
 	}
-	h.setAppendReads(previous)
+	h.unreadAppends, h.readAppends = previous.unread, previous.read
 	if base.Revision <= previous.revision {
 		return
 	}
 	if base.AppendBase > previous.revision {
-		previous.size, h.readAppends, h.seenExtents = 0, nil, nil
+		previous.size, h.readAppends = 0, nil
 	}
 	if previous.size < base.Size {
 		h.unreadAppends.SetRange(model.Range[bool]{Start: previous.size, End: base.Size, Value: true}, nil)
@@ -52,10 +47,6 @@ func (h *Handle) addUnreadAppends(previous appendReads, own savedAppend) {
 		h.RecordReadRange(appended.Start, appended.End)
 	}
 	h.readAppends.SetRange(model.Range[bool]{End: base.Size}, nil)
-	h.limitUnreadRanges()
-}
-
-func (h *Handle) limitUnreadRanges() {
 	if unread := h.unreadAppends; len(unread) > maxUnreadRangeCount {
 		h.unreadAppends = model.Ranges[bool]{{Start: unread[0].Start, End: unread[len(unread)-1].End, Value: true}}
 	}
