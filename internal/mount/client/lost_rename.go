@@ -25,7 +25,7 @@ func (c *Client) recordRenameTarget(target model.Location, reply *protocol.FileR
 	}
 }
 
-// checkRenameTarget follows the grant of a lock. It fails unless the file has since taken the name that it had lost.
+// checkRenameTarget follows the grant of a lock. It fails unless the file has since taken the name that it had lost, or still has the one that h opened.
 func (h *Handle) checkRenameTarget() error {
 	h.file.mutex.Lock()
 	target := h.lostRenameTarget
@@ -33,7 +33,11 @@ func (h *Handle) checkRenameTarget() error {
 	if target == nil {
 		return nil
 	}
-	if err := h.checkName(*target, errRenameLost); err != nil {
+	err := h.checkName(*target, errRenameLost)
+	if errors.Is(err, errRenameLost) && h.openLocation.Name != "" { // The rename can have been that of another hard link.
+		err = h.checkName(h.openLocation, errRenameLost)
+	}
+	if err != nil {
 		return err
 	}
 	h.file.mutex.Lock()

@@ -80,6 +80,7 @@ func (e *Entry) takeContent(txn *statemachine.Txn, donor *Entry) {
 	stat.Attributes, stat.PermissionSource, stat.ImportIndex = donor.Stat.Attributes, donor.Stat.PermissionSource, donor.Stat.ImportIndex
 	e.NeedsMetadata, e.ExtendedAttributes, e.Conflict, e.Writer = donor.NeedsMetadata, donor.ExtendedAttributes, donor.Conflict, donor.Writer
 	e.Began, e.Imported, e.Superseded, e.FirstStamp, e.FirstMove = donor.Began, donor.Imported, donor.Superseded, donor.FirstStamp, donor.FirstMove
+	e.adoptImportStamps(donor.Stat.Inode)
 	e.Change++
 	e.Sync = donor.Sync
 	e.Sync.Change, e.Sync.Revision = e.Change-1, 0
@@ -88,5 +89,21 @@ func (e *Entry) takeContent(txn *statemachine.Txn, donor *Entry) {
 	}
 	if donor.Sync.Revision == donor.Stat.Revision {
 		e.Sync.Revision = stat.Revision
+	}
+}
+
+// adoptImportStamps makes the imports into the inode former count as imports into e, so that an unlink by a stale reader keeps them.
+func (e *Entry) adoptImportStamps(former model.InodeID) {
+	for _, field := range []**Stamp{&e.Imported, &e.FirstStamp} {
+		if *field != nil && (*field).Inode == former {
+			adopted := **field
+			adopted.Inode = e.Stat.Inode
+			*field = &adopted
+		}
+	}
+	if e.Superseded != nil && e.Superseded.Stamp.Inode == former && e.Superseded.Revision == 0 { // That of a moved write counts in former.
+		adopted := *e.Superseded
+		adopted.Stamp.Inode = e.Stat.Inode
+		e.Superseded = &adopted
 	}
 }
