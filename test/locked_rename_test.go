@@ -87,6 +87,7 @@ func TestWaiterSeesThatALockedRenameHasReplacedItsFile(t *testing.T) {
 
 			after, err := f.hosts[1].Stat("doc")
 			require.NoError(t, err)
+			f.hosts[1].requireContent("doc", scenario.expected["doc"])
 			require.NotEqual(t, before.Ino, after.Ino, "the waiter has locked the inode that still has the name")
 			reopened := f.hosts[1].openFile("doc", os.O_RDWR)
 			require.ErrorIs(t, reopened.Lock(nonBlockingFlock), syscall.EWOULDBLOCK)

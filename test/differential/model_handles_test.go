@@ -28,6 +28,8 @@ type revision struct {
 	content   string
 	written   cells
 	isResized bool
+	// isShortened means that a resize has removed cells.
+	isShortened bool
 	// isUnordered means that a change was not a write at the end.
 	isUnordered bool
 	// replacesTruncation means that the content was made from a revision before the previous one.
@@ -251,6 +253,7 @@ func (m *model) resizeHandle(h *handle, size int) {
 		m.rejectIf(h.written != 0 && !slices.Contains(h.writers, m.caller)) // Has the caller written?
 		return
 	}
+	h.isShortened = h.isShortened || size < len(h.content)
 	h.content, h.retainedSize, h.isResized, h.isUnordered = resizeContent(h.content, size), min(h.retainedSize, size), true, true
 	m.rejectIf(h.written != 0 && h.written&makeCells(0, size) == 0 || h.content == h.getBaseContent()) // Do undone changes count?
 	h.written &= makeCells(0, size)
@@ -318,7 +321,7 @@ func (m *model) appendToHandle(h *handle, data string) {
 		f.isReplacing = h.isResized
 	}
 	m.rejectIf(h.conflictCopy != nil || h.isRemovedByOtherHost() || h.findVisibleWriter() != nil || h.isUnknown && !h.isAppending)
-	appended := revision{content: f.getNewestContent(), isResized: h.isResized, mayBeLocked: true, mayBeUnlocked: true}
+	appended := revision{content: f.getNewestContent(), isResized: h.isResized, isShortened: h.isShortened, mayBeLocked: true, mayBeUnlocked: true}
 	if h.isResized {
 		m.rejectIf(h.isStale()) // The append merges, but the truncation conflicts.
 		appended.content = h.content
@@ -386,10 +389,11 @@ func (m *model) saveHandle(h *handle) {
 	h.hasUnreadBase = false
 }
 
-// mayMergeWithTruncations reports whether lock holders have saved since the base of h, and have kept the cells that h has written under a lock.
+// mayMergeWithTruncations reports whether lock holders have shortened the file since the base of h, and have kept the cells that h has written under a lock.
 func (h *handle) mayMergeWithTruncations() bool {
 	newer := h.file.revisions[h.base+1:]
-	return h.written != 0 && h.mayBeLocked && len(newer) > 0 && !slices.ContainsFunc(newer, func(saved revision) bool {
+	isShortened := slices.ContainsFunc(newer, func(saved revision) bool { return saved.isShortened })
+	return h.written != 0 && h.mayBeLocked && isShortened && !slices.ContainsFunc(newer, func(saved revision) bool {
 		return !saved.mayBeLocked || h.written&^makeCells(0, len(saved.content)) != 0
 	})
 }
