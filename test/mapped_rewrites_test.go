@@ -3,6 +3,8 @@ package test
 import (
 	"strings"
 	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
 // mappedRewrites lets two hosts rewrite doc from one revision, each under a lock on a file of its own.
@@ -67,7 +69,8 @@ require_equal(set(os.listdir(local)), {"table", "own0", "own1", *lock_names})`)
 func TestMappedStoreMergesWithTheHoldersSecondDescriptor(t *testing.T) {
 	for _, locked := range []string{"header", "lock"} {
 		t.Run(locked, func(t *testing.T) {
-			f := useSharedCluster(t)
+			// Other tests call syncfs on the shared mounts, which would write the page back before the pwrite.
+			f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
 			f.runPython(`
 write_file(local + "table", b"...")
 header, record, lock = (os.open(local + name, os.O_RDWR | os.O_CREAT) for name in ("table", "table", "lock"))

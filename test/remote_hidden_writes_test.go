@@ -30,16 +30,31 @@ scan = start_scan()
 while os.stat(local + "scan").st_mtime_ns == saved_time:
     time.sleep(0.01)
 `
+	// A first write waits at most 0.75 s for its report. tar exits with 1 if a report changes the times between its two calls of stat.
+	const scanFunctions = `
+def start_reported_scan(saved_content):
+    while True:
+        write_file(remote + "scan", saved_content)
+        start_time = time.monotonic()
+        descriptor = start_scan()
+        if time.monotonic() - start_time < 0.75:
+            return descriptor
+        os.close(descriptor)
+
+def archive_scan():
+    run_shell("tar -cf - scan || test $? = 1")
+
+`
 	for name, variant := range map[string]struct {
 		program  string
 		expected tree
 	}{
 		"new file":       {`scan = start_scan(); run_shell("cp scan archive"); os.close(scan); run_shell("rm scan")`, tree{"archive": "", "scan.conflict": "new"}},
 		"saved file":     {waitForReport + `run_shell("cp scan archive"); os.close(scan); run_shell("rm scan")`, tree{"archive": "old", "scan.conflict": "new"}},
-		"size 0":         {`scan = start_scan(); run_shell("tar -cf - scan"); os.close(scan); run_shell("rm scan")`, tree{"scan.conflict": "new"}},
-		"saved size 0":   {`write_file(remote + "scan", b""); scan = start_scan(); run_shell("tar -cf - scan || test $? = 1"); os.close(scan); run_shell("rm scan")`, tree{"scan.conflict": "new"}},
-		"archived again": {`scan = start_scan(); run_shell("tar -cf - scan"); os.close(scan); run_shell("tar -cf - scan; rm scan; touch done")`, tree{"done": ""}},
-		"first write":    {`write_file(remote + "scan", b"old"); scan = start_scan(); read_file(local + "scan"); os.close(scan); os.unlink(local + "scan")`, tree{"scan.conflict": "new"}},
+		"size 0":         {`scan = start_scan(); archive_scan(); os.close(scan); run_shell("rm scan")`, tree{"scan.conflict": "new"}},
+		"saved size 0":   {`scan = start_reported_scan(b""); archive_scan(); os.close(scan); run_shell("rm scan")`, tree{"scan.conflict": "new"}},
+		"archived again": {`scan = start_scan(); archive_scan(); os.close(scan); run_shell("tar -cf - scan; rm scan; touch done")`, tree{"done": ""}},
+		"first write":    {`scan = start_reported_scan(b"old"); read_file(local + "scan"); os.close(scan); os.unlink(local + "scan")`, tree{"scan.conflict": "new"}},
 		"rename":         {waitForReport + `run_shell("cp scan copy"); os.close(scan); run_shell("mv copy scan")`, tree{"scan": "old", "scan.conflict": "new"}},
 		"listed":         {`scan = start_scan(); run_shell("ls -l"); os.close(scan); run_shell("rm scan; touch done")`, tree{"done": ""}},
 		"polled":         {`scan = start_scan(); run_shell("cat scan"); os.close(scan); run_shell("cat scan > sorted; mv sorted scan")`, tree{"scan": "new"}},
@@ -49,7 +64,7 @@ while os.stat(local + "scan").st_mtime_ns == saved_time:
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := useSharedCluster(t)
-			f.runPython(remoteScanPrelude + variant.program)
+			f.runPython(remoteScanPrelude + scanFunctions + variant.program)
 			f.waitForTree(variant.expected)
 		})
 	}

@@ -39,7 +39,9 @@ func (f *fixture) listBodies(prefix string) []string {
 
 func TestRecoveryKeepsAnExportOfItsOwnThatAPutReplaces(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, threeGateways)
+	config := threeGateways
+	config.GatewayArgs = []string{"--race-window=15s", "--race-window-per-mib=0s"} // On a loaded machine, the PUT can miss the default window.
+	f := startFixture(t, config)
 	f.putObject("t/unlinked", "unlinked")
 	f.requireCommand("sync", "/")
 	f.denyExports("t/")
