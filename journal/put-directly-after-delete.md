@@ -9,7 +9,7 @@
 | The directory's owner | Owner and group | Mode of the group and of other users |
 |---|---|---|
 | Could read or owned the deleted file | Inherited | Inherited, without what the deleted file denied |
-| Could not | Those of the deleted file | That of the deleted file, without what a new key denies |
+| Could not, or [the file's group would lose access](put-after-delete-denied-the-group.md) | Those of the deleted file | That of the deleted file, without what a new key denies |
 
 - **Rejected:** plain inheritance. A client that replaces by DELETE and PUT would turn a `0600` file into `0644`, where it had stayed private. That still happens if the delete is imported first and no lock is held.
   A marker does not count if the base is no longer listed, since it can be older than the base.

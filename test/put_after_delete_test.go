@@ -17,6 +17,9 @@ func TestPutDirectlyAfterADeleteInheritsWhatDoesNotExposeTheFile(t *testing.T) {
 		{"private-of-same-owner", "1001:1001 755", "1001:1001 600", "1001:1001 600"},
 		{"group-writable-in-public", "0:0 755", "1002:1002 660", "1002:1002 640"},
 		{"readable-in-writable", "1001:1001 770", "1002:1002 644", "1001:1001 640"},
+		{"other-group-of-same-owner", "0:0 755", "0:50 640", "0:50 640"},
+		{"other-writing-group-of-same-owner", "0:0 755", "0:50 660", "0:50 640"},
+		{"other-group-in-private", "0:0 700", "0:50 640", "0:0 600"},
 	}
 	f := startSmallCluster(t)
 	expected := map[string]string{"replaced": "1002:1002 666"}

@@ -249,7 +249,9 @@ func selectPermissionsAfterDelete(kept, inherited model.Attributes, missing prot
 		restrictedKept.RestrictMode(inherited)
 		restrictedInherited.RestrictMode(kept)
 	}
-	if kept.IsExposedBy(restrictedInherited) {
+	// The members of another group have only the access of other users.
+	deniesKeptGroup := kept.GID != inherited.GID && restrictedKept.Mode>>3&0o7&^restrictedInherited.Mode != 0
+	if deniesKeptGroup || kept.IsExposedBy(restrictedInherited) {
 		return restrictedKept
 	}
 	return restrictedInherited
