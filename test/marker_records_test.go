@@ -2,6 +2,7 @@ package test
 
 import (
 	"net/http"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -94,6 +95,27 @@ func TestRestoreBringsBackRemovedEmptyDirectoriesOnMinIO(t *testing.T) {
 	f.runTool("restore", f.directory+"/claims-other/empty", "--at", moment)
 	f.requirePermissions(map[string]string{"claims/spool": "1001:1001 700", "claims/spool/empty": "0:0 700", "claims-other": "0:0 700", "claims-other/empty": "0:0 700"})
 	require.NotContains(t, f.runTool("restore", f.directory+"/claims", "--at", moment), "claims/")
+}
+
+func TestRestoreRefusesADirectoryThatWouldNotBeListedOnMinIO(t *testing.T) {
+	f := startMinIOCluster(t)
+	f.putObject("claims/implicit/empty/", "")
+	f.hosts[0].runScript("mkdir -p claims/out/empty claims/spool")
+	f.runTool("sync", f.directory)
+	f.hosts[0].runScript("chmod 700 claims/implicit/empty")
+	moment := f.putPrivateObject()
+	f.hosts[0].runScript("rm -r claims/implicit claims/out claims/spool")
+	f.runTool("sync", f.directory)
+	f.purgeVersions(func(key string) bool { // as MinIO does
+		return strings.Contains(key, "/claims/") && strings.HasSuffix(key, "/") && !strings.HasSuffix(key, "/claims/")
+	})
+	f.hosts[0].runScript("echo file > claims/implicit; echo file > claims/out")
+	f.runTool("sync", f.directory)
+	output, err := exec.CommandContext(t.Context(), f.cluster.Config.Binary, "restore", f.directory+"/claims", "--at", moment, "--cluster", f.cluster.InfoPath()).CombinedOutput()
+	require.Error(t, err, "%s", output)
+	require.Contains(t, string(output), `claims/implicit" cannot be a directory`)
+	require.Contains(t, string(output), `claims/out" cannot be a directory`)
+	require.Equal(t, "claims/implicit f\nclaims/out f\nclaims/scan f\nclaims/spool d", f.hosts[0].runScript(`find claims -mindepth 1 -printf '%p %y\n' | sort`))
 }
 
 func TestGatewayStartsIfObjectLockProtectsMarkersOnMinIO(t *testing.T) {

@@ -89,7 +89,12 @@ func (r *restorer) restoreReplacedMarker(ctx context.Context, marker *bucket.Ver
 	if _, present := current.GetAttributes(attributes); current.Size > 0 || current.Metadata.HasAttributes() && present.GetPermissions() == attributes.GetPermissions() {
 		return false, nil
 	}
-	if restored.WasDeleted = current.Version == ""; r.request.IsDryRun {
+	if restored.WasDeleted = current.Version == ""; r.request.SelectsRemovedDirectories {
+		if err := r.checkDirectoryIsListable(ctx, marker.Key); err != nil {
+			return false, err
+		}
+	}
+	if r.request.IsDryRun {
 		return true, nil
 	}
 	source := &namespace.ExportSource{Snapshot: model.Snapshot{Stat: model.Stat{Kind: model.KindDirectory, Attributes: attributes}}}
@@ -97,4 +102,17 @@ func (r *restorer) restoreReplacedMarker(ctx context.Context, marker *bucket.Ver
 		source.Sync.Source = &current.ObjectRef
 	}
 	return true, r.uploadSource(ctx, source, marker.Version, &bucket.Version{Object: *current})
+}
+
+// checkDirectoryIsListable fails if the store would not list prefix, because a file has had its name or that of an ancestor.
+func (r *restorer) checkDirectoryIsListable(ctx context.Context, prefix string) error {
+	if capabilities, err := r.Bucket.GetCapabilities(); err != nil || capabilities.ListsBelowObjects {
+		return err
+	}
+	for _, directory := range append(listAncestors(prefix), prefix) {
+		if err := r.Bucket.CheckDirectoryKey(ctx, strings.TrimSuffix(directory, "/")); err != nil {
+			return err
+		}
+	}
+	return nil
 }
