@@ -35,21 +35,45 @@ func TestLargeFileThatIsRenamedDuringEachUploadIsExported(t *testing.T) {
 }
 
 func TestLargeFileThatIsRecreatedDuringEachUploadIsExported(t *testing.T) {
-	for name, vacateName := range map[string]string{"unlink": "rm report", "backup": "mv report backup; rm backup"} {
+	for name, vacateName := range map[string]string{ // The gateway checks an upload once per second.
+		"unlink":              "rm report; sleep 1.5",
+		"backup":              "mv report backup; rm backup; sleep 1.5",
+		"backup during write": "mv report backup; { sleep 1.5; truncate -s 9M /dev/stdout; } > report; rm backup",
+	} {
 		t.Run(name, func(t *testing.T) {
 			const size = 9 << 20
 			f := startMinimalCluster(t)
 			f.applyToGateways(control.Rule{Action: control.Delay, Delay: 4 * time.Second, Operations: []string{"UploadPart"}, KeyPrefix: f.bucket.Prefix})
 			createFile := fmt.Sprintf("truncate -s %d report", size)
 			f.waitUntil(func() error {
-				f.hosts[0].runScript(createFile + "; sleep 1; " + vacateName + "; sleep 1.5") // The gateway checks an upload once per second.
+				f.hosts[0].runScript(createFile + "; sleep 1; " + vacateName)
 				if len(f.readAllVersions()["report"]) == 0 {
 					return errors.New("the bucket has no version of the file")
 				}
 				return nil
 			})
 			f.setStoreFaults(control.Faults{})
+			f.hosts[0].runScript("rm -f report")
 			f.waitForTree(tree{})
+		})
+	}
+}
+
+func TestEachUploadUnderAReusedTemporaryNameIsAborted(t *testing.T) {
+	for name, secondTarget := range map[string]string{"two targets": "second", "one target": "first"} {
+		t.Run(name, func(t *testing.T) {
+			const size = 9 << 20
+			f, expected := startMinimalCluster(t), tree{}
+			f.applyToGateways(control.Rule{Action: control.Hold, Operations: []string{"UploadPart"}, KeyPrefix: f.bucket.Prefix + "temporary"})
+			for _, target := range []string{"first", secondTarget} {
+				countUploads, countAborts := f.startRequestCounter("CreateMultipartUpload"), f.startRequestCounter("AbortMultipartUpload")
+				f.hosts[0].runScript(fmt.Sprintf("{ printf %d; head -c %d /dev/zero; } | cat > temporary", len(expected), size-1))
+				f.waitForFirstRequest(countUploads)
+				require.NoError(t, f.hosts[0].Rename("temporary", target))
+				f.waitForFirstRequest(countAborts)
+				expected[target] = fmt.Sprint(len(expected)) + strings.Repeat("\x00", size-1)
+				f.waitForTree(expected)
+			}
 		})
 	}
 }

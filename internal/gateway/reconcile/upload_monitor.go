@@ -26,14 +26,14 @@ type uploadMonitor struct {
 	renamedInodes *otter.Cache[model.InodeID, struct{}]
 	// continuedUploads maps a model.InodeID to the one *content.Upload that continues under a former key of the file.
 	continuedUploads sync.Map
-	// abortedKeys holds the keys that have lost their file during an upload.
-	abortedKeys *otter.Cache[string, struct{}]
+	// abortedKeys maps a key that has lost its file during an upload to the file of its last aborted upload.
+	abortedKeys *otter.Cache[string, model.FileRef]
 }
 
 func newUploadMonitor(service *Service) *uploadMonitor {
 	return &uploadMonitor{
 		service: service, renamedInodes: otter.Must(&otter.Options[model.InodeID, struct{}]{MaximumSize: 10_000}),
-		abortedKeys: otter.Must(&otter.Options[string, struct{}]{MaximumSize: 10_000, ExpiryCalculator: otter.ExpiryWriting[string, struct{}](abortedKeyLifetime)}),
+		abortedKeys: otter.Must(&otter.Options[string, model.FileRef]{MaximumSize: 10_000, ExpiryCalculator: otter.ExpiryWriting[string, model.FileRef](abortedKeyLifetime)}),
 	}
 }
 
@@ -50,9 +50,30 @@ func (m *uploadMonitor) newObsolescenceCheck(upload *content.Upload) func(contex
 		if !m.isFileGone(ctx, upload) {
 			return false
 		}
-		_, isFirstAbort := m.abortedKeys.Set(upload.Key, struct{}{})
-		return isFirstAbort || clock.Now()-lastFileTime > maxVacancyDuration
+		abortedFile, exists := m.abortedKeys.GetIfPresent(upload.Key)
+		isObsolete := !exists || clock.Now()-lastFileTime > maxVacancyDuration || m.isTemporaryName(ctx, upload.File, abortedFile)
+		if isObsolete {
+			abortedFile = upload.File
+		}
+		m.abortedKeys.Set(upload.Key, abortedFile)
+		return isObsolete
 	}
+}
+
+// isTemporaryName reports whether the files of a vacant or empty key are exported under other keys: abortedFile, which it had
+// earlier, still has content, or file does and is not the backup of a file that is being written at its former location.
+func (m *uploadMonitor) isTemporaryName(ctx context.Context, file, abortedFile model.FileRef) bool {
+	if m.hasContent(ctx, abortedFile) {
+		return true
+	}
+	successor, err := m.service.engine.GetSummary(ctx, file.Location)
+	return err == nil && (successor == nil || !successor.Unsaved) && m.hasContent(ctx, file)
+}
+
+// hasContent reports whether file is known to have saved bytes under any name.
+func (m *uploadMonitor) hasContent(ctx context.Context, file model.FileRef) bool {
+	entry, err := m.service.findInode(ctx, file)
+	return err == nil && entry != nil && !entry.Unsaved && entry.Stat.Size > 0
 }
 
 // isFileGone decides about an upload whose key is vacant or empty. After the first rename of its file, one upload
