@@ -31,13 +31,13 @@ func TestStaleReaderThatMovesANewInodeKeepsThePut(t *testing.T) {
 			return errors.Join(err, reader.Unlink("done"))
 		}, tree{}},
 	} {
-		for _, origin := range []string{"hard link", "delete"} {
+		for _, origin := range []string{"hard link", "delete", "delete, with a copy in place"} {
 			t.Run(name+" after a "+origin, func(t *testing.T) {
 				f, expected := useSharedCluster(t), maps.Clone(variant.expected)
 				reader := f.startProcess(0)
 				f.importObject("doc", "base")
 				reader.requireContent("doc", "base")
-				if origin == "delete" {
+				if origin != "hard link" {
 					f.deleteObject("doc")
 				} else {
 					require.NoError(t, f.hosts[1].Link("doc", "snapshot"))
@@ -45,6 +45,9 @@ func TestStaleReaderThatMovesANewInodeKeepsThePut(t *testing.T) {
 				}
 				f.runTool("sync", f.directory)
 				f.importObject("doc", "object")
+				if origin == "delete, with a copy in place" {
+					f.copyInPlace("doc")
+				}
 				require.NoError(t, variant.consumeFile(reader))
 				f.waitForTree(expected)
 			})

@@ -86,6 +86,14 @@ type Stat struct {
 	HasLongUnsavedChanges bool
 }
 
+// GetChangingImportRevision returns the revision of the last import that can have changed bytes, or 0.
+func (s *Stat) GetChangingImportRevision() Revision {
+	if s.CopyFloor == 0 {
+		return s.ImportRevision
+	}
+	return s.CopyFloor - 1
+}
+
 // HasImportedBytesAfter reports whether an import that can have changed bytes follows base.
 func (s *Stat) HasImportedBytesAfter(base Revision) bool {
 	return base < s.ImportRevision && (s.CopyFloor == 0 || base+1 < s.CopyFloor)

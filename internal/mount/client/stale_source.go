@@ -9,7 +9,7 @@ import (
 // have a new inode. The read then counts as one of the revision before that write, so that it follows the file to its next name.
 func (c *Client) transferStaleRead(thread process.Thread, source model.Location) {
 	file := c.reads.lookups.findLookup(source)
-	if file == nil || file.stat.ImportRevision == 0 {
+	if file == nil || file.stat.GetChangingImportRevision() == 0 {
 		return
 	}
 	if read := c.getCertainLastRead(thread, source); !read.Exists || read.ImportIndex >= file.stat.ImportIndex {
@@ -20,6 +20,6 @@ func (c *Client) transferStaleRead(thread process.Thread, source model.Location)
 	defer c.reads.mutex.Unlock()
 	reads := c.reads.addReader(reader)
 	if _, exists := reads.getExactValue(key); !exists {
-		reads.setValue(key, uint64(file.stat.ImportRevision-1))
+		reads.setValue(key, uint64(file.stat.GetChangingImportRevision()-1))
 	}
 }

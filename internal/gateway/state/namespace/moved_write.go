@@ -26,7 +26,8 @@ func (e *Entry) getMovedWrite() *ObjectWrite {
 		return nil
 	}
 	return &ObjectWrite{
-		Stamp: Stamp{Inode: e.Stat.Inode}, Revision: revision, Object: source, Kind: e.Stat.Kind, Attributes: e.Stat.Attributes, NeedsMetadata: e.NeedsMetadata,
+		Stamp: Stamp{Inode: e.Stat.Inode}, Revision: e.Stat.GetChangingImportRevision(), Object: source,
+		Kind: e.Stat.Kind, Attributes: e.Stat.Attributes, NeedsMetadata: e.NeedsMetadata,
 	}
 }
 
