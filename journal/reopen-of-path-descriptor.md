@@ -12,4 +12,9 @@
 - **Open, caused by the fix (mount-changes/05):** each new node for a name unhashes the earlier entry. So the `/proc` link of an `O_PATH` descriptor ends in ` (deleted)` after another process's open, as that of
   any other descriptor does, and so does the `exe` link of a running program after an `O_PATH` open. The reserved node has no handle, so it cannot be reopened after an unlink.
   The shared node had neither effect, but mixed bytes, so the fix stays: `TestKnownBugPathDescriptorLosesItsNameAtAnotherOpen`, `TestKnownBugPathDescriptorCannotReopenAnUnlinkedOpenFile`.
-- **Tests:** `TestReopenOfAPathDescriptorDoesNotShareAnotherWritersHandle`, `TestReopenOfAPathDescriptorLeavesAnotherReadersPages`, `TestClosedPathDescriptorReservesNoNode`.
+- **Failed attempt (mount-changes/05):** the lookup returned a node in use if the caller's own process had opened it. The reopen after an unlink then worked, and the link still ended in ` (deleted)`.
+  But two reopens by one process shared a handle again: `fsync` published `AABB` from two writers, the other's close replaced that save, and a truncation cut a `sendfile` at 4,096 of 300,000 bytes.
+  One process of Samba serves all programs of a client, so this was not kept.
+- **Changed on purpose:** if a process opens a file with `O_PATH` while it has that file open, the reopen gets its own handle, so disjoint unlocked writes make a conflict copy, as with two opens by path.
+  Before, they shared a handle unless the first had written. They still do if both `O_PATH` opens precede both reopens.
+- **Tests:** `TestReopensOfPathDescriptorsByOneProcessHaveSeparateHandles`, `TestReopenOfAPathDescriptorDoesNotShareAnotherWritersHandle`, `TestReopenOfAPathDescriptorLeavesAnotherReadersPages`, `TestClosedPathDescriptorReservesNoNode`.

@@ -45,6 +45,25 @@ run_first("os.pwrite(descriptor, b'AA', 2); os.close(descriptor)")`)
 	}
 }
 
+// One process of Samba serves all programs of a client, so its reopens are as separate as two opens by path.
+func TestReopensOfPathDescriptorsByOneProcessHaveSeparateHandles(t *testing.T) {
+	skipUnlessRoot(t)
+	f := useSharedCluster(t)
+	f.runPython(pathDescriptorPrelude + `
+write_file(path, b"0000")
+descriptors = []
+for _ in range(2):
+    reference = os.open(path, os.O_PATH)
+    descriptors.append(reopen_reference(os.O_RDWR))
+first, second = descriptors
+os.pwrite(second, b"BBBB", 0)
+os.pwrite(first, b"AA", 0)
+os.close(second)
+os.pwrite(first, b"AA", 2)
+os.close(first)`)
+	f.waitForTree(tree{"claim": "BBBB", "claim.conflict": "AAAA"})
+}
+
 func TestReopenOfAPathDescriptorLeavesAnotherReadersPages(t *testing.T) {
 	skipUnlessRoot(t)
 	useSharedCluster(t).runPython(pathDescriptorPrelude + `
