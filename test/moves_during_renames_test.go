@@ -62,3 +62,32 @@ for _ in range(10):
     os.rename(f"{local}done/{name}", f"{local}done/{name}.renamed")
 require_equal([len(os.listdir(remote + name)) for name in ("inbox", "done", "left")], [0, 10, 20])`)
 }
+
+// The kernel does not repeat these calls after ESTALE. A process that starts after the mount's reply is not delayed.
+func TestCreateAtAMovedDirectoryReturnsEEXISTDuringRenames(t *testing.T) {
+	skipUnlessRoot(t)
+	startDistantCluster(t).runPython(movedDirectoryPrelude + `
+import random
+
+def rename_with_pauses():
+    while not is_finished[0]:
+        for source, target in (("left", "right"), ("right", "left")):
+            time.sleep(random.uniform(0.015, 0.025))
+            join_processes([start_process(lambda: os.rename("document", "document", src_dir_fd=directories[source], dst_dir_fd=directories[target]))])
+
+for path in ("left/document", "source"):
+    write_file(local + path, b"content")
+is_finished = mmap.mmap(-1, 1)
+renamer = start_process(rename_with_pauses)
+try:
+    for create_name in (os.mkdir, os.mkfifo, lambda path: os.symlink("source", path), lambda path: os.link(local + "source", path)) * 10:
+        path = f"{local}done/{move_directory()}"
+        try:
+            create_name(path)
+            raise AssertionError(f"created {path}, expected EEXIST")
+        except FileExistsError:
+            os.mkdir(path + "/child")
+finally:
+    is_finished[0] = 1
+join_processes([renamer])`)
+}

@@ -49,6 +49,9 @@ func (g *renameGate) changeCloseCount(delta int) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.closeCount == 0 || g.closeCount+delta == 0 {
+		if len(g.isDelayedByThread) > 0 {
+			g.lastEndTime = time.Now() // The released threads are about to take the rename mutex.
+		}
 		g.isDelayedByThread = map[uint32]bool{}
 	}
 	g.closeCount += delta
@@ -69,6 +72,7 @@ func (g *renameGate) delayLookup(thread uint32) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	delete(g.isDelayedByThread, thread)
+	g.lastEndTime = time.Now()
 }
 
 func pollRenames(isWaiting func() bool) {

@@ -62,6 +62,9 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 			entryChangeTime = fs.client.FetchEntryChangeTime(model.FileRef{Location: location, Inode: stat.Inode})
 		}
 		fs.followReplacedDirectory(location, &stat)
+		if fs.isCreateAtMovedDirectory(thread, location, stat.Inode) {
+			return fuse.Status(syscall.EEXIST)
+		}
 		fs.pruneMovedDirectory(location, stat.Inode)
 	}
 	var prepared *client.PreparedOpen

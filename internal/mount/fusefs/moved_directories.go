@@ -6,7 +6,25 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/mount/process"
 )
+
+// findMovedNode returns the node of directory if that has another parent than location, or nil. It requires fs.mutex.
+func (fs *fileSystem) findMovedNode(location model.Location, directory model.InodeID) *node {
+	if moved := fs.nodes[fs.getNodeID(directory)]; moved != nil && moved.location.Directory != location.Directory {
+		return moved
+	}
+	return nil
+}
+
+// isCreateAtMovedDirectory reports whether thread is about to get EEXIST for location, if the kernel can move its entry
+// of directory there. The kernel does not repeat such a system call after a failed move, so the lookup itself returns EEXIST.
+func (fs *fileSystem) isCreateAtMovedDirectory(thread process.Thread, location model.Location, directory model.InodeID) bool {
+	fs.mutex.Lock()
+	isMoved := fs.findMovedNode(location, directory) != nil
+	fs.mutex.Unlock()
+	return isMoved && thread.IsAtCreatedName()
+}
 
 // pruneMovedDirectory precedes the reply to a lookup that found directory at location. If the kernel has
 // it under another parent, it must move that entry. It fails with ESTALE instead while any rename between
@@ -15,7 +33,7 @@ import (
 func (fs *fileSystem) pruneMovedDirectory(location model.Location, directory model.InodeID) {
 	var ids []uint64
 	fs.mutex.Lock()
-	if moved := fs.nodes[fs.getNodeID(directory)]; moved != nil && moved.location.Directory != location.Directory {
+	if moved := fs.findMovedNode(location, directory); moved != nil {
 		ids = fs.listSubtree(moved)
 	}
 	fs.mutex.Unlock()

@@ -106,14 +106,24 @@ var lastLookupFrames = regexp.MustCompile(`\] fuse_lookup\b.*\n.*\] fuse_atomic_
 
 // IsAtLastComponent reports whether the lookup for which t waits is known to be that of the last name of an
 // open. The path cannot prove that, because a symlink can put the same name earlier.
-func (t Thread) IsAtLastComponent() bool {
+func (t Thread) IsAtLastComponent() bool { return t.matchKernelStack(lastLookupFrames) }
+
+// createLookupFrames matches the lookup that filename_create makes itself. Those of its parent directories have more frames in between.
+var createLookupFrames = regexp.MustCompile(`\] fuse_lookup\b.*\n(.*\] (lookup_one_qstr_excl|__lookup_hash).*\n){1,2}.*\] filename_create\b`)
+
+// IsAtCreatedName reports whether the lookup for which t waits is known to be that of the new name of mkdir, mknod, symlink, link or bind.
+func (t Thread) IsAtCreatedName() bool {
+	return t.ReadLookupCall() != Call{} && t.matchKernelStack(createLookupFrames)
+}
+
+func (t Thread) matchKernelStack(pattern *regexp.Regexp) bool {
 	descriptor, isOpen := t.openRaw("stack")
 	if !isOpen {
 		return false
 	}
 	defer closeRaw(descriptor)
 	var frames [512]byte
-	return readRaw(descriptor, frames[:]) && lastLookupFrames.Match(frames[:])
+	return readRaw(descriptor, frames[:]) && pattern.Match(frames[:])
 }
 
 // ParseOpen returns the arguments of open and openat.
