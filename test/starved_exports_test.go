@@ -70,7 +70,9 @@ func TestEachUploadUnderAReusedTemporaryNameIsAborted(t *testing.T) {
 				f.hosts[0].runScript(fmt.Sprintf("{ printf %d; head -c %d /dev/zero; } | cat > temporary", len(expected), size-1))
 				f.waitForFirstRequest(countUploads)
 				require.NoError(t, f.hosts[0].Rename("temporary", target))
+				renameTime := time.Now()
 				f.waitForFirstRequest(countAborts)
+				require.Less(t, time.Since(renameTime), 18*time.Second, "the upload continued until its key had been vacant for 20 s")
 				expected[target] = fmt.Sprint(len(expected)) + strings.Repeat("\x00", size-1)
 				f.waitForTree(expected)
 			}
