@@ -13,17 +13,23 @@ The mount passes both.
 
 ## Dependent on timing, and corrected
 
-No run showed the first three. They were judged by reading. No assertion has changed.
+Only the last row failed in a run. The others were judged by reading. No assertion has changed.
 
 | Test | What could fail it | Now |
 |---|---|---|
 | "first write" and "saved size 0" of `TestArchiverOnAnotherHostKeepsTheWritesThatItCouldNotSee` | A report of the first write that takes over 0.75 s | The setup is repeated until the write returns within that time |
 | "size 0" and "archived again" of the same test | The exit status 1 of `tar`, if a report changes the file's times while it runs | That status is accepted while the writer is open |
 | `TestRecoveryKeepsAnExportOfItsOwnThatAPutReplaces` | A PUT that misses the race window of 2 s | The window is 15 s. The test still fails with c9be2c3 |
+| The three tests of `failCommitInAnOutage` | The limit of 60 s for a script. They took up to 36 s on saturated cores | The outage may last 3 minutes. The lock must still be free within 60 s of its end |
 | `TestMappedStoreMergesWithTheHoldersSecondDescriptor` | Another test's `syncfs` of the shared mount. An injected one failed the variant "lock" | It has its own cluster |
 
 The last row also shows a needless conflict copy. A program locks another file, stores to a mapping, and writes and closes a second descriptor.
 If the kernel writes the page back between those calls, the store becomes a copy instead of merging. No bytes are lost.
+
+Most added end-to-end tests also ran on 3 cores beside at least 12 busy loops, and those of the operator's tools until b22ba1e on 2 cores beside 6.
+Those on the shared cluster until b4bb588 also ran with a pause of 1.7 s before each line of their Python programs and each write, lock, rename or unlink of an agent. None failed.
+
+Not changed: [the setup under a mount timeout of 3 s](verify-start-on-a-starved-machine.md) in `TestPromisesHoldWhenFaultsOutlastMountTimeout`.
 
 ## Exact, but for changed behaviour
 

@@ -55,7 +55,10 @@ def open_database(path): return sqlite3.connect(path + "/claims.db", isolation_l
 // failCommitInAnOutage cuts a host off during a SQLite transaction that has inserted rowSize bytes. Its program runs beforeCommit, fails to
 // commit, and closes one of its two connections. The outage then ends, and the program stays alive until check returns.
 func failCommitInAnOutage(t *testing.T, rowSize int, beforeCommit string, check func(*fixture)) {
-	f, host := startHostWithTimeout(t, "1s") // About 12 calls time out, one after the other.
+	f, host := startHostWithTimeout(t, "1s")
+	// The calls time out one after the other, for about 20 s. The script also spans the setup and check.
+	const outageTimeout = 3 * conditionTimeout
+	f.hosts[0].scriptTimeout = outageTimeout + 3*conditionTimeout
 	f.hosts[0].runScript(formatPython(openDatabase + `
 open("log", "w").close()
 open_database(".").execute("CREATE TABLE claims (body)")`))
@@ -82,7 +85,7 @@ while not os.path.exists("end"): time.sleep(0.1)`, filepath.Join(host.MountPath,
 	require.NoError(t, host.SetBlockedPeers(t.Context(), f.cluster.Gateways, f.cluster.Gateways))
 	finished := make(chan error, 1)
 	go func() { finished <- script.finishScript() }()
-	f.waitForPath("closed")
+	require.Eventually(t, func() bool { _, err := f.hosts[0].Stat("closed"); return err == nil }, outageTimeout, pollInterval)
 	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
 	check(f)
 	f.hosts[0].writeFile("end", "")

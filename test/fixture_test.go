@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -62,6 +63,8 @@ type process struct {
 	*fileagent.Agent
 	t         *testing.T
 	directory string
+	// scriptTimeout replaces conditionTimeout for scripts, unless it is 0.
+	scriptTimeout time.Duration
 }
 
 func (f *fixture) startProcess(host int) *process {
@@ -76,7 +79,7 @@ func (f *fixture) startProcessOnMount(mountPath string) *process {
 		return err
 	})
 	f.t.Cleanup(agent.Stop)
-	return &process{agent, f.t, directory}
+	return &process{Agent: agent, t: f.t, directory: directory}
 }
 
 func (p *process) openFile(path string, flags int) *fileagent.File {
@@ -113,7 +116,7 @@ func requireHandleContent(t *testing.T, file *fileagent.File, expected string) {
 
 // tryScript runs a bash script in the test's directory, and returns its output.
 func (p *process) tryScript(script string) (string, error) {
-	ctx, cancel := context.WithTimeout(p.t.Context(), conditionTimeout)
+	ctx, cancel := context.WithTimeout(p.t.Context(), cmp.Or(p.scriptTimeout, conditionTimeout))
 	defer cancel()
 	command := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", `cd "$0"; `+script, p.directory)
 	command.WaitDelay = time.Minute
