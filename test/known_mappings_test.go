@@ -51,3 +51,19 @@ func TestKnownBugForkThatIsKilledRightAfterAWriteBackPublishesItsStores(t *testi
 	devclustertest.LogViolation(t, "mount/15", useSharedCluster(t).findForkViolation("AA", `
 terminate_fork(lambda: ctypes.memset(address, ord("B"), 1), lambda: (libc.syncfs(os.open(".", os.O_RDONLY)), time.sleep(0.03)))`))
 }
+
+func TestKnownBugWriteBackBeforeASecondDescriptorsSaveMakesAConflictCopy(t *testing.T) {
+	f := useSharedCluster(t)
+	f.runPython(`
+write_file(local + "table", b"...")
+header, record, lock = (os.open(local + name, os.O_RDWR | os.O_CREAT) for name in ("table", "table", "lock"))
+mapping = mmap.mmap(header, 1)
+fcntl.flock(lock, fcntl.LOCK_EX)
+mapping[:] = b"H"
+import ctypes
+ctypes.CDLL(None).syncfs(header)
+os.pwrite(record, b"R", 2)
+os.close(record)
+mapping.flush()`)
+	devclustertest.ExpectViolation(t, "review/03", f.syncAndCompare(tree{"table": "H.R", "lock": ""}))
+}
