@@ -238,6 +238,37 @@ assert os.read(descriptor, 9) == b"object"`))
 	require.NoError(t, errors.Join(reader.Close(), script.finishScript()))
 }
 
+func TestInterruptedFlockKeepsTheExclusiveLockOfItsDescription(t *testing.T) {
+	f, host := startHostWithTimeout(t, "3s")
+	f.hosts[0].writeFile("doc", "data")
+	script := f.startSuspendedScript(formatPython(fmt.Sprintf(`
+libc, descriptor = ctypes.CDLL(None), -1
+while descriptor < 0: descriptor = libc.open(b%q, os.O_RDWR)
+while libc.flock(descriptor, fcntl.LOCK_EX) < 0: pass
+suspend()
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.5, 0.5)
+assert libc.flock(descriptor, fcntl.LOCK_EX) == -1
+signal.alarm(0)
+time.sleep(4) # The cancellation of the request times out too.
+open("interrupted", "w").close()
+# A lock request waits for the undo of each failed one.
+while libc.lockf(descriptor, os.F_LOCK, ctypes.c_long(1)) < 0: pass
+open("reconnected", "w").close()
+while not os.path.exists("end"): time.sleep(0.1)`, filepath.Join(host.MountPath, f.directory, "doc"))))
+	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, f.cluster.Gateways))
+	finished := make(chan error, 1)
+	go func() { finished <- script.finishScript() }()
+	f.waitForPath("interrupted")
+	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
+	f.waitForPath("reconnected")
+
+	other := f.hosts[0].openFile("doc", os.O_RDWR)
+	require.ErrorIs(t, other.Lock(fileagent.Lock{Kind: fileagent.Flock, IsNonBlocking: true}), syscall.EAGAIN)
+	f.hosts[0].writeFile("end", "")
+	require.NoError(t, <-finished)
+}
+
 func TestLockCallsOfSeveralThreadsThatTimedOutLeaveNoLock(t *testing.T) {
 	f, host := startHostWithTimeout(t, "3s")
 	f.hosts[0].writeFile("doc", "data")

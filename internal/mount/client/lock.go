@@ -185,8 +185,9 @@ func (h *Handle) finishLockRequest(holder *lockHolder, request *protocol.LockReq
 	holder.removePendingLock(request.Lock)
 	switch {
 	case err != nil:
-		if isInterrupted := errors.Is(err, ErrInterrupted) || errors.Is(err, context.Canceled); isInterrupted && request.Cancel && request.Lock.Flock {
-			holder.setRange(model.Lock{End: model.LockEnd}, nil, &h.client.guards) // A conversion that waits gives up the old lock.
+		isInterrupted := errors.Is(err, ErrInterrupted) || errors.Is(err, context.Canceled)
+		if isInterrupted && request.Cancel && request.Lock.Flock && len(holder.listWeakerRanges(request.Lock)) > 0 {
+			holder.setRange(model.Lock{End: model.LockEnd}, nil, &h.client.guards) // An upgrade that waits gives up the shared lock.
 		}
 		holder.recordFailedRequest(request.Lock, err)
 		return nil, err
