@@ -36,6 +36,8 @@ type LockOptions struct {
 	isNonBlocking bool
 	// isNested is the result of isNestedRequest.
 	isNested bool
+	// isConversion means that the owner had a lock on the file when the request began.
+	isConversion bool
 }
 
 // getQueueInterrupt returns nil for a request that must not be queued.
@@ -120,7 +122,7 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 	wasLocked, weakened := h.isLocked() || len(holder.ranges) > 0, holder.listWeakened(lock)
 	mustLeaveCopy := h.state.IsConflicted() && !wasLocked
 	holder.handle, holder.description, holder.process = h, options.Description, process.Thread(lock.PID)
-	holder.isReleasing = false
+	holder.isReleasing, options.isConversion = false, len(holder.ranges) > 0
 	holder.pendingLocks = append(holder.pendingLocks, lock)
 	request := &protocol.LockRequest{File: file.Ref, Lock: lock, KnownRevision: h.state.Base().Stat.Revision, GrantedWaiterID: holder.grantedWaiterID}
 	file.mutex.Unlock()
@@ -186,7 +188,7 @@ func (h *Handle) finishLockRequest(holder *lockHolder, request *protocol.LockReq
 	switch {
 	case err != nil:
 		isInterrupted := errors.Is(err, ErrInterrupted) || errors.Is(err, context.Canceled)
-		if isInterrupted && request.Cancel && request.Lock.Flock && len(holder.listWeakerRanges(request.Lock)) > 0 {
+		if isInterrupted && request.Cancel && request.Lock.Flock && options.isConversion && len(holder.listWeakerRanges(request.Lock)) > 0 {
 			holder.setRange(model.Lock{End: model.LockEnd}, nil, &h.client.guards) // An upgrade that waits gives up the shared lock.
 		}
 		holder.recordFailedRequest(request.Lock, err)
