@@ -1,0 +1,102 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
+)
+
+// These cases depend on the order of concurrent requests, so their tests only log.
+
+// upgradeWithLostReplies shares a flock on doc between two hosts. The script of the host with timeout runs upgrade,
+// whose suspend starts the loss of replies, and then afterwards. The result is that of the other host's exclusive lock, taken between the two.
+func upgradeWithLostReplies(t *testing.T, timeout, upgrade, afterwards string) (*fixture, error) {
+	f, host := startHostWithTimeout(t, timeout)
+	f.importObject("doc", "base")
+	other := f.hosts[0].openFile("doc", os.O_RDWR)
+	require.NoError(t, other.Lock(fileagent.Lock{Kind: fileagent.Flock, IsShared: true}))
+	script := f.startSuspendedScript(formatPython(fmt.Sprintf(`
+libc, descriptor = ctypes.CDLL(None), -1
+while descriptor < 0: descriptor = libc.open(b%q, os.O_RDWR)
+while libc.flock(descriptor, fcntl.LOCK_SH) < 0: pass`, filepath.Join(host.MountPath, f.directory, "doc")) + upgrade + `
+open("returned", "w").close()
+while not os.path.exists("end"): time.sleep(0.1)` + afterwards))
+	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, f.cluster.Gateways))
+	finished := make(chan error, 1)
+	go func() { finished <- script.finishScript() }()
+	f.waitForPath("returned")
+	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
+	time.Sleep(3 * time.Second)
+	require.NoError(t, other.Close())
+	other = f.hosts[0].openFile("doc", os.O_RDWR)
+	err := other.Lock(nonBlockingFlock)
+	f.importObject("doc", "object")
+	require.NoError(t, other.Close())
+	f.hosts[0].writeFile("end", "")
+	require.NoError(t, <-finished)
+	return f, err
+}
+
+func TestKnownBugInterruptedUpgradeReleasesALaterSharedLock(t *testing.T) {
+	_, err := upgradeWithLostReplies(t, "3m", `
+signal.signal(signal.SIGUSR1, lambda *_: None)
+if (child := os.fork()) == 0: os._exit(libc.flock(descriptor, fcntl.LOCK_EX) != 0)
+time.sleep(1)
+libc.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+suspend()
+while os.waitpid(child, os.WNOHANG)[0] == 0:
+    os.kill(child, signal.SIGUSR1)
+    time.sleep(0.1)`, "")
+	var violation error
+	if err == nil {
+		violation = errors.New("one host has a shared lock, and another got an exclusive one")
+	}
+	devclustertest.LogViolation(t, "flock/01", violation)
+}
+
+func TestKnownBugUpgradeThatTimedOutInTheQueueKeepsAStaleSnapshot(t *testing.T) {
+	f, err := upgradeWithLostReplies(t, "3s", `
+suspend()
+libc.flock(descriptor, fcntl.LOCK_EX)`, `
+libc.flock(descriptor, fcntl.LOCK_EX)
+content = ctypes.create_string_buffer(9)
+libc.read(descriptor, content, 8)
+with open("content", "wb") as file: file.write(content.value)`)
+	var violation error
+	if err == nil {
+		violation = compareContent("object", []byte(f.hosts[0].runScript("cat content")))
+	}
+	devclustertest.LogViolation(t, "flock/02", violation)
+}
+
+func TestKnownBugConcurrentCallsOfOneOwnerLeaveALock(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{GatewayArgs: longLease})
+	f.hosts[0].writeFile("doc", "base")
+	f.runPython(`
+import time
+from concurrent.futures import ThreadPoolExecutor
+own, other = (os.open(directory + "doc", os.O_RDWR) for directory in (local, remote))
+def try_lock():
+    try: fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError: return False
+    fcntl.flock(other, fcntl.LOCK_UN)
+    return True
+deadline, result = time.monotonic() + 10, b"released"
+with ThreadPoolExecutor(3) as pool:
+    while time.monotonic() < deadline and result == b"released":
+        fcntl.flock(own, fcntl.LOCK_SH)
+        list(pool.map(lambda mode: fcntl.flock(own, mode), (fcntl.LOCK_SH, fcntl.LOCK_UN, fcntl.LOCK_SH)))
+        fcntl.flock(own, fcntl.LOCK_UN)
+        if not (try_lock() or time.sleep(5) or try_lock()): result = b"held"
+write_file(local + "result", result)`)
+	devclustertest.LogViolation(t, "flock/03", compareContent("released", []byte(f.hosts[0].runScript("cat result"))))
+}
