@@ -26,7 +26,8 @@ func TestUnreadableObjectsAreDeleted(t *testing.T) {
 		if request.Method == http.MethodDelete && request.Header.Get("If-Match") != "" && strings.Contains(request.URL.Path, "/sealed") {
 			writeStoreError(writer, http.StatusForbidden, "AccessDenied")
 		} else if request.URL.Query().Has("delete") && strings.Contains(string(body), "<ETag>") {
-			results := strings.NewReplacer("<Object>", "<Error><Code>AccessDenied</Code>", "</Object>", "</Error>").Replace(string(body))
+			results := strings.NewReplacer("<Object>", "<Error><Code>AccessDenied</Code>", "</Object>", "</Error>",
+				"<Delete ", "<DeleteResult ", "</Delete>", "</DeleteResult>").Replace(string(body))
 			writer.Header().Set("X-Amz-Request-Id", "1")
 			_, _ = io.WriteString(writer, results)
 		} else {
