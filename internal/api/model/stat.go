@@ -84,6 +84,12 @@ type Stat struct {
 	HasUnsavedChanges bool
 	// HasLongUnsavedChanges is set only in a reply. Those changes have been unsaved for long enough to advance the mtime.
 	HasLongUnsavedChanges bool
+	// Guards lists the lock files under which the latest revisions were saved.
+	Guards Guards
+	// RewriteRevision is the newest revision that is a rewrite or an import, or 0.
+	RewriteRevision Revision
+	// RewriteGuards is Guards for those revisions alone.
+	RewriteGuards Guards
 }
 
 // GetChangingImportRevision returns the revision of the last import that can have changed bytes, or 0.

@@ -259,8 +259,8 @@ func (z *Snapshot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Stat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
@@ -334,6 +334,21 @@ func (z *Stat) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.HasUnsavedChanges)
 	o = msgp.AppendBool(o, z.HasLongUnsavedChanges)
+	o, err = z.Guards.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Guards")
+		return
+	}
+	o, err = z.RewriteRevision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "RewriteRevision")
+		return
+	}
+	o, err = z.RewriteGuards.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "RewriteGuards")
+		return
+	}
 	return
 }
 
@@ -542,6 +557,30 @@ func (z *Stat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Guards.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Guards")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.RewriteRevision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RewriteRevision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.RewriteGuards.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RewriteGuards")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -560,6 +599,6 @@ func (z *Stat) Msgsize() (s int) {
 	for za0001 := range z.RecordLockFiles {
 		s += z.RecordLockFiles[za0001].Msgsize()
 	}
-	s += z.RecordLockBase.Msgsize() + z.CopyFloor.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s += z.RecordLockBase.Msgsize() + z.CopyFloor.Msgsize() + msgp.BoolSize + msgp.BoolSize + z.Guards.Msgsize() + z.RewriteRevision.Msgsize() + z.RewriteGuards.Msgsize()
 	return
 }

@@ -107,6 +107,19 @@ type SaveRequest struct {
 	IncompleteRead *ReadPosition
 	// ExtendedChanges apply to the inode that receives the save. One that fails is omitted.
 	ExtendedChanges []AttributeChange
+	// IsRewrite marks the first save of a handle that was opened with O_TRUNC.
+	IsRewrite bool
+	// GuardFiles lists up to model.MaxGuardCount other files on which the writer held or had inherited an exclusive lock.
+	GuardFiles []model.InodeID
+	// IsRemovedByWriter says that the writing process itself has removed File. Otherwise a save that reaches a file
+	// which its own host has removed becomes a retained copy.
+	IsRemovedByWriter bool
+	// DraftID, if not 0, names the handle's staged draft, and is unique within the lease. A save that succeeds deletes
+	// that draft. With Withdraw, or with Abandon, the request only deletes the draft, or makes it a conflict copy.
+	DraftID uint64
+	// Stage makes the changes durable as the draft DraftID, in place of its former content, and publishes nothing.
+	// It needs BaseSnapshot unless Retained is 0. The draft becomes a conflict copy if the lease ends.
+	Stage bool
 }
 
 // LastRead describes what the calling process last read under the name that it changes.
@@ -118,6 +131,13 @@ type LastRead struct {
 	// Inode, if not 0, has or had the name, and Revision is what the process last read of it under any name.
 	Inode    model.InodeID
 	Revision model.Revision
+	// MayBeForgotten says that the host's bounded table can have dropped a read of this name by the process.
+	MayBeForgotten bool
+	// Known is the newest revision of the file at the name whose bytes the process cannot lose unknowingly: it has read
+	// that revision, or has saved it while the host had no other open of the file. Its Inode is 0 if there is none.
+	Known FileRevision
+	// LockedInode is the file at the name if the process has locked it, or 0.
+	LockedInode model.InodeID
 }
 
 // AttributeMask selects fields of model.Attributes.

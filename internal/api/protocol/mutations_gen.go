@@ -328,8 +328,8 @@ func (z *EarlierImport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LastRead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendBool(o, z.Exists)
 	o = msgp.AppendUint64(o, z.ImportIndex)
 	if z.PathImportIndex == nil {
@@ -345,6 +345,17 @@ func (z *LastRead) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Revision.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
+		return
+	}
+	o = msgp.AppendBool(o, z.MayBeForgotten)
+	o, err = z.Known.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Known")
+		return
+	}
+	o, err = z.LockedInode.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LockedInode")
 		return
 	}
 	return
@@ -410,6 +421,30 @@ func (z *LastRead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayBeForgotten, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayBeForgotten")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Known.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Known")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.LockedInode.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LockedInode")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -430,7 +465,7 @@ func (z *LastRead) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint64Size
 	}
-	s += z.Inode.Msgsize() + z.Revision.Msgsize()
+	s += z.Inode.Msgsize() + z.Revision.Msgsize() + msgp.BoolSize + z.Known.Msgsize() + z.LockedInode.Msgsize()
 	return
 }
 
@@ -1306,8 +1341,8 @@ func (z *RenameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 40
-	o = append(o, 0xdc, 0x0, 0x28)
+	// array header, size 45
+	o = append(o, 0xdc, 0x0, 0x2d)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1454,6 +1489,18 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsRewrite)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.GuardFiles)))
+	for za0003 := range z.GuardFiles {
+		o, err = z.GuardFiles[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "GuardFiles", za0003)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.IsRemovedByWriter)
+	o = msgp.AppendUint64(o, z.DraftID)
+	o = msgp.AppendBool(o, z.Stage)
 	return
 }
 
@@ -1931,6 +1978,59 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsRewrite, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRewrite")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GuardFiles")
+			return
+		}
+		if cap(z.GuardFiles) >= int(zb0007) {
+			z.GuardFiles = (z.GuardFiles)[:zb0007]
+		} else {
+			z.GuardFiles = make([]model.InodeID, zb0007)
+		}
+		for za0003 := range z.GuardFiles {
+			bts, err = z.GuardFiles[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GuardFiles", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsRemovedByWriter, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRemovedByWriter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DraftID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DraftID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Stage, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stage")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1993,6 +2093,11 @@ func (z *SaveRequest) Msgsize() (s int) {
 	for za0002 := range z.ExtendedChanges {
 		s += z.ExtendedChanges[za0002].Msgsize()
 	}
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.GuardFiles {
+		s += z.GuardFiles[za0003].Msgsize()
+	}
+	s += msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -108,6 +108,8 @@ type FileReply struct {
 	// IsNameLost qualifies a lock with OutcomeUnlinked: the inode no longer reserves its name, and the
 	// shard has no record that a file program removed it.
 	IsNameLost bool
+	// HasLostToFileSave qualifies a save with OutcomeConflict: a save of another handle won, and no object write.
+	HasLostToFileSave bool
 }
 
 // Clocked is a reply with a reading of a shard leader's clock, from which a host computes deadlines.

@@ -174,8 +174,8 @@ func (z *DirectoryEntry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FileReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint8(o, uint8(z.Outcome))
 	o, err = z.Location.MarshalMsg(o)
 	if err != nil {
@@ -212,6 +212,7 @@ func (z *FileReply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsNameLost)
+	o = msgp.AppendBool(o, z.HasLostToFileSave)
 	return
 }
 
@@ -324,6 +325,14 @@ func (z *FileReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasLostToFileSave, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasLostToFileSave")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -348,7 +357,7 @@ func (z *FileReply) Msgsize() (s int) {
 	} else {
 		s += z.Page.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
