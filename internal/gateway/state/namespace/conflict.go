@@ -2,7 +2,6 @@ package namespace
 
 import (
 	"fmt"
-	"path"
 	"slices"
 	"strings"
 	"time"
@@ -24,11 +23,6 @@ const (
 	CauseShadowedVersion = "buried-version"
 	CauseUnseenObject    = "unseen-object"
 	CauseLostDirectory   = "lost-directory"
-)
-
-const (
-	maxExtensionLength = 16
-	maxHostLength      = 32
 )
 
 // createConflictCopy stores content (its kind, attributes, size and extents) as a new sibling of
@@ -102,23 +96,12 @@ func hashConflictName(inode model.InodeID, attempt int) uint64 {
 // formatConflictName returns a name such as scan.conflict-20270107T184927Z-host12-7f3a.pdf. To fit
 // limit it shortens the stem, then drops the time and host, and as a last resort keeps only the hash.
 func formatConflictName(name, host string, unixNanos int64, hash uint64, limit int) string {
-	name = strings.NewReplacer("\x00", "", "%s3", "").Replace(keymap.DecodeName(name))
-	extension := path.Ext(name)
-	if len(extension) > maxExtensionLength || extension == name {
-		extension = ""
-	}
-	stem := strings.TrimSuffix(name, extension)
-	host = strings.Map(func(r rune) rune {
-		if r >= 'a' && r <= 'z' || r >= 'A' && r <= 'Z' || r >= '0' && r <= '9' {
-			return r
-		}
-		return '-'
-	}, host[:min(len(host), maxHostLength)])
+	stem, extension := keymap.SplitExtension(keymap.RemoveEscapes(keymap.DecodeName(name)))
 	digits := fmt.Sprintf("%016x", hash)
-	timestamp := time.Unix(0, unixNanos).UTC().Format("20060102T150405Z")
+	timestamp := time.Unix(0, unixNanos).UTC().Format(keymap.ConflictTimeLayout)
 	for _, suffix := range []string{
-		".conflict-" + timestamp + "-" + host + "-" + digits[:4] + extension,
-		".conflict-" + digits[:4] + extension,
+		keymap.ConflictInfix + timestamp + "-" + keymap.FormatHostLabel(host) + "-" + digits[:4] + extension,
+		keymap.ConflictInfix + digits[:4] + extension,
 	} {
 		if len(suffix) <= limit {
 			return strings.ToValidUTF8(stem[:min(len(stem), limit-len(suffix))], "") + suffix
