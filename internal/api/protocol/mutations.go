@@ -122,6 +122,11 @@ type SaveRequest struct {
 	Stage bool
 }
 
+// IsDraftOnly reports whether r changes its staged draft and not the file.
+func (r *SaveRequest) IsDraftOnly() bool {
+	return r.DraftID != 0 && (r.Stage || r.Withdraw || r.Abandon)
+}
+
 // LastRead describes what the calling process last read under the name that it changes.
 type LastRead struct {
 	Exists      bool

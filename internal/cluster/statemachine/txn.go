@@ -62,6 +62,7 @@ type Txn struct {
 	Defects []error
 
 	registry *Registry
+	reverter kv.Reverter
 	local    []localMessage
 }
 
@@ -72,7 +73,12 @@ type localMessage struct {
 
 // NewTxn returns the Txn for one log entry.
 func (r *Registry) NewTxn(state kv.Txn, position LogPosition) *Txn {
-	return &Txn{Txn: state, LogPosition: position, registry: r}
+	reverter, canRevert := state.(kv.Reverter)
+	if !canRevert {
+		undo := &kv.UndoTxn{Txn: state}
+		state, reverter = undo, undo
+	}
+	return &Txn{Txn: state, LogPosition: position, registry: r, reverter: reverter}
 }
 
 // View returns the state for code that queries share.
@@ -95,22 +101,35 @@ func (t *Txn) RecordChange(scope Scope) {
 	}
 }
 
+// Savepoint identifies the effects of a Txn so far.
+type Savepoint struct{ writes, signalCount, eventCount, localCount int }
+
+// GetSavepoint returns the argument with which RevertTo undoes all later effects.
+func (t *Txn) GetSavepoint() Savepoint {
+	return Savepoint{t.reverter.GetSavepoint(), len(t.Signals), len(t.Events), len(t.local)}
+}
+
+// RevertTo undoes the writes, messages, signals and events after savepoint, which the running handler has taken.
+func (t *Txn) RevertTo(savepoint Savepoint) {
+	t.reverter.RevertTo(savepoint.writes)
+	t.Signals, t.Events = t.Signals[:savepoint.signalCount], t.Events[:savepoint.eventCount]
+	t.local = t.local[:min(savepoint.localCount, len(t.local))]
+}
+
 // Apply runs one encoded command, and then every message that it sent to its own shard.
 //
-// If the state is a kv.Reverter, as that of a replica is, a command that panics has no effect and
-// fails with status.Internal. Every replica would otherwise stop at that entry, at each start.
+// A command that panics has no effect and fails with status.Internal. Every replica would otherwise stop at that
+// entry, at each start.
 func (t *Txn) Apply(id OperationID, payload []byte) (response wire.Message, err error) {
-	if reverter, canRevert := t.Txn.(kv.Reverter); canRevert {
-		savepoint, signals, events := reverter.GetSavepoint(), t.Signals, t.Events
-		defer func() {
-			if cause := recover(); cause != nil {
-				reverter.RevertTo(savepoint)
-				t.Signals, t.Events, t.local = signals, events, nil
-				response, err = nil, status.Errorf(status.Internal, "operation %d was rolled back after a panic: %v", id, cause)
-				t.Defects = append(t.Defects, fmt.Errorf("%w\n%s", err, debug.Stack()))
-			}
-		}()
-	}
+	savepoint := t.GetSavepoint()
+	defer func() {
+		if cause := recover(); cause != nil {
+			t.RevertTo(savepoint)
+			t.local = nil
+			response, err = nil, status.Errorf(status.Internal, "operation %d was rolled back after a panic: %v", id, cause)
+			t.Defects = append(t.Defects, fmt.Errorf("%w\n%s", err, debug.Stack()))
+		}
+	}()
 	handler, request, err := t.registry.DecodeRequest(id, payload)
 	if err != nil {
 		return nil, err

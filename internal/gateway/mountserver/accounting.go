@@ -59,7 +59,7 @@ func (s *Server) auditChange(command command, result *namespace.Result) {
 	var detail slog.Attr
 	switch command := command.(type) {
 	case *namespace.SaveCommand:
-		if command.Request.Resume != 0 {
+		if command.Request.Resume != 0 || command.Request.IsDraftOnly() {
 			return
 		}
 		if action, user, detail = "save", command.Request.User, slog.Uint64("size", stat.Size); command.Request.Provisional {

@@ -66,6 +66,7 @@ func addRevision(txn *statemachine.Txn, entry *Entry, retained uint64, writes mo
 	entry.MergeFloor, entry.Written, stat.UnmergeableRevision = stat.Revision, nil, stat.Revision
 	clear(stat.RecordLockFiles[:])
 	stat.RecordLockBase = 0
+	resetGuards(stat, retained == 0)
 }
 
 func countBytes(extents model.Extents) (byteCount uint64) {

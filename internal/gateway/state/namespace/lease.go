@@ -135,6 +135,7 @@ func retireLease(txn *statemachine.Txn, request *FenceOutcome) {
 	}
 	txn.Delete(kv.MakeKey(tableLease, uint64(request.Epoch)))
 	txn.Delete(makeActivityKey(request.Epoch))
+	keepDrafts(txn, request.Epoch)
 	for _, entry := range listProvisionalEntries(txn, request.Epoch) {
 		settleProvisional(txn, entry)
 	}

@@ -17,19 +17,19 @@ import (
 
 // byteCounter counts the bytes of the values that a command reads and writes.
 type byteCounter struct {
-	kv.Txn
+	*kv.UndoTxn
 	byteCount int
 }
 
 func (c *byteCounter) Get(key []byte) []byte {
-	value := c.Txn.Get(key)
+	value := c.UndoTxn.Get(key)
 	c.byteCount += len(value)
 	return value
 }
 
 func (c *byteCounter) Set(key, value []byte) {
 	c.byteCount += len(value)
-	c.Txn.Set(key, value)
+	c.UndoTxn.Set(key, value)
 }
 
 func TestLockRequestTouchesBoundedStateUpToTheLimit(t *testing.T) {
@@ -41,7 +41,7 @@ func TestLockRequestTouchesBoundedStateUpToTheLimit(t *testing.T) {
 	for count, index := range rand.New(rand.NewPCG(1, 0)).Perm(lockLimit) {
 		command := &namespace.LockCommand{Origin: h.origin, Request: h.newLock(file, model.LockExclusive, uint64(2*index), uint64(2*index+1))}
 		command.Request.Lock.Owner = uint64(index)
-		state := &byteCounter{Txn: s.States[root.Home()]}
+		state := &byteCounter{UndoTxn: &kv.UndoTxn{Txn: s.States[root.Home()]}}
 		result, err := registry.NewTxn(state, statemachine.LogPosition{Shard: root.Home(), ShardCount: shardCount}).Apply(namespace.SetLock.ID, wire.Encode(command))
 		require.NoError(t, err)
 		require.NoError(t, result.(*namespace.Result).GetError())

@@ -192,4 +192,5 @@ func Register(registry *statemachine.Registry) {
 	nameVacated.Handle(registry, restoreAliasName)
 
 	registerRounds(registry)
+	registerDrafts(registry)
 }

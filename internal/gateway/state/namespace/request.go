@@ -48,6 +48,7 @@ func (c *LockCommand) GetHeader() (*Origin, model.RequestID, *model.Location) {
 
 // applyOnce adds the deduplication of retries and the lease and deadline checks to a mutation. Failures
 // are remembered too, so that a delayed duplicate cannot succeed after the host was told of a failure.
+// A failure changes nothing else.
 // Results outlive their lease, so status.Fenced means that the mutation never applied.
 func applyOnce[M Mutation](apply func(*statemachine.Txn, M) (*Result, error)) func(*statemachine.Txn, M) (*Result, error) {
 	return func(txn *statemachine.Txn, command M) (*Result, error) {
@@ -71,7 +72,12 @@ func applyOnce[M Mutation](apply func(*statemachine.Txn, M) (*Result, error)) fu
 			late.NextAttempt = origin.Attempt
 			return late, nil
 		}
+		savepoint := txn.GetSavepoint()
 		result, err := apply(txn, command)
+		// Later entries of an older log count the ids and messages of its failed commands.
+		if err != nil && txn.ClusterVersion >= 4 {
+			txn.RevertTo(savepoint)
+		}
 		switch {
 		case isTransient(err):
 			return nil, err

@@ -38,6 +38,12 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 	if err := checkChunks(txn, request.Writes); err != nil {
 		return nil, err
 	}
+	if request.DraftID != 0 {
+		err := changeDraft(txn, command, file.entry)
+		if err != nil || request.IsDraftOnly() {
+			return newResult(protocol.OutcomeApplied, file.entry), err
+		}
+	}
 	if request.Withdraw {
 		withdrawProvisional(txn, file.entry, request)
 		return newResult(protocol.OutcomeUnlinked, nil), nil
@@ -61,6 +67,7 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 		}
 	}
 	entry := file.entry
+	mayLoseToFileSave := entry != nil && !request.Unfinished && !entry.Stat.HasImportedBytesAfter(request.Base)
 	if outcome == protocol.OutcomeApplied || outcome == protocol.OutcomeMerged {
 		preserveUnreadObject(txn, file.directory, entry, request)
 		if request.Retained < request.BaseSize {
@@ -107,7 +114,9 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 	if outcome == protocol.OutcomeConflict {
 		file.directory = LoadParent(txn, entry)
 	}
-	return newChangeResult(outcome, file.directory, entry), nil
+	result := newChangeResult(outcome, file.directory, entry)
+	result.Reply.HasLostToFileSave = outcome == protocol.OutcomeConflict && mayLoseToFileSave
+	return result, nil
 }
 
 // withdrawProvisional keeps the end of the lease of request from truncating entry, which may be nil.
@@ -237,6 +246,7 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 	previous := entry.Stat
 	addRevision(txn, entry, retained, writes, size)
 	recordLockFiles(&entry.Stat, &previous, request.RecordLockFiles)
+	recordGuards(&entry.Stat, &previous, request)
 	stampEdit(txn, entry, request.OpenTime)
 	if len(writes) == 0 {
 		recordTruncation(txn, entry)
@@ -360,6 +370,8 @@ func saveConflictCopy(txn *statemachine.Txn, command *SaveCommand, file *resolut
 	switch {
 	case request.LacksBase:
 		cause = CauseDeletedBase
+	case request.Stage:
+		cause = CauseUnpublishedDraft
 	case request.Unfinished:
 		cause = CauseKilledWriter
 	case winner == nil && file.forward.RemovalReason == RemovalUnlinked:
