@@ -1,0 +1,226 @@
+package remote
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/dirlease"
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+// LookupOptions says what the caller of a lookup needs next.
+type LookupOptions struct {
+	// NeedsContent asks for the extents of a file. Without it they are returned only if they are few and small.
+	NeedsContent bool
+	// Open, if not nil, describes the open that will follow, whose request the lookup then spares.
+	Open *OpenIntent
+}
+
+// OpenIntent describes an open before its lookup.
+type OpenIntent struct {
+	IsWriter, IsTruncating bool
+	// NeedsBytes asks for the bytes of a small file, unless the caller has them as Cached.
+	NeedsBytes bool
+	Cached     protocol.FileRevision
+}
+
+// Entry is the result of a lookup.
+type Entry struct {
+	// Snapshot is shared and must not be changed.
+	Snapshot   *model.Snapshot
+	HasExtents bool
+	// IsChecked means that the bucket had no newer version during the lookup, and that the chunks of Snapshot are held.
+	// So a writer can start from it without FetchForOpen.
+	IsChecked bool
+}
+
+// LookupName returns the entry at location, or ErrNotFound. It is as current as an answer of the shard's leader.
+func (c *Client) LookupName(ctx context.Context, location model.Location, options LookupOptions) (Entry, error) {
+	if cached, isLeased := c.FindLeasedDirectory(location); isLeased {
+		return Entry{Snapshot: &model.Snapshot{Stat: cached}}, nil
+	}
+	reply, isChecked, err := c.fetchEntry(ctx, location, options)
+	if err != nil {
+		return Entry{}, err
+	}
+	c.recordQueuedCheck(location)
+	if !reply.Found {
+		return Entry{}, ErrNotFound
+	}
+	c.imports.recordImport(location, reply.Snapshot.Stat.ImportIndex)
+	if reply.HasExtents && reply.Snapshot.Stat.Kind != model.KindDirectory {
+		c.recent.addSnapshot(&reply.Snapshot)
+	}
+	return Entry{Snapshot: &reply.Snapshot, HasExtents: reply.HasExtents, IsChecked: isChecked}, nil
+}
+
+func (c *Client) fetchEntry(
+	ctx context.Context, location model.Location, options LookupOptions,
+) (reply *protocol.LookupReply, isChecked bool, err error) {
+	intent := options.Open
+	if !options.NeedsContent && (intent == nil || !intent.IsWriter) {
+		if reply = c.lookupInPage(location); reply != nil {
+			return reply, false, nil
+		}
+	}
+	if intent != nil && (intent.IsWriter || intent.NeedsBytes) && !c.config.Strict {
+		fileReply, err := c.sendFileLookup(ctx, location, options)
+		if err == nil && fileReply.Directory == location.Directory {
+			return &fileReply.Entry, fileReply.IsChecked, nil
+		}
+		if IsOutcomeUnknown(err) {
+			return nil, false, err
+		}
+	}
+	request := &protocol.LookupRequest{Location: location, CheckBucket: c.config.Strict, Content: options.NeedsContent}
+	reply, err = c.sendLookup(ctx, request, c.prefetchPage(location))
+	return reply, false, err
+}
+
+// sendLookup asks the shard, and keeps the lease of a directory that it finds. page is a guess of that
+// directory's first entries, or nil.
+func (c *Client) sendLookup(
+	ctx context.Context, request *protocol.LookupRequest, page *leasedPage,
+) (*protocol.LookupReply, error) {
+	ticket, sendTime := c.directories.BeginLookup(request.Location), clock.Now()
+	request.Lease = ticket.Version
+	reply, err := Call(ctx, c, mountrpc.Lookup, request)
+	if err != nil {
+		return nil, err
+	}
+	c.finishLookup(request.Location, ticket, sendTime, reply)
+	if found := reply.Snapshot.Stat.Inode; page != nil && page.request.Shard == found.Home() {
+		c.pages.setPage(found, page)
+	}
+	return reply, nil
+}
+
+func (c *Client) sendFileLookup(
+	ctx context.Context, location model.Location, options LookupOptions,
+) (*protocol.FileLookupReply, error) {
+	intent, ticket, sendTime := options.Open, c.directories.BeginLookup(location), clock.Now()
+	request := &protocol.FileLookupRequest{
+		Shard: location.Directory.Home(), Location: location, Lease: ticket.Version,
+		IsWriter: intent.IsWriter, NeedsExtents: options.NeedsContent, NeedsBytes: intent.NeedsBytes,
+	}
+	if intent.IsWriter {
+		request.Prefix = c.findLeasedPrefix(location.Directory)
+		request.Holder = c.getChunkHolder(intent.IsWriter, intent.IsTruncating)
+	} else {
+		request.Cached = intent.Cached
+	}
+	reply, err := Call(ctx, c, mountrpc.LookupFile, request)
+	if err != nil {
+		return nil, err
+	}
+	c.recordHolds(ctx, request.Holder, reply.Entry.Snapshot.Extents)
+	c.finishLookup(location, ticket, sendTime, &reply.Entry)
+	return reply, nil
+}
+
+func (c *Client) finishLookup(
+	location model.Location, ticket dirlease.Ticket, sendTime time.Duration, reply *protocol.LookupReply,
+) {
+	c.roundTrip.recordReply(c.router.GetLeader(ticket.Shard), sendTime, clock.Now())
+	c.directories.FinishLookup(ticket, &reply.Lease, &reply.Snapshot.Stat)
+	c.pages.recordKind(location.Directory, reply.Snapshot.Stat.Kind)
+}
+
+// findLeasedPrefix returns the key prefix of directory, or nil unless it and each ancestor has a lease.
+func (c *Client) findLeasedPrefix(directory model.InodeID) *string {
+	var names []string
+	for directory != model.RootDirectory {
+		location, _, _ := c.describeDirectory(directory)
+		stat, _, isLeased := c.directories.Get(location)
+		if !isLeased || stat.Inode != directory || len(names) > keymap.MaxKeyBytes {
+			return nil
+		}
+		directory, names = location.Directory, append(names, location.Name)
+	}
+	slices.Reverse(names)
+	return new(keymap.DecodePrefix(names))
+}
+
+// ExpectsDirectory reports whether the last lookup in parent found a directory. It is only a prediction.
+func (c *Client) ExpectsDirectory(parent model.InodeID) bool { return c.pages.expectsDirectory(parent) }
+
+// getChunkHolder returns the Holder of the request of an open. Only an edit can need the chunks of its base.
+func (c *Client) getChunkHolder(isWriter, isTruncating bool) model.LeaseEpoch {
+	if isWriter && !isTruncating {
+		return c.terms.Epoch
+	}
+	return 0
+}
+
+// FetchForOpen returns the revision from which an open starts. For a writer it checks the bucket first.
+func (c *Client) FetchForOpen(
+	ctx context.Context, ref model.FileRef, isWriter, isTruncating bool,
+) (*protocol.FileReply, error) {
+	request := &protocol.GetFileRequest{
+		File: ref, Content: true, CheckBucket: isWriter || c.config.Strict,
+		Holder: c.getChunkHolder(isWriter, isTruncating),
+	}
+	reply, err := Call(ctx, c, mountrpc.GetFile, request)
+	if err == nil {
+		c.recordHolds(ctx, request.Holder, reply.Snapshot.Extents)
+	}
+	return reply, err
+}
+
+// ReadDirectory returns one page of a listing.
+func (c *Client) ReadDirectory(
+	ctx context.Context, request *protocol.ReadDirectoryRequest,
+) (*protocol.ReadDirectoryReply, error) {
+	defer c.pages.recordListing(request.Directory)
+	if request.After == "" {
+		defer c.recordQueuedCheck(model.Location{Directory: request.Directory})
+		if reply := c.listFromPage(request.Directory, request.Limit); reply != nil {
+			return reply, nil
+		}
+	}
+	request.CheckBucket = c.config.Strict
+	reply, err := Call(ctx, c, mountrpc.ReadDirectory, request)
+	if err != nil {
+		return nil, err
+	}
+	return reply.Decompress()
+}
+
+const (
+	recentSnapshotCount = 127
+	// recentSnapshotLifetime is far below the time after which a gateway reclaims an unpinned chunk.
+	recentSnapshotLifetime = time.Second
+)
+
+// recentSnapshots carries the reply of a lookup to the open that follows it. It is direct-mapped:
+// a collision costs that open one request.
+type recentSnapshots [recentSnapshotCount]atomic.Pointer[recentSnapshot]
+
+type recentSnapshot struct {
+	snapshot    *model.Snapshot
+	receiveTime time.Duration
+}
+
+func (r *recentSnapshots) addSnapshot(snapshot *model.Snapshot) {
+	r[snapshot.Stat.Inode%recentSnapshotCount].Store(&recentSnapshot{snapshot, clock.Now()})
+}
+
+// FindRecentSnapshot returns the revision that stat names or a newer one, if a lookup has just fetched it, or nil.
+func (c *Client) FindRecentSnapshot(stat *model.Stat) *model.Snapshot {
+	recent := c.recent[stat.Inode%recentSnapshotCount].Load()
+	if recent == nil || clock.Now()-recent.receiveTime > recentSnapshotLifetime {
+		return nil
+	}
+	// With another ImportIndex, it can belong to another name of the file.
+	found := &recent.snapshot.Stat
+	if found.Inode != stat.Inode || found.Revision < stat.Revision || found.ImportIndex != stat.ImportIndex {
+		return nil
+	}
+	return recent.snapshot
+}
