@@ -1,0 +1,81 @@
+package reads
+
+import (
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+)
+
+// GetLastRead describes what actor has seen of name. newest is a gateway's latest report on the name, or nil.
+//
+// The caller sets LockedInode. It also sets MayBeForgotten if actor is older than the table.
+func (t *Table) GetLastRead(actor Actor, name *Name, newest *model.Stat) protocol.LastRead {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	entries := t.actors[actor]
+	read := entries.getLastRead(name, newest)
+	read.MayBeForgotten = !read.Exists && (t.hasDroppedActor || entries != nil && entries.hasForgotten)
+	return read
+}
+
+func (e *actorEntries) getLastRead(name *Name, newest *model.Stat) (read protocol.LastRead) {
+	if e == nil {
+		return read
+	}
+	read.ImportIndex, read.Exists = e.getValue(makeLocationKey(name.Location))
+	pathImportIndex, hasPathRead := e.getValue(key(name.GetPath()))
+	if hasPathRead {
+		read.Exists, read.PathImportIndex = true, &pathImportIndex
+	}
+	if newest == nil {
+		return read
+	}
+	if !read.Exists && newest.FormerInode != 0 {
+		_, read.Exists = e.getValue(makeInodeKey(kindReadRevision, newest.FormerInode))
+	}
+	// The read of a file before its first save says nothing about the object writes of its later names.
+	revision, hasInodeRead := e.getValue(makeInodeKey(kindReadRevision, newest.Inode))
+	if hasInodeRead && (revision > 0 || newest.ImportRevision > 0) {
+		read.Exists, read.Inode, read.Revision = true, newest.Inode, model.Revision(revision)
+		read.ImportIndex = max(read.ImportIndex, getImportIndex(newest, read.Revision))
+	}
+	known, _ := e.getValue(makeInodeKey(kindKnownRevision, newest.Inode))
+	if known > 0 {
+		read.Known = protocol.FileRevision{Inode: newest.Inode, Revision: model.Revision(known)}
+	}
+	return read
+}
+
+// WouldSupersede reports whether actor has read an earlier object write than that of read, under the same name or a
+// former one. RecordRead then ends the protection of the later write, so the caller must be certain of read. An open
+// is not enough.
+func (t *Table) WouldSupersede(actor Actor, read *Read) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	entries := t.actors[actor]
+	last := entries.getLastRead(&read.Name, read.Newest)
+	if last.Exists && last.ImportIndex < getImportIndex(read.Newest, read.Revision) {
+		return true
+	}
+	former, isRenamed := entries.getFormerName(read.Newest.Inode)
+	if !isRenamed {
+		return false
+	}
+	importIndex, hasLocationRead := entries.getValue(former.locationKey)
+	_, hasPathRead := entries.getValue(key(former.path))
+	return (hasLocationRead || hasPathRead) && importIndex < former.importIndex
+}
+
+// HasReadBelow reports whether actor has read a file below directory.
+func (t *Table) HasReadBelow(actor Actor, directory Path) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	_, exists := t.actors[actor].getValue(makeAncestorKey(directory))
+	return exists
+}
+
+// GetPathRead returns the protocol.LastRead.PathImportIndex of actor for path.
+func (t *Table) GetPathRead(actor Actor, path Path) (importIndex uint64, exists bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.actors[actor].getValue(key(path))
+}
