@@ -120,6 +120,9 @@ type SaveRequest struct {
 	// Stage makes the changes durable as the draft DraftID, in place of its former content, and publishes nothing.
 	// It needs BaseSnapshot unless Retained is 0. The draft becomes a conflict copy if the lease ends.
 	Stage bool
+	// OnlyRetains follows the removal of File by another process of this host, whose handles go on sharing it. Writes
+	// and Size become a retained copy of File.Location, with the attributes of BaseSnapshot. Retained is 0.
+	OnlyRetains bool
 }
 
 // IsDraftOnly reports whether r changes its staged draft and not the file.

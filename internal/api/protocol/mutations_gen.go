@@ -1341,8 +1341,8 @@ func (z *RenameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 45
-	o = append(o, 0xdc, 0x0, 0x2d)
+	// array header, size 46
+	o = append(o, 0xdc, 0x0, 0x2e)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1501,6 +1501,7 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsRemovedByWriter)
 	o = msgp.AppendUint64(o, z.DraftID)
 	o = msgp.AppendBool(o, z.Stage)
+	o = msgp.AppendBool(o, z.OnlyRetains)
 	return
 }
 
@@ -2031,6 +2032,14 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OnlyRetains, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OnlyRetains")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2097,7 +2106,7 @@ func (z *SaveRequest) Msgsize() (s int) {
 	for za0003 := range z.GuardFiles {
 		s += z.GuardFiles[za0003].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
+	s += msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

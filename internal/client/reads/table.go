@@ -3,6 +3,7 @@
 package reads
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -21,7 +22,8 @@ const (
 )
 
 // Table is safe for concurrent use. When it is full, it drops the oldest entries of the actor that has the most,
-// so that a scan of a large tree does not make it forget the document in an editor.
+// so that a scan of a large tree does not make it forget the document in an editor. The zero value is an empty
+// table with DefaultCapacity.
 type Table struct {
 	capacity int
 
@@ -43,7 +45,7 @@ type actorEntries struct {
 
 // NewTable returns a table of at most capacity entries. The read of a file takes four.
 func NewTable(capacity int) *Table {
-	return &Table{capacity: capacity, actors: map[Actor]*actorEntries{}}
+	return &Table{capacity: capacity}
 }
 
 // ListActors returns the actors that the table knows, so that the caller can remove those that have ended.
@@ -82,6 +84,9 @@ func (e *actorEntries) getValue(entryKey key) (value uint64, exists bool) {
 }
 
 func (t *Table) setValue(actor Actor, entryKey key, value uint64) {
+	if t.actors == nil {
+		t.actors, t.capacity = map[Actor]*actorEntries{}, cmp.Or(t.capacity, DefaultCapacity)
+	}
 	entries := t.actors[actor]
 	if entries == nil {
 		entries = &actorEntries{}

@@ -21,6 +21,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/client/reads"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/mount/process"
@@ -62,9 +63,11 @@ type Client struct {
 	root            atomic.Pointer[model.FileRef]
 	initialRootStat model.Stat
 	subdirectory    string
+	startTime       time.Duration // on clock.Now
 	directories     *dirlease.Cache
 	cache           *cache
 	reads           readHistory
+	readTable       reads.Table
 	sightings       sightings
 	intents         intentTable
 	recent          recentSnapshots
@@ -119,6 +122,7 @@ func Connect(ctx context.Context, router *membership.Router, mux *rpc.Mux, confi
 	c := &Client{
 		config:         config,
 		router:         router,
+		startTime:      clock.Now(),
 		directories:    dirlease.NewCache(directoryCacheCapacity, nil),
 		cache:          newCache(config.CacheBytes),
 		renewalRequest: make(chan struct{}, 1),
@@ -145,6 +149,7 @@ func Connect(ctx context.Context, router *membership.Router, mux *rpc.Mux, confi
 	c.tasks.Go(c.keepFiles)
 	c.tasks.Go(func() { c.reportProgress(c.listUnsavedHandles) })
 	c.tasks.Go(c.reportStores)
+	c.tasks.Go(c.sweepReaders)
 	if err = c.findRoot(); err != nil {
 		c.Close()
 		return nil, err

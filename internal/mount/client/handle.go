@@ -145,6 +145,8 @@ type Handle struct {
 	// siblingFailure is the result of the next TakeSiblingFailure.
 	siblingFailure    error
 	overdueWriteBacks overdueWriteBacks
+	// hadOtherOpen means that the file has had another handle on this host since the last save.
+	hadOtherOpen bool
 	// hasHiddenWrites means that another process has opened the file for reading, and could not see the unsaved writes.
 	hasHiddenWrites bool
 	// incompleteRead is nil unless writes were hidden from the reads of this handle.
@@ -294,6 +296,7 @@ func (c *Client) addHandle(ref model.FileRef, openLocation model.Location, snaps
 		handle.state.MarkWriteOnly()
 	}
 	shared.handles = append(shared.handles, handle)
+	shared.recordOtherOpens()
 	return handle
 }
 

@@ -206,7 +206,8 @@ func (c *Client) RemoveEntry(thread process.Thread, request *protocol.RemoveRequ
 	}
 	c.describeRotation(thread, request)
 	if !request.IsDirectory {
-		request.LastRead = c.getCertainLastRead(thread, request.Location)
+		file := c.reads.lookups.findLookup(request.Location)
+		request.LastRead = c.describeKnowledge(c.getCertainLastRead(thread, request.Location), thread.GetProcess(), file)
 	}
 	if request.IncompleteRead, err = c.keepHiddenWrites(thread, request.Location, false); err != nil {
 		return 0, err

@@ -12,6 +12,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/client/reads"
 	"duplexfs.dev/duplexfs/internal/mount/process"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
@@ -156,7 +157,7 @@ func (r *readHistory) getLastRead(reader process.Thread, location model.Location
 }
 
 func (r *readHistory) recordLookup(location model.Location, stat *model.Stat) {
-	if stat.ImportIndex != 0 || stat.ImportRevision != 0 {
+	if stat.Kind != model.KindDirectory {
 		r.lookups.addLookup(&namedStat{location, *stat})
 	}
 }
@@ -213,7 +214,7 @@ func (c *Client) getLastReadOfName(thread process.Thread, location model.Locatio
 	if file != nil {
 		c.recordInheritedReads(reader, &file.stat)
 	}
-	return c.reads.getLastRead(reader, location, c.getPathKey(location), file)
+	return c.describeKnowledge(c.reads.getLastRead(reader, location, c.getPathKey(location), file), reader, file)
 }
 
 // getCertainLastRead returns the LastRead of an unlink of location by thread. If the history of its process has
@@ -244,7 +245,12 @@ func (r *readHistory) hasExactKey(reader process.Thread, keys []uint64) bool {
 }
 
 // getLastRead returns the LastRead of a save of h. It must not be called under file.mutex.
-func (h *Handle) getLastRead() protocol.LastRead { return h.getLastReadBy(h.opener) }
+func (h *Handle) getLastRead() protocol.LastRead {
+	h.file.mutex.Lock()
+	file := namedStat{h.file.NewestLocation, h.file.Newest}
+	h.file.mutex.Unlock()
+	return h.client.describeKnowledge(h.getLastReadBy(h.opener), h.opener, &file)
+}
 
 func (h *Handle) getLastReadBy(reader process.Thread) protocol.LastRead {
 	h.file.mutex.Lock()
@@ -259,15 +265,18 @@ func (h *Handle) recordBaseRead(reader process.Thread, isCertain func() bool) bo
 	h.isRead.Store(true)
 	h.file.mutex.Lock()
 	file, revision := &namedStat{h.file.NewestLocation, h.file.Newest}, h.state.Base().Stat.Revision
+	read := &reads.Read{Name: reads.Name{Location: file.location}, Newest: &file.stat, Revision: revision}
+	read.CompleteRevision = reads.GetUnappendedRevision(&h.state.Base().Stat)
 	h.file.mutex.Unlock()
-	reads, pathKeys := &h.client.reads, h.client.listPathKeys(file.location)
-	if last := reads.getLastRead(reader, file.location, pathKeys[0], file); last.Exists && last.ImportIndex < file.getImportIndex(revision) && !isCertain() {
+	history, pathKeys := &h.client.reads, h.client.listPathKeys(file.location)
+	if last := history.getLastRead(reader, file.location, pathKeys[0], file); last.Exists && last.ImportIndex < file.getImportIndex(revision) && !isCertain() {
 		return false
 	}
 	if !h.client.recordFormerNameRead(reader, file, isCertain) {
 		return false
 	}
-	reads.recordRead(reader, file, pathKeys, revision)
+	history.recordRead(reader, file, pathKeys, revision)
+	h.client.readTable.RecordRead(reads.Actor(reader), read)
 	return true
 }
 
@@ -294,7 +303,11 @@ func (h *Handle) RecordRead(thread process.Thread, start, end uint64, fillsPages
 	h.awaitsRead = h.awaitsRead && !isNew
 	isOwnAppend := h.state.IsOwnExtension(start)
 	inode, revision := h.file.Ref.Inode, h.state.Base().Stat.Revision
+	isAtEnd := !fillsPages && end >= h.state.Base().Stat.Size && h.state.ShowsBase(start, end)
 	h.file.mutex.Unlock()
+	if isAtEnd {
+		defer h.client.readTable.RecordEndRead(reads.Actor(h.opener), protocol.FileRevision{Inode: inode, Revision: revision})
+	}
 	if isNew {
 		h.client.incompleteReads.recordRead(h.opener, inode, revision)
 		for _, reader := range slices.Compact([]process.Thread{h.opener, cmp.Or(thread.GetProcess(), h.opener)}) {

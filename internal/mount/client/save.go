@@ -325,6 +325,7 @@ func (h *Handle) finishSave(request *protocol.SaveRequest, reply *protocol.FileR
 			request.Writes[index].Data = slices.Clone(request.Writes[index].Data) // frees the overwritten bytes of the segment
 		}
 	}
+	h.recordOwnSave(request, reply)
 	if !h.state.IsRotated() {
 		h.client.rotations.findRotation(reply.Location).getArchive().recordSave(request, &reply.Snapshot.Stat)
 	}
