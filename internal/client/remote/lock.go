@@ -9,77 +9,24 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
-	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
-const (
-	// releaseDelay is how long another host usually needs to send an unlock after a last close.
-	releaseDelay = 10 * time.Millisecond
-	// lockRetryInterval separates the attempts of a blocking request that a gateway cannot queue.
-	lockRetryInterval = 100 * time.Millisecond
-	// withdrawalTimeout is how long an interrupted lock request waits for the gateways.
-	withdrawalTimeout = time.Second
-)
+// withdrawalTimeout is how long an interrupted lock request waits for the gateways.
+const withdrawalTimeout = time.Second
 
 // ErrInterrupted is the result of a blocking lock request that was withdrawn.
 var ErrInterrupted = errors.New("the lock request was interrupted")
 
-// LockWait says how a lock request treats a conflict.
+// LockWait describes the wait of a queued lock request.
 type LockWait struct {
-	// Interrupt makes the request wait until it is granted or the channel is closed. If it is nil,
-	// a conflicting request fails with status.WouldBlock.
+	// Interrupt ends the wait when it is closed.
 	Interrupt <-chan struct{}
 	// IsNested means that the queue can be waiting for another lock of the caller, so the request may pass it.
 	IsNested bool
-	// OnAbandon is called if the request fails while it can still be queued. Its Cancel is then set. The callee must
-	// send it until it has an answer, and then undo any grant.
-	OnAbandon func()
 }
 
-// RequestLock returns the reply that grants request. Lease.RecordLockRequest must precede it.
-func (c *Client) RequestLock(
-	ctx context.Context, held *Lease, request *protocol.LockRequest, wait LockWait,
-) (*protocol.FileReply, error) {
-	if wait.Interrupt != nil {
-		request.WaiterID = c.waiterCount.Add(1)
-	}
-	reply, err := c.sendLock(ctx, held, request)
-	// The kernel reports the close that ends a flock only after close has returned.
-	if status.Is(err, status.WouldBlock) && request.Lock.Flock && clock.Sleep(ctx, releaseDelay) == nil {
-		reply, err = c.sendLock(ctx, held, request)
-	}
-	if wait.Interrupt == nil {
-		return reply, err
-	}
-	// A gateway does not queue a request behind a lock of the inode from which the file was separated.
-	for status.Is(err, status.WouldBlock) {
-		select {
-		case <-wait.Interrupt:
-			return nil, ErrInterrupted
-		case <-time.After(lockRetryInterval):
-			reply, err = c.sendLock(c.NewCallContext(), held, request)
-		}
-	}
-	wasQueued := err == nil && reply.Outcome == protocol.OutcomeQueued
-	if wasQueued {
-		reply, err = c.waitInQueue(held, request, reply, wait)
-	}
-	isRefusedWaiter := wasQueued && err != nil && !IsOutcomeUnknown(err) && !held.IsFenced()
-	if !IsOutcomeUnknown(err) && !isRefusedWaiter {
-		return reply, err
-	}
-	request.Cancel = true
-	if errors.Is(err, ErrInterrupted) {
-		reply, err = c.sendLock(c.NewCallContext(), held, request)
-		if err == nil && reply.Outcome == protocol.OutcomeQueued {
-			return nil, ErrInterrupted
-		}
-	}
-	if IsOutcomeUnknown(err) || isRefusedWaiter {
-		wait.OnAbandon()
-	}
-	return reply, err
-}
+// NewWaiterID returns the WaiterID of a request that may be queued.
+func (c *Client) NewWaiterID() uint64 { return c.waiterCount.Add(1) }
 
 func (c *Client) sendLock(
 	ctx context.Context, held *Lease, request *protocol.LockRequest,
@@ -87,23 +34,22 @@ func (c *Client) sendLock(
 	return Mutate(ctx, c, held, mountrpc.SetLock, request, &request.ID)
 }
 
-// waitInQueue follows reply, which has queued request, and returns the first other result.
-func (c *Client) waitInQueue(
-	held *Lease, request *protocol.LockRequest, reply *protocol.FileReply, wait LockWait,
-) (_ *protocol.FileReply, err error) {
+// AwaitGrant follows the reply that has queued request, and returns the first other result. It fails with
+// status.WouldBlock if the gateway no longer has the request. After any other error the request can still be queued.
+func (c *Client) AwaitGrant(held *Lease, request *protocol.LockRequest, wait LockWait) (*protocol.FileReply, error) {
 	admitted, leaveQueue := held.waiters.enqueueWaiter()
 	defer leaveQueue()
-	for err == nil && reply.Outcome == protocol.OutcomeQueued {
-		request.File.Location = reply.Location
-		reply, err = c.awaitLockInTurn(held, request, admitted, wait.Interrupt)
+	for {
+		reply, err := c.awaitLockInTurn(held, request, admitted, wait.Interrupt)
 		c.NoteFencing(held, err)
-		if status.Is(err, status.WouldBlock) { // Another thread of the owner has undone the grant.
-			reply, err = c.sendLock(c.NewCallContext(), held, request)
-		} else if wait.IsNested && err == nil && reply.Outcome == protocol.OutcomeQueued {
+		if err != nil || reply.Outcome != protocol.OutcomeQueued {
+			return reply, err
+		}
+		request.File.Location = reply.Location
+		if wait.IsNested {
 			c.passQueue(held, *request)
 		}
 	}
-	return reply, err
 }
 
 func (c *Client) awaitLock(request *protocol.LockRequest, interrupt <-chan struct{}) (*protocol.FileReply, error) {
