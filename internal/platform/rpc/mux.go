@@ -13,7 +13,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
-const methodIDLimit = 1024
+const methodIDLimit = 2048
 
 var requestCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "duplexfs_rpc_requests_total",
