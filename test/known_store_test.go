@@ -48,6 +48,19 @@ func TestEditKeepsTheCachedBytesOfADeletedBase(t *testing.T) {
 	require.NoError(t, f.syncAndCompare(tree{"doc.conflict": "new" + base[3:]}))
 }
 
+func TestEditKeepsTheUnreadBytesOfASmallDeletedBase(t *testing.T) {
+	f := startMinimalCluster(t, "--export-delay=20s")
+	base := generateContent(1, 100_000)
+	f.importObject("doc", base)
+	require.NoError(t, f.hosts[0].startWrite("doc", os.O_WRONLY, "new").Close())
+	f.waitUntil(func() error { // A slow download outlasts the close.
+		return checkMetric(f.cluster.Info.Gateways[0].DebugAddress, "duplexfs_content_cached_bases_total", 1)
+	})
+	f.deleteVersionPermanently("doc", *f.headObject("doc").VersionId)
+	f.waitForOutput(f.hosts[0], "ls | grep -c conflict", "1")
+	require.NoError(t, f.syncAndCompare(tree{"doc.conflict": "new" + base[3:]}))
+}
+
 func TestKnownBugLateExportShowsAnOlderWrite(t *testing.T) {
 	f, _ := startProxiedCluster(t)
 	f.applyToGateways(control.Rule{Action: control.Hold, Operations: []string{"PutObject"}, KeyPrefix: f.bucket.Prefix + "doc"})
@@ -97,9 +110,29 @@ func TestKnownBugObjectHidesItsPrefixOnMinIO(t *testing.T) {
 
 // The proxy applies MinIO's rule: If-Match passes on a deleted key.
 func TestSaveThatOverridesADeleteOnMinIOBecomesAConflictCopy(t *testing.T) {
+	overrideDeleteOnMinIO(t, false)
+}
+
+func TestCheckForAnOverriddenDeleteSurvivesTheCrashOfItsGateway(t *testing.T) {
+	overrideDeleteOnMinIO(t, true)
+}
+
+// overrideDeleteOnMinIO deletes "doc" just before its export. With crashesGateway, the listing that follows the
+// export fails, and the gateway then crashes.
+func overrideDeleteOnMinIO(t *testing.T, crashesGateway bool) {
 	f, proxy := startProxiedCluster(t, "--queue-url=")
-	var isDeleted atomic.Bool
+	var isDeleted, isRestarted atomic.Bool
+	failedListings := make(chan struct{}, 1)
 	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+		isListing := request.URL.Query().Get("prefix") == f.bucket.Prefix+"doc"
+		if isListing && crashesGateway && isDeleted.Load() && !isRestarted.Load() {
+			writeStoreError(writer, http.StatusInternalServerError, "InternalError")
+			select {
+			case failedListings <- struct{}{}:
+			default:
+			}
+			return
+		}
 		isPut := request.Method == http.MethodPut && request.Header.Get("If-Match") != "" && request.Header.Get("X-Amz-Copy-Source") == ""
 		if isPut && isRequestTo(request, http.MethodPut, "doc") && !isDeleted.Swap(true) {
 			_, _ = f.bucket.DeleteObject(t.Context(), "doc")
@@ -110,7 +143,10 @@ func TestSaveThatOverridesADeleteOnMinIOBecomesAConflictCopy(t *testing.T) {
 			return
 		}
 		body, _ := io.ReadAll(request.Body)
-		if output, err := f.bucket.SDK.PutObject(t.Context(), &s3.PutObjectInput{Bucket: f.bucket.Bucket, Key: &key, Body: bytes.NewReader(body)}); err == nil {
+		input := &s3.PutObjectInput{Bucket: f.bucket.Bucket, Key: &key, Body: bytes.NewReader(body)}
+		input.Metadata = map[string]string{"duplexfs-export": request.Header.Get("X-Amz-Meta-Duplexfs-Export")}
+		output, err := f.bucket.SDK.PutObject(t.Context(), input)
+		if err == nil {
 			writer.Header().Set("ETag", *output.ETag)
 			writer.Header().Set("X-Amz-Version-Id", *output.VersionId)
 		}
@@ -118,6 +154,11 @@ func TestSaveThatOverridesADeleteOnMinIOBecomesAConflictCopy(t *testing.T) {
 	f.restartFirstGateway()
 	f.importObject("doc", "object")
 	f.hosts[0].writeFile("doc", "file")
+	if crashesGateway {
+		<-failedListings
+		f.restartFirstGateway()
+		isRestarted.Store(true)
+	}
 	f.waitForTree(tree{"doc.conflict": "file"})
 	require.True(t, isDeleted.Load())
 }

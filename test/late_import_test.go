@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 const listOrdinaryNames = "ls done | grep -v conflict"
@@ -27,10 +26,9 @@ func TestFailedCheckAfterRenameIsRepeated(t *testing.T) {
 	f.waitForOutput(f.hosts[0], listOrdinaryNames, "kept")
 }
 
-// The import misses the rename on a slow machine.
-func TestKnownBugCrashBeforeTheCheckAfterRenameRestoresDeletedObject(t *testing.T) {
+func TestCheckAfterRenameSurvivesTheCrashOfItsGateway(t *testing.T) {
 	f := renameDuringImport(t, true, (*fixture).restartFirstGateway)
-	devclustertest.LogViolation(t, "history/05", compareContent("kept", []byte(f.hosts[0].runScript(listOrdinaryNames))))
+	f.waitForOutput(f.hosts[0], listOrdinaryNames, "kept")
 }
 
 // renameDuringImport renames "job" to "done". The proxy delays the HEAD response for the import of "late" until the rename

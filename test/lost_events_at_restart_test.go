@@ -2,13 +2,11 @@ package test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 // startClusterWithQueuedCheck returns a cluster that has lost the event of the PUT of "new" to doc, which a host has looked up since.
@@ -45,14 +43,16 @@ func TestCheckOfALostEventSurvivesTheCrashOfItsGateway(t *testing.T) {
 	f.waitForOutput(f.hosts[0], "cat doc", "new")
 }
 
-// On a slow machine the feed can count as stale, and the last read then checks the name itself.
-func TestKnownBugCrashOfHostAndGatewayLosesTheCheckOfALostEvent(t *testing.T) {
-	const checkDelay = 40 * time.Second
+func TestCheckOfALostEventSurvivesTheCrashOfItsHostAndItsGateway(t *testing.T) {
 	f := startClusterWithQueuedCheck(t)
-	dueTime := time.Now().Add(checkDelay)
+	f.waitUntil(func() error {
+		return checkMetric(f.cluster.Info.Gateways[0].DebugAddress, "duplexfs_unstored_name_checks", 0)
+	})
 	f.cluster.Hosts[0].Kill()
+	f.applyToGateways(control.Rule{Action: control.Hold, Operations: []string{"HeadObject"}, KeyPrefix: f.bucket.Prefix + "doc"})
 	f.restartFirstGateway()
+	f.waitForHeldRequests(true) // No host is running.
+	f.setStoreFaults(control.Faults{})
 	require.NoError(t, f.cluster.RestartAll(t.Context()))
-	time.Sleep(time.Until(dueTime) + 3*time.Second)
-	devclustertest.LogViolation(t, "outages/05", compareContent("new", []byte(f.startProcess(0).runScript("cat doc"))))
+	f.waitForOutput(f.startProcess(0), "cat doc", "new")
 }

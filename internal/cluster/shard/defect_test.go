@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -75,18 +76,36 @@ func TestInvalidMessageBlocksNoLaterMessage(t *testing.T) {
 	requireCounterOnEveryReplica(t, c, 2, 2)
 }
 
-// K28. The sender learns of a delivery although the message had no effect.
-func TestKnownBugMessageThatPanicsIsAcknowledged(t *testing.T) {
-	c := startDefectiveCluster(t)
+func TestMessageThatPanicsAppliesOnceAfterTheUpgradeThatFixesIt(t *testing.T) {
+	t.Parallel()
+	var defectiveTerm atomic.Uint64 // The replay of that term panics too, so only a retry can apply the message.
+	c := shardtest.Start(t, shardtest.Options{Register: func(registry *statemachine.Registry) {
+		registerCounter(registry)
+		panicAfterWrites.Handle(registry, func(txn *statemachine.Txn, _ *wire.Empty) (*wire.Empty, error) {
+			counterMessage.Send(txn, txn.Shard, &statemachine.Envelope{Sequence: 1})
+			defectiveTerm.CompareAndSwap(0, txn.Term)
+			if txn.Term == defectiveTerm.Load() {
+				panic("defect")
+			}
+			return nil, nil
+		})
+	}})
+	restartNodes := func() {
+		c.StopAll()
+		for id := range membership.NodeID(3) {
+			c.StartNode(id + 1)
+		}
+	}
 	envelope := statemachine.Envelope{Sequence: 1, ID: panicAfterWrites.ID, Payload: wire.Encode(&wire.Empty{})}
-	position, err := statemachine.Deliver.Call(t.Context(), c.Node(1), 2, &statemachine.Delivery{Source: 3, Envelopes: []statemachine.Envelope{envelope}})
+	delivery := &statemachine.Delivery{Source: 3, Envelopes: []statemachine.Envelope{envelope}}
+	_, err := statemachine.Deliver.Call(t.Context(), c.Node(1), 2, delivery)
 	require.NoError(t, err)
-	require.EqualValues(t, 1, position.Sequence,
-		"known bug K28 did not show: if it is fixed, assert the correct behaviour and remove it from the known issues in README.md")
-	c.WaitUntilHealthy()
+	restartNodes()
+	requireCounterOnEveryReplica(t, c, 2, 1)
+	restartNodes()
+	requireCounterOnEveryReplica(t, c, 2, 1)
 	require.NoError(t, c.Node(1).ReadLocal(2, func(view *statemachine.View) {
-		require.Nil(t, view.Get(abandonedKey))
-		require.Equal(t, wire.Encode(&envelope), view.Get(kv.MakeKey(0x05, 3, 1)), "the skipped message must be kept")
+		require.False(t, statemachine.HasSkippedMessages(view))
 	}))
 }
 

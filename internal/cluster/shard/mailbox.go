@@ -9,6 +9,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
 const (
@@ -52,10 +53,17 @@ func newMailbox(leader *Leader) *mailbox {
 // run resumes the deliveries of earlier terms, and then flushes on demand until ctx ends.
 func (m *mailbox) run(ctx context.Context) {
 	var positions []statemachine.OutboxPosition
-	for m.leader.ReadLocal(func(view *statemachine.View) { positions = statemachine.ListOutboxes(view) }) != nil {
+	var hasSkipped bool
+	readMailboxes := func(view *statemachine.View) {
+		positions, hasSkipped = statemachine.ListOutboxes(view), statemachine.HasSkippedMessages(view)
+	}
+	for m.leader.ReadLocal(readMailboxes) != nil {
 		if clock.Sleep(ctx, deliveryRetryDelay) != nil {
 			return
 		}
+	}
+	if hasSkipped {
+		m.leader.submitCommand(statemachine.RetrySkipped.ID, &wire.Empty{})
 	}
 	m.mutex.Lock()
 	for _, position := range positions {

@@ -14,7 +14,7 @@ const (
 	tableSent     = 0x02 // target: last sequence sent
 	tableReceived = 0x03 // source: last sequence applied
 	tableTrimmed  = 0x04 // target: last sequence deleted
-	tableSkipped  = 0x05 // source, sequence: Envelope that failed, for a repair by a later release
+	tableSkipped  = 0x05 // source, sequence: Envelope that failed, for RetrySkipped
 
 	maxDeliveryBytes = 1 << 20
 )
@@ -110,6 +110,7 @@ func registerMailbox(registry *Registry) {
 	TrimOutbox.Handle(registry, trimOutbox)
 	DeliverBatch.Handle(registry, applyDeliveries)
 	TrimOutboxes.Handle(registry, trimOutboxes)
+	RetrySkipped.Handle(registry, retrySkipped)
 }
 
 // compactPayload encodes a large message again. Cluster version 2 has stored messages that no command can carry in their encoding.

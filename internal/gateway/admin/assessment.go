@@ -105,6 +105,10 @@ func (s *Status) addTransferProblems(replies []membership.Reply[nodeStatus]) {
 // assessCluster sets s.Assessment from the other fields and the replies of the gateways that answered.
 func (s *Status) assessCluster(topology *membership.Topology, replies []membership.Reply[nodeStatus]) {
 	s.addTransferProblems(replies)
+	hasSkippedMessages := slices.ContainsFunc(replies, func(reply membership.Reply[nodeStatus]) bool {
+		return reply.Response.HasSkippedMessages
+	})
+	s.AddProblem(hasSkippedMessages, "a message between shards has failed, and is stored until its bug is fixed")
 	isExplained := !s.IsHealthy
 	for _, node := range s.Nodes {
 		s.AddProblem(!isExplained && node.Health == "impaired", "gateway %d is impaired: it is stopping, or has just recovered from a fault", node.ID)
@@ -118,6 +122,7 @@ func (s *Status) assessCluster(topology *membership.Topology, replies []membersh
 	}
 	s.Condition = map[string]string{"yes": "degraded", "partly": "partial outage", "no": "outage"}[serving.Value]
 	s.addAction(s.unrecoveredCount > 0, "Unless duplexfs recover is running, run it again.")
+	s.addAction(hasSkippedMessages, "Report the stack in the gateway's log. The upgrade with the fix applies the message.")
 	hasAbsentNode := false
 	for _, node := range s.Nodes {
 		s.addAction(node.Health == "incompatible", "Install the same release on gateway %d as on the others.", node.ID)

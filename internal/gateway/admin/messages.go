@@ -19,6 +19,8 @@ type nodeStatus struct {
 	SuspendedCount   int
 	UnrecoveredCount int
 	IsDiskFull       bool
+	// HasSkippedMessages is set if a led shard has stored a message whose handler failed.
+	HasSkippedMessages bool
 }
 
 // State relates the two sides of one path.

@@ -139,8 +139,8 @@ func (c *Client) Recover(ctx context.Context, options RecoveryOptions) error {
 		{"removing pointers", true, func() error { return run.removePointers(ctx) }},
 		{"storing the report", true, func() error { return run.storeExportReport(ctx, &exports.report, report.RecoveryReport) }},
 		{"clearing shards", false, func() error { return run.clearShards(ctx) }},
-		{"resuming service", false, func() error { return run.callShards(ctx, recoveryRequest{Step: stepResume}, nil) }},
-		{"restoring extended attributes", false, func() error { return run.callShards(ctx, recoveryRequest{Step: stepAnnotate}, nil) }},
+		{"resuming shards", false, func() error { return run.callShards(ctx, recoveryRequest{Step: stepResume}, nil) }},
+		{"restoring extended attributes", false, func() error { return run.restoreAnnotations(ctx) }},
 		{"printing the report", false, func() error { return run.deliverReport(ctx, options.PrintReport) }},
 	} {
 		if step.isExport && report.isExported { // some shards can be cleared already
@@ -193,7 +193,17 @@ func (r *recovery) clearShards(ctx context.Context) error {
 			return err
 		}
 	}
-	return r.storeRootRows(ctx, namespace.ReportRow{Name: exportedRowName})
+	annotatingRow := makeReportRow(namespace.AnnotatingRowName, RecoveryReport{})
+	return r.storeRootRows(ctx, annotatingRow, namespace.ReportRow{Name: exportedRowName})
+}
+
+// restoreAnnotations admits the hosts once the entries have their annotations.
+func (r *recovery) restoreAnnotations(ctx context.Context) error {
+	err := r.callShards(ctx, recoveryRequest{Step: stepAnnotate}, nil)
+	if err != nil {
+		return err
+	}
+	return r.storeRootRows(ctx, namespace.ReportRow{Name: namespace.AnnotatingRowName})
 }
 
 // deliverReport deletes the stored report once printReport has succeeded.

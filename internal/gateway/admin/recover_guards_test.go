@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"path"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
@@ -210,7 +208,7 @@ func TestRecoveryKeepsLaterPermissionsThatTheSurvivorHasMissed(t *testing.T) {
 	f.requirePermissions(map[string]string{"doc": "1002 600"})
 }
 
-// interruptRecoveryBeforeAnnotations leaves a cluster that serves again, and lacks its extended attributes.
+// interruptRecoveryBeforeAnnotations leaves a cluster whose shards have resumed, and lack their extended attributes.
 func (f *fixture) interruptRecoveryBeforeAnnotations() {
 	f.requireCommand("sync", "/")
 	f.loseMajority()
@@ -218,25 +216,6 @@ func (f *fixture) interruptRecoveryBeforeAnnotations() {
 	f.setStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Throttle, KeyPrefix: ".duplexfs/root"}}})
 	f.interruptRecovery("restoring extended attributes")
 	f.setStoreFaults(control.Faults{})
-}
-
-func TestRecoveryAddsExtendedAttributesToThoseSetSinceServiceResumed(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, threeGateways)
-	f.runScript(0, "echo body >doc")
-	file := filepath.Join(f.Hosts[0].MountPath, "doc")
-	for _, name := range []string{"user.kept", "user.replaced"} {
-		require.NoError(t, unix.Setxattr(file, name, []byte("old"), 0))
-	}
-	f.interruptRecoveryBeforeAnnotations()
-	require.Eventually(t, func() bool { return unix.Setxattr(file, "user.replaced", []byte("new"), 0) == nil }, conditionTimeout, 10*time.Millisecond)
-	f.requireCommand("recover")
-	for name, expected := range map[string]string{"user.kept": "old", "user.replaced": "new"} {
-		value := make([]byte, len(expected))
-		_, err := unix.Getxattr(file, name, value)
-		require.NoError(t, err, name)
-		require.Equal(t, expected, string(value))
-	}
 }
 
 func TestUploadThatSpansARestoreIsKept(t *testing.T) {

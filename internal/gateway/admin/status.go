@@ -105,6 +105,7 @@ func (s *Server) serveNodeStatus(ctx context.Context, _ *rpc.Conn, _ *wire.Empty
 			if leader.IsSuspended() || namespace.HasRecoveryState(view) {
 				report.UnrecoveredCount++
 			}
+			report.HasSkippedMessages = report.HasSkippedMessages || statemachine.HasSkippedMessages(view)
 		})
 		checks, err := namespace.ListEmptyChecks.Call(ctx, leader, leader.Shard, &namespace.DirectoryPage{Limit: 1})
 		isSettled := false

@@ -4,6 +4,7 @@ package content
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"github.com/maypok86/otter/v2"
@@ -114,6 +115,12 @@ func (s *Service) ReadExtent(ctx context.Context, extent *model.Extent) ([]byte,
 	return cached.data, nil
 }
 
+// IsInMemory reports whether the memory cache has all of object as one range.
+func (s *Service) IsInMemory(object *model.ObjectRef) bool {
+	_, isInMemory := s.cache.GetEntryQuietly(objectRange{*object, 0, object.Size})
+	return isInMemory
+}
+
 // NeedsDiskCache reports whether ReadExtent would read extent from the disk cache. It does no I/O.
 func (s *Service) NeedsDiskCache(extent *model.Extent) bool {
 	if extent.Object == nil {
@@ -125,6 +132,11 @@ func (s *Service) NeedsDiskCache(extent *model.Extent) bool {
 }
 
 func (s *Service) loadRange(ctx context.Context, source objectRange) (*cachedRange, error) {
+	// The export of an edit needs other ranges than were read, and the cache can have their only copy.
+	whole, isCached := s.cache.GetIfPresent(objectRange{source.object, 0, source.object.Size})
+	if isCached {
+		return &cachedRange{data: slices.Clone(whole.data[source.offset:][:source.length])}, nil
+	}
 	// Other readers share this download, so only the bucket client's timeouts end it.
 	ctx = context.WithoutCancel(ctx)
 	if err := s.downloadBudget.Acquire(ctx, int64(source.length)); err != nil {
@@ -138,10 +150,6 @@ func (s *Service) loadRange(ctx context.Context, source objectRange) (*cachedRan
 	cacheMisses.Inc()
 	data := make([]byte, source.length)
 	if err := s.bucket.ReadRange(ctx, &source.object, source.offset, data); err != nil {
-		// The export of an edit needs other ranges than the program has read, and the cache can have their only copy.
-		if whole, isCached := s.cache.GetIfPresent(objectRange{source.object, 0, source.object.Size}); isCached && status.Is(err, status.DataLoss) {
-			return &cachedRange{data: whole.data[source.offset:][:source.length]}, nil
-		}
 		return nil, err
 	}
 	return &cachedRange{data: data}, nil

@@ -75,7 +75,13 @@ func (c *call) saveFile(ctx context.Context, request *protocol.SaveRequest) (*pr
 		command.Request.BaseSnapshot = &base
 	}
 	c.beginHandover(request)
-	return c.runMutation(ctx, &mutation{operation: namespace.Save.ID, command: command, fileSize: request.Size, file: &command.Request.File})
+	reply, err := c.runMutation(ctx, &mutation{
+		operation: namespace.Save.ID, command: command, fileSize: request.Size, file: &command.Request.File,
+	})
+	if err == nil && request.Retained > 0 && !request.Provisional {
+		c.cacheSavedBase(ctx, request, reply)
+	}
+	return reply, err
 }
 
 func (c *call) setAttributes(ctx context.Context, request *protocol.SetAttributesRequest) (*protocol.FileReply, error) {

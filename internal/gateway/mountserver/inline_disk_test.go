@@ -13,6 +13,8 @@ import (
 
 type blockedDiskReader struct{ unblocked chan struct{} }
 
+func (blockedDiskReader) IsInMemory(*model.ObjectRef) bool { return false }
+
 func (blockedDiskReader) NeedsDiskCache(*model.Extent) bool { return true }
 
 func (r blockedDiskReader) ReadExtent(_ context.Context, extent *model.Extent) ([]byte, error) {

@@ -219,6 +219,6 @@ func TestRemovalReleasesOnePageAndLeasesTheNext(t *testing.T) {
 
 func (*fakeSyncer) ReadRootPermissions(context.Context) (*model.Attributes, error) { return nil, nil }
 
-func (*fakeSyncer) CheckRenameSource(context.Context, model.Location) (int64, func(context.Context)) {
-	return 0, func(context.Context) {}
+func (*fakeSyncer) CheckRenameSource(context.Context, model.Location) (int64, func(context.Context, bool)) {
+	return 0, func(context.Context, bool) {}
 }

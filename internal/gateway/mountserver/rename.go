@@ -24,7 +24,7 @@ func (c *call) renameEntry(ctx context.Context, request *protocol.RenameRequest)
 		}
 	}
 	command := &namespace.RenameCommand{Request: *request}
-	finishCheck := func(context.Context) {}
+	finishCheck := func(context.Context, bool) {}
 	if _, err := c.getDirectory(ctx, makeOrigin(c.identity), request.Source.Directory); err == nil { // The mutation reports a refusal.
 		command.UncheckedTime, finishCheck = c.Syncer.CheckRenameSource(ctx, request.Source)
 	}
@@ -39,8 +39,8 @@ func (c *call) renameEntry(ctx context.Context, request *protocol.RenameRequest)
 			return c.prepareDirectoryRename(ctx, directory, request.Target)
 		},
 	})
-	if err == nil {
-		finishCheck(ctx)
+	if err == nil || isRenameRefusal(err) {
+		finishCheck(ctx, err == nil)
 	}
 	if err == nil && replaced != 0 {
 		recall := &dirlease.Recall{Shard: request.Target.Directory.Home(), Directory: replaced}
@@ -50,6 +50,15 @@ func (c *call) renameEntry(ctx context.Context, request *protocol.RenameRequest)
 		c.storeMovedPermissions(ctx, &reply.Snapshot.Stat)
 	}
 	return reply, err
+}
+
+// isRenameRefusal reports whether err proves that a rename had no effect.
+func isRenameRefusal(err error) bool {
+	switch status.GetCode(err) {
+	case status.AlreadyExists, status.NotEmpty, status.NotDirectory, status.PermissionDenied, status.NameTooLong:
+		return true
+	}
+	return false
 }
 
 // recallReplaced returns once no holder trusts its copy of a directory that a rename has replaced.

@@ -38,6 +38,7 @@ type ChunkStore interface {
 
 // ContentReader returns the bytes of an extent, or fails with status.DataLoss or status.Archived.
 type ContentReader interface {
+	IsInMemory(object *model.ObjectRef) bool
 	NeedsDiskCache(extent *model.Extent) bool
 	ReadExtent(ctx context.Context, extent *model.Extent) ([]byte, error)
 }

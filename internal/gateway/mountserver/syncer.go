@@ -23,8 +23,10 @@ type Syncer interface {
 	// PreparePage imports what a page of a listing lacks: the keys, or the attributes of their objects.
 	PreparePage(ctx context.Context, request *protocol.ReadDirectoryRequest) error
 	// CheckRenameSource imports the deletes of the objects that a rename of location would move, as far as it can in bounded time.
-	// It returns the namespace.RenameCommand.UncheckedTime. finishCheck follows a successful rename.
-	CheckRenameSource(ctx context.Context, location model.Location) (uncheckedTime int64, finishCheck func(context.Context))
+	// It returns the namespace.RenameCommand.UncheckedTime. finishCheck follows a rename whose outcome is known.
+	CheckRenameSource(
+		ctx context.Context, location model.Location,
+	) (uncheckedTime int64, finishCheck func(ctx context.Context, isRenamed bool))
 	// CheckNameLength fails with status.NameTooLong if the store refuses the key of an entry with name and kind,
 	// and with status.Unsupported if it would not list that key.
 	CheckNameLength(name string, kind model.Kind) error

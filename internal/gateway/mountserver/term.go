@@ -60,6 +60,9 @@ func (s *Server) runTerm(ctx context.Context, leader *shard.Leader) {
 		}
 	}
 	defer s.Resolver.ServeTerm(leader, t.directories)()
+	if awaitAnnotations(ctx, leader) != nil {
+		return
+	}
 	defer s.terms.AddTerm(leader, t)()
 	for clock.Sleep(ctx, protocol.PinsPerGeneration*s.PinInterval) == nil {
 		t.directories.DropIdleHolders()

@@ -78,7 +78,6 @@ type Service struct {
 	ownVersions     ownVersions
 
 	changedDirectories *changedDirectories
-	failedRenameChecks chan renameCheck
 }
 
 type bootClock struct{}
@@ -115,7 +114,6 @@ func New(config Config, dependencies Dependencies) *Service {
 	}
 	s.engine.EnableAuditCache()
 	s.events, s.changedDirectories = s.newEventRouter(), newChangedDirectories()
-	s.failedRenameChecks = make(chan renameCheck, maxFailedRenameCheckCount)
 	mux := node.Mux()
 	handleCall(mux, submitHints, s.serveHints)
 	handleCall(mux, submitEvents, s.serveEvents)
@@ -139,7 +137,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, run := range []func(context.Context){s.workers.stopAfter, s.health.Run, s.checkUsedNames, s.checkChangedDirectories, s.retryRenameChecks, s.publishMetrics} {
+	for _, run := range []func(context.Context){s.workers.stopAfter, s.health.Run, s.checkUsedNames, s.storeUsedNames, s.checkChangedDirectories, s.publishMetrics} {
 		group.Go(func() { run(ctx) })
 	}
 	if err := s.bucket.ConsumeFeed(ctx, s.handleEvents); err != nil && ctx.Err() == nil {

@@ -2,7 +2,6 @@ package reconcile
 
 import (
 	"context"
-	"log/slog"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
@@ -15,11 +14,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
-const (
-	exportPollInterval = 5 * time.Millisecond
-	// renameCheckTimeout keeps a key that the store does not serve from blocking its rename.
-	renameCheckTimeout = 3 * time.Second
-)
+const exportPollInterval = 5 * time.Millisecond
 
 // CheckName returns once the entry at location reflects the bucket as of the call.
 func (s *Service) CheckName(ctx context.Context, location model.Location) error {
@@ -52,26 +47,6 @@ func (s *Service) CheckResolvedName(ctx context.Context, location model.Location
 	return s.nameChecks.Do(ctx, location, func() error {
 		return s.recordCheck(location, func() error { return s.engine.CheckResolvedName(ctx, location, prefix) })
 	})
-}
-
-// CheckRenameSource implements mountserver.Syncer.
-func (s *Service) CheckRenameSource(ctx context.Context, location model.Location) (uncheckedTime int64, finishCheck func(context.Context)) {
-	// Without a recent response, the estimate of the store's clock can be early by its resolution.
-	earliestTime := s.engine.Store.GetTime().Add(namespace.WriteTimeResolution)
-	checkCtx, cancel := context.WithTimeout(ctx, renameCheckTimeout)
-	defer cancel()
-	check, err := s.engine.ImportDeletesOfSource(checkCtx, location)
-	finishCheck = func(ctx context.Context) {
-		if check != nil {
-			s.finishRenameCheck(ctx, renameCheck{check, clock.Now() + renameCheckLifetime})
-		}
-	}
-	if engine.IgnoreStale(err) == nil {
-		return 0, finishCheck
-	}
-	slog.Debug("the move of a renamed entry will repeat the failed check for deletes", "name", location.Name, "error", err)
-	renameTime, _ := s.engine.AwaitRenameTime(ctx, earliestTime) // The mutation reports the end of ctx.
-	return renameTime, finishCheck
 }
 
 // ListDirectory returns once directory is listed. With refresh it compares it with the bucket again.

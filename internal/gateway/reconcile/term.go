@@ -76,6 +76,7 @@ type term struct {
 	marksPending         [keytable.ClassCount]trigger
 	walksPending         trigger
 	emptyChecksPending   trigger
+	renameChecksPending  trigger
 	confirmationsPending trigger
 }
 
@@ -85,6 +86,7 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 		marksPending: [...]trigger{newTrigger(), newTrigger()}, walksPending: newTrigger(), emptyChecksPending: newTrigger(),
 		confirmationsPending: newTrigger(),
 	}
+	t.renameChecksPending = newTrigger()
 	t.scanPacer.idleLimiter, t.scanPacer.isFeedStale = s.idleScanLimiter, s.health.Feed.IsStale
 	t.scanPacer.noteReason() // the previous leader can have had one
 	exportContext, cancelExports := context.WithCancel(context.WithoutCancel(ctx))
@@ -126,6 +128,8 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 	group.Go(func() { t.repeatOnTrigger(ctx, t.confirmationsPending, t.confirmSaves) })
 	group.Go(func() { t.repeatOnTrigger(ctx, t.walksPending, t.advanceWalks) })
 	group.Go(func() { t.repeatOnTrigger(ctx, t.emptyChecksPending, t.checkEmptyDirectories) })
+	group.Go(func() { t.repeatOnTrigger(ctx, t.renameChecksPending, t.retryRenameChecks) })
+	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.resumeUsedNames) })
 	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.reclaimTombstones) })
 	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.scanDirectories) })
 	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.scanRemovedDirectories) })
@@ -161,6 +165,8 @@ func (t *term) receiveEvent(event any) {
 		t.scheduler.addMoveMarks(event.Keys)
 	case keytable.ConfirmationQueued:
 		t.confirmationsPending.fire()
+	case bucketsync.RenameCheckStored:
+		t.renameChecksPending.fire()
 	case bucketsync.WalkStarted:
 		t.walksPending.fire()
 	case namespace.InheritanceChanged:

@@ -42,6 +42,8 @@ type usedNames struct {
 	queue   []usedName
 	// checkDuration is a moving average.
 	checkDuration time.Duration
+	// addedCount counts the names that addName has queued. The first storedCount of them are in a shard too.
+	addedCount, storedCount uint64
 }
 
 type usedName struct {
@@ -85,12 +87,25 @@ func (s *Service) recordCheck(location model.Location, check func() error) error
 }
 
 func (n *usedNames) addName(location model.Location) bool {
-	return n.addDueName(location, clock.Now()+usedNameDelay)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	previousLength := len(n.queue)
+	isQueued := n.appendName(location, clock.Now()+usedNameDelay)
+	if len(n.queue) > previousLength {
+		n.addedCount++
+		unstoredNameGauge.Inc()
+	}
+	return isQueued
 }
 
 func (n *usedNames) addDueName(location model.Location, dueTime time.Duration) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	return n.appendName(location, dueTime)
+}
+
+// appendName requires n.mutex.
+func (n *usedNames) appendName(location model.Location, dueTime time.Duration) bool {
 	if _, isQueued := n.members[location]; isQueued || len(n.queue) >= maxUsedNameCount || n.getDrainTime() > maxDrainTime {
 		return isQueued
 	}

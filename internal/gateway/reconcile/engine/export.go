@@ -236,9 +236,6 @@ func (e *Engine) writeKey(ctx context.Context, state keyState, source *namespace
 	if err := e.finishWrite(ctx, state, &keytable.Outcome{Applied: writeErr == nil, Version: version}); err != nil {
 		return err
 	}
-	if writeErr == nil && condition.ETag != "" {
-		e.applyOverriddenDelete(ctx, state.Name, source, version)
-	}
 	return writeErr
 }
 
@@ -261,7 +258,10 @@ func (e *Engine) finishRefusedWrite(ctx context.Context, state keyState, refusal
 
 func (e *Engine) finishWrite(ctx context.Context, state keyState, outcome *keytable.Outcome) error {
 	outcome.Nonce = state.Record.Intent.Nonce
-	err := e.advanceRecord(ctx, state, keytable.Transition{Outcome: outcome})
+	err := e.detectOverriddenDelete(ctx, state, outcome)
+	if err == nil {
+		err = e.advanceRecord(ctx, state, keytable.Transition{Outcome: outcome})
+	}
 	if err == nil && outcome.Applied {
 		exportCount.Inc()
 	}

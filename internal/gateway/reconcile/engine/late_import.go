@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
@@ -15,51 +17,53 @@ import (
 // maxDropAttemptCount allows for an export that changes the source of a file between the check and its command.
 const maxDropAttemptCount = 3
 
-// DirectoryCheck is what ImportDeletesOfSource has seen of a directory.
-type DirectoryCheck struct {
-	root      model.InodeID
-	prefix    string
-	isListed  map[string]bool
-	isVisited map[model.InodeID]bool
-	// lateFiles and formerKeys are valid once hasLateFiles is set. A retry must not add objects that were written under the new prefix.
-	lateFiles    []model.FileRef
-	formerKeys   []string
-	hasLateFiles bool
-}
-
-// DropLateImports follows the rename of the directory of check. It removes the files that check has not visited, if their former keys are deleted.
-// It may be repeated after a failure.
-func (e *Engine) DropLateImports(ctx context.Context, check *DirectoryCheck) error {
-	if !check.hasLateFiles {
-		if err := e.findLateFiles(ctx, check); err != nil {
-			return err
-		}
+// DropLateImports follows the rename of the directory of check. It removes the files that check has not visited, if
+// their former keys are deleted. It may be repeated.
+func (e *Engine) DropLateImports(ctx context.Context, check *bucketsync.RenameCheck) error {
+	files, err := e.findLateFiles(ctx, check)
+	if err != nil {
+		return err
 	}
-	return e.runConcurrently(ctx, len(check.lateFiles), metadataConcurrency, func(ctx context.Context, index int) error {
-		return e.dropIfDeleted(ctx, check.lateFiles[index], check.formerKeys[index])
+	return e.runConcurrently(ctx, len(files), metadataConcurrency, func(ctx context.Context, index int) error {
+		return e.dropIfDeleted(ctx, files[index].FileRef, files[index].formerKey)
 	})
 }
 
-func (e *Engine) findLateFiles(ctx context.Context, check *DirectoryCheck) error {
-	var files []model.FileRef
-	var formerKeys []string
-	directories := []namespace.Directory{{ID: check.root, Prefix: check.prefix}}
+type lateFile struct {
+	model.FileRef
+	formerKey string
+}
+
+func (e *Engine) findLateFiles(ctx context.Context, check *bucketsync.RenameCheck) (files []lateFile, err error) {
+	directories := []namespace.Directory{{ID: check.Directory, Prefix: check.Prefix}}
 	for index := 0; index < min(len(directories), maxRenameCheckCount); index++ {
 		former := directories[index]
-		summaries, err := bucketsync.ListSummaries.Call(ctx, e.Caller, former.ID.Home(), &bucketsync.SummaryQuery{Directory: former.ID, Limit: maxRenameCheckCount})
+		query := &bucketsync.SummaryQuery{Directory: former.ID, Limit: maxRenameCheckCount}
+		summaries, err := bucketsync.ListSummaries.Call(ctx, e.Caller, former.ID.Home(), query)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, entry := range summaries.Entries {
-			if key := former.GetKey(entry.Location.Name, entry.Stat.Kind); entry.Stat.Kind == model.KindDirectory {
+			key := former.GetKey(entry.Location.Name, entry.Stat.Kind)
+			if entry.Stat.Kind == model.KindDirectory {
 				directories = append(directories, namespace.Directory{ID: entry.Stat.Inode, Prefix: key})
-			} else if entry.Stat.ImportRevision > 0 && !check.isVisited[entry.Stat.Inode] && !check.isListed[key] {
-				files, formerKeys = append(files, model.FileRef{Location: entry.Location, Inode: entry.Stat.Inode}), append(formerKeys, key)
+			} else if isLateImport(check, &entry, key) {
+				files = append(files, lateFile{model.FileRef{Location: entry.Location, Inode: entry.Stat.Inode}, key})
 			}
 		}
 	}
-	check.lateFiles, check.formerKeys, check.hasLateFiles = files, formerKeys, true
-	return nil
+	return files, nil
+}
+
+// isLateImport reports whether entry was imported from formerKey after check. An object that a client has written
+// under the new prefix never had that key.
+func isLateImport(check *bucketsync.RenameCheck, entry *bucketsync.EntrySummary, formerKey string) bool {
+	keyHash := xxhash.Sum64String(formerKey)
+	isFormerKey := func(path namespace.FormerPath) bool { return path.KeyHash == keyHash }
+	source := entry.Sync.Source
+	hadKey := source != nil && source.Key == formerKey || slices.ContainsFunc(entry.Sync.FormerPaths, isFormerKey)
+	_, isVisited := slices.BinarySearch(check.VisitedInodes, entry.Stat.Inode)
+	return hadKey && entry.Stat.ImportRevision > 0 && !isVisited && !slices.Contains(check.ListedKeyHashes, keyHash)
 }
 
 // dropIfDeleted removes file if an object client has deleted its bytes at formerKey.

@@ -3,9 +3,12 @@ package engine
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
@@ -23,7 +26,7 @@ const deferredCheckTimeout = 10 * time.Second
 // After a rename their events would find no entry, and the move would restore the objects. A directory with
 // more than one page of keys is checked during its move, since its rename must take constant time.
 // For any other directory it returns the argument of DropLateImports.
-func (e *Engine) ImportDeletesOfSource(ctx context.Context, location model.Location) (*DirectoryCheck, error) {
+func (e *Engine) ImportDeletesOfSource(ctx context.Context, location model.Location) (*bucketsync.RenameCheck, error) {
 	entry, err := e.GetSummary(ctx, location)
 	if entry == nil {
 		return nil, err
@@ -45,7 +48,7 @@ func (e *Engine) ImportDeletesOfSource(ctx context.Context, location model.Locat
 	return nil, e.importIfDifferent(ctx, source.Key, false)
 }
 
-func (e *Engine) importDeletesBelow(ctx context.Context, root model.InodeID) (*DirectoryCheck, error) {
+func (e *Engine) importDeletesBelow(ctx context.Context, root model.InodeID) (*bucketsync.RenameCheck, error) {
 	directory, err := e.GetCurrentDirectory(ctx, root)
 	if err != nil {
 		return nil, err
@@ -60,7 +63,8 @@ func (e *Engine) importDeletesBelow(ctx context.Context, root model.InodeID) (*D
 	for index := range page.Versions {
 		isListed[page.Versions[index].Key] = true
 	}
-	check := &DirectoryCheck{root: root, prefix: directory.Prefix, isListed: isListed, isVisited: map[model.InodeID]bool{}}
+	check := &bucketsync.RenameCheck{ID: max(e.GenerateNonce(), 1), Directory: root, Prefix: directory.Prefix}
+	unvisitedKeys := maps.Clone(isListed)
 	var missingKeys []string
 	for ids, index := []model.InodeID{root}, 0; index < len(ids); index++ {
 		summaries, err := bucketsync.ListSummaries.Call(ctx, e.Caller, ids[index].Home(), &bucketsync.SummaryQuery{Directory: ids[index], Limit: maxRenameCheckCount})
@@ -68,19 +72,29 @@ func (e *Engine) importDeletesBelow(ctx context.Context, root model.InodeID) (*D
 			return nil, err
 		}
 		for _, entry := range summaries.Entries {
-			check.isVisited[entry.Stat.Inode] = true
+			if entry.Stat.Kind != model.KindDirectory {
+				check.VisitedInodes = append(check.VisitedInodes, entry.Stat.Inode)
+			}
 			if source := entry.Sync.Source; entry.Stat.Kind == model.KindDirectory {
 				ids = append(ids, entry.Stat.Inode)
 			} else if source != nil && strings.HasPrefix(source.Key, directory.Prefix) && !isListed[source.Key] {
 				missingKeys = append(missingKeys, source.Key)
+			} else if source != nil {
+				delete(unvisitedKeys, source.Key)
 			}
 		}
-		if max(len(ids), len(summaries.Entries), len(missingKeys)) >= maxRenameCheckCount {
+		if max(len(ids), len(summaries.Entries), len(missingKeys), len(check.VisitedInodes)/2) >= maxRenameCheckCount {
 			if err := e.deferDeleteCheck(ctx, directory); err != nil {
 				return nil, err
 			}
 			check = nil
 			break
+		}
+	}
+	if check != nil {
+		slices.Sort(check.VisitedInodes)
+		for key := range unvisitedKeys {
+			check.ListedKeyHashes = append(check.ListedKeyHashes, xxhash.Sum64String(key))
 		}
 	}
 	return check, e.runConcurrently(ctx, len(missingKeys), metadataConcurrency, func(ctx context.Context, index int) error {

@@ -67,6 +67,9 @@ type keyTablePeer struct{}
 func Register(registry *statemachine.Registry) {
 	keytable.Register(registry, keyTablePeer{})
 
+	registerRenameChecks(registry)
+	StoreUsedNames.Handle(registry, storeUsedNames)
+	GetNextUsedNames.Handle(registry, getNextUsedNames)
 	GetExportSource.Handle(registry, getExportSource)
 	GetExportSources.Handle(registry, getExportSources)
 	AddUncheckedPrefixes.Handle(registry, addUncheckedPrefixes)

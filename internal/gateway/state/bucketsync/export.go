@@ -97,6 +97,10 @@ func (keyTablePeer) ApplyExport(txn *statemachine.Txn, export *keytable.Export) 
 	} else if export.ForwardCount > 0 && !acceptsForwardedExport(txn, entry, export) {
 		entry = nil
 	}
+	if entry != nil && entry.State == namespace.EntryBusy && txn.ClusterVersion >= 4 {
+		keytable.DeferExport(txn, export)
+		return nil
+	}
 	if entry == nil || entry.State != namespace.EntryLive || export.Change < entry.Sync.Change && txn.ClusterVersion >= 3 {
 		owner := &keytable.Owner{Inode: export.File.Inode, Change: export.Change, Revision: export.Revision}
 		release := keytable.Notice{Key: object.Key, Released: object.Version, Owner: owner}
@@ -124,5 +128,8 @@ func (keyTablePeer) ApplyExport(txn *statemachine.Txn, export *keytable.Export) 
 	entry.Sync.LinkedObject = nil
 	entry.ReferToExport(txn, export.Revision, object)
 	namespace.PutEntry(txn, entry)
+	if export.HasOverriddenDelete && key == object.Key {
+		dropFileOfDeletedKey(txn, entry, true)
+	}
 	return notices
 }

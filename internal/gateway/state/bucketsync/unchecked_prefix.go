@@ -55,13 +55,19 @@ func dropUnmovedFile(txn *statemachine.Txn, request *namespace.DeletedVersions) 
 func dropReferringFile(txn *statemachine.Txn, request *namespace.DeletedVersions, needsCopy bool) (*wire.Empty, error) {
 	entry := namespace.LoadReferencedEntry(txn, request.File)
 	if entry != nil && entry.State == namespace.EntryLive && entry.Sync.GetMovedObject() != nil && slices.Contains(request.Objects, *entry.Sync.GetMovedObject()) {
-		directory := namespace.LoadParent(txn, entry)
-		namespace.SeparateName(txn, entry)
-		if needsCopy || entry.Stat.Revision != entry.Stat.ImportRevision {
-			namespace.DisplaceToConflictCopy(txn, directory, entry, namespace.CauseObjectDelete)
-		}
-		namespace.ReleaseSource(txn, entry)
-		dropDeletedFile(txn, directory, entry)
+		dropFileOfDeletedKey(txn, entry, needsCopy)
 	}
 	return nil, nil
+}
+
+// dropFileOfDeletedKey applies a delete that preceded the export or the move of entry. It leaves a conflict copy if
+// needsCopy is set or a program has changed the file.
+func dropFileOfDeletedKey(txn *statemachine.Txn, entry *namespace.Entry, needsCopy bool) {
+	directory := namespace.LoadParent(txn, entry)
+	namespace.SeparateName(txn, entry)
+	if needsCopy || entry.Stat.Revision != entry.Stat.ImportRevision {
+		namespace.DisplaceToConflictCopy(txn, directory, entry, namespace.CauseObjectDelete)
+	}
+	namespace.ReleaseSource(txn, entry)
+	dropDeletedFile(txn, directory, entry)
 }

@@ -68,6 +68,8 @@ type Outcome struct {
 	IsAbandoned bool
 	// IsPremature sets Record.HasRecentWrite.
 	IsPremature bool
+	// HasOverriddenDelete means that the key was deleted when the write passed its If-Match.
+	HasOverriddenDelete bool
 }
 
 // TransitionBatch is the request of Apply. Its keys are distinct.
@@ -195,6 +197,8 @@ type Export struct {
 	Class    Class
 	// ForwardCount is the number of renames that File has followed.
 	ForwardCount uint8
+	// HasOverriddenDelete is that of the Outcome. The file then becomes a conflict copy.
+	HasOverriddenDelete bool
 }
 
 // ExportBatch is the payload of the message that carries exports.

@@ -513,8 +513,8 @@ func (z *DueSaves) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -533,6 +533,7 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, uint8(z.Class))
 	o = msgp.AppendUint8(o, z.ForwardCount)
+	o = msgp.AppendBool(o, z.HasOverriddenDelete)
 	return
 }
 
@@ -597,6 +598,14 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasOverriddenDelete, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasOverriddenDelete")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -611,7 +620,7 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Export) Msgsize() (s int) {
-	s = 1 + z.File.Msgsize() + msgp.Uint64Size + z.Revision.Msgsize() + z.Object.Msgsize() + msgp.Uint8Size + msgp.Uint8Size
+	s = 1 + z.File.Msgsize() + msgp.Uint64Size + z.Revision.Msgsize() + z.Object.Msgsize() + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 
@@ -1812,8 +1821,8 @@ func (z *NoticeBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendBool(o, z.Applied)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
@@ -1832,6 +1841,7 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.RemainingWait)
 	o = msgp.AppendBool(o, z.IsAbandoned)
 	o = msgp.AppendBool(o, z.IsPremature)
+	o = msgp.AppendBool(o, z.HasOverriddenDelete)
 	return
 }
 
@@ -1913,6 +1923,14 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasOverriddenDelete, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasOverriddenDelete")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1931,7 +1949,7 @@ func (z *Outcome) Msgsize() (s int) {
 	for za0001 := range z.CandidateMarkers {
 		s += z.CandidateMarkers[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -199,7 +199,10 @@ func finishWrite(txn *statemachine.Txn, key string, record *Record, outcome *Out
 	record.setBase(outcome.Version)
 	record.Save = save
 	record.History.Inode, record.History.Change = intent.File.Inode, intent.Change
-	return append(exports, Export{File: intent.File, Change: intent.Change, Revision: intent.Revision, Object: *record.Base.MakeRef(key), Class: class})
+	return append(exports, Export{
+		File: intent.File, Change: intent.Change, Revision: intent.Revision, Object: *record.Base.MakeRef(key),
+		Class: class, HasOverriddenDelete: outcome.HasOverriddenDelete,
+	})
 }
 
 func (t table) applyExports(txn *statemachine.Txn, batch *ExportBatch) {

@@ -182,6 +182,14 @@ func ListReportRows(reader kv.Reader, after string, limit int) (rows []ReportRow
 	return rows
 }
 
+// AnnotatingRowName is the ReportRow that the root's shard has until a recovery has applied all annotations.
+const AnnotatingRowName = "annotating"
+
+// AwaitsAnnotations reports whether the shard has the row AnnotatingRowName.
+func AwaitsAnnotations(reader kv.Reader) bool {
+	return reader.Get(append(kv.MakeKey(tableReportRow), AnnotatingRowName...)) != nil
+}
+
 // HasRecoveryState reports whether a recovery has annotations left to apply, or a report to print.
 func HasRecoveryState(reader kv.Reader) bool {
 	return len(ListReportRows(reader, "", 1)) > 0 || len(ListAnnotations(reader)) > 0

@@ -6,6 +6,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/locks"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
@@ -183,6 +184,7 @@ func finishRename(txn *statemachine.Txn, decision *RenameDecision) {
 	} else {
 		restoreEntry(txn, directory, entry)
 	}
+	keytable.ResumeExports(txn, entry.Stat.Inode)
 	txn.Raise(statemachine.Signal(entry.Stat.Inode))
 	decision.Result.SourcePrefix = directory.Prefix
 	finishRequest(txn, decision.ID, &decision.Result)
