@@ -78,6 +78,7 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 		Node: node, Syncer: syncer, Resolver: directories, Chunks: chunks, Content: contents, Load: meter, AuditLog: auditLog,
 		Root:          namespace.RootSettings{Attributes: config.Sync.Defaults.Directory, KeyLimit: keymap.MaxKeyBytes - len(client.GetPrefix())},
 		LeaseDuration: config.LeaseDuration, PinInterval: chunk.PinInterval, HasLateExports: syncer.HasLateExports,
+		Bucket: client,
 	})
 	adminServer := &admin.Server{
 		Node: node, Bucket: client, Content: contents, Chunks: chunks, Syncer: syncer, Resolver: directories,

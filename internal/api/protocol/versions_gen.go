@@ -8,23 +8,76 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Location.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Location")
+		return
+	}
+	o = msgp.AppendUint32(o, uint32(z.User))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Location.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Location")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "User")
+				return
+			}
+			z.User = model.User(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *History) Msgsize() (s int) {
+	s = 1 + z.Location.Msgsize() + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ListVersionsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
 	for za0001 := range z.Versions {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Versions[za0001].Name)
-		o, err = z.Versions[za0001].Object.MarshalMsg(o)
+		o, err = z.Versions[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Versions", za0001, "Object")
-			return
-		}
-		o, err = z.Versions[za0001].Attributes.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Versions", za0001, "Attributes")
+			err = msgp.WrapError(err, "Versions", za0001)
 			return
 		}
 	}
@@ -53,44 +106,10 @@ func (z *ListVersionsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Versions = make([]Version, zb0002)
 		}
 		for za0001 := range z.Versions {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Versions[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Versions", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				z.Versions[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Versions", za0001, "Name")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Versions[za0001].Object.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Versions", za0001, "Object")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Versions[za0001].Attributes.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Versions", za0001, "Attributes")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -120,7 +139,7 @@ func (z *ListVersionsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *ListVersionsReply) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Versions {
-		s += 1 + msgp.StringPrefixSize + len(z.Versions[za0001].Name) + z.Versions[za0001].Object.Msgsize() + z.Versions[za0001].Attributes.Msgsize()
+		s += z.Versions[za0001].Msgsize()
 	}
 	s += msgp.StringPrefixSize + len(z.Cursor)
 	return
@@ -129,14 +148,16 @@ func (z *ListVersionsReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListVersionsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Location.MarshalMsg(o)
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.History.Location.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Location")
+		err = msgp.WrapError(err, "History", "Location")
 		return
 	}
-	o = msgp.AppendUint32(o, uint32(z.User))
+	o = msgp.AppendUint32(o, uint32(z.History.User))
 	o = msgp.AppendString(o, z.Cursor)
 	return
 }
@@ -150,22 +171,40 @@ func (z *ListVersionsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		bts, err = z.Location.UnmarshalMsg(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Location")
+			err = msgp.WrapError(err, "History")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+		for zb0002 > 0 {
+			bts, err = z.History.Location.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "User")
+				err = msgp.WrapError(err, "History", "Location")
 				return
 			}
-			z.User = model.User(zb0002)
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			{
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "History", "User")
+					return
+				}
+				z.History.User = model.User(zb0003)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -192,26 +231,21 @@ func (z *ListVersionsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListVersionsRequest) Msgsize() (s int) {
-	s = 1 + z.Location.Msgsize() + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Cursor)
+	s = 1 + 1 + z.History.Location.Msgsize() + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Cursor)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadVersionRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o, err = z.Location.MarshalMsg(o)
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Location")
+		err = msgp.WrapError(err, "Version")
 		return
 	}
-	o = msgp.AppendUint32(o, uint32(z.User))
-	o, err = z.Object.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Object")
-		return
-	}
+	o = msgp.AppendString(o, z.ETag)
 	o = msgp.AppendUint64(o, z.Offset)
 	o = msgp.AppendUint64(o, z.Length)
 	return
@@ -226,29 +260,17 @@ func (z *ReadVersionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		bts, err = z.Location.UnmarshalMsg(bts)
+		bts, err = z.Version.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Location")
+			err = msgp.WrapError(err, "Version")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "User")
-				return
-			}
-			z.User = model.User(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Object.UnmarshalMsg(bts)
+		z.ETag, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Object")
+			err = msgp.WrapError(err, "ETag")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -284,21 +306,18 @@ func (z *ReadVersionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadVersionRequest) Msgsize() (s int) {
-	s = 1 + z.Location.Msgsize() + msgp.Uint32Size + z.Object.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Version.Msgsize() + msgp.StringPrefixSize + len(z.ETag) + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Version) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Name)
-	o, err = z.Object.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Object")
-		return
-	}
+	o = msgp.AppendString(o, z.ETag)
+	o = msgp.AppendUint64(o, z.Size)
 	o, err = z.Attributes.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attributes")
@@ -324,9 +343,17 @@ func (z *Version) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Object.UnmarshalMsg(bts)
+		z.ETag, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Object")
+			err = msgp.WrapError(err, "ETag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -354,6 +381,96 @@ func (z *Version) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Version) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + z.Object.Msgsize() + z.Attributes.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.ETag) + msgp.Uint64Size + z.Attributes.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *VersionRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.History.Location.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "History", "Location")
+		return
+	}
+	o = msgp.AppendUint32(o, uint32(z.History.User))
+	o = msgp.AppendString(o, z.Name)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *VersionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "History")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.History.Location.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "History", "Location")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			{
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "History", "User")
+					return
+				}
+				z.History.User = model.User(zb0003)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *VersionRequest) Msgsize() (s int) {
+	s = 1 + 1 + z.History.Location.Msgsize() + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Name)
 	return
 }

@@ -12,6 +12,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/load"
 	"duplexfs.dev/duplexfs/internal/gateway/resolver"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
@@ -50,6 +51,7 @@ type Config struct {
 	Resolver      *resolver.Resolver
 	Chunks        ChunkStore
 	Content       ContentReader
+	Bucket        *bucket.Client
 	Root          namespace.RootSettings
 	LeaseDuration time.Duration
 	PinInterval   time.Duration
@@ -111,6 +113,7 @@ func Register(config Config) {
 	rpc.Handle(s.Node.Mux(), recallReplaced, pki.RoleNode, s.recallReplacedDirectory)
 	rpc.Handle(s.Node.Mux(), mountrpc.RecallIfChanged, pki.RoleNode, s.recallIfChanged)
 	s.registerWriteOrder()
+	s.registerVersions()
 	rpc.Handle(s.Node.Mux(), mountrpc.RenewDirectories, allowedRoles, s.renewDirectories)
 	rpc.Handle(s.Node.Mux(), mountrpc.ReportUsedNames, allowedRoles, requireConnection(s, s.checkUsedNames))
 	rpc.Handle(s.Node.Mux(), mountrpc.ReadExtent, allowedRoles, s.readExtent)

@@ -65,7 +65,7 @@ func Serve(ctx context.Context, device *fusedev.Device, host *client.Client, log
 	}
 	fs.addRoot(host.Root().Location, new(host.GetInitialRootStat()))
 	host.SetFrontEnd(fs)
-	return device.Serve(ctx, fs, fuse.MountOptions{
+	return device.Serve(ctx, fs.addVersions(), fuse.MountOptions{
 		Name:                 "duplexfs",
 		Debug:                logsRequests,
 		MaxBackground:        maxBackgroundCount,
