@@ -128,8 +128,9 @@ func TestPutKeepsThePermissionsOfASkippedVersion(t *testing.T) {
 			f := putTwiceDuringFeedFault(t, variant.fault, variant.importKey)
 			f.waitForOutput(f.hosts[0], "stat -c '%u:%g %a' doc", "1001:1001 600")
 			f.waitForTree(tree{"doc": "second"})
-			f.runTool("drain")
-			f.waitForStoredMode("doc")
+			f.deleteNoncurrentVersions()
+			f.startSuccessorCluster()
+			f.requirePermissions(map[string]string{"doc": "1001:1001 600"})
 		})
 	}
 }

@@ -3,8 +3,6 @@ package test
 import (
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
@@ -17,15 +15,4 @@ func TestObjectThatIsRenamedBackKeepsItsInheritedPermissions(t *testing.T) {
 	f.runTool("drain")
 	f.startSuccessorCluster()
 	f.requirePermissions(map[string]string{"inbox": "0:0 755", "inbox/doc": "0:0 600"})
-}
-
-func TestPermissionCheckKeepsTheAuthorOfAnUnexportedRename(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startMinimalCluster(t, "--export-delay=20s", "--permission-check-interval=1s")
-	f.hosts[0].runScript("mkdir -m 700 inbox; mkdir -m 755 public")
-	f.importObject("inbox/doc", "body")
-	f.runTool("sync", f.directory)
-	f.hosts[0].runScript("mv inbox/doc public")
-	f.waitForStoredMode("public/doc")
-	require.Regexp(t, "^0@", f.headObject("public/doc").Metadata["duplexfs-author"])
 }

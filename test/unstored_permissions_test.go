@@ -52,6 +52,7 @@ func TestNewClusterHasThePermissionsOfADrainedOne(t *testing.T) {
 	f.runTool("drain")
 	versions := f.readAllVersions()
 	require.Len(t, versions["inbox/doc"], 1, "the object inherits the same permissions again")
+	require.Len(t, versions["opened/doc"], 1, "a record has the permissions")
 	require.Len(t, versions["closed/doc"], 1, "the object inherits narrower permissions")
 	f.startSuccessorCluster()
 	f.requirePermissions(map[string]string{
@@ -79,8 +80,7 @@ func TestKeptPermissionsReachTheBucketWithoutADrain(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Hosts: 1, Stores: 1, GatewayArgs: append([]string{"--permission-check-interval=3s"}, longLease...)})
 	f.hosts[0].runScript("echo -n old > public; chown 1001:1001 public; chmod 644 public")
 	f.overwritePrivateFile("overwritten", "public")
-	f.waitForStoredMode("overwritten")
-	require.Len(t, f.readAllVersions()["public"], 1, "the loss of its owner does not expose the file")
+	require.Equal(t, 1, f.countPermissionRecords(), "the loss of its owner does not expose the public file")
 	f.startSuccessorCluster()
 	f.requirePermissions(map[string]string{"overwritten": "1001:1001 600"})
 	f.hosts[0].requireContent("overwritten", "newer")
@@ -93,7 +93,10 @@ func TestInheritedPermissionsReachTheBucketWithoutADrain(t *testing.T) {
 		f.importObject(key, "body")
 	}
 	f.hosts[0].runScript("mv inbox/claim .; chmod 755 opened")
-	f.waitForStoredMode("claim/", "claim/photo", "opened/doc", "opened/year/")
+	f.waitForStoredMode("claim/", "claim/photo", "opened/year/")
+	f.waitUntil(func() error {
+		return compareContent("0040755", []byte(f.headObject("opened/").Metadata["file-permissions"]))
+	})
 	f.startSuccessorCluster()
 	f.requirePermissions(map[string]string{
 		"claim": "1001:1001 700", "claim/photo": "1001:1001 600", "opened/doc": "1001:1001 600", "opened/year": "1001:1001 700", "opened/year/doc": "1001:1001 600",
@@ -134,22 +137,4 @@ func TestNewClusterHasThePermissionsOfAnArchivedObject(t *testing.T) {
 	putArchived("opened/reused")
 	f.startSuccessorCluster()
 	f.requirePermissions(map[string]string{"opened/doc": "1001:1001 600", "opened/reused": "1001:1001 644"})
-}
-
-// The check can run before the loss on a slow machine, so this test only logs.
-func TestKnownBugInheritedPermissionsAreLostSoonAfterAChmod(t *testing.T) {
-	f := startSmallCluster(t)
-	f.hosts[0].runScript("mkdir -m 700 inbox")
-	f.importObject("inbox/doc", "body")
-	f.hosts[0].runScript("chmod 777 inbox")
-	f.runTool("sync", f.directory)
-	f.startSuccessorCluster()
-	devclustertest.LogViolation(t, "tools/10", compareContent("600", []byte(f.hosts[0].runScript("stat -c %a inbox/doc"))))
-}
-
-func TestKnownBugKeptPermissionsAreLostBeforeTheNextCheck(t *testing.T) {
-	f := startSmallCluster(t)
-	f.overwritePrivateFile("overwritten")
-	f.startSuccessorCluster()
-	devclustertest.ExpectViolation(t, "tools/10", compareContent("1001:1001 600", []byte(f.hosts[0].runScript("stat -c '%u:%g %a' overwritten"))))
 }

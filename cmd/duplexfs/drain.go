@@ -30,11 +30,5 @@ func drainExports(ctx context.Context, call systemCall) error {
 	}
 	return call.printReport(report, func(output io.Writer) {
 		fmt.Fprintf(output, "The bucket has every saved change. Hosts that are still mounted: %d.\n", report.HostCount)
-		if count := report.Archived.Count; count > 0 {
-			fmt.Fprintf(output, "Archived objects that lack their permissions, and would get others in a new cluster: %d.\n", count)
-		}
-		for _, key := range report.Archived.Keys {
-			fmt.Fprintf(output, "  %q\n", key)
-		}
 	})
 }

@@ -27,15 +27,11 @@ func (c *Client) Drain(ctx context.Context, reportRemaining func(keyCount uint64
 	if _, err := c.awaitExports(ctx, reportRemaining); err != nil {
 		return nil, err
 	}
-	archived, err := callGateway(ctx, c, "", storePermissionsMethod, &wire.Empty{})
+	_, err := callGateway(ctx, c, "", storePermissionsMethod, &wire.Empty{})
 	if err != nil {
 		return nil, fmt.Errorf("store the permissions that objects lack: %w", err)
 	}
-	current, err := c.awaitExports(ctx, reportRemaining)
-	if err == nil {
-		current.Archived = *archived
-	}
-	return current, err
+	return c.awaitExports(ctx, reportRemaining)
 }
 
 func (c *Client) awaitExports(ctx context.Context, reportRemaining func(keyCount uint64)) (*Status, error) {

@@ -1,7 +1,7 @@
 package admin
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple stuckWorkRequest stuckWork ArchivedKeys
+//msgp:vartuple stuckWorkRequest stuckWork
 
 type stuckWorkRequest struct{ Shard uint32 }
 
@@ -11,10 +11,4 @@ type stuckWork struct {
 	UnconfirmedCount uint64
 	// Key and Cause describe one of the exports, or else one of the unconfirmed saves.
 	Key, Cause string
-}
-
-// ArchivedKeys is a sample of the archived objects that lack the permissions of their files.
-type ArchivedKeys struct {
-	Count int      `json:"count"`
-	Keys  []string `json:"keys"`
 }

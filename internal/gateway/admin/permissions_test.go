@@ -2,10 +2,12 @@ package admin_test
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
@@ -34,53 +36,65 @@ func (f *fixture) putArchivedObject(key string) {
 	require.NoError(f.t, err)
 }
 
-// denyPermissionRecords keeps the gateways from storing the permissions of archived objects.
+// denyPermissionRecords keeps the gateways from storing the permissions that objects lack.
 func (f *fixture) denyPermissionRecords() {
 	f.setStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Deny, Operations: []string{"PutObject"}, KeyPrefix: bucket.ReservedPrefix + "permissions/"}}})
 }
 
 func TestRecoveryKeepsPermissionsThatNoObjectStores(t *testing.T) {
+	t.Parallel()
+	for name, refusesRecords := range map[string]bool{"records": false, "refused records": true} {
+		t.Run(name, func(t *testing.T) { recoverUnstoredPermissions(t, refusesRecords) })
+	}
+}
+
+func recoverUnstoredPermissions(t *testing.T, refusesRecords bool) {
 	f := startFixtureAsRoot(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
 	f.runScript(0, "mkdir -m 700 opened closed; chown 1001:1001 . opened closed; chmod 751 .")
-	for _, key := range []string{"opened/doc", "opened/year/doc"} {
-		f.putObject(key, "private")
-	}
-	unchanged := f.putObject("closed/doc", "private")
-	f.denyPermissionRecords() // Otherwise the check that follows a chmod by 10 s can precede the loss of the majority.
+	f.putObject("opened/year/doc", "private")
+	unchanged := []model.ObjectRef{f.putObject("closed/doc", "private"), f.putObject("opened/doc", "private")}
+	f.denyPermissionRecords() // So only the recovery can store them.
 	f.putArchivedObject("opened/archived")
 	_, err := f.bucket.Delete(t.Context(), reconcile.RootKey, bucket.Condition{Unconditional: true}) // as in cluster version 2
 	require.NoError(t, err)
 	f.requireCommand("sync", "/")
 	f.requireCommand("node", "wait")
 	f.runScript(0, "ls -lR >/dev/null; chmod 755 opened")
-	f.requireCommand("sync", "/")
+	f.requireCommand("node", "wait")
 	f.loseMajority()
-	f.setStoreFaults(control.Faults{})
-	require.Contains(t, f.requireCommand("recover", "--lost", "2,3"), "opened/archived")
+	if !refusesRecords {
+		f.setStoreFaults(control.Faults{})
+	}
+	report := f.requireCommand("recover", "--lost", "2,3")
+	require.Equal(t, refusesRecords, strings.Contains(report, "opened/archived"), report)
 	f.requirePermissions(map[string]string{
 		".": "1001 751", "opened": "1001 755", "opened/doc": "1001 600", "opened/archived": "1001 600",
 		"opened/year": "1001 700", "opened/year/doc": "1001 600", "closed/doc": "1001 600",
 	})
 	require.Equal(t, "private", f.runScript(0, "cat opened/doc"))
-	current, err := f.bucket.Head(t.Context(), unchanged.Key, "")
-	require.NoError(t, err)
-	require.Equal(t, unchanged.Version, current.Version)
+	for _, object := range unchanged {
+		current, err := f.bucket.Head(t.Context(), object.Key, "")
+		require.NoError(t, err)
+		require.Equal(t, object.Version, current.Version)
+	}
 }
 
-func TestDrainListsAnArchivedObjectThatLacksItsPermissions(t *testing.T) {
+func TestDrainFailsWhileTheRecordOfAnArchivedObjectIsRefused(t *testing.T) {
 	f := startFixtureAsRoot(t, smallCluster)
 	f.runScript(0, "mkdir -m 700 opened")
 	f.putArchivedObject("opened/archived")
 	f.requireCommand("sync", "/")
 	f.denyPermissionRecords()
 	f.runScript(0, "stat opened/archived; chmod 755 opened")
-	require.Equal(t, []string{"opened/archived"}, getReport[admin.Status](f, "drain").Archived.Keys)
+	output, err := f.runCommand("drain")
+	require.Error(t, err)
+	require.Contains(t, output+err.Error(), "opened/archived")
 	f.setStoreFaults(control.Faults{})
-	require.Empty(t, getReport[admin.Status](f, "drain").Archived.Keys)
-	object, err := f.bucket.Head(t.Context(), "opened/archived", "") // Head adds the permissions of the record.
+	f.requireCommand("sync", "/")
+	f.requireCommand("drain")
+	object, err := f.bucket.Head(bucket.WithPermissionRecords(t.Context()), "opened/archived", "")
 	require.NoError(t, err)
 	require.Equal(t, "0100600", object.Metadata.User["file-permissions"])
-	f.requireCommand("sync", "/")
 }
 
 func TestRestoreUsesTheFormerPermissionsOfTheRoot(t *testing.T) {
@@ -129,7 +143,7 @@ func TestRestoreIgnoresAWiderMarkerThatFollowedTheFile(t *testing.T) {
 	f.requirePermissions(map[string]string{"inbox/case/scan": "1001 600"})
 }
 
-func TestSecondRestoreIgnoresAPermissionCopy(t *testing.T) {
+func TestSecondRestoreAfterAChmodOfTheDirectoryChangesNothing(t *testing.T) {
 	f := startFixtureAsRoot(t, smallCluster)
 	f.runScript(0, "mkdir -m 700 inbox")
 	first := f.putObject("inbox/scan", "first")

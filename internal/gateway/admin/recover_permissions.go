@@ -233,7 +233,7 @@ func (s *Server) hasLaterPermissions(ctx context.Context, key string, source *mo
 	return false, nil
 }
 
-// addPermissions copies the object at key onto itself, with those of permissions that it lacks. It creates an absent marker.
+// addPermissions stores those of permissions that the object at key lacks: in a record, or for a directory in its marker.
 func (s *Server) addPermissions(ctx context.Context, key string, permissions model.Attributes) error {
 	for {
 		current, err := s.headRecoveredKey(ctx, key)
@@ -244,6 +244,12 @@ func (s *Server) addPermissions(ctx context.Context, key string, permissions mod
 		switch stat := &source.Snapshot.Stat; {
 		case current.Refusal != nil || current.Metadata.FindMissingAttributes()&protocol.SetPermissions == 0:
 			return current.Refusal
+		case current.Version != "" && (current.Size > 0 || !strings.HasSuffix(key, "/")):
+			kind, attributes := current.GetAttributes(permissions)
+			_, err = retryKeyRequest(ctx, s, func() (struct{}, error) {
+				return struct{}{}, s.Bucket.PutPermissionRecord(ctx, &current.ObjectRef, kind, attributes)
+			})
+			return err
 		case current.Version != "":
 			stat.Kind, stat.Attributes = current.GetAttributes(permissions)
 			setSourceVersion(source, &current.ObjectRef)

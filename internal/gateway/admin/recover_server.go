@@ -10,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
@@ -23,6 +24,7 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 	if err != nil {
 		return nil, err
 	}
+	ctx = bucket.WithPermissionRecords(ctx)
 	caller, reply := shard.RecoveryCaller{Leader: leader}, &recoveryReply{}
 	switch step := request.Step; {
 	case request.Shard == statemachine.SystemShard || step > stepReadReport:

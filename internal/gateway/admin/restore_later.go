@@ -16,7 +16,7 @@ import (
 // versionTimeTolerance covers the difference between the time of a version in its event, in a listing and in a HEAD.
 const versionTimeTolerance = 2 * time.Second
 
-// permissionCopyTimeout is the age after which an object write without a permission copy is taken to have kept no unexported permissions.
+// permissionCopyTimeout is the age by which cluster version 3 had copied an object write that kept private permissions.
 const permissionCopyTimeout = 10 * time.Minute
 
 var errPermissionsRestricted = errors.New("the content is restored with restricted permissions, because its version stores none and a later one is more private: check its owner and mode")

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/verify/s3client"
 )
@@ -29,16 +30,27 @@ func putOverUnexportedPermissions(t *testing.T, hasOlderVersion bool) (f *fixtur
 	return f, moment
 }
 
+func (f *fixture) deletePermissionRecords() {
+	page, err := f.bucket.List(f.t.Context(), bucket.ListRequest{Prefix: bucket.ReservedPrefix + "permissions/"})
+	require.NoError(f.t, err)
+	for _, record := range page.Versions {
+		_, err = f.bucket.Delete(f.t.Context(), record.Key, bucket.Condition{Unconditional: true})
+		require.NoError(f.t, err)
+	}
+}
+
 func TestRestoreKeepsPermissionsThatOnlyALaterVersionStores(t *testing.T) {
 	t.Parallel()
 	for name, variant := range map[string]struct {
-		isDrained bool
+		// hasRecord is false for a version that an earlier release has imported.
+		hasRecord bool
 		damage    string
 	}{
-		"permission copy and save":   {true, "echo damage >doc"},
-		"permission copy and unlink": {true, "rm doc"},
-		"save":                       {false, "echo damage >doc"},
-		"touch":                      {false, "touch -d 2020-01-01 doc"},
+		"record and save":   {true, "echo damage >doc"},
+		"record and unlink": {true, "rm doc"},
+		"record and chmod":  {true, "chmod 666 doc"},
+		"save":              {false, "echo damage >doc"},
+		"touch":             {false, "touch -d 2020-01-01 doc"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixtureAsRoot(t, smallCluster)
@@ -47,8 +59,9 @@ func TestRestoreKeepsPermissionsThatOnlyALaterVersionStores(t *testing.T) {
 			expired := getReport[admin.History](f, "history", "doc").Versions[0].ID
 			f.putObject("doc", "private")
 			moment := f.markTime()
-			if f.requirePermissions(map[string]string{"doc": "0 600"}); variant.isDrained {
-				f.requireCommand("drain")
+			f.requirePermissions(map[string]string{"doc": "0 600"})
+			if !variant.hasRecord {
+				f.deletePermissionRecords()
 			}
 			f.runScript(0, variant.damage)
 			f.requireCommand("sync", "/")
@@ -57,7 +70,7 @@ func TestRestoreKeepsPermissionsThatOnlyALaterVersionStores(t *testing.T) {
 			require.NoError(t, err)
 
 			output, err := f.runCommand("restore", "doc", "--at", moment)
-			if variant.isDrained {
+			if variant.hasRecord {
 				require.NoError(t, err)
 			} else {
 				require.Contains(t, output, "restored with restricted permissions")
@@ -73,10 +86,6 @@ func TestRestoreAfterAnUnlinkKeepsUnexportedPermissionsWithoutADrain(t *testing.
 	for name, hasOlderVersion := range map[string]bool{"chmod": true, "create": false} {
 		t.Run(name, func(t *testing.T) {
 			f, moment := putOverUnexportedPermissions(t, hasOlderVersion)
-			require.Eventually(t, func() bool {
-				object, err := f.bucket.Head(t.Context(), "doc", "")
-				return err == nil && object.Metadata.HasAttributes()
-			}, 2*time.Minute, 100*time.Millisecond, "no permission copy has followed the PUT")
 			f.runScript(0, "rm doc")
 			f.requireCommand("restore", "doc", "--at", moment)
 			f.requirePermissions(map[string]string{"doc": "0 600"})

@@ -36,6 +36,7 @@ type restorer struct {
 const restoreRetryDuration = 15 * time.Second
 
 func (s *Server) serveRestore(ctx context.Context, conn *rpc.Conn, request *restoreRequest) (*restoreReply, error) {
+	ctx = bucket.WithPermissionRecords(ctx)
 	r := &restorer{Server: s, request: request, operator: conn.Identity().Name}
 	if request.SelectsRemovedDirectories {
 		return &r.reply, r.restoreRemovedDirectories(ctx)
@@ -136,7 +137,6 @@ func makeRestoreNonce(source, replaced model.VersionID) uint64 {
 }
 
 // isRestored reports whether the first version of history is its last one, or the copy of it that an earlier run has made.
-// A copy that has only added permissions to either counts as the same.
 func (r *restorer) isRestored(ctx context.Context, history []bucket.Version) (bool, error) {
 	current, version := history[0], history[len(history)-1]
 	if len(history) == 1 || current.IsDeleteMarker {
@@ -144,9 +144,6 @@ func (r *restorer) isRestored(ctx context.Context, history []bucket.Version) (bo
 	}
 	if err := r.fetchMetadata(ctx, &current); err != nil || current.Refusal != nil {
 		return false, err
-	}
-	if export := engine.DescribeExport(&current.Object); export.IsPermissionCopy() && export.Replaced == history[1].Version && current.ETag == history[1].ETag {
-		return r.isRestored(ctx, history[1:])
 	}
 	return r.Syncer.IsOwnWrite(ctx, &current.Object, makeRestoreNonce(version.Version, history[1].Version), version.Size)
 }

@@ -44,8 +44,6 @@ type Status struct {
 	// StuckKeys is a sample of the StuckCount keys whose import or export keeps failing.
 	StuckCount uint64     `json:"stuck_count"`
 	StuckKeys  []StuckKey `json:"stuck_keys"`
-	// Archived is set only by Drain.
-	Archived ArchivedKeys `json:"archived_without_permissions,omitzero"`
 
 	ChunkBytes uint64 `json:"chunk_bytes"`
 

@@ -72,6 +72,7 @@ type Client struct {
 	bucketPath string
 	// capabilities is nil while a required probe is outstanding.
 	capabilities atomic.Pointer[Capabilities]
+	records      permissionRecords
 	// previousCapabilities is nil unless an earlier process has probed the bucket.
 	previousCapabilities *Capabilities
 	// defaultKMSKey is that of a write that inherits none. It is nil before the probe.

@@ -22,7 +22,7 @@ func (c *Client) Head(ctx context.Context, key string, version model.VersionID) 
 		err = c.confirmByListing(ctx, object, version)
 	}
 	if err == nil {
-		err = c.addArchivedPermissions(ctx, object)
+		err = c.addPermissionRecord(ctx, object)
 	}
 	if err == nil {
 		err = c.addMarkerRecord(ctx, object)

@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"log/slog"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -53,7 +54,11 @@ func (s *Service) StoreRootPermissions(ctx context.Context) error {
 		if root == nil || root.Stat.PermissionSource != model.PermissionsOwn || stored != nil && *stored == root.Stat.Attributes.GetPermissions() {
 			return err
 		}
-		if err := s.putRoot(ctx, root.Stat.Attributes, etag); !status.Is(err, status.Stale) {
+		err = s.engine.ProtectEntries(ctx, model.RootDirectory, root.Stat.Attributes)
+		if err == nil {
+			err = s.putRoot(ctx, root.Stat.Attributes, etag)
+		}
+		if !status.Is(err, status.Stale) {
 			return err
 		}
 	}
@@ -98,21 +103,28 @@ func (s *Service) StoreDirectoryPermissions(ctx context.Context, id model.InodeI
 	return engine.IgnoreStale(err)
 }
 
-// StorePermissions schedules the export of the permissions that a new cluster could not derive from the current objects.
-// It calls reportArchived, concurrently, for each archived object whose permissions cannot be stored.
-func (s *Service) StorePermissions(ctx context.Context, reportArchived func(key string)) error {
-	if err := s.StoreRootPermissions(ctx); err != nil {
+// StorePermissions stores the permissions that a new cluster could not derive from the current objects. Those of
+// directories follow with the export of their markers.
+func (s *Service) StorePermissions(ctx context.Context) error {
+	err := s.StoreRootPermissions(ctx)
+	if err != nil {
 		return err
 	}
-	return (&engine.PermissionCheck{Engine: s.engine, StoreArchived: s.newArchivedStorer(reportArchived)}).CheckTree(ctx, model.RootDirectory)
+	return (&engine.PermissionCheck{Engine: s.engine}).CheckTree(ctx, model.RootDirectory)
 }
 
-// newArchivedStorer returns a PermissionCheck.StoreArchived that calls reportFailure with each key that fails.
-func (s *Service) newArchivedStorer(reportFailure func(key string)) func(context.Context, *model.ObjectRef, *model.Stat) {
-	return func(ctx context.Context, object *model.ObjectRef, stat *model.Stat) {
-		if err := s.bucket.StoreArchivedPermissions(ctx, object, stat); err != nil {
-			slog.Warn("cannot store the permissions of an archived object", "key", object.Key, "error", err)
-			reportFailure(object.Key)
-		}
+// getStateTime returns a clock.Now since which the cluster has lost no state. A new cluster and a recovery start a new
+// term on every shard, so a node that leads none cannot tell.
+func (s *Service) getStateTime() time.Duration {
+	if s.termCount.Load() == 0 {
+		return clock.Now()
 	}
+	return time.Duration(s.lastTermStart.Load())
+}
+
+// countTerm makes getStateTime return the current time, until the next term starts.
+func (s *Service) countTerm() (endTerm func()) {
+	s.lastTermStart.Store(int64(clock.Now()))
+	s.termCount.Add(1)
+	return func() { s.termCount.Add(-1) }
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -78,6 +79,8 @@ type Service struct {
 	ownVersions     ownVersions
 
 	changedDirectories *changedDirectories
+	// termCount counts the running terms. lastTermStart is the clock.Now at which the last one began.
+	termCount, lastTermStart atomic.Int64
 }
 
 type bootClock struct{}
@@ -108,7 +111,8 @@ func New(config Config, dependencies Dependencies) *Service {
 	}
 	s.store = newStore(dependencies.Bucket, dependencies.Content, &s.ownVersions, newUploadMonitor(s))
 	s.engine.Store, s.peerCopies = s.store, peercopy.New(node.ID(), node.Router(), node.Mux(), dependencies.Content.Upload)
-	s.engine.ImportKeys = s.importKeys
+	s.engine.ImportKeys, s.engine.Permissions = s.importKeys, dependencies.Bucket
+	dependencies.Bucket.EnablePermissionRecords(s.getStateTime)
 	s.engine.QueueImport = func(key engine.KeyHints) {
 		s.events.shardBatchers[keytable.GetShard(key.Key, node.ShardCount())].Add(key)
 	}
@@ -137,7 +141,9 @@ func (s *Service) Run(ctx context.Context) error {
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, run := range []func(context.Context){s.workers.stopAfter, s.health.Run, s.checkUsedNames, s.storeUsedNames, s.checkChangedDirectories, s.publishMetrics} {
+	for _, run := range []func(context.Context){
+		s.workers.stopAfter, s.health.Run, s.checkUsedNames, s.storeUsedNames, s.checkChangedDirectories, s.publishMetrics,
+	} {
 		group.Go(func() { run(ctx) })
 	}
 	if err := s.bucket.ConsumeFeed(ctx, s.handleEvents); err != nil && ctx.Err() == nil {

@@ -81,6 +81,7 @@ type term struct {
 }
 
 func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
+	context.AfterFunc(ctx, s.countTerm())
 	t := &term{
 		service: s, leader: leader, engine: *s.engine,
 		marksPending: [...]trigger{newTrigger(), newTrigger()}, walksPending: newTrigger(), emptyChecksPending: newTrigger(),
@@ -171,8 +172,6 @@ func (t *term) receiveEvent(event any) {
 		t.walksPending.fire()
 	case namespace.InheritanceChanged:
 		t.service.changedDirectories.addDirectory(event.Directory)
-	case namespace.UnexportedPermissionsKept:
-		t.service.changedDirectories.addLocation(event.Location)
 	case namespace.EmptyCheckQueued:
 		t.emptyChecksPending.fire()
 	}

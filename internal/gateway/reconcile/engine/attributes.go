@@ -174,7 +174,11 @@ func (e *Engine) setMetadata(ctx context.Context, entries []bucketsync.EntrySumm
 		if isPlainMarker := needsDefaults && isMarker(objects[index]); !isPlainMarker && !entries[index].Sync.HasUnreadPredecessor {
 			return nil
 		}
-		return e.inheritUnreadPermissions(ctx, metadata, &entries[index].Sync, &objects[index].ObjectRef)
+		err := e.inheritUnreadPermissions(ctx, metadata, &entries[index].Sync, &objects[index].ObjectRef)
+		if err == nil {
+			e.storeUnreadPermissions(ctx, metadata, objects[index], defaults)
+		}
+		return err
 	})
 	hasNews := false
 	for index := range entries {

@@ -28,7 +28,8 @@ type Export struct {
 	UID, Host string
 }
 
-// IsPermissionCopy reports whether the export has only added permissions to the bytes of an object write.
+// IsPermissionCopy reports whether the export has only added permissions to the bytes of an object write, as cluster
+// version 3 did.
 func (e Export) IsPermissionCopy() bool { return e.Host == namespace.PermissionHost && e.UID == "" }
 
 // DescribeExport returns the zero Export unless object has the metadata of an export to its key.

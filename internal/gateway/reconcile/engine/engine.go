@@ -64,6 +64,8 @@ type Engine struct {
 	// Term is the one that Caller is bound to, or 0. TermStart is a time of Clock after its beginning.
 	Term      uint64
 	TermStart time.Duration
+	// Permissions is nil in a simulation.
+	Permissions PermissionStore
 	// LookupName, if not nil, finds the directories whose permissions replace Defaults.
 	LookupName NameLookup
 	// ApplyTransition runs keytable.Apply through Caller, possibly in a batch. An Outcome holds in any

@@ -82,6 +82,10 @@ func (e *Engine) ExportKey(ctx context.Context, key *Key) error {
 				return err
 			}
 		}
+		err = e.protectEntriesOfMarker(ctx, source)
+		if err != nil {
+			return err
+		}
 		if err := e.importHiddenChange(ctx, state); err != nil {
 			return err
 		}

@@ -163,8 +163,6 @@ func (e *Engine) auditVersions(ctx context.Context, state keyState, announced []
 			mode := keytable.ImportShadowed
 			if deletion := state.Record.History.FindBurial(above.ID, suspect.ID); deletion != nil && index == 1 && !deletion.IsInferred {
 				mode, err = e.selectBurialMode(ctx, state.Name, deletion.IsDeleteOf, suspect.ID)
-			} else if index == 1 && above.ID == state.Record.Base.ID {
-				mode, err = e.selectModeBelowBase(ctx, state, suspect.ID)
 			}
 			if err != nil {
 				return err
@@ -176,19 +174,6 @@ func (e *Engine) auditVersions(ctx context.Context, state keyState, announced []
 		state.auditDeadline = 0
 	}
 	return err
-}
-
-// selectModeBelowBase gives suspect its name back if the base of state, which shadows it, is a permission copy.
-func (e *Engine) selectModeBelowBase(ctx context.Context, state keyState, suspect model.VersionID) (keytable.ImportMode, error) {
-	if state.Record.Save != nil || strings.HasSuffix(state.Name, "/") { // A directory move keeps the author, but has a Save.
-		return keytable.ImportShadowed, nil
-	}
-	base, err := e.headListedObject(ctx, state.Name, state.Record.Base.ID)
-	export := DescribeExport(base)
-	if err != nil || !export.IsPermissionCopy() {
-		return keytable.ImportShadowed, err
-	}
-	return e.selectBurialMode(ctx, state.Name, func(version model.VersionID) bool { return version == export.Replaced }, suspect)
 }
 
 // selectBurialMode gives suspect its name back only if it is newer than the version that isReplaced selects. If a client

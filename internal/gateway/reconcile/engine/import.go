@@ -158,6 +158,7 @@ func (e *Engine) deliverVersion(ctx context.Context, state keyState, object *buc
 		if err := e.setImportAttributes(ctx, request, object); err != nil {
 			return err
 		}
+		request.StoredPermissions = e.getStoredPermissions(request, object)
 		if err := e.addSkippedPermissions(ctx, request, object, state); err != nil {
 			return err
 		}
@@ -165,7 +166,7 @@ func (e *Engine) deliverVersion(ctx context.Context, state keyState, object *buc
 			request.Writer = e.identifyWriter(ctx, object)
 		}
 	}
-	isAccepted, err := e.applyImport(ctx, state, request)
+	isAccepted, err := e.applyImportWithPermissions(ctx, state, request)
 	if err != nil {
 		return err
 	}

@@ -101,6 +101,9 @@ func (e *Engine) inheritFromVersions(ctx context.Context, metadata *namespace.Me
 
 // inheritUnreadPermissions is inheritFromPredecessors for object, the source of an entry with sync.
 func (e *Engine) inheritUnreadPermissions(ctx context.Context, metadata *namespace.Metadata, sync *namespace.EntrySync, object *model.ObjectRef) error {
+	if sync.HasMovedPredecessor {
+		ctx = bucket.WithPermissionRecords(ctx)
+	}
 	former := sync.FormerSource
 	if former == nil {
 		return e.inheritFromPredecessors(ctx, metadata, cmp.Or(sync.ImportedSource, object))

@@ -28,8 +28,7 @@ const maxSpannedVersionCount = 64
 // newSave returns the Intent.Save for the export of source, or nil if the key has its bytes already.
 func (e *Engine) newSave(state keyState, source *namespace.ExportSource) *keytable.ExportedSave {
 	stat := &source.Snapshot.Stat
-	if stat.Size == 0 || source.Sync.RefersTo(state.Name, state.Record.Base.ID) && source.Sync.Revision == stat.Revision ||
-		source.Sync.IsPermissionCopy(state.Name, stat) {
+	if stat.Size == 0 || source.Sync.RefersTo(state.Name, state.Record.Base.ID) && source.Sync.Revision == stat.Revision {
 		return nil
 	}
 	return &keytable.ExportedSave{NextAge: e.RaceWindow.getDuration(confirmedSizes[0])}

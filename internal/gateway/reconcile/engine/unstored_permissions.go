@@ -7,17 +7,19 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
-// Permissions that an object write has kept or inherited exist only in the entry. See journal/unstored-permissions.md.
+// The permissions that an object write has kept or inherited are not in its object. A record stores those of a file, and
+// a marker those of a directory. See journal/decisions/permission-records.md.
 
 const (
 	permissionPageLength  = 1000
 	permissionBatchLength = 256
-	permissionConcurrency = 16
+	permissionConcurrency = 32
 )
 
 // inheritingDirectory has the defaults that a new cluster would give the entries of directory id.
@@ -26,23 +28,28 @@ type inheritingDirectory struct {
 	defaults Defaults
 }
 
-// PermissionCheck schedules the export of the permissions that only the entries have.
+// PermissionCheck stores the permissions that only the entries have.
 type PermissionCheck struct {
 	*Engine
 	// IsLocal stops at subdirectories with their own permissions, which a change above them does not affect.
 	IsLocal bool
 	// OnlyExposed skips a file that a new cluster would not expose.
 	OnlyExposed bool
-	// AwaitExport, if not nil, follows each scheduled export, and so bounds their number.
-	AwaitExport func(context.Context, model.FileRef)
-	// StoreArchived, if not nil, receives each object that lacks the permissions of stat and cannot be copied.
-	StoreArchived func(ctx context.Context, object *model.ObjectRef, stat *model.Stat)
+
+	pending pendingExports
 }
 
 // CheckTree checks directory id, its ancestors, and the imported entries below it.
 func (c *PermissionCheck) CheckTree(ctx context.Context, id model.InodeID) error {
 	defaults, err := c.CheckPath(ctx, id)
-	for pending := []inheritingDirectory{{id, defaults}}; err == nil && len(pending) > 0; {
+	if err != nil {
+		return IgnoreStale(err)
+	}
+	return c.checkSubtree(ctx, inheritingDirectory{id, defaults})
+}
+
+func (c *PermissionCheck) checkSubtree(ctx context.Context, root inheritingDirectory) (err error) {
+	for pending := []inheritingDirectory{root}; err == nil && len(pending) > 0; {
 		start := max(0, len(pending)-permissionBatchLength)
 		children := make([][]inheritingDirectory, len(pending)-start)
 		err = c.runConcurrently(ctx, len(children), permissionConcurrency, func(ctx context.Context, index int) (err error) {
@@ -50,19 +57,6 @@ func (c *PermissionCheck) CheckTree(ctx context.Context, id model.InodeID) error
 			return IgnoreStale(err)
 		})
 		pending = append(pending[:start], slices.Concat(children...)...)
-	}
-	return IgnoreStale(err)
-}
-
-// CheckFile checks the file at location and its ancestors, if it would be exposed.
-func (c *PermissionCheck) CheckFile(ctx context.Context, location model.Location) error {
-	defaults, err := c.CheckPath(ctx, location.Directory)
-	if err != nil {
-		return IgnoreStale(err)
-	}
-	entry, err := c.GetSummary(ctx, location)
-	if entry != nil && defaults.NeedsProtection(entry) {
-		err = c.storeEntryPermissions(ctx, entry)
 	}
 	return IgnoreStale(err)
 }
@@ -108,10 +102,17 @@ func (c *PermissionCheck) checkDirectory(ctx context.Context, directory inheriti
 			}
 		}
 		var candidates []*bucketsync.EntrySummary
+		var exposedDirectories []model.InodeID
 		for index := range page.Entries {
 			entry, defaults := &page.Entries[index], directory.defaults
 			isDirectory := entry.Stat.Kind == model.KindDirectory
+			if c.IsLocal && defaults.exposesUnexportedChange(entry) {
+				c.pending.addExport(makePendingExport(entry))
+			}
 			if defaults.NeedsProtection(entry) || !c.OnlyExposed && defaults.needsStoredPermissions(entry) {
+				if isDirectory && entry.Stat.Attributes.IsExposedBy(defaults.Directory) {
+					exposedDirectories = append(exposedDirectories, entry.Stat.Inode)
+				}
 				candidates, defaults = append(candidates, entry), c.Defaults.InheritFrom(entry.Stat.Attributes)
 			}
 			if isDirectory && (!c.IsLocal || entry.Stat.PermissionSource != model.PermissionsOwn) {
@@ -121,6 +122,9 @@ func (c *PermissionCheck) checkDirectory(ctx context.Context, directory inheriti
 		err = c.runConcurrently(ctx, len(candidates), permissionConcurrency, func(ctx context.Context, index int) error {
 			return IgnoreStale(c.storeEntryPermissions(ctx, candidates[index]))
 		})
+		if err == nil && c.IsLocal {
+			err = c.addPendingMarkers(ctx, exposedDirectories)
+		}
 		if query.After = page.Next; err != nil || query.After == "" {
 			return children, err
 		}
@@ -161,24 +165,32 @@ func (d Defaults) NeedsProtection(entry *bucketsync.EntrySummary) bool {
 
 func (c *PermissionCheck) storeEntryPermissions(ctx context.Context, entry *bucketsync.EntrySummary) error {
 	if entry.Stat.Kind == model.KindDirectory {
-		if marker, err := c.GetSummary(ctx, model.Location{Directory: entry.Stat.Inode}); err != nil || marker != nil && !marker.NeedsMetadata {
-			return err
-		}
+		return c.scheduleMarker(ctx, entry)
 	}
-	object, err := c.headSource(ctx, entry)
-	if err != nil || object == nil && entry.Stat.Kind != model.KindDirectory ||
-		object != nil && (object.Refusal != nil || object.Metadata.FindMissingAttributes()&protocol.SetPermissions == 0) {
+	object, err := c.headSource(bucket.WithPermissionRecords(ctx), entry)
+	if object == nil || err != nil || !lacksPermissions(object) {
 		return err
 	}
-	if object != nil && (object.Metadata.IsArchived() || object.IsInArchiveTier) { // The copy would be a stuck key.
-		if c.StoreArchived != nil {
-			c.StoreArchived(ctx, &object.ObjectRef, &entry.Stat)
-		}
-		return nil
+	return c.Permissions.PutPermissionRecord(ctx, &object.ObjectRef, entry.Stat.Kind, entry.Stat.Attributes)
+}
+
+// lacksPermissions is false for an object whose metadata the store withholds, since no cluster opens that one.
+func lacksPermissions(object *bucket.Object) bool {
+	return object.Refusal == nil && object.Metadata.FindMissingAttributes()&protocol.SetPermissions != 0
+}
+
+// scheduleMarker schedules the export of a marker for the directory entry, unless its marker states its permissions.
+func (c *PermissionCheck) scheduleMarker(ctx context.Context, entry *bucketsync.EntrySummary) error {
+	marker, err := c.GetSummary(ctx, model.Location{Directory: entry.Stat.Inode})
+	if err != nil || marker != nil && !marker.NeedsMetadata {
+		return err
 	}
-	request := &namespace.Metadata{File: model.FileRef{Location: entry.Location, Inode: entry.Stat.Inode}, Revision: entry.Stat.Revision}
-	if _, err = namespace.ExportPermissions.Call(ctx, c.Caller, entry.Location.Directory.Home(), request); err == nil && c.AwaitExport != nil {
-		c.AwaitExport(ctx, request.File)
+	object, err := c.headSource(ctx, entry)
+	if err != nil || object != nil && !lacksPermissions(object) {
+		return err
 	}
+	home := entry.Location.Directory.Home()
+	file := model.FileRef{Location: entry.Location, Inode: entry.Stat.Inode}
+	_, err = namespace.ExportPermissions.Call(ctx, c.Caller, home, &namespace.Metadata{File: file, Revision: entry.Stat.Revision})
 	return err
 }

@@ -70,6 +70,7 @@ func Register(registry *statemachine.Registry) {
 	registerRenameChecks(registry)
 	StoreUsedNames.Handle(registry, storeUsedNames)
 	GetNextUsedNames.Handle(registry, getNextUsedNames)
+	GetUnstoredPermissions.Handle(registry, getUnstoredPermissions)
 	GetExportSource.Handle(registry, getExportSource)
 	GetExportSources.Handle(registry, getExportSources)
 	AddUncheckedPrefixes.Handle(registry, addUncheckedPrefixes)

@@ -10,7 +10,7 @@ import (
 )
 
 // ApplyImport makes the entry at the path of a key reflect a version. It refuses the import if the
-// directory has moved or the entry is busy.
+// directory has moved, the entry is busy, or the version needs a permission record.
 func (keyTablePeer) ApplyImport(txn *statemachine.Txn, request *keytable.Import) bool {
 	prefix, component := keymap.SplitKey(request.Key)
 	directory, err := getPrefixDirectory(txn, request.Directory, prefix)
@@ -18,6 +18,9 @@ func (keyTablePeer) ApplyImport(txn *statemachine.Txn, request *keytable.Import)
 		return false
 	}
 	location, entry := findComponentEntry(txn, directory.ID, component)
+	if findUnstoredPermissions(txn, directory, location, entry, request) != nil {
+		return false
+	}
 	return importVersion(txn, directory, location, entry, request)
 }
 
@@ -43,9 +46,6 @@ func importVersion(txn *statemachine.Txn, directory *namespace.Directory, locati
 		importMarker(txn, directory, request, request.Version.Exists() && !isFile)
 	}
 	formerSource := findFormerSource(entry, request)
-	if isFile && !isMarkerKey && entry.IsVisible() && request.Missing&protocol.SetPermissions != 0 && (entry.Unsaved || entry.HasUnexportedPermissions(request.Key)) {
-		txn.Emit(namespace.UnexportedPermissionsKept{Location: location})
-	}
 	if isFile && entry.IsVisible() && entry.Stat.Kind == request.Kind {
 		entry.RestrictSkippedPermissions(txn, &request.Attributes, request.Skipped, entry.Sync.RefersTo(request.Key, request.Previous))
 	}
@@ -93,11 +93,6 @@ func hasPreviousVersion(entry *namespace.Entry, request *keytable.Import) bool {
 	return entry.Sync.RefersTo(request.Key, request.Previous) && entry.Sync.Revision == entry.Stat.Revision
 }
 
-// hasPermissionCopy reports whether entry has an object client's version of key, to which the gateway only adds permissions.
-func hasPermissionCopy(txn *statemachine.Txn, entry *namespace.Entry, key string) bool {
-	return txn.ClusterVersion >= 3 && entry.Stat.ExtraLinkCount == 0 && entry.Sync.IsPermissionCopy(key, &entry.Stat)
-}
-
 // preserveUnexportedContent makes a conflict copy of entry unless its content is the version that
 // the object client meant to replace.
 func preserveUnexportedContent(txn *statemachine.Txn, directory *namespace.Directory, entry *namespace.Entry, request *keytable.Import) {
@@ -140,6 +135,7 @@ func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, locat
 	} else if isRead && wasVisible && entry.NeedsMetadata && !request.IsUnreadable {
 		sync.InheritingImportCount = entry.Sync.InheritingImportCount + 1
 	}
+	sync.HasMovedPredecessor = replacesMovedFile || wasVisible && entry.NeedsMetadata && entry.Sync.HasMovedPredecessor
 	if request.HasSameBytes && wasVisible && hasPreviousVersion(entry, request) {
 		entry.AddCopiedRevision(txn, object)
 	} else {
@@ -189,9 +185,7 @@ func recoverVersion(txn *statemachine.Txn, directory *namespace.Directory, locat
 		namespace.CommitChange(txn, directory, replaceContent(txn, directory, location, entry, request), namespace.BucketAuthor)
 		return
 	}
-	if request.Mode == keytable.ImportRestored && !request.IsUnreadable && hasPermissionCopy(txn, entry, request.Key) && hasPreviousVersion(entry, request) {
-		namespace.ReleaseSource(txn, entry)
-		namespace.CommitChange(txn, directory, replaceContent(txn, directory, location, entry, request), namespace.PermissionAuthor)
+	if restoreBelowPermissionCopy(txn, directory, location, entry, request) {
 		return
 	}
 	attributes, _ := resolveImportedAttributes(txn, directory, location, entry, request)

@@ -67,6 +67,9 @@ func applyMarkerAttributes(txn *statemachine.Txn, marker *namespace.Metadata) {
 		entry.RestrictSkippedPermissions(txn, &marker.Attributes, marker.Skipped, true)
 		entry.ApplyMetadata(marker)
 		entry.ReportInheritanceChange(txn, previous.Attributes)
+		if wasRead && marker.Missing&protocol.SetPermissions != 0 && previous.PermissionSource == model.PermissionsOwn {
+			txn.Emit(namespace.InheritanceChanged{Directory: previous.Inode}) // Only an older marker has the permissions.
+		}
 		if current := entry.Stat.Attributes; (wasRead || previous.PermissionSource == model.PermissionsInherited) && marker.WriteTime != 0 &&
 			current.GetPermissions() != previous.Attributes.GetPermissions() {
 			permissionsCorrected.Send(txn, previous.Inode.Home(), &namespace.Correction{

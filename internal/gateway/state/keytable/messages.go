@@ -93,7 +93,7 @@ const (
 	// ImportShadowed is a version that a gateway write replaced unknowingly. It becomes a conflict copy.
 	ImportShadowed
 	// ImportRestored is a version that a gateway delete removed unknowingly. It gets its name back
-	// if that is free. So does a version below a permission copy, if the file is unchanged.
+	// if that is free.
 	ImportRestored
 	// ImportTrusted comes from the event of a new key, without a HEAD. Its kind and attributes are defaults.
 	ImportTrusted
@@ -153,6 +153,9 @@ type Import struct {
 	Skipped *SkippedVersions
 	// FollowsDelete means that a delete marker lies between Previous and Version. It is determined only if Missing has a permission.
 	FollowsDelete bool
+	// StoredPermissions, if set, are those that Version has without its older versions. An import whose file they would
+	// expose is refused.
+	StoredPermissions *model.Attributes
 }
 
 // SkippedVersions describes the versions between the base of a key and an imported one.

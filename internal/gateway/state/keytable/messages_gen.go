@@ -694,8 +694,8 @@ func (z *ExportBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendString(o, z.Key)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
@@ -744,6 +744,15 @@ func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBool(o, z.Skipped.MayPrecedeBase)
 	}
 	o = msgp.AppendBool(o, z.FollowsDelete)
+	if z.StoredPermissions == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.StoredPermissions.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "StoredPermissions")
+			return
+		}
+	}
 	return
 }
 
@@ -977,6 +986,25 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.StoredPermissions = nil
+		} else {
+			if z.StoredPermissions == nil {
+				z.StoredPermissions = new(model.Attributes)
+			}
+			bts, err = z.StoredPermissions.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StoredPermissions")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -998,6 +1026,11 @@ func (z *Import) Msgsize() (s int) {
 		s += 1 + msgp.Uint8Size + msgp.DurationSize + msgp.BoolSize
 	}
 	s += msgp.BoolSize
+	if z.StoredPermissions == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.StoredPermissions.Msgsize()
+	}
 	return
 }
 

@@ -63,7 +63,9 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 		supersedeTouches(txn, entry)
 	}
 	entry.restrictSuperseded(txn, request.Mask)
-	entry.ReportInheritanceChange(txn, previous)
+	if entry.Stat.Inode == model.RootDirectory {
+		entry.ReportInheritanceChange(txn, previous)
+	}
 	previous.AccessTime = attributes.AccessTime
 	if previous != *attributes {
 		CommitChange(txn, file.directory, entry, Author{command.Origin.Host, request.User})

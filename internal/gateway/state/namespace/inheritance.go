@@ -77,17 +77,26 @@ func (e *Entry) inheritFromBase(reader kv.Reader, request *protocol.SaveRequest,
 	}
 }
 
-// TakeFormerFile deletes and returns the record of location, or returns nil.
-func TakeFormerFile(txn *statemachine.Txn, location model.Location) *FormerFile {
-	current := GetGeneration(txn)
+// FindFormerFile returns the record of location and its key, or nil.
+func FindFormerFile(reader kv.Reader, location model.Location) (key []byte, former *FormerFile) {
+	current := GetGeneration(reader)
 	for _, generation := range []uint64{current, current - 1} {
-		key := makeFormerFileKey(generation, location)
-		if former := kv.GetRecord[FormerFile](txn, key); former != nil {
-			txn.Delete(key)
-			return former
+		key = makeFormerFileKey(generation, location)
+		former = kv.GetRecord[FormerFile](reader, key)
+		if former != nil {
+			return key, former
 		}
 	}
-	return nil
+	return nil, nil
+}
+
+// TakeFormerFile deletes and returns the record of location, or returns nil.
+func TakeFormerFile(txn *statemachine.Txn, location model.Location) *FormerFile {
+	key, former := FindFormerFile(txn, location)
+	if former != nil {
+		txn.Delete(key)
+	}
+	return former
 }
 
 // inheritObjectMetadata runs when a file program gives entry a name, before entry is stored.

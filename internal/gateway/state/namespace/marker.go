@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
@@ -47,6 +48,10 @@ func sendMarkerChange(txn *statemachine.Txn, entry *Entry) {
 func ChangeMarker(txn *statemachine.Txn, change *Metadata) {
 	if directory, err := LoadDirectory(txn, change.File.Inode); err == nil {
 		marker := GetOrCreateMarker(txn, directory.ID)
+		isChanged := marker.Stat.Attributes.GetPermissions() != change.Attributes.GetPermissions() || marker.NeedsMetadata
+		if isChanged && (marker.Change > 0 || hasVisibleEntry(txn, directory.ID)) { // Its export checks the entries.
+			marker.Sync.PermissionChange = &PermissionChange{Mask: protocol.SetPermissions, Time: txn.Time}
+		}
 		marker.Stat.Attributes, marker.NeedsMetadata = change.Attributes, false
 		CommitChange(txn, directory, marker, Author{})
 	}

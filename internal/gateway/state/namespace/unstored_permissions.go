@@ -6,19 +6,15 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
-// ExportPermissions has the effect of a chmod to the current mode, if the File of its request still has the Revision.
+// ExportPermissions gives the directory that is the File of its request a marker with its current permissions.
+// The log of cluster version 3 also has it for files.
 var ExportPermissions = statemachine.NewCommand[Metadata, wire.Empty](377, "namespace.export_permissions")
 
-// PermissionAuthor is the author of a permission copy: an export that only adds permissions to the version of an object client.
+// PermissionAuthor is the author of the exports of ExportPermissions.
 var PermissionAuthor = Author{host: PermissionHost}
 
 // PermissionHost is the host of PermissionAuthor. A mount with that name differs in that its changes have a user.
 const PermissionHost = "gateway"
-
-// IsPermissionCopy reports whether the pending or last export to key of the file with stat is a permission copy.
-func (s *EntrySync) IsPermissionCopy(key string, stat *model.Stat) bool {
-	return s.getAuthor() == PermissionAuthor && s.Source != nil && s.Source.Key == key && stat.Revision == stat.ImportRevision
-}
 
 func exportPermissions(txn *statemachine.Txn, request *Metadata) (*wire.Empty, error) {
 	entry := LoadReferencedEntry(txn, request.File)
@@ -36,15 +32,8 @@ func exportPermissions(txn *statemachine.Txn, request *Metadata) (*wire.Empty, e
 	return nil, nil
 }
 
-// UnexportedPermissionsKept is the event emitted when an object write keeps permissions that no version of its key stores.
-type UnexportedPermissionsKept struct{ Location model.Location }
-
-// HasUnexportedPermissions reports whether no version of key can have the permissions of e.
-func (e *Entry) HasUnexportedPermissions(key string) bool {
-	return e.Change > e.Sync.Change && (e.Sync.PermissionChange != nil || e.Sync.Source == nil || e.Sync.Source.Key != key)
-}
-
-// InheritanceChanged is the event emitted when a new cluster would derive other permissions in Directory than before.
+// InheritanceChanged is the event emitted when a new cluster would derive other permissions in Directory than
+// before, and no export of its marker precedes that.
 type InheritanceChanged struct{ Directory model.InodeID }
 
 // ReportInheritanceChange emits that event if e is a directory whose permissions differ from previous.
