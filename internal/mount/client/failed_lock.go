@@ -111,8 +111,10 @@ func (l *lockHolder) listWeakerRanges(lock model.Lock) (weaker []model.Lock) {
 // recordFailedRequest notes that a gateway can have granted lock, unless err rules that out. It requires file.mutex.
 func (l *lockHolder) recordFailedRequest(lock model.Lock, err error) {
 	l.isUncertain = l.isUncertain || isOutcomeUnknown(err)
-	if !status.Is(err, status.WouldBlock) && !status.Is(err, status.Fenced) && !errors.Is(err, ErrInterrupted) {
+	isWithdrawn := errors.Is(err, ErrInterrupted) && !errors.Is(err, errPartlyGranted)
+	if !status.Is(err, status.WouldBlock) && !status.Is(err, status.Fenced) && !isWithdrawn {
 		l.isUncertain, l.failedLocks = true, append(l.failedLocks, lock)
+		l.supersedeTurns(lock)
 	}
 }
 

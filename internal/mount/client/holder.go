@@ -25,6 +25,9 @@ type lockHolder struct {
 	// pendingLocks lists the locks and unlocks that are in progress. blockCount counts the calls of blockRequests that are.
 	pendingLocks []model.Lock
 	blockCount   int
+	// turns has one element for each call in progress. turnToken is full while one of them is held.
+	turns     []*lockTurn
+	turnToken chan struct{}
 	// failedLocks lists the failed requests whose undo has not started.
 	failedLocks []model.Lock
 	// guardedAtClose lists the handles that the locks guarded when isReleasing was set.
@@ -54,6 +57,7 @@ type grantedMode struct {
 // setRange records lock, which is an unlock if granted is nil, and removes the grants that it ends from guards.
 func (l *lockHolder) setRange(lock model.Lock, granted *grant, guards *guardTable) {
 	l.isContended, l.handover = false, nil
+	l.supersedeTurns(lock)
 	added := model.Range[grantedMode]{Start: lock.Start, End: lock.End, Value: grantedMode{lock.Mode, granted}}
 	l.ranges.SetRange(added, func(replaced, replacement model.Ranges[grantedMode]) {
 		for _, held := range replacement {
@@ -108,7 +112,8 @@ func (f *file) findHolder(owner Owner, isFlock bool) *lockHolder {
 func (f *file) dropIdleHolders() {
 	f.updateRegistry()
 	f.holders = slices.DeleteFunc(f.holders, func(holder *lockHolder) bool {
-		return len(holder.ranges) == 0 && !holder.isUncertain && len(holder.pendingLocks)+len(holder.failedLocks)+holder.blockCount == 0
+		workCount := len(holder.turns) + len(holder.pendingLocks) + len(holder.failedLocks) + holder.blockCount
+		return len(holder.ranges) == 0 && !holder.isUncertain && workCount == 0
 	})
 }
 

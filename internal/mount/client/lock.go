@@ -36,8 +36,7 @@ type LockOptions struct {
 	isNonBlocking bool
 	// isNested is the result of isNestedRequest.
 	isNested bool
-	// isConversion means that the owner had a lock on the file when the request began.
-	isConversion bool
+	turn     *lockTurn
 }
 
 // getQueueInterrupt returns nil for a request that must not be queued.
@@ -110,10 +109,20 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 	holder := file.findHolder(Owner(lock.Owner), lock.Flock)
 	if holder == nil {
 		holder = &lockHolder{owner: Owner(lock.Owner), isFlock: lock.Flock, lease: held}
+		holder.turnToken = make(chan struct{}, 1)
 		file.holders = append(file.holders, holder)
 	}
+	options.turn = file.addTurn(holder, lock)
+	file.mutex.Unlock()
+	_, err = options.turn.acquire(waitCtx)
+	if err != nil {
+		options.turn.end()
+		return explainInterrupt(waitCtx, err)
+	}
+	file.mutex.Lock()
 	if unlocked := holder.finalUnlock; unlocked != nil {
 		file.mutex.Unlock()
+		options.turn.end()
 		if err := awaitDeferredClose(waitCtx, unlocked); err != nil {
 			return explainInterrupt(waitCtx, err)
 		}
@@ -122,7 +131,11 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 	wasLocked, weakened := h.isLocked() || len(holder.ranges) > 0, holder.listWeakened(lock)
 	mustLeaveCopy := h.state.IsConflicted() && !wasLocked
 	holder.handle, holder.description, holder.process = h, options.Description, process.Thread(lock.PID)
-	holder.isReleasing, options.isConversion = false, len(holder.ranges) > 0
+	holder.isReleasing = false
+	// A gateway ends the flock of an owner that it queues. The host unlocks first, or a lost reply would hide that.
+	mustUnlockToWait := lock.Flock && len(holder.ranges) > 0 && options.getQueueInterrupt() != nil
+	retryOptions := options
+	options.isNonBlocking = options.isNonBlocking || mustUnlockToWait
 	holder.pendingLocks = append(holder.pendingLocks, lock)
 	request := &protocol.LockRequest{File: file.Ref, Lock: lock, KnownRevision: h.state.Base().Stat.Revision, GrantedWaiterID: holder.grantedWaiterID}
 	file.mutex.Unlock()
@@ -143,6 +156,7 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 			return err
 		}
 		if len(weakened) > 0 && status.Is(err, status.Unavailable) && h.continueDowngrade(holder, lock, err) {
+			options.turn.end()
 			return nil
 		}
 	}
@@ -161,8 +175,11 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 		}
 	}
 	granted, err := h.finishLockRequest(holder, request, options, reply, err)
-	if held.canRetry(err) {
-		return h.changeLock(lock, options)
+	if mustUnlockToWait && status.Is(err, status.WouldBlock) {
+		err = cmp.Or(h.SetLock(model.Lock{Owner: lock.Owner, Flock: true, End: model.LockEnd}, options), errRequestAgain)
+	}
+	if held.canRetry(err) || errors.Is(err, errRequestAgain) || errors.Is(err, errGrantUndone) {
+		return h.changeLock(lock, retryOptions)
 	}
 	if err != nil {
 		return err
@@ -180,6 +197,7 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 }
 
 func (h *Handle) finishLockRequest(holder *lockHolder, request *protocol.LockRequest, options LockOptions, reply *protocol.FileReply, err error) (*grant, error) {
+	defer options.turn.end()
 	defer h.undoFailedRequests(holder)
 	file := h.file
 	file.mutex.Lock()
@@ -187,10 +205,6 @@ func (h *Handle) finishLockRequest(holder *lockHolder, request *protocol.LockReq
 	holder.removePendingLock(request.Lock)
 	switch {
 	case err != nil:
-		isInterrupted := errors.Is(err, ErrInterrupted) || errors.Is(err, context.Canceled)
-		if isInterrupted && request.Cancel && request.Lock.Flock && options.isConversion && len(holder.listWeakerRanges(request.Lock)) > 0 {
-			holder.setRange(model.Lock{End: model.LockEnd}, nil, &h.client.guards) // An upgrade that waits gives up the shared lock.
-		}
 		holder.recordFailedRequest(request.Lock, err)
 		return nil, err
 	case holder.lease.isFenced():
@@ -227,12 +241,13 @@ func (c *Client) requestLock(ctx context.Context, held *lease, request *protocol
 		reply, err = mutate(ctx, c, held, mountrpc.SetLock, request, &request.ID)
 	}
 	// A gateway does not queue a request behind a lock of the inode from which the file was separated.
-	for interrupt != nil && status.Is(err, status.WouldBlock) {
+	if interrupt != nil && status.Is(err, status.WouldBlock) {
+		options.turn.release()
 		select {
 		case <-interrupt:
 			return nil, ErrInterrupted
 		case <-time.After(lockRetryInterval):
-			reply, err = mutate(c.getContext(), c, held, mountrpc.SetLock, request, &request.ID)
+			return nil, errRequestAgain
 		}
 	}
 	var admitted <-chan struct{}
@@ -241,14 +256,19 @@ func (c *Client) requestLock(ctx context.Context, held *lease, request *protocol
 			var leaveQueue func()
 			admitted, leaveQueue = held.waiters.enqueueWaiter()
 			defer leaveQueue()
+			options.turn.release()
 		}
 		reply, err = c.awaitLockInTurn(held, request, admitted, interrupt)
 		c.noteFencing(held, err)
-		if status.Is(err, status.WouldBlock) { // Another thread of the owner has undone the grant.
-			reply, err = mutate(c.getContext(), c, held, mountrpc.SetLock, request, &request.ID)
-		} else if options.isNested && err == nil && reply.Outcome == protocol.OutcomeQueued {
+		if options.isNested && err == nil && reply.Outcome == protocol.OutcomeQueued {
 			c.passQueue(held, *request)
 		}
+	}
+	if admitted != nil && err == nil {
+		reply, err = c.confirmGrant(held, request, reply, options.turn)
+	}
+	if admitted != nil && status.Is(err, status.WouldBlock) {
+		return nil, errGrantUndone
 	}
 	isRefusedWaiter := admitted != nil && err != nil && !isOutcomeUnknown(err) && !held.isFenced()
 	if interrupt == nil || !isOutcomeUnknown(err) && !isRefusedWaiter {
@@ -256,8 +276,14 @@ func (c *Client) requestLock(ctx context.Context, held *lease, request *protocol
 	}
 	request.Cancel = true
 	if errors.Is(err, ErrInterrupted) {
-		reply, err = mutate(c.getContext(), c, held, mountrpc.SetLock, request, &request.ID)
-		if err == nil && reply.Outcome == protocol.OutcomeQueued {
+		var wasSuperseded bool
+		wasSuperseded, err = options.turn.acquire(c.getContext())
+		if err == nil {
+			reply, err = mutate(c.getContext(), c, held, mountrpc.SetLock, request, &request.ID)
+		}
+		if err == nil && reply.Outcome == protocol.OutcomeQueued && wasSuperseded {
+			return nil, errPartlyGranted
+		} else if err == nil && reply.Outcome == protocol.OutcomeQueued {
 			return nil, ErrInterrupted
 		}
 	}
@@ -265,6 +291,23 @@ func (c *Client) requestLock(ctx context.Context, held *lease, request *protocol
 		c.abandonLockRequest(held, request)
 	}
 	return reply, err
+}
+
+// confirmGrant takes turn again after the wait for request, which reply has granted. If another call of the owner can
+// have changed the lock since, it repeats the request without blocking.
+func (c *Client) confirmGrant(
+	held *lease, request *protocol.LockRequest, reply *protocol.FileReply, turn *lockTurn,
+) (*protocol.FileReply, error) {
+	ctx := c.getContext()
+	wasSuperseded, err := turn.acquire(ctx)
+	if err != nil || !wasSuperseded {
+		return reply, err
+	}
+	repeated := &protocol.LockRequest{File: request.File, Lock: request.Lock, KnownRevision: request.KnownRevision}
+	if reply.IsEarlyGrant {
+		repeated.GrantedWaiterID = request.WaiterID
+	}
+	return mutate(ctx, c, held, mountrpc.SetLock, repeated, &repeated.ID)
 }
 
 func (c *Client) awaitLock(request *protocol.LockRequest, interrupt <-chan struct{}) (*protocol.FileReply, error) {

@@ -60,15 +60,25 @@ func (h *Handle) saveAndUnlock(ctx context.Context, lock model.Lock, scope unsav
 		file.mutex.Unlock()
 		return nil
 	}
-	if unlocked := holder.finalUnlock; unlocked != nil {
+	turn := file.addTurn(holder, lock)
+	file.mutex.Unlock()
+	defer turn.end()
+	_, err := turn.acquire(ctx)
+	if err != nil {
+		return err
+	}
+	file.mutex.Lock()
+	for holder.finalUnlock != nil {
+		unlocked := holder.finalUnlock
 		file.mutex.Unlock()
-		if err := awaitDeferredClose(ctx, unlocked); err != nil {
+		err = awaitDeferredClose(ctx, unlocked)
+		if err != nil {
 			return err
 		}
-		return h.saveAndUnlock(ctx, lock, scope)
+		file.mutex.Lock()
 	}
 	weakened := holder.listWeakened(lock)
-	if !holder.isUncertain && len(weakened) == 0 {
+	if !holder.isUncertain && len(weakened) == 0 || holder.lease.isFenced() {
 		file.mutex.Unlock()
 		return nil
 	}
