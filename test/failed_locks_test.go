@@ -149,7 +149,8 @@ func TestPartialUnlockFailsIfItsSaveTimesOut(t *testing.T) {
 
 	other := f.hosts[0].openFile("doc", os.O_RDWR)
 	f.waitUntil(func() error { return other.Lock(newByteLock(0, false)) })
-	requireHandleContent(t, other, "Data")
+	requireHandleContent(t, other, "data") // The timeout has failed the handle, which still holds its other lock.
+	require.ErrorIs(t, file.Sync(), syscall.EIO)
 	require.ErrorIs(t, other.Lock(newByteLock(2, true)), syscall.EAGAIN)
 }
 

@@ -38,6 +38,12 @@ func (h *Handle) SetLock(lock model.Lock, options LockOptions) error {
 // continueUnlock makes later lock requests for the file wait until unlock has applied. It does not publish
 // a rewrite that the program begins in the meantime.
 func (h *Handle) continueUnlock(unlock model.Lock) {
+	h.file.mutex.Lock()
+	holder := h.file.findHolder(Owner(unlock.Owner), unlock.Flock)
+	if holder != nil && holder.isCoveredBy(unlock) {
+		holder.isUnlocking = true
+	}
+	h.file.mutex.Unlock()
 	scope := unsavedChanges{}
 	h.client.listHandles(func(other *Handle) bool {
 		if other.mayHaveUnsavedChanges() {

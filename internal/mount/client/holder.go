@@ -22,6 +22,8 @@ type lockHolder struct {
 	// isUncertain means that a request timed out, so the gateway may hold more than ranges.
 	isUncertain bool
 	isReleasing bool
+	// isUnlocking means that an unlock of all of ranges has timed out, and continues in the background.
+	isUnlocking bool
 	// pendingLocks lists the locks and unlocks that are in progress. blockCount counts the calls of blockRequests that are.
 	pendingLocks []model.Lock
 	blockCount   int
@@ -94,6 +96,11 @@ func (l *lockHolder) removePendingLock(lock model.Lock) {
 // isAcquiring reports whether a request other than an unlock is in progress.
 func (l *lockHolder) isAcquiring() bool {
 	return slices.ContainsFunc(l.pendingLocks, func(pending model.Lock) bool { return pending.Mode != model.LockNone })
+}
+
+// isCoveredBy reports whether unlock leaves l no lock.
+func (l *lockHolder) isCoveredBy(unlock model.Lock) bool {
+	return len(l.ranges) == 0 || unlock.Start <= l.ranges[0].Start && l.ranges[len(l.ranges)-1].End <= unlock.End
 }
 
 func (l *lockHolder) hasExclusiveLock() bool {

@@ -88,7 +88,7 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 		h.recordSaver(options.Thread)
 	}
 	if lock.Mode == model.LockNone {
-		return cmp.Or(h.unlockRange(ctx, lock), h.checkUsable(ctx))
+		return cmp.Or(h.unlockRange(ctx, lock), omitCleanTimeout(h.checkUsable(ctx)))
 	}
 	if options.isNested = options.getQueueInterrupt() != nil && h.isNestedRequest(lock, options.Thread); options.isNested {
 		// The queue can be waiting for the caller's other lock. A request that does not block passes it.
@@ -131,7 +131,7 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 	wasLocked, weakened := h.isLocked() || len(holder.ranges) > 0, holder.listWeakened(lock)
 	mustLeaveCopy := h.state.IsConflicted() && !wasLocked
 	holder.handle, holder.description, holder.process = h, options.Description, process.Thread(lock.PID)
-	holder.isReleasing = false
+	holder.isReleasing, holder.isUnlocking = false, false
 	// A gateway ends the flock of an owner that it queues. The host unlocks first, or a lost reply would hide that.
 	mustUnlockToWait := lock.Flock && len(holder.ranges) > 0 && options.getQueueInterrupt() != nil
 	retryOptions := options

@@ -15,7 +15,7 @@ import (
 func (h *Handle) canOmitUnlockError(unlock model.Lock, thread process.Thread) bool {
 	h.file.mutex.Lock()
 	holder := h.file.findHolder(Owner(unlock.Owner), unlock.Flock)
-	if holder == nil || len(holder.ranges) == 0 || unlock.Start <= holder.ranges[0].Start && holder.ranges[len(holder.ranges)-1].End <= unlock.End {
+	if holder == nil || holder.isCoveredBy(unlock) {
 		h.file.mutex.Unlock()
 		return false
 	}
@@ -38,7 +38,8 @@ func (h *Handle) hasUnreportedChanges(thread process.Thread) bool {
 
 // mayHaveUnsavedChanges requires file.mutex.
 func (h *Handle) mayHaveUnsavedChanges() bool {
-	return h.state.IsDirty() || h.isSaving || h.state.Failure() != nil || len(h.overdueWriteBacks.delayed) > 0 || h.needsExport.Load()
+	return h.state.IsDirty() || h.isSaving || omitCleanTimeout(h.state.Failure()) != nil ||
+		len(h.overdueWriteBacks.delayed) > 0 || h.needsExport.Load()
 }
 
 // recordResult notes that thread gets err from a write, an fsync or a downgrade through h.

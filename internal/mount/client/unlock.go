@@ -100,6 +100,7 @@ func (h *Handle) saveAndUnlock(ctx context.Context, lock model.Lock, scope unsav
 	file.mutex.Unlock()
 	if needsSave {
 		isUnlocked, saveErr = h.publishDraft(ctx, request)
+		saveErr = omitCleanTimeout(saveErr)
 	}
 	h.operation.Unlock()
 	var unlockErr error

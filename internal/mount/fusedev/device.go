@@ -93,6 +93,7 @@ type Device struct {
 	// capabilities is what the kernel offered. It is set before any other request is served.
 	capabilities      uint64
 	emulatesOldKernel bool
+	timeoutObserver   TimeoutObserver
 
 	workers    *workqueue.Pool[*buffer]
 	active     activeRequests
@@ -125,6 +126,7 @@ func (d *Device) Serve(ctx context.Context, fileSystem fuse.RawFileSystem, optio
 	options.MaxWrite = MaxTransferBytes
 	options.Logger = slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn)
 	d.server = fuse.NewProtocolServer(fileSystem, &options)
+	d.timeoutObserver, _ = fileSystem.(TimeoutObserver)
 	defer d.file.Close()
 	d.workers = workqueue.NewPool(workqueue.Unlimited, maxIdleWorkerCount, d.answerRequest)
 	defer d.workers.Close()
@@ -218,6 +220,7 @@ func (d *Device) answerRequest(request *buffer) {
 		d.recordLookup(header, reply)
 	}
 	if byteCount > 0 {
+		d.reportTimeout(header, reply)
 		d.writeNonblocking(reply.bytes[:byteCount])
 	}
 	if header.Opcode == opcodeLookup && byteCount > int(outHeaderBytes) && time.Since(startTime) > lateReplyDelay {

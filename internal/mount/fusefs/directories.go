@@ -9,6 +9,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/mount/fusedev"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -172,7 +173,8 @@ func (fs *fileSystem) getDirectoryStat(target *node) (model.Stat, error) {
 		stat, err = fs.client.LookupName(target.location) // only a lookup renews the lease
 		return err
 	})
-	if stat.Inode == target.stat.Inode || fs.convertError(err) == fuse.EIO {
+	code := fs.convertError(err)
+	if stat.Inode == target.stat.Inode || code == fuse.EIO || code == fusedev.StatusTimeout {
 		return stat, err
 	}
 	if stat, err = fs.followMovedDirectory(target); !status.Is(err, status.NotFound) && !isRootRefused(target.id, err) {

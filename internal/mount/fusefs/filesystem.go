@@ -132,7 +132,13 @@ func (fs *fileSystem) convertError(err error) fuse.Status {
 	if !isKnown || code == status.Archived || code == status.Unsupported || code == status.PermissionDenied || code == status.InvalidArgument {
 		fs.errorLogging.Do(func() { slog.Warn("a file operation failed", "errno", errno, "error", err) })
 	}
+	if code == status.Unavailable || errors.Is(err, context.DeadlineExceeded) {
+		return fusedev.StatusTimeout
+	}
 	return fuse.Status(errno)
 }
+
+// OnTimeout implements fusedev.TimeoutObserver.
+func (fs *fileSystem) OnTimeout(thread uint32) { fs.client.FailLockedHandles(process.Thread(thread)) }
 
 func getThread(header *fuse.InHeader) process.Thread { return process.Thread(header.Pid) }

@@ -1,19 +1,17 @@
 package test
 
 import (
-	"errors"
 	"os"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
 // SQLite makes these calls, and takes the error of the stat for an absent journal.
-func TestKnownBugLockHolderContinuesAfterItsLookupHasTimedOut(t *testing.T) {
+func TestTimeoutOfALookupFailsTheLockedHandlesOfItsProcess(t *testing.T) {
 	f, host := startHostWithTimeout(t, "3s")
 	f.hosts[0].writeFile("db-journal", "hot")
 	program := f.startProcessOnMount(host.MountPath)
@@ -25,6 +23,11 @@ func TestKnownBugLockHolderContinuesAfterItsLookupHasTimedOut(t *testing.T) {
 		}
 		return database.Lock(newByteLock(0, true))
 	})
+	f.hosts[0].writeFile("other", "other data")
+	unrelated := f.startProcessOnMount(host.MountPath).openFile("other", os.O_RDWR)
+	require.NoError(t, unrelated.Lock(newByteLock(0, true)))
+	unlocked := program.openFile("other", os.O_RDONLY)
+	requireHandleContent(t, database, "data")
 	statJournal := func() error {
 		_, err := program.Stat("db-journal")
 		return err
@@ -33,9 +36,13 @@ func TestKnownBugLockHolderContinuesAfterItsLookupHasTimedOut(t *testing.T) {
 	require.ErrorIs(t, statJournal(), syscall.EIO)
 	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
 	f.waitUntil(statJournal)
-	var violation error
-	if _, err := database.ReadRange(0, 4); err == nil {
-		violation = errors.New("the lock is still usable after a lookup under it has failed")
-	}
-	devclustertest.ExpectViolation(t, "lock-changes/04", violation)
+	_, err := database.ReadRange(0, 4)
+	require.ErrorIs(t, err, syscall.EIO)
+	requireHandleContent(t, unrelated, "other data")
+	requireHandleContent(t, unlocked, "other data")
+
+	_ = database.Close() // It repeats the error.
+	database = program.openFile("db", os.O_RDWR)
+	require.NoError(t, database.Lock(newByteLock(0, true)))
+	requireHandleContent(t, database, "data")
 }

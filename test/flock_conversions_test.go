@@ -1,21 +1,18 @@
 package test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
-
-// These cases depend on the order of concurrent requests, so their tests only log.
 
 // upgradeWithLostReplies shares a flock on doc between two hosts. The script of the host with timeout runs upgrade,
 // whose suspend starts the loss of replies, and then afterwards. The result is that of the other host's exclusive lock, taken between the two.
@@ -46,39 +43,54 @@ while not os.path.exists("end"): time.sleep(0.1)` + afterwards))
 	return f, err
 }
 
-func TestKnownBugInterruptedUpgradeReleasesALaterSharedLock(t *testing.T) {
+func TestInterruptedUpgradeKeepsALaterSharedLock(t *testing.T) {
 	_, err := upgradeWithLostReplies(t, "3m", `
 signal.signal(signal.SIGUSR1, lambda *_: None)
 if (child := os.fork()) == 0: os._exit(libc.flock(descriptor, fcntl.LOCK_EX) != 0)
 time.sleep(1)
-libc.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+assert libc.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB) == 0
 suspend()
 while os.waitpid(child, os.WNOHANG)[0] == 0:
     os.kill(child, signal.SIGUSR1)
     time.sleep(0.1)`, "")
-	var violation error
-	if err == nil {
-		violation = errors.New("one host has a shared lock, and another got an exclusive one")
-	}
-	devclustertest.LogViolation(t, "flock/01", violation)
+	require.ErrorIs(t, err, syscall.EAGAIN, "one host has a shared lock, and another asked for an exclusive one")
 }
 
-func TestKnownBugUpgradeThatTimedOutInTheQueueKeepsAStaleSnapshot(t *testing.T) {
+// The shared lock has either stayed, with a failed handle, or has gone, and the next lock then refreshes the handle.
+func TestUpgradeThatTimedOutLeavesNoStaleSnapshot(t *testing.T) {
 	f, err := upgradeWithLostReplies(t, "3s", `
 suspend()
-libc.flock(descriptor, fcntl.LOCK_EX)`, `
+assert libc.flock(descriptor, fcntl.LOCK_EX) < 0`, `
 libc.flock(descriptor, fcntl.LOCK_EX)
 content = ctypes.create_string_buffer(9)
-libc.read(descriptor, content, 8)
-with open("content", "wb") as file: file.write(content.value)`)
-	var violation error
-	if err == nil {
-		violation = compareContent("object", []byte(f.hosts[0].runScript("cat content")))
+is_read = libc.read(descriptor, content, 8) >= 0
+with open("content", "wb") as file: file.write(content.value if is_read else b"error")`)
+	expected := "object"
+	if err != nil {
+		require.ErrorIs(t, err, syscall.EAGAIN)
+		expected = "error"
 	}
-	devclustertest.LogViolation(t, "flock/02", violation)
+	f.hosts[0].requireContent("content", expected)
 }
 
-func TestKnownBugConcurrentCallsOfOneOwnerLeaveALock(t *testing.T) {
+func TestUpgradeThatWaitsGivesUpItsSharedLockAndThenReadsTheNewestVersion(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{GatewayArgs: longLease})
+	f.importObject("doc", "base")
+	waiter, other := f.startProcess(0).openFile("doc", os.O_RDWR), f.hosts[1].openFile("doc", os.O_RDWR)
+	for _, file := range []*fileagent.File{waiter, other} {
+		require.NoError(t, file.Lock(fileagent.Lock{Kind: fileagent.Flock, IsShared: true}))
+		requireHandleContent(t, file, "base")
+	}
+	granted := make(chan error, 1)
+	go func() { granted <- waiter.Lock(fileagent.Lock{Kind: fileagent.Flock}) }()
+	f.waitUntil(func() error { return other.Lock(nonBlockingFlock) })
+	f.importObject("doc", "object")
+	require.NoError(t, other.Close())
+	require.NoError(t, <-granted)
+	requireHandleContent(t, waiter, "object")
+}
+
+func TestConcurrentCallsOfOneOwnerLeaveNoLock(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{GatewayArgs: longLease})
 	f.hosts[0].writeFile("doc", "base")
 	f.runPython(`
@@ -98,5 +110,5 @@ with ThreadPoolExecutor(3) as pool:
         fcntl.flock(own, fcntl.LOCK_UN)
         if not (try_lock() or time.sleep(5) or try_lock()): result = b"held"
 write_file(local + "result", result)`)
-	devclustertest.LogViolation(t, "flock/03", compareContent("released", []byte(f.hosts[0].runScript("cat result"))))
+	f.hosts[0].requireContent("result", "released")
 }
