@@ -54,6 +54,8 @@ func (s *Summary) addReport(report *Report) {
 	s.FailedFileOperations += report.FailedFileOperations
 	s.FailedObjectOperations += report.FailedObjectOperations
 	s.ConflictCopies += report.ConflictCopies
+	s.RetainedCopies += report.RetainedCopies
+	s.LostEdits += report.LostEdits
 	s.UndecidableRaces += report.UndecidableRaces
 	s.LongestSaveSeconds = max(s.LongestSaveSeconds, report.LongestSaveSeconds)
 	s.ConvergenceSeconds = max(s.ConvergenceSeconds, report.ConvergenceSeconds)

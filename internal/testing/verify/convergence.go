@@ -27,6 +27,7 @@ func (r *run) waitForConvergence(ctx context.Context) (record *history.History, 
 		isLate := limit.Err() != nil
 		r.report.ConvergenceSeconds = max(r.report.ConvergenceSeconds, time.Since(start).Seconds())
 		record = r.recorder.GetHistory()
+		record.IsStrict, record.MountTimeout = r.IsStrict, r.getMountTimeout()
 		var violations []check.Violation
 		state, readErr := r.reader.readState(ctx)
 		if readErr == nil {

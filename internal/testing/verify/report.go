@@ -27,6 +27,9 @@ type Counts struct {
 	FailedFileOperations   int `json:"failed_file_operations"`
 	FailedObjectOperations int `json:"failed_object_operations"`
 	ConflictCopies         int `json:"conflict_copies"`
+	RetainedCopies         int `json:"retained_copies"`
+	// LostEdits counts the edits in place that failed because another save won. They are no FailedFileOperations.
+	LostEdits int `json:"lost_edits"`
 	// UndecidableRaces is the part of ConflictCopies that check.Result describes.
 	UndecidableRaces int `json:"undecidable_races"`
 	// LongestSaveSeconds is the duration of the slowest successful save.
@@ -82,6 +85,7 @@ func (r *Report) summarizeLoad(record *history.History, requireNoErrors bool) {
 	for _, fault := range record.Faults {
 		addCount(&r.FaultCounts, fault.Name, 1)
 	}
+	lostEdits := check.FindLostEdits(record)
 	for _, operation := range record.Operations {
 		switch {
 		case operation.IsAcknowledged() && operation.Kind == history.Write:
@@ -90,6 +94,8 @@ func (r *Report) summarizeLoad(record *history.History, requireNoErrors bool) {
 				r.LongestSaveSeconds = max(r.LongestSaveSeconds, (operation.Return - operation.SaveCall).Seconds())
 			}
 		case operation.IsAcknowledged(), operation.Error == workload.ErrKilled.Error():
+		case lostEdits[operation]:
+			r.LostEdits++
 		case operation.Side == history.Object:
 			r.FailedObjectOperations++
 		default:
@@ -108,6 +114,7 @@ func (r *Report) summarizeChecks(record *history.History) {
 	for _, violation := range result.Violations {
 		r.addViolation(violation.Promise, violation.Message, violation.Operations...)
 	}
+	r.RetainedCopies = len(record.Final.Retained)
 	for key := range record.Final.GetObjects() {
 		if check.IsConflictCopy(key) {
 			r.ConflictCopies++
@@ -157,9 +164,10 @@ func (c Counts) String() string {
 	for _, count := range c.FaultCounts {
 		faultCount += count
 	}
-	return fmt.Sprintf("%d operations (%d file and %d object failed), %d writes, %d conflict copies (%d undecidable), %d faults, longest save %.2f s, converged in %.0f s",
-		c.Operations, c.FailedFileOperations, c.FailedObjectOperations, c.AcknowledgedWrites, c.ConflictCopies, c.UndecidableRaces,
-		faultCount, c.LongestSaveSeconds, c.ConvergenceSeconds)
+	return fmt.Sprintf("%d operations (%d file and %d object failed), %d writes, %d lost edits, "+
+		"%d conflict copies (%d undecidable), %d retained copies, %d faults, longest save %.2f s, converged in %.0f s",
+		c.Operations, c.FailedFileOperations, c.FailedObjectOperations, c.AcknowledgedWrites, c.LostEdits,
+		c.ConflictCopies, c.UndecidableRaces, c.RetainedCopies, faultCount, c.LongestSaveSeconds, c.ConvergenceSeconds)
 }
 
 // writeHistory writes one line per violation, operation and key, so that grep shows all about one path.
@@ -174,6 +182,9 @@ func writeHistory(path string, report *Report, record *history.History) error {
 		for _, version := range record.Final.Versions[key] {
 			fmt.Fprintf(&text, "bucket %s version=%s delete_marker=%t writes=%v\n", key, version.ID, version.IsDeleteMarker, version.Content.Writes)
 		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(record.Final.Retained)) {
+		fmt.Fprintf(&text, "retained %s writes=%v\n", key, record.Final.Retained[key].Writes)
 	}
 	for host, files := range record.Final.Mounts {
 		for _, filePath := range slices.Sorted(maps.Keys(files)) {

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/verify/check"
@@ -146,7 +147,6 @@ func (r *run) checkCluster(ctx context.Context, info *devcluster.Info) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	record.IsStrict, record.MountTimeout = r.IsStrict, r.getMountTimeout()
 	r.report.summarizeChecks(record)
 	if r.report.IsSuccessful() {
 		return nil
@@ -169,6 +169,7 @@ func (r *run) startClients(info *devcluster.Info) error {
 	}
 	r.recorder, r.report.StartTime = history.NewRecorder(), time.Now()
 	r.reader = &stateReader{mounts: info.Mounts, rootDirectory: rootDirectory, bucket: s3client.New(info, rootDirectory+"/")}
+	r.reader.retainedBucket = s3client.New(info, keymap.RetainedPrefix+rootDirectory+"/")
 	r.clients, err = workload.Start(workload.Config{
 		Seed: r.Seed, Names: r.Workloads, Mounts: info.Mounts, RootDirectory: rootDirectory,
 		Bucket: r.reader.bucket, Recorder: r.recorder, ThinkTime: r.ThinkTime,

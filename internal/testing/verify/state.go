@@ -31,6 +31,8 @@ type stateReader struct {
 	mounts        []devcluster.MountInfo
 	rootDirectory string
 	bucket        *s3client.Client
+	// retainedBucket is limited to the retained copies of rootDirectory.
+	retainedBucket *s3client.Client
 	// contentByVersion caches the payload.Content of each version, which is immutable.
 	contentByVersion sync.Map
 }
@@ -39,7 +41,11 @@ func (r *stateReader) readState(ctx context.Context) (history.State, error) {
 	state := history.State{Mounts: map[string]map[string]payload.Content{}}
 	var group errgroup.Group
 	group.Go(func() (err error) {
-		state.Versions, err = r.readVersions(ctx)
+		state.Versions, err = r.readVersions(ctx, r.bucket)
+		return err
+	})
+	group.Go(func() (err error) {
+		state.Retained, err = r.readRetainedCopies(ctx)
 		return err
 	})
 	for _, mount := range r.mounts {
@@ -111,10 +117,22 @@ func readTree(directory string, files map[string]payload.Content) error {
 	return err
 }
 
-func (r *stateReader) readVersions(ctx context.Context) (map[string][]history.Version, error) {
+func (r *stateReader) readRetainedCopies(ctx context.Context) (map[string]payload.Content, error) {
+	versionsByKey, err := r.readVersions(ctx, r.retainedBucket)
+	copies := map[string]payload.Content{}
+	for key, versions := range versionsByKey {
+		current := versions[len(versions)-1]
+		if !current.IsDeleteMarker {
+			copies[key] = current.Content
+		}
+	}
+	return copies, err
+}
+
+func (r *stateReader) readVersions(ctx context.Context, bucket *s3client.Client) (map[string][]history.Version, error) {
 	ctx, cancel := context.WithTimeout(ctx, bucketReadTimeout)
 	defer cancel()
-	listing, err := r.bucket.ListVersions(ctx)
+	listing, err := bucket.ListVersions(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -128,20 +146,20 @@ func (r *stateReader) readVersions(ctx context.Context) (map[string][]history.Ve
 		for index, version := range listed {
 			versions[index] = history.Version{ID: version.ID, IsDeleteMarker: version.IsDeleteMarker}
 			if !version.IsDeleteMarker {
-				group.Go(func() error { return r.readContent(ctx, key, &versions[index]) })
+				group.Go(func() error { return r.readContent(ctx, bucket, key, &versions[index]) })
 			}
 		}
 	}
 	return versionsByKey, group.Wait()
 }
 
-func (r *stateReader) readContent(ctx context.Context, key string, version *history.Version) error {
-	cacheKey := [2]string{key, version.ID}
+func (r *stateReader) readContent(ctx context.Context, bucket *s3client.Client, key string, version *history.Version) error {
+	cacheKey := [2]string{bucket.Prefix + key, version.ID}
 	if content, isCached := r.contentByVersion.Load(cacheKey); isCached {
 		version.Content = content.(payload.Content)
 		return nil
 	}
-	data, err := r.bucket.GetObject(ctx, key, version.ID)
+	data, err := bucket.GetObject(ctx, key, version.ID)
 	if err != nil {
 		return fmt.Errorf("version %s of %s: %w", version.ID, key, err)
 	}

@@ -62,6 +62,7 @@ func CheckFinalState(record *history.History) Result {
 func CheckHistory(record *history.History) Result {
 	c := newChecker(record)
 	c.checkAtomicity()
+	c.checkRetainedCopies()
 	for _, document := range c.documents {
 		c.checkMonotonicReads(document)
 		c.checkStaleness(document)
@@ -89,6 +90,7 @@ func (c *checker) checkFinalState() {
 		c.checkAcknowledgedWrites(document)
 		c.checkFinalPath(document)
 		c.checkKilledWriters(document)
+		c.checkLostEdits(document)
 	}
 }
 
@@ -134,6 +136,8 @@ type checker struct {
 	// finalPaths lists the paths that hold each write at the end, on either side.
 	finalPaths map[payload.WriteID][]string
 	positions  map[payload.WriteID][]versionPosition
+	// retainedKeys lists the retained copies that hold each write.
+	retainedKeys map[payload.WriteID][]string
 }
 
 func newChecker(record *history.History) *checker {
@@ -146,13 +150,16 @@ func newChecker(record *history.History) *checker {
 		objects:         record.Final.GetObjects(),
 		finalPaths:      map[payload.WriteID][]string{},
 		positions:       map[payload.WriteID][]versionPosition{},
+		retainedKeys:    map[payload.WriteID][]string{},
 	}
 	for _, operation := range record.Operations {
 		c.indexOperation(operation)
 	}
-	c.indexFiles(c.objects)
+	c.settleLostEdits()
+	indexFiles(c.retainedKeys, record.Final.Retained)
+	indexFiles(c.finalPaths, c.objects)
 	for _, files := range record.Final.Mounts {
-		c.indexFiles(files)
+		indexFiles(c.finalPaths, files)
 	}
 	for key, versions := range record.Final.Versions {
 		for index, version := range versions {
@@ -190,11 +197,11 @@ func (c *checker) indexOperation(operation *history.Operation) {
 	}
 }
 
-func (c *checker) indexFiles(files map[string]payload.Content) {
+func indexFiles(pathsByWrite map[payload.WriteID][]string, files map[string]payload.Content) {
 	for filePath, content := range files {
 		for _, id := range content.Writes {
-			if !slices.Contains(c.finalPaths[id], filePath) {
-				c.finalPaths[id] = append(c.finalPaths[id], filePath)
+			if !slices.Contains(pathsByWrite[id], filePath) {
+				pathsByWrite[id] = append(pathsByWrite[id], filePath)
 			}
 		}
 	}

@@ -23,7 +23,8 @@ func (c *checker) checkAcknowledgedWrites(document *document) {
 		}
 		c.countCheck(Durability)
 		isReplacement := func(mutation *history.Operation) bool { return canReplaceOnMount(document, mutation, write) }
-		if c.isInFinalState(document, write) || slices.ContainsFunc(document.mutations[index+1:], isReplacement) ||
+		isRetained := c.isRetained(document, write)
+		if c.isInFinalState(document, write) || isRetained && c.canBeRetained(document, write) || slices.ContainsFunc(document.mutations[index+1:], isReplacement) ||
 			slices.ContainsFunc(document.mutations[:index], isReplacement) || c.isReplacedInBucket(document, write) {
 			continue
 		}
@@ -32,8 +33,13 @@ func (c *checker) checkAcknowledgedWrites(document *document) {
 		if slices.ContainsFunc(neighbors, func(other *history.Operation) bool { return other.Side != write.Side && other.Return > write.Call }) {
 			promise = ConflictRule
 		}
+		if isRetained {
+			c.reportViolation(ConflictRule, neighbors,
+				"write %d to %s is only in a retained copy, although its race was certain", write.Value, write.Path)
+			continue
+		}
 		c.reportViolation(promise, neighbors,
-			"acknowledged write %d to %s is lost: it is in no file or conflict copy, and no writer that could see it replaced it",
+			"acknowledged write %d to %s is lost: it is in no file or copy, and no rule permits its replacement",
 			write.Value, write.Path)
 	}
 }
@@ -54,11 +60,17 @@ func (c *checker) checkLocklessWrites() {
 // makes a backup may have moved its file first.
 func (c *checker) isInFinalState(document *document, write *history.Operation) bool {
 	return slices.ContainsFunc(c.finalPaths[write.Value], func(path string) bool {
-		return path == write.Path || isConflictCopyOf(path, write.Path) || history.GetWorkload(path) == history.Tree ||
-			slices.ContainsFunc(document.mutations, func(save *history.Operation) bool {
-				return isAbandonedBackup(path, save) || (save.MakesBackup() && isConflictCopyOf(path, save.GetBackupPath()))
-			})
+		return path == write.Path || isCopyOfWrite(document, path, write) ||
+			slices.ContainsFunc(document.mutations, func(save *history.Operation) bool { return isAbandonedBackup(path, save) })
 	})
+}
+
+// isCopyOfWrite reports whether path is the conflict name of a path that write can have had.
+func isCopyOfWrite(document *document, path string, write *history.Operation) bool {
+	return isConflictCopyOf(path, write.Path) || history.GetWorkload(path) == history.Tree ||
+		slices.ContainsFunc(document.mutations, func(save *history.Operation) bool {
+			return save.MakesBackup() && isConflictCopyOf(path, save.GetBackupPath())
+		})
 }
 
 // canReplaceOnMount reports whether mutation may have replaced write without a race.

@@ -130,8 +130,10 @@ type Operation struct {
 	// SaveCall is when the call that publishes a file write began. For a lock it is when the last
 	// successful save under it began, which proves that the lease had not expired by then.
 	SaveCall time.Duration `json:"save_call,omitempty"`
-	Return   time.Duration `json:"return"`
-	// Deadline is when the lock of a failed write had passed on. The checks derive it.
+	// RenameCall is when the rename of a temporary file began.
+	RenameCall time.Duration `json:"rename_call,omitempty"`
+	Return     time.Duration `json:"return"`
+	// Deadline is when the lock of a failed write had passed on, or when a lost edit returned. The checks derive it.
 	Deadline time.Duration `json:"deadline,omitempty"`
 
 	// Value is the write that was made or read. It is 0 for a read of several records.
@@ -157,6 +159,10 @@ type Operation struct {
 	IsErrorDefinite bool `json:"is_error_definite,omitempty"`
 	// IsDisconnected is set if the errno says that the mount process behind a descriptor has ended.
 	IsDisconnected bool `json:"is_disconnected,omitempty"`
+	// IsIOError is set if the errno is EIO.
+	IsIOError bool `json:"is_io_error,omitempty"`
+	// KeepsMetadata is set if a PUT has the metadata of a version that its client has read.
+	KeepsMetadata bool `json:"keeps_metadata,omitempty"`
 	// HasMappingFailed is set if a Map continued as an Edit.
 	HasMappingFailed bool `json:"has_mapping_failed,omitempty"`
 	// Expected and Actual describe the answer to an Inspect.
@@ -171,6 +177,9 @@ func (o *Operation) IsAcknowledged() bool { return o.Error == "" }
 func (o *Operation) IsBlindSave() bool {
 	return o.Method == Truncate || o.Method == Replace || o.MakesBackup()
 }
+
+// IsEditInPlace reports whether the operation reads a file and overwrites it through the same handle.
+func (o *Operation) IsEditInPlace() bool { return o.Method == Edit || o.Method == Map }
 
 // MakesBackup reports whether the operation moves the previous file away from its name.
 func (o *Operation) MakesBackup() bool { return o.Method == BackupReplace || o.Method == BackupCreate }
@@ -216,7 +225,8 @@ func (o *Operation) String() string {
 	appendField(o.Size != 0, "size=%d", o.Size)
 	appendField(o.Acquired != 0, "acquired=%.4f", o.Acquired.Seconds())
 	appendField(o.SaveCall != 0, "save_call=%.4f", o.SaveCall.Seconds())
-	appendField(o.Deadline != 0, "lock_passed_on=%.4f", o.Deadline.Seconds())
+	appendField(o.RenameCall != 0, "rename_call=%.4f", o.RenameCall.Seconds())
+	appendField(o.Deadline != 0, "deadline=%.4f", o.Deadline.Seconds())
 	appendField(o.VersionID != "", "version=%s", o.VersionID)
 	appendField(o.Kind == Inspect, "answer=%q", o.Actual)
 	appendField(o.HasMappingFailed, "mapping_failed=%t", true)
@@ -284,6 +294,8 @@ type State struct {
 	Mounts map[string]map[string]payload.Content `json:"mounts"`
 	// Versions maps a key to its versions, oldest first.
 	Versions map[string][]Version `json:"versions"`
+	// Retained maps the key of each retained copy, without the prefix of those, to its content.
+	Retained map[string]payload.Content `json:"retained"`
 }
 
 // GetObjects returns the current content of each key that exists, and the directories that the keys imply.

@@ -144,6 +144,7 @@ func (c *objectClient) writeDocument(target target, method history.Method, befor
 		beforeSave()
 	}
 	operation, data := c.startWrite(target, method)
+	operation.KeepsMetadata = len(metadata) > 0
 	return c.executeRequest(operation, func(ctx context.Context) (string, error) {
 		switch method {
 		case history.Put:

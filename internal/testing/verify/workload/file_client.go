@@ -28,7 +28,7 @@ type fileClient struct {
 // because the host may have been remounted.
 func (c *fileClient) finishOperation(operation *history.Operation, err error) *history.Operation {
 	operation.IsErrorDefinite = isAnyError(err, unix.ENOENT, unix.EEXIST, unix.ENOTEMPTY, unix.ENOTDIR, unix.EISDIR, unix.EINVAL, unix.EACCES, unix.EPERM, unix.ESTALE)
-	operation.IsDisconnected = errors.Is(err, unix.ENOTCONN)
+	operation.IsDisconnected, operation.IsIOError = errors.Is(err, unix.ENOTCONN), errors.Is(err, unix.EIO)
 	c.recorder.RecordOperation(operation, err)
 	if err != nil {
 		c.failureCount++

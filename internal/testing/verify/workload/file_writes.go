@@ -53,6 +53,7 @@ func (c *fileClient) writeDocument(target target, method history.Method, beforeS
 			}
 			path += "-link"
 		}
+		write.RenameCall = c.recorder.Now()
 		return c.agent.Rename(path, target.path)
 	}
 	createBackup := func() error {

@@ -1,0 +1,132 @@
+package check
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/verify/history"
+	"duplexfs.dev/duplexfs/internal/testing/verify/payload"
+)
+
+const retentionPath, retentionCopyPath = "race/f.dat", "race/f.conflict-x.dat"
+
+func (b *builder) addRetainedCopy(value payload.WriteID) {
+	if b.Final.Retained == nil {
+		b.Final.Retained = map[string]payload.Content{}
+	}
+	b.Final.Retained[fmt.Sprintf("race/f.conflict-%d.dat", value)] = payload.Content{Writes: []payload.WriteID{value}}
+}
+
+// addLateRename adds PUT 1, and temporary file 2 whose rename follows PUT 3. That lands delay after the save.
+func (b *builder) addLateRename(delay time.Duration) {
+	b.addPut(1)
+	save := b.addSave(history.Replace, 2, 0)
+	b.now += delay
+	b.addPut(3)
+	save.RenameCall, save.Return = b.now+1, b.now+2
+}
+
+// addOverlappingEdits adds save 1, and its edits 2 and 3. It returns the latter, which loses.
+func (b *builder) addOverlappingEdits() *history.Operation {
+	b.MountTimeout = time.Minute
+	b.addSave(history.Create, 1, 0)
+	winner, loser := b.addSave(history.Edit, 2, 1), b.addSave(history.Edit, 3, 1)
+	loser.Call, loser.Acquired = winner.Call-2, winner.Call-1
+	b.addVersion(b.path, 2)
+	return loser
+}
+
+func failWithIOError(operation *history.Operation) {
+	operation.Error, operation.IsIOError = "EIO", true
+}
+
+func requireViolations(t *testing.T, b *builder, expected Promise) {
+	t.Helper()
+	violations := b.findViolations()
+	require.Equal(t, expected == "", len(violations) == 0, "%v", violations)
+	for _, violation := range violations {
+		require.Equal(t, expected, violation.Promise, violation.Message)
+	}
+}
+
+func TestRetainedCopyIsNoAnswerToACertainRace(t *testing.T) {
+	for name, build := range map[string]func(*builder){
+		"stale save": func(b *builder) {
+			b.addStaleSave()
+			b.addRetainedCopy(3)
+		},
+		"stale save that takes the name": func(b *builder) {
+			b.addStaleSave()
+			b.addVersion(b.path, 3)
+			b.addRetainedCopy(2)
+		},
+		"stale reader": func(b *builder) {
+			b.addSaveAfterStaleRead()
+			b.addRetainedCopy(2)
+		},
+		"PUT within 10 s of the save of a temporary file": func(b *builder) {
+			b.addLateRename(7 * time.Second)
+			b.addVersion(b.path, 2)
+			b.addRetainedCopy(3)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBuilder(retentionPath)
+			build(b)
+			requireViolations(t, b, ConflictRule)
+		})
+	}
+}
+
+func TestRetainedCopyMustBeOneWholeWrite(t *testing.T) {
+	for _, content := range []payload.Content{{}, {Writes: []payload.WriteID{9}}, {Writes: []payload.WriteID{1}, Defect: "mixed"}} {
+		b := newBuilder(retentionPath)
+		b.addPut(1)
+		b.Final.Retained = map[string]payload.Content{retentionCopyPath: content}
+		requireViolations(t, b, Atomicity)
+	}
+}
+
+func TestOnlyALostEditFailsWithoutAFault(t *testing.T) {
+	for name, test := range map[string]struct {
+		expected Promise
+		build    func(*builder)
+	}{
+		"with its copy": {"", func(b *builder) {
+			failWithIOError(b.addOverlappingEdits())
+			b.addVersion(retentionCopyPath, 3)
+		}},
+		"without its copy": {ConflictRule, func(b *builder) { failWithIOError(b.addOverlappingEdits()) }},
+		"another errno": {Availability, func(b *builder) {
+			b.addOverlappingEdits().Error = "ENOSPC"
+			b.addVersion(retentionCopyPath, 3)
+		}},
+		"rewrite": {Availability, func(b *builder) {
+			loser := b.addOverlappingEdits()
+			loser.Method, loser.Base = history.Truncate, 0
+			failWithIOError(loser)
+			b.addVersion(retentionCopyPath, 3)
+		}},
+		"loser against a PUT": {Availability, func(b *builder) {
+			loser := b.addStaleSave()
+			loser.Method, loser.Base, b.MountTimeout = history.Edit, 1, time.Minute
+			failWithIOError(loser)
+			b.addVersion(retentionCopyPath, 3)
+		}},
+		"explains no later copy": {ConflictRule, func(b *builder) {
+			failWithIOError(b.addOverlappingEdits())
+			b.addVersion(retentionCopyPath, 3)
+			b.addSave(history.Edit, 4, 2)
+			b.addVersion("race/f.conflict-y.dat", 4)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBuilder(retentionPath)
+			test.build(b)
+			requireViolations(t, b, test.expected)
+		})
+	}
+}
