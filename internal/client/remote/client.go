@@ -114,7 +114,6 @@ type Client struct {
 	cache         *cache
 	streams       streamCounter
 	prefetchSlots chan struct{}
-	uploadSlots   chan struct{}
 	// heldChunks maps each unreleased chunkref.Ref to its earliest release time, on clock.Now.
 	heldChunks sync.Map
 	// chunkReleases maps each chunkref.Ref that the last pin interval released to a channel that the call's end closes.
@@ -139,7 +138,6 @@ func Connect(
 		directories:    dirlease.NewCache(directoryCacheCapacity, nil),
 		cache:          newCache(config.CacheBytes),
 		renewalRequest: make(chan struct{}, 1),
-		uploadSlots:    make(chan struct{}, MaxUploadCount),
 		prefetchSlots:  make(chan struct{}, maxPrefetchCount),
 	}
 	registerMetrics()

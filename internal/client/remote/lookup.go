@@ -162,15 +162,33 @@ func (c *Client) getChunkHolder(isWriter, isTruncating bool) model.LeaseEpoch {
 func (c *Client) FetchForOpen(
 	ctx context.Context, ref model.FileRef, isWriter, isTruncating bool,
 ) (*protocol.FileReply, error) {
-	request := &protocol.GetFileRequest{
-		File: ref, Content: true, CheckBucket: isWriter || c.config.Strict,
-		Holder: c.getChunkHolder(isWriter, isTruncating),
-	}
+	request := &protocol.GetFileRequest{File: ref, Content: true, CheckBucket: isWriter || c.config.Strict}
+	return c.FetchFile(ctx, request, isWriter && !isTruncating)
+}
+
+// FetchFile sends request. With holdsChunks, a writer can use the reply as its base however long the host is absent.
+func (c *Client) FetchFile(
+	ctx context.Context, request *protocol.GetFileRequest, holdsChunks bool,
+) (*protocol.FileReply, error) {
+	request.Holder = c.getChunkHolder(holdsChunks, false)
 	reply, err := Call(ctx, c, mountrpc.GetFile, request)
 	if err == nil {
 		c.recordHolds(ctx, request.Holder, reply.Snapshot.Extents)
 	}
 	return reply, err
+}
+
+// ListKnownDirectories returns the last known names that lead from the Root to directory. It makes no request.
+func (c *Client) ListKnownDirectories(directory model.InodeID) (names []string) {
+	for len(names) < keymap.MaxKeyBytes { // Outdated locations can form a cycle.
+		location, _, isKnown := c.describeDirectory(directory)
+		if !isKnown {
+			break
+		}
+		directory, names = location.Directory, append(names, location.Name)
+	}
+	slices.Reverse(names)
+	return names
 }
 
 // ReadDirectory returns one page of a listing.

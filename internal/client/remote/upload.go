@@ -1,7 +1,6 @@
 package remote
 
 import (
-	"context"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -10,27 +9,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
-	"duplexfs.dev/duplexfs/internal/platform/status"
 )
-
-// MaxUploadCount is the number of upload slots.
-const MaxUploadCount = 8
-
-// ErrUploadTimeout is the result of a call that had to wait for other uploads.
-var ErrUploadTimeout = status.Errorf(status.Unavailable, "earlier uploads did not finish within the timeout")
-
-// AcquireUploadSlot waits until another bulk upload may start. ReleaseUploadSlot must follow unless it fails.
-func (c *Client) AcquireUploadSlot(ctx context.Context) error {
-	select {
-	case c.uploadSlots <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ErrUploadTimeout
-	}
-}
-
-// ReleaseUploadSlot follows the upload for which AcquireUploadSlot was called.
-func (c *Client) ReleaseUploadSlot() { <-c.uploadSlots }
 
 // WriteChunk stores data for a file in directory. stripe counts the file's earlier full chunks. The writes in data
 // have returned to their program, so it outlasts any timeout, until isAbandoned reports that no save can follow.

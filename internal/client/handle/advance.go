@@ -1,0 +1,178 @@
+package handle
+
+import (
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+)
+
+// Cause is a reason for a handle to advance to a newer revision.
+type Cause uint8
+
+// The causes.
+const (
+	// ByAppend is a read or a size query, which follows the revisions that only append.
+	ByAppend Cause = iota
+	// ByLock is a lock on the handle's file, or the end of its open.
+	ByLock
+	// ByOtherLock is the first use of the handle after a lock on another file.
+	ByOtherLock
+	// ByOwnSave is a save through another handle by the handle's process or a descendant.
+	ByOwnSave
+	// ByMerge is a save of the handle that is, or is about to be, merged with newer revisions.
+	ByMerge
+	// BySharedLock is the first use of a shared open after any lock of its host.
+	BySharedLock
+)
+
+// Advance describes the circumstances of an advance.
+type Advance struct {
+	Cause Cause
+	// HoldsLock means that the handle's owner already held a lock on the file.
+	HoldsLock bool
+	// LockFiles lists the locked files for ByOtherLock.
+	LockFiles []model.InodeID
+}
+
+// CanAdvanceTo reports whether the rules let h move to newer, a revision of its file. The caller must also check that
+// the bytes of ListOverlaps are equal in both revisions.
+func (h *Handle) CanAdvanceTo(newer *model.Stat, advance Advance) bool {
+	base := h.base.Stat.Revision
+	switch {
+	case !h.canChange(), newer.Inode != h.inode, newer.CreationRevision != h.creationRevision:
+		return false
+	case h.copy != nil:
+		return advance.Cause == ByLock && !advance.HoldsLock && h.state == Clean
+	case newer.Revision == base && advance.Cause == ByLock:
+		return h.preview != nil && h.preview.writer == nil
+	case newer.Revision <= base, h.isRacing:
+		return false
+	case newer.HasImportedBytesAfter(base) && (advance.HoldsLock || !h.hasBaseContent()):
+		return false
+	}
+	switch advance.Cause {
+	case ByAppend:
+		return h.hasBaseContent() && !h.isInexact && h.preview == nil && newer.AppendBase <= base
+	case ByOwnSave:
+		return h.isWritable && (!h.HasWrites() || h.isTruncatedAway)
+	case ByOtherLock:
+		if !slices.ContainsFunc(advance.LockFiles, func(file model.InodeID) bool { return h.isGuardedBy(file, newer) }) {
+			return false
+		}
+	case BySharedLock, ByMerge:
+		if newer.HasImportedBytesAfter(base) {
+			return false
+		}
+	}
+	return h.canMergeWith(newer)
+}
+
+// isGuardedBy reports whether a lock on lockFile shows that h may move to newer without tearing a read or a rewrite.
+func (h *Handle) isGuardedBy(lockFile model.InodeID, newer *model.Stat) bool {
+	base := h.base.Stat.Revision
+	if !h.isWritable {
+		return newer.HasOnlyGuardedEditsAfter(base, lockFile)
+	}
+	return !h.isRewriting && (!h.hasRead || !newer.HasUnguardedRewriteAfter(base, lockFile))
+}
+
+// canMergeWith reports whether the writes of h would merge with the saves up to newer, if their ranges are disjoint.
+func (h *Handle) canMergeWith(newer *model.Stat) bool {
+	base := h.base.Stat.Revision
+	return h.kind <= Appended || !h.IsTruncated() && min(newer.UnmergeableRevision, newer.AppendBase) <= base
+}
+
+// ListOverlaps returns the parts of newer that h has written, and that may have changed since its base. An export
+// makes every byte look changed.
+func (h *Handle) ListOverlaps(newer *model.Snapshot) (overlaps model.Extents) {
+	if h.kind == Appended {
+		return nil
+	}
+	for _, write := range h.writes {
+		overlaps = append(overlaps, h.listChanges(newer, write.Start, write.End)...)
+	}
+	return overlaps
+}
+
+// listChanges returns the parts of newer in [start, end) that may have changed since the base of h.
+func (h *Handle) listChanges(newer *model.Snapshot, start, end uint64) model.Extents {
+	return slices.DeleteFunc(newer.Extents.Clip(start, end), func(saved model.Extent) bool {
+		return saved.Revision <= h.base.Stat.Revision
+	})
+}
+
+// AdvanceTo moves h and its changes to newer if CanAdvanceTo permits that, and reports whether it did.
+func (h *Handle) AdvanceTo(newer *model.Snapshot, advance Advance) bool {
+	if !h.CanAdvanceTo(&newer.Stat, advance) {
+		return false
+	}
+	next := newDraft(*newer)
+	if advance.Cause != ByOwnSave || !h.isTruncatedAway {
+		next = h.rebaseOnto(next)
+		next.isOvertaken = h.IsTruncated() && (h.isOvertaken || len(h.listChanges(newer, h.retained, endOfFile)) > 0)
+	}
+	h.moveTo(next, advance.Cause)
+	return true
+}
+
+// FollowSave is AdvanceTo the revision that saved describes, with ByOwnSave. If h has an unsaved resize, isLater says
+// that it followed the last change of the saver. An earlier one does not remove the bytes that the saver has written.
+func (h *Handle) FollowSave(saved *Saved, holdsLock, isLater bool) bool {
+	advance, newer := Advance{Cause: ByOwnSave, HoldsLock: holdsLock}, &saved.Snapshot
+	if h.kind != Resized || h.hasBaseContent() || !h.CanAdvanceTo(&newer.Stat, advance) {
+		return h.AdvanceTo(newer, advance)
+	}
+	next := newDraft(*newer)
+	if !h.isOvertaken && (isLater || !h.isResizeObsolete(saved)) {
+		next = h.rebaseOnto(next)
+		if h.IsTruncated() && !isLater {
+			next.addWritesOf(saved.changes)
+		}
+	}
+	h.moveTo(next, ByOwnSave)
+	return true
+}
+
+// isResizeObsolete reports whether the resize of h, which precedes the changes of saved, has no effect that they lack.
+func (h *Handle) isResizeObsolete(saved *Saved) bool {
+	stat := &saved.Snapshot.Stat
+	if saved.changes == nil || saved.changes.base.Stat.Revision > h.base.Stat.Revision {
+		return true
+	}
+	hasTruncatedBytes := slices.ContainsFunc(saved.Snapshot.Extents.Clip(h.retained, stat.Size),
+		func(extent model.Extent) bool { return extent.Revision < stat.Revision })
+	return !hasTruncatedBytes && (saved.changes.IsTruncated() || h.size <= stat.Size)
+}
+
+// MarkTruncatedAway records that the process that made the writes of h has since truncated the file to size through
+// another handle.
+func (h *Handle) MarkTruncatedAway(size uint64) {
+	if h.state == Dirty && len(h.writes) > 0 && size <= h.writes[0].Start {
+		h.isTruncatedAway = true
+	}
+}
+
+// RecordExtents takes another description of the base. After an export, that frees chunks and inline bytes.
+func (h *Handle) RecordExtents(snapshot *model.Snapshot) {
+	base := &h.base
+	if !h.isInexact && snapshot.Stat.Inode == base.Stat.Inode && snapshot.Stat.Revision == base.Stat.Revision {
+		base.Extents = snapshot.Extents.Clip(0, base.Stat.Size)
+	}
+}
+
+// moveTo gives h the content next, which has a newer base.
+func (h *Handle) moveTo(next draft, cause Cause) {
+	h.recordUnreadBytes(&next, cause)
+	h.copy = nil
+	h.replaceDraft(next, cause == ByAppend)
+}
+
+func (h *Handle) replaceDraft(next draft, isExtension bool) {
+	h.draft, h.preview = next, nil
+	h.updateState()
+	if isExtension {
+		h.advances.Extensions++
+	} else {
+		h.advances.Replacements++
+	}
+}

@@ -1,0 +1,184 @@
+package session
+
+import (
+	"cmp"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+)
+
+// maxRecentLockCount bounds the lock files that can advance a handle at its next use.
+const maxRecentLockCount = 16
+
+// actor is the state of a program that has opened a handle or holds a lock.
+type actor struct {
+	id ActorID
+	// ancestors is valid once hasAncestors is set. It outlasts the program, whose last close can follow its end.
+	ancestors    []ActorID
+	hasAncestors bool
+	// nameCount counts those of its handles that are in Session.exclusiveCreators.
+	handleCount, nameCount int
+	// unwarned holds the handles whose OnChange has not been called for a lock of the actor.
+	unwarned set[*openHandle]
+	// holders holds the locks that the actor has taken, or that were taken through a handle that it has opened.
+	holders set[*holder]
+	// recentLocks has the latest grant on each of the last files that the actor has locked, oldest first.
+	recentLocks []recentLock
+}
+
+type recentLock struct {
+	file     model.InodeID
+	sequence uint64
+}
+
+// task is the state of a thread that holds a lock.
+type task struct {
+	// Invariant: grants is not empty, and ordered by sequence.
+	grants []*grant
+	// guarded holds the handles whose unsaved changes the task has begun under a lock.
+	guarded set[*openHandle]
+}
+
+func (s *Session) addActor(id ActorID) *actor {
+	found := s.actors[id]
+	if found == nil {
+		found = &actor{id: id}
+		s.actors[id] = found
+	}
+	return found
+}
+
+func (s *Session) dropUnusedActor(id ActorID) {
+	if found := s.actors[id]; found != nil && found.handleCount == 0 && len(found.holders) == 0 {
+		delete(s.actors, id)
+	}
+}
+
+// listLineage returns id and then its ancestors. It can release the mutex.
+func (s *Session) listLineage(id ActorID) []ActorID {
+	known := cmp.Or(s.actors[id], &actor{})
+	if !known.hasAncestors && id != 0 {
+		var ancestors []ActorID
+		s.runUnlocked(func() { ancestors = s.frontEnd.ListAncestors(id) })
+		known.ancestors, known.hasAncestors = ancestors, true
+	}
+	return append([]ActorID{id}, known.ancestors...)
+}
+
+// recordLock follows a grant on file. A front end can answer the reads of a handle from its own cache until OnChange
+// has been called once, so that precedes the first use that could advance the handle.
+func (a *actor) recordLock(file *inode, sequence uint64) {
+	id := file.Ref.Inode
+	others := slices.DeleteFunc(a.recentLocks, func(recent recentLock) bool { return recent.file == id })
+	a.recentLocks = append(others[max(0, len(others)+1-maxRecentLockCount):], recentLock{id, sequence})
+	warnHandles(a.unwarned, file)
+}
+
+// warnHandles removes from unwarned the handles of other files than locked, and calls their OnChange.
+func warnHandles(unwarned set[*openHandle], locked *inode) {
+	for h := range unwarned {
+		if h.inode != locked {
+			h.notifyChange()
+			delete(unwarned, h)
+		}
+	}
+}
+
+// listLocksAfter returns the files other than except that a, which may be nil, has locked after sequence.
+func (a *actor) listLocksAfter(sequence uint64, except model.InodeID) (files []model.InodeID) {
+	if a == nil {
+		return nil
+	}
+	for _, recent := range a.recentLocks {
+		if recent.sequence > sequence && recent.file != except {
+			files = append(files, recent.file)
+		}
+	}
+	return files
+}
+
+func (s *Session) addGrant(added *grant) {
+	locker := s.tasks[added.task]
+	if locker == nil {
+		locker = &task{}
+		s.tasks[added.task] = locker
+	}
+	locker.grants = append(locker.grants, added)
+}
+
+func (s *Session) removeGrant(removed *grant) {
+	locker := s.tasks[removed.task]
+	if locker == nil {
+		return
+	}
+	index, isFound := slices.BinarySearchFunc(locker.grants, removed.sequence, func(held *grant, sequence uint64) int {
+		return cmp.Compare(held.sequence, sequence)
+	})
+	if isFound {
+		locker.grants = slices.Delete(locker.grants, index, index+1)
+	}
+	if len(locker.grants) == 0 {
+		delete(s.tasks, removed.task)
+	}
+}
+
+// findNewestGrant returns the newest lock that the program of id believes that it holds, or nil.
+func (s *Session) findNewestGrant(id TaskID) *grant {
+	if locker := s.tasks[id]; locker != nil && id != 0 {
+		for _, held := range slices.Backward(locker.grants) {
+			if !held.holder.isClosed {
+				return held
+			}
+		}
+	}
+	return nil
+}
+
+// HoldsLock reports whether the actor of caller holds a lock. It does no I/O.
+func (s *Session) HoldsLock(caller Caller) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	locker := s.actors[caller.Actor]
+	return locker != nil && len(locker.holders) > 0
+}
+
+// listGuardFiles returns the files other than that of h on which its writers hold or have inherited an exclusive lock.
+// It can release the mutex.
+func (s *Session) listGuardFiles(h *openHandle) (files []model.InodeID) {
+	if s.holderCount <= h.inode.countHolders() {
+		return nil
+	}
+	if s.config.SharesOpens {
+		return s.listLockedFiles(h.authors.listActors(h.opener), h.inode)
+	}
+	for index, writer := range h.authors.listActors(h.opener) {
+		locked := s.listLockedFiles(s.listLineage(writer), h.inode)
+		if index == 0 {
+			files = locked
+		}
+		files = slices.DeleteFunc(files, func(file model.InodeID) bool { return !slices.Contains(locked, file) })
+	}
+	return files
+}
+
+// listLockedFiles returns up to model.MaxGuardCount files other than except that actors have locked exclusively.
+func (s *Session) listLockedFiles(actors []ActorID, except *inode) (files []model.InodeID) {
+	const maxInspectedCount = 64
+	var holders []*holder
+	for _, id := range actors {
+		for held := range cmp.Or(s.actors[id], &actor{}).holders {
+			if len(holders) == maxInspectedCount {
+				break
+			}
+			holders = append(holders, held)
+		}
+	}
+	slices.SortFunc(holders, func(a, b *holder) int { return cmp.Compare(b.sequence, a.sequence) })
+	for _, held := range holders {
+		id := held.inode.Ref.Inode
+		if held.inode != except && held.isExclusive() && !slices.Contains(files, id) {
+			files = append(files, id)
+		}
+	}
+	return files[:min(len(files), model.MaxGuardCount)]
+}

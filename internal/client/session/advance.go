@@ -1,0 +1,324 @@
+package session
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/client/handle"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+const (
+	// RefreshInterval is how long a handle may miss what another host has appended.
+	RefreshInterval = 20 * time.Millisecond
+	// refreshTimeout bounds the delay of a reader whose snapshot needs no gateway.
+	refreshTimeout = 2 * time.Second
+	// comparedBlockBytes is the memory for each side of a comparison.
+	comparedBlockBytes = 64 << 10
+)
+
+var byAppend = handle.Advance{Cause: handle.ByAppend}
+
+// Refresh is a use of f by caller, such as a size query. It advances f under a new lock of caller, and over appends.
+// A zero caller stands for a query of the file's name, which only follows appends and never fails.
+func (f *File) Refresh(caller Caller) error {
+	s, h := f.session, f.handle
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ctx := s.remote.NewCallContext()
+	if caller == (Caller{}) {
+		_ = s.awaitJobs(ctx, makeSaveKey(h.inode))
+		h.followAppends()
+		return nil
+	}
+	err := h.use(ctx, caller)
+	if err == nil {
+		h.followAppends()
+		h.ObservePreview(MaxFileSize)
+		h.noteSuspectRead(caller, h.Size(), MaxFileSize)
+	}
+	return h.finishCall(caller, err)
+}
+
+// HasNewLock reports whether the next use by caller can advance f. It does no I/O.
+func (f *File) HasNewLock(caller Caller) bool {
+	f.session.mutex.Lock()
+	defer f.session.mutex.Unlock()
+	_, hasNewLock := f.handle.findNewLock(caller)
+	return hasNewLock
+}
+
+// findNewLock returns the advance that a use of h by caller is due.
+func (h *openHandle) findNewLock(caller Caller) (advance handle.Advance, isDue bool) {
+	s := h.session
+	if s.lockSequence <= h.lockSequence {
+		return advance, false
+	}
+	if s.config.SharesOpens {
+		return handle.Advance{Cause: handle.BySharedLock}, true
+	}
+	advance = handle.Advance{Cause: handle.ByOtherLock, HoldsLock: h.isLockedBy(caller.Actor)}
+	advance.LockFiles = s.actors[caller.Actor].listLocksAfter(h.lockSequence, h.inode.Ref.Inode)
+	if !h.IsWritable() {
+		return advance, len(advance.LockFiles) > 0
+	}
+	newest := s.findNewestGrant(caller.Task)
+	if newest == nil || newest.sequence <= h.lockSequence {
+		return advance, false
+	}
+	if newest.holder.inode == h.inode {
+		advance = handle.Advance{Cause: handle.ByLock, HoldsLock: newest.isConversion}
+	}
+	return advance, true
+}
+
+// use precedes each access of caller to h. It fails if h has failed.
+func (h *openHandle) use(ctx context.Context, caller Caller) error {
+	s := h.session
+	if h.IsWritable() {
+		_ = s.awaitJobs(ctx, makeSaveKey(h.inode)) // After a timeout, the newest saved revision is what remains.
+		h.saveOtherAppends(ctx)
+		if s.findNewestGrant(caller.Task) != nil {
+			h.lockedTask = caller.Task
+		}
+	}
+	_, isDue := h.findNewLock(caller)
+	if !isDue && len(h.writing.delayedStores) == 0 {
+		return h.checkReadable(ctx)
+	}
+	err := h.beginTurn(ctx)
+	if err != nil {
+		return err
+	}
+	defer h.turn.release()
+	advance, isDue := h.findNewLock(caller)
+	if !isDue {
+		return nil
+	}
+	sequence := s.lockSequence
+	err = h.advanceToNewest(ctx, advance)
+	if err == nil {
+		h.finishLock(sequence)
+	}
+	return err
+}
+
+// finishLock records that the grants up to sequence have advanced h as far as they may.
+func (h *openHandle) finishLock(sequence uint64) {
+	h.lockSequence = max(h.lockSequence, sequence)
+	h.FinishLock()
+}
+
+// noteSuspectRead follows a read of [start, end) that no lock has preceded, although another task of its actor has one.
+func (h *openHandle) noteSuspectRead(caller Caller, start, end uint64) {
+	s := h.session
+	if h.IsWritable() && s.lockSequence > h.lockSequence && s.findNewestGrant(caller.Task) == nil {
+		reader := s.actors[caller.Actor]
+		if reader != nil && len(reader.holders) > 0 && reader.listLocksAfter(h.lockSequence, h.inode.Ref.Inode) != nil {
+			h.RecordSuspectRead(start, end)
+		}
+	}
+}
+
+// advanceFrom follows an open or a grant that has found known, which is nil if the reply had no extents. h also
+// advances over the O_APPEND writes of the host's other handles, and the revisions that the host has learned of since.
+func (h *openHandle) advanceFrom(ctx context.Context, known *model.Snapshot, advance handle.Advance) error {
+	h.saveOtherAppends(ctx)
+	file := h.inode
+	if h.IsAt(file.newest.Revision) {
+		return nil
+	}
+	err := h.beginTurn(ctx)
+	if err != nil {
+		return err
+	}
+	defer h.turn.release()
+	if known == nil || known.Stat.Revision < file.newest.Revision {
+		known = file.findLastRevision()
+	}
+	if known == nil || known.Stat.Revision < file.newest.Revision {
+		return h.advanceToNewest(ctx, advance)
+	}
+	return h.advanceTo(known, advance)
+}
+
+// advanceToNewest asks a gateway for the newest revision, and advances h if it may. It requires the turn.
+func (h *openHandle) advanceToNewest(ctx context.Context, advance handle.Advance) error {
+	s := h.session
+	checksBucket := s.config.Strict && advance.Cause != handle.ByMerge
+	newer, err := h.fetchNewer(ctx, advance, checksBucket)
+	if newer != nil {
+		err = h.advanceTo(newer, advance)
+	}
+	if err == nil && checksBucket {
+		err = s.awaitExport(ctx, h.inode.Ref)
+	}
+	return err
+}
+
+// fetchNewer returns the newest revision that the host can get. It may return nil if h cannot advance to that.
+func (h *openHandle) fetchNewer(ctx context.Context, advance handle.Advance, checksBucket bool) (*model.Snapshot, error) {
+	file := h.inode
+	request := protocol.GetFileRequest{Content: h.CanAdvanceTo(&file.newest, advance), CheckBucket: checksBucket}
+	for !file.removal.isLocal {
+		reply, err := h.session.fetchFile(ctx, file, request)
+		switch {
+		case err != nil:
+			return nil, err
+		case reply == nil:
+			err = h.fetchRemovedTail(ctx)
+			return file.findLastRevision(), err
+		case reply.HasExtents:
+			h.RecordExtents(&reply.Snapshot)
+			return &reply.Snapshot, nil
+		case request.Content || !h.CanAdvanceTo(&reply.Snapshot.Stat, advance):
+			return nil, nil
+		}
+		request = protocol.GetFileRequest{Content: true}
+	}
+	return file.findLastRevision(), nil
+}
+
+// advanceTo moves h to newer if the rules permit that, and none of its writes would hide a change. It requires the turn.
+func (h *openHandle) advanceTo(newer *model.Snapshot, advance handle.Advance) error {
+	if !h.CanAdvanceTo(&newer.Stat, advance) {
+		return nil
+	}
+	base := *h.Base()
+	for _, overlap := range append(h.ListOverlaps(newer), h.listStoredPageOverlaps(newer)...) {
+		// Only an export, which turns holes into zeros, can add bytes that equal those of the base.
+		if overlap.End() > base.Stat.Size && overlap.Object == nil {
+			return nil
+		}
+		differs, err := h.compareRange(base.Extents, newer.Extents, overlap.Offset, overlap.End())
+		if differs {
+			return err
+		}
+	}
+	h.changeContent(func() bool { return h.AdvanceTo(newer, advance) })
+	return nil
+}
+
+// changeContent calls advance, which reports whether it has given h other content than by a write.
+func (h *openHandle) changeContent(advance func() bool) {
+	shown := h.listPreviewers()
+	for _, previewer := range shown {
+		previewer.FreezePreview()
+	}
+	if !advance() {
+		for _, previewer := range shown {
+			previewer.ResumePreview(h.Handle)
+		}
+		return
+	}
+	if !h.hasChanges() {
+		h.forgetChanges()
+	}
+	h.notifyChange()
+}
+
+// compareRange reports whether a byte of [start, end) differs between two contents of the file, or could not be read.
+func (h *openHandle) compareRange(older, newer model.Extents, start, end uint64) (differs bool, err error) {
+	s, target := h.session, h.getTarget()
+	s.runUnlocked(func() {
+		for offset := start; offset < end && !differs; offset += comparedBlockBytes {
+			blockEnd := min(offset+comparedBlockBytes, end)
+			before, after := make([]byte, blockEnd-offset), make([]byte, blockEnd-offset)
+			err = cmp.Or(s.remote.ReadExtents(target, before, offset, older.Clip(offset, blockEnd), nil, false),
+				s.remote.ReadExtents(target, after, offset, newer.Clip(offset, blockEnd), nil, false))
+			differs = err != nil || !bytes.Equal(before, after)
+		}
+	})
+	return differs, err
+}
+
+// followAppends advances h over the saves that only appended. Without a gateway, h keeps its snapshot.
+func (h *openHandle) followAppends() {
+	s, file := h.session, h.inode
+	h.previewWriters()
+	lacksAppends := h.CanAdvanceTo(&file.newest, byAppend) || slices.ContainsFunc(file.writers, h.isBehind)
+	if clock.Now()-file.checkTime < RefreshInterval && !lacksAppends || h.State() == handle.Failed {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.remote.Context(), refreshTimeout)
+	defer cancel()
+	h.saveOtherAppends(ctx)
+	newer, err := h.fetchNewer(ctx, byAppend, false)
+	if newer != nil && h.CanAdvanceTo(&newer.Stat, byAppend) {
+		err = s.awaitExport(ctx, file.Ref)
+	}
+	if err != nil {
+		file.checkTime = clock.Now() + refreshTimeout
+		return
+	}
+	if newer != nil && !h.turn.isTaken { // The call that has the turn can have chosen an offset.
+		h.changeContent(func() bool { return h.AdvanceTo(newer, byAppend) })
+	}
+	h.previewWriters()
+}
+
+// isBehind reports whether a save of writer shows h more appends. Its own save merges h with newer revisions.
+func (h *openHandle) isBehind(writer *openHandle) bool {
+	return writer.hasUnsavedAppends() && (writer != h || h.isOutdated())
+}
+
+func (h *openHandle) hasUnsavedAppends() bool {
+	return h.Kind() == handle.Appended && h.hasChanges() && h.Copy() == nil
+}
+
+func (h *openHandle) isOutdated() bool {
+	return h.Copy() == nil && h.inode.newest.Revision > h.Base().Stat.Revision
+}
+
+// saveOtherAppends saves the O_APPEND writes that h is behind. Their offset is not final before that.
+func (h *openHandle) saveOtherAppends(ctx context.Context) {
+	for _, appender := range h.inode.listWriters(h.isBehind) {
+		_ = appender.save(ctx, &saveOptions{isImplicit: true}) // Its own fsync or close reports the error.
+	}
+}
+
+func (h *openHandle) previewWriters() {
+	for _, writer := range h.inode.writers {
+		if h.StartPreview(writer.Handle) {
+			h.notifyChange()
+		}
+	}
+}
+
+func (h *openHandle) listPreviewers() (previewers []*openHandle) {
+	if h.IsVisible() || h.IsNeverSaved() && h.IsWritable() {
+		for _, other := range h.inode.handles {
+			if other.IsPreviewing(h.Handle) {
+				previewers = append(previewers, other)
+			}
+		}
+	}
+	return previewers
+}
+
+func (h *openHandle) freezePreviews() {
+	for _, previewer := range h.listPreviewers() {
+		previewer.FreezePreview()
+	}
+}
+
+// followSave advances the handles that follow saved, the latest save of h. relatives lists the actors whose handles do.
+// An implicit save can fall between two reads of their program, so it then tears none.
+func (h *openHandle) followSave(saved *handle.Saved, relatives []ActorID, isImplicit bool) {
+	h.saving.postponedRelatives = nil
+	for _, other := range slices.Clone(h.inode.writers) {
+		switch {
+		case other == h || !slices.Contains(relatives, other.opener):
+		case isImplicit && other.CouldMixWith(&saved.Snapshot.Stat):
+			h.saving.postponedRelatives = relatives
+		default:
+			isLater := other.authors.lastSequence > h.saving.lastSequence
+			other.changeContent(func() bool { return other.FollowSave(saved, other.isLockedBy(other.opener), isLater) })
+		}
+	}
+}

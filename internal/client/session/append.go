@@ -1,0 +1,164 @@
+package session
+
+import (
+	"errors"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/client/handle"
+	"duplexfs.dev/duplexfs/internal/client/remote"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+const (
+	// appendSaveDelay leaves the save time to publish O_APPEND writes within 250 ms.
+	appendSaveDelay = 150 * time.Millisecond
+	// truncatedSaveDelay replaces it after a truncation, since the appends are then probably half of a rewrite.
+	truncatedSaveDelay = 10 * time.Second
+
+	// A split call can end early, by a signal or a bad address. Its timeout is a count of intervals, so that a pause of
+	// the host does not end it.
+	partInterval         = 100 * time.Millisecond
+	maxPartIntervalCount = 20
+)
+
+// appendState is the part of a handle that describes its O_APPEND writes.
+type appendState struct {
+	// timer saves them, not before saveTime on clock.Now. It is nil while there are none.
+	timer    *time.Timer
+	saveTime time.Duration
+	// call is the split call that has the turn, or nil.
+	call *appendCall
+}
+
+// appendCall is an O_APPEND call of which more parts are expected. It keeps the turn, so no save can split it.
+type appendCall struct {
+	task TaskID
+	// idleCount is the number of intervals since its last part. It is negative while a part is in progress.
+	idleCount int
+	timer     *time.Timer
+}
+
+// AppendBytes is an O_APPEND write. With isPartial more of the same call follows. No other write and no save of the
+// handle then happens before the task's next other call on f, or 2 s without one.
+func (f *File) AppendBytes(caller Caller, data []byte, isPartial bool) error {
+	s, h := f.session, f.handle
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ctx, call := s.remote.NewCallContext(), h.writing.call
+	var err error
+	if call != nil && call.task == caller.Task {
+		call.idleCount = -1
+		err = h.awaitBufferSpace(ctx, uint64(len(data)))
+		call.idleCount = 0
+		if err != nil { // The earlier parts must not be saved without this one.
+			h.failWrite(err)
+		}
+	} else {
+		call, err = nil, h.beginChange(ctx, caller, span{appendOffset, uint64(len(data))})
+		if err != nil {
+			return h.finishCall(caller, err)
+		}
+	}
+	err = h.appendPart(caller, data)
+	switch {
+	case err == nil && isPartial && call == nil:
+		h.beginAppendCall(caller)
+	case err == nil && isPartial:
+	case call != nil:
+		h.endAppendCall(caller)
+	default:
+		h.turn.release()
+	}
+	return h.finishCall(caller, err)
+}
+
+// appendPart requires the turn.
+func (h *openHandle) appendPart(caller Caller, data []byte) error {
+	if h.Failure() != nil {
+		return h.Failure()
+	}
+	if h.Size()+uint64(len(data)) > MaxFileSize {
+		return errFileTooLarge
+	}
+	return h.applyChange(caller, func() error {
+		h.bufferBytes(data, appendOffset)
+		h.scheduleAppendSave()
+		return h.compactWrites()
+	})
+}
+
+// EndAppend ends the split call of caller, if it has one.
+func (f *File) EndAppend(caller Caller) {
+	f.session.mutex.Lock()
+	defer f.session.mutex.Unlock()
+	f.handle.endAppendCall(caller)
+}
+
+func (h *openHandle) beginAppendCall(caller Caller) {
+	call := &appendCall{task: caller.Task}
+	h.writing.call = call
+	call.timer = time.AfterFunc(partInterval, func() {
+		h.session.mutex.Lock()
+		defer h.session.mutex.Unlock()
+		if call.idleCount >= 0 {
+			call.idleCount++
+		}
+		if h.writing.call == call && call.idleCount < maxPartIntervalCount {
+			call.timer.Reset(partInterval)
+		} else if h.writing.call == call {
+			h.endAppendCall(caller)
+		}
+	})
+}
+
+func (h *openHandle) endAppendCall(caller Caller) {
+	if call := h.writing.call; call != nil && call.task == caller.Task && call.idleCount >= 0 {
+		call.timer.Stop()
+		h.writing.call = nil
+		h.turn.release()
+	}
+}
+
+// scheduleAppendSave follows an O_APPEND write.
+func (h *openHandle) scheduleAppendSave() {
+	w := &h.writing
+	if w.timer != nil {
+		return
+	}
+	if h.IsTruncated() && !h.IsRewriting() {
+		w.saveTime = clock.Now() + truncatedSaveDelay
+	}
+	generation := h.saving.generation
+	w.timer = time.AfterFunc(appendSaveDelay, func() {
+		h.session.mutex.Lock()
+		defer h.session.mutex.Unlock()
+		h.saveAppends(generation)
+	})
+}
+
+// saveAppends runs when the timer of the changes with generation fires.
+func (h *openHandle) saveAppends(generation uint64) {
+	s := h.session
+	if h.saving.generation != generation || s.remote.Context().Err() != nil {
+		return
+	}
+	var err error
+	isDue := clock.Now() >= h.writing.saveTime
+	if isDue {
+		err = h.save(s.remote.NewCallContext(), &saveOptions{isImplicit: true})
+	}
+	switch {
+	case h.saving.generation != generation:
+	case !isDue || remote.IsOutcomeUnknown(err) || errors.Is(err, remote.ErrLockLost) && h.State() == handle.Dirty:
+		h.writing.timer.Reset(appendSaveDelay)
+	default: // The next append tries again, and the next fsync or close reports the error.
+		h.stopAppendTimer()
+	}
+}
+
+func (h *openHandle) stopAppendTimer() {
+	if h.writing.timer != nil {
+		h.writing.timer.Stop()
+	}
+	h.writing.timer, h.writing.saveTime = nil, 0
+}

@@ -1,0 +1,199 @@
+package session
+
+import (
+	"context"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/client/handle"
+	"duplexfs.dev/duplexfs/internal/client/remote"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+// maxExtendedAttributeBytes is the gateway's limit for one file. A save cannot report that it is exceeded.
+const maxExtendedAttributeBytes = 64 << 10
+
+// GetExtendedAttributes returns the user.* attributes of an inode.
+func (s *Session) GetExtendedAttributes(ref model.FileRef) ([]model.ExtendedAttribute, error) {
+	request := &protocol.GetFileRequest{File: ref, ExtendedAttributes: true}
+	reply, err := s.remote.FetchFile(s.remote.NewCallContext(), request, false)
+	if err != nil {
+		return nil, err
+	}
+	return reply.ExtendedAttributes, nil
+}
+
+// GetExtendedAttributes returns the user.* attributes that belong to the content of f.
+func (f *File) GetExtendedAttributes() ([]model.ExtendedAttribute, error) {
+	s, h := f.session, f.handle
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return h.fetchExtendedAttributes()
+}
+
+func (h *openHandle) fetchExtendedAttributes() ([]model.ExtendedAttribute, error) {
+	s, target := h.session, h.getTarget()
+	stored, err := fetchUnlocked(s, func() ([]model.ExtendedAttribute, error) { return s.GetExtendedAttributes(target) })
+	if h.HasExtendedChanges() {
+		err = ignoreGone(err)
+	}
+	return h.ApplyExtendedChanges(stored), err
+}
+
+// SetAttributes changes the attributes of an inode, and returns them as LookupName does.
+func (s *Session) SetAttributes(caller Caller, request *protocol.SetAttributesRequest) (model.Stat, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	stat, err := s.setAttributes(s.remote.NewCallContext(), caller, request)
+	return stat, s.finishCall(caller, err)
+}
+
+func (s *Session) setAttributes(
+	ctx context.Context, caller Caller, request *protocol.SetAttributesRequest,
+) (model.Stat, error) {
+	request.User = caller.User
+	reply, err := mutateAs(ctx, s, caller.Actor, mountrpc.SetAttributes, request, &request.ID)
+	if err == nil && reply.Outcome != protocol.OutcomeApplied { // It has reached a conflict copy instead of the file.
+		return reply.Snapshot.Stat, nil
+	}
+	file := s.inodes[request.File.Inode]
+	if file != nil && ignoreGone(err) == nil {
+		file.recordAttributes(request)
+		if err != nil && request.Extended == nil { // An open file without a name has its attributes on this host only.
+			return file.addVisibleChanges(file.newest), nil
+		}
+	}
+	if err != nil {
+		return model.Stat{}, err
+	}
+	stat := s.observeStat(reply.Location, reply.Snapshot.Stat)
+	return stat, s.awaitExport(ctx, model.FileRef{Location: reply.Location, Inode: stat.Inode})
+}
+
+// recordAttributes keeps a later save from undoing request.
+func (i *inode) recordAttributes(request *protocol.SetAttributesRequest) {
+	request.Mask.Copy(&i.newest.Attributes, &request.Attributes)
+	for _, h := range i.handles {
+		h.RecordAttributes(request)
+		// The chmod of another user does not cover unsaved bytes, which that user cannot have seen.
+		isChmod := request.Mask&protocol.SetMode != 0 && !request.ClearsPrivileges
+		if isChmod && request.User == h.writing.unprivilegedWriter {
+			h.writing.unprivilegedWriter = 0
+		}
+		h.notifyChange()
+	}
+}
+
+// ResumeProgress follows a touch of an inode. The current time is no choice of a program, so the mtime advances again
+// with the unsaved writes, and with their save.
+func (s *Session) ResumeProgress(id model.InodeID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if file := s.inodes[id]; file != nil {
+		for _, writer := range file.writers {
+			writer.ResumeModifyTime()
+		}
+	}
+}
+
+// SetAttributes is Session.SetAttributes through a descriptor. Its program means the content that it has written, so
+// the change follows that to a conflict copy, and never reaches the winner of a race.
+func (f *File) SetAttributes(caller Caller, request *protocol.SetAttributesRequest) (model.Stat, error) {
+	s, h := f.session, f.handle
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ctx := s.remote.NewCallContext()
+	request.File = h.inode.Ref
+	var err error
+	if h.isLocal() || h.Copy() == nil && !h.HasWrites() && h.GetSavedRevision() == 0 {
+		_, err = s.setAttributes(ctx, caller, request)
+	} else if err = h.beginTurn(ctx); err == nil {
+		err = h.setOwnAttributes(ctx, caller, request)
+		h.turn.release()
+	}
+	return h.getStat(), h.finishCall(caller, err)
+}
+
+// setOwnAttributes requires the turn.
+func (h *openHandle) setOwnAttributes(ctx context.Context, caller Caller, request *protocol.SetAttributesRequest) error {
+	s := h.session
+	if h.Copy() != nil {
+		request.File = h.getTarget()
+		_, err := s.setAttributes(ctx, caller, request)
+		if request.Extended == nil && ignoreGone(err) == nil { // The next save replaces a copy that is gone.
+			h.DeferAttributes(request)
+			return nil
+		}
+		return err
+	}
+	// A PUT that has not been imported must not get wider permissions.
+	newest, err := h.fetchStatFor(ctx, request)
+	if err != nil {
+		return err
+	}
+	if h.HasWrites() && (h.HasExtendedChanges() && request.Extended != nil || h.willLose(newest, request)) {
+		return h.deferAttributes(request)
+	}
+	if !h.HasWrites() {
+		request.SavedRevision = h.GetSavedRevision()
+	}
+	stat, err := s.setAttributes(ctx, caller, request)
+	if err == nil && stat.Inode != request.File.Inode {
+		h.DeferAttributes(request)
+	}
+	return err
+}
+
+// fetchStatFor returns the newest state of the file of h. It is nil if the file has no name, or request cannot need it.
+func (h *openHandle) fetchStatFor(ctx context.Context, request *protocol.SetAttributesRequest) (*model.Stat, error) {
+	before := h.getStat().Attributes
+	after := before
+	request.Mask.Copy(&after, &request.Attributes)
+	grantsAccess := after.Mode&^before.Mode != 0 || after.UID != before.UID || after.GID != before.GID
+	if !grantsAccess && !h.HasWrites() {
+		return nil, nil
+	}
+	reply, err := h.session.fetchFile(ctx, h.inode, protocol.GetFileRequest{CheckBucket: grantsAccess})
+	if reply == nil {
+		return nil, err
+	}
+	return &reply.Snapshot.Stat, nil
+}
+
+// willLose reports whether the unsaved writes of h have lost a race with newest, which may be nil, and the file has the
+// owner that request requires.
+func (h *openHandle) willLose(newest *model.Stat, request *protocol.SetAttributesRequest) bool {
+	if newest == nil || request.RequiredOwner != 0 && request.RequiredOwner != model.MakeUser(newest.Attributes.UID) {
+		return false
+	}
+	base := h.Base().Stat.Revision
+	canMerge := h.Kind() == handle.Appended || h.isLocked() || h.authors.hasLockedChange
+	return newest.ImportRevision > base || newest.Revision > base && newest.Size > 0 && !canMerge
+}
+
+// deferAttributes leaves request to the next save of h. It requires the turn.
+func (h *openHandle) deferAttributes(request *protocol.SetAttributesRequest) error {
+	if request.Extended == nil {
+		h.DeferAttributes(request)
+		return nil
+	}
+	attributes, err := h.fetchExtendedAttributes()
+	if err != nil && !remote.IsGone(err) {
+		return err
+	}
+	attributes, err = request.Extended.Apply(attributes)
+	if err != nil {
+		return err
+	}
+	byteCount := 0
+	for _, attribute := range attributes {
+		byteCount += len(attribute.Name) + 1 + len(attribute.Value)
+	}
+	if byteCount > maxExtendedAttributeBytes {
+		return status.Errorf(status.NoSpace,
+			"extended attributes would have %d bytes; the limit is %d", byteCount, maxExtendedAttributeBytes)
+	}
+	h.DeferExtendedChange(request.Extended)
+	return nil
+}

@@ -1,0 +1,207 @@
+package session
+
+import (
+	"container/list"
+	"context"
+	"slices"
+	"sync"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/client/handle"
+	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const (
+	// Above softBufferLimit in all open segments, a segment is uploaded once it has minSegmentBytes. Above
+	// hardBufferLimit, writers first upload the oldest segments of any file.
+	softBufferLimit = 8 << 20
+	hardBufferLimit = 32 << 20
+	minSegmentBytes = 256 << 10
+	// A segment that outgrows maxGrownSegmentBytes moves to a recycled buffer of the full size.
+	maxGrownSegmentBytes = 512 << 10
+	// A write that can start an upload waits while maxUploadCount are running.
+	maxUploadCount = 8
+)
+
+var errUploadTimeout = status.Errorf(status.Unavailable, "earlier uploads did not finish within the timeout")
+
+type segmentBuffer = [chunkref.MaxSize]byte
+
+var segmentBuffers = sync.Pool{New: func() any { return new(segmentBuffer) }}
+
+// buffers accounts for the written bytes that a host has in memory.
+type buffers struct {
+	// writtenBytes and allocatedBytes are the length and the capacity of the open segments.
+	writtenBytes, allocatedBytes int
+	// owners holds the handle of each open segment, oldest first.
+	owners list.List
+	// baseBytes is the sum of segmentState.baseBytes.
+	baseBytes   int
+	uploadCount int
+	// uploadWaiters wait for the end of an upload, in order.
+	uploadWaiters turn
+	uploadEnded   chan struct{}
+}
+
+// segmentState is the part of a handle that holds its written bytes until they are chunks.
+type segmentState struct {
+	// segment takes the next write, or is nil. element is its entry in buffers.owners.
+	segment *handle.Segment
+	element *list.Element
+	// uploads holds a channel for each running upload, which closes it.
+	uploads []chan struct{}
+	// fullCount counts the full segments, and isStreaming means that the last one was.
+	fullCount   uint64
+	isStreaming bool
+	// baseBytes counts the inline bytes that the saves of the handle have left in its base.
+	baseBytes int
+}
+
+// getInlineLimit returns how many bytes a save may carry inline. Its handle keeps them in memory.
+func (b *buffers) getInlineLimit() int {
+	if b.baseBytes > hardBufferLimit {
+		return 0
+	}
+	return model.MaxInlineBytes
+}
+
+func (b *buffers) recordBaseBytes(h *openHandle, byteCount int) {
+	b.baseBytes += byteCount - h.writing.baseBytes
+	h.writing.baseBytes = byteCount
+}
+
+// awaitBufferSpace precedes a write of byteCount bytes, which then never waits. A small write waits only if the host
+// is out of memory, so that the uploads of other files do not delay it.
+func (h *openHandle) awaitBufferSpace(ctx context.Context, byteCount uint64) error {
+	s, b := h.session, &h.session.buffers
+	if segment := h.writing.segment; segment != nil {
+		byteCount += uint64(len(segment.Data))
+	}
+	if byteCount < minSegmentBytes && b.allocatedBytes <= hardBufferLimit {
+		return nil
+	}
+	if s.takeTurn(ctx, &b.uploadWaiters) != nil {
+		return errUploadTimeout
+	}
+	defer b.uploadWaiters.release()
+	for b.uploadCount >= maxUploadCount || b.allocatedBytes > hardBufferLimit {
+		if b.uploadCount < maxUploadCount {
+			b.owners.Front().Value.(*openHandle).startUpload()
+			continue
+		}
+		b.uploadEnded = make(chan struct{})
+		if s.await(ctx, b.uploadEnded) != nil {
+			return errUploadTimeout
+		}
+	}
+	return nil
+}
+
+// bufferBytes writes data at offset, or at the end for appendOffset. It requires the turn, and does nothing if h has
+// failed since that was taken.
+func (h *openHandle) bufferBytes(data []byte, offset uint64) {
+	b, w, isAppend := &h.session.buffers, &h.writing, offset == appendOffset
+	if !h.KeepsVisible(offset) {
+		h.freezePreviews()
+	}
+	for len(data) > 0 && h.Failure() == nil {
+		if w.segment == nil {
+			w.segment, w.element = &handle.Segment{}, b.owners.PushBack(h)
+		}
+		segment := w.segment
+		start, previousCapacity := len(segment.Data), cap(segment.Data)
+		byteCount := min(len(data), chunkref.MaxSize-start)
+		if previousCapacity < chunkref.MaxSize && (w.isStreaming || start+byteCount > maxGrownSegmentBytes) {
+			segment.Data = append(segmentBuffers.Get().(*segmentBuffer)[:0], segment.Data...)
+		}
+		segment.Data = append(segment.Data, data[:byteCount]...)
+		b.writtenBytes, b.allocatedBytes = b.writtenBytes+byteCount, b.allocatedBytes+cap(segment.Data)-previousCapacity
+		write := handle.Write{
+			Offset: offset, Length: uint64(byteCount), IsAppend: isAppend, Segment: segment, SegmentOffset: uint64(start),
+		}
+		h.Write(write, getWallTime())
+		data, offset = data[byteCount:], offset+write.Length
+		w.isStreaming = len(segment.Data) == chunkref.MaxSize
+		if w.isStreaming || b.writtenBytes > softBufferLimit && len(segment.Data) >= minSegmentBytes {
+			h.startUpload()
+		}
+	}
+}
+
+// closeSegment returns the open segment of h, or nil, and lets the next write begin another.
+func (h *openHandle) closeSegment() *handle.Segment {
+	b, w := &h.session.buffers, &h.writing
+	closed := w.segment
+	if closed != nil {
+		b.writtenBytes, b.allocatedBytes = b.writtenBytes-len(closed.Data), b.allocatedBytes-cap(closed.Data)
+		b.owners.Remove(w.element)
+		w.segment, w.element = nil, nil
+	}
+	return closed
+}
+
+// dropSegment follows the end of the unsaved changes of h.
+func (h *openHandle) dropSegment() {
+	h.closeSegment()
+	h.writing.isStreaming = false
+}
+
+// startUpload begins to store the open segment of h, if there is one, as a chunk.
+func (h *openHandle) startUpload() {
+	s, w := h.session, &h.writing
+	segment, stripe := h.closeSegment(), w.fullCount
+	if segment == nil {
+		return
+	}
+	if len(segment.Data) == chunkref.MaxSize {
+		w.fullCount++
+	}
+	directory, data, done := h.getTarget().Location.Directory, segment.Data, make(chan struct{})
+	w.uploads = append(w.uploads, done)
+	s.buffers.uploadCount++
+	go func() { // ends at the latest when h fails or the Session closes
+		ref, err := s.remote.WriteChunk(directory, data, stripe, func() bool {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			return h.Failure() != nil
+		})
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		h.finishUpload(segment, ref, err)
+		w.uploads = slices.DeleteFunc(w.uploads, func(other chan struct{}) bool { return other == done })
+		close(done)
+	}()
+}
+
+func (h *openHandle) finishUpload(segment *handle.Segment, ref *chunkref.Ref, err error) {
+	b := &h.session.buffers
+	b.uploadCount--
+	if b.uploadEnded != nil {
+		close(b.uploadEnded)
+		b.uploadEnded = nil
+	}
+	if err != nil {
+		h.failWrite(err)
+		return
+	}
+	if !segment.IsShared && cap(segment.Data) == chunkref.MaxSize {
+		segmentBuffers.Put((*segmentBuffer)(segment.Data[:chunkref.MaxSize]))
+	}
+	segment.Data, segment.Chunk = nil, ref
+	h.session.remote.RecordChunk(*ref)
+}
+
+// storeWrites uploads the unsaved bytes of h, unless they can travel in a request of at most inlineLimit bytes.
+func (h *openHandle) storeWrites(ctx context.Context, inlineLimit int) error {
+	if h.FitsInline(h.writing.segment, inlineLimit) {
+		return nil
+	}
+	h.startUpload()
+	for len(h.writing.uploads) > 0 {
+		if h.session.await(ctx, h.writing.uploads[0]) != nil {
+			return errUploadTimeout
+		}
+	}
+	return h.Failure()
+}

@@ -1,0 +1,264 @@
+package session
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/client/handle"
+	"duplexfs.dev/duplexfs/internal/client/remote"
+)
+
+// closeFailure describes the closes of a handle since its last change or save. No program sees the result of a close
+// at its exit, or of the save after a last close. The next close of the handle repeats that save, and the next Sync of
+// the file's other handles reports its loss.
+type closeFailure uint8
+
+const (
+	noCloseFailure closeFailure = iota
+	unseenCloseFailure
+	reportedCloseFailure
+)
+
+// FlushOptions has the questions that a Flush rarely needs answered. Each may be nil.
+type FlushOptions struct {
+	// MayStayOpen reports whether another descriptor of the File can remain. The default is false.
+	MayStayOpen func() bool
+	// CanReceiveResult reports whether the caller will see an error. The default is true.
+	CanReceiveResult func() bool
+}
+
+// Flush is the close of one descriptor of f. It publishes only if the caller has written, and it releases the POSIX
+// locks of the caller's LockOwner.
+func (f *File) Flush(caller Caller, options FlushOptions) error {
+	s, h := f.session, f.handle
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	h.endAppendCall(caller)
+	err := f.flush(s.remote.NewCallContext(), caller, &options)
+	if err != nil {
+		failure := reportedCloseFailure
+		if !s.ask(options.CanReceiveResult, true) {
+			failure = unseenCloseFailure
+		}
+		h.saving.closeFailure = max(h.saving.closeFailure, failure)
+	}
+	if remote.IsOutcomeUnknown(err) && h.hasChanges() {
+		s.closing[h] = s.lockSequence
+	}
+	return h.finishCall(caller, err)
+}
+
+// ask returns the answer to question, or fallback if that is nil. It can release the mutex.
+func (s *Session) ask(question func() bool, fallback bool) (answer bool) {
+	if question == nil {
+		return fallback
+	}
+	s.runUnlocked(func() { answer = question() })
+	return answer
+}
+
+func (f *File) flush(ctx context.Context, caller Caller, options *FlushOptions) error {
+	s, h, file := f.session, f.handle, f.handle.inode
+	s.endLostClaims(func(lost *lostClaim) bool { return lost.file == f && lost.isLock && lost.owner == caller.LockOwner })
+	h.recordInheritedRead(caller.Actor)
+	if h.hasChanges() {
+		file.notifyWriters(h) // Their next use must wait for the save at the last close, which comes too late for that.
+		_ = s.awaitJobs(ctx, makeSaveKey(file))
+	}
+	f.prepareLockRelease(caller)
+	if held := file.holders[holderKey{owner: caller.LockOwner}]; held != nil {
+		unlock := model.Lock{Owner: caller.LockOwner, End: model.LockEnd}
+		err := f.unlock(ctx, caller, unlock, true)
+		if err != nil {
+			return err
+		}
+	}
+	if !f.isWritable {
+		return nil
+	}
+	return h.saveAtClose(ctx, caller, options)
+}
+
+func (i *inode) notifyWriters(except *openHandle) {
+	for _, other := range i.writers {
+		if other != except {
+			other.notifyChange()
+		}
+	}
+}
+
+func (h *openHandle) saveAtClose(ctx context.Context, caller Caller, options *FlushOptions) error {
+	s, save := h.session, &saveOptions{caller: caller, isClosing: true}
+	isOpener, isWriter := caller.Actor == h.opener, h.authors.includes(caller)
+	switch {
+	case h.Failure() != nil:
+		return h.Failure()
+	case len(h.writing.delayedStores) > 0 && isOpener:
+	case h.hasChanges() && !h.IsBare():
+		if !isWriter && h.saving.closeFailure == noCloseFailure {
+			return nil
+		}
+	case h.hasChanges():
+		// The front end reports the last close after it has returned, too late to wait for an export.
+		if !s.config.Strict || s.ask(options.MayStayOpen, false) {
+			return h.stageResize(ctx, save, options, isOpener || isWriter)
+		}
+	case h.Kind() == handle.Touched && h.inode.newest.Size == 0:
+		return h.publishModifyTime(ctx)
+	case !h.saving.needsExport && (!isOpener || h.saving.postponedRelatives == nil):
+		return nil
+	}
+	return h.save(ctx, save)
+}
+
+// stageResize makes a create or a resize without writes durable. Only the last close publishes it, because a shell
+// closes the file of a redirection before the command writes. isOwn means that the caller has made the change.
+func (h *openHandle) stageResize(ctx context.Context, save *saveOptions, options *FlushOptions, isOwn bool) error {
+	s := h.session
+	if h.IsStaged() {
+		return h.checkStagedResize(ctx, save.caller)
+	}
+	if !isOwn {
+		return nil
+	}
+	h.checkKills(save)
+	if h.IsUnfinished() {
+		return nil
+	}
+	// An exclusive name is kept in any case, because its creator no longer counts as having lost it.
+	save.mode, save.mayStayOpen = provisionalMode, h.nameClaim.ID == 0 && s.ask(options.MayStayOpen, false)
+	save.hasExclusiveName = save.mayStayOpen && s.hasExclusiveName(save.caller.Actor)
+	err := h.beginTurn(ctx)
+	if err != nil {
+		return err
+	}
+	defer h.turn.release()
+	if !h.IsBare() { // Another actor has written meanwhile.
+		return nil
+	}
+	return h.saveInTurn(ctx, save)
+}
+
+// checkStagedResize fails if the last close will not publish the resize of h, since nobody can be told of that later.
+// The close of a fork does not wait for the lease, because that of the opener usually follows.
+func (h *openHandle) checkStagedResize(ctx context.Context, caller Caller) error {
+	s := h.session
+	if caller.Actor != h.opener {
+		if h.lease.IsTrusted() || !s.ask(func() bool { return s.frontEnd.HasEnded(h.opener) }, false) {
+			return nil
+		}
+		return h.checkReadable(ctx)
+	}
+	err := cmp.Or(h.checkReadable(ctx), s.checkClaims(ctx, caller.Actor))
+	if errors.Is(err, remote.ErrLockLost) {
+		h.fail(err)
+	}
+	return err
+}
+
+// publishModifyTime follows the truncation of an empty file.
+func (h *openHandle) publishModifyTime(ctx context.Context) error {
+	request := &protocol.SetAttributesRequest{File: h.inode.Ref, User: h.user, Mask: protocol.SetModifyTime}
+	request.Attributes.ModifyTime = h.TakeModifyTime()
+	err := h.checkReadable(ctx)
+	if err == nil {
+		_, err = mutateAs(ctx, h.session, h.opener, mountrpc.SetAttributes, request, &request.ID)
+	}
+	return ignoreGone(err)
+}
+
+// Close ends f, and does not block. The release of the locks that were taken through f, and the save of what the last
+// writer of a handle has left, continue in the background for as long as the lease lasts.
+func (f *File) Close() {
+	f.session.mutex.Lock()
+	defer f.session.mutex.Unlock()
+	f.close()
+}
+
+func (f *File) close() {
+	s, h, file := f.session, f.handle, f.handle.inode
+	if !slices.Contains(h.files, f) {
+		return
+	}
+	h.files = slices.DeleteFunc(h.files, func(other *File) bool { return other == f })
+	s.endLostClaims(func(lost *lostClaim) bool { return lost.file == f || lost.file.handle == h && len(h.files) == 0 })
+	isLastWriter := f.isWritable && !slices.ContainsFunc(h.files, func(other *File) bool { return other.isWritable })
+	needsSave := isLastWriter && (h.needsSave() || h.saving.hasDraft || h.IsNeverSaved() && h.Failure() != nil)
+	if isLastWriter && h.saving.postponedRelatives != nil && !needsSave && h.IsAttached() {
+		h.followSave(h.DescribeBase(), h.saving.postponedRelatives, false)
+	}
+	var keys []jobKey
+	if needsSave {
+		keys = listSaveKeys(file)
+		s.closing[h] = cmp.Or(s.closing[h], s.lockSequence)
+		file.notifyWriters(h)
+	}
+	releases := f.planReleasesAtClose()
+	for _, release := range releases {
+		keys = append(keys, release.listJobKeys()...)
+	}
+	if len(keys) == 0 {
+		h.finishClose(isLastWriter, nil)
+		return
+	}
+	var saveErr error
+	h.saving.closeCount++
+	s.startJob(keys, func(ctx context.Context) error {
+		for ; len(releases) > 0; releases = releases[1:] {
+			err := releases[0].run(ctx)
+			if remote.IsOutcomeUnknown(err) {
+				return err
+			}
+		}
+		if needsSave {
+			saveErr = h.saveLastChanges(ctx)
+		}
+		return saveErr
+	}, func(error) {
+		h.saving.closeCount--
+		h.finishClose(isLastWriter, saveErr)
+	})
+}
+
+// saveLastChanges gives up changes that can never be saved.
+func (h *openHandle) saveLastChanges(ctx context.Context) error {
+	s, file := h.session, h.inode
+	err := h.save(ctx, &saveOptions{})
+	if remote.IsOutcomeUnknown(err) {
+		return err
+	}
+	discardErr := h.discardDraft(ctx, true)
+	if discardErr != nil || err == nil || errors.Is(err, handle.ErrEditLost) {
+		return cmp.Or(discardErr, err)
+	}
+	if slices.ContainsFunc(file.writers, func(other *openHandle) bool { return other != h && other.hasChanges() }) {
+		return err
+	}
+	// A created name must not stay on the mount without an object.
+	return cmp.Or(s.sendControl(ctx, h.lease.GetActive(), &protocol.SaveRequest{File: file.Ref, Abandon: true}), err)
+}
+
+// finishClose follows the close of a File of h. saveErr is the result of its save, if it had one.
+func (h *openHandle) finishClose(wasLastWriter bool, saveErr error) {
+	err := cmp.Or(saveErr, h.Failure())
+	if wasLastWriter && err != nil && h.saving.closeFailure != reportedCloseFailure && h.authors.informedTask == 0 {
+		for _, other := range h.inode.handles {
+			// A writer that was opened after h was fenced does not rely on its changes.
+			if other.lease != nil && other.lease.GetActive() != h.lease.GetActive() {
+				continue
+			}
+			for _, opened := range other.files {
+				opened.siblingFailure = fmt.Errorf("the changes of a closed handle of the file are lost: %w", err)
+			}
+		}
+	}
+	if len(h.files) == 0 && h.saving.closeCount == 0 {
+		h.session.removeHandle(h)
+	}
+}

@@ -1,0 +1,129 @@
+package session
+
+import (
+	"cmp"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/client/handle"
+	"duplexfs.dev/duplexfs/internal/client/remote"
+)
+
+// HandleID identifies the content and the draft that one or more Files share.
+type HandleID uint64
+
+// File is one open file description. It is safe for concurrent use.
+type File struct {
+	session    *Session
+	handle     *openHandle
+	onChange   func()
+	isWritable bool
+	// siblingFailure is the error of a closed handle that has lost its changes. The next Sync reports it.
+	siblingFailure error
+}
+
+// openHandle does the I/O that its handle.Handle calls for.
+type openHandle struct {
+	*handle.Handle
+	session *Session
+	inode   *inode
+	id      HandleID
+	// files is empty after the last close.
+	files []*File
+
+	opener ActorID
+	// user is recorded as the author of the saves.
+	user model.User
+	// lease is the lease under which the handle was opened for writing, or nil.
+	lease *remote.Lease
+	// openTime is on clock.Now. shardOpenTime is the protocol.SaveRequest.OpenTime of a writable handle.
+	openTime      time.Duration
+	shardOpenTime model.ShardTime
+	// openLocation is the name that was opened. It had the file while its Stat.SeparationCount was separationCount.
+	openLocation    model.Location
+	separationCount uint32
+	// nameClaim is set while the handle is in Session.exclusiveCreators.
+	nameClaim Claim
+
+	// lockSequence is that of the newest grant that the content of the handle is known to follow.
+	lockSequence uint64
+	// lockedTask has last used the handle under a lock. Stores to a mapping count as its writes.
+	lockedTask TaskID
+	// hasLocked means that a lock has been granted through the handle.
+	hasLocked bool
+
+	// turn serializes changes, saves and advances. Reads do not take it.
+	turn    turn
+	authors authors
+	writing writeState
+	saving  saveState
+	reading readState
+}
+
+func (h *openHandle) getStat() model.Stat { return h.Describe(&h.inode.newest) }
+
+// getTarget returns the file that holds the base of h and receives its saves.
+func (h *openHandle) getTarget() model.FileRef {
+	if conflictCopy := h.Copy(); conflictCopy != nil && conflictCopy.Inode != 0 {
+		return *conflictCopy
+	}
+	return h.inode.Ref
+}
+
+func (h *openHandle) notifyChange() {
+	for _, opened := range h.files {
+		if opened.onChange != nil {
+			opened.onChange()
+		}
+	}
+}
+
+// Status describes a File.
+type Status struct {
+	Advances handle.AdvanceCounts
+	// NewestRevision is the newest revision of the file that a gateway has reported, and IsUnlinked says that the file
+	// then had no name.
+	NewestRevision model.Revision
+	IsUnlinked     bool
+	// IsDirty means that the handle has something to publish, and HasWrites that this includes bytes.
+	IsDirty, HasWrites bool
+	// IsFileLocked means that a caller on this host holds or requests a lock on the file.
+	IsFileLocked bool
+	// AwaitsRead means that the Session must learn of the next read, by ReadAt, ReadPages or RecordRead.
+	AwaitsRead bool
+}
+
+// GetStatus does no I/O.
+func (f *File) GetStatus() Status {
+	f.session.mutex.Lock()
+	defer f.session.mutex.Unlock()
+	h := f.handle
+	return Status{
+		Advances: h.Advances(), NewestRevision: h.inode.newest.Revision, IsUnlinked: h.inode.isUnlinked,
+		IsDirty: h.hasChanges(), HasWrites: h.HasWrites(), IsFileLocked: len(h.inode.holders) > 0,
+		AwaitsRead: h.reading.awaitsRead,
+	}
+}
+
+// GetStat describes what f reads, with the file's newest known owner and mode. It does no I/O.
+func (f *File) GetStat() model.Stat {
+	f.session.mutex.Lock()
+	defer f.session.mutex.Unlock()
+	return f.handle.getStat()
+}
+
+// GetFileRef returns the file's last known location.
+func (f *File) GetFileRef() model.FileRef {
+	f.session.mutex.Lock()
+	defer f.session.mutex.Unlock()
+	return f.handle.inode.Ref
+}
+
+// GetHandleID is equal for Files that share their content.
+func (f *File) GetHandleID() HandleID { return f.handle.id }
+
+// GetOpener returns the actor that opened the handle of f.
+func (f *File) GetOpener() ActorID { return f.handle.opener }
+
+// getActor returns the actor to which a call on h is attributed.
+func (h *openHandle) getActor(caller Caller) ActorID { return cmp.Or(caller.Actor, h.opener) }

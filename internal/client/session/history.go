@@ -1,0 +1,268 @@
+package session
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/client/reads"
+	"duplexfs.dev/duplexfs/internal/client/remote"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+// A gateway keeps what a caller replaces without having read it. This file tells the table of reads what each actor
+// has seen, and tells the gateway what the table knows.
+
+const (
+	minRecentLookupCount = 4096
+	// readerSweepInterval is far below the time after which a front end reuses the id of an actor.
+	readerSweepInterval = time.Second
+)
+
+// recentLookups holds the last report on at least minRecentLookupCount names. It carries the lookup of a name to the
+// rename or the removal that follows.
+type recentLookups struct {
+	current, previous map[model.Location]*model.Stat
+}
+
+// add keeps stat, which must not change. It is nil if location has no entry.
+func (r *recentLookups) add(location model.Location, stat *model.Stat) {
+	if r.current == nil || len(r.current) == minRecentLookupCount {
+		r.current, r.previous = map[model.Location]*model.Stat{}, r.current
+	}
+	r.current[location] = stat
+}
+
+func (r *recentLookups) find(location model.Location) (stat *model.Stat, isKnown bool) {
+	stat, isKnown = r.current[location]
+	if !isKnown {
+		stat, isKnown = r.previous[location]
+	}
+	return stat, isKnown
+}
+
+// describeName runs without the mutex, because it asks the front end for the path.
+func (s *Session) describeName(location model.Location) reads.Name {
+	return reads.Name{Location: location, Directories: s.remote.ListKnownDirectories(location.Directory)}
+}
+
+// observedRead is a read that the table does not have yet.
+type observedRead struct {
+	reads.Read
+	readers []ActorID
+	// isCertain means that the program has seen the bytes. isAtEnd means that they include the last.
+	isCertain, isAtEnd bool
+}
+
+func (h *openHandle) describeRead(readers ...ActorID) *observedRead {
+	base := &h.Base().Stat
+	read := reads.Read{
+		Name: reads.Name{Location: h.inode.newestLocation}, Newest: new(h.inode.newest),
+		Revision: base.Revision, CompleteRevision: reads.GetUnappendedRevision(base),
+	}
+	return &observedRead{Read: read, readers: slices.Compact(readers)}
+}
+
+// observeRead accompanies the choice of the bytes [start, end) for a read. It returns what recordRead needs, or nil.
+func (h *openHandle) observeRead(caller Caller, start, end uint64, purpose readPurpose) *observedRead {
+	if purpose == readInternally {
+		return nil
+	}
+	reader, base := h.getActor(caller), &h.Base().Stat
+	showsBase := h.ShowsBase(start, end)
+	h.RecordRead(start, end)
+	h.noteSuspectRead(caller, start, end)
+	for _, writer := range h.inode.writers {
+		if writer != h && writer.opener == reader && h.IsAttached() && !h.hasChanges() {
+			writer.RecordReadElsewhere(base.Revision, start, end)
+		}
+	}
+	current := protocol.FileRevision{Inode: base.Inode, Revision: base.Revision}
+	isAtEnd := purpose == readByCall && end >= base.Size
+	if !showsBase || h.reading.recorded == current && h.reading.reader == reader && !isAtEnd {
+		return nil
+	}
+	seen := h.describeRead(h.opener, reader)
+	seen.isCertain, seen.isAtEnd = purpose == readByCall || !h.IsWritable(), isAtEnd
+	if seen.isCertain {
+		h.reading.recorded, h.reading.reader, h.reading.awaitsRead = current, reader, false
+	}
+	return seen
+}
+
+// recordRead adds seen to the table, and reports whether it did. An uncertain read never ends the protection of an
+// object write. It releases the mutex.
+func (s *Session) recordRead(seen *observedRead) (isRecorded bool) {
+	s.runUnlocked(func() {
+		seen.Name = s.describeName(seen.Name.Location)
+		for _, id := range seen.readers {
+			reader := reads.Actor(id)
+			isRecorded = seen.isCertain || !s.reads.WouldSupersede(reader, &seen.Read)
+			if isRecorded {
+				s.reads.RecordRead(reader, &seen.Read)
+			}
+			if isRecorded && seen.isAtEnd {
+				s.reads.RecordEndRead(reader, protocol.FileRevision{Inode: seen.Newest.Inode, Revision: seen.Revision})
+			}
+		}
+	})
+	return isRecorded
+}
+
+// recordOpen counts a read-only open as a read, because a cache of the front end can hide the reads.
+func (h *openHandle) recordOpen(opener ActorID) {
+	seen := h.describeRead(opener)
+	current := protocol.FileRevision{Inode: seen.Newest.Inode, Revision: seen.Revision}
+	if h.session.recordRead(seen) {
+		h.reading.recorded, h.reading.reader = current, opener
+	} else {
+		h.reading.awaitsRead = true
+	}
+}
+
+// recordInheritedRead notes that reader, which has a descriptor of h, can have read it from a cache of the front end.
+func (h *openHandle) recordInheritedRead(reader ActorID) {
+	if reader != h.opener && reader != 0 && reader != h.reading.reader && h.reading.recorded.Inode != 0 {
+		seen := h.describeRead(reader)
+		if !h.session.getLastRead(reader, seen.Name.Location, seen.Newest).Exists {
+			h.session.recordRead(seen)
+		}
+	}
+}
+
+// recordInheritedReads runs before replacer changes file, which may be nil. It can still have the descriptors of its
+// ancestors.
+func (s *Session) recordInheritedReads(replacer ActorID, file *inode) {
+	if file == nil {
+		return
+	}
+	for _, h := range slices.Clone(file.handles) {
+		isOutdated := h.opener != replacer && h.Base().Stat.Revision < file.newest.ImportRevision
+		if isOutdated && slices.Contains(s.listLineage(replacer), h.opener) {
+			h.recordInheritedRead(replacer)
+		}
+	}
+}
+
+// getLastRead describes what id has seen of location, whose file has stat or is unknown. It releases the mutex.
+func (s *Session) getLastRead(id ActorID, location model.Location, stat *model.Stat) (read protocol.LastRead) {
+	s.runUnlocked(func() { read = s.reads.GetLastRead(reads.Actor(id), new(s.describeName(location)), stat) })
+	if stat != nil && s.inodes[stat.Inode].hasHolder(id) {
+		read.LockedInode = stat.Inode
+	}
+	return read
+}
+
+// changeTarget describes a name that a call is about to replace or remove.
+type changeTarget struct {
+	location model.Location
+	// stat is nil unless a recent lookup has found an entry.
+	stat     *model.Stat
+	lastRead protocol.LastRead
+}
+
+// describeTarget releases the mutex. stat is the entry at location, or nil if the call creates it.
+func (s *Session) describeTarget(caller Caller, location model.Location, stat *model.Stat) *changeTarget {
+	if stat != nil {
+		s.recordInheritedReads(caller.Actor, s.inodes[stat.Inode])
+	}
+	target := &changeTarget{location, stat, s.getLastRead(caller.Actor, location, stat)}
+	if read := &target.lastRead; !read.Exists && !read.MayBeForgotten && stat != nil && stat.ImportRevision > 0 {
+		s.runUnlocked(func() { read.MayBeForgotten = s.frontEnd.PrecedesSession(caller.Actor) })
+	}
+	return target
+}
+
+// recordReplacement follows a request that has put the file of reply at target. If the caller had not read the import
+// that was there, that has a conflict copy now, and needs no second one under the name of a backup.
+func (s *Session) recordReplacement(caller Caller, target *changeTarget, reply *protocol.FileReply) {
+	replaced, read := target.stat, &target.lastRead
+	s.lookups.add(reply.Location, &reply.Snapshot.Stat)
+	if replaced != nil && replaced.Inode == read.Inode && read.Revision < replaced.ImportRevision &&
+		reply.Location == target.location && reply.Snapshot.Stat.Inode != read.Inode {
+		s.reads.RecordPreservedImport(reads.Actor(caller.Actor), replaced)
+	}
+}
+
+// reportReadsBelow precedes the rename of directory to the path of target. It finds the files in it that will get a
+// path at which the caller has read, and tells the gateway which object write the caller saw there.
+func (s *Session) reportReadsBelow(ctx context.Context, caller Caller, directory model.InodeID, target model.Location) error {
+	reporter := &readReporter{session: s, caller: caller}
+	reporter.calls.SetLimit(remote.MaintenanceParallelism)
+	return s.callUnlocked(func() error {
+		name := s.describeName(target)
+		return cmp.Or(reporter.reportDirectory(ctx, directory, name.GetPath()), reporter.calls.Wait())
+	})
+}
+
+// readReporter is the state of one reportReadsBelow. It runs without the mutex.
+type readReporter struct {
+	session *Session
+	caller  Caller
+	calls   errgroup.Group
+}
+
+func (r *readReporter) reportDirectory(ctx context.Context, directory model.InodeID, path reads.Path) error {
+	s, reader := r.session, reads.Actor(r.caller.Actor)
+	request := &protocol.ReadDirectoryRequest{Directory: directory}
+	for hasMore := s.reads.HasReadBelow(reader, path); hasMore; {
+		page, err := s.remote.ReadDirectory(ctx, request)
+		if err != nil {
+			return ignoreGone(err)
+		}
+		for _, entry := range page.Entries {
+			request.After = entry.Name
+			if entry.Kind == model.KindDirectory {
+				err = cmp.Or(err, r.reportDirectory(ctx, entry.Inode, path.Join(entry.Name)))
+				continue
+			}
+			file := model.FileRef{Location: model.Location{Directory: directory, Name: entry.Name}, Inode: entry.Inode}
+			r.reportFile(file, path.Join(entry.Name))
+		}
+		if err != nil {
+			return err
+		}
+		hasMore = page.More
+	}
+	return nil
+}
+
+func (r *readReporter) reportFile(file model.FileRef, path reads.Path) {
+	s := r.session
+	importIndex, exists := s.reads.GetPathRead(reads.Actor(r.caller.Actor), path)
+	if !exists {
+		return
+	}
+	r.calls.Go(func() error {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		request := &protocol.SetAttributesRequest{File: file, PathImportIndex: &importIndex}
+		_, err := mutateAs(s.remote.NewCallContext(), s, r.caller.Actor, mountrpc.SetAttributes, request, &request.ID)
+		return ignoreGone(err)
+	})
+}
+
+// forgetEndedReaders runs for the life of the Session, without the mutex.
+func (s *Session) forgetEndedReaders() {
+	clock.Repeat(s.remote.Context(), readerSweepInterval, func() bool {
+		for _, reader := range s.reads.ListActors() {
+			if s.frontEnd.HasEnded(ActorID(reader)) {
+				s.reads.RemoveActor(reader)
+			}
+		}
+		return true
+	})
+}
+
+func ignoreGone(err error) error {
+	if remote.IsGone(err) {
+		return nil
+	}
+	return err
+}

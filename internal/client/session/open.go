@@ -1,0 +1,340 @@
+package session
+
+import (
+	"context"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/client/handle"
+	"duplexfs.dev/duplexfs/internal/client/remote"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+// OpenOptions describes an open.
+type OpenOptions struct {
+	Write, WriteOnly, Truncate, Exclusive, Append bool
+	// Entry, if not nil, is the lookup of the same system call. It spares the open a request if it has the extents.
+	Entry *Entry
+	// Fallback, if not nil, is opened if the file has lost its name since it was looked up.
+	Fallback *model.Snapshot
+	// CheckAccess, if not nil, can refuse the revision that the open reaches, before anything is truncated.
+	CheckAccess func(model.Attributes) error
+	// OnChange, if not nil, is called when GetStat or Refresh may give another result, other than by a write through
+	// the same handle. It runs under the Session's mutex, so it must neither block nor call the Session.
+	OnChange func()
+}
+
+// OpenFile opens the newest revision of a file.
+func (s *Session) OpenFile(caller Caller, ref model.FileRef, options OpenOptions) (*File, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	opened, err := s.openFile(s.remote.NewCallContext(), caller, ref, &options)
+	return opened, s.finishCall(caller, err)
+}
+
+func (s *Session) openFile(ctx context.Context, caller Caller, ref model.FileRef, options *OpenOptions) (*File, error) {
+	start, err := s.beginOpen(ctx, caller, ref.Location, options)
+	if err != nil {
+		return nil, err
+	}
+	if options.Truncate {
+		s.saveAncestorHandles(ctx, caller, ref.Inode)
+	}
+	if options.Entry != nil {
+		start.lockSequence = options.Entry.lockSequence
+	}
+	var base *model.Snapshot
+	s.runUnlocked(func() { base, err = s.fetchBase(ctx, &ref, options) })
+	if err != nil {
+		return nil, err
+	}
+	file := s.addInode(ref, &base.Stat)
+	h := s.findSharedHandle(file, base)
+	if h == nil {
+		h = s.addHandle(file, handle.Open(*base, false), start)
+	}
+	opened := h.addFile(start, options)
+	err = opened.finishOpen(ctx, caller, options, true)
+	if err != nil {
+		opened.close()
+		return nil, err
+	}
+	return opened, nil
+}
+
+// openStart describes the beginning of an open.
+type openStart struct {
+	caller   Caller
+	location model.Location
+	// lease is nil unless the open is for writing.
+	lease        *remote.Lease
+	lockSequence uint64
+}
+
+func (s *Session) beginOpen(
+	ctx context.Context, caller Caller, location model.Location, options *OpenOptions,
+) (start openStart, err error) {
+	start = openStart{caller: caller, location: location, lockSequence: s.lockSequence}
+	if options.Write {
+		start.lease, err = s.authorizeChange(ctx, caller.Actor)
+	}
+	return start, err
+}
+
+// fetchBase returns the revision from which an open starts, and updates ref. It runs without the mutex.
+func (s *Session) fetchBase(ctx context.Context, ref *model.FileRef, options *OpenOptions) (*model.Snapshot, error) {
+	var base *model.Snapshot
+	if entry := options.Entry; entry != nil && entry.HasExtents && (entry.IsChecked || !options.Write) {
+		base = entry.Snapshot
+	} else {
+		reply, err := s.remote.FetchForOpen(ctx, *ref, options.Write, options.Truncate)
+		switch {
+		case err == nil:
+			ref.Location, base = reply.Location, &reply.Snapshot
+		case remote.IsGone(err) && options.Fallback != nil:
+			base = options.Fallback
+		default:
+			return nil, err
+		}
+	}
+	err := s.remote.AwaitExport(ctx, *ref)
+	if err == nil && options.Write && !options.Truncate {
+		err = s.remote.RetainMovedObjects(ctx, *ref, base)
+	}
+	return base, err
+}
+
+// findSharedHandle returns the handle that an open of base joins, or nil.
+func (s *Session) findSharedHandle(file *inode, base *model.Snapshot) *openHandle {
+	if !s.config.SharesOpens {
+		return nil
+	}
+	for _, h := range slices.Backward(file.handles) {
+		isCurrent := h.Copy() == nil && h.Base().Stat.Revision >= base.Stat.Revision
+		// The saves of h and the appends of others are no reason for a second draft.
+		canFollow := h.State() == handle.Saving && h.Base().Stat.Revision+1 == base.Stat.Revision ||
+			h.CanAdvanceTo(&base.Stat, handle.Advance{Cause: handle.ByAppend})
+		if h.Failure() == nil && !h.IsExcludedFrom(&base.Stat) && (isCurrent || canFollow) {
+			return h
+		}
+	}
+	return nil
+}
+
+// finishOpen checks the access, and truncates the file or shows the unsaved bytes that are visible on this host.
+// With needsNewest, it first advances over what the host has saved or learned of during the open.
+func (f *File) finishOpen(ctx context.Context, caller Caller, options *OpenOptions, needsNewest bool) error {
+	s, h := f.session, f.handle
+	if needsNewest {
+		_ = s.awaitJobs(ctx, makeSaveKey(h.inode)) // After a timeout, the newest saved revision is what remains.
+		err := h.advanceFrom(ctx, h.Base(), handle.Advance{Cause: handle.ByLock, HoldsLock: len(h.files) > 1})
+		if err != nil {
+			return err
+		}
+	}
+	if options.CheckAccess != nil {
+		attributes := h.getStat().Attributes
+		err := s.callUnlocked(func() error { return options.CheckAccess(attributes) })
+		if err != nil {
+			return err
+		}
+	}
+	if options.Write {
+		s.recordInheritedReads(caller.Actor, h.inode)
+	}
+	if options.Truncate {
+		return h.truncateAtOpen(ctx, caller)
+	}
+	h.previewWriters()
+	h.ObservePreview(MaxFileSize)
+	if !options.Write {
+		h.recordOpen(caller.Actor)
+	}
+	return nil
+}
+
+// saveAncestorHandles precedes a truncating open. The visible bytes that the caller's ancestors have written, such as
+// a template for an editor, come before that truncation and do not race with it.
+func (s *Session) saveAncestorHandles(ctx context.Context, caller Caller, id model.InodeID) {
+	file := s.inodes[id]
+	if file == nil || s.config.SharesOpens {
+		return
+	}
+	for _, other := range file.listWriters(func(h *openHandle) bool { return h.IsVisible() && h.opener != caller.Actor }) {
+		if slices.Contains(s.listLineage(caller.Actor), other.opener) {
+			_ = other.save(ctx, &saveOptions{}) // Its own fsync or close reports the error.
+		}
+	}
+}
+
+// CreateFile creates and opens a file. It fails with status.AlreadyExists if the name exists.
+func (s *Session) CreateFile(
+	caller Caller, location model.Location, attributes model.Attributes, options OpenOptions,
+) (*File, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ctx := s.remote.NewCallContext()
+	request := &protocol.CreateRequest{
+		Location: location, Kind: model.KindFile, Attributes: attributes, User: caller.User,
+		Exclusive: true, Resumable: !options.Exclusive,
+	}
+	target := s.describeTarget(caller, location, nil)
+	request.LastRead = target.lastRead
+	for {
+		start, err := s.beginOpen(ctx, caller, location, &OpenOptions{Write: true})
+		if err != nil {
+			return nil, s.finishCall(caller, err)
+		}
+		reply, err := s.sendCreate(ctx, start, request)
+		if start.lease.CanRetry(err) {
+			continue
+		}
+		if err != nil {
+			return nil, s.finishCall(caller, err)
+		}
+		s.recordReplacement(caller, target, reply)
+		return s.openCreated(start, reply, &options)
+	}
+}
+
+func (s *Session) sendCreate(
+	ctx context.Context, start openStart, request *protocol.CreateRequest,
+) (reply *protocol.FileReply, err error) {
+	held, sendTime := start.lease, clock.Now()
+	request.ID, err = fetchUnlocked(s, func() (model.RequestID, error) { return held.TakeSlot(ctx) })
+	if err != nil {
+		return nil, err
+	}
+	ctx = s.guardChanges(ctx, start.caller.Actor)
+	s.runUnlocked(func() { reply, err = remote.SendMutation(ctx, s.remote, held, mountrpc.Create, request, &request.ID) })
+	if remote.IsOutcomeUnknown(err) {
+		s.undoCreate(held, request)
+		return nil, err
+	}
+	held.FreeSlot(request.ID)
+	if err == nil {
+		s.remote.RecordCreation(model.FileRef{Location: reply.Location, Inode: reply.Snapshot.Stat.Inode}, sendTime)
+	}
+	return reply, err
+}
+
+// undoCreate takes over the slot of a create that has timed out, and removes its name if it has applied.
+func (s *Session) undoCreate(held *remote.Lease, request *protocol.CreateRequest) {
+	request.ID.Deadlines = []model.ShardTime{{}} // valid on no shard, so that it only fetches a stored result
+	s.startJob([]jobKey{{location: request.Location}}, func(ctx context.Context) error {
+		reply, err := fetchUnlocked(s, func() (*protocol.FileReply, error) {
+			return remote.Call(ctx, s.remote, mountrpc.Create, request)
+		})
+		if err != nil || reply.Outcome == protocol.OutcomeLate {
+			return err
+		}
+		created := model.FileRef{Location: reply.Location, Inode: reply.Snapshot.Stat.Inode}
+		return s.sendControl(ctx, held, &protocol.SaveRequest{File: created, Abandon: true})
+	}, func(error) { held.FreeSlot(request.ID) })
+}
+
+func (s *Session) openCreated(start openStart, reply *protocol.FileReply, options *OpenOptions) (*File, error) {
+	if options.Exclusive && start.lease.IsFenced() {
+		return nil, remote.ErrLockLost
+	}
+	stat := &reply.Snapshot.Stat
+	file := s.addInode(model.FileRef{Location: reply.Location, Inode: stat.Inode}, stat)
+	h := s.addHandle(file, handle.Create(reply.Snapshot), start)
+	opened := h.addFile(start, options)
+	s.dirty.add(h)
+	if options.Truncate {
+		h.BeginRewrite(stat.Attributes.ModifyTime)
+	}
+	if options.Exclusive {
+		h.claimName()
+	} else if start.lease.IsFenced() {
+		h.resumeFile(start.lease)
+	}
+	return opened, nil
+}
+
+// Reopen returns another open of the handle of f, as through /dev/stdout.
+func (f *File) Reopen(caller Caller, options OpenOptions) (*File, error) {
+	s := f.session
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ctx := s.remote.NewCallContext()
+	start, err := s.beginOpen(ctx, caller, f.handle.openLocation, &options)
+	if err == nil && len(f.handle.files) == 0 {
+		err = status.Errorf(status.NotFound, "the handle to reopen has been closed")
+	}
+	if err != nil {
+		return nil, s.finishCall(caller, err)
+	}
+	opened := f.handle.addFile(start, &options)
+	err = opened.finishOpen(ctx, caller, &options, false)
+	if err != nil {
+		opened.close()
+		return nil, s.finishCall(caller, err)
+	}
+	return opened, nil
+}
+
+func (s *Session) addHandle(file *inode, content *handle.Handle, start openStart) *openHandle {
+	h := &openHandle{
+		Handle: content, session: s, inode: file, id: HandleID(s.nextSequence()),
+		opener: start.caller.Actor, user: start.caller.User, openTime: clock.Now(),
+		openLocation: start.location, lockSequence: start.lockSequence,
+	}
+	if start.location == file.Ref.Location {
+		h.separationCount = content.Base().Stat.SeparationCount
+	}
+	file.handles = append(file.handles, h)
+	for _, writer := range file.writers {
+		writer.authors.hadOtherOpen = true
+	}
+	opener := s.addActor(h.opener)
+	opener.handleCount++
+	if s.config.SharesOpens {
+		s.unwarned.add(h)
+	} else {
+		opener.unwarned.add(h)
+	}
+	return h
+}
+
+func (h *openHandle) addFile(start openStart, options *OpenOptions) *File {
+	opened := &File{session: h.session, handle: h, onChange: options.OnChange, isWritable: start.lease != nil}
+	h.files = append(h.files, opened)
+	if opened.isWritable && h.lease == nil {
+		h.MakeWritable()
+		h.lease, h.user = start.lease, start.caller.User
+		h.shardOpenTime = h.session.remote.ConvertToShardTime(clock.Now(), h.inode.Ref.Location.Directory.Home())
+		h.inode.writers = append(h.inode.writers, h)
+	}
+	if h.session.config.SharesOpens {
+		h.session.unwarned.add(h)
+	}
+	return opened
+}
+
+// removeHandle follows the last close of h and its save.
+func (s *Session) removeHandle(h *openHandle) {
+	file, isRemoved := h.inode, func(other *openHandle) bool { return other == h }
+	h.freezePreviews()
+	h.dropPendingSave()
+	h.forgetChanges()
+	h.releaseName()
+	if file.isUnlinked && h.IsAttached() {
+		file.keepRevision(h.Base())
+	}
+	h.Fail(errClosed) // ends its uploads
+	s.buffers.recordBaseBytes(h, 0)
+	file.handles, file.writers = slices.DeleteFunc(file.handles, isRemoved), slices.DeleteFunc(file.writers, isRemoved)
+	opener := s.actors[h.opener]
+	opener.handleCount--
+	delete(opener.unwarned, h)
+	delete(s.unwarned, h)
+	s.dropUnusedActor(h.opener)
+	s.dropUnusedInode(file)
+}
+
+var errClosed = status.Errorf(status.InvalidArgument, "the handle is closed")

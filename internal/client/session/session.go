@@ -1,0 +1,140 @@
+// Package session owns one host's opens, saves, names and locks, for any front end. It decides when a handle is saved
+// or advanced, and does the I/O for that through package remote. Callers are opaque ids.
+//
+// One mutex guards all state. Each exported method takes it once, and every other function requires it. Only
+// runUnlocked and the waits release it, so any call that takes a context can see the state change. A turn keeps the
+// other calls of one handle or one lock owner out meanwhile.
+package session
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/client/reads"
+	"duplexfs.dev/duplexfs/internal/client/remote"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
+)
+
+// ActorID identifies a program, such as a process. Reads, writes and fencing are attributed to it. 0 is unknown.
+type ActorID uint64
+
+// TaskID identifies a thread of an actor. A lock on one file guards the other files that its task uses. 0 is unknown.
+type TaskID uint64
+
+// Caller is the origin of a call.
+type Caller struct {
+	Actor ActorID
+	Task  TaskID
+	// LockOwner is the model.Lock.Owner of the caller's POSIX locks, or 0 if the call does not name it.
+	LockOwner uint64
+	User      model.User
+}
+
+// Config holds the settings of a Session.
+type Config struct {
+	remote.Config
+	// SharesOpens makes the opens of one revision share one handle. Any lock then refreshes all handles, and any
+	// unlock saves them.
+	SharesOpens bool
+}
+
+// FrontEnd answers the questions about callers that their ids do not. It is called without the Session's mutex.
+type FrontEnd interface {
+	// ListAncestors returns the actors from which actor descends, nearest first. It is asked only if another actor
+	// writes the same file or holds a lock.
+	ListAncestors(actor ActorID) []ActorID
+	// IsKilled reports whether the caller's actor is ending without having finished its work. Task is set if that
+	// task is closing the file. It is asked before a save that would replace bytes, unless the writer wants that save.
+	IsKilled(caller Caller) bool
+	// MayActFor reports whether actor can be the holder of claim or a descendant. It is asked only while claim is lost.
+	MayActFor(actor ActorID, claim Claim) bool
+	// HasEnded reports whether the Session can forget what actor has read.
+	HasEnded(actor ActorID) bool
+	// PrecedesSession reports whether actor can have read files before the Session began.
+	PrecedesSession(actor ActorID) bool
+}
+
+// Session is one host. It is safe for concurrent use.
+type Session struct {
+	config   Config
+	remote   *remote.Client
+	frontEnd FrontEnd
+	registry ClaimRegistry
+	reads    *reads.Table
+
+	mutex sync.Mutex
+	// inodes, actors and tasks have an entry only while it has an open handle or a lock.
+	inodes map[model.InodeID]*inode
+	actors map[ActorID]*actor
+	tasks  map[TaskID]*task
+	// sequence orders the grants and changes of the host, and numbers its handles and claims.
+	sequence uint64
+	// lockSequence is that of the newest grant.
+	lockSequence uint64
+	// holderCount is the number of holders that have a lock.
+	holderCount int
+	// dirty holds the handles with unsaved changes.
+	dirty set[*openHandle]
+	// closing holds those that a close has left unsaved, with the lockSequence of that time.
+	closing map[*openHandle]uint64
+	// unwarned holds the shared handles whose OnChange has not been called for a lock.
+	unwarned set[*openHandle]
+	// exclusiveCreators holds the handles whose file was created with O_EXCL, and loses its name with the lease.
+	exclusiveCreators set[*openHandle]
+	lostClaims        []lostClaim
+	jobs              map[jobKey][]*job
+	lookups           recentLookups
+	buffers           buffers
+}
+
+type set[Element comparable] map[Element]struct{}
+
+func (s *set[Element]) add(element Element) {
+	if *s == nil {
+		*s = set[Element]{}
+	}
+	(*s)[element] = struct{}{}
+}
+
+// Connect acquires a lease and finds the directory to serve. mux must serve the connections of router.
+func Connect(
+	ctx context.Context, router *membership.Router, mux *rpc.Mux, config Config, frontEnd FrontEnd,
+) (*Session, error) {
+	s := &Session{
+		config: config, frontEnd: frontEnd, reads: reads.NewTable(reads.DefaultCapacity),
+		inodes: map[model.InodeID]*inode{}, actors: map[ActorID]*actor{}, tasks: map[TaskID]*task{},
+		closing: map[*openHandle]uint64{}, jobs: map[jobKey][]*job{},
+	}
+	var err error
+	s.remote, err = remote.Connect(ctx, router, mux, config.Config, observer{s})
+	if err != nil {
+		return nil, err
+	}
+	s.remote.Start()
+	s.remote.Go(s.reportProgress)
+	s.remote.Go(s.forgetEndedReaders)
+	return s, nil
+}
+
+// Remote returns the transport, which serves the calls that involve no open file.
+func (s *Session) Remote() *remote.Client { return s.remote }
+
+// Close waits briefly for the saves of closed files, and gives up the lease with its locks.
+func (s *Session) Close() {
+	ctx, cancel := context.WithTimeout(context.Background(), remote.CloseTimeout)
+	defer cancel()
+	s.mutex.Lock()
+	_ = s.awaitJobs(ctx, allJobs) // What remains ends with the lease.
+	s.mutex.Unlock()
+	s.remote.Close()
+}
+
+func (s *Session) nextSequence() uint64 {
+	s.sequence++
+	return s.sequence
+}
+
+func getWallTime() int64 { return time.Now().UnixNano() }

@@ -1,0 +1,412 @@
+package session
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/client/handle"
+	"duplexfs.dev/duplexfs/internal/client/remote"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const (
+	// MaxFileSize is the size limit of an object.
+	MaxFileSize = 5 << 40
+	// appendOffset is the offset of an O_APPEND write.
+	appendOffset = math.MaxUint64
+
+	// A draft with more than maxWriteCount separate writes rewrites its densest compactedWriteCount. The gateway
+	// stores the extents for each name of the file, so the names share both counts.
+	maxWriteCount       = 32768
+	compactedWriteCount = 1024
+	// That stores the holes between them as zeros: up to minHoleAllowance, or maxHoleRatio times their own bytes.
+	minHoleAllowance  = 16 << 20
+	maxHoleRatio      = 256
+	rewriteBlockBytes = 1 << 20
+
+	// Beyond maxAuthorCount, every actor counts as a writer of the handle.
+	maxAuthorCount = 64
+	maxGapCount    = 1024
+)
+
+var errFileTooLarge = status.Errorf(status.TooLarge, "the file would exceed %d bytes", uint64(MaxFileSize))
+
+// authors describes who has made the unsaved changes of a handle.
+type authors struct {
+	writers []writer
+	// firstSequence and lastSequence are those of the first and the last change.
+	firstSequence, lastSequence uint64
+	// task has made every change, or is 0.
+	task TaskID
+	// hasLockedChange means that a change was made by a task that held a lock on any file.
+	hasLockedChange bool
+	// hadOtherOpen means that the host has had another handle of the file since the first change.
+	hadOtherOpen bool
+	// informedTask has been told that the changes could not be saved, or is 0.
+	informedTask TaskID
+}
+
+// writer is an actor with unsaved changes in a handle. Stores to a mapping count as the opener's, without a lockOwner.
+type writer struct {
+	actor     ActorID
+	lockOwner uint64
+}
+
+func (a *authors) includes(caller Caller) bool {
+	return len(a.writers) == maxAuthorCount || slices.ContainsFunc(a.writers, func(other writer) bool {
+		return other.actor == caller.Actor || other.lockOwner == caller.LockOwner && caller.LockOwner != 0
+	})
+}
+
+// listActors returns the writers, or opener if the only change is that of its open.
+func (a *authors) listActors(opener ActorID) (actors []ActorID) {
+	for _, other := range a.writers {
+		if !slices.Contains(actors, other.actor) {
+			actors = append(actors, other.actor)
+		}
+	}
+	if len(actors) == 0 {
+		return []ActorID{opener}
+	}
+	return actors
+}
+
+// writeState is the part of a handle that describes its writes in progress.
+type writeState struct {
+	segmentState
+	appendState
+	mappingState
+	// gaps lists the changes that have failed without an effect, and have not been repeated. No save may lack them.
+	gaps []span
+	// unprivilegedWriter, if not 0, makes saves clear setuid and setgid.
+	unprivilegedWriter model.User
+}
+
+// span is the range of a change. The length of a resize is 0.
+type span struct{ offset, length uint64 }
+
+// WriteAt adds data to the unsaved changes.
+func (f *File) WriteAt(caller Caller, data []byte, offset uint64) error {
+	if offset > MaxFileSize || offset+uint64(len(data)) > MaxFileSize {
+		return errFileTooLarge
+	}
+	f.session.mutex.Lock()
+	defer f.session.mutex.Unlock()
+	h := f.handle
+	return h.change(caller, span{offset, uint64(len(data))}, func() error {
+		h.checkUnreadBytes(offset, offset+uint64(len(data)))
+		h.bufferBytes(data, offset)
+		return h.compactWrites()
+	})
+}
+
+// SetSize is ftruncate.
+func (f *File) SetSize(caller Caller, size uint64) error {
+	if size > MaxFileSize {
+		return errFileTooLarge
+	}
+	f.session.mutex.Lock()
+	defer f.session.mutex.Unlock()
+	h := f.handle
+	return h.change(caller, span{offset: size}, func() error {
+		h.checkUnreadBytes(size, math.MaxUint64)
+		h.resize(h.getActor(caller), size, h.Resize)
+		return nil
+	})
+}
+
+// ExtendTo is SetSize that never shrinks the file.
+func (f *File) ExtendTo(caller Caller, size uint64) error {
+	if size > MaxFileSize {
+		return errFileTooLarge
+	}
+	f.session.mutex.Lock()
+	defer f.session.mutex.Unlock()
+	h := f.handle
+	return h.change(caller, span{offset: size}, func() error {
+		if size > h.Size() {
+			h.changeContent(h.DropOvertakenTruncation)
+		}
+		if size > h.Size() {
+			h.resize(0, size, h.Resize)
+		}
+		return nil
+	})
+}
+
+// ZeroRange overwrites the bytes in [start, end) with zeros, without changing the size.
+func (f *File) ZeroRange(caller Caller, start, end uint64) error {
+	f.session.mutex.Lock()
+	defer f.session.mutex.Unlock()
+	h := f.handle
+	return h.change(caller, span{start, end - start}, func() error {
+		h.checkUnreadBytes(start, end)
+		for _, extent := range h.ListExtents(start, end) {
+			err := h.rewriteRange(extent.Offset, extent.End(), func([]byte, uint64) error { return nil })
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// RecordUnprivilegedWriter precedes a change of content by a caller of user that may not keep setuid and setgid.
+func (f *File) RecordUnprivilegedWriter(user model.User) {
+	f.session.mutex.Lock()
+	defer f.session.mutex.Unlock()
+	f.handle.writing.unprivilegedWriter = user
+}
+
+// truncateAtOpen is O_TRUNC. It does not make the caller a writer, so that its close publishes nothing early.
+func (h *openHandle) truncateAtOpen(ctx context.Context, caller Caller) error {
+	err := h.beginTurn(ctx)
+	if err != nil {
+		return err
+	}
+	defer h.turn.release()
+	if h.Failure() != nil {
+		return h.Failure()
+	}
+	h.resize(caller.Actor, 0, func(_ uint64, modifyTime int64) { h.BeginRewrite(modifyTime) })
+	h.authors.lastSequence = h.session.nextSequence()
+	h.finishChange()
+	return nil
+}
+
+// resize calls apply. If truncator is not 0, its writes beyond size through other handles are obsolete.
+func (h *openHandle) resize(truncator ActorID, size uint64, apply func(size uint64, modifyTime int64)) {
+	if !h.IsNeverSaved() {
+		h.freezePreviews()
+	}
+	apply(size, getWallTime())
+	for _, other := range h.inode.writers {
+		if other != h && truncator != 0 && slices.Equal(other.authors.listActors(0), []ActorID{truncator}) {
+			other.MarkTruncatedAway(size)
+		}
+	}
+}
+
+// change runs apply under the turn. If it is refused or times out before that, h cannot be saved until the change has
+// been repeated. After a failure of apply, h can never be saved again.
+func (h *openHandle) change(caller Caller, changed span, apply func() error) error {
+	ctx := h.session.remote.NewCallContext()
+	err := h.beginChange(ctx, caller, changed)
+	if err == nil {
+		err = h.applyChange(caller, apply)
+		h.turn.release()
+	}
+	return h.finishCall(caller, err)
+}
+
+// beginChange takes the turn unless it fails.
+func (h *openHandle) beginChange(ctx context.Context, caller Caller, changed span) error {
+	h.endAppendCall(caller)
+	err := h.prepareChange(ctx, caller, changed)
+	if err == nil {
+		err = h.beginTurn(ctx)
+	}
+	if err == nil && h.Failure() != nil {
+		h.turn.release()
+		return h.Failure()
+	}
+	isRepeatable := remote.IsOutcomeUnknown(err) || errors.Is(err, remote.ErrLockLost) && h.hasChanges()
+	if changed.offset != appendOffset && (err == nil || isRepeatable) { // Appends are independent of each other.
+		h.recordGaps(changed, err != nil)
+	}
+	return err
+}
+
+func (h *openHandle) prepareChange(ctx context.Context, caller Caller, changed span) error {
+	s := h.session
+	if !h.IsWritable() {
+		return status.Errorf(status.InvalidArgument, "the handle is not open for writing")
+	}
+	err := h.use(ctx, caller)
+	if err == nil {
+		_, err = s.authorizeChange(ctx, caller.Actor)
+	}
+	if err != nil {
+		return err
+	}
+	err = h.savePreviewedWriter(ctx, changed.offset)
+	if err != nil {
+		return err
+	}
+	return h.awaitBufferSpace(ctx, changed.length)
+}
+
+// savePreviewedWriter makes the bytes that h previews its base, if a change at offset builds on them.
+func (h *openHandle) savePreviewedWriter(ctx context.Context, offset uint64) error {
+	index := slices.IndexFunc(h.inode.writers, func(other *openHandle) bool { return h.IsPreviewing(other.Handle) })
+	if index < 0 || !h.BuildsOnPreview(offset) {
+		return nil
+	}
+	err := h.inode.writers[index].save(ctx, &saveOptions{})
+	if errors.Is(err, handle.ErrEditLost) { // h continues from the copy, and loses the same race.
+		return nil
+	}
+	return err
+}
+
+// recordGaps removes what changed repeats from the gaps of h. With isMissed, changed becomes a gap itself.
+func (h *openHandle) recordGaps(changed span, isMissed bool) {
+	var gaps []span
+	for _, gap := range h.writing.gaps {
+		if gap.offset != changed.offset || (gap.length == 0) != (changed.length == 0) {
+			gaps = append(gaps, gap)
+		} else if gap.length > changed.length {
+			gaps = append(gaps, span{gap.offset + changed.length, gap.length - changed.length})
+		}
+	}
+	if isMissed {
+		gaps = append(gaps, changed)
+	}
+	h.writing.gaps = gaps
+	if len(gaps) > maxGapCount {
+		h.fail(status.Errorf(status.DataLoss, "over %d changes have timed out and were not repeated", maxGapCount))
+	}
+}
+
+// applyChange requires the turn.
+func (h *openHandle) applyChange(caller Caller, apply func() error) error {
+	hadAppends, advances := h.hasUnsavedAppends(), h.Advances()
+	h.recordAuthor(caller)
+	err := apply()
+	if err != nil || h.Failure() != nil {
+		h.failWrite(cmp.Or(err, h.Failure()))
+		return cmp.Or(err, h.Failure())
+	}
+	if h.Advances() != advances {
+		h.notifyChange()
+	}
+	if !hadAppends && h.hasUnsavedAppends() {
+		h.inode.notifyOthers(h) // Their next use saves h.
+	}
+	h.finishChange()
+	return nil
+}
+
+func (h *openHandle) finishChange() {
+	if h.hasChanges() {
+		h.session.dirty.add(h)
+	}
+	if h.Kind() == handle.Appended || !h.IsVisible() && !h.IsNeverSaved() {
+		return
+	}
+	for _, other := range h.inode.handles {
+		if other.StartPreview(h.Handle) || other.IsPreviewing(h.Handle) {
+			other.notifyChange()
+		}
+	}
+}
+
+func (h *openHandle) recordAuthor(caller Caller) {
+	s, a := h.session, &h.authors
+	if h.IsEmptied() { // Like O_TRUNC, a truncation to 0 does not make its actor a writer of later bytes.
+		a.writers = nil
+	}
+	a.lastSequence, a.informedTask = s.nextSequence(), 0
+	if a.firstSequence == 0 {
+		a.firstSequence, a.task, a.hadOtherOpen = a.lastSequence, caller.Task, len(h.inode.handles) > 1
+	} else if a.task != caller.Task {
+		h.leaveGuard()
+	}
+	if s.findNewestGrant(caller.Task) != nil {
+		a.hasLockedChange = true
+		if a.task != 0 {
+			s.tasks[a.task].guarded.add(h)
+		}
+	}
+	added := writer{h.getActor(caller), caller.LockOwner}
+	if !slices.Contains(a.writers, added) && len(a.writers) < maxAuthorCount {
+		a.writers = append(a.writers, added)
+	}
+	h.saving.closeFailure = noCloseFailure
+}
+
+// leaveGuard records that no unlock of another file saves the current changes of h.
+func (h *openHandle) leaveGuard() {
+	if guard := h.session.tasks[h.authors.task]; guard != nil {
+		delete(guard.guarded, h)
+	}
+	h.authors.task = 0
+}
+
+// forgetChanges follows the end of the unsaved changes of h.
+func (h *openHandle) forgetChanges() {
+	h.leaveGuard()
+	h.dropSegment()
+	h.stopAppendTimer()
+	h.authors, h.writing.storedPages, h.writing.hasStores = authors{}, nil, false
+	h.saving.closeFailure = noCloseFailure
+	h.saving.generation++
+	delete(h.session.dirty, h)
+	delete(h.session.closing, h)
+}
+
+// checkUnreadBytes precedes a change of [start, end). If that replaces bytes that the program has not seen, the next
+// save becomes a conflict copy. It requires the turn.
+func (h *openHandle) checkUnreadBytes(start, end uint64) {
+	if h.inode.removal.isLocal {
+		return
+	}
+	for _, doubt := range h.ListDoubts(start, end) {
+		differs, _ := h.compareRange(doubt.Expected, doubt.Actual, doubt.Start, doubt.End) // An error counts as a race.
+		if differs {
+			h.freezePreviews()
+			h.RecordRace()
+			return
+		}
+	}
+}
+
+// countExcessWrites returns by how many writes the draft of h exceeds its share of maxWriteCount.
+func (h *openHandle) countExcessWrites() int {
+	return h.CountWrites() - maxWriteCount/(1+int(h.inode.newest.ExtraLinkCount))
+}
+
+// compactWrites bounds the memory and the request size of a draft under scattered writes. It requires the turn.
+func (h *openHandle) compactWrites() error {
+	excessCount, nameCount := h.countExcessWrites(), 1+int(h.inode.newest.ExtraLinkCount)
+	if excessCount <= 0 {
+		return nil
+	}
+	start, end, dataBytes := h.FindDensestRange(min(max(excessCount, compactedWriteCount/nameCount), compactedWriteCount))
+	if holeBytes := end - start - dataBytes; holeBytes > max(minHoleAllowance, maxHoleRatio*dataBytes) {
+		return status.Errorf(status.TooLarge,
+			"over %d unsaved writes are too sparse to join: %d bytes have %d bytes of holes between them",
+			maxWriteCount/nameCount, dataBytes, holeBytes)
+	}
+	return h.rewriteRange(start, end, h.copyContent)
+}
+
+// rewriteRange writes [start, end) with what fill puts in a buffer that starts as zeros. It requires the turn.
+func (h *openHandle) rewriteRange(start, end uint64, fill func(buffer []byte, offset uint64) error) error {
+	buffer := make([]byte, min(end-start, rewriteBlockBytes))
+	for offset := start; offset < end; offset += rewriteBlockBytes {
+		buffer = buffer[:min(end-offset, rewriteBlockBytes)]
+		err := h.awaitBufferSpace(h.session.remote.NewCallContext(), uint64(len(buffer)))
+		if err == nil {
+			err = fill(buffer, offset)
+		}
+		if err != nil {
+			return err
+		}
+		h.bufferBytes(buffer, offset)
+	}
+	return nil
+}
+
+// failWrite records that bytes whose write has returned or begun are lost.
+func (h *openHandle) failWrite(cause error) {
+	code := status.GetCode(cause)
+	if remote.IsOutcomeUnknown(cause) {
+		code = status.DataLoss
+	}
+	h.fail(status.Errorf(code, "an earlier write through the handle failed: %v", cause))
+}
