@@ -100,6 +100,12 @@ func runMount(ctx context.Context, directory string, options *mountFlags) error 
 	if credentials.Identity().Role == pki.RoleNode {
 		return fmt.Errorf("%s has a gateway's certificate: to mount on this machine, join it as a host with another --config", options.tlsDirectory)
 	}
+	redirectLog := func() error { return nil }
+	if options.logPath != "" {
+		if redirectLog, err = fstab.OpenLog(options.logPath); err != nil {
+			return err
+		}
+	}
 	mux := rpc.NewMux()
 	stopDebugServer, err := debugserver.Start(options.debugAddress, debugserver.NewHandler(mux, options.faultInjection))
 	if err != nil {
@@ -109,31 +115,20 @@ func runMount(ctx context.Context, directory string, options *mountFlags) error 
 	router := membership.NewRouter(options.gateways, credentials, mux)
 	defer router.Close()
 	options.client.Strict = options.consistency == "strict"
-	host, err := client.Connect(ctx, router, mux, options.client)
+	device, err := mountDevice(directory, credentials.Identity(), options)
 	if err != nil {
 		return err
+	}
+	host, err := client.Connect(ctx, router, mux, options.client)
+	if err != nil {
+		return errors.Join(err, device.Abandon())
 	}
 	defer host.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go enrollment.RunRenewal(ctx, router)
 	go router.PollTopology(ctx)
-	return serveMount(ctx, host, directory, process.Host{Name: credentials.Identity().Name, GetAuthorityPEM: credentials.AuthorityPEM}, options)
-}
-
-func serveMount(ctx context.Context, host *client.Client, directory string, identity process.Host, options *mountFlags) (err error) {
-	redirectLog := func() error { return nil }
-	if options.logPath != "" {
-		if redirectLog, err = fstab.OpenLog(options.logPath); err != nil {
-			return err
-		}
-	}
-	options.kernel.Source = fstab.FormatSource(options.gateways, host.Subdirectory())
-	options.kernel.ReadOnly = options.kernel.ReadOnly || host.IsReadOnly()
-	device, err := fusedev.Mount(directory, options.kernel)
-	if err != nil {
-		return err
-	}
+	identity := process.Host{Name: credentials.Identity().Name, GetAuthorityPEM: credentials.AuthorityPEM}
 	stopWatchdog, err := device.StartWatchdog()
 	defer stopWatchdog()
 	if err != nil {

@@ -87,13 +87,15 @@ func (b *buffer) recycle() { b.pool.Put(b) }
 type Device struct {
 	directory string
 	number    uint64
-	file      *os.File
-	conn      syscall.RawConn
-	server    *fuse.ProtocolServer
+	// predecessorID is the id of the dead mount below this one, or 0.
+	predecessorID int
+	file          *os.File
+	conn          syscall.RawConn
+	server        *fuse.ProtocolServer
 	// capabilities is what the kernel offered. It is set before any other request is served.
 	capabilities      uint64
 	emulatesOldKernel bool
-	timeoutObserver   TimeoutObserver
+	onTimeout         func(thread uint32)
 
 	workers    *workqueue.Pool[*buffer]
 	active     activeRequests
@@ -113,7 +115,7 @@ func newDevice(directory string, file *os.File, emulatesOldKernel bool) (*Device
 	unreadableByte, mapErr := unix.Mmap(-1, 0, 1, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	return &Device{
 		directory: directory, number: readDeviceNumber(directory), file: file, emulatesOldKernel: emulatesOldKernel, conn: conn, unreadableByte: unreadableByte,
-		active: activeRequests{startTimes: map[*fuse.InHeader]time.Time{}},
+		active: activeRequests{startTimes: map[*fuse.InHeader]time.Time{}}, onTimeout: func(uint32) {},
 	}, errors.Join(connErr, mapErr)
 }
 
@@ -126,7 +128,6 @@ func (d *Device) Serve(ctx context.Context, fileSystem fuse.RawFileSystem, optio
 	options.MaxWrite = MaxTransferBytes
 	options.Logger = slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn)
 	d.server = fuse.NewProtocolServer(fileSystem, &options)
-	d.timeoutObserver, _ = fileSystem.(TimeoutObserver)
 	defer d.file.Close()
 	d.workers = workqueue.NewPool(workqueue.Unlimited, maxIdleWorkerCount, d.answerRequest)
 	defer d.workers.Close()
@@ -154,14 +155,16 @@ func (d *Device) Serve(ctx context.Context, fileSystem fuse.RawFileSystem, optio
 	}
 	switch {
 	case readErr == unix.ENODEV:
+		d.removePredecessor()
 		return nil
 	case ctx.Err() != nil:
 		if err := detachMount(d.directory); err != nil {
 			slog.Warn("the mount could not be detached", "error", err)
 		}
+		d.removePredecessor()
 		return nil
 	}
-	return errors.Join(fmt.Errorf("read %s: %w", devicePath, readErr), detachMount(d.directory))
+	return fmt.Errorf("read %s: %w", devicePath, readErr) // The dead mount keeps covering the directory.
 }
 
 // dispatchRequest starts the request in the first byteCount bytes of input, and returns the buffer

@@ -14,7 +14,6 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
@@ -33,6 +32,7 @@ type Options struct {
 	AllowOther bool
 	// EmulatesOldKernel withholds optionalCapabilities, for tests.
 	EmulatesOldKernel bool
+	isGuard           bool
 }
 
 // Mount mounts a file system on directory. Its requests wait until Serve is called.
@@ -44,7 +44,7 @@ func Mount(directory string, options Options) (*Device, error) {
 	if err := prepareDirectory(directory); err != nil {
 		return nil, err
 	}
-	mountDevice := mountWithHelper
+	predecessorID, mountDevice := findPredecessor(directory), mountWithHelper
 	if os.Geteuid() == 0 {
 		mountDevice = mountDirectly
 	}
@@ -55,19 +55,9 @@ func Mount(directory string, options Options) (*Device, error) {
 	if err := unix.SetNonblock(descriptor, true); err != nil {
 		return nil, errors.Join(err, detachMount(directory), unix.Close(descriptor))
 	}
-	return newDevice(directory, os.NewFile(uintptr(descriptor), devicePath), options.EmulatesOldKernel)
-}
-
-// prepareDirectory detaches the mount that a killed process left on directory.
-func prepareDirectory(directory string) error {
-	mounts, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(directory))
-	if err != nil || len(mounts) == 0 || mounts[0].FSType != "fuse."+subtype {
-		return err
-	}
-	if errors.Is(unix.Statfs(directory, &unix.Statfs_t{}), unix.ENOTCONN) {
-		return detachMount(directory)
-	}
-	return fmt.Errorf("%s is already a duplexfs mount", directory)
+	device, err := newDevice(directory, os.NewFile(uintptr(descriptor), devicePath), options.EmulatesOldKernel)
+	device.predecessorID = predecessorID
+	return device, err
 }
 
 func (o Options) listDriverOptions() []string {
@@ -91,7 +81,11 @@ func mountDirectly(directory string, options Options) (int, error) {
 		flags |= unix.MS_NOEXEC
 	}
 	data := append(options.listDriverOptions(), fmt.Sprintf("fd=%d,rootmode=%o,user_id=0,group_id=%d", descriptor, unix.S_IFDIR, os.Getegid()))
-	if err := unix.Mount(options.Source, directory, "fuse."+subtype, flags, strings.Join(data, ",")); err != nil {
+	fileSystemType := "fuse." + subtype
+	if options.isGuard {
+		fileSystemType = "fuse." + guardSubtype
+	}
+	if err := unix.Mount(options.Source, directory, fileSystemType, flags, strings.Join(data, ",")); err != nil {
 		return 0, errors.Join(err, unix.Close(descriptor))
 	}
 	return descriptor, nil
@@ -133,9 +127,10 @@ func mountWithHelper(directory string, options Options) (int, error) {
 
 // raiseReadAhead lets the kernel send this mount full-sized READs instead of 128 KiB ones. Only root can.
 func raiseReadAhead(directory string) {
-	mounts, _ := mountinfo.GetMounts(mountinfo.SingleEntryFilter(directory))
-	if len(mounts) > 0 && mounts[0].FSType == "fuse."+subtype {
-		path := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", mounts[0].Major, mounts[0].Minor)
+	mounts, _ := listOwnMounts(directory)
+	if len(mounts) > 0 {
+		top := mounts[len(mounts)-1]
+		path := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", top.Major, top.Minor)
 		_ = os.WriteFile(path, fmt.Append(nil, 2*MaxTransferBytes>>10), 0)
 	}
 }

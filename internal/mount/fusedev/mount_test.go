@@ -25,6 +25,6 @@ func TestHelperMountsAndDeadMountIsDetached(t *testing.T) {
 	require.Equal(t, source, mounts[0].Source)
 	require.Contains(t, mounts[0].Options, "ro,nosuid,nodev")
 
-	require.NoError(t, prepareDirectory(directory))
+	require.NoError(t, RemoveGuard(directory))
 	require.Empty(t, listMounts())
 }

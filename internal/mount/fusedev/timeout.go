@@ -10,16 +10,13 @@ import (
 // StatusTimeout is the result of a request that has timed out. Its caller gets EIO.
 const StatusTimeout = fuse.Status(syscall.ETIMEDOUT)
 
-// TimeoutObserver is implemented by a file system that returns StatusTimeout.
-type TimeoutObserver interface {
-	// OnTimeout runs before the thread learns that its request has timed out.
-	OnTimeout(thread uint32)
-}
+// ObserveTimeouts makes onTimeout run before a thread learns that its request has timed out. It precedes Serve.
+func (d *Device) ObserveTimeouts(onTimeout func(thread uint32)) { d.onTimeout = onTimeout }
 
 func (d *Device) reportTimeout(request *fuse.InHeader, reply *buffer) {
 	header := (*fuse.OutHeader)(unsafe.Pointer(&reply.bytes[0]))
-	if d.timeoutObserver != nil && header.Status == -int32(StatusTimeout) {
-		d.timeoutObserver.OnTimeout(request.Pid)
+	if header.Status == -int32(StatusTimeout) {
+		d.onTimeout(request.Pid)
 		header.Status = -int32(fuse.EIO)
 	}
 }

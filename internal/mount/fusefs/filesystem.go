@@ -65,6 +65,7 @@ func Serve(ctx context.Context, device *fusedev.Device, host *client.Client, log
 	}
 	fs.addRoot(host.Root().Location, new(host.GetInitialRootStat()))
 	host.SetFrontEnd(fs)
+	device.ObserveTimeouts(func(thread uint32) { host.FailLockedHandles(process.Thread(thread)) })
 	return device.Serve(ctx, fs.addVersions(), fuse.MountOptions{
 		Name:                 "duplexfs",
 		Debug:                logsRequests,
@@ -137,8 +138,5 @@ func (fs *fileSystem) convertError(err error) fuse.Status {
 	}
 	return fuse.Status(errno)
 }
-
-// OnTimeout implements fusedev.TimeoutObserver.
-func (fs *fileSystem) OnTimeout(thread uint32) { fs.client.FailLockedHandles(process.Thread(thread)) }
 
 func getThread(header *fuse.InHeader) process.Thread { return process.Thread(header.Pid) }

@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,6 +59,22 @@ func checkMounted(path string) error {
 		return fmt.Errorf("nothing is mounted on %s", path)
 	}
 	return err
+}
+
+// checkServing waits for the first answer of the mount on path, which exists before it has reached a gateway.
+func checkServing(ctx context.Context, path string) error {
+	err := checkMounted(path)
+	if err != nil {
+		return err
+	}
+	answered := make(chan error, 1)
+	go func() { answered <- unix.Statfs(path, &unix.Statfs_t{}) }() // It ends with the mount's process.
+	select {
+	case err = <-answered:
+		return cmp.Or(err, checkMounted(path)) // A mount that fails to start uncovers the local directory.
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // DetachMount lazily unmounts the FUSE file systems at or below path.

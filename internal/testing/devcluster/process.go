@@ -136,7 +136,7 @@ func (p *Process) start(ctx context.Context) error {
 	deathSignal, checkReady := syscall.SIGKILL, p.checkHealthy
 	if p.MountPath != "" {
 		// SIGTERM lets an orphaned mount unmount itself.
-		deathSignal, checkReady = syscall.SIGTERM, func(context.Context) error { return checkMounted(p.MountPath) }
+		deathSignal, checkReady = syscall.SIGTERM, func(ctx context.Context) error { return checkServing(ctx, p.MountPath) }
 		if err := DetachMount(p.MountPath); err != nil {
 			return err
 		}
