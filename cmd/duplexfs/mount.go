@@ -57,6 +57,10 @@ func init() {
 	flags.BoolVar(&options.kernel.NoExec, "noexec", false, "refuse to run programs from the mount")
 	flags.BoolVar(&options.kernel.AllowOther, "allow-other", os.Geteuid() == 0, "let every user access the mount, subject to permissions")
 	flags.StringVar(&options.consistency, "consistency", "standard", "standard, or strict: opens check the bucket, and opens and saves wait for their export")
+	// Shared opens let databases and overlayfs work. They are off because unlocked readers and writers of the mount
+	// can then mix two writes. See journal/decisions/shared-opens.md.
+	flags.BoolVar(&options.client.SharedOpens, "shared-opens", false,
+		"let the opens of a file share its unsaved writes, as on a local disk: for databases and overlayfs")
 	flags.DurationVar(&options.client.Timeout, "timeout", time.Minute, "how long an operation waits for the gateways before it fails with EIO")
 	config.BytesVar(flags, &options.client.CacheBytes, "cache-size", 32<<20, "memory for read-ahead and file content, besides the kernel's page cache")
 	flags.BoolVar(&options.client.DirectHandover, "direct-handover", true, "pass contended locks straight to other hosts; opens a UDP port at the first wait for a lock")

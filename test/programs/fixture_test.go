@@ -34,7 +34,9 @@ type scenario struct {
 
 func runScenarios(t *testing.T, scenarios map[string]func(scenario)) {
 	var mountArguments []string
-	if strings.HasPrefix(t.Name(), "TestOldKernel/") {
+	if strings.HasPrefix(t.Name(), "TestSharedOpens") {
+		mountArguments = []string{"--shared-opens"}
+	} else if strings.HasPrefix(t.Name(), "TestOldKernel/") {
 		mountArguments = []string{"--emulate-old-kernel"}
 	}
 	cluster := devclustertest.Start(t, devcluster.Config{Hosts: 3, Stores: 1, MountArgs: mountArguments})

@@ -16,8 +16,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestHandles(t *testing.T) {
-	runScenarios(t, map[string]func(scenario){
+func TestHandles(t *testing.T) { runScenarios(t, listHandleScenarios()) }
+
+func listHandleScenarios() map[string]func(scenario) {
+	return map[string]func(scenario){
 		"lock-advances-one-handle": checkLockAdvancesOnlyItsHandle,
 		"unsaved-visibility":       checkVisibilityOfUnsavedBytes,
 		"local-appenders":          checkLocalAppendersKeepTheirOrder,
@@ -31,7 +33,7 @@ func TestHandles(t *testing.T) {
 		"extended-attributes":      checkExtendedAttributes,
 		"rename-flags":             checkRenameFlags,
 		"listing-during-changes":   checkListingDuringChanges,
-	})
+	}
 }
 
 func checkLockAdvancesOnlyItsHandle(s scenario) {

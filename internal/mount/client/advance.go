@@ -182,7 +182,7 @@ func (h *Handle) advanceTo(newer *model.Snapshot, wasLocked bool) error {
 	if h.state.Lineage() == filestate.Merged {
 		h.advanceRelatives(h.listRelatives(&newer.Stat), newer)
 	}
-	h.state.Advance(newer, filestate.AdvanceOptions{WasLocked: wasLocked, HidesChanges: hidesChanges})
+	h.state.Advance(newer, filestate.AdvanceOptions{WasLocked: wasLocked || h.IsShared(), HidesChanges: hidesChanges})
 	h.dropUnusedRead()
 	return nil
 }
@@ -247,7 +247,7 @@ func (h *Handle) Use(thread process.Thread) error {
 	if held == nil {
 		return nil
 	}
-	if held.sequence > h.openSequence {
+	if held.sequence > h.openSequence && !h.IsShared() { // The lock itself has advanced a shared handle.
 		if err := h.advanceForGrant(ctx, held); err != nil {
 			return err
 		}

@@ -49,6 +49,8 @@ type Config struct {
 	CacheBytes int64
 	// Strict makes each lookup check the bucket, and each open and save wait for its export.
 	Strict bool
+	// SharedOpens permits OpenOptions.IsShared.
+	SharedOpens bool
 	// DirectHandover lets the holder of a contended lock ask every replica about its save, and pass the lock on by UDP.
 	DirectHandover bool
 	// SimulatedRoundTrip delays those datagrams, which bypass the relays of a test cluster.

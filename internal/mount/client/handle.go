@@ -52,6 +52,8 @@ type OpenOptions struct {
 	Exclusive bool
 	// Append is O_APPEND.
 	Append bool
+	// IsShared lets later opens join the handle.
+	IsShared bool
 	// Fallback, if not nil, is opened if the file has lost its name since it was looked up.
 	Fallback *model.Snapshot
 	// Prepared, if not nil, is opened instead of the newest revision.
@@ -79,6 +81,8 @@ type Handle struct {
 	// shardOpenTime is the SaveRequest.OpenTime of a writable handle.
 	shardOpenTime *model.ShardTime
 	isAppender    bool
+	// sharing is nil unless h was opened with IsShared.
+	sharing *sharing
 	// rotation is nil unless h is a reader of a name to which this host has renamed a file.
 	rotation *rotation
 	// openLocation is the name that was opened, which had the file while its Stat.SeparationCount was separationCount.
@@ -288,11 +292,14 @@ func (c *Client) addHandle(ref model.FileRef, openLocation model.Location, snaps
 	shared.mutex.Lock()
 	defer shared.mutex.Unlock()
 	shared.recordStat(ref.Location, &snapshot.Stat)
-	handle.state = shared.Open(*snapshot, options.Write, handle.notifyChange)
+	handle.state = shared.Open(*snapshot, options.Write || options.IsShared, handle.notifyChange)
+	if options.IsShared {
+		handle.beginSharing(options)
+	}
 	if options.Truncate {
 		handle.state.MarkEmptied()
 	}
-	if options.WriteOnly {
+	if options.WriteOnly && !options.IsShared {
 		handle.state.MarkWriteOnly()
 	}
 	shared.handles = append(shared.handles, handle)
@@ -371,7 +378,7 @@ func (h *Handle) notifyChange() {
 
 // getLease returns the lease on which h depends, or nil if it is neither writable nor locked.
 func (h *Handle) getLease() *lease {
-	if held := cmp.Or(h.writeLease, h.lostLease); held != nil {
+	if held := cmp.Or(h.getWriteLease(), h.lostLease); held != nil {
 		return held
 	}
 	for _, holder := range h.file.holders {

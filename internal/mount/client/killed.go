@@ -58,6 +58,9 @@ func (h *Handle) isRewrittenBySurvivor(killed process.Thread) bool {
 func (h *Handle) interruptChangesOf(killed writer, mayShareMapping bool) {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
+	if h.hasOtherUsers() {
+		return
+	}
 	if h.isChangedBy(killed) || h.hasMappedStores && mayShareMapping || len(h.writers) == 0 && h.opener == killed.process {
 		h.state.Interrupt()
 	}

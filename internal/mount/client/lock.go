@@ -187,6 +187,9 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 	if err = h.advanceAfterGrant(granted, reply, wasLocked); err == nil && !lock.Flock {
 		err = h.advanceProcessHandles(holder, granted, reply, wasLocked)
 	}
+	if err == nil {
+		err = h.refreshSharedHandles()
+	}
 	if len(weakened) > 0 && len(granted.previousRanges) == 0 && status.Is(err, status.Unavailable) {
 		return nil // The downgrade has applied, and no other owner can have changed its bytes.
 	}

@@ -13,6 +13,9 @@ import (
 
 // saveGuardedHandles saves the handles other than h whose changes the weakened locks of holder protect, if scope includes them.
 func (h *Handle) saveGuardedHandles(ctx context.Context, holder *lockHolder, weakened map[process.Thread]uint64, scope unsavedChanges) (err error) {
+	if err := h.saveSharedHandles(ctx); err != nil {
+		return err
+	}
 	guarded := h.file.listHandles(holder.isWriterOf)
 	var closed []*Handle
 	for thread, sequence := range weakened {

@@ -303,6 +303,7 @@ func (h *Handle) forgetWriters() {
 	h.closeFailure, h.overdueWriteBacks.count = noCloseFailure, 0
 	h.storedPages = nil
 	h.saveCount++
+	h.noteSharedSave()
 }
 
 // resolveSegments turns the extents that refer to a segment into inline extents, in place.

@@ -105,10 +105,7 @@ func (fs *fileSystem) replyAttributes(header *fuse.InHeader, stat *model.Stat, o
 		target.stat = *stat
 		out.SetTimeout(fs.applyDirectoryLease(target))
 	case target.handle != nil:
-		announcedSize := target.stat.Size
-		if target.stat = target.handle.GetStat(); !target.isWritable {
-			target.stat.Size = min(target.stat.Size, announcedSize)
-		}
+		target.describeHandle()
 	case target.useCount == 0 && stat.Kind == target.stat.Kind:
 		fs.updateFileStat(target, stat, thread)
 	}
@@ -248,15 +245,34 @@ func (fs *fileSystem) truncateFile(input *fuse.SetAttrIn, target *node, size uin
 		err = opened.recordFencing(&input.InHeader, setSize(opened.handle))
 		return opened.handle.GetStat(), err
 	}
-	handle := target.handle
-	if handle == nil || !target.isWritable || !thread.IsSameProcess(handle.Opener()) {
-		if handle, err = fs.client.OpenFile(target.getRef(), nil, client.OpenOptions{Thread: thread, User: model.MakeUser(input.Caller.Uid), Write: true}); err != nil {
+	truncate := func(handle *client.Handle) error {
+		if err := setSize(handle); err != nil {
+			return err
+		}
+		return handle.Sync(thread)
+	}
+	options := client.OpenOptions{Thread: thread, User: model.MakeUser(input.Caller.Uid), Write: true}
+	if fs.client.SharesOpens() {
+		stat, isDone, err := fs.truncateShared(target.id, options, truncate)
+		if isDone {
 			return stat, err
 		}
-		defer handle.Release(0)
+	} else if target.handle != nil && target.isWritable && thread.IsSameProcess(target.handle.Opener()) {
+		err = truncate(target.handle)
+		return target.handle.GetStat(), err
 	}
-	if err = setSize(handle); err == nil {
-		err = handle.Sync(thread)
+	return fs.truncateSeparately(target.getRef(), options, truncate)
+}
+
+// truncateSeparately calls truncate with a handle that no program has.
+func (fs *fileSystem) truncateSeparately(ref model.FileRef, options client.OpenOptions, truncate func(*client.Handle) error) (
+	model.Stat, error,
+) {
+	handle, err := fs.client.OpenFile(ref, nil, options)
+	if err != nil {
+		return model.Stat{}, err
 	}
+	defer handle.Release(0)
+	err = truncate(handle)
 	return handle.GetStat(), err
 }

@@ -165,7 +165,7 @@ func (fs *fileSystem) finishDirectWrite(input *fuse.WriteIn, opened *description
 		fs.mutex.Unlock()
 	}
 	// The kernel has dropped these pages before the request, but a mapping can have read them again.
-	if fs.getPageCopies(opened).hasOverlap(input.Offset, end) {
+	if fs.getPageCopies(opened).hasOverlap(input.Offset, end) || fs.mayHaveUncopiedPages(opened) {
 		fs.device.InvalidateRange(input.NodeId, input.Offset, uint64(input.Size))
 	}
 }
@@ -223,6 +223,13 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 		return fuse.OK
 	}
 	opened.handle.EndAppendCall(caller.Thread)
+	if opened.handle.IsShared() && !opened.isWritable && !opened.handle.HasRecordLocks(caller.Owner) {
+		// The close of a reader publishes nothing, but can end a flock, whose RELEASE cannot write pages back.
+		if _, canUnlock := opened.handle.PredictClose(); canUnlock {
+			fs.dropWriterPages(caller.Thread, isAnyNode)
+		}
+		return fuse.OK
+	}
 	if canSave, canUnlock := opened.handle.PredictClose(); canSave || canUnlock {
 		fs.dropWriterPages(caller.Thread, func(other *node) bool { return canUnlock || opened.isSibling(other) })
 		defer fs.announceAdvances(opened, caller.Thread)
@@ -271,6 +278,7 @@ func (fs *fileSystem) setLock(input *fuse.LkIn, interrupt <-chan struct{}) fuse.
 		fs.dropWriterPages(thread, isAnyNode)
 	}
 	fs.announceAdvances(opened, thread)
+	fs.announceSharedAdvances(thread)
 	if code := fs.convertError(opened.recordFencing(&input.InHeader, err)); code != fuse.Status(syscall.ENOSPC) {
 		return code
 	}

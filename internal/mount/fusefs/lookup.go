@@ -67,8 +67,11 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 		}
 		fs.pruneMovedDirectory(location, stat.Inode)
 	}
+	if err == nil {
+		fs.retireOutdatedNode(&stat)
+	}
 	var prepared *client.PreparedOpen
-	if retried != nil && !retried.Truncate && content != nil && stat.Kind == model.KindFile {
+	if retried != nil && !fs.client.SharesOpens() && !retried.Truncate && content != nil && stat.Kind == model.KindFile {
 		if prepared = fs.client.PrepareOpen(location, content, *retried); prepared != nil {
 			stat = prepared.GetStat()
 		}
@@ -101,7 +104,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	}
 	fs.directoryLookups.setDirectory(thread, found)
 	var selected *node
-	if isForPathOpen {
+	if isForPathOpen && !fs.client.SharesOpens() {
 		selected = fs.reserveNode(location, &stat, thread)
 	} else {
 		selected = fs.selectNode(location, &stat, thread, isRetry)
@@ -160,6 +163,8 @@ func (n *node) getCachedRevision() protocol.FileRevision {
 func (fs *fileSystem) selectNode(location model.Location, stat *model.Stat, thread process.Thread, isPrivate bool) *node {
 	selected := fs.entries[location]
 	switch {
+	case stat.Kind == model.KindFile && fs.client.SharesOpens():
+		return fs.selectSharedNode(location, stat, thread)
 	case stat.Kind == model.KindDirectory:
 		if selected = fs.nodes[fs.getNodeID(stat.Inode)]; selected != nil {
 			selected.stat = *stat

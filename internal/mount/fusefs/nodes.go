@@ -82,6 +82,11 @@ type node struct {
 	copies *pageCopies
 	// replacementCount is that of handle's AdvanceCounts when the pages were last dropped.
 	replacementCount uint64
+	// lookedUp is what the latest lookup of a shared node has found.
+	lookedUp model.Stat
+	// opening is nil unless a request is opening the first handle of a shared node, whose watch is firstWatch.
+	opening    chan struct{}
+	firstWatch *changeWatch
 
 	// entryChangeTime is when this host last changed a directory's entries, on the gateway's clock.
 	entryChangeTime int64
@@ -106,6 +111,8 @@ func (n *node) getRef() model.FileRef {
 type nodeTable struct {
 	directoryBindings
 	nodes map[uint64]*node
+	// sharedNodes holds the current node of each regular file, with shared opens.
+	sharedNodes map[model.InodeID]*node
 	// entries holds the node that the kernel most likely has for each name.
 	entries         map[model.Location]*node
 	recency         list.List
@@ -117,6 +124,7 @@ type nodeTable struct {
 func (t *nodeTable) addRoot(location model.Location, stat *model.Stat) {
 	root := &node{id: fuse.FUSE_ROOT_ID, location: location, stat: *stat, hasPermissionChange: true}
 	t.nodes, t.entries = map[uint64]*node{root.id: root}, map[model.Location]*node{}
+	t.sharedNodes = map[model.InodeID]*node{}
 	t.bindNode(root)
 }
 
@@ -179,6 +187,7 @@ func (fs *fileSystem) Forget(id, lookupCount uint64) {
 	if forgotten := fs.nodes[id]; forgotten != nil && id != fuse.FUSE_ROOT_ID {
 		if forgotten.lookupCount -= lookupCount; forgotten.lookupCount == 0 {
 			delete(fs.nodes, id)
+			fs.retireNode(forgotten)
 			fs.removeEntry(forgotten)
 			fs.unbindNode(forgotten)
 			fs.recency.Remove(forgotten.element)

@@ -63,11 +63,19 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 		return code
 	}
 	options := newOpenOptions(header, input.Flags)
-	watch := fs.watchChanges(&options)
 	defer fs.cacheForRing(header, out)
 
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
+	if fs.client.SharesOpens() {
+		sharedOptions := options
+		sharedOptions.IsShared = true
+		code, isAnswered := fs.openShared(input, sharedOptions, out)
+		if isAnswered {
+			return code
+		}
+	}
+	watch := fs.watchChanges(&options)
 	target := fs.nodes[id]
 	if !options.WriteOnly && !options.Truncate {
 		fs.writeBackStores(target.stat.Inode)
@@ -82,7 +90,9 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	}
 	target.useCount++
 	isShared := isSecondRun
-	if target.handle != nil && input.Flags&openFlagExecute == 0 {
+	if fs.client.SharesOpens() { // The open could not join the node's handle.
+		isShared = false
+	} else if target.handle != nil && input.Flags&openFlagExecute == 0 {
 		isShared = fs.inspectReopen(target, options)
 	}
 	before := *target
@@ -97,12 +107,9 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	handle, err := fs.openHandle(input, &before, options, isShared)
 	fs.mutex.Lock()
 
-	if code := fs.convertError(err); !code.Ok() {
-		// The name may have another file by now, or the kernel may know of credentials that the mount does not.
-		if target.dropUse(); (code == fuse.ENOENT || errors.Is(err, errAccessDenied)) && !isRetry {
-			return fs.requestRetry(options)
-		}
-		return code
+	if err != nil {
+		target.dropUse()
+		return fs.convertOpenError(err, options, isRetry)
 	}
 	// Without a lookup the node is bind-mounted, so other revisions will share the size at which a cached read ends.
 	if before.lookupThread != options.Thread && !options.Write && input.Flags&openFlagExecute == 0 {
@@ -134,6 +141,16 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 		}
 	}
 	return fuse.OK
+}
+
+// convertOpenError asks for a retry if the name may have another file by now, or the kernel may know of credentials
+// that the mount does not. It requires fs.mutex.
+func (fs *fileSystem) convertOpenError(err error, options client.OpenOptions, isRetry bool) fuse.Status {
+	code := fs.convertError(err)
+	if (code == fuse.ENOENT || errors.Is(err, errAccessDenied)) && !isRetry {
+		return fs.requestRetry(options)
+	}
+	return code
 }
 
 // storeContent spares the first read of a small file its round trip. That read reports any error.
@@ -217,6 +234,7 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 	if options.Exclusive && options.Write { // The kernel removes O_TRUNC from such a request.
 		options.Truncate = options.Thread.HasOpenFlag(syscall.O_TRUNC)
 	}
+	options.IsShared = fs.client.SharesOpens()
 	watch := fs.watchChanges(&options)
 	defer fs.cacheForRing(header, &out.OpenOut)
 	var location model.Location
@@ -239,6 +257,9 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 	}
 	created := fs.addNode(location, new(handle.GetStat()))
 	created.useCount = 1
+	if options.IsShared {
+		fs.sharedNodes[created.stat.Inode] = created
+	}
 	fs.setEntry(location, created)
 	fs.recordEntryChange(input.NodeId, created.stat.ChangeTime)
 	fs.addDescription(created, handle, watch, input.Flags, &out.OpenOut)
@@ -283,25 +304,39 @@ func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 	delete(fs.descriptions, input.Fh)
 	target, handle := released.node, released.handle
 	target.descriptions = slices.DeleteFunc(slices.Clone(target.descriptions), func(other *description) bool { return other == released })
-	if isLast := handle.Release(client.Description(input.Fh)); isLast && target.handle == handle {
-		fs.open.removeNode(target)
-		newest, kernelSize := handle.GetNewestRevision(), target.stat.Size
-		if target.hasChanged() {
-			target.invalidationTime = clock.Now()
-		}
-		target.handle, target.watch, target.stat = nil, nil, handle.GetStat()
-		target.hasPages = target.hasPages && !target.isWritable && handle.GetAdvanceCounts() == filestate.AdvanceCounts{} && target.stat.Revision == newest
-		target.stat.Revision = newest // the oldest that the next open may return
-		if target.hasPages = target.hasPages && !target.hasSecondaryPages; len(target.descriptions) > 0 {
-			fs.bindHandle(target.descriptions[0], false)
-			target.stat.Size = max(target.stat.Size, kernelSize)
-		}
+	if released.isWritable && handle.IsShared() {
+		handle.ReleaseWriter()
 	}
+	fs.releaseHandle(target, handle, client.Description(input.Fh))
 	if len(target.descriptions) == 0 { // The next writer's open drops the pages.
 		target.copies.discardAfter(func() {})
 		target.copies = nil
 	}
 	target.dropUse()
+}
+
+// releaseHandle drops a reference to a handle of target. closed is 0 if it had no description. It requires fs.mutex.
+func (fs *fileSystem) releaseHandle(target *node, handle *client.Handle, closed client.Description) {
+	isLast := handle.Release(closed)
+	if !isLast || target.handle != handle {
+		return
+	}
+	fs.open.removeNode(target)
+	newest, kernelSize := handle.GetNewestRevision(), target.stat.Size
+	if target.hasChanged() {
+		target.invalidationTime = clock.Now()
+	}
+	target.handle, target.watch, target.stat = nil, nil, handle.GetStat()
+	hasAdvanced := handle.GetAdvanceCounts() != filestate.AdvanceCounts{} || target.stat.Revision != newest
+	if handle.IsShared() && !hasAdvanced { // The kernel has made each change of the size itself.
+		target.kernelSize = sizeBounds{min(target.kernelSize.lower, target.stat.Size), target.stat.Size}
+	}
+	target.hasPages = target.hasPages && !target.isWritable && !hasAdvanced && !target.hasSecondaryPages
+	target.stat.Revision = newest // the oldest that the next open may return
+	if len(target.descriptions) > 0 {
+		fs.bindHandle(target.descriptions[0], false)
+		target.stat.Size = max(target.stat.Size, kernelSize)
+	}
 }
 
 func (n *node) dropUse() {

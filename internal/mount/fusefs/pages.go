@@ -96,7 +96,7 @@ func (fs *fileSystem) dropWriterPages(thread process.Thread, isSelected func(*no
 	}
 	fs.mutex.Unlock()
 	for cacher, handle := range handleByNode {
-		if opener := handle.Opener(); thread.IsDescendantOf(opener) || !opener.IsRunning() {
+		if opener := handle.Opener(); handle.IsShared() || thread.IsDescendantOf(opener) || !opener.IsRunning() {
 			fs.mutex.Lock()
 			fs.dropPages(cacher, handle)
 			fs.mutex.Unlock()

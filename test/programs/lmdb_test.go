@@ -1,0 +1,73 @@
+package programs
+
+import (
+	"fmt"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// lmdbProgram takes a directory and a role. Each commit of a writer adds one key and increments a counter.
+const lmdbProgram = `
+import itertools, lmdb, sys, time
+directory, role = sys.argv[1:]
+environment = lmdb.open(directory, map_size=1 << 28, readonly=role in ("list", "follow"))
+
+def read_keys():
+    with environment.begin() as transaction:
+        keys = [key.decode() for key in transaction.cursor().iternext(values=False) if key != b"count"]
+        assert len(keys) == int(transaction.get(b"count", b"0")), "the counter differs from the number of keys"
+        return keys
+
+if role == "list":
+    print(*read_keys())
+elif role == "follow":
+    while len(read_keys()) < 100:
+        time.sleep(0.01)
+elif role != "create":
+    for index in itertools.count():
+        with environment.begin(write=True) as transaction:
+            transaction.put(f"{role}-{index}".encode(), b"x" * 300)
+            transaction.put(b"count", b"%d" % (int(transaction.get(b"count", b"0")) + 1))
+        print(f"{role}-{index}", flush=True)
+        time.sleep(0.002)
+`
+
+// newLMDBCommand uses the interpreter for which the distribution installs the binding.
+func (d databaseTest) newLMDBCommand(hostIndex int, role string) *exec.Cmd {
+	return d.newCommand("/usr/bin/python3", "-c", lmdbProgram, d.getDataDirectory(hostIndex), role)
+}
+
+func (d databaseTest) startLMDBWriters(writerCount int) (acknowledged *acknowledgements, killWriters func()) {
+	var writers []*exec.Cmd
+	acknowledged = &acknowledgements{}
+	for index := range writerCount {
+		writers = append(writers, d.newLMDBCommand(0, fmt.Sprint("writer", index)))
+		acknowledged.startWriter(d.T, writers[index])
+	}
+	return acknowledged, func() {
+		for _, writer := range writers {
+			_ = writer.Process.Kill()
+		}
+	}
+}
+
+func (d databaseTest) listLMDBKeys() string { return d.runCommand(d.newLMDBCommand(1, "list")) }
+
+func TestLMDBWorksWithSharedOpens(t *testing.T) {
+	runCrashes(t, []string{"--shared-opens"}, func(d databaseTest, crash func(func())) {
+		d.runCommand(d.newLMDBCommand(0, "create"))
+		var readerOutput strings.Builder
+		reader := d.newLMDBCommand(0, "follow")
+		reader.Stderr = &readerOutput
+		require.NoError(d, reader.Start())
+		acknowledged, killWriters := d.startLMDBWriters(3)
+		require.Equal(d, 3, acknowledged.waitForCommits(d.T, 600), "a writer has failed")
+		require.NoError(d, reader.Wait(), "%s", &readerOutput)
+		crash(killWriters)
+		acknowledged.requireStored(d.T, d.listLMDBKeys)
+		require.Empty(d, d.runCommand(d.newCommand("find", d.getDataDirectory(1), "-name", "data.conflict-*")))
+	})
+}
