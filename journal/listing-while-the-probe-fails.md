@@ -12,3 +12,6 @@
   `TestKnownBugSubdirectoryWithManyDeletedKeysFailsAListingBeforeTheProbe` shows the first.
 - **Cost:** before the probe, one version listing for each emptied prefix, and two listings for it and each of its subdirectories.
 - **Tests:** `TestListingAfterARestartNeedsNoProbe`, `TestEmptiedSubdirectoryIsOmittedBeforeTheProbe`, `TestSubdirectoryWithACurrentVersionIsNotOmittedBeforeTheProbe`, on a mock of the store.
+
+On real processes the open case is a wait and no error: the mount repeats the call, and it succeeds once the probe has ended. `TestListingOfManyDeletedKeysWaitsForTheFirstProbe` passes on af914e5 too,
+so nothing was changed. The call fails only if the store accepts no write for the mount's whole timeout.

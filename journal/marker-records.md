@@ -21,3 +21,9 @@
 - **Open:** SeaweedFS drops the attributes in an object client's marker, and neither HEAD nor GET returns them, with any of three content types (`TestKnownBugMarkerLosesItsPermissionsOnSeaweedFS`). A marker of an earlier release gets its record at the directory's next change.
   An implicit directory whose later marker has been replaced is still listed as failed.
 - **Tests:** `test/marker_records_test.go`. The same steps were run on MinIO and SeaweedFS themselves.
+
+## A marker of unknown mode fails closed
+
+The mode that an object client states for a marker on SeaweedFS cannot be read, so a marker without a record now gets `0700`, and `--unknown-marker-mode` changes that.
+Every folder that a console creates there is then private until a `chmod`. The assumed mode does not count as stored: at first it did, and `restore` then gave a file `0600` without
+reporting that it had guessed. It also leaves an imported directory alone while its marker is unchanged. `TestMarkerWhoseModeSeaweedFSHasDroppedIsPrivate` fails on af914e5. It ran on the mock only.

@@ -11,3 +11,6 @@
 - **Open:** more than 16 zones need more than the limit of 15 replicas. Another count than 5 is the operator's choice, and is not raised.
 - **Tests:** `TestLossOfThreeOfSevenZonesStopsNoShard`, and `TestMinorityOfZonesHoldsNoQuorum` for random layouts of 3 to 16 zones.
   `TestKnownBugMinorityOfZonesHoldsMajorityOfReplicas` shows the two remaining layouts.
+
+A new gateway that would create either layout is now refused (`TestGatewayThatWouldLeaveMostReplicasInOneZoneIsRefused`), which replaces that test. A removal and a change of zone are not:
+a dead gateway must be removable, and moving a cluster into zones one gateway at a time passes through such layouts.

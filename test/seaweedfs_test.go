@@ -3,7 +3,6 @@ package test
 import (
 	"bytes"
 	"compress/gzip"
-	"fmt"
 	"os"
 	"syscall"
 	"testing"
@@ -13,7 +12,6 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/testing/buckettest"
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 // startSeaweedFSCluster returns a cluster without a feed whose gateway sees the defects of SeaweedFS.
@@ -92,14 +90,21 @@ func TestFileTakesTheNameOfAnEmptiedPrefixOnSeaweedFS(t *testing.T) {
 	require.NoError(t, f.syncAndCompare(tree{"out": "file"}))
 }
 
-func TestKnownBugMarkerLosesItsPermissionsOnSeaweedFS(t *testing.T) {
-	f := startSeaweedFSCluster(t, func(f *fixture) {
-		f.putObjectWithUserMetadata("private/", "", map[string]string{"file-permissions": "0040700"})
-	})
-	f.waitForTree(tree{"private/": ""})
-	var violation error
-	if mode := f.hosts[0].runScript("stat -c %a private"); mode != "700" {
-		violation = fmt.Errorf("the directory has mode %s, expected 700", mode)
-	}
-	devclustertest.ExpectViolation(t, "K22", violation)
+func TestMarkerWhoseModeSeaweedFSHasDroppedIsPrivate(t *testing.T) {
+	f := startSeaweedFSCluster(t, func(*fixture) {})
+	f.hosts[0].runScript("mkdir -m 755 parent")
+	f.runTool("sync", f.directory)
+	f.putObjectWithUserMetadata("parent/private/", "", map[string]string{"file-permissions": "0040700"})
+	f.runTool("sync", f.directory)
+	f.putObject("parent/private/doc", "body")
+	f.putObject("parent/implicit/doc", "body")
+	f.runTool("sync", f.directory)
+	modes := f.hosts[0].runScript("cd parent; stat -c %a private private/doc implicit implicit/doc")
+	require.Equal(t, "700\n600\n755\n644", modes)
+
+	f.hosts[0].runScript("chmod 750 parent/private")
+	f.runTool("sync", f.directory)
+	f.restartFirstGateway()
+	f.runTool("sync", f.directory)
+	require.Equal(t, "750", f.hosts[0].runScript("stat -c %a parent/private"))
 }

@@ -30,6 +30,8 @@ func init() {
 	}).Flags()
 	flags.UintSliceVar(&options.lost, "lost", nil, "`ids` of the gateways that are gone for good; they are removed and must never start again")
 	flags.StringSliceVar(&options.auditLogPaths, "audit-logs", nil, "audit log `files` of all gateways, lost or not, to name the changes that may be missing")
+	flags.StringArrayVar(&options.SkippedKeys, "skip", nil,
+		"treat this `key` as refused by the store, so that its save becomes a conflict copy; may be repeated")
 	flags.BoolVar(&options.IsDryRun, "dry-run", false, "report the shards and the changes, and change nothing")
 }
 

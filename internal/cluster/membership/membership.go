@@ -20,7 +20,8 @@ var (
 	ReplaceTopology = statemachine.NewCommand[Topology, Topology](21, "cluster.replace_topology")
 	// ForceTopology stores the request under a version that no lost replica of the system shard can have reached.
 	ForceTopology = statemachine.NewCommand[Topology, Topology](702, "cluster.force_topology")
-	// RegisterNode adds a member, or updates its address and zone. A removed id gives status.Fenced.
+	// RegisterNode adds a member, or updates its address and zone. A removed id gives status.Fenced, and a new
+	// member whose zone is unsafe status.InvalidArgument.
 	RegisterNode = statemachine.NewCommand[Member, Topology](22, "cluster.register_node")
 	// SetNodeState drains, reactivates or removes a member. Only a drained or down node can be removed.
 	SetNodeState = statemachine.NewCommand[NodeStateRequest, Topology](23, "cluster.set_node_state")
@@ -33,7 +34,17 @@ func Register(registry *statemachine.Registry) {
 	ReadTopology.Handle(registry, func(view *statemachine.View, _ *wire.Empty) (*Topology, error) { return LoadTopology(view), nil })
 	ReplaceTopology.Handle(registry, replaceTopology)
 	ForceTopology.Handle(registry, forceTopology)
-	RegisterNode.Handle(registry, newUpdateHandler(registerNode))
+	RegisterNode.Handle(registry, func(txn *statemachine.Txn, member *Member) (*Topology, error) {
+		return UpdateTopology(txn, func(topology *Topology) (err error) {
+			if topology.GetMember(member.ID) == nil && txn.ClusterVersion >= 4 {
+				err = topology.checkZoneOfNewMember(member)
+			}
+			if err != nil {
+				return err
+			}
+			return registerNode(topology, member)
+		})
+	})
 	SetNodeState.Handle(registry, newUpdateHandler((*Topology).SetNodeState))
 	SetReplicaCount.Handle(registry, newUpdateHandler(setReplicaCount))
 }

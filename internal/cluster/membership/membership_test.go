@@ -113,3 +113,17 @@ func TestMalformedTopologyIsInvalid(t *testing.T) {
 		require.Equal(t, status.InvalidArgument, status.GetCode(topology.Validate(1)), name)
 	}
 }
+
+func TestNewMemberThatLeavesNoSafePlacementIsRefused(t *testing.T) {
+	for zones, isRefused := range map[string]bool{
+		"aaaabc": false, "aaaaabbc": false, "aaaaaab": false, "abcdefghijklmnop": false, "aaaaabca": false,
+		"aaaabca": true, "aaaaaabc": true, "abcdefghijklmnopq": true,
+	} {
+		topology, last := &Topology{ReplicaCount: DefaultReplicaCount}, len(zones)-1
+		for index, zone := range zones[:last] {
+			topology.AddMember(Member{ID: NodeID(index + 1), Zone: string(zone)})
+		}
+		err := topology.checkZoneOfNewMember(&Member{ID: NodeID(len(zones)), Zone: zones[last:]})
+		require.Equal(t, isRefused, err != nil, "zones %q: %v", zones, err)
+	}
+}

@@ -2,8 +2,11 @@ package membership
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
+
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 const (
@@ -55,4 +58,38 @@ func (t *Topology) FindCriticalZones() []string {
 		}
 	}
 	return nil
+}
+
+// checkZoneOfNewMember refuses member if its zone would leave no placement that survives a minority of the zones.
+// A layout that has none already may grow, and another replica count than the default is the operator's choice.
+func (t *Topology) checkZoneOfNewMember(member *Member) error {
+	nodeCounts := map[string]int{}
+	for _, other := range t.Members {
+		if other.State == StateActive {
+			nodeCounts[other.Zone]++
+		}
+	}
+	if t.ReplicaCount != DefaultReplicaCount || describeUnsafeLayout(nodeCounts) != "" {
+		return nil
+	}
+	nodeCounts[member.Zone]++
+	cause := describeUnsafeLayout(nodeCounts)
+	if cause == "" {
+		return nil
+	}
+	return status.Errorf(status.InvalidArgument,
+		"node %d cannot join with --zone %q, because the loss of a minority of zones would stop shards: %s",
+		member.ID, member.Zone, cause)
+}
+
+// describeUnsafeLayout returns "" if the default replica count tolerates a minority of the zones with nodeCounts.
+func describeUnsafeLayout(nodeCounts map[string]int) string {
+	counts := slices.Sorted(maps.Values(nodeCounts))
+	switch {
+	case len(counts) > MaxReplicaCount+1:
+		return fmt.Sprintf("the cluster would have more than %d zones; use an existing one", MaxReplicaCount+1)
+	case len(counts) == 3 && counts[1] == 1 && counts[2]+2 > maxSmallClusterSize:
+		return "two of three zones would have one gateway each; first add a gateway to a zone that has one"
+	}
+	return ""
 }

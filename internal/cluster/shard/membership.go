@@ -13,6 +13,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
@@ -88,8 +89,11 @@ func (n *Node) maintainRegistration(ctx context.Context) error {
 		topology, changed := n.router.WatchTopology()
 		member := topology.GetMember(n.ID())
 		if topology.Version > 0 && (member == nil || member.Address != expected.Address || member.Zone != expected.Zone) {
-			if registered, err := membership.RegisterNode.Call(ctx, n, statemachine.SystemShard, &expected); err == nil {
+			registered, err := membership.RegisterNode.Call(ctx, n, statemachine.SystemShard, &expected)
+			if err == nil {
 				n.router.OfferTopology(registered)
+			} else if status.Is(err, status.InvalidArgument) {
+				return err
 			}
 			changed = nil // two processes with one id must not overwrite each other in a tight loop
 		}

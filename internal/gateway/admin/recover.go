@@ -34,6 +34,8 @@ type RecoveryOptions struct {
 	// Lost names the gateways that are gone for good.
 	Lost     []membership.NodeID
 	IsDryRun bool
+	// SkippedKeys count as refused by the store, so that a key which it throttles for ever cannot block the recovery.
+	SkippedKeys []string
 	// ReportProgress receives the name of each step as it begins.
 	ReportProgress func(step string)
 	// PrintReport receives the result. Until it succeeds, the cluster keeps the report for the next run.
@@ -91,6 +93,7 @@ type recovery struct {
 	// completeUntil has the shards that lost their majority.
 	completeUntil map[statemachine.ShardID]int64
 	counterFloor  uint64
+	skippedKeys   []string
 }
 
 // Recover restores service after shards have lost their majority. A surviving replica can contradict
@@ -104,7 +107,7 @@ func (c *Client) Recover(ctx context.Context, options RecoveryOptions) error {
 	if len(plan.Survivors) == 0 && c.GetStatus(ctx).unrecoveredCount == 0 {
 		return errors.New("no shard has lost its majority: see duplexfs status, and duplexfs node remove for a gateway that is gone")
 	}
-	run := &recovery{Client: c, completeUntil: map[statemachine.ShardID]int64{}}
+	run := &recovery{Client: c, skippedKeys: options.SkippedKeys, completeUntil: map[statemachine.ShardID]int64{}}
 	if options.IsDryRun {
 		for _, survivor := range plan.Survivors {
 			run.completeUntil[survivor.Shard] = survivor.LastCommandTime
@@ -232,6 +235,7 @@ func (r *recovery) runOnShards(ctx context.Context, run func(context.Context, st
 
 // callShard returns once the step of request is complete on its shard.
 func (r *recovery) callShard(ctx context.Context, request recoveryRequest, handleReply replyHandler) error {
+	request.SkippedKeys = r.skippedKeys
 	for hasMore := true; hasMore; hasMore = len(request.Cursor) > 0 {
 		reply, err := membership.CallShard(ctx, r.router, request.Shard, recoveryMethod, &request)
 		if err != nil {

@@ -276,7 +276,7 @@ func (s *Server) replaceVersion(ctx context.Context, key string, source *namespa
 		return nil, err
 	}
 	upload.Condition.ETag = current.ETag
-	stored, err := retryKeyRequest(ctx, s, func() (model.ObjectRef, error) { return s.Content.Upload(ctx, upload) })
+	stored, err := retryKeyRequest(ctx, s, key, func() (model.ObjectRef, error) { return s.Content.Upload(ctx, upload) })
 	if status.Is(err, status.Stale) && !bucket.IsWriteConflict(err) { // The callers repeat a stale write.
 		if next, headErr := s.headRecoveredKey(ctx, key); headErr == nil && bucket.IsSameVersion(&next.ObjectRef, &current.ObjectRef) {
 			err = status.Errorf(status.Unsupported, "the store refuses a condition that the key meets: %v", err)
@@ -393,7 +393,7 @@ func (s *Server) deleteIfCurrent(ctx context.Context, version *model.ObjectRef) 
 			return status.Errorf(status.NotEmpty, "the marker has the permissions for the keys that remain below it")
 		}
 	}
-	marker, err := retryKeyRequest(ctx, s, func() (model.VersionID, error) {
+	marker, err := retryKeyRequest(ctx, s, version.Key, func() (model.VersionID, error) {
 		return s.Bucket.Delete(ctx, version.Key, bucket.Condition{ETag: version.ETag})
 	})
 	if err != nil {

@@ -64,6 +64,8 @@ type recoveryRequest struct {
 	Displaced        []model.ObjectRef
 	Exported         []model.ObjectRef
 	Write            keytable.DirectWrite
+	// SkippedKeys is that of RecoveryOptions, in every step.
+	SkippedKeys []string
 }
 
 type recoveryReply struct {

@@ -1141,8 +1141,8 @@ func (z *recoveryReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendBytes(o, z.Cursor)
@@ -1215,6 +1215,10 @@ func (z *recoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Write")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SkippedKeys)))
+	for za0010 := range z.SkippedKeys {
+		o = msgp.AppendString(o, z.SkippedKeys[za0010])
 	}
 	return
 }
@@ -1465,6 +1469,27 @@ func (z *recoveryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0013 uint32
+		zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SkippedKeys")
+			return
+		}
+		if cap(z.SkippedKeys) >= int(zb0013) {
+			z.SkippedKeys = (z.SkippedKeys)[:zb0013]
+		} else {
+			z.SkippedKeys = make([]string, zb0013)
+		}
+		for za0010 := range z.SkippedKeys {
+			z.SkippedKeys[za0010], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SkippedKeys", za0010)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1511,7 +1536,10 @@ func (z *recoveryRequest) Msgsize() (s int) {
 	for za0009 := range z.Exported {
 		s += z.Exported[za0009].Msgsize()
 	}
-	s += z.Write.Msgsize()
+	s += z.Write.Msgsize() + msgp.ArrayHeaderSize
+	for za0010 := range z.SkippedKeys {
+		s += msgp.StringPrefixSize + len(z.SkippedKeys[za0010])
+	}
 	return
 }
 

@@ -246,7 +246,7 @@ func (s *Server) addPermissions(ctx context.Context, key string, permissions mod
 			return current.Refusal
 		case current.Version != "" && (current.Size > 0 || !strings.HasSuffix(key, "/")):
 			kind, attributes := current.GetAttributes(permissions)
-			_, err = retryKeyRequest(ctx, s, func() (struct{}, error) {
+			_, err = retryKeyRequest(ctx, s, key, func() (struct{}, error) {
 				return struct{}{}, s.Bucket.PutPermissionRecord(ctx, &current.ObjectRef, kind, attributes)
 			})
 			return err

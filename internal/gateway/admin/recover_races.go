@@ -88,7 +88,7 @@ func reportRefusal(ctx context.Context, caller shard.RecoveryCaller, rowPrefix, 
 }
 
 func (s *Server) keepRacedSave(ctx context.Context, caller shard.RecoveryCaller, key string, record *keytable.Record) error {
-	hasLost, err := retryKeyRequest(ctx, s, func() (bool, error) { return s.Syncer.HasSaveLostRace(ctx, key, record) })
+	hasLost, err := retryKeyRequest(ctx, s, key, func() (bool, error) { return s.Syncer.HasSaveLostRace(ctx, key, record) })
 	if err == nil && hasLost {
 		err = s.copyNoncurrentVersion(ctx, caller, record.Base.MakeRef(key))
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
@@ -17,9 +18,19 @@ const (
 	keyRetryDelay     = time.Second
 )
 
+// skippedKeysKey is the context key of RecoveryOptions.SkippedKeys.
+type skippedKeysKey struct{}
+
 // retryKeyRequest repeats sendRequest while the store answers it with a server error. After keyFailureTimeout its error
-// satisfies isKeyRefused, so that one key cannot keep all shards suspended. Throttling has no such limit.
-func retryKeyRequest[Result any](ctx context.Context, s *Server, sendRequest func() (Result, error)) (Result, error) {
+// satisfies isKeyRefused, so that one key cannot keep all shards suspended. Throttling has no such limit,
+// so an operator can skip key, which fails in the same way without a request.
+func retryKeyRequest[Result any](
+	ctx context.Context, s *Server, key string, sendRequest func() (Result, error),
+) (none Result, _ error) {
+	skippedKeys, _ := ctx.Value(skippedKeysKey{}).([]string)
+	if slices.Contains(skippedKeys, key) {
+		return none, status.Errorf(status.Unsupported, "--skip names key %q", key)
+	}
 	for deadline := time.Duration(0); ; {
 		result, err := sendRequest()
 		failure, isFromStore := errors.AsType[*bucket.Error](err)
@@ -39,5 +50,5 @@ func retryKeyRequest[Result any](ctx context.Context, s *Server, sendRequest fun
 
 // headRecoveredKey is headCurrent with retryKeyRequest.
 func (s *Server) headRecoveredKey(ctx context.Context, key string) (*bucket.Object, error) {
-	return retryKeyRequest(ctx, s, func() (*bucket.Object, error) { return s.headCurrent(ctx, key) })
+	return retryKeyRequest(ctx, s, key, func() (*bucket.Object, error) { return s.headCurrent(ctx, key) })
 }

@@ -24,7 +24,7 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 	if err != nil {
 		return nil, err
 	}
-	ctx = bucket.WithPermissionRecords(ctx)
+	ctx = context.WithValue(bucket.WithPermissionRecords(ctx), skippedKeysKey{}, request.SkippedKeys)
 	caller, reply := shard.RecoveryCaller{Leader: leader}, &recoveryReply{}
 	switch step := request.Step; {
 	case request.Shard == statemachine.SystemShard || step > stepReadReport:

@@ -42,6 +42,8 @@ type Config struct {
 	RequireProbe bool
 	// CapabilitiesPath, if not empty, is the file that keeps the result of Probe for the next start.
 	CapabilitiesPath string
+	// UnknownMarkerMode is the mode of an object client's marker on a store that drops its metadata. 0 means 0700.
+	UnknownMarkerMode uint32
 	// Credentials replaces the standard AWS configuration.
 	Credentials aws.CredentialsProvider
 	Encryption  Encryption
@@ -57,6 +59,8 @@ func AddFlags(flags *pflag.FlagSet, config *Config) {
 	flags.StringVar(&config.Prefix, "prefix", "", "serve only the keys under this `prefix`")
 	flags.StringVar(&config.Encryption.Method, "sse", "", "server-side encryption `method` to request: AES256, aws:kms or aws:kms:dsse (default the bucket's)")
 	flags.StringVar(&config.Encryption.KMSKeyID, "sse-kms-key-id", "", "`id` of the KMS key for objects that have none")
+	flags.Var(markerModeFlag{&config.UnknownMarkerMode}, "unknown-marker-mode",
+		"octal mode of a directory whose marker an object client wrote to SeaweedFS, which drops the stated one")
 	flags.StringVar(&config.QueueURL, "queue-url", "", "`URL` of the SQS queue that receives the bucket's events")
 	flags.StringVar(&config.WebhookListen, "webhook-listen", "", "`address` on which to accept the bucket's events by HTTP POST")
 	flags.StringVar(&config.WebhookTokenFile, "webhook-token-file", "", "`file` with the bearer token of the webhook")

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3simtest"
 	"duplexfs.dev/duplexfs/internal/testing/buckettest"
 )
@@ -122,10 +123,11 @@ func TestSubdirectoryWithACurrentVersionIsNotOmittedBeforeTheProbe(t *testing.T)
 	require.ErrorContains(t, err, "is probed")
 }
 
-func TestKnownBugSubdirectoryWithManyDeletedKeysFailsAListingBeforeTheProbe(t *testing.T) {
+func TestSubdirectoryWithManyDeletedKeysIsNotOmittedBeforeTheProbe(t *testing.T) {
 	t.Parallel()
 	_, err := listBeforeProbe(t, startEmptiedPrefixStore(listedDeleteMarker+"<IsTruncated>true</IsTruncated><NextKeyMarker>t/east/a</NextKeyMarker>"))
-	require.ErrorContains(t, err, "is probed", "known bug late-sync/07 did not show for a gateway that has never probed the bucket")
+	require.ErrorContains(t, err, "is probed")
+	require.Equal(t, status.Unavailable, status.GetCode(err), "the caller must repeat the listing")
 }
 
 func TestEmptiedSubdirectoriesShareVersionListings(t *testing.T) {

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -25,6 +27,8 @@ const (
 	replacedMarkerPrefix = ReservedPrefix + "markers/replaced/"
 	// markerTimeName is the item in which such a version has the LastModified of its marker, in Unix nanoseconds.
 	markerTimeName = gatewayItemPrefix + "marker-time"
+
+	defaultUnknownMarkerMode uint32 = 0o700
 
 	// ReplacedMarkerVersion is the version id of each ReplacedMarker. No request accepts it.
 	ReplacedMarkerVersion model.VersionID = "replaced"
@@ -87,11 +91,45 @@ func (c *Client) addMarkerRecord(ctx context.Context, object *Object) error {
 	}
 	record, err := c.headOrList(ctx, makeMarkerRecordKey(currentMarkerPrefix, object.Key), "")
 	if status.Is(err, status.NotFound) {
-		return nil
+		return c.restrictUnknownMarker(object)
 	} else if err != nil {
 		return err
 	}
 	object.Metadata.User, object.Refusal = maps.Clone(record.Metadata.User), record.Refusal
+	return nil
+}
+
+// restrictUnknownMarker gives Config.UnknownMarkerMode to object, a marker without attributes or a record, if the store
+// can have dropped the mode that its writer stated.
+func (c *Client) restrictUnknownMarker(object *Object) error {
+	capabilities := c.getListingCapabilities()
+	if capabilities == nil {
+		return status.Errorf(status.Unavailable, "the mode of marker %q is unknown before bucket %q is probed",
+			object.Key, c.config.Bucket)
+	}
+	if !capabilities.DeletesMarkers {
+		mode := cmp.Or(c.config.UnknownMarkerMode, defaultUnknownMarkerMode)
+		object.Metadata.SetUser(permissionsName, fmt.Sprintf("%07o", syscall.S_IFDIR|mode))
+		object.Metadata.IsModeAssumed = true
+	}
+	return nil
+}
+
+// markerModeFlag is the pflag.Value of Config.UnknownMarkerMode.
+type markerModeFlag struct{ mode *uint32 }
+
+func (f markerModeFlag) Type() string { return "mode" }
+
+func (f markerModeFlag) String() string {
+	return fmt.Sprintf("%o", cmp.Or(*f.mode, defaultUnknownMarkerMode))
+}
+
+func (f markerModeFlag) Set(text string) error {
+	mode, err := strconv.ParseUint(text, 8, 12)
+	if err != nil || mode == 0 {
+		return fmt.Errorf("%q is not an octal mode from 1 to 7777", text)
+	}
+	*f.mode = uint32(mode)
 	return nil
 }
 

@@ -63,6 +63,8 @@ type Metadata struct {
 	Tags string
 	// ReplacesTags makes a copy use Tags instead of those of its source.
 	ReplacesTags bool
+	// IsModeAssumed means that the mode in User is Config.UnknownMarkerMode, which no write has stated.
+	IsModeAssumed bool
 }
 
 // Object describes one version.
@@ -132,7 +134,7 @@ func (m *Metadata) RemoveContentDescriptions() {
 }
 
 // HasAttributes reports whether the version was written by a file gateway.
-func (m *Metadata) HasAttributes() bool { return m.User[permissionsName] != "" }
+func (m *Metadata) HasAttributes() bool { return m.User[permissionsName] != "" && !m.IsModeAssumed }
 
 // SetAttributes stores kind and attributes in the user metadata. See encodeOverflow if they do not fit there.
 func (m *Metadata) SetAttributes(kind model.Kind, attributes model.Attributes) {

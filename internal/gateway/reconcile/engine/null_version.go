@@ -14,7 +14,7 @@ func (e *Engine) hasNewPermissions(ctx context.Context, state keyState, current 
 		return false, nil
 	}
 	stated := protocol.SetPermissions &^ current.Metadata.FindMissingAttributes()
-	if stated == 0 {
+	if stated == 0 || current.Metadata.IsModeAssumed {
 		return false, nil
 	}
 	source, err := e.readSource(ctx, state.Name, 0)
