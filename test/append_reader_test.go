@@ -94,6 +94,6 @@ write_file(remote + "log", b"THEIRS", os.O_APPEND)
 os.write(appender, b"own")
 os.fsync(appender)
 os.pwrite(writer, b"XXXX", 4)
-os.close(writer)
+require_eio(lambda: os.close(writer))
 require_equal(sorted(read_file(remote + name) for name in os.listdir(remote)), [b"abcdTHEIRSown", b"abcdXXXX"])`)
 }

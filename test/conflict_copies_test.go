@@ -39,7 +39,7 @@ func TestConflictCopyIsNoMoreOpenThanItsFile(t *testing.T) {
 			f := useSharedCluster(t)
 			f.hosts[0].writeFile("doc", "base")
 			require.NoError(t, f.hosts[0].Chmod("doc", test.initialMode))
-			file := f.hosts[0].openFile("doc", os.O_RDWR)
+			file := f.hosts[0].openFile("doc", os.O_RDWR|os.O_TRUNC)
 			require.NoError(t, f.hosts[test.changingHost].Chmod("doc", test.laterMode))
 			f.hosts[2].writeFile("doc", "winner")
 			require.NoError(t, errors.Join(file.WriteAll([]byte("private")), file.Sync()))

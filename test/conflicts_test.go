@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -184,7 +185,7 @@ func TestSecondSaveFromOneBaseBecomesConflictCopy(t *testing.T) {
 		first := f.hosts[0].startWrite(name, os.O_WRONLY, "11")
 		second := secondWriter.startWrite(name, os.O_WRONLY, "2")
 		require.NoError(t, first.Close())
-		require.NoError(t, second.Close())
+		require.ErrorIs(t, second.Close(), syscall.EIO)
 	}
 	f.waitForTree(tree{"same-host": "11..", "same-host.conflict": "2...", "other-host": "11..", "other-host.conflict": "2..."})
 }

@@ -3,6 +3,7 @@ package test
 import (
 	"errors"
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,7 +40,7 @@ func TestWriterLosesToASaveBeforeACopyInPlace(t *testing.T) {
 	f.hosts[1].writeFile("table", "two")
 	f.waitForObject("table", "two")
 	f.copyInPlace("table")
-	require.NoError(t, table.Close())
+	require.ErrorIs(t, table.Close(), syscall.EIO)
 	f.waitForTree(tree{"table": "two", "table.conflict": "ONe"})
 }
 

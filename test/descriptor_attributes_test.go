@@ -64,7 +64,7 @@ os.close(descriptor)`))
 func TestChmodOfNeverSavedFileAppliesAtOnce(t *testing.T) {
 	useSharedCluster(t).runPython(`
 for name, interfere, expected in (("saved", lambda path: write_file(path, b"other"), 0o600), ("changed", lambda path: os.chmod(path, 0o400), 0o400)):
-    descriptor = os.open(local + name, os.O_WRONLY | os.O_CREAT, 0o644)
+    descriptor = os.open(local + name, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o644)
     os.write(descriptor, b"content")
     os.fchmod(descriptor, 0o600)
     interfere(remote + name)

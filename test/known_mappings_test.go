@@ -64,6 +64,6 @@ import ctypes
 ctypes.CDLL(None).syncfs(header)
 os.pwrite(record, b"R", 2)
 os.close(record)
-mapping.flush()`)
+require_eio(mapping.flush)`)
 	devclustertest.ExpectViolation(t, "review/03", f.syncAndCompare(tree{"table": "H.R", "lock": ""}))
 }

@@ -19,8 +19,10 @@ def race_rewrites(first, second, lock_length):
         mapping[:] = content
         for turn in ("first", "second"):
             barrier.wait()
-            if turn == name:
+            if turn == name == "first":
                 mapping.flush()
+            elif turn == name:
+                require_eio(mapping.flush)
         os.unlink(directory + name)
     run_threads(lambda: rewrite_document(local, "first", first), lambda: rewrite_document(remote, "second", second))
 `

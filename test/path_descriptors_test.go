@@ -39,7 +39,7 @@ for run_statement in (run_first, run_second):
 run_second("os.pwrite(descriptor, b'BBBB', 0)")
 run_first("os.pwrite(descriptor, b'AA', 0)")
 run_second("os.close(descriptor)")
-run_first("os.pwrite(descriptor, b'AA', 2); os.close(descriptor)")`)
+run_first("os.pwrite(descriptor, b'AA', 2); require_eio(lambda: os.close(descriptor))")`)
 			f.waitForTree(tree{"claim": "BBBB", "claim.conflict": "AAAA"})
 		})
 	}
@@ -60,7 +60,7 @@ os.pwrite(second, b"BBBB", 0)
 os.pwrite(first, b"AA", 0)
 os.close(second)
 os.pwrite(first, b"AA", 2)
-os.close(first)`)
+require_eio(lambda: os.close(first))`)
 	f.waitForTree(tree{"claim": "BBBB", "claim.conflict": "AAAA"})
 }
 

@@ -34,6 +34,14 @@ def send_file(descriptor):
 def require_equal(actual, expected):
     assert actual == expected, f"actual is {actual!r:.200} ({len(repr(actual))}), expected {expected!r:.200} ({len(repr(expected))})"
 
+def require_eio(function):
+    try:
+        function()
+    except OSError as error:
+        require_equal(error.errno, errno.EIO)
+    else:
+        raise AssertionError("the call succeeded, expected EIO")
+
 def start_process(function, *arguments):
     process_id = os.fork()
     if process_id == 0:

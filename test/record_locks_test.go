@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,7 +35,12 @@ func TestRecordSaveMergesAfterManyWritesOfOtherLockHolders(t *testing.T) {
 			for offset := test.offset; offset < 2*recordCount; offset += 2 {
 				require.NoError(t, fast.WriteRange(offset, []byte("B")))
 			}
-			require.NoError(t, errors.Join(fast.Close(), slow.WriteRange(0, []byte("A")), slow.Close()))
+			require.NoError(t, errors.Join(fast.Close(), slow.WriteRange(0, []byte("A"))))
+			if test.expected.hasConflictCopy() {
+				require.ErrorIs(t, slow.Close(), syscall.EIO)
+			} else {
+				require.NoError(t, slow.Close())
+			}
 			f.waitForTree(test.expected)
 		})
 	}

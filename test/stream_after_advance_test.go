@@ -17,7 +17,7 @@ func TestSequentialWriterIsNotMixedWithAWriteBetweenItsSaves(t *testing.T) {
 		expected tree
 	}{
 		"lock after a rewrite":  {rewrite + takeLock, tree{"report": "other text", "report.conflict": "head,tail", "lock": ""}},
-		"second lock":           {rewrite + takeLock + `os.write(report, b"!"); os.fsync(report); fcntl.lockf(os.open(local + "lock", os.O_RDWR), fcntl.LOCK_EX); `, tree{"report": "other text", "report.conflict": "head!,tail", "lock": ""}},
+		"second lock":           {rewrite + takeLock + `os.write(report, b"!"); fcntl.lockf(os.open(local + "lock", os.O_RDWR), fcntl.LOCK_EX); `, tree{"report": "other text", "report.conflict": "head!,tail", "lock": ""}},
 		"fstat after an append": {appendText + followAppend, tree{"report": "head+other", "report.conflict": "head,tail"}},
 		"seek to the end":       {appendText + takeLock + `os.lseek(report, 0, os.SEEK_END); `, tree{"report": "head+other,tail", "lock": ""}},
 		"lock on the file":      {rewrite + `fcntl.flock(report, fcntl.LOCK_EX); `, tree{"report": "othe,tailt"}},
@@ -32,7 +32,7 @@ func TestSequentialWriterIsNotMixedWithAWriteBetweenItsSaves(t *testing.T) {
 report = os.open(local + "report", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
 os.write(report, b"head")
 os.fsync(report)
-` + variant.calls + `os.write(report, b",tail"); os.close(report)`)
+` + variant.calls + `os.write(report, b",tail"); ` + formatEditSave("os.close(report)", variant.expected))
 			f.waitForTree(variant.expected)
 		})
 	}
@@ -89,7 +89,9 @@ write_file(local + "lock", b"")
 report = os.open(local + "report", os.O_RDWR | os.O_CREAT | os.O_TRUNC)
 os.write(report, b"head")
 os.fsync(report)
-` + variant.calls + `os.write(report, b",tail"); os.close(report); os.unlink(local + "lock")`)
+` + variant.calls + `os.write(report, b",tail")
+` + formatEditSave("os.close(report)", variant.expected) + `
+os.unlink(local + "lock")`)
 			f.waitForTree(variant.expected)
 		})
 	}

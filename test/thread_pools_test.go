@@ -31,7 +31,7 @@ lock, data = os.open(local + "lock", os.O_RDWR | os.O_CREAT), os.open(local + "d
 write_file(remote + "data", b"Rbc")
 fcntl.flock(lock, fcntl.LOCK_EX)
 ` + variant.calls + `
-fcntl.flock(lock, fcntl.LOCK_UN)
+` + formatEditSave("fcntl.flock(lock, fcntl.LOCK_UN)", variant.expected) + `
 os.unlink(local + "lock")`)
 			f.waitForTree(variant.expected)
 		})

@@ -87,7 +87,7 @@ write_file(remote + "notes", b"+two", os.O_APPEND)
 while os.fstat(notes).st_size == 3:
     time.sleep(0.01)
 ` + variant.call + `
-os.pwrite(notes, b"!two", 3)`)
+` + formatEditSave(`os.pwrite(notes, b"!two", 3)`, variant.expected))
 			f.waitForTree(variant.expected)
 		})
 	}
@@ -118,7 +118,7 @@ write_file(remote + "queue", b"` + variant.appended + `", os.O_APPEND)
 while os.fstat(queue).st_size < 2:
     time.sleep(0.01)
 ` + variant.after + `
-os.close(queue)
+` + formatEditSave("os.close(queue)", variant.expected) + `
 os.unlink(local + "pid")`)
 			f.waitForTree(variant.expected)
 		})

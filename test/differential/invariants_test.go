@@ -12,7 +12,8 @@ import (
 // These invariants hold under every reading of the rules, so they need no notion of a revision, a save or a
 // lock, and nothing of the model:
 //
-//  1. Errors and listings are those of the local file system.
+//  1. Errors and listings are those of the local file system. But a call that can write or save may fail with EIO
+//     if two opens have changed one file: its own file, unless the call can end a lock.
 //  2. A read returns whole cells that were written to that file, at that offset.
 //  3. A thread reads what it has written through the same open, at least until the next grant of a lock. If one
 //     has followed the open, another thread's use also ends that. Neither does while only that open has changed the file.
@@ -58,7 +59,9 @@ func checkInvariants(steps []step, localResults, results []string) string {
 	for index, result := range results {
 		call, local, violation := steps[index].operation, localResults[index], ""
 		dependsOnContent := slices.Contains(strings.Fields("read load store stat fstat lseek list-copies"), call.Call)
-		if result != local && (!dependsOnContent || errnoPattern.MatchString(result) || errnoPattern.MatchString(local)) {
+		if result == "EIO" && checker.mayLoseEdit(call) {
+			checker.recordFailedCall(call)
+		} else if result != local && (!dependsOnContent || errnoPattern.MatchString(result) || errnoPattern.MatchString(local)) {
 			violation = fmt.Sprintf("the local file system returns %q", local)
 		} else if !errnoPattern.MatchString(result) && result != "ERANGE" {
 			violation = checker.checkCall(call, result)
@@ -68,6 +71,42 @@ func checkInvariants(steps []step, localResults, results []string) string {
 		}
 	}
 	return ""
+}
+
+// mayLoseEdit reports whether o may fail because an edit in place has lost to the save of another open.
+func (c *invariantChecker) mayLoseEdit(o operation) bool {
+	switch o.Call {
+	case "write", "store", "ftruncate":
+		return c.mayConflict(c.descriptors[o.Descriptor])
+	case "truncate":
+		return c.mayConflict(&openFile{cells: c.files[o.Path]})
+	case "fsync":
+		return c.hasConflict(c.descriptors[o.Descriptor].cells)
+	case "rename":
+		return c.hasConflict(c.files[o.Path])
+	case "close":
+		opened := c.descriptors[o.Descriptor]
+		return c.hasConflict(opened.cells) || opened.mayAdvance && slices.ContainsFunc(c.changers, c.mayConflict)
+	case "flock", "setlk", "ofd-setlk":
+		return o.Mode != exclusive && slices.ContainsFunc(c.changers, c.mayConflict)
+	}
+	return false
+}
+
+// hasConflict reports whether two opens have changed the file of cells.
+func (c *invariantChecker) hasConflict(cells *[]*writtenCell) bool {
+	return slices.ContainsFunc(c.changers, func(other *openFile) bool { return other.cells == cells && c.mayConflict(other) })
+}
+
+// recordFailedCall records a call that may have taken effect, but whose own cells need not be anywhere.
+func (c *invariantChecker) recordFailedCall(o operation) {
+	cellCount := len(c.allCells)
+	if o.Call != "rename" {
+		c.checkCall(o, "")
+	}
+	for _, cell := range c.allCells[cellCount:] {
+		cell.isLive = false
+	}
 }
 
 func (c *invariantChecker) checkCall(o operation, result string) (violation string) {

@@ -73,6 +73,12 @@ type handle struct {
 	writers               []*process
 	conflictCopy          *string
 	openTime, advanceTime int
+	// isInRewrite lasts from an open with O_TRUNC until the first save. Any other save is an edit in place.
+	isInRewrite bool
+	// hasLostEdit means that an edit in place has lost to another save, so that each write and save fails.
+	hasLostEdit bool
+	// mayReportSiblingFailure means that another handle has lost an edit after its last close had returned.
+	mayReportSiblingFailure bool
 	// isCreator means that the creation of the file is unsaved.
 	isCreator bool
 	// expectsEmpty means that the handle has created or truncated an empty file, and has read no byte since.
@@ -341,6 +347,7 @@ func (h *handle) isRemovedByOtherHost() bool {
 // saveHandle publishes the changes of h, merges them, or keeps them as a conflict copy.
 func (m *model) saveHandle(h *handle) {
 	f := h.file
+	defer func() { h.isInRewrite, m.hasFailed = false, m.hasFailed || h.hasLostEdit }()
 	if h.isAppending {
 		h.isAppending, f.saveTime = false, m.time
 	}
@@ -363,8 +370,10 @@ func (m *model) saveHandle(h *handle) {
 		intervening.mayBeUnlocked = intervening.mayBeUnlocked || newer.mayBeUnlocked || newer.isResized || newer.isMapped
 	}
 	switch saved := h.revision; {
-	case h.conflictCopy != nil, h.mixesWithUnreadBase(), h.replacesUnreadAppends:
+	case h.conflictCopy != nil:
 		m.saveToCopy(h)
+	case h.mixesWithUnreadBase(), h.replacesUnreadAppends:
+		m.loseToSave(h)
 	case h.isRemovedByOtherHost():
 		m.rejectIf(h.written == 0) // Only writes are said to be kept.
 		m.saveToCopy(h)
@@ -384,7 +393,7 @@ func (m *model) saveHandle(h *handle) {
 	default:
 		m.rejectIf(f.remover != nil && h.mayBeLocked && m.threads[1].host > 0) // A removed file can have no conflict copy.
 		m.rejectIf(h.written == 0 && intervening.written == 0)                 // Two truncations leave nothing to keep.
-		m.saveToCopy(h)
+		m.loseToSave(h)
 	}
 	h.hasUnreadBase = false
 }
@@ -417,6 +426,13 @@ func (h *handle) recordContentRead() {
 func (h *handle) mixesWithUnreadBase() bool {
 	retained := makeCells(0, h.retainedSize)
 	return h.hasUnreadBase && h.written&makeCells(0, len(h.getBaseContent())) != 0 && retained&^h.written != 0
+}
+
+// loseToSave keeps the changes of h, which have raced with the save of another handle.
+func (m *model) loseToSave(h *handle) {
+	m.rejectIf(h.isInRewrite && h.flags&unix.O_APPEND != 0) // Have its appends been saved before?
+	h.hasLostEdit = !h.isInRewrite && !h.isRemovedByOtherHost()
+	m.saveToCopy(h)
 }
 
 func (m *model) saveToCopy(h *handle) {

@@ -96,7 +96,10 @@ func (m *model) requestLock(h *handle, o operation) (errno string) {
 		return ""
 	}
 	if h.conflictCopy != nil && holdsNoLock && !h.isRemovedByOtherHost() {
-		m.saveHandle(h)
+		if !h.hasLostEdit {
+			m.saveHandle(h)
+			m.isInvalid = m.isInvalid || m.hasFailed // The lock is not granted.
+		}
 		h.conflictCopy = nil
 	}
 	m.grants = append(m.grants, requested)
@@ -129,7 +132,7 @@ func (m *model) weakenLocks(h *handle, owner lockOwner, changed cells, mode lock
 	for _, held := range weakened {
 		for _, other := range held.guarded {
 			m.rejectIf(other.isDirty() && other.content == "") // An unlock publishes, but never an empty placeholder.
-			if !m.isRewrittenBySurvivor(other) {
+			if !m.isRewrittenBySurvivor(other) && (other == h || len(other.writers) > 0) {
 				m.saveHandle(other)
 			}
 		}

@@ -46,6 +46,8 @@ type model struct {
 	// time counts operations. thread and caller make the current one.
 	time, thread int
 	caller       *process
+	// hasFailed means that the current call returns EIO on the mount.
+	hasFailed bool
 	// isUnspecified means that the rules permit more than one outcome of the program.
 	isUnspecified bool
 	// isInvalid means that a call cannot be made, or that not even the local file system has one outcome.
@@ -97,8 +99,23 @@ func (m *model) isValid(o operation) bool {
 
 func (m *model) applyOperation(o operation) prediction {
 	m.time++
-	m.thread, m.caller = o.Thread, m.threads[o.Thread]
+	m.thread, m.caller, m.hasFailed = o.Thread, m.threads[o.Thread], false
+	result := m.applyCall(o)
+	if m.hasFailed && o.Call != "exit" && o.Call != "kill" {
+		m.rejectIf(o.skipsEffectOnError()) // The names or locks would differ from those of the local file system.
+		result.mount = "EIO"
+	}
+	return result
+}
+
+func (m *model) applyCall(o operation) prediction {
 	h := m.caller.descriptors[o.Descriptor]
+	if slices.Contains(o.listArguments(), any(&o.Descriptor)) && h.hasLostEdit {
+		m.rejectIf(o.Call == "store") // Which of its stores does the mapping keep?
+		if m.applyAfterLostEdit(h, o) {
+			return prediction{local: o.formatByteCount()}
+		}
+	}
 	// Is an fstat a use of a handle that was opened under the lock?
 	m.rejectIf((o.Call == "fstat" || o.Call == "load") && h.isWritable() && slices.ContainsFunc(m.grants, func(held *grant) bool {
 		return held.thread == m.thread && held.time < h.openTime && !slices.Contains(held.used, h)
@@ -145,6 +162,7 @@ func (m *model) applyOperation(o operation) prediction {
 		m.resizeHandle(h, o.Length)
 	case "fsync":
 		m.rejectIf(h.isStale() && m.findNewGrant(h) != nil) // Is an fsync a use?
+		m.rejectIf(h.mayReportSiblingFailure)
 		m.saveVisibleWriters(h)
 		m.saveHandle(h)
 	case "flock", "setlk", "ofd-setlk", "getlk":
@@ -162,6 +180,23 @@ func (m *model) applyOperation(o operation) prediction {
 		return m.applyToPath(o)
 	}
 	return prediction{}
+}
+
+// applyAfterLostEdit refuses a change through h, and reports whether o is one.
+func (m *model) applyAfterLostEdit(h *handle, o operation) (isChange bool) {
+	switch f := h.file; {
+	case o.Call == "ftruncate":
+		f.localContent = resizeContent(f.localContent, o.Length)
+	case o.Call == "write" && h.flags&unix.O_APPEND != 0:
+		f.localContent += o.Data
+	case o.Call == "write":
+		f.localContent = overwriteContent(f.localContent, o.Offset, o.Data)
+	default:
+		return false
+	}
+	m.useHandle(h)
+	m.hasFailed = true
+	return true
 }
 
 func convertToSizes(contents prediction) prediction {
@@ -184,6 +219,7 @@ func (m *model) openPath(o operation) (errno string) {
 	if o.Flags&unix.O_TRUNC != 0 {
 		m.resizeHandle(h, 0)
 		m.recordUse(h)
+		h.isInRewrite = true
 		h.writers = nil // O_TRUNC is not a write.
 	}
 	return ""
@@ -271,19 +307,33 @@ func (m *model) closeDescriptor(descriptor int) {
 			h.hasSibling(func(other *handle) bool { return other.isDirty() && slices.Contains(held.guarded, other) })
 	}))
 	isWriter := slices.Contains(h.writers, m.caller)
-	if isWriter && (h.written != 0 || h.isAppending && h.writers[len(h.writers)-1] == m.caller) {
+	if h.hasLostEdit || isWriter && (h.written != 0 || h.isAppending && h.writers[len(h.writers)-1] == m.caller) {
 		m.saveHandle(h)
 	}
 	delete(m.caller.descriptors, descriptor)
 	if !m.hasProcess(func(other *process) bool { return other.hasHandle(h) }) {
-		m.saveHandle(h)
-		m.weakenLocks(h, lockOwner{handle: h}, allCells, unlocked)
-		m.weakenLocks(h, lockOwner{handle: h, isFlock: true}, allCells, unlocked)
-		h.removeFromFile()
+		m.releaseHandle(h)
 	}
 	m.rejectIf(isWriter && h.isDirty() && h.content != "") // Is an ftruncate to a size above 0 a write, or a bare truncation?
 	isUnlocking := m.weakenLocks(h, lockOwner{process: m.caller}, allCells, unlocked)
 	m.rejectIf(isUnlocking && h.isDirty() && !m.isRewrittenBySurvivor(h)) // An unlock publishes, but this close does not.
+}
+
+// releaseHandle follows the last close, which has returned by then.
+func (m *model) releaseHandle(h *handle) {
+	hadFailed, wasDirty, wasWriter := m.hasFailed, h.isDirty(), slices.Contains(h.writers, m.caller)
+	m.saveHandle(h)
+	if wasDirty && h.hasLostEdit {
+		// Has the close saved it, because it was a write or ended a lock?
+		m.rejectIf(wasWriter || m.mayHoldLock(h))
+		for _, other := range h.file.handles {
+			other.mayReportSiblingFailure = true
+		}
+	}
+	m.weakenLocks(h, lockOwner{handle: h}, allCells, unlocked)
+	m.weakenLocks(h, lockOwner{handle: h, isFlock: true}, allCells, unlocked)
+	h.removeFromFile()
+	m.hasFailed = hadFailed
 }
 
 // endProcess turns what a killed process has changed other than by appending into conflict copies.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -52,6 +53,17 @@ func (o *operation) listArguments() []any {
 		return []any{&o.Path}
 	}
 	return []any{&o.Descriptor}
+}
+
+// skipsEffectOnError reports whether o changes a name or downgrades a lock only after a save has succeeded.
+func (o operation) skipsEffectOnError() bool { return o.Call == "rename" || o.Mode == shared }
+
+// formatByteCount returns the result of a change that succeeds.
+func (o operation) formatByteCount() string {
+	if o.Call != "write" {
+		return ""
+	}
+	return strconv.Itoa(len(o.Data))
 }
 
 func (o operation) String() string {

@@ -125,7 +125,8 @@ func (r *runner) runSteps(steps []step, expected []string, cellBytes int, direct
 		if expected != nil { // The invariants need every copy.
 			result = next.omitOptionalCopies(result)
 		}
-		if results = append(results, result); expected != nil && result != expected[index] {
+		results = append(results, result)
+		if expected != nil && result != expected[index] || result == "EIO" && next.skipsEffectOnError() {
 			break
 		}
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 
@@ -108,7 +109,7 @@ func (c *Client) listPendingCloses(sequence uint64) (handles []*Handle) {
 func (h *Handle) saveAtClose(ctx context.Context, thread process.Thread, closer writer) error {
 	h.file.mutex.Lock()
 	phase, isWriter, hasFailed, isEmpty := h.state.Phase(), h.isChangedBy(closer), h.state.Failure() != nil, h.file.Newest.Size == 0
-	needsRetry := h.closeFailure != noCloseFailure
+	needsRetry, hasLostEdit := h.closeFailure != noCloseFailure, h.state.HasLostEdit()
 	hasDelayedStores := len(h.overdueWriteBacks.delayed) > 0 && closer.process == h.opener
 	h.file.mutex.Unlock()
 	// The last close would publish the truncation after the process has ended, when its ancestors are unknown.
@@ -126,7 +127,7 @@ func (h *Handle) saveAtClose(ctx context.Context, thread process.Thread, closer 
 	}
 	switch {
 	case err != nil:
-	case hasFailed, hasDelayedStores, (isWriter || needsRetry) && phase > filestate.Durable:
+	case hasFailed, hasLostEdit, hasDelayedStores, (isWriter || needsRetry) && phase > filestate.Durable:
 		err = h.saveChanges(ctx)
 	// The kernel reports the last close only after close has returned, too late to wait for an export.
 	case h.client.config.Strict && (phase == filestate.Bare || phase == filestate.Durable) &&
@@ -320,7 +321,7 @@ func (h *Handle) saveLastChanges(ctx context.Context) error {
 	h.operation.Lock()
 	defer h.operation.Unlock()
 	_, err := h.publishDraft(ctx, nil)
-	if err == nil || isOutcomeUnknown(err) {
+	if err == nil || isOutcomeUnknown(err) || errors.Is(err, errEditLost) {
 		return err
 	}
 	if h.unresolved != nil {

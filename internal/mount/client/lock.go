@@ -129,7 +129,7 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 		return h.changeLock(lock, options)
 	}
 	wasLocked, weakened := h.isLocked() || len(holder.ranges) > 0, holder.listWeakened(lock)
-	mustLeaveCopy := h.state.IsConflicted() && !wasLocked
+	mustLeaveCopy := h.state.IsConflicted() && !h.state.HasLostEdit() && !wasLocked
 	holder.handle, holder.description, holder.process = h, options.Description, process.Thread(lock.PID)
 	holder.isReleasing, holder.isUnlocking = false, false
 	// A gateway ends the flock of an owner that it queues. The host unlocks first, or a lost reply would hide that.

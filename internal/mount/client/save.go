@@ -83,16 +83,19 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *protocol.LockRequest)
 	if err := h.withdrawTruncation(ctx); err != nil {
 		return false, err
 	}
-	defer h.saveLocally() // also if the gateway's reply shows that this host has removed the file
 	saved, err := h.submitDraft(ctx, func(request *protocol.SaveRequest) {
 		if unlock != nil && request.File.Inode == unlock.File.Inode {
 			request.Unlock, request.GrantedWaiterID = &unlock.Lock, unlock.GrantedWaiterID
 		}
 	})
+	h.saveLocally() // also if the gateway's reply shows that this host has removed the file
 	if err != nil {
 		return false, err
 	}
-	return saved != nil && saved.Unlock != nil, h.awaitOwnExport(ctx)
+	h.file.mutex.Lock()
+	h.state.EndRewrite()
+	h.file.mutex.Unlock()
+	return saved != nil && saved.Unlock != nil, cmp.Or(h.awaitOwnExport(ctx), h.checkLostEdit())
 }
 
 // withdrawTruncation keeps the end of the lease from publishing what a killed writer has truncated. It requires h.operation.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -181,7 +182,11 @@ func (h *Handle) savePreviewedWriter(ctx context.Context, offset uint64) error {
 	if len(writers) == 0 {
 		return nil
 	}
-	return writers[0].saveChanges(ctx)
+	err := writers[0].saveChanges(ctx)
+	if errors.Is(err, errEditLost) { // h continues from the copy, and its own save loses the same race.
+		return nil
+	}
+	return err
 }
 
 // SaveAncestorHandles precedes a truncating open by thread. The visible bytes that its ancestors have

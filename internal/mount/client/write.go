@@ -157,6 +157,9 @@ func (h *Handle) changeContent(caller Caller, offset, length uint64, change func
 	if err == nil {
 		err = h.prepareOperation(ctx)
 	}
+	if h.checkLostEdit() != nil { // Unlike a failure, this leaves h readable.
+		return errEditLost
+	}
 	if err == nil && h.isStalled {
 		err = h.awaitUploads(ctx)
 	}

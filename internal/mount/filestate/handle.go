@@ -59,6 +59,8 @@ type Handle struct {
 	hasReadEnd bool
 	// wasEmptied follows MarkEmptied or a truncation to 0.
 	wasEmptied bool
+	// For isInRewrite and hasLostEdit, see lost_edit.go.
+	isInRewrite, hasLostEdit bool
 	// unreadAppends is empty unless a writable handle has advanced over appends. A lock ends it, but a save does not.
 	unreadAppends model.Ranges[bool]
 	// lastAppend describes the latest save of h, if that had only O_APPEND writes, and is otherwise nil.

@@ -28,6 +28,7 @@ func (h *Handle) describeChanges(needsBase bool) *protocol.SaveRequest {
 		Writes: h.ListWrites(), ModifyTime: h.modifyTime, Append: h.phase == Appended,
 		Mask: h.deferredMask, Attributes: h.deferredAttributes, AdvancesTime: !h.isTimeExplicit, Unfinished: h.condition == interrupted,
 		SurvivesRemoval: h.survivesRemoval(), HasInexactBase: h.lineage != Exact, ExtendedChanges: h.deferredChanges,
+		IsRewrite: h.isInRewrite,
 	}
 	if mode := h.base.Stat.Attributes.Mode; h.conflictCopy != nil && mode&h.revokedCopyMode != 0 {
 		request.Mask, request.Attributes.Mode = request.Mask|protocol.SetMode, mode&^h.revokedCopyMode
@@ -71,6 +72,7 @@ func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileR
 		}
 		return
 	}
+	h.hasLostEdit, h.isInRewrite = h.hasLostEdit || reply.HasLostToFileSave && !request.IsRewrite, false
 	saved := model.Snapshot{Stat: reply.Snapshot.Stat, Extents: h.base.Extents.Clip(0, request.Retained).Overlay(request.Writes)}
 	for index := range saved.Extents {
 		if extent := &saved.Extents[index]; extent.Revision == unsavedRevision {

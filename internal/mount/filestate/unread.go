@@ -10,7 +10,7 @@ import (
 // Whether it has mixed its bytes with content that it has never read is known only at the save.
 
 // MarkEmptied records that the open of h had O_TRUNC.
-func (h *Handle) MarkEmptied() { h.wasEmptied = true }
+func (h *Handle) MarkEmptied() { h.wasEmptied, h.isInRewrite = true, true }
 
 // keepUnreadDraft precedes an Advance.
 func (h *Handle) keepUnreadDraft() {
