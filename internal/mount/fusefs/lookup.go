@@ -110,6 +110,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 		selected = fs.selectNode(location, &stat, thread, isRetry)
 	}
 	selected.fallback, selected.lookupThread, selected.lookupTime = content, thread, clock.Now()
+	fs.recordFallback(thread, content)
 	selected.prepared, selected.isLookupForOpen = prepared, isForOpen
 	fs.recordEntryChange(selected.id, entryChangeTime)
 	fs.fillEntry(out, selected, thread)

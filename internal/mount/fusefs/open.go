@@ -90,11 +90,10 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	}
 	target.useCount++
 	isShared := isSecondRun
-	if fs.client.SharesOpens() { // The open could not join the node's handle.
-		isShared = false
-	} else if target.handle != nil && input.Flags&openFlagExecute == 0 {
+	if target.handle != nil && input.Flags&openFlagExecute == 0 {
 		isShared = fs.inspectReopen(target, options)
 	}
+	isShared = isShared && !fs.client.SharesOpens() // With shared opens, this one has failed to join the handle.
 	before := *target
 	target.lookupThread = 0
 	if isShared {

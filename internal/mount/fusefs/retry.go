@@ -25,6 +25,8 @@ const (
 type retry struct {
 	// options is nil unless the call is an open that is known to continue.
 	options *client.OpenOptions
+	// fallback is the content that the lookup of a retried open has found on a shared node, or nil.
+	fallback *model.Snapshot
 	// expiry is on clock.Now.
 	expiry time.Duration
 }
@@ -42,7 +44,16 @@ func (fs *fileSystem) expectRetry(thread process.Thread) { fs.recordRetry(thread
 func (fs *fileSystem) recordRetry(thread process.Thread, options *client.OpenOptions, lifetime time.Duration) {
 	now := clock.Now()
 	maps.DeleteFunc(fs.retries, func(_ process.Thread, other retry) bool { return now > other.expiry })
-	fs.retries[thread] = retry{options, now + lifetime}
+	fs.retries[thread] = retry{options: options, expiry: now + lifetime}
+}
+
+// recordFallback keeps content for the open of thread, whose node other lookups also return. It requires fs.mutex.
+func (fs *fileSystem) recordFallback(thread process.Thread, content *model.Snapshot) {
+	found, exists := fs.retries[thread]
+	if exists && fs.client.SharesOpens() {
+		found.fallback = content
+		fs.retries[thread] = found
+	}
 }
 
 // findRetry requires fs.mutex. Callers outside the PID namespace cannot be told apart, so all their calls count as retries.

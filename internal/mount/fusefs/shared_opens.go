@@ -79,6 +79,9 @@ func (fs *fileSystem) openShared(input *fuse.OpenIn, options client.OpenOptions,
 	if fs.sharedNodes[target.stat.Inode] != target && !isRetry {
 		return fs.requestRetry(options), true
 	}
+	if fallback := fs.retries[options.Thread].fallback; fallback != nil && fallback.Stat.Inode == target.stat.Inode {
+		options.Fallback = fallback
+	}
 	target.useCount++
 	hasLookup := target.lookupThread == options.Thread
 	handle, err := fs.acquireSharedHandle(input, target, options, isRetry)
@@ -86,6 +89,7 @@ func (fs *fileSystem) openShared(input *fuse.OpenIn, options client.OpenOptions,
 		target.dropUse()
 		fs.retireNode(target)
 		if isRetry {
+			target.fallback = options.Fallback
 			return fuse.OK, false
 		}
 		return fs.requestRetry(options), true
@@ -163,7 +167,6 @@ func (fs *fileSystem) openFirstHandle(target *node, lookedUp *model.Stat, option
 	*client.Handle, error,
 ) {
 	ref, watch := target.getRef(), fs.watchChanges(&options)
-	options.Fallback, target.fallback = target.fallback, nil
 	fs.mutex.Unlock()
 	handle, err := fs.client.OpenFile(ref, lookedUp, options)
 	fs.mutex.Lock()
