@@ -177,3 +177,16 @@ func TestMarkerWithoutPermissionsOverAPrivateDirectoryGetsThem(t *testing.T) {
 	f.startSuccessorCluster()
 	f.requirePermissions(map[string]string{"inbox": "0:0 700"})
 }
+
+func TestPrivateDirectoryDirectlyAfterAWiderMarkerKeepsItsKeysPrivate(t *testing.T) {
+	f := startSmallCluster(t)
+	f.hosts[0].runScript("mkdir -m 700 inbox")
+	f.runTool("sync", f.directory)
+	f.putObjectWithUserMetadata("inbox/", "", map[string]string{"file-permissions": "0040755"})
+	f.waitForOutput(f.hosts[0], "stat -c %a inbox", "755")
+	f.hosts[0].runScript("mkdir -m 700 inbox/private")
+	f.importObject("inbox/private/doc", "body")
+	f.hosts[0].runScript("chmod 700 inbox")
+	f.importObject("inbox/doc", "body")
+	f.requirePermissions(map[string]string{"inbox/private/doc": "0:0 600", "inbox/doc": "0:0 600"})
+}

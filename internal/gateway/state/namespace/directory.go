@@ -70,8 +70,9 @@ func NewDirectoryEntry(txn *statemachine.Txn, parent *Directory, name string, at
 	entry := NewEntry(txn, location, model.KindDirectory, home, attributes)
 	entry.TouchTime = txn.Time
 	directoryCreated.Send(txn, home, &Directory{
-		ID: entry.Stat.Inode, Location: location, Prefix: prefix, Listed: listed, Correction: parent.getCorrection(txn),
-		KeyLimit: parent.KeyLimit, TouchTime: txn.Time, SuffixBound: suffixBoundStep, Sync: makeDirectorySync(parent, listed),
+		ID: entry.Stat.Inode, Location: location, Prefix: prefix, Listed: listed,
+		Correction: parent.selectCorrection(txn, attributes),
+		KeyLimit:   parent.KeyLimit, TouchTime: txn.Time, SuffixBound: suffixBoundStep, Sync: makeDirectorySync(parent, listed),
 	})
 	return entry
 }

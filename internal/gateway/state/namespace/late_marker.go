@@ -52,3 +52,13 @@ func (d *Directory) getCorrection(txn *statemachine.Txn) *Correction {
 	}
 	return d.Correction
 }
+
+// selectCorrection returns the recent correction of d if it holds in a directory with attributes. Keys inherit from
+// other attributes as they are, even if those equal Correction.Previous.
+func (d *Directory) selectCorrection(txn *statemachine.Txn, attributes model.Attributes) *Correction {
+	correction := d.getCorrection(txn)
+	if correction != nil && attributes.GetPermissions() != correction.Current.GetPermissions() && txn.ClusterVersion >= 4 {
+		return nil
+	}
+	return correction
+}

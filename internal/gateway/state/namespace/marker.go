@@ -47,6 +47,10 @@ func sendMarkerChange(txn *statemachine.Txn, entry *Entry) {
 // ChangeMarker runs on a directory's home, and schedules the export of its attributes.
 func ChangeMarker(txn *statemachine.Txn, change *Metadata) {
 	if directory, err := LoadDirectory(txn, change.File.Inode); err == nil {
+		if directory.Correction != nil && directory.selectCorrection(txn, change.Attributes) == nil {
+			directory.Correction = nil
+			PutDirectory(txn, directory)
+		}
 		marker := GetOrCreateMarker(txn, directory.ID)
 		isChanged := marker.Stat.Attributes.GetPermissions() != change.Attributes.GetPermissions() || marker.NeedsMetadata
 		if isChanged && (marker.Change > 0 || hasVisibleEntry(txn, directory.ID)) { // Its export checks the entries.
