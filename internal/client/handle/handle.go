@@ -10,7 +10,7 @@ import (
 // State says what may happen to a handle next.
 //
 //	from          event                            to
-//	Clean, Dirty  Write, Resize                    Dirty
+//	Clean, Dirty  Write, Resize                    Dirty, or Clean if nothing differs from the base
 //	Clean, Dirty  AdvanceTo, FollowSave            the same, or Clean if the changes are obsolete
 //	Dirty         BeginSave                        Saving
 //	Saving        CancelSave, FinishStage          Dirty

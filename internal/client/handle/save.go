@@ -40,8 +40,7 @@ func (h *Handle) BeginSave() bool {
 		return false
 	}
 	h.settleUnreadBytes()
-	h.state = Saving
-	return true
+	return h.BeginStage()
 }
 
 // BeginStage is BeginSave for a request that publishes nothing.
