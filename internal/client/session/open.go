@@ -288,9 +288,6 @@ func (s *Session) addHandle(file *inode, content *handle.Handle, start openStart
 		h.separationCount = content.Base().Stat.SeparationCount
 	}
 	file.handles = append(file.handles, h)
-	for _, writer := range file.writers {
-		writer.authors.hadOtherOpen = true
-	}
 	opener := s.addActor(h.opener)
 	opener.handleCount++
 	if s.config.SharesOpens {
@@ -304,6 +301,9 @@ func (s *Session) addHandle(file *inode, content *handle.Handle, start openStart
 func (h *openHandle) addFile(start openStart, options *OpenOptions) *File {
 	opened := &File{session: h.session, handle: h, onChange: options.OnChange, isWritable: start.lease != nil}
 	h.files = append(h.files, opened)
+	for _, writer := range h.inode.writers {
+		writer.authors.hadOtherOpen = true
+	}
 	if opened.isWritable && h.lease == nil {
 		h.MakeWritable()
 		h.lease, h.user = start.lease, start.caller.User

@@ -223,7 +223,7 @@ func (h *openHandle) saveInTurn(ctx context.Context, options *saveOptions) error
 // between a kill and the close that results.
 func (h *openHandle) checkKills(options *saveOptions) {
 	s := h.session
-	if h.State() != handle.Dirty || !h.IsIncomplete() || h.IsUnfinished() || s.config.SharesOpens {
+	if h.State() != handle.Dirty || !h.IsIncomplete() || h.IsUnfinished() || h.hasOtherUsers() {
 		return
 	}
 	for _, id := range h.authors.listActors(h.opener) {
@@ -238,6 +238,11 @@ func (h *openHandle) checkKills(options *saveOptions) {
 			h.markUnfinished()
 		}
 	}
+}
+
+// hasOtherUsers reports whether shared opens can rely on the changes of h, so that one kill must not discard them.
+func (h *openHandle) hasOtherUsers() bool {
+	return h.session.config.SharesOpens && h.authors.hadOtherOpen
 }
 
 func (s *Session) isKilled(caller Caller) (isKilled bool) {

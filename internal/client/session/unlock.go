@@ -249,13 +249,13 @@ func (f *File) prepareLockRelease(caller Caller) {
 			drafts = append(drafts, f.planRelease(caller, held, model.Lock{End: model.LockEnd}).drafts...)
 		}
 	}
-	isIncomplete := func(draft protectedDraft) bool { return draft.handle.hasChanges() && draft.handle.IsIncomplete() }
-	if !s.config.SharesOpens && slices.ContainsFunc(drafts, isIncomplete) && s.isKilled(caller) {
+	isIncomplete := func(draft protectedDraft) bool { return draft.handle.IsIncomplete() && !draft.handle.hasOtherUsers() }
+	if slices.ContainsFunc(drafts, isIncomplete) && s.isKilled(caller) {
 		for _, held := range ended {
 			held.killedCloser = caller.Actor
 		}
 		for _, draft := range drafts {
-			if slices.Contains(draft.handle.authors.listActors(draft.handle.opener), caller.Actor) {
+			if isIncomplete(draft) && slices.Contains(draft.handle.authors.listActors(draft.handle.opener), caller.Actor) {
 				draft.handle.markUnfinished()
 			}
 		}

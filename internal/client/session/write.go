@@ -44,7 +44,7 @@ type authors struct {
 	task TaskID
 	// hasLockedChange means that a change was made by a task that held a lock on any file.
 	hasLockedChange bool
-	// hadOtherOpen means that the host has had another handle of the file since the first change.
+	// hadOtherOpen means that the host has had another open of the file since the first change.
 	hadOtherOpen bool
 	// informedTask has been told that the changes could not be saved, or is 0.
 	informedTask TaskID
@@ -312,7 +312,7 @@ func (h *openHandle) recordAuthor(caller Caller) {
 	}
 	a.lastSequence, a.informedTask = s.nextSequence(), 0
 	if a.firstSequence == 0 {
-		a.firstSequence, a.task, a.hadOtherOpen = a.lastSequence, caller.Task, len(h.inode.handles) > 1
+		a.firstSequence, a.task, a.hadOtherOpen = a.lastSequence, caller.Task, len(h.inode.handles) > 1 || len(h.files) > 1
 	} else if a.task != caller.Task {
 		h.leaveGuard()
 	}

@@ -1,0 +1,243 @@
+package session
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/client/handle"
+)
+
+func TestSaves(t *testing.T) {
+	runScenarios(t, map[string]func(*fixture){
+		"staged draft is invisible until it is published": checkStageAndPublish,
+		"staged draft becomes a copy when its lease ends": checkStagedDraftSurvives,
+		"abandoned rewrite leaves the previous revision":  checkAbandonedRewrite,
+		"killed rewriter leaves the previous revision":    checkKilledRewriter,
+		"close publishes only for a writer":               checkCloseOfNonWriter,
+		"losing edit fails and is kept":                   checkLosingEdit,
+		"sync stages the edit of another handle":          checkSyncOfSibling,
+		"writer follows the save of a descendant":         checkDescendantSave,
+		"never-saved file is visible on its host":         checkPreview,
+		"concurrent appends are whole":                    checkConcurrentAppends,
+		"random writes match a byte slice":                checkRandomWrites,
+		"rename saves the writes of its caller":           checkRenameSaves,
+		"handles of a removed file still share it":        checkRemovedFile,
+		"shared opens have one draft":                     checkSharedOpens,
+	})
+}
+
+func checkStageAndPublish(f *fixture) {
+	local, other := f.addHost(), f.addHost()
+	local.saveFile("doc", "old")
+	reader, writer := other.open(parent, "doc", forReading), local.open(parent, "doc", forRewriting)
+	local.write(parent, writer, 0, "new")
+	require.NoError(f.t, writer.StageDraft(parent))
+	assert.Equal(f.t, "old", other.readFile("doc"))
+
+	local.write(parent, writer, 3, "er")
+	require.NoError(f.t, writer.PublishDraft(parent))
+	assert.Equal(f.t, "newer", other.readFile("doc"))
+	assert.Equal(f.t, "old", other.read(parent, reader))
+	local.endLease()
+	assert.Empty(f.t, other.readCopies())
+}
+
+func checkStagedDraftSurvives(f *fixture) {
+	local, other := f.addHost(), f.addHost()
+	local.saveFile("doc", "old")
+	writer := local.open(parent, "doc", forEditing)
+	local.write(parent, writer, 1, "X")
+	require.NoError(f.t, writer.StageDraft(parent))
+	local.endLease()
+
+	f.waitUntil(func() bool { return len(other.readCopies()) > 0 })
+	assert.Equal(f.t, []string{"oXd"}, other.readCopies())
+	assert.Equal(f.t, "old", other.readFile("doc"))
+}
+
+func checkAbandonedRewrite(f *fixture) {
+	local := f.addHost()
+	local.saveFile("doc", "old")
+	writer := local.open(parent, "doc", forRewriting)
+	local.write(parent, writer, 0, "n")
+	require.NoError(f.t, writer.StageDraft(parent))
+	require.NoError(f.t, writer.AbandonDraft(parent))
+	writer.Close()
+
+	assert.Equal(f.t, "old", local.readFile("doc"))
+	assert.Equal(f.t, []string{"n"}, local.readCopies())
+}
+
+func checkKilledRewriter(f *fixture) {
+	local := f.addHost()
+	local.saveFile("doc", "old")
+	writer := local.open(parent, "doc", forRewriting)
+	local.write(parent, writer, 0, "n")
+	local.frontEnd.killed.Store(parent.Actor, true)
+	require.NoError(f.t, writer.Flush(parent, FlushOptions{}))
+
+	assert.Equal(f.t, "old", local.readFile("doc"))
+	assert.Equal(f.t, []string{"n"}, local.readCopies())
+}
+
+func checkCloseOfNonWriter(f *fixture) {
+	local, other := f.addHost(), f.addHost()
+	local.saveFile("doc", "old")
+	writer := local.open(parent, "doc", forRewriting)
+	require.NoError(f.t, writer.Flush(parent, FlushOptions{}))
+	local.write(child, writer, 0, "new")
+	require.NoError(f.t, writer.Flush(stranger, FlushOptions{}))
+	assert.Equal(f.t, "old", other.readFile("doc"))
+
+	require.NoError(f.t, writer.Flush(child, FlushOptions{}))
+	assert.Equal(f.t, "new", other.readFile("doc"))
+}
+
+func checkLosingEdit(f *fixture) {
+	local, other := f.addHost(), f.addHost()
+	local.saveFile("doc", "old")
+	winner, loser := other.open(parent, "doc", forEditing), local.open(parent, "doc", forEditing)
+	other.write(parent, winner, 0, "W")
+	local.write(parent, loser, 2, "L")
+	require.NoError(f.t, winner.Sync(parent))
+
+	require.ErrorIs(f.t, loser.Sync(parent), handle.ErrEditLost)
+	require.ErrorIs(f.t, loser.WriteAt(parent, []byte("x"), 0), handle.ErrEditLost)
+	assert.Equal(f.t, "olL", local.read(parent, loser))
+	assert.Equal(f.t, "Wld", local.readFile("doc"))
+	assert.Equal(f.t, []string{"olL"}, local.readCopies())
+}
+
+func checkSyncOfSibling(f *fixture) {
+	local, other := f.addHost(), f.addHost()
+	local.saveFile("doc", "old")
+	local.write(parent, local.open(parent, "doc", forEditing), 0, "X")
+	require.ErrorIs(f.t, local.open(stranger, "doc", forReading).Sync(stranger), errUnpublishedEdit)
+	assert.Equal(f.t, "old", other.readFile("doc"))
+
+	local.endLease()
+	f.waitUntil(func() bool { return len(other.readCopies()) > 0 })
+	assert.Equal(f.t, []string{"Xld"}, other.readCopies())
+}
+
+func checkDescendantSave(f *fixture) {
+	local := f.addHost()
+	local.saveFile("doc", "old")
+	ancestor, unrelated := local.open(parent, "doc", forEditing), local.open(stranger, "doc", forEditing)
+	writer := local.open(child, "doc", forRewriting)
+	local.write(child, writer, 0, "new")
+	require.NoError(f.t, writer.Flush(child, FlushOptions{}))
+
+	assert.Equal(f.t, "new", local.read(parent, ancestor))
+	assert.Equal(f.t, "old", local.read(stranger, unrelated))
+}
+
+func checkPreview(f *fixture) {
+	local, other := f.addHost(), f.addHost()
+	writer := local.create(parent, "doc", forEditing)
+	reader := local.open(stranger, "doc", forReading)
+	local.write(parent, writer, 0, "half")
+	assert.Equal(f.t, "half", local.read(stranger, reader))
+	assert.Empty(f.t, other.readFile("doc"))
+
+	require.NoError(f.t, reader.Sync(stranger))
+	assert.Equal(f.t, "half", other.readFile("doc"))
+}
+
+// Each line is one call of two parts.
+func checkConcurrentAppends(f *fixture) {
+	const lineCount = 50
+	hosts := []*host{f.addHost(), f.addHost()}
+	hosts[0].saveFile("log", "start\n")
+	var appenders sync.WaitGroup
+	var expected []string
+	for index, caller := range []Caller{parent, child, stranger, parent} {
+		appender := hosts[index/3].open(caller, "log", forEditing)
+		for line := range lineCount {
+			expected = append(expected, fmt.Sprintf("%d:%d", index, line))
+		}
+		appenders.Go(func() {
+			for line := range lineCount {
+				assert.NoError(f.t, appender.AppendBytes(caller, fmt.Appendf(nil, "%d:", index), true))
+				assert.NoError(f.t, appender.AppendBytes(caller, fmt.Appendf(nil, "%d\n", line), false))
+			}
+			assert.NoError(f.t, appender.Flush(caller, FlushOptions{}))
+		})
+	}
+	appenders.Wait()
+	assert.ElementsMatch(f.t, append(expected, "start"), strings.Fields(hosts[1].readFile("log")))
+}
+
+func checkRandomWrites(f *fixture) {
+	seed := rand.Uint64()
+	f.t.Log("seed", seed)
+	random, local, other := rand.New(rand.NewPCG(seed, 0)), f.addHost(), f.addHost()
+	writer := local.create(parent, "doc", forEditing)
+	var expected []byte
+	for step := range 150 {
+		offset, length := random.IntN(6<<20), 1+random.IntN(1<<random.IntN(21))
+		switch random.IntN(10) {
+		case 0:
+			require.NoError(f.t, writer.SetSize(parent, uint64(offset)))
+			expected = append(expected, make([]byte, max(0, offset-len(expected)))...)[:offset]
+		case 1:
+			require.NoError(f.t, writer.StageDraft(parent))
+		case 2:
+			require.NoError(f.t, writer.PublishDraft(parent))
+			require.True(f.t, string(expected) == other.readFile("doc"), "step %d", step)
+		default:
+			data := bytes.Repeat([]byte{byte(step + 1)}, length)
+			require.NoError(f.t, writer.WriteAt(parent, data, uint64(offset)))
+			expected = append(expected, make([]byte, max(0, offset+length-len(expected)))...)
+			copy(expected[offset:], data)
+		}
+	}
+	require.True(f.t, string(expected) == local.read(parent, writer))
+}
+
+func checkRenameSaves(f *fixture) {
+	local, other := f.addHost(), f.addHost()
+	local.saveFile("doc", "old")
+	local.write(parent, local.create(parent, "temporary", forEditing), 0, "new")
+	request := &protocol.RenameRequest{Source: local.locate("temporary"), Target: local.locate("doc")}
+	_, err := local.RenameEntry(parent, request)
+	require.NoError(f.t, err)
+	assert.Equal(f.t, "new", other.readFile("doc"))
+}
+
+func checkRemovedFile(f *fixture) {
+	local := f.addHost()
+	local.saveFile("doc", "old")
+	writer, follower := local.open(parent, "doc", forEditing), local.open(parent, "doc", forEditing)
+	_, err := local.RemoveEntry(parent, &protocol.RemoveRequest{Location: local.locate("doc")})
+	require.NoError(f.t, err)
+	local.write(parent, writer, 0, "new")
+	assert.Equal(f.t, "old", local.read(parent, follower))
+
+	require.NoError(f.t, writer.Sync(parent))
+	assert.Equal(f.t, "new", local.read(parent, follower))
+	assert.Empty(f.t, local.readCopies())
+}
+
+func checkSharedOpens(f *fixture) {
+	local, other := f.addHostWith(func(config *Config) { config.SharesOpens = true }), f.addHost()
+	other.saveFile("table", "0000")
+	reader := local.open(stranger, "table", forReading)
+	first, second := local.open(parent, "table", forEditing), local.open(child, "table", forEditing)
+	local.write(parent, first, 0, "A")
+	local.write(child, second, 3, "B")
+	assert.Equal(f.t, first.GetHandleID(), reader.GetHandleID())
+	assert.Equal(f.t, "A00B", local.read(stranger, reader))
+	assert.Equal(f.t, "0000", other.readFile("table"))
+
+	require.NoError(f.t, reader.Sync(stranger))
+	assert.Equal(f.t, "A00B", other.readFile("table"))
+}
