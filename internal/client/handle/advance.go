@@ -56,7 +56,8 @@ func (h *Handle) CanAdvanceTo(newer *model.Stat, advance Advance) bool {
 	case ByOwnSave:
 		return h.isWritable && (!h.HasWrites() || h.isTruncatedAway)
 	case ByOtherLock:
-		if !slices.ContainsFunc(advance.LockFiles, func(file model.InodeID) bool { return h.isGuardedBy(file, newer) }) {
+		isGuard := func(file model.InodeID) bool { return h.isGuardedBy(file, newer) }
+		if !slices.ContainsFunc(advance.LockFiles, isGuard) {
 			return false
 		}
 	case BySharedLock, ByMerge:

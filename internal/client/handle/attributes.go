@@ -54,7 +54,8 @@ func (h *Handle) recordModifyTime(request *protocol.SetAttributesRequest) {
 func (h *Handle) DeferExtendedChange(change *protocol.AttributeChange) {
 	attribute := model.ExtendedAttribute{Name: change.Attribute.Name, Value: slices.Clone(change.Attribute.Value)}
 	h.dropExtendedChange(attribute.Name)
-	h.deferred.changes = append(h.deferred.changes, protocol.AttributeChange{Attribute: attribute, Remove: change.Remove})
+	added := protocol.AttributeChange{Attribute: attribute, Remove: change.Remove}
+	h.deferred.changes = append(h.deferred.changes, added)
 }
 
 // dropExtendedChange removes the deferred change of the extended attribute name.

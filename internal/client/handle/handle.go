@@ -43,7 +43,7 @@ type Handle struct {
 	// inode and creationRevision identify the file. The handle never reaches a later file that reuses the inode.
 	inode            model.InodeID
 	creationRevision model.Revision
-	// firstRevision is the revision before the first save. It is not 0 if the create has reused a deleted object's inode.
+	// firstRevision is the revision before the first save. It is not 0 if the create has reused an inode.
 	firstRevision model.Revision
 
 	isWritable bool

@@ -145,7 +145,8 @@ func TestReaderFollowsOnlyEditsUnderItsLockFile(t *testing.T) {
 	} {
 		file := newSavedFile("abc")
 		advance := Advance{Cause: ByOtherLock, LockFiles: []model.InodeID{lockInode}}
-		assert.Equal(t, canAdvance, file.open(false).AdvanceTo(file.addRevision([]byte("xbc"), made), advance), "%+v", made)
+		reader := file.open(false)
+		assert.Equal(t, canAdvance, reader.AdvanceTo(file.addRevision([]byte("xbc"), made), advance), "%+v", made)
 	}
 }
 

@@ -97,7 +97,8 @@ func (g *gateway) addRevision(content []byte, made change) *model.Snapshot {
 func (g *gateway) save(request *protocol.SaveRequest) (*protocol.FileReply, []byte) {
 	newest := g.getNewest()
 	content := g.render(request.BaseSnapshot.Extents.Overlay(request.Writes), request.Size)
-	made, isImported := change{isRewrite: request.IsRewrite, isLocked: request.Locked}, newest.Stat.ImportRevision > request.Base
+	made := change{isRewrite: request.IsRewrite, isLocked: request.Locked}
+	isImported := newest.Stat.ImportRevision > request.Base
 	switch {
 	case request.File.Inode != fileInode || request.Unfinished:
 	case request.Base == newest.Stat.Revision && request.BaseSize == newest.Stat.Size:
@@ -105,10 +106,11 @@ func (g *gateway) save(request *protocol.SaveRequest) (*protocol.FileReply, []by
 		return &protocol.FileReply{Snapshot: model.Snapshot{Stat: g.addRevision(stored, made).Stat}}, content
 	case request.Append && !isImported:
 		merged := g.addRevision(append(g.renderSnapshot(newest), content[request.BaseSize:]...), made)
-		return &protocol.FileReply{Outcome: protocol.OutcomeMerged, Snapshot: model.Snapshot{Stat: merged.Stat}}, content
+		return &protocol.FileReply{Outcome: protocol.OutcomeMerged, Snapshot: *merged}, content
 	}
 	return &protocol.FileReply{
-		Outcome: protocol.OutcomeConflict, Snapshot: model.Snapshot{Stat: model.Stat{Inode: copyInode, Revision: 1, Size: request.Size}},
+		Outcome:           protocol.OutcomeConflict,
+		Snapshot:          model.Snapshot{Stat: model.Stat{Inode: copyInode, Revision: 1, Size: request.Size}},
 		HasLostToFileSave: request.File.Inode == fileInode && !isImported && !request.Unfinished,
 	}, content
 }
@@ -306,7 +308,8 @@ func (m *machine) Upload(t *rapid.T) {
 func (m *machine) SaveElsewhere(t *rapid.T) {
 	content := m.renderSnapshot(m.getNewest())
 	made := change{
-		isImport: rapid.IntRange(0, 3).Draw(t, "isImport") == 0, isRewrite: rapid.IntRange(0, 3).Draw(t, "isRewrite") == 0,
+		isImport:  rapid.IntRange(0, 3).Draw(t, "isImport") == 0,
+		isRewrite: rapid.IntRange(0, 3).Draw(t, "isRewrite") == 0,
 	}
 	made.isLocked = !made.isImport && rapid.Bool().Draw(t, "isLocked")
 	made.isGuarded = made.isLocked
@@ -321,8 +324,9 @@ func (m *machine) SaveElsewhere(t *rapid.T) {
 
 func (m *machine) Advance(t *rapid.T) {
 	h, newer := m.drawHandle(t, isAny), m.getNewest()
+	causes := []Cause{ByAppend, ByLock, ByOtherLock, ByOwnSave, ByMerge, BySharedLock}
 	advance := Advance{
-		Cause:     rapid.SampledFrom([]Cause{ByAppend, ByLock, ByOtherLock, ByOwnSave, ByMerge, BySharedLock}).Draw(t, "cause"),
+		Cause:     rapid.SampledFrom(causes).Draw(t, "cause"),
 		HoldsLock: rapid.Bool().Draw(t, "holdsLock"), LockFiles: []model.InodeID{lockInode},
 	}
 	if len(h.ListOverlaps(newer)) > 0 || !h.CanAdvanceTo(&newer.Stat, advance) {
@@ -337,12 +341,10 @@ func (m *machine) Advance(t *rapid.T) {
 	case before.kind == Appended:
 		expected = append(expected, h.content[before.base.Stat.Size:]...)
 	case before.IsTruncated():
-		expected = resizeBytes(expected[:min(uint64(len(expected)), before.retained)], max(before.size, min(newer.Stat.Size, before.retained)))
-		if before.size == before.retained {
-			expected = expected[:min(before.size, newer.Stat.Size)]
-		}
-	case before.size > before.retained:
-		expected = resizeBytes(expected, max(newer.Stat.Size, before.size))
+		expected = expected[:min(newer.Stat.Size, before.retained)]
+	}
+	if before.kind != Appended && before.size > before.retained {
+		expected = resizeBytes(expected, max(uint64(len(expected)), before.size))
 	}
 	for _, write := range before.listWrites(0, endOfFile) {
 		if before.kind != Appended {
@@ -419,7 +421,7 @@ func (m *machine) FinishSave(t *rapid.T) {
 	reply, content := m.save(request)
 	require.Equal(t, h.content, content, "the request does not have the content of its handle")
 	if reply.Outcome == protocol.OutcomeApplied {
-		require.Equal(t, h.content, m.renderSnapshot(m.getNewest()), "the base of the request is not that of its handle")
+		require.Equal(t, h.content, m.renderSnapshot(m.getNewest()), "the request names another base")
 	}
 	isRewriting := h.IsRewriting()
 	saved := h.FinishSave(request, reply)

@@ -32,6 +32,8 @@ type unreadBytes struct {
 	mayReplaceAll, isPartlyReplaced bool
 	// isSuperseded means that the advance has dropped the writes of before. Any change continues those.
 	isSuperseded bool
+	// followsLock means that the advance for the current lock has decided ranges, so FinishLock keeps them.
+	followsLock bool
 	// suspect covers what was read without the lock that should have advanced the handle. See RecordSuspectRead.
 	suspect model.Range[bool]
 }
@@ -91,7 +93,7 @@ func (h *Handle) recordUnreadBytes(next *draft, cause Cause) {
 		*unread = unreadBytes{}
 	}
 	if len(unread.ranges) > 0 || unread.isSuperseded {
-		unread.before = before
+		unread.before, unread.followsLock = before, cause != ByAppend && cause != ByOwnSave
 	}
 }
 
@@ -128,7 +130,8 @@ func (h *Handle) RecordSuspectRead(start, end uint64) {
 // FinishLock follows a lock that has found h at the newest revision. What its holder changes next is deliberate.
 func (h *Handle) FinishLock() {
 	switch unread := &h.unread; {
-	case unread.isSuperseded:
+	case unread.isSuperseded, unread.followsLock:
+		unread.followsLock = false
 	case h.origin == originTruncation && unread.before != nil && unread.before.size == 0:
 		unread.mayReplaceAll = !h.base.Stat.HasImportedBytesAfter(unread.before.base.Stat.Revision)
 	default:

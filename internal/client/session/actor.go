@@ -149,9 +149,9 @@ func (s *Session) listGuardFiles(h *openHandle) (files []model.InodeID) {
 		return nil
 	}
 	if s.config.SharesOpens {
-		return s.listLockedFiles(h.authors.listActors(h.opener), h.inode)
+		return s.listLockedFiles(h.listAuthors(), h.inode)
 	}
-	for index, writer := range h.authors.listActors(h.opener) {
+	for index, writer := range h.listAuthors() {
 		locked := s.listLockedFiles(s.listLineage(writer), h.inode)
 		if index == 0 {
 			files = locked

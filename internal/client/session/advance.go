@@ -162,7 +162,9 @@ func (h *openHandle) advanceToNewest(ctx context.Context, advance handle.Advance
 }
 
 // fetchNewer returns the newest revision that the host can get. It may return nil if h cannot advance to that.
-func (h *openHandle) fetchNewer(ctx context.Context, advance handle.Advance, checksBucket bool) (*model.Snapshot, error) {
+func (h *openHandle) fetchNewer(
+	ctx context.Context, advance handle.Advance, checksBucket bool,
+) (*model.Snapshot, error) {
 	file := h.inode
 	request := protocol.GetFileRequest{Content: h.CanAdvanceTo(&file.newest, advance), CheckBucket: checksBucket}
 	for !file.removal.isLocal {
@@ -184,7 +186,7 @@ func (h *openHandle) fetchNewer(ctx context.Context, advance handle.Advance, che
 	return file.findLastRevision(), nil
 }
 
-// advanceTo moves h to newer if the rules permit that, and none of its writes would hide a change. It requires the turn.
+// advanceTo moves h to newer if the rules permit that, and no write of it would hide a change. It requires the turn.
 func (h *openHandle) advanceTo(newer *model.Snapshot, advance handle.Advance) error {
 	if !h.CanAdvanceTo(&newer.Stat, advance) {
 		return nil

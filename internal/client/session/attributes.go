@@ -34,7 +34,9 @@ func (f *File) GetExtendedAttributes() ([]model.ExtendedAttribute, error) {
 
 func (h *openHandle) fetchExtendedAttributes() ([]model.ExtendedAttribute, error) {
 	s, target := h.session, h.getTarget()
-	stored, err := fetchUnlocked(s, func() ([]model.ExtendedAttribute, error) { return s.GetExtendedAttributes(target) })
+	stored, err := fetchUnlocked(s, func() ([]model.ExtendedAttribute, error) {
+		return s.GetExtendedAttributes(target)
+	})
 	if h.HasExtendedChanges() {
 		err = ignoreGone(err)
 	}
@@ -116,7 +118,9 @@ func (f *File) SetAttributes(caller Caller, request *protocol.SetAttributesReque
 }
 
 // setOwnAttributes requires the turn.
-func (h *openHandle) setOwnAttributes(ctx context.Context, caller Caller, request *protocol.SetAttributesRequest) error {
+func (h *openHandle) setOwnAttributes(
+	ctx context.Context, caller Caller, request *protocol.SetAttributesRequest,
+) error {
 	s := h.session
 	if h.Copy() != nil {
 		request.File = h.getTarget()

@@ -118,7 +118,8 @@ func (h *openHandle) bufferBytes(data []byte, offset uint64) {
 		segment.Data = append(segment.Data, data[:byteCount]...)
 		b.writtenBytes, b.allocatedBytes = b.writtenBytes+byteCount, b.allocatedBytes+cap(segment.Data)-previousCapacity
 		write := handle.Write{
-			Offset: offset, Length: uint64(byteCount), IsAppend: isAppend, Segment: segment, SegmentOffset: uint64(start),
+			Offset: offset, Length: uint64(byteCount), IsAppend: isAppend,
+			Segment: segment, SegmentOffset: uint64(start),
 		}
 		h.Write(write, getWallTime())
 		data, offset = data[byteCount:], offset+write.Length

@@ -65,7 +65,9 @@ func (s *Session) ask(question func() bool, fallback bool) (answer bool) {
 
 func (f *File) flush(ctx context.Context, caller Caller, options *FlushOptions) error {
 	s, h, file := f.session, f.handle, f.handle.inode
-	s.endLostClaims(func(lost *lostClaim) bool { return lost.file == f && lost.isLock && lost.owner == caller.LockOwner })
+	s.endLostClaims(func(lost *lostClaim) bool {
+		return lost.file == f && lost.isLock && lost.owner == caller.LockOwner
+	})
 	h.recordInheritedRead(caller.Actor)
 	if h.hasChanges() {
 		file.notifyWriters(h) // Their next use must wait for the save at the last close, which comes too late for that.

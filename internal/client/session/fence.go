@@ -102,9 +102,8 @@ func (s *Session) releaseNames(file *inode) {
 
 // hasExclusiveName reports whether id or an ancestor has a never-saved O_EXCL file. It can release the mutex.
 func (s *Session) hasExclusiveName(id ActorID) bool {
-	return len(s.exclusiveCreators) > 0 && (id == 0 || slices.ContainsFunc(s.listLineage(id), func(member ActorID) bool {
-		return s.actors[member] != nil && s.actors[member].nameCount > 0
-	}))
+	hasName := func(member ActorID) bool { return s.actors[member] != nil && s.actors[member].nameCount > 0 }
+	return len(s.exclusiveCreators) > 0 && (id == 0 || slices.ContainsFunc(s.listLineage(id), hasName))
 }
 
 func (s *Session) addLostClaim(lost lostClaim) {
@@ -171,7 +170,7 @@ func (s *Session) authorizeChange(ctx context.Context, id ActorID) (held *remote
 func (h *openHandle) authorizeSave(ctx context.Context, request *protocol.SaveRequest) error {
 	err := h.checkReadable(ctx)
 	if err == nil {
-		err = h.session.checkClaims(ctx, h.authors.listActors(h.opener)...)
+		err = h.session.checkClaims(ctx, h.listAuthors()...)
 		h.checkLostLock(request, err)
 	}
 	return err

@@ -231,7 +231,8 @@ func (h *host) setLock(caller Caller, opened *File, mode model.LockMode) {
 func (h *host) endLease() {
 	h.t.Helper()
 	ended := h.Remote().GetLease()
-	_, err := remote.Call(h.t.Context(), h.Remote(), mountrpc.ReleaseLease, &protocol.LeaseRequest{Epoch: ended.Epoch()})
+	request := &protocol.LeaseRequest{Epoch: ended.Epoch()}
+	_, err := remote.Call(h.t.Context(), h.Remote(), mountrpc.ReleaseLease, request)
 	require.NoError(h.t, err)
 	h.waitUntil(func() bool { return h.Remote().GetLease() != ended })
 }

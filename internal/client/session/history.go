@@ -192,7 +192,9 @@ func (s *Session) recordReplacement(caller Caller, target *changeTarget, reply *
 
 // reportReadsBelow precedes the rename of directory to the path of target. It finds the files in it that will get a
 // path at which the caller has read, and tells the gateway which object write the caller saw there.
-func (s *Session) reportReadsBelow(ctx context.Context, caller Caller, directory model.InodeID, target model.Location) error {
+func (s *Session) reportReadsBelow(
+	ctx context.Context, caller Caller, directory model.InodeID, target model.Location,
+) error {
 	reporter := &readReporter{session: s, caller: caller}
 	reporter.calls.SetLimit(remote.MaintenanceParallelism)
 	return s.callUnlocked(func() error {

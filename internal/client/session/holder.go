@@ -29,7 +29,7 @@ type holder struct {
 	sequence uint64
 	// claim is set while ranges is not empty. Its actors have the holder in actor.holders.
 	claim Claim
-	// isClosed means that a close or an unlock has ended the locks for their program, and the unlock has not applied yet.
+	// isClosed means that a close or an unlock has ended the locks for their program, but not yet at the gateway.
 	isClosed bool
 	// killedCloser is the killed actor that has last closed a descriptor of file, or 0.
 	killedCloser ActorID
@@ -221,7 +221,9 @@ func (h *openHandle) isLocked() bool { return h.findHolder() != nil }
 
 // isLockedBy is isLocked that also counts the byte-range locks of id through other handles.
 func (h *openHandle) isLockedBy(id ActorID) bool {
-	return h.inode.findHolder(func(held *holder) bool { return held.covers(h) || !held.isFlock && held.locker == id }) != nil
+	return h.inode.findHolder(func(held *holder) bool {
+		return held.covers(h) || !held.isFlock && held.locker == id
+	}) != nil
 }
 
 // isLockedExclusively reports whether an exclusive lock on the file is held through h or by its opener.

@@ -1,13 +1,13 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
-	"duplexfs.dev/duplexfs/internal/client/handle"
 	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -50,7 +50,7 @@ func (s *Session) dropUnusedInode(file *inode) {
 // recordStat takes a gateway's report, which can be older than an earlier one.
 func (i *inode) recordStat(location model.Location, stat *model.Stat) {
 	i.isUnlinked, i.checkTime = i.removal.isLocal, clock.Now()
-	if stat.Revision > i.newest.Revision || stat.Revision == i.newest.Revision && stat.ChangeTime >= i.newest.ChangeTime {
+	if cmp.Or(cmp.Compare(stat.Revision, i.newest.Revision), cmp.Compare(stat.ChangeTime, i.newest.ChangeTime)) >= 0 {
 		i.Ref.Location, i.newestLocation, i.newest = location, location, *stat
 	}
 }
@@ -96,7 +96,9 @@ func (i *inode) notifyOthers(except *openHandle) {
 }
 
 // fetchFile asks for the newest state of file, and records it. The reply is nil if the file has no name.
-func (s *Session) fetchFile(ctx context.Context, file *inode, request protocol.GetFileRequest) (*protocol.FileReply, error) {
+func (s *Session) fetchFile(
+	ctx context.Context, file *inode, request protocol.GetFileRequest,
+) (*protocol.FileReply, error) {
 	request.File = file.Ref
 	hasWriters := len(file.writers) > 0
 	reply, err := fetchUnlocked(s, func() (*protocol.FileReply, error) {
@@ -105,8 +107,8 @@ func (s *Session) fetchFile(ctx context.Context, file *inode, request protocol.G
 	switch {
 	case remote.IsGone(err):
 		remover := model.LeaseEpoch(status.GetDetail(err))
-		isRemover := slices.ContainsFunc(file.writers, func(h *openHandle) bool { return h.lease.IsOrPrecedes(remover) })
-		file.removal.isLocal = file.removal.isLocal || isRemover
+		hasRemoverLease := func(h *openHandle) bool { return h.lease.IsOrPrecedes(remover) }
+		file.removal.isLocal = file.removal.isLocal || slices.ContainsFunc(file.writers, hasRemoverLease)
 		file.isUnlinked, file.checkTime = true, clock.Now()
 		return nil, nil
 	case err != nil:
@@ -136,7 +138,7 @@ func (s *Session) DescribeOpens(stat *model.Stat) (opens Opens) {
 		return opens
 	}
 	for _, h := range file.handles {
-		isStale := h.Base().Stat.Revision < stat.Revision && !h.CanAdvanceTo(stat, handle.Advance{Cause: handle.ByAppend})
+		isStale := h.Base().Stat.Revision < stat.Revision && !h.CanAdvanceTo(stat, byAppend)
 		opens.HasStaleReader = opens.HasStaleReader || isStale && !h.IsWritable()
 		opens.IsWrittenOrLocked = opens.IsWrittenOrLocked || len(h.files) > 0 && (h.IsWritable() || h.hasLocked)
 		opens.HasVisibleChanges = opens.HasVisibleChanges || h.IsVisible()

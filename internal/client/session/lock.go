@@ -272,8 +272,9 @@ func (c *lockCall) awaitGrant(isNested bool) (*protocol.FileReply, error) {
 	c.giveUpFlock(true)
 	expectedCount := held.changeCount + 1
 	c.releaseTurn()
+	wait := remote.LockWait{Interrupt: c.options.Interrupt, IsNested: isNested}
 	reply, err := fetchUnlocked(s, func() (*protocol.FileReply, error) {
-		return s.remote.AwaitGrant(held.lease, c.request, remote.LockWait{Interrupt: c.options.Interrupt, IsNested: isNested})
+		return s.remote.AwaitGrant(held.lease, c.request, wait)
 	})
 	ctx := s.remote.NewCallContext()
 	isInterrupted := errors.Is(err, remote.ErrInterrupted)
@@ -303,8 +304,8 @@ func (c *lockCall) awaitGrant(isNested bool) (*protocol.FileReply, error) {
 func (c *lockCall) isNested() bool {
 	var outer []ActorID
 	for _, other := range c.holder.inode.holders {
-		// An exclusive flock conflicts with every request.
-		if other == c.holder || other.isFlock != c.lock.Flock || other.isClosed || other.isFlock && other.isExclusive() {
+		excludesAll := other.isFlock && other.isExclusive()
+		if other == c.holder || other.isFlock != c.lock.Flock || other.isClosed || excludesAll {
 			continue
 		}
 		for _, part := range other.ranges {
@@ -362,19 +363,17 @@ func (c *lockCall) restoreRanges(ctx context.Context) error {
 	s, held := c.file.session, c.holder
 	if c.mayBeQueued {
 		c.request.Cancel = true
-		reply, err := c.send(ctx, c.request)
+		_, err := c.send(ctx, c.request)
 		if err != nil {
 			return err
 		}
-		c.mayBeQueued, c.mayBeGranted = false, reply.Outcome != protocol.OutcomeQueued || !c.lock.Flock || len(held.ranges) == 0
+		c.mayBeQueued = false
 	}
-	if c.mayBeGranted {
-		for _, lock := range held.listWeakerRanges(c.lock) {
-			request := held.newRequest(lock)
-			err := s.callUnlocked(func() error { return s.remote.LowerLock(ctx, held.lease, request) })
-			if err != nil {
-				return err
-			}
+	for _, lock := range held.listWeakerRanges(c.lock) {
+		request := held.newRequest(lock)
+		err := s.callUnlocked(func() error { return s.remote.LowerLock(ctx, held.lease, request) })
+		if err != nil {
+			return err
 		}
 	}
 	c.mayBeGranted = false

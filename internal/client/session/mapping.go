@@ -147,7 +147,8 @@ func (h *openHandle) applyStores(stores *writeBack, changed []run) error {
 func (h *openHandle) listWrittenRuns(changed []run, stores *writeBack) []run {
 	offset, length := stores.offset, uint64(len(stores.pages))
 	hasChangingSibling := slices.ContainsFunc(h.inode.writers, func(other *openHandle) bool {
-		return other != h && (other.IsTruncated() || other.HasWrites() && !other.writing.hasStores && other.opener == h.opener)
+		hasOwnWrites := other.HasWrites() && !other.writing.hasStores && other.opener == h.opener
+		return other != h && (other.IsTruncated() || hasOwnWrites)
 	})
 	if hasChangingSibling || h.isLockedExclusively() {
 		return joinRuns(changed)
@@ -164,7 +165,8 @@ func (h *openHandle) listWrittenRuns(changed []run, stores *writeBack) []run {
 		}
 		return []run{written}
 	}
-	if baseEnd := getIndex(h.Base().Stat.Size); changed[0].start >= baseEnd { // Readers follow a save that only appends.
+	baseEnd := getIndex(h.Base().Stat.Size)
+	if changed[0].start >= baseEnd { // Readers follow a save that only appends.
 		written.start = baseEnd
 	}
 	written.end = max(written.end, changed[len(changed)-1].end)

@@ -36,13 +36,17 @@ func (s *Session) LookupName(location model.Location, options remote.LookupOptio
 	return s.lookupName(s.remote.NewCallContext(), location, options)
 }
 
-func (s *Session) lookupName(ctx context.Context, location model.Location, options remote.LookupOptions) (Entry, error) {
+func (s *Session) lookupName(
+	ctx context.Context, location model.Location, options remote.LookupOptions,
+) (Entry, error) {
 	err := s.awaitJobs(ctx, jobKey{location: location})
 	if err != nil {
 		return Entry{}, err
 	}
 	entry := Entry{lockSequence: s.lockSequence}
-	entry.Entry, err = fetchUnlocked(s, func() (remote.Entry, error) { return s.remote.LookupName(ctx, location, options) })
+	entry.Entry, err = fetchUnlocked(s, func() (remote.Entry, error) {
+		return s.remote.LookupName(ctx, location, options)
+	})
 	if err != nil {
 		if remote.IsGone(err) {
 			s.lookups.add(location, nil)
@@ -128,7 +132,9 @@ func (s *Session) sendAs(
 		if err != nil {
 			return nil, err
 		}
-		reply, err := fetchUnlocked(s, func() (*protocol.FileReply, error) { return send(s.guardChanges(ctx, id), held) })
+		reply, err := fetchUnlocked(s, func() (*protocol.FileReply, error) {
+			return send(s.guardChanges(ctx, id), held)
+		})
 		if !held.CanRetry(err) {
 			return reply, err
 		}
@@ -199,9 +205,10 @@ func (s *Session) removeEntry(ctx context.Context, caller Caller, request *proto
 		return 0, err
 	}
 	request.User, request.LastRead = caller.User, target.lastRead
-	reply, err := s.sendAs(ctx, caller.Actor, func(ctx context.Context, held *remote.Lease) (*protocol.FileReply, error) {
+	send := func(ctx context.Context, held *remote.Lease) (*protocol.FileReply, error) {
 		return s.remote.SendRemoval(ctx, held, request)
-	})
+	}
+	reply, err := s.sendAs(ctx, caller.Actor, send)
 	if err != nil {
 		return 0, err
 	}
@@ -273,7 +280,9 @@ func (s *Session) renameEntry(ctx context.Context, caller Caller, request *proto
 	}
 	s.observeStat(reply.Location, stat)
 	if source != nil && source.Inode == stat.Inode && stat.Kind != model.KindDirectory {
-		s.runUnlocked(func() { s.reads.RecordRename(reads.Actor(caller.Actor), new(s.describeName(request.Source)), source) })
+		s.runUnlocked(func() {
+			s.reads.RecordRename(reads.Actor(caller.Actor), new(s.describeName(request.Source)), source)
+		})
 	}
 	return stat.ChangeTime, s.awaitNames(ctx, stat.Kind, reply.Location, request.Source)
 }
@@ -294,7 +303,9 @@ func (s *Session) prepareSource(
 
 // saveBeforeRename saves the handles of file, which may be nil, that isRequired accepts or that the caller has changed.
 // It also saves those of an ancestor that replace no saved byte, and so cannot be part of a mix.
-func (s *Session) saveBeforeRename(ctx context.Context, caller Caller, file *inode, isRequired func(*openHandle) bool) error {
+func (s *Session) saveBeforeRename(
+	ctx context.Context, caller Caller, file *inode, isRequired func(*openHandle,
+	) bool) error {
 	if file == nil {
 		return nil
 	}
@@ -316,6 +327,8 @@ func (s *Session) saveBeforeRename(ctx context.Context, caller Caller, file *ino
 // transferStaleRead precedes a rename or a link of location, whose file has stat or is unknown.
 func (s *Session) transferStaleRead(caller Caller, location model.Location, stat *model.Stat) {
 	if stat != nil && stat.ImportRevision > 0 {
-		s.runUnlocked(func() { s.reads.TransferStaleRead(reads.Actor(caller.Actor), new(s.describeName(location)), stat) })
+		s.runUnlocked(func() {
+			s.reads.TransferStaleRead(reads.Actor(caller.Actor), new(s.describeName(location)), stat)
+		})
 	}
 }

@@ -19,7 +19,7 @@ type readState struct {
 	// recorded is the revision that the table of reads has for reader, who has last read the handle.
 	recorded protocol.FileRevision
 	reader   ActorID
-	// awaitsRead means that the open has not counted as a read, because that would end the protection of an object write.
+	// awaitsRead means that the open has not counted as a read, which would end the protection of an object write.
 	awaitsRead bool
 	// hasLostSnapshot means that an implicit save had to advance the handle to content that could mix with its reads.
 	hasLostSnapshot bool

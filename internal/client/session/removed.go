@@ -31,7 +31,9 @@ func (h *openHandle) isLocal() bool {
 	if conflictCopy := h.Copy(); conflictCopy != nil {
 		return conflictCopy.Inode == 0
 	}
-	return h.inode.removal.isLocal && (h.separationCount >= h.inode.newest.SeparationCount || h.openLocation == h.inode.Ref.Location)
+	// The writes through a name that an object write has separated from the file belong to that name.
+	isSeparated := h.separationCount < h.inode.newest.SeparationCount && h.openLocation != h.inode.Ref.Location
+	return h.inode.removal.isLocal && !isSeparated
 }
 
 func (i *inode) keepRevision(snapshot *model.Snapshot) {
@@ -108,7 +110,7 @@ func (h *openHandle) fetchRemovedTail(ctx context.Context) error {
 // nobody will find its bytes.
 func (h *openHandle) needsRetention() bool {
 	remover := []ActorID{h.inode.removal.remover}
-	return h.HasWrites() && !h.session.config.SharesOpens && !slices.Equal(h.authors.listActors(h.opener), remover)
+	return h.HasWrites() && !h.session.config.SharesOpens && !slices.Equal(h.listAuthors(), remover)
 }
 
 // needsSave reports whether h has changes that anyone else could read, or has raced with.
@@ -170,7 +172,7 @@ func (h *openHandle) retainWrites(ctx context.Context) error {
 		}
 		defer s.remote.RecordChunk(*ref)
 	}
-	_, err := mutateAs(ctx, s, h.authors.listActors(h.opener)[0], mountrpc.Save, request, &request.ID)
+	_, err := mutateAs(ctx, s, h.listAuthors()[0], mountrpc.Save, request, &request.ID)
 	return err
 }
 
@@ -199,7 +201,8 @@ func (h *openHandle) discardDraft(ctx context.Context, keepsCopy bool) error {
 	if !h.saving.hasDraft {
 		return nil
 	}
-	request := &protocol.SaveRequest{File: h.getTarget(), DraftID: uint64(h.id), Abandon: keepsCopy, Withdraw: !keepsCopy}
+	request := &protocol.SaveRequest{File: h.getTarget(), DraftID: uint64(h.id)}
+	request.Abandon, request.Withdraw = keepsCopy, !keepsCopy
 	err := h.session.sendControl(ctx, h.lease.GetActive(), request)
 	h.saving.hasDraft = err != nil
 	return err

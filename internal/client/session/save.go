@@ -149,12 +149,12 @@ func (h *openHandle) readsChangesOf(other *openHandle) bool {
 
 // hasChanges reports whether h has changes that may be saved, and are not known to be.
 func (h *openHandle) hasChanges() bool {
-	return h.State() == handle.Dirty || h.State() == handle.Saving || h.Failure() == nil && len(h.writing.delayedStores) > 0
+	return h.Failure() == nil && (h.State() != handle.Clean || len(h.writing.delayedStores) > 0)
 }
 
 func (h *openHandle) hasWrites() bool { return h.hasChanges() && h.HasWrites() }
 
-// beginTurn takes the turn of h, and settles a save that has timed out. Unless it fails, h is then not Saving or Failed.
+// beginTurn takes the turn of h, and settles a save that has timed out. After a success h is not Saving or Failed.
 func (h *openHandle) beginTurn(ctx context.Context) error {
 	err := h.session.takeTurn(ctx, &h.turn)
 	if err != nil {
@@ -226,7 +226,7 @@ func (h *openHandle) checkKills(options *saveOptions) {
 	if h.State() != handle.Dirty || !h.IsIncomplete() || h.IsUnfinished() || h.hasOtherUsers() {
 		return
 	}
-	for _, id := range h.authors.listActors(h.opener) {
+	for _, id := range h.listAuthors() {
 		suspect := Caller{Actor: id}
 		if id == options.caller.Actor {
 			if !options.isClosing {
@@ -313,7 +313,7 @@ func (h *openHandle) getLastRead() protocol.LastRead {
 // listRelatives returns the actors whose handles follow the save that options describes: the saver and its ancestors.
 // It can release the mutex.
 func (h *openHandle) listRelatives(options *saveOptions) []ActorID {
-	saver := h.authors.listActors(h.opener)[0]
+	saver := h.listAuthors()[0]
 	if h.authors.includes(options.caller) {
 		saver = options.caller.Actor
 	}
@@ -352,7 +352,7 @@ var errLeaseReplaced = errors.New("the save was refused under a lease that has a
 func (h *openHandle) sendPendingSave(ctx context.Context) error {
 	s, pending := h.session, h.saving.pending
 	request, planned := pending.request, h.planHandover(pending.request)
-	guarded := s.guardChanges(ctx, h.authors.listActors(h.opener)...)
+	guarded := s.guardChanges(ctx, h.listAuthors()...)
 	reply, err := fetchUnlocked(s, func() (*protocol.FileReply, error) {
 		return s.remote.SendSave(guarded, pending.lease, *request, planned)
 	})
@@ -393,7 +393,7 @@ func (h *openHandle) recordSaveReply(ctx context.Context, pending *pendingSave, 
 		}
 	default:
 		state.needsExport, state.hasProvisional = h.session.config.Strict, false
-		if writers := h.authors.listActors(h.opener); len(writers) == 1 && !h.authors.hadOtherOpen {
+		if writers := h.listAuthors(); len(writers) == 1 && !h.authors.hadOtherOpen {
 			h.session.reads.RecordSave(reads.Actor(writers[0]), request, reply)
 		}
 		h.finishSave(ctx, pending, reply)
@@ -426,7 +426,8 @@ func (h *openHandle) finishSave(ctx context.Context, pending *pendingSave, reply
 	// The save is durable whatever the following requests return.
 	extents := h.Base().Extents
 	s.buffers.recordBaseBytes(h, extents.CountInlineBytes())
-	isLong := h.writing.baseBytes > maxBaseInlineBytes || len(extents)/maxBaseExtentCount > previousCount/maxBaseExtentCount
+	isLong := h.writing.baseBytes > maxBaseInlineBytes ||
+		len(extents)/maxBaseExtentCount > previousCount/maxBaseExtentCount
 	switch {
 	case h.IsMerged() && isImplicit && h.CouldMixWith(&reply.Snapshot.Stat) && !isLong:
 		h.saving.postponedRelatives = pending.relatives

@@ -3,12 +3,12 @@ package session
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/client/handle"
 	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -72,7 +72,7 @@ func (f *File) planRelease(caller Caller, held *holder, lock model.Lock) *lockRe
 			}
 		}
 	}
-	for h, closeSequence := range maps.All(s.closing) {
+	for h, closeSequence := range s.closing {
 		if closeSequence >= firstSequence {
 			add(h, true)
 		}
@@ -84,10 +84,10 @@ func (f *File) planRelease(caller Caller, held *holder, lock model.Lock) *lockRe
 // mayHaveUnsavedChanges reports whether a save of h has anything to do or to report.
 func (h *openHandle) mayHaveUnsavedChanges() bool {
 	return h.hasChanges() || h.saving.needsExport || h.IsMerged() || h.saving.postponedRelatives != nil ||
-		h.Failure() != nil && h.authors.firstSequence != 0
+		h.State() == handle.Lost || h.Failure() != nil && h.authors.firstSequence != 0
 }
 
-// saveDrafts fails at once if an outcome is unknown, and otherwise tries each. If the last one has applied unlock, which
+// saveDrafts fails at once if an outcome is unknown, and otherwise tries each. If the last has applied unlock, which
 // may be nil, it sets isUnlocked in r.save.
 func (r *lockRelease) saveDrafts(ctx context.Context, unlock *protocol.LockRequest) error {
 	for ; len(r.drafts) > 0; r.drafts = r.drafts[1:] {
@@ -100,7 +100,7 @@ func (r *lockRelease) saveDrafts(ctx context.Context, unlock *protocol.LockReque
 		if len(r.drafts) == 1 {
 			r.save.unlock = unlock
 		}
-		wasInformed := unlock != nil && h.authors.informedTask != 0 && h.authors.informedTask == r.save.caller.Task
+		wasInformed := unlock != nil && h.State() == handle.Failed && h.wasInformed(r.save.caller)
 		err := h.save(ctx, &r.save)
 		if remote.IsOutcomeUnknown(err) {
 			return err
@@ -148,8 +148,13 @@ func (r *lockRelease) isPartial() bool {
 // hasOnlyReportedFailures reports whether r saves only changes whose failure its caller has been told of.
 func (r *lockRelease) hasOnlyReportedFailures() bool {
 	return !slices.ContainsFunc(r.drafts, func(draft protectedDraft) bool {
-		return !draft.isForeign && draft.handle.authors.informedTask != r.save.caller.Task
+		return !draft.isForeign && !draft.handle.wasInformed(r.save.caller)
 	})
+}
+
+// wasInformed reports whether a call of caller on h has failed since the last change.
+func (h *openHandle) wasInformed(caller Caller) bool {
+	return caller.Task != 0 && h.authors.informedTask == caller.Task
 }
 
 // getFencing returns the failure of h if that is the end of its lease.
@@ -249,13 +254,15 @@ func (f *File) prepareLockRelease(caller Caller) {
 			drafts = append(drafts, f.planRelease(caller, held, model.Lock{End: model.LockEnd}).drafts...)
 		}
 	}
-	isIncomplete := func(draft protectedDraft) bool { return draft.handle.IsIncomplete() && !draft.handle.hasOtherUsers() }
+	isIncomplete := func(draft protectedDraft) bool {
+		return draft.handle.IsIncomplete() && !draft.handle.hasOtherUsers()
+	}
 	if slices.ContainsFunc(drafts, isIncomplete) && s.isKilled(caller) {
 		for _, held := range ended {
 			held.killedCloser = caller.Actor
 		}
 		for _, draft := range drafts {
-			if isIncomplete(draft) && slices.Contains(draft.handle.authors.listActors(draft.handle.opener), caller.Actor) {
+			if isIncomplete(draft) && slices.Contains(draft.handle.listAuthors(), caller.Actor) {
 				draft.handle.markUnfinished()
 			}
 		}

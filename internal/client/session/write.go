@@ -62,15 +62,15 @@ func (a *authors) includes(caller Caller) bool {
 	})
 }
 
-// listActors returns the writers, or opener if the only change is that of its open.
-func (a *authors) listActors(opener ActorID) (actors []ActorID) {
-	for _, other := range a.writers {
+// listAuthors returns the writers of h, or its opener if the only change is that of the open.
+func (h *openHandle) listAuthors() (actors []ActorID) {
+	for _, other := range h.authors.writers {
 		if !slices.Contains(actors, other.actor) {
 			actors = append(actors, other.actor)
 		}
 	}
 	if len(actors) == 0 {
-		return []ActorID{opener}
+		return []ActorID{h.opener}
 	}
 	return actors
 }
@@ -185,7 +185,7 @@ func (h *openHandle) resize(truncator ActorID, size uint64, apply func(size uint
 	}
 	apply(size, getWallTime())
 	for _, other := range h.inode.writers {
-		if other != h && truncator != 0 && slices.Equal(other.authors.listActors(0), []ActorID{truncator}) {
+		if other != h && truncator != 0 && slices.Equal(other.listAuthors(), []ActorID{truncator}) {
 			other.MarkTruncatedAway(size)
 		}
 	}
@@ -312,7 +312,8 @@ func (h *openHandle) recordAuthor(caller Caller) {
 	}
 	a.lastSequence, a.informedTask = s.nextSequence(), 0
 	if a.firstSequence == 0 {
-		a.firstSequence, a.task, a.hadOtherOpen = a.lastSequence, caller.Task, len(h.inode.handles) > 1 || len(h.files) > 1
+		a.firstSequence, a.task = a.lastSequence, caller.Task
+		a.hadOtherOpen = len(h.inode.handles) > 1 || len(h.files) > 1
 	} else if a.task != caller.Task {
 		h.leaveGuard()
 	}
@@ -376,7 +377,8 @@ func (h *openHandle) compactWrites() error {
 	if excessCount <= 0 {
 		return nil
 	}
-	start, end, dataBytes := h.FindDensestRange(min(max(excessCount, compactedWriteCount/nameCount), compactedWriteCount))
+	joinedCount := min(max(excessCount, compactedWriteCount/nameCount), compactedWriteCount)
+	start, end, dataBytes := h.FindDensestRange(joinedCount)
 	if holeBytes := end - start - dataBytes; holeBytes > max(minHoleAllowance, maxHoleRatio*dataBytes) {
 		return status.Errorf(status.TooLarge,
 			"over %d unsaved writes are too sparse to join: %d bytes have %d bytes of holes between them",
