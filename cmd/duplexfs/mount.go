@@ -32,6 +32,7 @@ type mountFlags struct {
 	logsRequests   bool
 	logPath        string
 	notifiesParent bool
+	usesNewCore    bool
 	client         client.Config
 	kernel         fusedev.Options
 }
@@ -74,6 +75,10 @@ func init() {
 	_ = flags.MarkHidden("notify-parent")
 	flags.BoolVar(&options.kernel.EmulatesOldKernel, "emulate-old-kernel", false, "do not use the FUSE capabilities of Linux 6.6 (for tests)")
 	_ = flags.MarkHidden("emulate-old-kernel")
+	// The new client core is smaller and serves any front end. It is off until independent testers have tried it.
+	// See journal/decisions/fuse-adapter.md.
+	flags.BoolVar(&options.usesNewCore, "new-core", false, "serve the mount with the new client core (for tests)")
+	_ = flags.MarkHidden("new-core")
 	rootCommand.AddCommand(command)
 }
 
@@ -123,6 +128,19 @@ func runMount(ctx context.Context, directory string, options *mountFlags) error 
 	if err != nil {
 		return err
 	}
+	announceMount := func() {
+		err := redirectLog()
+		if err == nil && options.notifiesParent {
+			err = fstab.NotifyParent()
+		}
+		if err != nil {
+			slog.Warn("the mount could not leave its terminal", "error", err)
+		}
+		slog.Info("mounted", "source", options.kernel.Source, "directory", directory)
+	}
+	if options.usesNewCore {
+		return serveSession(ctx, device, router, mux, options, announceMount)
+	}
 	host, err := client.Connect(ctx, router, mux, options.client)
 	if err != nil {
 		return errors.Join(err, device.Abandon())
@@ -146,12 +164,6 @@ func runMount(ctx context.Context, directory string, options *mountFlags) error 
 	if err := host.OpenReaderRegistry(directory); err != nil {
 		slog.Warn("a restart of the mount will forget which programs have read files", "error", err)
 	}
-	if err = redirectLog(); err == nil && options.notifiesParent {
-		err = fstab.NotifyParent()
-	}
-	if err != nil {
-		slog.Warn("the mount could not leave its terminal", "error", err)
-	}
-	slog.Info("mounted", "source", options.kernel.Source, "directory", directory)
+	announceMount()
 	return fusefs.Serve(ctx, device, host, options.logsRequests)
 }

@@ -113,15 +113,26 @@ func (s *Session) findSharedHandle(file *inode, base *model.Snapshot) *openHandl
 		return nil
 	}
 	for _, h := range slices.Backward(file.handles) {
-		isCurrent := h.Copy() == nil && h.Base().Stat.Revision >= base.Stat.Revision
-		// The saves of h and the appends of others are no reason for a second draft.
-		canFollow := h.State() == handle.Saving && h.Base().Stat.Revision+1 == base.Stat.Revision ||
-			h.CanAdvanceTo(&base.Stat, handle.Advance{Cause: handle.ByAppend})
-		if h.Failure() == nil && !h.IsExcludedFrom(&base.Stat) && (isCurrent || canFollow) {
+		if h.canJoin(&base.Stat) {
 			return h
 		}
 	}
 	return nil
+}
+
+func (h *openHandle) canJoin(newest *model.Stat) bool {
+	isCurrent := h.Copy() == nil && h.Base().Stat.Revision >= newest.Revision
+	// The saves of h and the appends of others are no reason for a second draft.
+	canFollow := h.State() == handle.Saving && h.Base().Stat.Revision+1 == newest.Revision ||
+		h.CanAdvanceTo(newest, handle.Advance{Cause: handle.ByAppend})
+	return h.Failure() == nil && !h.IsExcludedFrom(newest) && (isCurrent || canFollow)
+}
+
+// CanJoin reports whether a shared open of the revision newest can get the handle of f. It does no I/O.
+func (f *File) CanJoin(newest *model.Stat) bool {
+	f.session.mutex.Lock()
+	defer f.session.mutex.Unlock()
+	return f.handle.canJoin(newest)
 }
 
 // finishOpen checks the access, and truncates the file or shows the unsaved bytes that are visible on this host.

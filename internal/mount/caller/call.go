@@ -1,0 +1,168 @@
+package caller
+
+import (
+	"bytes"
+	"encoding/binary"
+	"os"
+	"runtime"
+	"strconv"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// A caller needs a moment to block after it has sent its request.
+	blockPollInterval = 100 * time.Microsecond
+	maxBlockPollCount = 1000
+	// callLineBytes holds a line of /proc/TID/syscall.
+	callLineBytes = 192
+)
+
+// Only amd64 has these calls.
+const (
+	legacyOpen   = 2
+	legacyStat   = 4
+	legacyLstat  = 6
+	legacyUnlink = 87
+)
+
+// mayTrace is false if Yama would refuse, and log, each inspection by a mount that is not root.
+var mayTrace = func() bool {
+	scope, _ := os.ReadFile("/proc/sys/kernel/yama/ptrace_scope")
+	return unix.Geteuid() == 0 || len(scope) == 0 || bytes.HasPrefix(scope, []byte("0"))
+}()
+
+// Call is the system call in which a thread is blocked. The zero value is an unknown call.
+type Call struct {
+	thread    Thread
+	number    uint64
+	arguments [6]uint64
+}
+
+// IsKnown is false if the mount may not trace the thread, or if that was not blocked.
+func (c *Call) IsKnown() bool { return c.thread != 0 }
+
+// PeekCall returns the call of t without waiting for t to block. t must be waiting for a lookup. execve holds no
+// lock then, so no step blocks, and each can bypass the scheduler, which would wake its monitor thread.
+func (t Thread) PeekCall() Call {
+	var line [callLineBytes]byte
+	if t == 0 || !mayTrace {
+		return Call{}
+	}
+	t.peekCallLine(line[:])
+	if isRunningLine(line[:]) { // This thread has preempted t.
+		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+		t.peekCallLine(line[:])
+	}
+	return t.parseCall(line[:])
+}
+
+// ReadCall returns the call of t once t has blocked. It can wait for an execve of t.
+func (t Thread) ReadCall() Call {
+	for pollCount := 0; t != 0 && mayTrace && pollCount < maxBlockPollCount; pollCount++ {
+		if line := t.readFile("syscall"); !isRunningLine(line) {
+			return t.parseCall(line)
+		}
+		time.Sleep(blockPollInterval)
+	}
+	return Call{}
+}
+
+func isRunningLine(line []byte) bool { return bytes.HasPrefix(line, []byte("running")) }
+
+func (t Thread) parseCall(line []byte) Call {
+	var values [7]uint64
+	for index := range values {
+		field, rest, _ := bytes.Cut(line, []byte(" "))
+		value, err := strconv.ParseUint(string(field), 0, 64)
+		if err != nil {
+			return Call{}
+		}
+		values[index], line = value, rest
+	}
+	return Call{thread: t, number: values[0], arguments: [6]uint64(values[1:])}
+}
+
+// callFiles is a direct-mapped cache of open /proc/TID/syscall files. An entry is 0, or a thread id
+// above a descriptor. A reader takes the entry out while it uses the descriptor.
+var callFiles [127]atomic.Uint64
+
+// peekCallLine leaves line unchanged if t has ended or may not be traced.
+func (t Thread) peekCallLine(line []byte) {
+	slot := &callFiles[int(t)%len(callFiles)]
+	readEntry := func(entry uint64) bool {
+		// The read fails if the id now belongs to another thread.
+		isRead := Thread(entry>>32) == t && readRaw(uint32(entry), line)
+		if isRead {
+			entry = slot.Swap(entry)
+		}
+		if entry != 0 {
+			_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, uintptr(uint32(entry)), 0, 0)
+		}
+		return isRead
+	}
+	if readEntry(slot.Swap(0)) {
+		return
+	}
+	path := []byte(t.getPath("syscall\x00"))
+	descriptor, _, errno := unix.RawSyscall(
+		unix.SYS_OPENAT, 0, uintptr(unsafe.Pointer(&path[0])), unix.O_RDONLY|unix.O_CLOEXEC)
+	if errno == 0 {
+		readEntry(uint64(t)<<32 | uint64(descriptor))
+	}
+}
+
+func readRaw(descriptor uint32, content []byte) (isRead bool) {
+	_, _, errno := unix.RawSyscall6(
+		unix.SYS_PREAD64, uintptr(descriptor), uintptr(unsafe.Pointer(&content[0])), uintptr(len(content)), 0, 0, 0)
+	return errno == 0
+}
+
+// GetOpenFlags returns the flags of c if that is an open in any of its forms.
+func (c *Call) GetOpenFlags() (flags uint32, isOpen bool) {
+	switch {
+	case c.number == legacyOpen && runtime.GOARCH == "amd64":
+		return uint32(c.arguments[1]), true
+	case c.number == unix.SYS_OPENAT:
+		return uint32(c.arguments[2]), true
+	case c.number == unix.SYS_OPENAT2:
+		if how := c.readMemory(c.arguments[2], 8); how != nil { // struct open_how starts with the flags.
+			return uint32(binary.NativeEndian.Uint64(how)), true
+		}
+	}
+	return 0, false
+}
+
+// GetDescriptor returns the first argument of c, such as the descriptor of fstat or unix.AT_FDCWD.
+func (c *Call) GetDescriptor() int { return int(int32(c.arguments[0])) }
+
+// IsOFDLock reports whether c, a lock request, is known to be F_OFD_SETLK or F_OFD_SETLKW.
+func (c *Call) IsOFDLock() bool {
+	command := int32(c.arguments[1])
+	return command == unix.F_OFD_SETLK || command == unix.F_OFD_SETLKW
+}
+
+// MayBeRenaming is false only if the lookup for which t waits is known to belong to a call with one path.
+func (t Thread) MayBeRenaming() bool {
+	const ringWorker = 0x10 // PF_IO_WORKER. Such a thread shows the system call during which it was created.
+	switch t.PeekCall().number {
+	case legacyOpen, legacyStat, legacyLstat, legacyUnlink,
+		unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_UNLINKAT:
+		return t.readStat().getNumber(flagsField)&ringWorker != 0
+	}
+	return true
+}
+
+// readMemory returns nil unless all byteCount bytes at address are readable. byteCount must be positive.
+func (c *Call) readMemory(address uint64, byteCount int) []byte {
+	content := make([]byte, byteCount)
+	local := []unix.Iovec{{Base: &content[0], Len: uint64(byteCount)}}
+	source := []unix.RemoteIovec{{Base: uintptr(address), Len: byteCount}}
+	if readCount, _ := unix.ProcessVMReadv(int(c.thread), local, source, 0); readCount != byteCount {
+		return nil
+	}
+	return content
+}

@@ -1,0 +1,107 @@
+package caller
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// The bits of flagsField.
+const (
+	// forkedFlag is PF_FORKNOEXEC.
+	forkedFlag = 0x40
+	// signaledFlag is PF_SIGNALED, which a fatal signal sets, and so does the exit call of another thread.
+	signaledFlag = 0x400
+)
+
+// IsExiting reports whether t exists and has no memory any more. Its requests then return to no program.
+func (t Thread) IsExiting() bool { return bytes.HasPrefix(t.readFile("statm"), []byte("0 ")) }
+
+func (t Thread) hasMemory() bool {
+	sizes := t.readFile("statm")
+	return len(sizes) > 0 && sizes[0] != '0'
+}
+
+// IsKilled reports whether t is exiting because of a signal. If the mount may not read its exit status, an exit that
+// can have that cause counts.
+func (t Thread) IsKilled() bool {
+	if !t.IsExiting() {
+		return false
+	}
+	stat := t.readStat()
+	return isCausedBySignal(unix.WaitStatus(stat.getNumber(exitCodeField))) || t.hasFatalSignalPending() ||
+		stat.getNumber(flagsField)&signaledFlag != 0 && !t.mayReadExitStatus()
+}
+
+// HasFatalSignal is IsKilled that also covers a process whose exit has not begun.
+func (t Thread) HasFatalSignal() bool { return t.hasFatalSignalPending() || t.IsKilled() }
+
+// mayReadExitStatus tries a link that has the same access check as the status.
+func (t Thread) mayReadExitStatus() bool {
+	_, err := os.Readlink(t.getPath("ns/pid"))
+	return !errors.Is(err, os.ErrPermission)
+}
+
+// isCausedBySignal includes the status with which a runtime such as the JVM exits from its own handler of a
+// termination signal.
+func isCausedBySignal(status unix.WaitStatus) bool {
+	const signalStatusBase = 128
+	handled := unix.Signal(status.ExitStatus() - signalStatusBase)
+	return status.Signaled() || handled == unix.SIGHUP || handled == unix.SIGINT || handled == unix.SIGTERM
+}
+
+// hasFatalSignalPending recognizes a kill of a process whose exit code is not set yet. The kernel leaves such a signal
+// pending, unless it dumps core.
+func (t Thread) hasFatalSignalPending() bool {
+	const harmless = 1<<(unix.SIGCHLD-1) | 1<<(unix.SIGCONT-1) | 1<<(unix.SIGURG-1) | 1<<(unix.SIGWINCH-1)
+	status := t.readFile("status")
+	deflected := parseMask(status, "SigBlk") | parseMask(status, "SigIgn") | parseMask(status, "SigCgt") | harmless
+	pending := parseMask(status, "ShdPnd") &^ deflected
+	// A thread has SIGKILL pending from any fatal signal until it next runs.
+	hasKill := (pending|parseMask(status, "SigPnd"))&(1<<(unix.SIGKILL-1)) != 0
+	return pending != 0 && (hasKill || t.readStat().getNumber(flagsField)&signaledFlag != 0)
+}
+
+// IsKilledFork reports whether t is being killed, and can have inherited a mapping: it has not called execve.
+func (t Thread) IsKilledFork() bool {
+	return t.IsKilled() && t.GetProcess().readStat().getNumber(flagsField)&forkedFlag != 0
+}
+
+// HasKilledFork reports whether IsKilledFork accepts a child of the thread t that has not finished its exit.
+func (t Thread) HasKilledFork() bool {
+	return slices.ContainsFunc(t.listChildren(), func(child Thread) bool {
+		return child.IsKilledFork() && !child.readStat().hasState("Z")
+	})
+}
+
+// ExitWatch keeps the exit status of one process readable after its parent has reaped it, from Linux 6.15.
+type ExitWatch struct {
+	process Thread
+	// descriptor is a pidfd, or -1.
+	descriptor int
+}
+
+// WatchExit starts to watch the process t. The caller must close the result.
+func (t Thread) WatchExit() ExitWatch {
+	descriptor, err := unix.PidfdOpen(int(t), 0)
+	if err != nil {
+		descriptor = -1
+	}
+	return ExitWatch{t, descriptor}
+}
+
+// IsKilled is Thread.IsKilled that also covers a process that has been reaped.
+func (w ExitWatch) IsKilled() bool {
+	isKilled := w.process.IsKilled() // first, because the process can be reaped at any time
+	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
+	if unix.IoctlPidfdInfo(w.descriptor, &info) == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0 {
+		return isCausedBySignal(unix.WaitStatus(info.Exit_code))
+	}
+	return isKilled
+}
+
+// Close must be called once.
+func (w ExitWatch) Close() { _ = unix.Close(w.descriptor) }

@@ -1,0 +1,84 @@
+package caller
+
+import (
+	"bytes"
+	"slices"
+	"time"
+)
+
+// clockTick is USER_HZ, the unit of times in /proc.
+const clockTick = 10 * time.Millisecond
+
+func (f statFields) getStartTime() time.Duration {
+	return time.Duration(f.getNumber(startTimeField)) * clockTick
+}
+
+// GetStartTime returns a time since boot at most clockTick before the start of t, or 0 if t has ended.
+// It can wait for an execve of t.
+func (t Thread) GetStartTime() time.Duration { return t.readStat().getStartTime() }
+
+// Family is the processes that have one open file description, and their descendants.
+type Family struct {
+	// Opener opened the description. Locker, which may be 0, took a lock through it.
+	Opener, Locker Thread
+	Inode          uint64
+	// OpenTime is the time since boot.
+	OpenTime time.Duration
+	// Device is the st_dev of the file, or 0 for any.
+	Device uint64
+}
+
+// HasMember reports whether t belongs to f. It is true if /proc cannot rule that out within a timeout.
+func (f Family) HasMember(t Thread) bool {
+	return inspectWithTimeout(func() bool {
+		origin := f.traceLineage(t)
+		for _, root := range []Thread{f.Opener, f.Locker} {
+			if root.IsRunning() && origin.mayInclude(root) && root.mayHaveDescriptor(f.Inode, f.Device) {
+				return true
+			}
+		}
+		// An ancestor can have inherited the descriptor from an opener that has closed it or exited.
+		candidates := origin.ancestry
+		if len(origin.orphans) > 0 {
+			candidates = listProcesses()
+		}
+		return origin.mayInclude(f.Opener) && slices.ContainsFunc(candidates, func(ancestor Thread) bool {
+			return origin.mayInclude(ancestor) && f.traceLineage(ancestor).mayInclude(f.Opener) &&
+				ancestor.mayHaveDescriptor(f.Inode, f.Device)
+		})
+	})
+}
+
+// lineage is a process and its current ancestors, and those of them that may have had another parent.
+type lineage struct{ ancestry, orphans []Thread }
+
+// traceLineage counts only the orphans that started after the open.
+func (f Family) traceLineage(t Thread) lineage {
+	traced := lineage{ancestry: t.ListAncestry()}
+	for index := 1; index < len(traced.ancestry); index++ {
+		child, parent := traced.ancestry[index-1], traced.ancestry[index]
+		stat := child.readStat()
+		if stat.getStartTime()+clockTick >= f.OpenTime && child.mayBeAdopted(stat, parent) {
+			traced.orphans = append(traced.orphans, child)
+		}
+	}
+	return traced
+}
+
+// mayBeAdopted reports whether the process t, which has stat, can have been started by another process than parent.
+// The kernel forgets the parent of an orphan, but a child leaves the session of its parent only to lead a new one.
+func (t Thread) mayBeAdopted(stat statFields, parent Thread) bool {
+	session := Thread(stat.getNumber(sessionField))
+	return session != Thread(parent.readStat().getNumber(sessionField)) && (parent == 1 || t != session)
+}
+
+// mayInclude reports whether ancestor is in l, or can have been an ancestor of one of its orphans.
+func (l lineage) mayInclude(ancestor Thread) bool {
+	return slices.Contains(l.ancestry, ancestor) || slices.ContainsFunc(l.orphans, ancestor.mayShareControlGroup)
+}
+
+// mayShareControlGroup is true if t has ended.
+func (t Thread) mayShareControlGroup(other Thread) bool {
+	group := t.findLiveThread().readFile("cgroup")
+	return len(group) == 0 || bytes.Equal(group, other.findLiveThread().readFile("cgroup"))
+}

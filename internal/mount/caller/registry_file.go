@@ -1,0 +1,158 @@
+package caller
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// registryCapacity is the kernel's default limit of the descriptors of one process.
+	registryCapacity = 1 << 20
+	headerBytes      = int(unsafe.Sizeof(registryHeader{}))
+	slotBytes        = int(unsafe.Sizeof(registrySlot{}))
+	// The file grows by growthSlotCount.
+	growthSlotCount = 256
+)
+
+type registryHeader struct {
+	// device is the st_dev of the mount.
+	device uint64
+	// deadline is that of LockRegistry.SetDeadline.
+	deadline atomic.Int64
+	// peerChangeCount is incremented by each mount of the host that starts.
+	peerChangeCount atomic.Uint64
+	slotCount       atomic.Int64
+	// lostCount counts the slots with isLost.
+	lostCount atomic.Int32
+	hasEnded  atomic.Bool
+	// authorities has a hash of each of the first trusted authorities, or 0.
+	authorities [8]atomic.Uint64
+}
+
+func (h *registryHeader) setAuthorities(authorityPEM []byte) {
+	for index := range h.authorities {
+		var hash [sha256.Size]byte
+		block, rest := pem.Decode(authorityPEM)
+		authorityPEM = rest
+		if block != nil {
+			hash = sha256.Sum256(block.Bytes)
+		}
+		h.authorities[index].Store(binary.BigEndian.Uint64(hash[:]))
+	}
+}
+
+func (h *registryHeader) sharesAuthority(other *registryHeader) bool {
+	for index := range h.authorities {
+		for otherIndex := range other.authorities {
+			if hash := h.authorities[index].Load(); hash != 0 && hash == other.authorities[otherIndex].Load() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// registrySlot is free if inode is 0.
+type registrySlot struct {
+	inode          uint64
+	openTime       time.Duration
+	opener, locker Thread
+	isLost         bool
+}
+
+// registryFile is a mapping of the registry of one mount, which holds an exclusive flock on it while it runs.
+type registryFile struct {
+	path   string
+	file   *os.File
+	memory []byte
+	header *registryHeader
+	// Only the first header.slotCount slots may be accessed.
+	slots []registrySlot
+}
+
+// createRegistryFile makes the file appear at path with its header and its flock.
+func createRegistryFile(path string, device uint64, authorityPEM []byte) (*registryFile, error) {
+	file, err := os.CreateTemp(filepath.Dir(path), "new-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(make([]byte, headerBytes))
+	if err = errors.Join(err, unix.Flock(int(file.Fd()), unix.LOCK_EX)); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	created, err := mapRegistryFile(file, path)
+	if err != nil {
+		return nil, err
+	}
+	created.header.device = device
+	created.header.setAuthorities(authorityPEM)
+	return created, os.Rename(file.Name(), path)
+}
+
+// mapRegistryFile closes file if it fails.
+func mapRegistryFile(file *os.File, path string) (*registryFile, error) {
+	if info, err := file.Stat(); err != nil || info.Size() < int64(headerBytes) {
+		cause := fmt.Errorf("%s has no header of %d bytes: %w", path, headerBytes, os.ErrNotExist)
+		return nil, errors.Join(cause, err, file.Close())
+	}
+	const mappedBytes = headerBytes + registryCapacity*slotBytes
+	memory, err := unix.Mmap(int(file.Fd()), 0, mappedBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("map %s: %w", path, err), file.Close())
+	}
+	slots := unsafe.Slice((*registrySlot)(unsafe.Pointer(&memory[headerBytes])), registryCapacity)
+	return &registryFile{path, file, memory, (*registryHeader)(unsafe.Pointer(&memory[0])), slots}, nil
+}
+
+func (f *registryFile) unmapFile() {
+	_, _ = unix.Munmap(f.memory), f.file.Close() // Neither fails for a valid mapping.
+}
+
+// addSlots writes the new slots first, because a store to a mapping raises SIGBUS if its file system is full.
+func (f *registryFile) addSlots() (indexes []int) {
+	count := int(f.header.slotCount.Load())
+	if count+growthSlotCount > registryCapacity {
+		return nil
+	}
+	_, err := f.file.WriteAt(make([]byte, growthSlotCount*slotBytes), int64(headerBytes+count*slotBytes))
+	if err != nil {
+		return nil
+	}
+	f.header.slotCount.Add(growthSlotCount)
+	for index := range growthSlotCount {
+		indexes = append(indexes, count+index)
+	}
+	return indexes
+}
+
+// listHolders returns the registered families, without duplicates.
+func (f *registryFile) listHolders(isOnlyLost bool) map[Family]struct{} {
+	holders := map[Family]struct{}{}
+	count := f.header.slotCount.Load()
+	if info, err := f.file.Stat(); err == nil { // A power loss can have truncated a file outside /run.
+		count = min(count, (info.Size()-int64(headerBytes))/int64(slotBytes))
+	}
+	for index := range count {
+		slot := &f.slots[index]
+		if inode := atomic.LoadUint64(&slot.inode); inode != 0 && (slot.isLost || !isOnlyLost) {
+			holders[Family{slot.opener, slot.locker, inode, slot.openTime, f.header.device}] = struct{}{}
+		}
+	}
+	return holders
+}
+
+// hasMountEnded makes a system call unless the mount has closed its registry.
+func (f *registryFile) hasMountEnded() bool {
+	return f.header.hasEnded.Load() || unix.Flock(int(f.file.Fd()), unix.LOCK_SH|unix.LOCK_NB) == nil
+}

@@ -1,0 +1,130 @@
+package fuseserver
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/client/remote"
+	"duplexfs.dev/duplexfs/internal/client/session"
+	"duplexfs.dev/duplexfs/internal/mount/caller"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+// For FUSE, a session.ActorID is the id of a process and a session.TaskID that of a thread.
+
+func getThread(header *fuse.InHeader) caller.Thread { return caller.Thread(header.Pid) }
+
+func newCaller(header *fuse.InHeader, lockOwner uint64) session.Caller {
+	return session.Caller{
+		Actor: session.ActorID(getThread(header).GetProcess()), Task: session.TaskID(header.Pid),
+		LockOwner: lockOwner, User: model.MakeUser(header.Uid),
+	}
+}
+
+func getOpener(file *session.File) caller.Thread { return caller.Thread(file.GetOpener()) }
+
+// Processes is the session.FrontEnd of a mount.
+type Processes struct {
+	// startTime is that of the mount, on clock.Now.
+	startTime time.Duration
+}
+
+// NewProcesses precedes the first request.
+func NewProcesses() Processes { return Processes{startTime: clock.Now()} }
+
+// HasEnded implements session.FrontEnd.
+func (Processes) HasEnded(actor session.ActorID) bool { return !caller.Thread(actor).IsRunning() }
+
+// PrecedesSession implements session.FrontEnd.
+func (p Processes) PrecedesSession(actor session.ActorID) bool {
+	return caller.Thread(actor).GetStartTime() <= p.startTime
+}
+
+// ListAncestors implements session.FrontEnd.
+func (Processes) ListAncestors(actor session.ActorID) (ancestors []session.ActorID) {
+	ancestry := caller.Thread(actor).ListAncestry()
+	for _, process := range ancestry[min(1, len(ancestry)):] {
+		ancestors = append(ancestors, session.ActorID(process))
+	}
+	return ancestors
+}
+
+// IsKilled implements session.FrontEnd.
+func (Processes) IsKilled(writer session.Caller) bool {
+	if writer.Task != 0 {
+		return caller.Thread(writer.Task).IsKilled()
+	}
+	return caller.Thread(writer.Actor).HasFatalSignal()
+}
+
+// MayActFor implements session.FrontEnd.
+func (Processes) MayActFor(actor session.ActorID, claim session.Claim) bool {
+	return newFamily(claim).HasMember(caller.Thread(actor))
+}
+
+func newFamily(claim session.Claim) caller.Family {
+	return caller.Family{
+		Opener: caller.Thread(claim.Opener), Locker: caller.Thread(claim.Locker),
+		Inode: uint64(claim.Inode), OpenTime: claim.OpenTime,
+	}
+}
+
+// peerPollInterval is how often a change looks whether another mount of the host has renewed its caller's lock.
+const peerPollInterval = 20 * time.Millisecond
+
+var errPeerLockUnknown = status.Errorf(status.Unavailable,
+	"a lock of the process on another mount of the host was not renewed within the timeout")
+
+// claimRegistry is the session.ClaimRegistry of a mount.
+type claimRegistry struct {
+	shared caller.LockRegistry
+
+	mutex            sync.Mutex
+	registrationByID map[uint64]caller.Registration
+}
+
+// ShareClaims makes host fence the programs that have lost a lock on the earlier and concurrent mounts of identity, and
+// lets those fence its own. device is the st_dev of the mount. stop must precede host.Close, even after an error.
+func ShareClaims(host *session.Session, identity caller.Host, device uint64) (stop func(), err error) {
+	registry := &claimRegistry{registrationByID: map[uint64]caller.Registration{}}
+	err = registry.shared.Open(identity, device)
+	host.SetClaimRegistry(registry)
+	host.Remote().SetLockDeadlineObserver(registry.shared.SetDeadline)
+	return registry.shared.Close, err
+}
+
+// RecordClaim implements session.ClaimRegistry. A claim that changes is listed at all times.
+func (r *claimRegistry) RecordClaim(claim session.Claim, state session.ClaimState) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	previous := r.registrationByID[claim.ID]
+	delete(r.registrationByID, claim.ID)
+	if state != session.ClaimEnded {
+		r.registrationByID[claim.ID] = r.shared.Add(newFamily(claim), state == session.ClaimLost)
+	}
+	r.shared.Remove(previous)
+}
+
+// AwaitPeerClaims implements session.ClaimRegistry.
+func (r *claimRegistry) AwaitPeerClaims(ctx context.Context, actors []session.ActorID) (time.Duration, error) {
+	processes := make([]caller.Thread, len(actors))
+	for index, actor := range actors {
+		processes[index] = caller.Thread(actor)
+	}
+	for {
+		deadline, hasLostLock := r.shared.CheckPeers(processes...)
+		switch {
+		case hasLostLock:
+			return 0, remote.ErrLockLost
+		case deadline > 0:
+			return deadline, nil
+		case clock.Sleep(ctx, peerPollInterval) != nil:
+			return 0, errPeerLockUnknown
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package fuseserver
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/client/session"
+	"duplexfs.dev/duplexfs/internal/mount/caller"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+var typeByLockMode = [...]uint32{
+	model.LockNone: syscall.F_UNLCK, model.LockShared: syscall.F_RDLCK, model.LockExclusive: syscall.F_WRLCK,
+}
+
+func convertLock(input *fuse.LkIn) model.Lock {
+	lock := model.Lock{
+		Owner: input.Owner, Flock: input.LkFlags&fuse.LK_FLOCK != 0, PID: input.Lk.Pid,
+		Mode:  model.LockMode(slices.Index(typeByLockMode[:], input.Lk.Typ)),
+		Start: input.Lk.Start, End: input.Lk.End + 1,
+	}
+	if input.Lk.End >= math.MaxInt64 {
+		lock.End = model.LockEnd
+	}
+	return lock
+}
+
+func (s *server) GetLk(_ <-chan struct{}, input *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+	lock, err := s.getDescription(input.Fh).file.TestLock(newCaller(&input.InHeader, input.Owner), convertLock(input))
+	out.Lk = fuse.FileLock{
+		Typ: typeByLockMode[lock.Mode], Start: lock.Start, End: min(lock.End-1, math.MaxInt64), Pid: lock.PID,
+	}
+	return s.convertError(err)
+}
+
+func (s *server) SetLk(_ <-chan struct{}, input *fuse.LkIn) fuse.Status { return s.setLock(input, nil) }
+
+func (s *server) SetLkw(interrupt <-chan struct{}, input *fuse.LkIn) fuse.Status {
+	return s.setLock(input, interrupt)
+}
+
+func (s *server) setLock(input *fuse.LkIn, interrupt <-chan struct{}) fuse.Status {
+	header, opened, lock := &input.InHeader, s.getDescription(input.Fh), convertLock(input)
+	thread := getThread(header)
+	s.dropGuardedPages(thread)
+	opened.applyKills()
+	options := session.LockOptions{Interrupt: interrupt, CoversFile: newCoverageCheck(thread, opened.file)}
+	err := opened.file.SetLock(newCaller(header, input.Owner), lock, options)
+	if lock.Mode == model.LockNone {
+		// Java unlocks before it closes a channel, and omits the close after an error, so it would stay fenced.
+		if status.Is(err, status.Fenced) && opened.informedThread.Load() == header.Pid {
+			err = nil
+		}
+	} else if err == nil {
+		opened.informedThread.Store(0)
+		s.expireAttributes(opened.node)
+		s.dropGuardedPages(thread)
+	}
+	s.announceAdvances(opened.node, thread)
+	if code := s.convertError(opened.recordFencing(header, err)); code != fuse.Status(syscall.ENOSPC) {
+		return code
+	}
+	return fuse.Status(syscall.ENOLCK)
+}
+
+// recordFencing notes whether err tells the caller of header that d is fenced. It returns err.
+func (d *description) recordFencing(header *fuse.InHeader, err error) error {
+	if status.Is(err, status.Fenced) {
+		d.informedThread.Store(header.Pid)
+	}
+	return err
+}
+
+// newCoverageCheck returns the session.LockOptions.CoversFile of a request of thread through locked. A POSIX lock
+// covers each descriptor of its process. FUSE does not tell it from an OFD lock, which covers only one.
+func newCoverageCheck(thread caller.Thread, locked *session.File) func(*session.File) bool {
+	isOFDLock := sync.OnceValue(func() bool {
+		call := thread.ReadCall()
+		return call.IsOFDLock()
+	})
+	// One descriptor is that of the request, so none means that the mount may not inspect the process.
+	mayHaveOthers := sync.OnceValue(func() bool {
+		return len(thread.ListDescriptors(uint64(locked.GetFileRef().Inode))) != 1
+	})
+	return func(other *session.File) bool {
+		opener := getOpener(other)
+		return (opener == thread.GetProcess() || mayHaveOthers() && thread.MayHaveInherited(opener)) && !isOFDLock()
+	}
+}
+
+// expireAttributes makes the next fstat a request for each node of the file of locked. The previous holder can have
+// removed that file, or changed its attributes.
+func (s *server) expireAttributes(locked *node) {
+	// The attributes of a file with many waiters are no longer cached, or each grant would expire them all.
+	const maxCachingNodeCount = 64
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, target := range locked.siblings.open {
+		if len(locked.siblings.open) > maxCachingNodeCount {
+			s.markChanged(target)
+		} else if !target.hasChanged.Load() {
+			s.device.InvalidateAttributes(target.id)
+		}
+	}
+}

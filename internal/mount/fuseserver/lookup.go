@@ -1,0 +1,187 @@
+package fuseserver
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/client/remote"
+	"duplexfs.dev/duplexfs/internal/client/session"
+	"duplexfs.dev/duplexfs/internal/mount/caller"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+// lookup is one LOOKUP request. The kernel does not say which system call it belongs to. For a file the mount reads
+// that from /proc, once: the answer to the lookup of an open then serves the open too, and spares it a round trip.
+type lookup struct {
+	thread  caller.Thread
+	isRetry bool
+	// isCallKnown means that isOpening and openFlags are valid.
+	isCallKnown, isOpening bool
+	openFlags              uint32
+
+	location model.Location
+	entry    session.Entry
+}
+
+func (l *lookup) recordCall(call caller.Call) {
+	l.isCallKnown = call.IsKnown()
+	l.openFlags, l.isOpening = call.GetOpenFlags()
+}
+
+// leadsToOpen reports whether an OPEN follows if l finds a regular file.
+func (l *lookup) leadsToOpen() bool {
+	return l.isOpening && l.openFlags&(unix.O_PATH|unix.O_DIRECTORY|unix.O_EXCL) == 0
+}
+
+func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if code := s.checkSquashedAccess(header, header.NodeId, fuse.X_OK); !code.Ok() {
+		return code
+	}
+	request := lookup{thread: getThread(header)}
+	options := s.prepareLookup(&request, s.makeLocation(header.NodeId, name))
+	err := s.runAtName(header.NodeId, name, nil, func(location model.Location) (err error) {
+		request.entry, err = s.session.LookupName(location, options)
+		if plain, isFound := s.findPlainName(location, err); isFound {
+			location = plain
+			request.entry, err = s.session.LookupName(location, options)
+		}
+		request.location = location
+		return err
+	})
+	code := s.convertQueryError(header, err)
+	switch {
+	case code == fuse.ENOENT && len(name) > keymap.MaxNameBytes:
+		return fuse.Status(syscall.ENAMETOOLONG)
+	case !code.Ok():
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.recordFailedLookup(&request)
+		return code
+	}
+	s.aliases.recordName(request.location, request.entry.Stat.Inode)
+	if request.entry.Stat.Kind == model.KindDirectory {
+		return s.replyDirectory(&request, out)
+	}
+	s.replyFile(&request, out)
+	return fuse.OK
+}
+
+// prepareLookup finds the system call of request if location is probably a file, and returns what that call needs.
+func (s *server) prepareLookup(request *lookup, location model.Location) (options remote.LookupOptions) {
+	var cached protocol.FileRevision
+	s.mutex.Lock()
+	state, known := s.threads.getState(request.thread), s.entries[location]
+	request.isRetry = state.isRetrying()
+	if request.isRetry && state.isOpening {
+		request.isCallKnown, request.isOpening, request.openFlags = true, true, state.openFlags
+	}
+	expectsFile := known != nil && !known.isDirectory() ||
+		known == nil && !s.remote.ExpectsDirectory(location.Directory)
+	if known != nil && known.pages.isCached && !request.isRetry {
+		cached = protocol.FileRevision{Inode: known.stat.Inode, Revision: known.stat.Revision}
+	}
+	s.mutex.Unlock()
+	if expectsFile && !request.isCallKnown {
+		request.recordCall(request.thread.PeekCall())
+	}
+	// Without an entry, an open with O_CREAT locks the directory, which must not wait for a check of the bucket.
+	if flags := request.openFlags; request.leadsToOpen() && (flags&unix.O_CREAT == 0 || known != nil) {
+		options.Open = &remote.OpenIntent{
+			IsWriter: isWriting(flags), IsTruncating: flags&unix.O_TRUNC != 0,
+			NeedsBytes: flags&(unix.O_WRONLY|unix.O_TRUNC) == 0, Cached: cached,
+		}
+	}
+	options.NeedsContent = request.isRetry // That open cannot be retried if the file loses its name.
+	return options
+}
+
+// recordFailedLookup precedes an error. If the kernel has an entry, it drops that and repeats the lookup. After ENOENT
+// an open with O_CREAT goes on too. It requires s.mutex.
+func (s *server) recordFailedLookup(request *lookup) {
+	state, known := s.threads.getState(request.thread), s.entries[request.location]
+	state.foundFile, state.entry = 0, nil
+	state.isOpening, state.openFlags = request.isOpening, request.openFlags
+	if request.isRetry {
+		state.expectRetry()
+	}
+	if known == nil || known.isDetached || state.foundDirectory.Location == request.location {
+		state.foundDirectory = model.FileRef{}
+	}
+	if known != nil {
+		known.isDetached = true
+	}
+}
+
+func (s *server) replyFile(request *lookup, out *fuse.EntryOut) {
+	stat, thread := &request.entry.Stat, request.thread
+	if stat.Kind == model.KindFile && !request.isCallKnown {
+		request.recordCall(thread.PeekCall())
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var selected *node
+	if stat.Kind == model.KindFile && request.openFlags&unix.O_PATH != 0 && !s.config.SharesOpens {
+		selected = s.reserveNode(request.location, stat, thread)
+	} else {
+		selected = s.selectFileNode(request.location, stat, thread, request.isRetry)
+	}
+	state := s.threads.getState(thread)
+	state.foundDirectory, state.foundFile, state.lookupTime = model.FileRef{}, selected.id, clock.Now()
+	state.entry = nil
+	if request.leadsToOpen() {
+		state.entry = new(request.entry)
+	}
+	s.fillEntry(out, selected, thread)
+}
+
+func (s *server) replyDirectory(request *lookup, out *fuse.EntryOut) fuse.Status {
+	stat, thread := &request.entry.Stat, request.thread
+	found := model.FileRef{Location: request.location, Inode: stat.Inode}
+	s.followReplacedDirectory(found)
+	s.pruneMovedDirectory(found)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.getNodeID(stat.Inode) == fuse.FUSE_ROOT_ID {
+		return fuse.Status(syscall.ELOOP) // Another host has moved the mounted subdirectory below a former child.
+	}
+	// If the thread's previous lookup has found the directory under another name, those can be the source and the
+	// target of a rename that another host has just made. The kernel would report success without a request.
+	state := s.threads.getState(thread)
+	previous := state.foundDirectory
+	if previous.Inode == found.Inode && previous.Location != found.Location && thread.MayBeRenaming() {
+		request.isRetry = true
+		s.recordFailedLookup(request)
+		return statusStale
+	}
+	state.foundDirectory, state.foundFile, state.entry = found, 0, nil
+	s.fillEntry(out, s.selectDirectoryNode(found.Location, stat), thread)
+	return fuse.OK
+}
+
+// fillEntry is the source of every entry that the kernel gets. It sets no entry timeout, because the expiry of an entry
+// would have to wait for the calls in its directory. It requires s.mutex.
+func (s *server) fillEntry(out *fuse.EntryOut, target *node, thread caller.Thread) {
+	target.lookupCount++
+	s.recency.MoveToFront(target.element)
+	out.NodeId = target.id
+	out.SetAttrTimeout(s.fillReply(&out.Attr, target, thread))
+}
+
+// fillReply describes target to thread, and returns how long the kernel may cache that. It requires s.mutex.
+func (s *server) fillReply(out *fuse.Attr, target *node, thread caller.Thread) (timeout time.Duration) {
+	switch {
+	case target.isDirectory():
+		timeout = s.applyDirectoryLease(target)
+	case !target.hasChanged.Load():
+		timeout = fileAttributeTimeout
+	}
+	target.kernel.recordReply(&target.stat, thread)
+	target.fillAttributes(out, &target.stat)
+	return timeout
+}

@@ -1,0 +1,45 @@
+package fuseserver
+
+import (
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+// The kernel runs the changes of a directory one after another, and does not say how long a call has waited. So a
+// request that directly follows a timeout in its directory gets no timeout of its own while the host has no lease,
+// or its shard has not answered since.
+
+const (
+	// queuedCallWindow is the time after a timeout in which a request counts as having waited for it.
+	queuedCallWindow  = time.Second
+	queuedCallTimeout = 100 * time.Millisecond
+)
+
+// runQueuedCall runs operate, a request for location under the lock of the directory node parent, unless that has
+// already waited too long.
+func (s *server) runQueuedCall(parent uint64, location model.Location, operate func() error) (err error) {
+	s.mutex.Lock()
+	directory := s.nodes[parent]
+	isQueued := directory != nil && clock.Now() < directory.queuedCallDeadline
+	s.mutex.Unlock()
+	if isQueued {
+		if err = s.remote.AwaitContact(queuedCallTimeout); err == nil {
+			err = s.remote.AwaitShardProbe(location.Directory, queuedCallTimeout)
+		}
+	}
+	if err == nil {
+		err = operate()
+	}
+	if status.Is(err, status.Unavailable) {
+		s.remote.StartShardProbe(location.Directory)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if directory != nil {
+			directory.queuedCallDeadline = clock.Now() + queuedCallWindow
+		}
+	}
+	return err
+}

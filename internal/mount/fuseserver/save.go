@@ -1,0 +1,40 @@
+package fuseserver
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"duplexfs.dev/duplexfs/internal/client/session"
+)
+
+func (s *server) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
+	header, opened := &input.InHeader, s.getDescription(input.Fh)
+	syncer, thread := newCaller(header, 0), getThread(header)
+	opened.file.EndAppend(syncer)
+	s.getPageCopies(opened).dropWrittenPages(func(offset, length uint64) {
+		s.device.InvalidateRange(input.NodeId, offset, length)
+	})
+	s.dropSiblingPages(opened.node)
+	defer s.announceAdvances(opened.node, thread)
+	opened.applyKills()
+	return s.convertError(opened.recordFencing(header, opened.file.Sync(syncer)))
+}
+
+func (s *server) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
+	opened, thread := s.getDescription(input.Fh), getThread(&input.InHeader)
+	closer := newCaller(&input.InHeader, input.LockOwner)
+	opened.file.EndAppend(closer)
+	status := opened.file.GetStatus()
+	if status.IsFileLocked { // The close can be an unlock, which saves other files.
+		s.dropGuardedPages(thread)
+	} else if status.IsDirty {
+		s.dropSiblingPages(opened.node)
+	}
+	if status.IsFileLocked || status.IsDirty {
+		defer s.announceAdvances(opened.node, thread)
+	}
+	opened.recordClose(thread, closer.Actor)
+	return s.convertError(opened.file.Flush(closer, session.FlushOptions{
+		MayStayOpen:      func() bool { return thread.MayKeepOpen(uint64(opened.file.GetFileRef().Inode)) },
+		CanReceiveResult: func() bool { return !thread.IsExiting() },
+	}))
+}

@@ -1,0 +1,177 @@
+// Package fuseserver translates the kernel's FUSE requests into calls of a session.Session, and keeps the kernel's
+// caches coherent with it. It decides nothing about saves, advances or locks.
+//
+// The kernel keeps one size and one page cache for each node, and each handle reads its own snapshot, so a node shows
+// one handle. An open that finds its node showing another fails with ESTALE, and the kernel's one retry gets a new
+// node of the same file. Each name is looked up at each use. A directory's attributes stay in the kernel for the rest
+// of its lease.
+//
+// One mutex guards all nodes. It is never held during a call to a gateway, or a notification that can block.
+package fuseserver
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/time/rate"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/client/remote"
+	"duplexfs.dev/duplexfs/internal/client/session"
+	"duplexfs.dev/duplexfs/internal/mount/fusedev"
+	"duplexfs.dev/duplexfs/internal/mount/versionsfs"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const (
+	// maxBackgroundCount is high so that a RELEASE does not wait behind read-ahead requests.
+	maxBackgroundCount = 1024
+	// A caller applies a reply to the kernel's caches when it next runs, usually within
+	// typicalReplyDelay and at the latest after maxReplyDelay.
+	typicalReplyDelay = 20 * time.Millisecond
+	maxReplyDelay     = time.Second
+)
+
+// Config holds the settings of a mount.
+type Config struct {
+	// SharesOpens must equal that of the session.
+	SharesOpens  bool
+	LogsRequests bool
+}
+
+type server struct {
+	fuse.RawFileSystem
+	config         Config
+	session        *session.Session
+	remote         *remote.Client
+	device         *fusedev.Device
+	isRootSquashed bool
+	errorLogging   rate.Sometimes
+	aliases        aliasTable
+
+	// copiedBytes is the size of the pageCopies of all nodes.
+	copiedBytes      atomic.Int64
+	isDroppingCopies atomic.Bool
+	// decodedEntryCount is the number of decoded entries of all listings.
+	decodedEntryCount atomic.Int64
+
+	mutex sync.Mutex
+	nodeTable
+	threads threadTable
+	// pageCachers holds the open nodes with a writer of which the kernel may have pages, and so stores.
+	pageCachers map[*node]struct{}
+	// isScanningStores means that scanStores is running.
+	isScanningStores bool
+	// descriptions and listings hold the open files and directories by their FUSE handle, which lastHandle allocates.
+	descriptions map[uint64]*description
+	listings     map[uint64]*listing
+	lastHandle   uint64
+}
+
+// Serve presents host on device until it is unmounted or ctx ends.
+func Serve(ctx context.Context, device *fusedev.Device, host *session.Session, config Config) error {
+	s := &server{
+		RawFileSystem:  fuse.NewDefaultRawFileSystem(),
+		config:         config,
+		session:        host,
+		remote:         host.Remote(),
+		device:         device,
+		isRootSquashed: host.Remote().Terms().RootSquash,
+		errorLogging:   rate.Sometimes{First: 10, Interval: time.Second},
+		pageCachers:    map[*node]struct{}{},
+		descriptions:   map[uint64]*description{},
+		listings:       map[uint64]*listing{},
+	}
+	s.addRoot(s.remote.Root().Location, s.remote.GetInitialRootStat())
+	s.remote.SetDirectoryObserver(s)
+	withVersions := versionsfs.Wrap(s, versionsfs.Config{
+		Gateway:      s.remote,
+		GetDirectory: func(id uint64) model.InodeID { return s.makeLocation(id, "").Directory },
+		ConvertError: s.convertError,
+	})
+	return device.Serve(ctx, withVersions, fuse.MountOptions{
+		Name:               "duplexfs",
+		Debug:              config.LogsRequests,
+		MaxBackground:      maxBackgroundCount,
+		EnableLocks:        true,
+		DisableReadDirPlus: true,
+		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP |
+			fuse.CAP_NO_EXPORT_SUPPORT,
+		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
+	})
+}
+
+// StatFs reports a fixed large capacity, because a bucket has no limit.
+func (s *server) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	const blockBytes, blockCount, fileCount = 4096, 1 << 41, 1 << 40
+	*out = fuse.StatfsOut{
+		Blocks: blockCount, Bfree: blockCount, Bavail: blockCount, Files: fileCount, Ffree: fileCount,
+		Bsize: blockBytes, Frsize: blockBytes, NameLen: keymap.MaxNameBytes,
+	}
+	return fuse.OK
+}
+
+func (s *server) Ioctl(<-chan struct{}, *fuse.IoctlIn, []byte, *fuse.IoctlOut, []byte) fuse.Status {
+	return fuse.Status(syscall.ENOTTY)
+}
+
+const statusStale = fuse.Status(syscall.ESTALE)
+
+var errnoByCode = map[status.Code]syscall.Errno{
+	status.InvalidArgument:  syscall.EINVAL,
+	status.PermissionDenied: syscall.EACCES,
+	status.NotFound:         syscall.ENOENT,
+	status.Stale:            syscall.ENOENT,
+	status.AlreadyExists:    syscall.EEXIST,
+	status.NotDirectory:     syscall.ENOTDIR,
+	status.IsDirectory:      syscall.EISDIR,
+	status.NotEmpty:         syscall.ENOTEMPTY,
+	status.NameTooLong:      syscall.ENAMETOOLONG,
+	status.ReadOnly:         syscall.EROFS,
+	status.NoSpace:          syscall.ENOSPC,
+	status.TooLarge:         syscall.EFBIG,
+	status.WouldBlock:       syscall.EAGAIN,
+	status.Archived:         syscall.ENOMEDIUM,
+	status.CrossDevice:      syscall.EXDEV,
+	status.TooManyLinks:     syscall.EMLINK,
+	status.Unsupported:      syscall.ENOTSUP,
+}
+
+// convertError returns the errno of err. It logs the errors whose cause an errno cannot tell.
+func (s *server) convertError(err error) fuse.Status {
+	switch {
+	case err == nil:
+		return fuse.OK
+	case errors.Is(err, remote.ErrInterrupted):
+		return fuse.EINTR
+	case errors.Is(err, errAccessDenied):
+		return fuse.EACCES
+	case errors.Is(err, errNotOwner):
+		return fuse.EPERM
+	}
+	errno, isKnown := errnoByCode[status.GetCode(err)]
+	if !isKnown {
+		errno = syscall.EIO
+	}
+	switch errno {
+	case syscall.EIO, syscall.ENOMEDIUM, syscall.ENOTSUP, syscall.EACCES, syscall.EINVAL:
+		s.errorLogging.Do(func() { slog.Warn("a file operation failed", "errno", errno, "error", err) })
+	}
+	return fuse.Status(errno)
+}
+
+// convertQueryError is convertError for a call of the session that does not name the caller of header. A program can
+// take the timeout of a query for an answer, so the session must fail that program's locked handles.
+func (s *server) convertQueryError(header *fuse.InHeader, err error) fuse.Status {
+	if err != nil && remote.IsOutcomeUnknown(err) {
+		s.session.RecordTimeout(newCaller(header, 0))
+	}
+	return s.convertError(err)
+}
