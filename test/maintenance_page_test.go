@@ -83,6 +83,15 @@ func TestMaintenancePageRemovesNoGateway(t *testing.T) {
 	f, proxy := startProxiedCluster(t)
 	f.runTool("sync", f.directory)
 	proxy.setHandler(servePageFromAnotherBucket)
+	proxy.waitForRequests(f, 3, isOwnershipRequest)
+	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+		if isOwnershipRequest(request) {
+			proxy.store.ServeHTTP(writer, request)
+		} else {
+			servePageFromAnotherBucket(writer, request)
+		}
+	})
+	f.restartFirstGateway() // A gateway looks for its removal after its first read of each version of the record.
 	proxy.waitForRequests(f, 3, func(request *http.Request) bool { return strings.Contains(request.URL.Path, "/removed/") })
 	proxy.resetHandler()
 	require.True(t, f.cluster.Gateways[0].IsRunning())

@@ -21,7 +21,9 @@ func (f *fixture) startSuccessorCluster() *devcluster.Cluster {
 	}
 	info := &f.cluster.Info
 	store := &devcluster.ExternalStore{Endpoint: info.S3Endpoint, Region: "us-east-1", Bucket: info.Bucket, AccessKey: info.AccessKey, SecretKey: info.SecretKey}
-	successor := devclustertest.Start(f.t, devcluster.Config{Gateways: 1, Hosts: 1, ExternalStore: store, GatewayArgs: longLease})
+	successor := devclustertest.Start(f.t, devcluster.Config{
+		Gateways: 1, Hosts: 1, ExternalStore: store, Transfer: devcluster.TransferAtOnce, GatewayArgs: longLease,
+	})
 	f.hosts = []*process{f.startProcessOnMount(successor.Info.Mounts[0].Path)}
 	return successor
 }

@@ -45,7 +45,7 @@ func (f *devClusterFlags) buildConfig() devcluster.Config {
 func init() {
 	var clusterFlags devClusterFlags
 	var external devcluster.ExternalStore
-	var printJSON bool
+	var printJSON, transfersOwnership bool
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a store, gateways and mounts on this machine",
@@ -63,6 +63,9 @@ stops everything. A later run on the same directory has the same data.`,
 					return errors.New("--s3-endpoint needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment")
 				}
 				config.ExternalStore = &external
+			}
+			if transfersOwnership {
+				config.Transfer = devcluster.TransferAfterWait
 			}
 			cluster, err := devcluster.Start(command.Context(), config)
 			if err != nil {
@@ -87,6 +90,8 @@ stops everything. A later run on the same directory has the same data.`,
 	flags.StringVar(&external.Region, "region", "us-east-1", "with --s3-endpoint: the bucket's region")
 	flags.StringVar(&external.Prefix, "prefix", "", "with --s3-endpoint: serve only the keys under this prefix")
 	flags.StringVar(&external.QueueURL, "queue-url", "", "with --s3-endpoint: the SQS queue that receives the bucket's events")
+	flags.BoolVar(&transfersOwnership, "transfer-ownership", false,
+		"with --s3-endpoint: replace any cluster that serves the prefix, for good")
 	command.MarkFlagsRequiredTogether("s3-endpoint", "bucket")
 	rootCommand.AddCommand(command)
 }

@@ -23,6 +23,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/content"
 	"duplexfs.dev/duplexfs/internal/gateway/load"
 	"duplexfs.dev/duplexfs/internal/gateway/mountserver"
+	"duplexfs.dev/duplexfs/internal/gateway/ownership"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
 	"duplexfs.dev/duplexfs/internal/gateway/resolver"
 	"duplexfs.dev/duplexfs/internal/gateway/state"
@@ -78,12 +79,17 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 		Node: node, Syncer: syncer, Resolver: directories, Chunks: chunks, Content: contents, Load: meter, AuditLog: auditLog,
 		Root:          namespace.RootSettings{Attributes: config.Sync.Defaults.Directory, KeyLimit: keymap.MaxKeyBytes - len(client.GetPrefix())},
 		LeaseDuration: config.LeaseDuration, PinInterval: chunk.PinInterval, HasLateExports: syncer.HasLateExports,
-		Bucket: client,
+		Bucket:         client,
+		CheckOwnership: func() error { return client.GetOwnership().Refusal },
 	})
 	adminServer := &admin.Server{
 		Node: node, Bucket: client, Content: contents, Chunks: chunks, Syncer: syncer, Resolver: directories,
 		Load: meter, LeaseDuration: config.LeaseDuration,
 	}
+	adminServer.Ownership = ownership.NewWatcher(ownership.Config{
+		Bucket: client, AwaitClusterID: node.AwaitClusterID, CheckRemoval: adminServer.CheckRemoval,
+		Address: node.Address(), LeaseDuration: config.LeaseDuration,
+	})
 	adminServer.Register()
 	webServer, err := web.NewServer(config.Web, node, syncer)
 	if err != nil {
@@ -100,7 +106,12 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 		}
 		return nil
 	})
-	client.AwaitRemovalChecks()
+	node.AddHealthCheck(func(_ context.Context, isForRemoval bool) error {
+		if isForRemoval {
+			return nil
+		}
+		return adminServer.Ownership.CheckHealth()
+	})
 	node.DebugMux().HandleFunc("GET /debug/bucket-probe", func(writer http.ResponseWriter, _ *http.Request) {
 		if _, err := client.GetCapabilities(); err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
@@ -122,7 +133,7 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 		return node.Run(nodeCtx)
 	})
 	group.Go(func() error { return probeBucket(ctx, client) })
-	group.Go(func() error { return adminServer.WatchRemoval(ctx) })
+	group.Go(func() error { return adminServer.Ownership.Run(serviceCtx) })
 	group.Go(func() error { return webServer.Run(serviceCtx) })
 	group.Go(func() error { return syncer.Run(serviceCtx) })
 	group.Go(func() error {

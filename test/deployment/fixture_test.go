@@ -15,13 +15,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/moby/sys/mountinfo"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
+	"duplexfs.dev/duplexfs/internal/gateway/ownership"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/testing/verify/s3client"
 )
 
 const waitTimeout = 5 * time.Minute
@@ -60,7 +63,20 @@ func newEmptySite(t *testing.T) *site {
 	t.Parallel()
 	s := &site{t: t, store: devclustertest.Start(t, devcluster.Config{Gateways: 1, Stores: 1})}
 	s.store.Gateways[0].Stop()
+	s.eraseOwnershipRecord()
 	return s
+}
+
+// eraseOwnershipRecord removes the claim of the development cluster, so that the site has the bucket's first one.
+func (s *site) eraseOwnershipRecord() {
+	client := s3client.New(&s.store.Info, "")
+	versionsByKey, err := client.ListVersions(s.t.Context())
+	require.NoError(s.t, err)
+	for _, version := range versionsByKey[ownership.RecordKey] {
+		input := &s3.DeleteObjectInput{Bucket: client.Bucket, Key: new(ownership.RecordKey), VersionId: &version.ID}
+		_, err := client.SDK.DeleteObject(s.t.Context(), input)
+		require.NoError(s.t, err)
+	}
 }
 
 func (s *site) startFirstGateway(initArguments ...string) *daemon {

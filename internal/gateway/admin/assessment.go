@@ -115,6 +115,12 @@ func (s *Status) assessCluster(topology *membership.Topology, replies []membersh
 	}
 	serving, unavailableCount := assessService(topology, replies)
 	s.Assessment = Assessment{Serving: serving, InSync: s.assessSynchronization(), Actions: []string{}}
+	refusal, action := assessOwnership(replies)
+	if action != "" {
+		s.AddProblem(s.IsHealthy, "the cluster does not own its prefix")
+		s.Assessment = Assessment{"outage", refusal, Answer{"no", refusal.Reason}, []string{action}}
+		return
+	}
 	if s.Condition = "healthy"; s.IsHealthy {
 		zones := topology.FindCriticalZones()
 		s.addAction(zones != nil, "The loss of the zones %q would stop shards. Add gateways to the other zones, or change the replica count.", zones)

@@ -120,7 +120,7 @@ func TestNewClusterOnTheSameBucketShowsEveryDrainedFile(t *testing.T) {
 	info := original.Info
 	replacement := startFixture(t, devcluster.Config{Gateways: 1, Hosts: 1, ExternalStore: &devcluster.ExternalStore{
 		Endpoint: info.S3Endpoint, Region: info.Region, Bucket: info.Bucket, AccessKey: info.AccessKey, SecretKey: info.SecretKey,
-	}})
+	}, Transfer: devcluster.TransferAtOnce})
 	require.Equal(t, expected, replacement.runScript(0, describeTree))
 	replacement.requireCommand("fsck", "--content")
 }

@@ -7,9 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
@@ -21,14 +18,11 @@ import (
 )
 
 // Gateways that an operator takes for lost can be running behind a partition. They serve only while they reach the
-// bucket, so a recovery tells them of their removal through an object.
+// bucket, so a recovery tells them of their removal through an object. A gateway looks for it at its start, and
+// whenever the ownership record has a new version.
 
-const (
-	// removalCheckInterval is short enough to make the contact probe of an idle gateway unnecessary.
-	removalCheckInterval = 1400 * time.Millisecond
-	// removalDelay is how long a recovery lets the lost gateways find their objects. It also bounds one check.
-	removalDelay = 5 * time.Second
-)
+// removalDelay is how long a recovery lets the lost gateways find their objects, or lose their contact with the bucket.
+const removalDelay = bucket.MaxContactAge
 
 // formatRemovalKey includes the name of the certificate authority, because a later cluster on the bucket reuses node ids.
 func formatRemovalKey(authorityName string, node membership.NodeID) string {
@@ -49,37 +43,32 @@ func (s *Server) announceRemovals(ctx context.Context, nodes []membership.NodeID
 			}
 		}
 	}
+	err := s.Ownership.RewriteRecord(ctx)
+	if err != nil {
+		return err
+	}
 	return clock.Sleep(ctx, removalDelay)
 }
 
-// WatchRemoval returns shard.ErrRemoved once a recovery has declared this gateway lost, and nil when ctx ends.
-func (s *Server) WatchRemoval(ctx context.Context) error {
-	checks, ctx := errgroup.WithContext(ctx)
-	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, removalCheckInterval) {
-		checks.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, removalDelay)
-			defer cancel()
-			if s.isRemovalAnnounced(ctx) {
-				return shard.ErrRemoved
-			}
-			return nil
-		})
-	}
-	return checks.Wait()
-}
-
-// isRemovalAnnounced confirms the HEAD with a listing, because a proxy can answer every HEAD with the headers of one object.
-func (s *Server) isRemovalAnnounced(ctx context.Context) bool {
+// CheckRemoval returns shard.ErrRemoved if a recovery has declared this gateway lost. It confirms the HEAD with a
+// listing, because a proxy can answer every HEAD with the headers of one object.
+func (s *Server) CheckRemoval(ctx context.Context) error {
 	key := formatRemovalKey(s.Node.Router().Credentials().Identity().Issuer, s.Node.ID())
-	start := clock.Now()
-	if _, err := s.Bucket.Head(ctx, key, ""); err != nil {
-		if status.Is(err, status.NotFound) {
-			s.Bucket.RecordRemovalCheck(start)
-		}
-		return false
+	_, err := s.Bucket.Head(ctx, key, "")
+	if status.Is(err, status.NotFound) {
+		return nil
+	}
+	if err != nil {
+		return err
 	}
 	page, err := s.Bucket.List(ctx, bucket.ListRequest{Prefix: key})
-	return err == nil && slices.ContainsFunc(page.Versions, func(version bucket.Version) bool { return version.Key == key })
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(page.Versions, func(version bucket.Version) bool { return version.Key == key }) {
+		return shard.ErrRemoved
+	}
+	return status.Errorf(status.Unavailable, "a HEAD finds %q, but a listing does not", key)
 }
 
 // stopLostGateways includes those of an interrupted run.

@@ -21,6 +21,8 @@ type nodeStatus struct {
 	IsDiskFull       bool
 	// HasSkippedMessages is set if a led shard has stored a message whose handler failed.
 	HasSkippedMessages bool
+	// OwnershipState is a bucket.OwnershipState.
+	OwnershipState uint8
 }
 
 // State relates the two sides of one path.

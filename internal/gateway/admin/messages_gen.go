@@ -566,8 +566,8 @@ func (z inspectRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *nodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Sync.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Sync")
@@ -584,6 +584,7 @@ func (z *nodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.UnrecoveredCount)
 	o = msgp.AppendBool(o, z.IsDiskFull)
 	o = msgp.AppendBool(o, z.HasSkippedMessages)
+	o = msgp.AppendUint8(o, z.OwnershipState)
 	return
 }
 
@@ -660,6 +661,14 @@ func (z *nodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OwnershipState, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OwnershipState")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -674,7 +683,7 @@ func (z *nodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *nodeStatus) Msgsize() (s int) {
-	s = 1 + z.Sync.Msgsize() + z.Chunks.Msgsize() + msgp.BoolSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Sync.Msgsize() + z.Chunks.Msgsize() + msgp.BoolSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 

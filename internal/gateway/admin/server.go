@@ -19,6 +19,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/content"
 	"duplexfs.dev/duplexfs/internal/gateway/load"
+	"duplexfs.dev/duplexfs/internal/gateway/ownership"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
 	"duplexfs.dev/duplexfs/internal/gateway/resolver"
 	"duplexfs.dev/duplexfs/internal/gateway/state"
@@ -46,13 +47,14 @@ var (
 
 // Server answers the calls of a Client.
 type Server struct {
-	Node     *shard.Node
-	Bucket   *bucket.Client
-	Content  *content.Service
-	Chunks   *chunk.Store
-	Syncer   *reconcile.Service
-	Resolver *resolver.Resolver
-	Load     *load.Meter
+	Node      *shard.Node
+	Bucket    *bucket.Client
+	Content   *content.Service
+	Chunks    *chunk.Store
+	Syncer    *reconcile.Service
+	Resolver  *resolver.Resolver
+	Load      *load.Meter
+	Ownership *ownership.Watcher
 	// LeaseDuration is that of hosts.
 	LeaseDuration time.Duration
 }
@@ -74,6 +76,7 @@ func (s *Server) Register() {
 	rpc.Handle(mux, storePermissionsMethod, allowedRoles, s.serveStorePermissions)
 	rpc.Handle(mux, loadMethod, allowedRoles, s.serveLoad)
 	rpc.Handle(mux, stuckWorkMethod, allowedRoles, s.serveStuckWork)
+	rpc.Handle(mux, ownershipMethod, allowedRoles, s.serveOwnership)
 	rpc.Handle(mux, recoveryMethod, allowedRoles, s.serveRecovery)
 	namespace.RegisterRecovery(s.Node.Config().Registry)
 }

@@ -94,6 +94,7 @@ type StuckKey struct {
 
 func (s *Server) serveNodeStatus(ctx context.Context, _ *rpc.Conn, _ *wire.Empty) (*nodeStatus, error) {
 	report := &nodeStatus{Chunks: s.Chunks.GetStatus(), IsDiskFull: s.Node.IsDiskFull()}
+	report.OwnershipState = uint8(s.Bucket.GetOwnership().State)
 	// Transitions are read before the backlogs into which they turn.
 	for _, leader := range s.Node.ListLeaders() {
 		if leader.IsSuspended() {

@@ -83,6 +83,8 @@ type Client struct {
 	defaultKMSKey atomic.Pointer[string]
 	isUnversioned atomic.Bool
 	isQueuePaused atomic.Bool
+	// ownership is nil unless SetOwnership has been called.
+	ownership atomic.Pointer[Ownership]
 }
 
 // Open validates config and resolves the credential chain. It sends no request to the store.
@@ -149,20 +151,14 @@ func (c *Client) GetPrefix() string { return c.config.Prefix }
 // MaxContactAge is the age of GetLastContact at which a gateway stops accepting changes.
 const MaxContactAge = 5 * time.Second
 
-// AwaitRemovalChecks lets GetLastContact begin, or resume after MaxContactAge, only with RecordRemovalCheck.
-// A recovery can have removed the gateway meanwhile.
-func (c *Client) AwaitRemovalChecks() { c.store.awaitsRemovalCheck.Store(true) }
-
-// RecordRemovalCheck takes the clock.Now() at the start of a check that found the gateway not removed.
-func (c *Client) RecordRemovalCheck(start time.Duration) { c.store.advanceContact(start) }
-
 // GetLastContact returns the clock.Now() at the start of the last request that showed the store to be serving,
-// or 0 if there was none or writes are refused; see GetCapabilities.
+// but no later than that of the last read of the ownership record. It is 0 if there was none or writes are
+// refused; see GetCapabilities.
 func (c *Client) GetLastContact() time.Duration {
 	if _, err := c.GetCapabilities(); err != nil {
 		return 0
 	}
-	return time.Duration(c.store.lastContact.Load())
+	return min(time.Duration(c.store.lastContact.Load()), c.GetOwnership().ReadTime)
 }
 
 // Close closes the idle connections.

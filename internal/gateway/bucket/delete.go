@@ -29,6 +29,10 @@ type Deletion struct {
 	ETag string `xml:",omitempty"`
 }
 
+func (d Deletion) makeCondition(issuedAt time.Duration) Condition {
+	return Condition{ETag: d.ETag, Unconditional: d.ETag == "", IssuedAt: issuedAt}
+}
+
 // DeleteResult is the result that Delete would have returned for one Deletion.
 type DeleteResult struct {
 	Marker model.VersionID
@@ -57,6 +61,7 @@ func (c *Client) Delete(ctx context.Context, key string, condition Condition) (m
 		return "", err
 	}
 	request := c.newRequest(deleteObject, key)
+	c.requireOwnership(request, condition)
 	request.addCondition(condition)
 	response, err := c.store.send(ctx, request)
 	if err != nil {
@@ -160,7 +165,7 @@ func (c *Client) DeleteObjects(ctx context.Context, deletions []Deletion, issued
 	for index, deletion := range deletions {
 		if result := &results[index]; result.Err != nil {
 			group.Go(func() error {
-				result.Marker, result.Err = c.retryUnreadableDelete(ctx, deletion.Key, Condition{deletion.ETag, deletion.ETag == "", issuedAt}, result.Err)
+				result.Marker, result.Err = c.retryUnreadableDelete(ctx, deletion.Key, deletion.makeCondition(issuedAt), result.Err)
 				return nil
 			})
 		}
@@ -168,7 +173,7 @@ func (c *Client) DeleteObjects(ctx context.Context, deletions []Deletion, issued
 	for _, index := range singleIndexes {
 		group.Go(func() error {
 			deletion := deletions[index]
-			results[index].Marker, results[index].Err = c.Delete(ctx, deletion.Key, Condition{deletion.ETag, deletion.ETag == "", issuedAt})
+			results[index].Marker, results[index].Err = c.Delete(ctx, deletion.Key, deletion.makeCondition(issuedAt))
 			return nil
 		})
 	}
@@ -191,7 +196,8 @@ func (c *Client) deleteBatch(ctx context.Context, batch []Deletion, issuedAt tim
 	}
 	request := c.newBucketRequest(deleteObjects, batch[0].Key)
 	request.addSubresource("delete")
-	request.body, request.issuedAt = [][]byte{body}, issuedAt
+	request.body = [][]byte{body}
+	c.requireOwnership(request, Condition{IssuedAt: issuedAt})
 	request.addChecksum("content-md5", md5.New())
 	var document struct {
 		Deleted []struct {

@@ -82,6 +82,7 @@ func (c *Client) rejectDirectory(ctx context.Context, object *Object) error {
 // sendWrite sends request under condition. A store with directories compares conditions with the ETag of its HEAD response,
 // also where rejectDirectory corrects that response. There a refused write is repeated, on condition of that ETag.
 func (c *Client) sendWrite(ctx context.Context, request *request, condition Condition) (*response, error) {
+	c.requireOwnership(request, condition)
 	repetition := *request
 	repetition.headers = slices.Clone(request.headers)
 	request.addCondition(condition)

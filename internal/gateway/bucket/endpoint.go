@@ -45,8 +45,6 @@ type endpoint struct {
 	hedgeLimit  *rate.Limiter
 	// failureBalance is that of Client.TakeFailureBalance.
 	failureBalance atomic.Int64
-	// awaitsRemovalCheck is set by Client.AwaitRemovalChecks.
-	awaitsRemovalCheck atomic.Bool
 	// countsMetadataPrefix is set once the store has refused metadata that Amazon S3 accepts. MinIO counts userPrefix in each name.
 	countsMetadataPrefix atomic.Bool
 }
@@ -147,12 +145,6 @@ func (e *endpoint) sendOnce(ctx context.Context, request *request, timeout time.
 // recordContact takes the start of an answered request. Its end proves nothing, because a process that
 // was paused reads old responses.
 func (e *endpoint) recordContact(start time.Duration) {
-	if previous := time.Duration(e.lastContact.Load()); !e.awaitsRemovalCheck.Load() || previous != 0 && start-previous < MaxContactAge {
-		e.advanceContact(start)
-	}
-}
-
-func (e *endpoint) advanceContact(start time.Duration) {
 	for last := e.lastContact.Load(); last < int64(start) && !e.lastContact.CompareAndSwap(last, int64(start)); {
 		last = e.lastContact.Load()
 	}

@@ -112,7 +112,8 @@ func (q *queueConsumer) startReceiver(ctx context.Context) {
 func (q *queueConsumer) receiveBatches(ctx context.Context) {
 	var delay time.Duration
 	for fullCount := 0; ctx.Err() == nil && (delay == 0 || clock.Sleep(ctx, delay) == nil); {
-		if q.client.isQueuePaused.Load() {
+		// The owner of the prefix can use the same queue, and needs each of its messages.
+		if q.client.isQueuePaused.Load() || q.client.GetOwnership().State != OwnershipHeld {
 			delay = queuePauseDelay
 			continue
 		}

@@ -39,10 +39,11 @@ type Condition struct {
 	// IssuedAt is a clock.Now() at which the caller was entitled to write; 0 means now. The signature
 	// expires relative to it, so a process that was paused cannot send a write that is still valid.
 	IssuedAt time.Duration
+	// IsByFormerOwner marks the creation of a conflict copy, which a cluster may write without owning the prefix.
+	IsByFormerOwner bool
 }
 
 func (r *request) addCondition(condition Condition) {
-	r.issuedAt = condition.IssuedAt
 	switch {
 	case condition.Unconditional:
 	case condition.ETag == "":

@@ -88,6 +88,9 @@ func (c *call) awaitLock(ctx context.Context, request *protocol.LockRequest) (*p
 	default:
 		return nil, err
 	}
+	if c.Syncer.Admit(timeoutCtx, c.term.leader.Shard) != nil { // Another cluster can own the prefix by now.
+		return &protocol.FileReply{Outcome: protocol.OutcomeQueued, Location: command.Request.File.Location}, nil
+	}
 	if err := c.checkGrantPrefix(ctx, command); err != nil {
 		return nil, err
 	}

@@ -16,6 +16,11 @@ func (s *Server) createRoot(ctx context.Context, leader *shard.Leader) error {
 	if err := leader.Read(ctx, func(view *statemachine.View) { exists = namespace.LoadEntry(view, model.RootRef.Location) != nil }); err != nil || exists {
 		return err
 	}
+	// Until this cluster owns the prefix, another one can change those permissions.
+	err := s.Syncer.Admit(ctx, leader.Shard)
+	if err != nil {
+		return err
+	}
 	permissions, err := s.Syncer.ReadRootPermissions(ctx)
 	if err != nil {
 		return err

@@ -58,6 +58,8 @@ type Config struct {
 	Load          *load.Meter
 	// HasLateExports, if not nil, makes an export backlog throttle the busiest hosts.
 	HasLateExports func() bool
+	// CheckOwnership, if not nil, fails while the cluster is known not to own its prefix.
+	CheckOwnership func() error
 	// AuditLog is nil without --audit-log.
 	AuditLog *auditlog.Log
 }
@@ -132,7 +134,7 @@ func handleAtLeader[Request, Response any](s *Server, method rpc.Method[Request,
 		shardID := any(request).(protocol.Routed).GetShard()
 		s.calls.beginCall(method.ID, conn.Identity().Name, shardID)
 		defer s.calls.endCall()
-		term, err := s.getTerm(shardID)
+		term, err := s.getServingTerm(shardID)
 		if err != nil {
 			return nil, err
 		}

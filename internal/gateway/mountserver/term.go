@@ -44,6 +44,17 @@ func (s *Server) getTerm(id statemachine.ShardID) (*term, error) {
 	return s.terms.GetTerm(s.Node, id)
 }
 
+// getServingTerm is getTerm for the call of a host. It also refuses renewals, so the leases of a former owner expire.
+func (s *Server) getServingTerm(id statemachine.ShardID) (*term, error) {
+	if s.CheckOwnership != nil {
+		err := s.CheckOwnership()
+		if err != nil {
+			return nil, err
+		}
+	}
+	return s.getTerm(id)
+}
+
 func (s *Server) runTerm(ctx context.Context, leader *shard.Leader) {
 	t := &term{start: clock.Now(), leader: leader, clock: newServiceClock()}
 	go t.clock.run(ctx, func(ctx context.Context) error { return leader.Read(ctx, func(*statemachine.View) {}) })

@@ -15,13 +15,13 @@ const (
 	lateQueueTime       = 100 * time.Millisecond
 )
 
-// Admit waits while this node has no contact with the bucket.
+// Admit waits while this node has no contact with the bucket, or has not confirmed that its cluster owns the prefix.
 func (s *Service) Admit(ctx context.Context, shard statemachine.ShardID) error {
-	if s.health.HasBucketContact() {
+	if s.isAdmitting() {
 		return nil
 	}
 	return s.waitAsLeader(ctx, shard, func(ctx context.Context) error {
-		for !s.health.HasBucketContact() {
+		for !s.isAdmitting() {
 			if clock.Sleep(ctx, contactPollInterval) != nil {
 				return status.Errorf(status.Unavailable, "the gateway has no contact with the bucket")
 			}
@@ -29,6 +29,8 @@ func (s *Service) Admit(ctx context.Context, shard statemachine.ShardID) error {
 		return nil
 	})
 }
+
+func (s *Service) isAdmitting() bool { return s.health.HasBucketContact() && s.bucket.IsOwner() }
 
 // AdmitExport also waits while the export of a file of fileSize bytes would be late.
 func (s *Service) AdmitExport(ctx context.Context, shard statemachine.ShardID, fileSize uint64) error {

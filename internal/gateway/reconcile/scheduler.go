@@ -371,7 +371,7 @@ func (s *scheduler) runTask(t *task, pool *workqueue.Pool[job]) {
 	takeTime := clock.Now()
 	s.mutex.Unlock()
 	var err error
-	if !hints.IsEmpty() {
+	if !hints.IsEmpty() && !s.workers.areImportsStopped() {
 		err = s.worker.ImportKey(s.ctx, &t.key, hints)
 	}
 	if isExport && err == nil {

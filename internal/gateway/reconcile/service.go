@@ -113,6 +113,8 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.engine.Store, s.peerCopies = s.store, peercopy.New(node.ID(), node.Router(), node.Mux(), dependencies.Content.Upload)
 	s.engine.ImportKeys, s.engine.Permissions = s.importKeys, dependencies.Bucket
 	dependencies.Bucket.EnablePermissionRecords(s.getStateTime)
+	s.engine.FormerOwner = formerOwner{dependencies.Bucket, dependencies.Content}
+	s.workers.formerOwner = s.engine.FormerOwner
 	s.engine.QueueImport = func(key engine.KeyHints) {
 		s.events.shardBatchers[keytable.GetShard(key.Key, node.ShardCount())].Add(key)
 	}

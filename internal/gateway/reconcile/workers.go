@@ -7,6 +7,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/admission"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
@@ -43,6 +44,8 @@ type workers struct {
 	backlog   *admission.Backlog
 	// lastWrites holds the last export of each key whose next one may have to wait for getExportInterval.
 	lastWrites *otter.Cache[string, bucketWrite]
+	// formerOwner may be nil.
+	formerOwner engine.FormerOwner
 }
 
 func newWorkers() *workers {

@@ -125,7 +125,7 @@ func (c *Cluster) RestartAll(ctx context.Context) error {
 	}
 	nodes := slices.Concat(c.Stores, c.Gateways)
 	for _, node := range nodes {
-		if err := waitUntilReady(ctx, node.Name, nodes, node.CheckReady); err != nil {
+		if err := c.awaitNode(ctx, node, nodes); err != nil {
 			return err
 		}
 	}

@@ -36,6 +36,8 @@ type Config struct {
 	RoundTrip time.Duration
 	// ExternalStore replaces the simulated store.
 	ExternalStore *ExternalStore
+	// Transfer applies if another cluster owns the prefix of ExternalStore.
+	Transfer Transfer
 	// FaultInjection enables disk and network faults, and makes Process.Kill lose unsynced writes.
 	FaultInjection bool
 	// Profiling gives each mount a DebugAddress that serves pprof.

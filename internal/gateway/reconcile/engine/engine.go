@@ -82,6 +82,8 @@ type Engine struct {
 	ImportKeys Importer
 	// QueueImport starts the import of a key in the background, which repeats it until it succeeds.
 	QueueImport func(KeyHints)
+	// FormerOwner may be nil.
+	FormerOwner FormerOwner
 	// GenerateNonce returns a number that no other export has used.
 	GenerateNonce func() uint64
 	// CoveredPrefixes, if not nil, remembers prefixes whose events are imported, and whether they are listed.

@@ -52,6 +52,9 @@ func (e *Engine) ExportKey(ctx context.Context, key *Key) error {
 		if err != nil || state.Record.Mark == nil {
 			return err
 		}
+		if e.hasLostOwnership() {
+			return e.exportAsFormerOwner(ctx, state)
+		}
 		if err := e.removeReleasedPointers(ctx, state); err != nil {
 			return err
 		}
