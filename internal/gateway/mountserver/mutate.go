@@ -114,7 +114,8 @@ func (c *call) admitMutation(ctx context.Context, m *mutation, id model.RequestI
 	}
 	switch m.admission {
 	case admitWithExport:
-		return c.Syncer.AdmitExport(ctx, c.term.leader.Shard, m.fileSize)
+		_, _, location := m.command.GetHeader()
+		return c.Syncer.AdmitExport(ctx, c.term.leader.Shard, location.Directory, m.fileSize)
 	case admitWithBucket:
 		return c.Syncer.Admit(ctx, c.term.leader.Shard)
 	}

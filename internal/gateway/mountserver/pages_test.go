@@ -44,9 +44,11 @@ func (s *fakeSyncer) CheckName(ctx context.Context, _ model.Location) error {
 	return nil
 }
 
-func (*fakeSyncer) RefreshPrefix(context.Context, model.InodeID) error                  { return nil }
-func (*fakeSyncer) Admit(context.Context, statemachine.ShardID) error                   { return nil }
-func (*fakeSyncer) AdmitExport(context.Context, statemachine.ShardID, uint64) error     { return nil }
+func (*fakeSyncer) RefreshPrefix(context.Context, model.InodeID) error { return nil }
+func (*fakeSyncer) Admit(context.Context, statemachine.ShardID) error  { return nil }
+func (*fakeSyncer) AdmitExport(context.Context, statemachine.ShardID, model.InodeID, uint64) error {
+	return nil
+}
 func (*fakeSyncer) CheckDirectoryRemoval(context.Context, model.InodeID) error          { return nil }
 func (*fakeSyncer) CheckSubdirectoryNames(context.Context, model.InodeID, string) error { return nil }
 func (*fakeSyncer) CheckDirectoryName(context.Context, model.Location) error            { return nil }

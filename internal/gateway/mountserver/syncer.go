@@ -69,9 +69,9 @@ type Syncer interface {
 	StoreDirectoryPermissions(ctx context.Context, directory model.InodeID) error
 	// Admit waits while shard, which this node leads, has no contact with the bucket.
 	Admit(ctx context.Context, shard statemachine.ShardID) error
-	// AdmitExport is Admit for a change of a file of fileSize bytes. It also waits while the export
-	// backlog of such files is too long.
-	AdmitExport(ctx context.Context, shard statemachine.ShardID, fileSize uint64) error
+	// AdmitExport is Admit for a change of a file of fileSize bytes in directory. It also waits while
+	// the export backlog of such files is too long.
+	AdmitExport(ctx context.Context, shard statemachine.ShardID, directory model.InodeID, fileSize uint64) error
 	// NeedsCheck reports whether imports are so late that a read of location must use CheckName.
 	NeedsCheck(location model.Location) bool
 }

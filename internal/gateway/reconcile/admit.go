@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/admission"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
@@ -32,8 +33,15 @@ func (s *Service) Admit(ctx context.Context, shard statemachine.ShardID) error {
 
 func (s *Service) isAdmitting() bool { return s.health.HasBucketContact() && s.bucket.IsOwner() }
 
-// AdmitExport also waits while the export of a file of fileSize bytes would be late.
-func (s *Service) AdmitExport(ctx context.Context, shard statemachine.ShardID, fileSize uint64) error {
+// AdmitExport also waits while the export of a file of fileSize bytes in directory would be late.
+func (s *Service) AdmitExport(ctx context.Context, shard statemachine.ShardID, directory model.InodeID, fileSize uint64) error {
+	_, pacedRate := s.workers.throttle.GetPacing()
+	if pacedRate > 0 {
+		err := s.waitAsLeader(ctx, shard, func(ctx context.Context) error { return s.awaitThrottledBacklog(ctx, directory) })
+		if err != nil {
+			return err
+		}
+	}
 	if backlog := s.workers.backlog; !backlog.HasCapacity(fileSize) {
 		if err := s.waitAsLeader(ctx, shard, func(ctx context.Context) error { return backlog.AwaitCapacity(ctx, fileSize) }); err != nil {
 			return err

@@ -89,6 +89,7 @@ func (s *scheduler) beginExport(t *task, isAwaited bool) {
 
 // finishExport accounts for an attempt that returned err. It reports whether admitWrite postponed it.
 func (s *scheduler) finishExport(t *task, err error) (isPostponed bool) {
+	s.recordThrottling(t, err)
 	export := &t.export
 	isWritten := err == nil && export.write != bucketWrite{}
 	if isWritten && s.needsInterval(export.write.size) {

@@ -94,6 +94,7 @@ type task struct {
 	isExportNext bool
 	failure      *failure
 	export       exportState
+	throttle     throttleState
 }
 
 // failure describes the consecutive failures of a task.
@@ -332,6 +333,9 @@ func (s *scheduler) dispatchTask(t *task) {
 }
 
 func (s *scheduler) retireTask(t *task) {
+	if t.throttle.isWaiting {
+		return
+	}
 	if t.isCountedMove {
 		t.isCountedMove = false
 		if s.moveCount--; s.moveCount == maxMoveConcurrency {
@@ -342,6 +346,7 @@ func (s *scheduler) retireTask(t *task) {
 		return
 	}
 	t.export.backlogShare.Remove(false)
+	t.throttle.backlogShare.Remove(false)
 	delete(s.tasks, t.key.Name)
 	if len(s.tasks) == maxTaskCount-1 {
 		s.hasCapacity[keytable.ClassOrdinary].fire()
@@ -353,6 +358,9 @@ func (s *scheduler) runTask(t *task, pool *workqueue.Pool[job]) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if t.pool != pool || s.ctx.Err() != nil { // a more urgent pool took the task
+		return
+	}
+	if s.postponeForPermit(t) {
 		return
 	}
 	s.running.Add(1)
@@ -424,6 +432,7 @@ func (s *scheduler) waitForWorkers() {
 	defer s.mutex.Unlock()
 	for _, t := range s.tasks {
 		t.export.backlogShare.Remove(false)
+		t.throttle.backlogShare.Remove(false)
 	}
 }
 

@@ -42,6 +42,7 @@ type workers struct {
 
 	moveLimit *workqueue.AdaptiveLimit
 	backlog   *admission.Backlog
+	throttle  *admission.Throttle
 	// lastWrites holds the last export of each key whose next one may have to wait for getExportInterval.
 	lastWrites *otter.Cache[string, bucketWrite]
 	// formerOwner may be nil.
@@ -60,6 +61,7 @@ func newWorkers() *workers {
 	w := &workers{
 		interactivePool: newPool(interactiveConcurrency), importPool: importPool, movePool: newPool(maxMoveConcurrency),
 		backlog:    admission.NewBacklog(),
+		throttle:   admission.NewThrottle(),
 		lastWrites: otter.Must(&otter.Options[string, bucketWrite]{MaximumSize: 10_000}),
 	}
 	w.exportPools[admission.ClassSmall] = newPool(smallExportConcurrency)
@@ -73,9 +75,9 @@ func newWorkers() *workers {
 	return w
 }
 
-// stopAfter waits until ctx ends, discards the queued jobs, and waits for the running ones.
+// stopAfter paces throttled exports until ctx ends. It then discards the queued jobs, and waits for the running ones.
 func (w *workers) stopAfter(ctx context.Context) {
-	<-ctx.Done()
+	w.throttle.Run(ctx)
 	for _, pool := range append(w.exportPools[:], w.interactivePool, w.importPool, w.movePool) {
 		pool.Close()
 		defer pool.Wait()

@@ -38,7 +38,9 @@ const (
 	maxCost = 256 << 20
 	// reservationTime covers the time from the admission of a save until its export is queued.
 	reservationTime = time.Second
-	pollInterval    = 20 * time.Millisecond
+	// minThrottledCount is the backlog of paced saves that is accepted whatever the recent rate.
+	minThrottledCount = 16
+	pollInterval      = 20 * time.Millisecond
 )
 
 // minCapacities holds the backlog that each class accepts whatever its recent rate.
@@ -56,7 +58,11 @@ func Classify(fileSize uint64) SizeClass {
 func getCost(fileSize uint64) uint64 { return min(max(fileSize, minCost), maxCost) }
 
 // Backlog accounts for the exports that are queued or running. It is safe for concurrent use.
-type Backlog struct{ classes [ClassCount]classBacklog }
+type Backlog struct {
+	classes [ClassCount]classBacklog
+	// throttled has the saves that a Throttle paces. Each costs minCost, because the store limits requests.
+	throttled classBacklog
+}
 
 type classBacklog struct {
 	minCapacity uint64
@@ -78,6 +84,7 @@ func NewBacklog() *Backlog {
 	for class, minCapacity := range minCapacities {
 		b.classes[class].minCapacity, b.classes[class].firstWaiter = minCapacity, make(chan struct{}, 1)
 	}
+	b.throttled.minCapacity, b.throttled.firstWaiter = minThrottledCount*minCost, make(chan struct{}, 1)
 	return b
 }
 
@@ -91,23 +98,39 @@ type Export struct {
 // QueueExport adds export, unless it is in the backlog already, as one that waits for a worker.
 func (b *Backlog) QueueExport(export *Export, fileSize uint64) {
 	if export.class == nil {
-		b.addExport(export, fileSize, true)
+		b.classes[Classify(fileSize)].addExport(export, getCost(fileSize), true)
 	}
 }
 
 // StartExport accounts for export as one that has a worker.
 func (b *Backlog) StartExport(export *Export, fileSize uint64) {
 	export.Remove(false)
-	b.addExport(export, fileSize, false)
+	b.classes[Classify(fileSize)].addExport(export, getCost(fileSize), false)
 }
 
-func (b *Backlog) addExport(export *Export, fileSize uint64, isQueued bool) {
-	c := &b.classes[Classify(fileSize)]
+// AddThrottledExport accounts for export as a save that a Throttle paces. With isQueued its age counts until EndQueueTime.
+func (b *Backlog) AddThrottledExport(export *Export, isQueued bool) {
+	if export.queueTime == nil {
+		export.Remove(false)
+		b.throttled.addExport(export, minCost, isQueued)
+	}
+}
+
+func (c *classBacklog) addExport(export *Export, cost uint64, isQueued bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	*export = Export{class: c, cost: getCost(fileSize)}
+	*export = Export{class: c, cost: cost}
 	if c.cost += export.cost; isQueued {
 		export.queueTime = c.queueTimes.PushBack(time.Now())
+	}
+}
+
+// EndQueueTime keeps e in its backlog, as an export that no longer waits.
+func (e *Export) EndQueueTime() {
+	if e.queueTime != nil {
+		class, cost := e.class, e.cost
+		e.Remove(false)
+		class.addExport(e, cost, false)
 	}
 }
 
@@ -165,7 +188,22 @@ func (b *Backlog) HasCapacity(fileSize uint64) bool {
 
 // AwaitCapacity admits the saves of each class in FIFO order. It fails with status.Unavailable if ctx ends.
 func (b *Backlog) AwaitCapacity(ctx context.Context, fileSize uint64) error {
-	c := &b.classes[Classify(fileSize)]
+	if !b.classes[Classify(fileSize)].awaitCapacity(ctx, getCost(fileSize)) {
+		return status.Errorf(status.Unavailable, "the export backlog is too long for a file of %d bytes", fileSize)
+	}
+	return nil
+}
+
+// AwaitThrottledCapacity is AwaitCapacity for a save below the prefix that a Throttle paces.
+func (b *Backlog) AwaitThrottledCapacity(ctx context.Context) error {
+	if !b.throttled.awaitCapacity(ctx, minCost) {
+		return status.Errorf(status.Unavailable, "the bucket throttles exports, and their backlog is too long")
+	}
+	return nil
+}
+
+// awaitCapacity reports false if ctx ends.
+func (c *classBacklog) awaitCapacity(ctx context.Context, cost uint64) bool {
 	select {
 	case c.firstWaiter <- struct{}{}:
 		defer func() { <-c.firstWaiter }()
@@ -175,10 +213,10 @@ func (b *Backlog) AwaitCapacity(ctx context.Context, fileSize uint64) error {
 		if c.hasCapacity() {
 			// Without a reservation, all waiters would be admitted before the first export is queued.
 			var reservation Export
-			b.StartExport(&reservation, fileSize)
+			c.addExport(&reservation, cost, false)
 			time.AfterFunc(reservationTime, func() { reservation.Remove(false) })
-			return nil
+			return true
 		}
 	}
-	return status.Errorf(status.Unavailable, "the export backlog is too long for a file of %d bytes", fileSize)
+	return false
 }
