@@ -179,7 +179,7 @@ func (e *endpoint) exchange(ctx context.Context, request *request, now, timeout 
 	}
 	sentBytes.Add(float64(bodyBytes))
 	receivedBytes.Add(float64(len(response.body)))
-	connection.serverTime = e.observeDate(response.header.Get("Date"))
+	connection.serverTime = e.observeDate(response.header.Get("Date"), response.headerTime)
 	skew := connection.serverTime.bootTime.Add(now).Sub(signingTime)
 	if response.httpStatus < http.StatusMultipleChoices && !hasEmbeddedError(request, response) {
 		if isProxyPage(request, response) {
@@ -201,11 +201,11 @@ func isValidHeader(header field) bool {
 	return !strings.ContainsAny(header.name, "\r\n: ") && !strings.ContainsAny(header.value, "\r\n")
 }
 
-func (e *endpoint) observeDate(dateHeader string) *timeSample {
+func (e *endpoint) observeDate(dateHeader string, headerTime time.Duration) *timeSample {
 	sample := e.serverTime.Load()
 	if dateHeader != sample.dateHeader {
 		if date, err := http.ParseTime(dateHeader); err == nil {
-			sample = &timeSample{dateHeader, date.Add(-clock.Now())}
+			sample = &timeSample{dateHeader, date.Add(-headerTime)}
 			e.serverTime.Store(sample)
 		}
 	}

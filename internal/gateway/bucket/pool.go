@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
 const (
@@ -153,13 +155,14 @@ func (c *connection) readResponse(request *request) (result *response, isReusabl
 	if err != nil {
 		return nil, false, err
 	}
+	headerTime := clock.Now()
 	body, err := readBody(parsed, request.destination)
 	if err != nil {
 		return nil, false, err
 	}
 	// MinIO closes the connection without notice after it has refused a request with a body.
 	isRefusedUpload := parsed.StatusCode >= http.StatusMultipleChoices && len(request.body) > 0
-	return &response{parsed.StatusCode, parsed.Header, body}, !parsed.Close && !isRefusedUpload, nil
+	return &response{parsed.StatusCode, parsed.Header, body, headerTime}, !parsed.Close && !isRefusedUpload, nil
 }
 
 func readBody(parsed *http.Response, destination []byte) ([]byte, error) {

@@ -124,4 +124,6 @@ type response struct {
 	httpStatus int
 	header     http.Header
 	body       []byte
+	// headerTime is the clock.Now() at which the header arrived. The body of a copy can follow minutes later.
+	headerTime time.Duration
 }
