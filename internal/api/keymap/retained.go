@@ -101,3 +101,17 @@ func FormatHostLabel(host string) string {
 		return '-'
 	}, host[:min(len(host), maxHostBytes)])
 }
+
+var retainedKeyPattern = regexp.MustCompile(
+	`(?s)^(.*)\.conflict-(\d{8}T\d{6}Z)-([A-Za-z0-9-]*)-[0-9a-f]{16}(\.[^./]*)?$`)
+
+// ParseRetainedKey returns what the key of a retained copy says about its origin. sourceKey is not that of the source
+// if MakeRetainedKeys has shortened it.
+func ParseRetainedKey(key string) (sourceKey, hostLabel string, copyTime time.Time, isValid bool) {
+	match := retainedKeyPattern.FindStringSubmatch(strings.TrimPrefix(key, RetainedPrefix))
+	if !IsRetainedKey(key) || match == nil {
+		return "", "", time.Time{}, false
+	}
+	copyTime, err := time.Parse(ConflictTimeLayout, match[2])
+	return match[1] + match[4], match[3], copyTime, err == nil
+}

@@ -25,8 +25,16 @@ const maxResolveAttemptCount = 5
 // lastConflictMark matches all of a name that was too short for the mark.
 var lastConflictMark = regexp.MustCompile(`(?s)^(.*)\.conflict-|^(.+)`)
 
-// Conflict is an unresolved conflict copy.
+// The values of Conflict.Kind.
+const (
+	KindConflict = "conflict"
+	KindRetained = "retained"
+)
+
+// Conflict is an unresolved conflict copy, or a retained copy.
 type Conflict struct {
+	Kind string `json:"kind"`
+	// Path is the key of a retained copy.
 	Path string `json:"path"`
 	// OriginalPath is the name that was contested, in the directory that the copy is in now.
 	OriginalPath string    `json:"original_path"`
@@ -41,8 +49,10 @@ type Conflict struct {
 // ConflictDetails is a Conflict with the state of its two files.
 type ConflictDetails struct {
 	Conflict
-	Copy    *PathStatus `json:"copy"`
-	Current *PathStatus `json:"current"`
+	// A conflict copy has Copy, and a retained one HistoryPath, at which mounts show it.
+	Copy        *PathStatus `json:"copy,omitempty"`
+	HistoryPath string      `json:"history_path,omitempty"`
+	Current     *PathStatus `json:"current"`
 }
 
 // ListConflicts returns the conflict copies at or below root, newest first.
@@ -83,7 +93,7 @@ func (c *Client) ListConflicts(ctx context.Context, root string) ([]Conflict, er
 func describeConflict(info namespace.ConflictInfo) Conflict {
 	copyPath := encodeEntryPath(info.Path)
 	return Conflict{
-		Path: copyPath, OriginalPath: path.Join(path.Dir(copyPath), path.Base(info.Conflict.OriginalPath)),
+		Kind: KindConflict, Path: copyPath, OriginalPath: path.Join(path.Dir(copyPath), path.Base(info.Conflict.OriginalPath)),
 		Host: info.Conflict.Host, Cause: info.Conflict.Cause, Time: time.Unix(0, info.Conflict.Time).UTC(),
 		Size: info.Size, location: info.File.Location,
 	}
@@ -100,8 +110,12 @@ func (c *Client) findConflict(ctx context.Context, copyPath string) (*Conflict, 
 	return &conflicts[0], nil
 }
 
-// GetConflict describes the conflict copy at copyPath.
+// GetConflict describes the conflict copy or retained copy at copyPath.
 func (c *Client) GetConflict(ctx context.Context, copyPath string) (*ConflictDetails, error) {
+	key, isRetained := getRetainedKey(copyPath)
+	if isRetained {
+		return c.getRetainedCopy(ctx, key)
+	}
 	conflict, err := c.findConflict(ctx, copyPath)
 	if err != nil {
 		return nil, err
@@ -122,6 +136,10 @@ func (c *Client) ResolveConflict(ctx context.Context, copyPath string, keep Side
 	}
 	if name != "" && keep != KeepBoth {
 		return nil, status.Errorf(status.InvalidArgument, "--name needs --keep both")
+	}
+	key, isRetained := getRetainedKey(copyPath)
+	if isRetained {
+		return c.resolveRetainedCopy(ctx, key, keep)
 	}
 	conflict, err := c.findConflict(ctx, copyPath)
 	if err != nil {

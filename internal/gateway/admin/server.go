@@ -78,6 +78,7 @@ func (s *Server) Register() {
 	rpc.Handle(mux, stuckWorkMethod, allowedRoles, s.serveStuckWork)
 	rpc.Handle(mux, ownershipMethod, allowedRoles, s.serveOwnership)
 	rpc.Handle(mux, recoveryMethod, allowedRoles, s.serveRecovery)
+	s.registerRetainedCopies()
 	namespace.RegisterRecovery(s.Node.Config().Registry)
 }
 

@@ -93,8 +93,14 @@ func (p *PathStatus) Print(output io.Writer) {
 
 // Print writes d as text.
 func (d *ConflictDetails) Print(output io.Writer) {
-	fmt.Fprintf(output, "Cause:\t%s\nHost:\t%s\nTime:\t%s\n\nConflict copy\n", d.Cause, quoteText(d.Host), d.Time.Format(time.RFC3339))
-	d.Copy.Print(output)
+	fmt.Fprintf(output, "Cause:\t%s\nHost:\t%s\nTime:\t%s\n", quoteText(d.Cause), quoteText(d.Host), d.Time.Format(time.RFC3339))
+	if d.Kind == KindRetained {
+		fmt.Fprintf(output, "\nRetained copy\nKey:\t%s\nSize:\t%d\n", quoteText(d.Path), d.Size)
+		fmt.Fprintf(output, "On a mount:\t%s\n", quoteText(d.HistoryPath))
+	} else {
+		fmt.Fprintln(output, "\nConflict copy")
+		d.Copy.Print(output)
+	}
 	fmt.Fprintln(output, "\nCurrent file")
 	d.Current.Print(output)
 }
@@ -129,9 +135,11 @@ func (r *CheckReport) Print(output io.Writer) {
 
 // PrintConflicts writes conflicts as a table.
 func PrintConflicts(output io.Writer, conflicts []Conflict) {
-	fmt.Fprintln(output, "TIME\tCAUSE\tHOST\tSIZE\tCONFLICT COPY")
+	fmt.Fprintln(output, "TIME\tKIND\tCAUSE\tHOST\tSIZE\tFILE\tCOPY")
 	for _, conflict := range conflicts {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\n", conflict.Time.Format(time.RFC3339), conflict.Cause, quoteText(conflict.Host), conflict.Size, quoteText(conflict.Path))
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%d\t%s\t%s\n", conflict.Time.Format(time.RFC3339), conflict.Kind,
+			quoteText(conflict.Cause), quoteText(conflict.Host), conflict.Size,
+			quoteText(conflict.OriginalPath), quoteText(conflict.Path))
 	}
 }
 

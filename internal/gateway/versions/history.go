@@ -4,7 +4,6 @@ package versions
 
 import (
 	"context"
-	"net/url"
 	"slices"
 	"strings"
 
@@ -50,10 +49,6 @@ func (h *History) ListPage(ctx context.Context, cursor string) (*protocol.ListVe
 	if err != nil {
 		return nil, err
 	}
-	objects, err = fetchMetadata(ctx, h.bucket, objects)
-	if err != nil {
-		return nil, err
-	}
 	reply := &protocol.ListVersionsReply{Cursor: nextCursor}
 	for _, object := range objects {
 		if h.isVisible(object) {
@@ -64,23 +59,15 @@ func (h *History) ListPage(ctx context.Context, cursor string) (*protocol.ListVe
 }
 
 func (h *History) listRetainedCopies(ctx context.Context, cursor string) ([]*bucket.Object, string, error) {
-	page, err := h.bucket.List(ctx, bucket.ListRequest{
+	query := bucket.ListRequest{
 		Prefix: h.names.retained.ListingPrefix, Delimiter: "/", Limit: pageLength,
 		ContinuationToken: strings.TrimPrefix(cursor, retainedCursorPrefix),
-	})
-	if err != nil {
-		return nil, "", err
 	}
-	var objects []*bucket.Object
-	for _, listed := range page.Versions {
-		if h.names.retained.Contains(listed.Key) {
-			objects = append(objects, &bucket.Object{ObjectRef: model.ObjectRef{Key: listed.Key}})
-		}
+	objects, nextToken, err := listCurrentObjects(ctx, h.bucket, query, h.names.retained.Contains)
+	if nextToken != "" {
+		return objects, retainedCursorPrefix + nextToken, err
 	}
-	if page.IsTruncated {
-		return objects, retainedCursorPrefix + page.NextContinuationToken, nil
-	}
-	return objects, versionCursorPrefix, nil
+	return objects, versionCursorPrefix, err
 }
 
 func (h *History) listVersions(ctx context.Context, cursor string) ([]*bucket.Object, string, error) {
@@ -95,10 +82,11 @@ func (h *History) listVersions(ctx context.Context, cursor string) ([]*bucket.Ob
 			objects = append(objects, &version.Object)
 		}
 	}
+	objects, err = fetchMetadata(ctx, h.bucket, objects)
 	if hasMore {
-		return objects, versionCursorPrefix + string(versions[len(versions)-1].Version), nil
+		return objects, versionCursorPrefix + string(versions[len(versions)-1].Version), err
 	}
-	return objects, "", nil
+	return objects, "", err
 }
 
 // fetchMetadata returns the HEAD of each of listed that still exists.
@@ -131,12 +119,9 @@ func getAttributes(object *bucket.Object) model.Attributes {
 }
 
 func (h *History) isVisible(object *bucket.Object) bool {
-	if object.Key != h.names.key { // A shortened key can equal that of the copies of another source.
-		encodedSource, hasSource := object.Metadata.User[keymap.ConflictPathMetadataName]
-		source, _ := url.PathUnescape(encodedSource)
-		if hasSource && source != h.names.key {
-			return false
-		}
+	source := getOrigin(object, keymap.ConflictPathMetadataName)
+	if object.Key != h.names.key && source != "" && source != h.names.key { // Shortened keys can be equal.
+		return false
 	}
 	return h.uid == 0 || h.uid == getAttributes(object).UID
 }
