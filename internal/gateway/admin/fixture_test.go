@@ -132,12 +132,13 @@ func (f *fixture) setStoreFaults(faults control.Faults) {
 }
 
 // createConflict saves "first" and then "other" from one base revision of path, and returns the conflict.
+// The second close fails, as that of each losing edit in place does.
 func (f *fixture) createConflict(path string) admin.Conflict {
 	f.t.Helper()
 	f.runScript(0, `mkdir -p "$(dirname "$1")"; echo base >"$1"
-		perl -e 'open A, "+<", $ARGV[0] and open B, "+<", $ARGV[0] and syswrite A, "first" and syswrite B, "other" and close A and close B or die $!' "$1"`, path)
+		perl -e 'open A, "+<", $ARGV[0] and open B, "+<", $ARGV[0] and syswrite A, "first" and syswrite B, "other" and close A and !close B or die $!' "$1"`, path)
 	for _, conflict := range getReport[[]admin.Conflict](f, "conflicts", "list") {
-		if conflict.OriginalPath == path {
+		if conflict.OriginalPath == path && conflict.Kind == admin.KindConflict {
 			return conflict
 		}
 	}
