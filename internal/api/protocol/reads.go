@@ -125,6 +125,8 @@ type ReadDirectoryRequest struct {
 	Limit     uint32
 	// CheckBucket compares the directory with the bucket before its first page.
 	CheckBucket bool
+	// AcceptsEmptyPage lets a long first listing answer with More and no entry, which gives the host a new timeout.
+	AcceptsEmptyPage bool
 }
 
 // DirectoryEntry is one entry of a listing.

@@ -1061,8 +1061,8 @@ func (z *ReadDirectoryReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadDirectoryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Directory")
@@ -1071,6 +1071,7 @@ func (z *ReadDirectoryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.After)
 	o = msgp.AppendUint32(o, z.Limit)
 	o = msgp.AppendBool(o, z.CheckBucket)
+	o = msgp.AppendBool(o, z.AcceptsEmptyPage)
 	return
 }
 
@@ -1115,6 +1116,14 @@ func (z *ReadDirectoryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AcceptsEmptyPage, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptsEmptyPage")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1129,7 +1138,7 @@ func (z *ReadDirectoryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadDirectoryRequest) Msgsize() (s int) {
-	s = 1 + z.Directory.Msgsize() + msgp.StringPrefixSize + len(z.After) + msgp.Uint32Size + msgp.BoolSize
+	s = 1 + z.Directory.Msgsize() + msgp.StringPrefixSize + len(z.After) + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

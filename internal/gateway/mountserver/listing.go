@@ -45,8 +45,12 @@ func (c *call) readDirectory(ctx context.Context, request *protocol.ReadDirector
 	}
 	for status.Is(err, status.Unlisted) {
 		query.Request.Limit = min(query.Request.Limit, namespace.MaxScanLength) // each entry can cost a HEAD
-		if err := c.Syncer.PreparePage(ctx, &query.Request); err != nil {
-			return nil, err
+		isListed, prepareErr := c.Syncer.PreparePage(ctx, &query.Request)
+		if prepareErr != nil {
+			return nil, prepareErr
+		}
+		if !isListed && request.AcceptsEmptyPage {
+			return &protocol.ReadDirectoryReply{More: true}, nil
 		}
 		reply, err = c.readSharedPage(ctx, query)
 	}

@@ -20,8 +20,9 @@ type Syncer interface {
 	ListDirectory(ctx context.Context, directory model.InodeID, refresh bool) error
 	// PruneSubdirectories returns once the subdirectories of parent whose keys object clients have all deleted are gone.
 	PruneSubdirectories(ctx context.Context, parent model.InodeID) error
-	// PreparePage imports what a page of a listing lacks: the keys, or the attributes of their objects.
-	PreparePage(ctx context.Context, request *protocol.ReadDirectoryRequest) error
+	// PreparePage imports the next keys of a directory's first listing or, once it is listed, the attributes that the
+	// page of request lacks.
+	PreparePage(ctx context.Context, request *protocol.ReadDirectoryRequest) (isListed bool, _ error)
 	// CheckRenameSource imports the deletes of the objects that a rename of location would move, as far as it can in bounded time.
 	// It returns the namespace.RenameCommand.UncheckedTime. finishCheck follows a rename whose outcome is known.
 	CheckRenameSource(

@@ -66,7 +66,7 @@ type Service struct {
 	events         *eventRouter
 	nameChecks     workqueue.Coalescer[model.Location]
 	fullNameChecks workqueue.Coalescer[model.Location]
-	listings       workqueue.Coalescer[model.InodeID]
+	listings       workqueue.ResultCoalescer[model.InodeID, bool]
 	refreshes      workqueue.Coalescer[model.InodeID]
 	pageFills      workqueue.Coalescer[bucketsync.SummaryQuery]
 	usedNames      usedNames

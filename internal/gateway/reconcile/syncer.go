@@ -51,7 +51,10 @@ func (s *Service) CheckResolvedName(ctx context.Context, location model.Location
 
 // ListDirectory returns once directory is listed. With refresh it compares it with the bucket again.
 func (s *Service) ListDirectory(ctx context.Context, directory model.InodeID, refresh bool) error {
-	err := s.listings.Do(ctx, directory, func() error { return s.engine.ListDirectory(ctx, directory) })
+	var err error
+	for isListed := false; !isListed && err == nil; {
+		isListed, err = s.listNextPage(ctx, directory)
+	}
 	if err != nil || !refresh {
 		return err
 	}
@@ -61,6 +64,10 @@ func (s *Service) ListDirectory(ctx context.Context, directory model.InodeID, re
 		}
 		return s.compareDirectory(ctx, directory, &engine.Repair{Engine: s.engine, ImportKeys: s.importKeys, RangeConcurrency: rangeConcurrency})
 	})
+}
+
+func (s *Service) listNextPage(ctx context.Context, directory model.InodeID) (isListed bool, _ error) {
+	return s.listings.Do(ctx, directory, func(bool) (bool, error) { return s.engine.ListNextPage(ctx, directory) })
 }
 
 func (s *Service) compareDirectory(ctx context.Context, directory model.InodeID, repair *engine.Repair) error {
@@ -73,13 +80,15 @@ func (s *Service) compareDirectory(ctx context.Context, directory model.InodeID,
 	})
 }
 
-// PreparePage imports what a page of a listing lacks: the keys, or the attributes of their objects.
-func (s *Service) PreparePage(ctx context.Context, request *protocol.ReadDirectoryRequest) error {
-	if err := s.ListDirectory(ctx, request.Directory, false); err != nil {
-		return err
+// PreparePage imports the next keys of a directory's first listing or, once it is listed, the attributes that the
+// page of request lacks.
+func (s *Service) PreparePage(ctx context.Context, request *protocol.ReadDirectoryRequest) (isListed bool, _ error) {
+	isListed, err := s.listNextPage(ctx, request.Directory)
+	if err != nil || !isListed {
+		return false, err
 	}
 	query := bucketsync.SummaryQuery{Directory: request.Directory, After: request.After, Limit: int(request.Limit)}
-	return s.pageFills.Do(ctx, query, func() error { return s.engine.FillPage(ctx, &query) })
+	return true, s.pageFills.Do(ctx, query, func() error { return s.engine.FillPage(ctx, &query) })
 }
 
 // AwaitExport returns once every change of file that preceded the call is in the bucket, or the

@@ -136,6 +136,7 @@ func (fs *fileSystem) readPage(id uint64, opened *listing) (page *protocol.ReadD
 	const trimmedPageLength = 1024
 	err = fs.runAtName(id, opened.lastName, nil, func(last model.Location) (err error) {
 		request := &protocol.ReadDirectoryRequest{Directory: last.Directory, After: last.Name, Limit: protocol.MaxListedEntryCount}
+		request.AcceptsEmptyPage = true
 		if opened.isTrimmed {
 			request.Limit = trimmedPageLength
 		}

@@ -148,7 +148,7 @@ func (s *server) readPage(id uint64, opened *listing) (page *protocol.ReadDirect
 	const trimmedPageLength = 1024
 	err = s.runAtName(id, opened.lastName, nil, func(last model.Location) (err error) {
 		request := &protocol.ReadDirectoryRequest{
-			Directory: last.Directory, After: last.Name, Limit: protocol.MaxListedEntryCount,
+			Directory: last.Directory, After: last.Name, Limit: protocol.MaxListedEntryCount, AcceptsEmptyPage: true,
 		}
 		if opened.isTrimmed {
 			request.Limit = trimmedPageLength

@@ -15,31 +15,39 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
-// ListDirectory returns once directory id is listed. Its events are imported from before the first
-// request, so a key that the listing misses has an event.
-func (e *Engine) ListDirectory(ctx context.Context, id model.InodeID) error {
+// ListDirectory returns once directory id is listed.
+func (e *Engine) ListDirectory(ctx context.Context, id model.InodeID) (err error) {
+	for isListed := false; !isListed && err == nil; {
+		isListed, err = e.ListNextPage(ctx, id)
+	}
+	return err
+}
+
+// ListNextPage continues the first listing of directory id by one page, from where any gateway has left it. The
+// directory's events are imported from before the first request, so a key that the listing misses has an event.
+func (e *Engine) ListNextPage(ctx context.Context, id model.InodeID) (isListed bool, _ error) {
 	directory, err := e.GetCurrentDirectory(ctx, id)
 	if err != nil || directory.Listed {
-		return err
+		return err == nil, err
 	}
-	if err := e.extendCoverage(ctx, directory, namespace.CoverageEvents); err != nil {
-		return err
+	err = e.extendCoverage(ctx, directory, namespace.CoverageEvents)
+	if err != nil {
+		return false, err
+	}
+	generation, err := e.getGeneration(ctx, id.Home())
+	if err != nil {
+		return false, err
 	}
 	// A KeyMarker without a VersionMarker skips the key's noncurrent versions.
-	for query := (bucket.VersionsRequest{Prefix: directory.Prefix, Delimiter: "/"}); ; {
-		generation, err := e.getGeneration(ctx, id.Home())
-		if err != nil {
-			return err
-		}
-		page, err := e.listDirectoryPage(ctx, query)
-		if err != nil {
-			return err
-		}
-		if err := e.applyDirectoryPage(ctx, id, page, generation); err != nil || !page.IsTruncated {
-			return err
-		}
-		query.KeyMarker = page.NextKeyMarker
+	query := bucket.VersionsRequest{Prefix: directory.Prefix, Delimiter: "/"}
+	if strings.HasPrefix(directory.ListingMarker, directory.Prefix) {
+		query.KeyMarker = directory.ListingMarker
 	}
+	page, err := e.listDirectoryPage(ctx, query)
+	if err == nil {
+		err = e.applyDirectoryPage(ctx, id, page, generation)
+	}
+	return err == nil && !page.IsTruncated, err
 }
 
 func (e *Engine) applyDirectoryPage(ctx context.Context, id model.InodeID, page *bucket.Page, generation uint64) error {
@@ -52,7 +60,7 @@ func (e *Engine) applyDirectoryPage(ctx context.Context, id model.InodeID, page 
 			return err
 		}
 	}
-	listing := bucketsync.Listing{Directory: id, IsLast: !page.IsTruncated}
+	listing := bucketsync.Listing{Directory: id, IsLast: !page.IsTruncated, Marker: page.NextKeyMarker}
 	for index := range page.Versions {
 		if version := &page.Versions[index]; isCurrentObject(version) {
 			listing.Objects = append(listing.Objects, makeListedObject(page, index))

@@ -99,7 +99,11 @@ func applyListings(txn *statemachine.Txn, batch *ListingBatch) (*wire.Empty, err
 				namespace.QueueEmptyCheck(txn, directory.ID, namespace.ObjectSide)
 			}
 		}
-		if becomesListed || !directory.Covers(listing.Coverage) {
+		hasAdvanced := !directory.Listed && listing.Marker != ""
+		if hasAdvanced {
+			directory.ListingMarker = listing.Marker
+		}
+		if becomesListed || hasAdvanced || !directory.Covers(listing.Coverage) {
 			directory.Sync.Coverage |= listing.Coverage
 			namespace.PutDirectory(txn, directory)
 		}

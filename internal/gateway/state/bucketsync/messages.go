@@ -59,6 +59,8 @@ type Listing struct {
 	// Coverage is added to the directory's. IsLast makes the directory listed.
 	Coverage namespace.Coverage
 	IsLast   bool
+	// Marker, if set, says that this and earlier listings have every key of the directory up to it.
+	Marker string
 }
 
 // ListingBatch is the request of ApplyListings.

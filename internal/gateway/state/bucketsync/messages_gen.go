@@ -689,8 +689,8 @@ func (z *ListedObject) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Listing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Directory")
@@ -710,6 +710,7 @@ func (z *Listing) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsLast)
+	o = msgp.AppendString(o, z.Marker)
 	return
 }
 
@@ -767,6 +768,14 @@ func (z *Listing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Marker, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Marker")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -785,7 +794,7 @@ func (z *Listing) Msgsize() (s int) {
 	for za0001 := range z.Objects {
 		s += z.Objects[za0001].Msgsize()
 	}
-	s += z.Coverage.Msgsize() + msgp.BoolSize
+	s += z.Coverage.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.Marker)
 	return
 }
 

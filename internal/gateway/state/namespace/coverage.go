@@ -31,6 +31,7 @@ func SetListed(txn *statemachine.Txn, directory *Directory) {
 		QueueEmptyCheck(txn, directory.ID, side(remover))
 	}
 	directory.Listed, directory.Sync.HasVacatedNames, directory.Sync.LastRemover = true, false, 0
+	directory.ListingMarker = ""
 }
 
 // recordVacatedName keeps a listing from restoring a subdirectory whose keys are not yet deleted.

@@ -191,6 +191,8 @@ type Directory struct {
 	// AwaitsConfirmation is set while a Touch with NeedsConfirmation is unanswered.
 	AwaitsConfirmation bool
 	Correction         *Correction
+	// ListingMarker is the key after which an unfinished first listing continues.
+	ListingMarker string
 }
 
 // RemovalReason says why an inode is no longer at a location.

@@ -83,8 +83,8 @@ func (z *Conflict) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Directory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -116,6 +116,7 @@ func (z *Directory) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendString(o, z.ListingMarker)
 	return
 }
 
@@ -227,6 +228,14 @@ func (z *Directory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ListingMarker, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ListingMarker")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -247,6 +256,7 @@ func (z *Directory) Msgsize() (s int) {
 	} else {
 		s += z.Correction.Msgsize()
 	}
+	s += msgp.StringPrefixSize + len(z.ListingMarker)
 	return
 }
 
