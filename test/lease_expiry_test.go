@@ -92,7 +92,7 @@ func TestDescendantsOfExpiredLockHolderChangeNothing(t *testing.T) {
 		suspended[name] = f.startSuspendedScript("export name=" + name + "; " + script)
 	}
 	f.expireLease(func() {})
-	f.hosts[0].runScript("printf 'new lease' > unrelated")
+	f.hosts[0].runScript(`exec setsid sh -c "printf 'new lease' > unrelated"`) // It leaves the job of the holders.
 	for name, script := range suspended {
 		require.ErrorContains(t, script.finishScript(), "Input/output error", name)
 	}

@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/client/handle"
 	"duplexfs.dev/duplexfs/internal/client/remote"
@@ -19,6 +20,9 @@ type readState struct {
 	// recorded is the revision that the table of reads has for reader, who has last read the handle.
 	recorded protocol.FileRevision
 	reader   ActorID
+	// pageUser has last begun to use the handle by ReadPages, under a lock on pageLockFile.
+	pageUser     Caller
+	pageLockFile model.InodeID
 	// awaitsRead means that the open has not counted as a read, which would end the protection of an object write.
 	awaitsRead bool
 	// hasLostSnapshot means that an implicit save had to advance the handle to content that could mix with its reads.
@@ -51,12 +55,27 @@ func (f *File) ReadPages(caller Caller, buffer []byte, offset uint64) (int, erro
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	ctx := s.remote.NewCallContext()
-	err := h.use(ctx, caller)
+	err := h.usePages(ctx, caller)
 	if err != nil {
 		return 0, s.finishCall(caller, err)
 	}
 	byteCount, err := h.read(ctx, caller, buffer, offset, readForCache)
 	return byteCount, s.finishCall(caller, err)
+}
+
+// usePages is use for a read that fills a cache, which then serves every task without a call. So it also counts as a
+// use by the task that has begun with such a read under its previous lock on the same file.
+func (h *openHandle) usePages(ctx context.Context, caller Caller) error {
+	s, state := h.session, &h.reading
+	if newest := s.findNewestGrant(caller.Task); newest != nil && newest.sequence > h.lockSequence {
+		state.pageUser, state.pageLockFile = caller, newest.holder.inode.Ref.Inode
+	}
+	err := h.use(ctx, caller)
+	newest := s.findNewestGrant(state.pageUser.Task)
+	if err == nil && h.IsWritable() && newest != nil && newest.holder.inode.Ref.Inode == state.pageLockFile {
+		err = h.use(ctx, state.pageUser)
+	}
+	return err
 }
 
 // PeekAt is ReadAt that neither advances f nor counts as a read.

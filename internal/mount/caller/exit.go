@@ -66,8 +66,13 @@ func (t Thread) hasFatalSignalPending() bool {
 }
 
 // IsKilledFork reports whether t is being killed, and can have inherited a mapping: it has not called execve.
-func (t Thread) IsKilledFork() bool {
-	return t.IsKilled() && t.GetProcess().readStat().getNumber(flagsField)&forkedFlag != 0
+func (t Thread) IsKilledFork() bool { return t.IsKilled() && t.GetProcess().isFork() }
+
+func (t Thread) isFork() bool { return t.readStat().getNumber(flagsField)&forkedFlag != 0 }
+
+// ListForks returns the children of the thread t that have not called execve. It can wait for one that does.
+func (t Thread) ListForks() []Thread {
+	return slices.DeleteFunc(t.listChildren(), func(child Thread) bool { return !child.isFork() })
 }
 
 // HasKilledFork reports whether IsKilledFork accepts a child of the thread t that has not finished its exit.

@@ -52,22 +52,25 @@ func (f Family) HasMember(t Thread) bool {
 // lineage is a process and its current ancestors, and those of them that may have had another parent.
 type lineage struct{ ancestry, orphans []Thread }
 
-// traceLineage counts only the orphans that started after the open.
+// traceLineage counts only the orphans that started after the open. The kernel forgets the first parent of an orphan.
 func (f Family) traceLineage(t Thread) lineage {
-	traced := lineage{ancestry: t.ListAncestry()}
+	traced, holders := lineage{ancestry: t.ListAncestry()}, f.Opener.ListAncestry()
+	holderGroup := f.Opener.readStat().getNumber(groupField)
 	for index := 1; index < len(traced.ancestry); index++ {
 		child, parent := traced.ancestry[index-1], traced.ancestry[index]
 		stat := child.readStat()
-		if stat.getStartTime()+clockTick >= f.OpenTime && child.mayBeAdopted(stat, parent) {
+		// Any ancestor of the opener can be a subreaper, which /proc does not show.
+		isInJob := stat.getNumber(groupField) == holderGroup && slices.Index(holders, parent) > 0
+		if stat.getStartTime()+clockTick >= f.OpenTime && (isInJob || child.hasForeignSession(stat, parent)) {
 			traced.orphans = append(traced.orphans, child)
 		}
 	}
 	return traced
 }
 
-// mayBeAdopted reports whether the process t, which has stat, can have been started by another process than parent.
-// The kernel forgets the parent of an orphan, but a child leaves the session of its parent only to lead a new one.
-func (t Thread) mayBeAdopted(stat statFields, parent Thread) bool {
+// hasForeignSession reports whether the session of the process t, which has stat, suggests that parent has adopted
+// it. A child leaves the session of its parent only to lead a new one.
+func (t Thread) hasForeignSession(stat statFields, parent Thread) bool {
 	session := Thread(stat.getNumber(sessionField))
 	return session != Thread(parent.readStat().getNumber(sessionField)) && (parent == 1 || t != session)
 }

@@ -3,6 +3,7 @@ package fuseserver
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -32,21 +33,33 @@ func getOpener(file *session.File) caller.Thread { return caller.Thread(file.Get
 type Processes struct {
 	// startTime is that of the mount, on clock.Now.
 	startTime time.Duration
+	// ages is a direct-mapped cache. An entry is a process id above one bit, which says that it precedes the mount.
+	// The reuse of an id can only make a process count as older, which is safe.
+	ages [1024]atomic.Uint64
 }
 
 // NewProcesses precedes the first request.
-func NewProcesses() Processes { return Processes{startTime: clock.Now()} }
+func NewProcesses() *Processes { return &Processes{startTime: clock.Now()} }
 
 // HasEnded implements session.FrontEnd.
-func (Processes) HasEnded(actor session.ActorID) bool { return !caller.Thread(actor).IsRunning() }
+func (*Processes) HasEnded(actor session.ActorID) bool { return !caller.Thread(actor).IsRunning() }
 
 // PrecedesSession implements session.FrontEnd.
-func (p Processes) PrecedesSession(actor session.ActorID) bool {
-	return caller.Thread(actor).GetStartTime() <= p.startTime
+func (p *Processes) PrecedesSession(actor session.ActorID) bool {
+	slot := &p.ages[int(actor)%len(p.ages)]
+	entry := slot.Load()
+	if entry>>1 != uint64(actor) {
+		entry = uint64(actor) << 1
+		if caller.Thread(actor).GetStartTime() <= p.startTime {
+			entry |= 1
+		}
+		slot.Store(entry)
+	}
+	return entry&1 != 0 || actor == 0
 }
 
 // ListAncestors implements session.FrontEnd.
-func (Processes) ListAncestors(actor session.ActorID) (ancestors []session.ActorID) {
+func (*Processes) ListAncestors(actor session.ActorID) (ancestors []session.ActorID) {
 	ancestry := caller.Thread(actor).ListAncestry()
 	for _, process := range ancestry[min(1, len(ancestry)):] {
 		ancestors = append(ancestors, session.ActorID(process))
@@ -55,7 +68,7 @@ func (Processes) ListAncestors(actor session.ActorID) (ancestors []session.Actor
 }
 
 // IsKilled implements session.FrontEnd.
-func (Processes) IsKilled(writer session.Caller) bool {
+func (*Processes) IsKilled(writer session.Caller) bool {
 	if writer.Task != 0 {
 		return caller.Thread(writer.Task).IsKilled()
 	}
@@ -63,7 +76,7 @@ func (Processes) IsKilled(writer session.Caller) bool {
 }
 
 // MayActFor implements session.FrontEnd.
-func (Processes) MayActFor(actor session.ActorID, claim session.Claim) bool {
+func (*Processes) MayActFor(actor session.ActorID, claim session.Claim) bool {
 	return newFamily(claim).HasMember(caller.Thread(actor))
 }
 

@@ -130,12 +130,15 @@ func (s *server) showHandle(opened *description, truncates bool) {
 		replacementCount: opened.file.GetStatus().Advances.Replacements,
 	}
 	target.siblings.open = append(target.siblings.open, target)
+	if target.pages.isCached {
+		s.addPageCacher(target)
+	}
 }
 
 // Release runs before any later request, and must not block.
 func (s *server) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 	released := s.getDescription(input.Fh)
-	released.applyKills()
+	released.applyKills(0)
 	released.writers.closeAll()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -166,6 +169,7 @@ func (s *server) replaceShownFile(target *node) {
 	}
 	target.siblings.open = removeItem(target.siblings.open, target)
 	delete(s.pageCachers, target)
+	s.removeCachingReader(target)
 	kernelSize, status := target.stat.Size, shown.file.GetStatus()
 	target.shown, target.stat = nil, shown.file.GetStat()
 	hasAdvanced := status.Advances.Replacements+status.Advances.Extensions > 0

@@ -2,7 +2,9 @@ package fuseserver
 
 import (
 	"maps"
+	"slices"
 	"sync"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/client/session"
 	"duplexfs.dev/duplexfs/internal/mount/caller"
@@ -15,12 +17,18 @@ import (
 // maxWatchCount bounds the watches of one description. The exit of a further process shows only at its FLUSH.
 const maxWatchCount = 64
 
+// execDelay is the time within which a fork that only starts another program usually calls execve.
+const execDelay = 100 * time.Millisecond
+
 // writerWatches holds the watched processes of one description.
 type writerWatches struct {
 	mutex   sync.Mutex
 	watches map[session.ActorID]writerWatch
 	// hasStores means that a write-back has reached the description.
 	hasStores bool
+	// isSearching means that watchForks is running.
+	isSearching bool
+	isClosed    bool
 }
 
 type writerWatch struct {
@@ -34,7 +42,7 @@ func (w *writerWatches) watchProcess(process session.ActorID, isMapper bool) {
 	defer w.mutex.Unlock()
 	watch, isWatched := w.watches[process]
 	if !isWatched {
-		if process == 0 || len(w.watches) == maxWatchCount {
+		if process == 0 || w.isClosed || len(w.watches) == maxWatchCount {
 			return
 		}
 		if w.watches == nil {
@@ -62,16 +70,22 @@ func (w *writerWatches) removeWatches(isRemoved func(session.ActorID, writerWatc
 }
 
 func (w *writerWatches) closeAll() {
+	w.mutex.Lock()
+	w.isClosed = true
+	w.mutex.Unlock()
 	w.removeWatches(func(session.ActorID, writerWatch) bool { return true })
 }
 
-// applyKills precedes a save. It tells the session if a watched process has been killed.
-func (d *description) applyKills() {
+// applyKills precedes a save. It tells the session if a watched process has been killed. survivor, which may be
+// 0, is known not to be.
+func (d *description) applyKills(survivor session.ActorID) {
 	if !d.isWritable() {
 		return
 	}
 	hasWrites := d.file.GetStatus().HasWrites
-	isKilled := func(_ session.ActorID, watch writerWatch) bool { return hasWrites && watch.IsKilled() }
+	isKilled := func(process session.ActorID, watch writerWatch) bool {
+		return hasWrites && process != survivor && watch.IsKilled()
+	}
 	if d.writers.removeWatches(isKilled) {
 		d.file.MarkUnfinished()
 	}
@@ -85,7 +99,7 @@ func (d *description) recordClose(thread caller.Thread, closer session.ActorID) 
 	d.writers.removeWatches(func(process session.ActorID, watch writerWatch) bool {
 		return process == closer && !watch.isMapper
 	})
-	d.applyKills()
+	d.applyKills(0)
 	d.writers.mutex.Lock()
 	hasStores := d.writers.hasStores
 	d.writers.mutex.Unlock()
@@ -94,18 +108,40 @@ func (d *description) recordClose(thread caller.Thread, closer session.ActorID) 
 	}
 }
 
-// recordWriteBack follows a write-back that the mount has not asked for. The exit of a process with a mapping waits for
-// one, and its stores count as those of each fork of the opener.
+// recordWriteBack follows a write-back, whose stores count as those of each fork of the opener. Unless isRequested by
+// the mount, it can belong to the exit of one, which waits for it.
 func (d *description) recordWriteBack(isRequested bool) {
 	d.writers.mutex.Lock()
-	d.writers.hasStores = true
+	if !d.writers.isSearching {
+		go d.watchForks() // ends after execDelay
+	}
+	d.writers.hasStores, d.writers.isSearching = true, true
 	d.writers.mutex.Unlock()
 	d.writers.watchProcess(d.file.GetOpener(), true)
 	if isRequested {
 		return
 	}
-	d.applyKills()
+	d.applyKills(0)
 	if getOpener(d.file).HasKilledFork() {
 		d.file.MarkUnfinished()
+	}
+}
+
+// watchForks follows a write-back. A fork that stores only to cached pages causes no request that names it, and after
+// the write-back its exit causes none at all. The search can wait for an execve, which can wait for the write-back.
+func (d *description) watchForks() {
+	opener := getOpener(d.file)
+	earlier := opener.ListForks()
+	time.Sleep(execDelay)
+	d.writers.mutex.Lock()
+	d.writers.isSearching = false
+	d.writers.mutex.Unlock()
+	if len(earlier) == 0 {
+		return
+	}
+	for _, fork := range opener.ListForks() {
+		if slices.Contains(earlier, fork) {
+			d.writers.watchProcess(session.ActorID(fork), true)
+		}
 	}
 }

@@ -48,9 +48,10 @@ func (s *server) setLock(input *fuse.LkIn, interrupt <-chan struct{}) fuse.Statu
 	header, opened, lock := &input.InHeader, s.getDescription(input.Fh), convertLock(input)
 	thread := getThread(header)
 	s.dropGuardedPages(thread)
-	opened.applyKills()
+	locker := newCaller(header, input.Owner)
+	opened.applyKills(locker.Actor)
 	options := session.LockOptions{Interrupt: interrupt, CoversFile: newCoverageCheck(thread, opened.file)}
-	err := opened.file.SetLock(newCaller(header, input.Owner), lock, options)
+	err := opened.file.SetLock(locker, lock, options)
 	if lock.Mode == model.LockNone {
 		// Java unlocks before it closes a channel, and omits the close after an error, so it would stay fenced.
 		if status.Is(err, status.Fenced) && opened.informedThread.Load() == header.Pid {
@@ -59,7 +60,7 @@ func (s *server) setLock(input *fuse.LkIn, interrupt <-chan struct{}) fuse.Statu
 	} else if err == nil {
 		opened.informedThread.Store(0)
 		s.expireAttributes(opened.node)
-		s.dropGuardedPages(thread)
+		s.refreshGuardedFiles(locker, opened.node)
 	}
 	s.announceAdvances(opened.node, thread)
 	if code := s.convertError(opened.recordFencing(header, err)); code != fuse.Status(syscall.ENOSPC) {

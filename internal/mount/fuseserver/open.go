@@ -95,7 +95,7 @@ func (n *node) isRunAgain(flags uint32) bool {
 // openFile sets opened.file, possibly also if it fails. It requires s.mutex, and releases it meanwhile.
 func (s *server) openFile(input *fuse.OpenIn, opened *description, history openHistory) (err error) {
 	header, view := &input.InHeader, opened.node.newView()
-	isRunAgain := opened.node.isRunAgain(input.Flags)
+	isRunAgain := opened.node.isRunAgain(input.Flags) && !s.config.SharesOpens
 	s.mutex.Unlock()
 	defer s.mutex.Lock()
 
@@ -105,7 +105,7 @@ func (s *server) openFile(input *fuse.OpenIn, opened *description, history openH
 	if history.isRetry && history.entry != nil && history.entry.HasExtents {
 		options.Fallback = history.entry.Snapshot
 	}
-	if view.file != nil && !s.config.SharesOpens && (isRunAgain || s.isReopen(input, &view)) {
+	if view.file != nil && (isRunAgain || s.isReopen(input, &view, history)) {
 		opened.file, err = view.file.Reopen(newCaller(header, 0), options)
 	} else {
 		opened.file, err = s.session.OpenFile(newCaller(header, 0), view.ref, options)
@@ -118,14 +118,14 @@ func (s *server) openFile(input *fuse.OpenIn, opened *description, history openH
 
 // isReopen reports whether an open of the open node view shares its handle. That is so for a file without a name, and
 // for a writer that reopens its own descriptor, as /dev/stdout does.
-func (s *server) isReopen(input *fuse.OpenIn, view *nodeView) bool {
-	if input.Flags&openFlagExecute != 0 {
+func (s *server) isReopen(input *fuse.OpenIn, view *nodeView, history openHistory) bool {
+	if input.Flags&openFlagExecute != 0 || s.config.SharesOpens && history.hasLookup {
 		return false
 	}
 	thread, writes := getThread(&input.InHeader), isWriting(input.Flags)
 	newest, err := s.session.GetStat(view.ref)
 	if err != nil {
-		return remote.IsGone(err) && (view.isWritable || !writes)
+		return remote.IsGone(err) && (view.isWritable || !writes || s.config.SharesOpens)
 	}
 	return view.isWritable && writes && newest.Revision == view.file.GetStat().Revision &&
 		(thread.HasWritableDescriptor(uint64(view.ref.Inode)) || thread.IsDescendantOf(getOpener(view.file)))
@@ -183,6 +183,7 @@ func (s *server) prepareFirstRead(opened *description, out *fuse.OpenOut) {
 	s.mutex.Lock()
 	if isStored && !target.hasChanged.Load() && !target.shown.isWritable {
 		target.pages.isCached, out.OpenFlags = true, fuse.FOPEN_KEEP_CACHE
+		s.addPageCacher(target)
 	}
 }
 

@@ -1,7 +1,6 @@
 package fuseserver
 
 import (
-	"maps"
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/client/session"
@@ -40,8 +39,10 @@ func (s *server) addWriter(target *node, file *session.File) {
 // addPageCacher requires s.mutex.
 func (s *server) addPageCacher(target *node) {
 	if !target.shown.isWritable {
+		s.addCachingReader(target)
 		return
 	}
+	s.removeCachingReader(target)
 	s.pageCachers[target] = struct{}{}
 	if !s.isScanningStores {
 		s.isScanningStores = true
@@ -90,6 +91,7 @@ func (s *server) dropPages(target *node) (isOpen bool) {
 	target.pages.dropCount--
 	if isOpen && target.pages.fillCount == fillCount {
 		delete(s.pageCachers, target)
+		s.removeCachingReader(target)
 	}
 	return isOpen
 }
@@ -117,19 +119,6 @@ func (s *server) writeBackVisibleStores(siblings *fileNodes) {
 	if !s.config.SharesOpens {
 		s.dropWriterPages(siblings.open, func(writer *node) bool { return writer.shown.file.GetStat().Revision == 0 })
 	}
-}
-
-// dropGuardedPages precedes an unlock by thread, and follows a grant. It drops the pages of each writable node that
-// the lock can guard, so that its stores are saved and its next access is a request.
-func (s *server) dropGuardedPages(thread caller.Thread) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.dropWriterPages(slices.Collect(maps.Keys(s.pageCachers)), func(writer *node) bool {
-		opener := getOpener(writer.shown.file)
-		s.mutex.Unlock()
-		defer s.mutex.Lock()
-		return s.config.SharesOpens || thread.MayHaveInherited(opener)
-	})
 }
 
 // dropForeignPages precedes a cached read of target. It drops the pages that a secondary description has filled, and
@@ -164,9 +153,9 @@ func (s *server) limitPageCopies() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		var largest *node
-		for _, opened := range s.descriptions {
-			if largest == nil || opened.node.pages.copies.countPages() > largest.pages.copies.countPages() {
-				largest = opened.node
+		for _, opened := range s.listOpenNodes() {
+			if largest == nil || opened.pages.copies.countPages() > largest.pages.copies.countPages() {
+				largest = opened
 			}
 		}
 		if largest != nil {

@@ -15,7 +15,7 @@ func (s *server) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
 	})
 	s.dropSiblingPages(opened.node)
 	defer s.announceAdvances(opened.node, thread)
-	opened.applyKills()
+	opened.applyKills(syncer.Actor)
 	return s.convertError(opened.recordFencing(header, opened.file.Sync(syncer)))
 }
 

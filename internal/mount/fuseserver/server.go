@@ -67,6 +67,8 @@ type server struct {
 	threads threadTable
 	// pageCachers holds the open nodes with a writer of which the kernel may have pages, and so stores.
 	pageCachers map[*node]struct{}
+	// cachingReaders holds the other open nodes of which it may have pages, by their opener.
+	cachingReaders map[session.ActorID]map[*node]struct{}
 	// isScanningStores means that scanStores is running.
 	isScanningStores bool
 	// descriptions and listings hold the open files and directories by their FUSE handle, which lastHandle allocates.
@@ -86,6 +88,7 @@ func Serve(ctx context.Context, device *fusedev.Device, host *session.Session, c
 		isRootSquashed: host.Remote().Terms().RootSquash,
 		errorLogging:   rate.Sometimes{First: 10, Interval: time.Second},
 		pageCachers:    map[*node]struct{}{},
+		cachingReaders: map[session.ActorID]map[*node]struct{}{},
 		descriptions:   map[uint64]*description{},
 		listings:       map[uint64]*listing{},
 	}

@@ -60,11 +60,23 @@ func (s *server) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.Att
 	if request.Mask&protocol.SetModifyTime != 0 && input.Valid&fuse.FATTR_MTIME_NOW != 0 {
 		s.session.ResumeProgress(target.stat.Inode)
 	}
+	if truncates {
+		s.announceSize(input.NodeId, stat.Size)
+	}
 	s.replyAttributes(&input.InHeader, &stat, out)
 	if truncates {
 		s.recordTruncation(input.NodeId, out.Size)
 	}
 	return fuse.OK
+}
+
+// announceSize lets the reply to a truncation by name extend a shared handle that has only readers.
+func (s *server) announceSize(id, size uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if target := s.nodes[id]; target.shown != nil && s.config.SharesOpens {
+		target.stat.Size = size
+	}
 }
 
 // recordTruncation notes that the kernel takes size from the reply to a SETATTR, which it never discards.

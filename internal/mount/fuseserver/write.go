@@ -133,10 +133,10 @@ func (s *server) finishDirectWrite(input *fuse.WriteIn, opened *description, adv
 		s.announceContent(target, getThread(&input.InHeader), (*node).lacksAdvance)
 		target.kernel.size.includeSize(end) // The kernel applies the write afterwards.
 	}
-	copies := target.pages.copies
+	copies, mayBeFilling := target.pages.copies, s.config.SharesOpens && target.pages.isCached
 	s.mutex.Unlock()
-	// The kernel has dropped these pages before the request, but a mapping can have read them again.
-	if copies.hasOverlap(input.Offset, end) {
+	// The kernel has dropped these pages before the request, but a mapping or another open can have read them again.
+	if mayBeFilling || copies.hasOverlap(input.Offset, end) {
 		s.device.InvalidateRange(target.id, input.Offset, uint64(input.Size))
 	}
 }

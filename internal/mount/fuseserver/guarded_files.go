@@ -1,0 +1,79 @@
+package fuseserver
+
+import (
+	"maps"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/client/session"
+	"duplexfs.dev/duplexfs/internal/mount/caller"
+)
+
+// A lock can guard other files than its own. The session advances those at their next use and saves them at the
+// unlock, but the kernel serves a mapped page without a request, and keeps the stores to it.
+
+// dropGuardedPages drops the pages of each writable node that a lock of thread can guard. Its stores then belong to the
+// next save, and its next access is a request.
+func (s *server) dropGuardedPages(thread caller.Thread) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.dropWriterPages(slices.Collect(maps.Keys(s.pageCachers)), func(writer *node) bool {
+		opener := getOpener(writer.shown.file)
+		s.mutex.Unlock()
+		defer s.mutex.Lock()
+		return s.config.SharesOpens || thread.MayHaveInherited(opener)
+	})
+}
+
+// refreshGuardedFiles follows a grant to locker through the node locked.
+func (s *server) refreshGuardedFiles(locker session.Caller, locked *node) {
+	s.dropGuardedPages(caller.Thread(locker.Task))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	guarded := slices.Collect(maps.Keys(s.cachingReaders[locker.Actor]))
+	if s.config.SharesOpens { // Any lock refreshes all open files, whose sizes sendfile uses without a request.
+		guarded = s.listOpenNodes()
+	}
+	for _, target := range guarded {
+		switch {
+		case target.shown == nil || target.shown.isExecutable || target.siblings == locked.siblings:
+		case target.stat.Size <= maxStoredBytes && !s.config.SharesOpens:
+			s.dropPages(target) // While it is idle, it costs later locks nothing.
+		default:
+			file := target.shown.file
+			s.mutex.Unlock()
+			if file.HasNewLock(locker) {
+				_ = file.Refresh(locker) // Its next use reports the error.
+			}
+			s.mutex.Lock()
+			s.announceContent(target, caller.Thread(locker.Task), (*node).lacksAdvance)
+		}
+	}
+}
+
+// listOpenNodes requires s.mutex.
+func (s *server) listOpenNodes() (nodes []*node) {
+	for _, opened := range s.descriptions {
+		if opened.node.shown.file == opened.file {
+			nodes = append(nodes, opened.node)
+		}
+	}
+	return nodes
+}
+
+// addCachingReader requires s.mutex.
+func (s *server) addCachingReader(target *node) {
+	opener := target.shown.file.GetOpener()
+	if s.cachingReaders[opener] == nil {
+		s.cachingReaders[opener] = map[*node]struct{}{}
+	}
+	s.cachingReaders[opener][target] = struct{}{}
+}
+
+// removeCachingReader requires s.mutex.
+func (s *server) removeCachingReader(target *node) {
+	opener := target.shown.file.GetOpener()
+	delete(s.cachingReaders[opener], target)
+	if len(s.cachingReaders[opener]) == 0 {
+		delete(s.cachingReaders, opener)
+	}
+}
