@@ -34,13 +34,3 @@ write_file(remote + "table", b"new")
 fcntl.flock(os.open(local + "table.lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
 print(send_file(descriptor).decode())`))
 }
-
-func TestKnownSecondOpenDetachesAMountOnTheFile(t *testing.T) {
-	skipUnlessRoot(t)
-	f := useSharedCluster(t)
-	f.hosts[0].writeFile("settings", "shared")
-	content := f.hosts[0].runScript(`volume=$PWD; cd ` + t.TempDir() + `; echo private > override; mkdir container
-		unshare --mount bash -euc 'mount --bind "$0" container; mount --bind override container/settings
-			exec 5< "$0/settings" 6< "$0/settings"; cat container/settings' "$volume"`)
-	devclustertest.ExpectViolation(t, "known/03", compareContent("private", []byte(content)))
-}

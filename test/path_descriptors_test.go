@@ -28,8 +28,11 @@ run_first, run_second = start_opener(), start_opener()
 `
 
 func TestReopenOfAPathDescriptorDoesNotShareAnotherWritersHandle(t *testing.T) {
-	// The mount does not recognize the lookup of openat2, so that reopen reaches the node of the other writer.
-	for name, openReference := range map[string]string{"openat": "os.open(path, os.O_PATH)", "openat2": "open_with_openat2(os.O_PATH)"} {
+	// The mount does not recognize the lookup of open_tree, so that reopen reaches the node of the other writer.
+	for name, openReference := range map[string]string{
+		"openat": "os.open(path, os.O_PATH)", "openat2": "open_with_openat2(os.O_PATH)",
+		"open_tree": "ctypes.CDLL(None).syscall(428, -100, path.encode(), 0)",
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := useSharedCluster(t)
 			f.runPython(pathDescriptorPrelude + `
@@ -43,6 +46,15 @@ run_first("os.pwrite(descriptor, b'AA', 2); require_eio(lambda: os.close(descrip
 			f.waitForTree(tree{"claim": "BBBB", "claim.conflict": "AAAA"})
 		})
 	}
+}
+
+func TestReopenAfterOpenat2DoesNotCutAnotherReadersSendfile(t *testing.T) {
+	skipUnlessRoot(t)
+	useSharedCluster(t).runPython(pathDescriptorPrelude + `
+write_file(path, b"A" * 8192)
+run_first("reader = os.open(path, os.O_RDONLY)")
+run_second("reference = open_with_openat2(os.O_PATH); writer = reopen_reference(os.O_WRONLY | os.O_TRUNC)")
+run_first("require_equal(len(send_file(reader)), 8192)")`)
 }
 
 // One process of Samba serves all programs of a client, so its reopens are as separate as two opens by path.

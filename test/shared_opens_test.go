@@ -70,6 +70,15 @@ reader = os.open(path, os.O_RDONLY)
 write_file(remote + "claim", b"B" * 200_000)
 require_equal([read_file(path), os.pread(reader, 1 << 20, 0)], [b"B" * 200_000, b"A" * 300_000])`,
 
+	"EditThatLosesToAnotherHostFails": `
+write_file(path, b"..")
+writer, other = os.open(path, os.O_RDWR), os.open(remote + "claim", os.O_RDWR)
+os.pwrite(writer, b"A", 0)
+os.pwrite(other, b"B", 1)
+os.close(other)
+require_eio(lambda: os.fsync(writer))
+require_equal([read_file(local + name) for name in list_names()], [b".B", b"A."])`,
+
 	"MappingsAreCoherent": `
 write_file(path, b"old")
 first, second = (mmap.mmap(os.open(path, os.O_RDWR), 3) for _ in range(2))

@@ -29,7 +29,7 @@ type mountFlags struct {
 	consistency    string
 	debugAddress   string
 	faultInjection bool
-	logsRequests   bool
+	fileSystem     fusefs.Options
 	logPath        string
 	notifiesParent bool
 	usesNewCore    bool
@@ -62,13 +62,17 @@ func init() {
 	// can then mix two writes. See journal/decisions/shared-opens.md.
 	flags.BoolVar(&options.client.SharedOpens, "shared-opens", false,
 		"let the opens of a file share its unsaved writes, as on a local disk: for databases and overlayfs")
+	// This spares 32-bit programs EOVERFLOW. It is off because two files of a large bucket can then have one number.
+	// See journal/decisions/host-inode-numbers.md.
+	flags.BoolVar(&options.fileSystem.Has32BitNumbers, "inode32", false,
+		"report inode numbers and a capacity that fit 32 bits, for programs without large-file support")
 	flags.DurationVar(&options.client.Timeout, "timeout", time.Minute, "how long an operation waits for the gateways before it fails with EIO")
 	config.BytesVar(flags, &options.client.CacheBytes, "cache-size", 32<<20, "memory for read-ahead and file content, besides the kernel's page cache")
 	flags.BoolVar(&options.client.DirectHandover, "direct-handover", true, "pass contended locks straight to other hosts; opens a UDP port at the first wait for a lock")
 	flags.DurationVar(&options.client.SimulatedRoundTrip, "simulated-round-trip", 0, "delay datagrams to other hosts by half of this (for tests)")
 	_ = flags.MarkHidden("simulated-round-trip")
 	flags.StringVar(&options.debugAddress, "debug-listen", "", "address that serves metrics and profiles")
-	flags.BoolVar(&options.logsRequests, "log-requests", false, "log every FUSE request")
+	flags.BoolVar(&options.fileSystem.LogsRequests, "log-requests", false, "log every FUSE request")
 	flags.BoolVar(&options.faultInjection, "fault-injection", false, "accept partitions on --debug-listen (for tests)")
 	flags.StringVar(&options.logPath, "log-file", "", "once mounted, append the log to this file instead of standard error")
 	flags.BoolVar(&options.notifiesParent, "notify-parent", false, "report readiness to "+fstab.HelperName)
@@ -165,5 +169,5 @@ func runMount(ctx context.Context, directory string, options *mountFlags) error 
 		slog.Warn("a restart of the mount will forget which programs have read files", "error", err)
 	}
 	announceMount()
-	return fusefs.Serve(ctx, device, host, options.logsRequests)
+	return fusefs.Serve(ctx, device, host, options.fileSystem)
 }

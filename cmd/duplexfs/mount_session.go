@@ -51,6 +51,6 @@ func serveSession(
 	}
 	onReady()
 	return fuseserver.Serve(ctx, device, host, fuseserver.Config{
-		SharesOpens: config.SharesOpens, LogsRequests: options.logsRequests,
+		SharesOpens: config.SharesOpens, LogsRequests: options.fileSystem.LogsRequests,
 	})
 }

@@ -56,6 +56,16 @@ func (d databaseTest) startLMDBWriters(writerCount int) (acknowledged *acknowled
 
 func (d databaseTest) listLMDBKeys() string { return d.runCommand(d.newLMDBCommand(1, "list")) }
 
+func TestLMDBLosesNoCommitByDefault(t *testing.T) {
+	runCrashes(t, nil, func(d databaseTest, crash func(func())) {
+		d.runCommand(d.newLMDBCommand(0, "create"))
+		acknowledged, killWriters := d.startLMDBWriters(2)
+		acknowledged.waitForCommits(d.T, 300)
+		crash(killWriters)
+		acknowledged.requireStored(d.T, d.listLMDBKeys)
+	})
+}
+
 func TestLMDBWorksWithSharedOpens(t *testing.T) {
 	runCrashes(t, []string{"--shared-opens"}, func(d databaseTest, crash func(func())) {
 		d.runCommand(d.newLMDBCommand(0, "create"))

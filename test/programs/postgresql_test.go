@@ -189,6 +189,21 @@ func runCrashes(t *testing.T, mountArguments []string, test func(d databaseTest,
 	})
 }
 
+// By default the server stops at an error, so its data is examined on the local disk.
+func TestPostgreSQLLosesNoCommitByDefault(t *testing.T) {
+	runCrashes(t, nil, func(d databaseTest, crash func(func())) {
+		stopImmediately := d.createPostgres()
+		acknowledged := d.startInserts(4)
+		acknowledged.waitForCommits(d.T, 500)
+		crash(stopImmediately)
+		acknowledged.requireStored(d.T, func() string {
+			d.runCommand(d.newCommand("cp", "-a", d.getDataDirectory(1), d.localDirectory))
+			d.startPostgres(filepath.Join(d.localDirectory, "data"))
+			return d.runQuery("SELECT id FROM claims")
+		})
+	})
+}
+
 // The small buffer pool and log make backends write table pages, and the checkpointer sync them, before the crash.
 func TestPostgreSQLRecoversOnAnotherHostWithSharedOpens(t *testing.T) {
 	runCrashes(t, []string{"--shared-opens"}, func(d databaseTest, crash func(func())) {

@@ -271,7 +271,7 @@ func (h *Handle) UseIfDescribed(thread process.Thread) error {
 // isDescribedByCall reports whether the system call of thread names h's file by a descriptor, and not by its path.
 func (h *Handle) isDescribedByCall(thread process.Thread) bool {
 	descriptor, isKnown := thread.GetCallDescriptor()
-	return isKnown && thread.GetInode(descriptor) == uint64(h.GetFileRef().Inode) || !isKnown && thread.IsSameProcess(h.opener)
+	return isKnown && thread.GetInode(descriptor) == h.inodeNumber || !isKnown && thread.IsSameProcess(h.opener)
 }
 
 func (h *Handle) advanceToNewest(ctx context.Context, wasLocked bool) error {

@@ -131,7 +131,7 @@ func (h *Handle) saveAtClose(ctx context.Context, thread process.Thread, closer 
 		err = h.saveChanges(ctx)
 	// The kernel reports the last close only after close has returned, too late to wait for an export.
 	case h.client.config.Strict && (phase == filestate.Bare || phase == filestate.Durable) &&
-		!process.MayHaveDescriptor(uint64(h.GetFileRef().Inode), h.opener, closer.process):
+		!process.MayHaveDescriptor(h.inodeNumber, h.opener, closer.process):
 		err = h.saveChanges(ctx)
 	case phase == filestate.Bare && (isWriter || closer.process == h.opener):
 		err = h.saveProvisionally(ctx, closer.process)
@@ -193,7 +193,7 @@ func (h *Handle) saveProvisionally(ctx context.Context, closer process.Thread) e
 // hasExclusiveName reports whether thread acts for the creator of a never-saved O_EXCL file.
 func (c *Client) hasExclusiveName(thread process.Thread) bool {
 	return slices.ContainsFunc(c.listHandles(func(h *Handle) bool { return h.file.exclusiveCreator == h }), func(creator *Handle) bool {
-		family := process.Family{Opener: creator.opener, Inode: uint64(creator.GetFileRef().Inode), OpenTime: creator.openTime}
+		family := process.Family{Opener: creator.opener, Inode: creator.inodeNumber, OpenTime: creator.openTime}
 		return thread == 0 || family.HasMember(thread)
 	})
 }

@@ -232,7 +232,7 @@ func (h *Handle) resumeFile(expired *lease) {
 // case, because its creator no longer counts as having lost it.
 func (h *Handle) mayStayOpen(thread process.Thread) bool {
 	h.file.mutex.Lock()
-	isExclusive, inode := h.file.exclusiveCreator != nil, h.file.Ref.Inode
+	isExclusive := h.file.exclusiveCreator != nil
 	h.file.mutex.Unlock()
-	return !isExclusive && thread.MayKeepOpen(uint64(inode))
+	return !isExclusive && thread.MayKeepOpen(h.inodeNumber)
 }

@@ -52,6 +52,8 @@ type OpenOptions struct {
 	Exclusive bool
 	// Append is O_APPEND.
 	Append bool
+	// GetInodeNumber, if not nil, returns the st_ino that the descriptors get. The default is the inode's id.
+	GetInodeNumber func(model.InodeID) uint64
 	// IsShared lets later opens join the handle.
 	IsShared bool
 	// Fallback, if not nil, is opened if the file has lost its name since it was looked up.
@@ -81,6 +83,7 @@ type Handle struct {
 	// shardOpenTime is the SaveRequest.OpenTime of a writable handle.
 	shardOpenTime *model.ShardTime
 	isAppender    bool
+	inodeNumber   uint64
 	// sharing is nil unless h was opened with IsShared.
 	sharing *sharing
 	// rotation is nil unless h is a reader of a name to which this host has renamed a file.
@@ -268,7 +271,7 @@ func (c *Client) CreateFile(location model.Location, attributes model.Attributes
 }
 
 func (c *Client) addHandle(ref model.FileRef, openLocation model.Location, snapshot *model.Snapshot, held *lease, openSequence uint64, options OpenOptions) *Handle {
-	opener := options.Thread.GetProcess()
+	opener, inodeNumber := options.Thread.GetProcess(), options.getInodeNumber(ref.Inode)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	shared := c.files[ref.Inode]
@@ -278,6 +281,7 @@ func (c *Client) addHandle(ref model.FileRef, openLocation model.Location, snaps
 	}
 	handle := &Handle{
 		client: c, file: shared, opener: opener, user: options.User, onChange: options.OnChange,
+		inodeNumber:  inodeNumber,
 		openSequence: openSequence, writeLease: held, referenceCount: 1, openTime: clock.Now(), isAppender: options.Write && options.Append,
 	}
 	if handle.openLocation = openLocation; openLocation == ref.Location {

@@ -22,10 +22,9 @@ func (c *Client) recordInheritedReads(reader process.Thread, stat *model.Stat) {
 		return
 	}
 	outdated := file.listHandles(func(h *Handle) bool { return h.opener != reader && h.state.Base().Stat.Revision < stat.ImportRevision })
-	if len(outdated) == 0 || !reader.MayHaveOwnDescriptor(uint64(stat.Inode)) {
-		return
-	}
 	for _, handle := range outdated {
-		handle.recordInheritedRead(reader)
+		if reader.MayHaveOwnDescriptor(handle.inodeNumber) {
+			handle.recordInheritedRead(reader)
+		}
 	}
 }

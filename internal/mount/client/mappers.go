@@ -116,10 +116,10 @@ func (c *Client) followMapper(id process.Thread, followed *mapper) {
 	}
 	for handle, isMapper := range handles {
 		handle.file.mutex.Lock()
-		isOpen, inode := handle.referenceCount > 0, handle.file.Ref.Inode
+		isOpen := handle.referenceCount > 0
 		handle.file.mutex.Unlock()
 		if isOpen && isMapper {
-			for _, fork := range process.ListForksWithMapping(uint64(inode)) {
+			for _, fork := range process.ListForksWithMapping(handle.inodeNumber) {
 				handle.RecordMapper(fork)
 			}
 		}

@@ -34,7 +34,7 @@ func (h *Handle) UsePages(thread process.Thread, isDirect bool) error {
 
 // mayUsePagesFirst reports whether the first use of h by locker may need no request. A read call always begins with a GETATTR.
 func (h *Handle) mayUsePagesFirst(locker process.Thread) bool {
-	return h.hasPageUser.Load() || locker.MayHaveMapping(uint64(h.GetFileRef().Inode))
+	return h.hasPageUser.Load() || locker.MayHaveMapping(h.inodeNumber)
 }
 
 // addLockFile requires the mutex of the guardTable.

@@ -43,7 +43,7 @@ func (f *file) updateRegistry() {
 
 // getFamily requires file.mutex. locker may be 0.
 func (h *Handle) getFamily(locker process.Thread) process.Family {
-	return process.Family{Opener: h.opener, Locker: locker, Inode: uint64(h.file.Ref.Inode), OpenTime: h.openTime}
+	return process.Family{Opener: h.opener, Locker: locker, Inode: h.inodeNumber, OpenTime: h.openTime}
 }
 
 func (l *lockHolder) setRegistered(isRegistered bool) {

@@ -227,7 +227,7 @@ func (h *Handle) listRelatives(saved *model.Stat) (relatives []*filestate.Handle
 	}
 	for _, other := range h.file.handles {
 		isRelative := other.opener == h.opener && h.opener != 0 || slices.Contains(h.saverAncestry, other.opener)
-		if other != h && isRelative && !other.isSaving && !h.postponeRelative(other, saved) &&
+		if other != h && isRelative && !other.IsShared() && !other.isSaving && !h.postponeRelative(other, saved) &&
 			(saved.ImportRevision <= other.state.Base().Stat.Revision || !other.isOwnerLocking()) {
 			relatives = append(relatives, other.state)
 		}

@@ -172,7 +172,7 @@ func (h *Handle) recordReadRange(thread process.Thread, start, end uint64, fills
 		return
 	}
 	isExact := !fillsPages
-	if inode := uint64(h.file.Ref.Inode); fillsPages {
+	if inode := h.inodeNumber; fillsPages {
 		h.file.mutex.Unlock()
 		if callStart, callEnd, isKnown := thread.GetReadRange(inode); isKnown {
 			start, end, isExact = max(start, callStart), min(end, callEnd), true

@@ -25,7 +25,7 @@ var typeByKind = [...]uint32{
 func (n *node) fillAttributes(out *fuse.Attr) {
 	stat, attributes := &n.stat, &n.stat.Attributes
 	*out = fuse.Attr{
-		Ino: getInodeNumber(stat.Inode), Size: stat.Size, Blocks: (stat.Size + 511) / 512, Blksize: preferredTransferBytes,
+		Ino: n.number, Size: stat.Size, Blocks: (stat.Size + 511) / 512, Blksize: preferredTransferBytes,
 		Mode: typeByKind[stat.Kind] | attributes.Mode, Nlink: 1 + uint32(stat.ExtraLinkCount), Owner: fuse.Owner{Uid: attributes.UID, Gid: attributes.GID},
 	}
 	out.Atime, out.Atimensec = splitTime(attributes.AccessTime)
@@ -35,15 +35,6 @@ func (n *node) fillAttributes(out *fuse.Attr) {
 		out.Mtime, out.Mtimensec = splitTime(n.entryChangeTime)
 		out.Ctime, out.Ctimensec = out.Mtime, out.Mtimensec
 	}
-}
-
-// getInodeNumber omits the home shard of a directory, so that the number fits the 53 bits of a JavaScript number.
-// The allocator and its counter are unique by themselves.
-func getInodeNumber(id model.InodeID) uint64 {
-	if id.Allocator() == 0 { // the root and its parent
-		return uint64(id)
-	}
-	return uint64(model.MakeInodeID(0, id.Allocator(), id.Counter()))
 }
 
 func splitTime(unixNanoseconds int64) (seconds uint64, nanoseconds uint32) {
@@ -242,6 +233,7 @@ func (fs *fileSystem) truncateFile(input *fuse.SetAttrIn, target *node, size uin
 	}
 	if id, isSet := input.GetFh(); isSet {
 		opened := fs.getDescription(id)
+		caller.Owner = client.Owner(opened.convertOwner(input.LockOwner))
 		err = opened.recordFencing(&input.InHeader, setSize(opened.handle))
 		return opened.handle.GetStat(), err
 	}

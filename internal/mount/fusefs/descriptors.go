@@ -1,6 +1,8 @@
 package fusefs
 
 import (
+	"slices"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/mount/client"
 	"duplexfs.dev/duplexfs/internal/mount/process"
@@ -8,7 +10,11 @@ import (
 
 // ListOtherHandles implements client.FrontEnd.
 func (fs *fileSystem) ListOtherHandles(thread process.Thread, inode model.InodeID) (handles []*client.Handle, isComplete bool) {
-	descriptors := thread.ListDescriptors(uint64(inode))
+	var descriptors []int
+	numbers := fs.listOpenNumbers(inode)
+	for _, number := range numbers {
+		descriptors = append(descriptors, thread.ListDescriptors(number)...)
+	}
 	if len(descriptors) <= 1 { // One is the descriptor of the request, so an empty list means that thread cannot be inspected.
 		return nil, len(descriptors) == 1
 	}
@@ -20,7 +26,7 @@ func (fs *fileSystem) ListOtherHandles(thread process.Thread, inode model.InodeI
 		}
 		if opened := identifyDescription(thread, descriptor); opened != nil {
 			handles = append(handles, opened.handle)
-		} else if thread.GetInode(descriptor) == uint64(inode) {
+		} else if slices.Contains(numbers, thread.GetInode(descriptor)) {
 			isComplete = false
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -20,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/mount/client"
 	"duplexfs.dev/duplexfs/internal/mount/fusedev"
 	"duplexfs.dev/duplexfs/internal/mount/process"
@@ -29,8 +31,16 @@ import (
 // maxBackgroundCount is high so that a RELEASE does not wait behind read-ahead requests.
 const maxBackgroundCount = 1024
 
+// Options holds the settings of Serve.
+type Options struct {
+	LogsRequests bool
+	// Has32BitNumbers keeps inode numbers and the capacity within what 32-bit programs without large-file support accept.
+	Has32BitNumbers bool
+}
+
 type fileSystem struct {
 	fuse.RawFileSystem
+	options      Options
 	aliases      aliasTable
 	client       *client.Client
 	device       *fusedev.Device
@@ -44,6 +54,8 @@ type fileSystem struct {
 	mutex sync.Mutex
 	nodeTable
 	open             openNodes
+	numbers          numberTable
+	openLookups      openLookups
 	retries          map[process.Thread]retry
 	directoryLookups directoryLookups
 	descriptions     map[uint64]*description
@@ -52,9 +64,11 @@ type fileSystem struct {
 }
 
 // Serve presents host on device until it is unmounted or ctx ends.
-func Serve(ctx context.Context, device *fusedev.Device, host *client.Client, logsRequests bool) error {
+func Serve(ctx context.Context, device *fusedev.Device, host *client.Client, options Options) error {
 	fs := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
+		options:       options,
+		numbers:       numberTable{replacements: map[model.InodeID]*replacement{}, openingWriterCounts: map[model.InodeID]int{}},
 		client:        host,
 		device:        device,
 		errorLogging:  rate.Sometimes{First: 10, Interval: time.Second},
@@ -64,11 +78,12 @@ func Serve(ctx context.Context, device *fusedev.Device, host *client.Client, log
 		listings:      map[uint64]*listing{},
 	}
 	fs.addRoot(host.Root().Location, new(host.GetInitialRootStat()))
+	fs.assignNumber(fs.nodes[fuse.FUSE_ROOT_ID])
 	host.SetFrontEnd(fs)
 	device.ObserveTimeouts(func(thread uint32) { host.FailLockedHandles(process.Thread(thread)) })
 	return device.Serve(ctx, fs.addVersions(), fuse.MountOptions{
 		Name:                 "duplexfs",
-		Debug:                logsRequests,
+		Debug:                options.LogsRequests,
 		MaxBackground:        maxBackgroundCount,
 		EnableLocks:          true,
 		DisableReadDirPlus:   true,
@@ -79,7 +94,11 @@ func Serve(ctx context.Context, device *fusedev.Device, host *client.Client, log
 
 // StatFs reports a fixed large capacity, because a bucket has no limit.
 func (fs *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	const blockBytes, blockCount, fileCount = 4096, 1 << 41, 1 << 40
+	const blockBytes = 4096
+	blockCount, fileCount := uint64(1<<41), uint64(1<<40)
+	if fs.options.Has32BitNumbers {
+		blockCount, fileCount = math.MaxInt32, math.MaxInt32
+	}
 	*out = fuse.StatfsOut{
 		Blocks: blockCount, Bfree: blockCount, Bavail: blockCount, Files: fileCount, Ffree: fileCount,
 		Bsize: blockBytes, Frsize: blockBytes, NameLen: keymap.MaxNameBytes,

@@ -20,7 +20,7 @@ func newCaller(header *fuse.InHeader, lockOwner uint64) client.Caller {
 }
 
 func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	read, fillsPages := fs.readPages, input.ReadFlags&fuse.READ_LOCKOWNER == 0 // only direct reads name their lock owner
+	read, fillsPages := fs.readPagesOnce, input.ReadFlags&fuse.READ_LOCKOWNER == 0 // only direct reads name their lock owner
 	if !fillsPages {
 		read = fs.readDirectly
 	}
@@ -77,7 +77,7 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 		return uint32(len(data)), fs.convertError(opened.handle.WriteBack(data, previous, offset))
 	}
 	if input.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
-		caller.Owner = client.Owner(input.LockOwner)
+		caller.Owner = client.Owner(opened.convertOwner(input.LockOwner))
 		defer fs.finishDirectWrite(input, opened, opened.handle.GetAdvanceCounts())
 	} else {
 		_, copies := fs.recordPages(opened)
@@ -218,7 +218,8 @@ func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status 
 }
 
 func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
-	opened, caller := fs.getDescription(input.Fh), newCaller(&input.InHeader, input.LockOwner)
+	opened := fs.getDescription(input.Fh)
+	caller := newCaller(&input.InHeader, opened.convertOwner(input.LockOwner))
 	if answerProbe(caller.Thread, opened) {
 		return fuse.OK
 	}
@@ -239,8 +240,11 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 
 var typeByLockMode = [...]uint32{model.LockNone: syscall.F_UNLCK, model.LockShared: syscall.F_RDLCK, model.LockExclusive: syscall.F_WRLCK}
 
-func convertLock(input *fuse.LkIn) model.Lock {
-	lock := model.Lock{Owner: input.Owner, Flock: input.LkFlags&fuse.LK_FLOCK != 0, Start: input.Lk.Start, End: input.Lk.End + 1, PID: input.Lk.Pid}
+func (d *description) convertLock(input *fuse.LkIn) model.Lock {
+	lock := model.Lock{
+		Owner: d.convertOwner(input.Owner), Flock: input.LkFlags&fuse.LK_FLOCK != 0,
+		Start: input.Lk.Start, End: input.Lk.End + 1, PID: input.Lk.Pid,
+	}
 	if input.Lk.End >= math.MaxInt64 {
 		lock.End = model.LockEnd
 	}
@@ -253,7 +257,8 @@ func convertLock(input *fuse.LkIn) model.Lock {
 }
 
 func (fs *fileSystem) GetLk(_ <-chan struct{}, input *fuse.LkIn, out *fuse.LkOut) fuse.Status {
-	lock, err := fs.getDescription(input.Fh).handle.TestLock(getThread(&input.InHeader), convertLock(input))
+	opened := fs.getDescription(input.Fh)
+	lock, err := opened.handle.TestLock(getThread(&input.InHeader), opened.convertLock(input))
 	out.Lk = fuse.FileLock{Typ: typeByLockMode[lock.Mode], Start: lock.Start, End: min(lock.End-1, math.MaxInt64), Pid: lock.PID}
 	return fs.convertError(err)
 }
@@ -267,7 +272,9 @@ func (fs *fileSystem) SetLkw(interrupt <-chan struct{}, input *fuse.LkIn) fuse.S
 }
 
 func (fs *fileSystem) setLock(input *fuse.LkIn, interrupt <-chan struct{}) fuse.Status {
-	opened, thread, lock := fs.getDescription(input.Fh), getThread(&input.InHeader), convertLock(input)
+	opened, thread := fs.getDescription(input.Fh), getThread(&input.InHeader)
+	lock := opened.convertLock(input)
+	opened.hasLocked.Store(true)
 	fs.dropWriterPages(thread, isAnyNode)
 	err := opened.handle.SetLock(lock, client.LockOptions{Thread: thread, Description: client.Description(input.Fh), Interrupt: interrupt})
 	if lock.Mode == model.LockNone {

@@ -125,7 +125,8 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.D
 		if err != nil {
 			return fs.convertError(err)
 		}
-		if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Mode: typeByKind[entry.Kind], Ino: getInodeNumber(entry.Inode), Off: offset + 1}) {
+		number := fs.readCurrentNumber(entry.Inode)
+		if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Mode: typeByKind[entry.Kind], Ino: number, Off: offset + 1}) {
 			return fuse.OK
 		}
 		opened.returnedCount = max(opened.returnedCount, offset+1)

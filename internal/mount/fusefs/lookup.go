@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"duplexfs.dev/duplexfs/internal/api/dirlease"
 	"duplexfs.dev/duplexfs/internal/api/keymap"
@@ -37,12 +36,17 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	mayCreate := caller.Uid == 0 || isEvidentlyPermitted(caller, parent.Attributes, fuse.W_OK)
 	known := fs.entries[model.Location{Directory: parent.Inode, Name: name}]
 	cached := known.getCachedRevision()
+	repeated := fs.findOpenLookup(header, model.Location{Directory: parent.Inode, Name: name}, isRetry)
 	fs.mutex.Unlock()
 	var location model.Location
 	var stat model.Stat
 	var content *model.Snapshot
 	err := fs.runAtName(header.NodeId, name, nil, func(current model.Location) (err error) {
 		location = current
+		if repeated != nil {
+			stat, content = repeated.stat, repeated.content
+			return nil
+		}
 		stat, content, err = fs.client.LookupForCaller(location, client.LookupOptions{
 			Thread: thread, User: model.MakeUser(header.Uid), NeedsContent: isRetry, IsRevalidation: known != nil, Cached: cached,
 			MayCreate: mayCreate && !fs.client.IsReadOnly(),
@@ -76,11 +80,11 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 			stat = prepared.GetStat()
 		}
 	}
-	var isForOpen, isForPathOpen bool
+	var purpose lookupPurpose
 	if stat.Kind == model.KindFile {
-		isForOpen, isForPathOpen = classifyOpen(thread)
+		purpose = readLookupPurpose(thread)
 	}
-	if err == nil && stat.Kind == model.KindFile && stat.Size == 0 && !isForOpen {
+	if err == nil && stat.Kind == model.KindFile && stat.Size == 0 && !purpose.sendsOpen {
 		fs.client.RecordEmptyFileLookup(thread, location, &stat)
 	}
 
@@ -94,8 +98,11 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	case code == fuse.ENOENT && len(name) > keymap.MaxNameBytes:
 		return fuse.Status(syscall.ENAMETOOLONG)
 	case !code.Ok():
-		fs.recordFailedLookup(thread, location, isRetry)
-		return code
+		protected := fs.protectMounts(code, location, thread)
+		if protected == code {
+			fs.recordFailedLookup(thread, location, isRetry)
+		}
+		return protected
 	case stat.Kind == model.KindDirectory && fs.getNodeID(stat.Inode) == fuse.FUSE_ROOT_ID:
 		return fuse.Status(syscall.ELOOP) // another host moved the mounted subdirectory below a former child
 	case stat.Kind == model.KindDirectory && fs.isMovedDuringRename(thread, found):
@@ -103,15 +110,26 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 		return statusStale
 	}
 	fs.directoryLookups.setDirectory(thread, found)
-	var selected *node
-	if isForPathOpen && !fs.client.SharesOpens() {
+	fs.replaceOutdatedNumber(&stat)
+	selected, lookupTime := fs.findMountPoint(location, &stat, isRetry || purpose.isPathOpen), clock.Now()
+	switch {
+	case selected != nil:
+		fs.keepMountPoint(selected, &stat, thread)
+		if selected.useCount > 0 { // The reply does not describe the name.
+			lookupTime = -maxReplyDelay
+		}
+	case purpose.isPathOpen && !fs.client.SharesOpens():
 		selected = fs.reserveNode(location, &stat, thread)
-	} else {
+	default:
 		selected = fs.selectNode(location, &stat, thread, isRetry)
 	}
-	selected.fallback, selected.lookupThread, selected.lookupTime = content, thread, clock.Now()
+	if repeated == nil && selected != known && stat.Kind == model.KindFile {
+		fs.recordOpenLookup(header, purpose, openLookup{location: location, stat: stat, content: content})
+	}
+	selected.recordPossibleMount(thread, purpose)
+	selected.fallback, selected.lookupThread, selected.lookupTime = content, thread, lookupTime
 	fs.recordFallback(thread, content)
-	selected.prepared, selected.isLookupForOpen = prepared, isForOpen
+	selected.prepared, selected.isLookupForOpen = prepared, purpose.sendsOpen
 	fs.recordEntryChange(selected.id, entryChangeTime)
 	fs.fillEntry(out, selected, thread)
 	return fuse.OK
@@ -130,12 +148,6 @@ func (fs *fileSystem) recordFailedLookup(thread process.Thread, location model.L
 	if known != nil {
 		known.isDetached = true
 	}
-}
-
-// classifyOpen reports whether thread, which waits for the lookup of a file, is known to be in an open that leads to OPEN, or in one with O_PATH.
-func classifyOpen(thread process.Thread) (sendsOpen, isPathOpen bool) {
-	_, flags, isOpen := thread.ReadLookupCall().ParseOpen()
-	return isOpen && flags&(unix.O_PATH|unix.O_DIRECTORY|unix.O_EXCL) == 0, isOpen && flags&(unix.O_PATH|unix.O_DIRECTORY) == unix.O_PATH
 }
 
 // followsLookup reports whether a request for the file n is probably part of a system call that has just found it by name.
@@ -175,7 +187,8 @@ func (fs *fileSystem) selectNode(location model.Location, stat *model.Stat, thre
 		selected = fs.addNode(location, stat)
 		selected.isContended = true
 		return selected
-	case selected == nil || selected.stat.Inode != stat.Inode || selected.stat.Kind != stat.Kind:
+	case selected == nil || selected.stat.Inode != stat.Inode || selected.stat.Kind != stat.Kind,
+		!fs.hasCurrentNumber(selected):
 		selected = nil
 	case selected.useCount == 0, selected.isShowing(stat):
 		fs.updateFileStat(selected, stat, thread)

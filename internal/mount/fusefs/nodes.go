@@ -27,6 +27,11 @@ type node struct {
 	stat        model.Stat
 	lookupCount uint64
 	element     *list.Element
+	// number is the st_ino, and replacement is nil if that is the regular one. They never change.
+	number      uint64
+	replacement *replacement
+	// mount is nil unless a lookup can have preceded a mount on the node.
+	mount *mountRecord
 	// addTime is on clock.Now.
 	addTime time.Duration
 	// isDetached means that a lookup of location has failed since the kernel was given the node, so it has no entry there.
@@ -150,6 +155,7 @@ func (fs *fileSystem) addNode(location model.Location, stat *model.Stat) *node {
 		fs.fileNodeCount++
 		added.id = fileNodeBit | fs.fileNodeCount
 	}
+	fs.assignNumber(added)
 	fs.nodes[added.id], added.element = added, fs.recency.PushFront(added)
 	if fs.addedSincePrune++; len(fs.nodes) > maxNodeCount && fs.addedSincePrune > prunedNodeCount/4 && !fs.isPruning {
 		fs.isPruning, fs.addedSincePrune = true, 0
@@ -166,7 +172,7 @@ func (fs *fileSystem) pruneNodes() {
 	for range min(prunedNodeCount, fs.recency.Len()) {
 		oldest := fs.recency.Back().Value.(*node)
 		fs.recency.MoveToFront(oldest.element)
-		if ids = append(ids, oldest.id); oldest.id&fileNodeBit != 0 && oldest.useCount == 0 {
+		if ids = append(ids, oldest.id); oldest.id&fileNodeBit != 0 && oldest.useCount == 0 && oldest.mount == nil {
 			files = append(files, oldest.location)
 		}
 	}
@@ -188,6 +194,7 @@ func (fs *fileSystem) Forget(id, lookupCount uint64) {
 		if forgotten.lookupCount -= lookupCount; forgotten.lookupCount == 0 {
 			delete(fs.nodes, id)
 			fs.retireNode(forgotten)
+			fs.releaseNumber(forgotten)
 			fs.removeEntry(forgotten)
 			fs.unbindNode(forgotten)
 			fs.recency.Remove(forgotten.element)

@@ -34,6 +34,9 @@ type description struct {
 	movedAppendEnd atomic.Uint64
 	// informedThread is the last thread whose call has failed because the handle is fenced, or 0.
 	informedThread atomic.Uint32
+	// hasLocked means that a lock request has used the description.
+	hasLocked       atomic.Bool
+	failedReadAhead atomic.Pointer[failedReadAhead]
 	// isOptionallyDirect means that the description would also work with the page cache.
 	isOptionallyDirect bool
 	synchronousCall    atomic.Pointer[synchronousCall]
@@ -67,6 +70,19 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
+	target := fs.nodes[id]
+	fs.dropOpenLookup(options.Thread)
+	options.GetInodeNumber = func(model.InodeID) uint64 { return target.number }
+	if fs.isOpenForIoctl(input, target) {
+		return fuse.Status(syscall.ENOTTY)
+	}
+	if options.Write {
+		_, isRetry := fs.findRetry(options.Thread)
+		if !isRetry && !fs.hasCurrentNumber(target) {
+			return fs.requestRetry(options)
+		}
+		defer fs.beginWriterOpen(target.stat.Inode)()
+	}
 	if fs.client.SharesOpens() {
 		sharedOptions := options
 		sharedOptions.IsShared = true
@@ -76,7 +92,6 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 		}
 	}
 	watch := fs.watchChanges(&options)
-	target := fs.nodes[id]
 	if !options.WriteOnly && !options.Truncate {
 		fs.writeBackStores(target.stat.Inode)
 	}
@@ -110,6 +125,11 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 		target.dropUse()
 		return fs.convertOpenError(err, options, isRetry)
 	}
+	if !isShared && len(target.descriptions) > 0 && !options.Truncate && fs.isMappedAtOtherRevision(target, handle) {
+		handle.Release(0)
+		target.dropUse()
+		return statusStale
+	}
 	// Without a lookup the node is bind-mounted, so other revisions will share the size at which a cached read ends.
 	if before.lookupThread != options.Thread && !options.Write && input.Flags&openFlagExecute == 0 {
 		watch.hasChanged.Store(true)
@@ -140,6 +160,19 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 		}
 	}
 	return fuse.OK
+}
+
+// isOpenForIoctl reports whether the kernel opens the node of a descriptor again for the ioctl of lsattr or chattr,
+// which it would not retry. It requires fs.mutex, and releases it meanwhile.
+func (fs *fileSystem) isOpenForIoctl(input *fuse.OpenIn, target *node) bool {
+	thread := getThread(&input.InHeader)
+	if target.useCount == 0 || input.Flags&(syscall.O_ACCMODE|openFlagExecute) != 0 ||
+		target.lookupThread == thread && target.isLookupForOpen {
+		return false
+	}
+	fs.mutex.Unlock()
+	defer fs.mutex.Lock()
+	return thread.IsCallingIoctl()
 }
 
 // convertOpenError asks for a retry if the name may have another file by now, or the kernel may know of credentials
@@ -233,7 +266,7 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 	if options.Exclusive && options.Write { // The kernel removes O_TRUNC from such a request.
 		options.Truncate = options.Thread.HasOpenFlag(syscall.O_TRUNC)
 	}
-	options.IsShared = fs.client.SharesOpens()
+	options.IsShared, options.GetInodeNumber = fs.client.SharesOpens(), fs.readCurrentNumber
 	watch := fs.watchChanges(&options)
 	defer fs.cacheForRing(header, &out.OpenOut)
 	var location model.Location
@@ -255,7 +288,7 @@ func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name strin
 		return fs.convertError(err)
 	}
 	created := fs.addNode(location, new(handle.GetStat()))
-	created.useCount = 1
+	created.useCount, created.number = 1, handle.GetInodeNumber()
 	if options.IsShared {
 		fs.sharedNodes[created.stat.Inode] = created
 	}

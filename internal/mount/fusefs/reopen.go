@@ -23,17 +23,34 @@ func (fs *fileSystem) inspectReopen(target *node, options client.OpenOptions) (i
 	handle, isWritable := target.handle, target.isWritable
 	fs.mutex.Unlock()
 	ref := handle.GetFileRef()
-	hasDescriptor := options.Thread.HasWritableDescriptor(uint64(ref.Inode))
+	hasDescriptor := options.Thread.HasWritableDescriptor(target.number)
 	if newest, err := fs.client.GetStat(ref); err == nil {
 		isShared = isWritable && options.Write && newest.Revision == handle.GetStat().Revision &&
 			(hasDescriptor || options.Thread == 0 || options.Thread.IsDescendantOf(handle.Opener()))
 	} else {
 		isShared = fs.convertError(err) == fuse.ENOENT && (isWritable || !options.Write)
 	}
-	isMapped := handle.Opener().HasMapping(uint64(ref.Inode))
+	isMapped := handle.Opener().HasMapping(target.number)
 	fs.mutex.Lock()
 	target.isMapped, target.lookupTime = isMapped, -maxReplyDelay
 	return isShared && target.handle == handle
+}
+
+// isMappedAtOtherRevision reports whether a program may have mapped other content of target than that of the new
+// secondary handle. Their mappings would share pages. It requires fs.mutex, and releases it meanwhile.
+func (fs *fileSystem) isMappedAtOtherRevision(target *node, secondary *client.Handle) bool {
+	newest := secondary.GetStat()
+	var openers []process.Thread
+	for _, opened := range target.descriptions {
+		if opened.handle.IsOutdatedBy(&newest) && !slices.Contains(openers, opened.handle.Opener()) {
+			openers = append(openers, opened.handle.Opener())
+		}
+	}
+	fs.mutex.Unlock()
+	defer fs.mutex.Lock()
+	return slices.ContainsFunc(openers, func(opener process.Thread) bool {
+		return opener.IsRunning() && opener.MayHaveMapping(target.number)
+	})
 }
 
 // selectHandle returns the handle that a GETATTR of the open node target is about. An fstat names none.
@@ -48,7 +65,7 @@ func (fs *fileSystem) selectHandle(input *fuse.GetAttrIn, target *node) *client.
 	}
 	thread := getThread(&input.InHeader)
 	descriptor, isKnown := thread.GetCallDescriptor()
-	if isKnown && thread.GetInode(descriptor) != uint64(target.stat.Inode) {
+	if isKnown && thread.GetInode(descriptor) != target.number {
 		return selected
 	}
 	if isKnown && thread.IsCallingStat() {
@@ -88,7 +105,7 @@ func answerProbe(thread process.Thread, opened *description) bool {
 // replySecondaryAttributes answers a GETATTR unless it is about the handle of target: that of a
 // secondary description, or a stat by path, which describes the newest revision.
 func (fs *fileSystem) replySecondaryAttributes(input *fuse.GetAttrIn, target *node, handle *client.Handle, out *fuse.AttrOut) (isAnswered bool) {
-	described, hasHandle := node{stat: handle.GetStat()}, input.Flags()&fuse.FUSE_GETATTR_FH != 0
+	described, hasHandle := node{stat: handle.GetStat(), number: target.number}, input.Flags()&fuse.FUSE_GETATTR_FH != 0
 	isAnswered = handle != target.handle
 	if !hasHandle && !target.followsLookup() && described.stat.Revision < handle.GetNewestRevision() {
 		if descriptor, _ := getThread(&input.InHeader).GetCallDescriptor(); descriptor == unix.AT_FDCWD {

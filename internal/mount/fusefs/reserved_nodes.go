@@ -22,7 +22,7 @@ type reservation struct {
 // descriptor of target. It requires fs.mutex, and releases it meanwhile.
 func (fs *fileSystem) isReservedByOther(target *node, thread process.Thread) bool {
 	for target.reservation != nil {
-		checked, inode := target.reservation, uint64(target.stat.Inode)
+		checked, inode := target.reservation, target.number
 		fs.mutex.Unlock()
 		isOwn := thread.GetProcess() == checked.process
 		isValid := isOwn || clock.Now()-checked.lookupTime < maxReplyDelay && checked.thread.MayBeOpeningPath() ||

@@ -47,7 +47,7 @@ func (fs *fileSystem) retireNode(retired *node) {
 func (fs *fileSystem) selectSharedNode(location model.Location, stat *model.Stat, thread process.Thread) *node {
 	selected := fs.sharedNodes[stat.Inode]
 	switch {
-	case selected == nil:
+	case selected == nil || !fs.hasCurrentNumber(selected) && selected.useCount == 0:
 		selected = fs.addNode(location, stat)
 		fs.sharedNodes[stat.Inode] = selected
 	case selected.handle != nil:

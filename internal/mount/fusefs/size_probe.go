@@ -35,7 +35,7 @@ func (fs *fileSystem) lowerKernelSize(target *node, handle *client.Handle, threa
 		go func() { // ends at the latest with the execve of an owner
 			defer close(sizes)
 			for _, owner := range [...]process.Thread{thread, handle.Opener()} {
-				for _, descriptor := range owner.ListDescriptors(uint64(handle.GetFileRef().Inode)) {
+				for _, descriptor := range owner.ListDescriptors(handle.GetInodeNumber()) {
 					if size, isLowered := probeSize(owner, descriptor, id, handle); isLowered {
 						sizes <- size
 						return

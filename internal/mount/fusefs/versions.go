@@ -15,5 +15,6 @@ func (fs *fileSystem) addVersions() fuse.RawFileSystem {
 	}
 	return versionsfs.Wrap(fs, versionsfs.Config{
 		Gateway: fs.client, GetDirectory: getDirectory, ConvertError: fs.convertError,
+		Has32BitNumbers: fs.options.Has32BitNumbers,
 	})
 }

@@ -2,6 +2,7 @@ package process
 
 import (
 	"bytes"
+	"encoding/binary"
 	"regexp"
 	"runtime"
 	"strconv"
@@ -132,6 +133,19 @@ func (c Call) ParseOpen() (path PathArgument, flags int, isOpen bool) {
 		return PathArgument{unix.AT_FDCWD, c[1]}, int(c[2]), true
 	}
 	return PathArgument{int32(c[1]), c[2]}, int(c[3]), c[0] == unix.SYS_OPENAT
+}
+
+// ReadOpenFlags returns the flags of call, the system call of t, if that is open, openat or openat2.
+func (t Thread) ReadOpenFlags(call Call) (flags int, isOpen bool) {
+	if call[0] != unix.SYS_OPENAT2 {
+		_, flags, isOpen = call.ParseOpen()
+		return flags, isOpen
+	}
+	field := t.readMemory(call[3], 8) // the first of struct open_how
+	if field == nil {
+		return 0, false
+	}
+	return int(binary.NativeEndian.Uint64(field)), true
 }
 
 // ParsePath returns the path of open, stat and unlink in all their forms.

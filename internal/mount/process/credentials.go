@@ -16,8 +16,12 @@ func (t Thread) IsInGroup(gid uint32) bool {
 // IsCapable reports whether t has capability, a unix.CAP_ number, for a file whose owner is uid and gid. In a
 // user namespace that needs a mapping of both ids.
 func (t Thread) IsCapable(capability int, uid, gid uint32) bool {
+	return t.hasCapability(capability) && t.isMapped("uid_map", uid) && t.isMapped("gid_map", gid)
+}
+
+func (t Thread) hasCapability(capability int) bool {
 	effective, _ := strconv.ParseUint(strings.Join(t.readStatusLine("CapEff"), ""), 16, 64)
-	return effective&(1<<capability) != 0 && t.isMapped("uid_map", uid) && t.isMapped("gid_map", gid)
+	return effective&(1<<capability) != 0
 }
 
 func (t Thread) readStatusLine(name string) []string {

@@ -27,7 +27,7 @@ func (t Thread) hasDescriptorFlag(inode, flags uint64) bool {
 func (t Thread) MayBeOpeningPath() bool {
 	return inspectWithTimeout(func() bool {
 		call, isKnown := t.awaitCall()
-		_, flags, isOpen := call.ParseOpen()
+		flags, isOpen := t.ReadOpenFlags(call)
 		return isOpen && flags&unix.O_PATH != 0 || !isKnown && string(t.readFile("syscall")) == "running\n"
 	})
 }

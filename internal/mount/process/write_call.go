@@ -29,9 +29,16 @@ func (t Thread) getWriteCall() Call {
 	return call
 }
 
-// HasOpenFlag reports whether t is known to be blocked in an open or openat with flag.
+// IsCallingIoctl reports whether t is known to be blocked in ioctl, or in a call for the attributes of lsattr and chattr.
+func (t Thread) IsCallingIoctl() bool {
+	const fileGetAttributes, fileSetAttributes = 468, 469 // from Linux 6.17, on all architectures
+	number := t.getWriteCall()[0]
+	return number == unix.SYS_IOCTL || number == fileGetAttributes || number == fileSetAttributes
+}
+
+// HasOpenFlag reports whether t is known to be blocked in an open with flag.
 func (t Thread) HasOpenFlag(flag int) bool {
-	_, flags, isOpen := t.getWriteCall().ParseOpen()
+	flags, isOpen := t.ReadOpenFlags(t.getWriteCall())
 	return isOpen && flags&flag != 0
 }
 

@@ -32,6 +32,8 @@ type Config struct {
 	Gateway Gateway
 	// GetDirectory returns the directory that a node of the wrapped file system stands for.
 	GetDirectory func(nodeID uint64) model.InodeID
+	// Has32BitNumbers moves the inode numbers of this package to the last quarter of the 32-bit range.
+	Has32BitNumbers bool
 	// ConvertError returns the errno of an error of Gateway.
 	ConvertError func(error) fuse.Status
 }
@@ -122,19 +124,23 @@ func (fs *fileSystem) fillEntry(key nodeKey, out *fuse.EntryOut) fuse.Status {
 		fs.idByKey[key], fs.nodes[nodeID] = nodeID, &node{key: key}
 	}
 	fs.nodes[nodeID].lookupCount++
-	*out = fuse.EntryOut{NodeId: nodeID, Attr: makeAttributes(nodeID, &key)}
+	*out = fuse.EntryOut{NodeId: nodeID, Attr: fs.makeAttributes(nodeID, &key)}
 	return fuse.OK
 }
 
-func makeAttributes(nodeID uint64, key *nodeKey) fuse.Attr {
+func (fs *fileSystem) makeAttributes(nodeID uint64, key *nodeKey) fuse.Attr {
+	number := nodeID
+	if fs.config.Has32BitNumbers {
+		number = uint64(uint32(nodeID) | NodeBits>>32)
+	}
 	const blockBytes, nanosPerSecond = 512, 1e9
 	if key.version.Name == "" {
-		return fuse.Attr{Ino: nodeID, Mode: syscall.S_IFDIR | 0o555, Nlink: 1}
+		return fuse.Attr{Ino: number, Mode: syscall.S_IFDIR | 0o555, Nlink: 1}
 	}
 	recorded := &key.version.Attributes
 	modifyTime, accessTime := uint64(max(recorded.ModifyTime, 0)), uint64(max(recorded.AccessTime, 0))
 	return fuse.Attr{
-		Ino: nodeID, Mode: syscall.S_IFREG | recorded.Mode, Nlink: 1, Owner: fuse.Owner{Uid: recorded.UID, Gid: recorded.GID},
+		Ino: number, Mode: syscall.S_IFREG | recorded.Mode, Nlink: 1, Owner: fuse.Owner{Uid: recorded.UID, Gid: recorded.GID},
 		Size: key.version.Size, Blocks: (key.version.Size + blockBytes - 1) / blockBytes,
 		Mtime: modifyTime / nanosPerSecond, Mtimensec: uint32(modifyTime % nanosPerSecond),
 		Ctime: modifyTime / nanosPerSecond, Ctimensec: uint32(modifyTime % nanosPerSecond),
@@ -146,7 +152,7 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, input *fuse.GetAttrIn, out
 	if !isOwnNode(input.NodeId) {
 		return fs.RawFileSystem.GetAttr(cancel, input, out)
 	}
-	*out = fuse.AttrOut{Attr: makeAttributes(input.NodeId, new(fs.getKey(input.NodeId)))}
+	*out = fuse.AttrOut{Attr: fs.makeAttributes(input.NodeId, new(fs.getKey(input.NodeId)))}
 	return fuse.OK
 }
 
