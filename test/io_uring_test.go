@@ -59,7 +59,17 @@ func skipWithoutRings(t *testing.T) {
 
 func TestRingAdvancesTheFilePosition(t *testing.T) {
 	skipWithoutRings(t)
-	useSharedCluster(t).runPython(ringDefinitions + `
+	t.Run("default", func(t *testing.T) { checkRingPosition(useSharedCluster(t)) })
+	t.Run("defect", func(t *testing.T) {
+		checkRingPosition(startPrivateCluster(t, devcluster.Config{
+			Gateways: 1, Stores: 1, MountArgs: []string{"--emulate-ring-defect"},
+		}))
+	})
+}
+
+func checkRingPosition(f *fixture) {
+	f.runPython(ringDefinitions + `
+before_ring = os.open(local + "early", os.O_WRONLY | os.O_CREAT)
 ring, pieces = Ring(), [os.urandom(length) for length in (6, 6, 500000, 2500000, 7)]
 for flags in (os.O_CREAT, os.O_TRUNC, os.O_TRUNC | os.O_DIRECT):
     descriptor = os.open(local + "doc", os.O_WRONLY | flags)
@@ -70,21 +80,8 @@ for flags in (os.O_CREAT, os.O_TRUNC, os.O_TRUNC | os.O_DIRECT):
 descriptor = os.open(local + "doc", os.O_RDWR)
 require_equal([ring.read_bytes(descriptor, len(piece), FILE_POSITION) for piece in pieces], pieces)
 require_equal(ring.read_bytes(descriptor, 64, sum(map(len, pieces[:-1]))), pieces[-1])
-
-# On a kernel that passes the checks above with direct I/O too, only the resident page shows that the mount has avoided it.
-mapping, residency = mmap.mmap(descriptor, 1), ctypes.c_ubyte()
-require_equal(libc.mincore(ctypes.byref(ctypes.c_char.from_buffer(mapping)), ctypes.c_size_t(1), ctypes.byref(residency)), 0)
-require_equal(residency.value & 1, 1)`)
-}
-
-func TestKnownBugRingThatIsCreatedAfterTheOpenCannotUseTheFilePosition(t *testing.T) {
-	skipWithoutRings(t)
-	// Only some kernels have the defect.
-	devclustertest.LogViolation(t, "clients/01", useSharedCluster(t).findViolation("abcd", ringDefinitions+`
-descriptor = os.open(local + "doc", os.O_WRONLY | os.O_CREAT)
-ring = Ring()
-require_equal([ring.write_bytes(descriptor, piece, FILE_POSITION) for piece in (b"ab", b"cd")], [2, 2])
-print(read_file(local + "doc").decode())`))
+require_equal([ring.write_bytes(before_ring, piece, FILE_POSITION) for piece in (b"ab", b"cd")], [2, 2])
+require_equal(read_file(local + "early"), b"abcd")`)
 }
 
 func TestKilledWriterOfDirectDescriptorLeavesThePreviousRevision(t *testing.T) {

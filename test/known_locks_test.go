@@ -26,18 +26,3 @@ func TestKnownFlockOutlastsItsLastClose(t *testing.T) {
 	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
 	devclustertest.ExpectViolation(t, "K7", violation)
 }
-
-func TestKnownBugVectoredAppendOfUntraceableWriterIsSplit(t *testing.T) {
-	f := startClusterWithoutTracing(t)
-	f.hosts[0].runScript("chmod 777 .")
-	devclustertest.LogViolation(t, "mount/01", f.checkConcurrentAppends([]int{0, 0}, 12000, 100, `os.setuid(1001)
-def append_record(descriptor, letter): return os.writev(descriptor, [letter * 20] * 600)`))
-}
-
-func TestKnownCrashOfUntraceableWriterIsPublished(t *testing.T) {
-	f := startClusterWithoutTracing(t)
-	f.overwriteHalf("doc", "threading.Thread(target=ctypes.string_at, args=[1]).start(); time.sleep(60)")
-	content, err := f.hosts[1].ReadFile("doc")
-	require.NoError(t, err)
-	devclustertest.ExpectViolation(t, "K17", compareContent("AAAA", content))
-}

@@ -3,7 +3,6 @@ package test
 import (
 	"bytes"
 	"fmt"
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -88,8 +87,7 @@ os.close(descriptor)`))
 func TestLargeAppendOfUnknownLengthIsNotSplit(t *testing.T) {
 	t.Run("untraceable", func(t *testing.T) {
 		f := startClusterWithoutTracing(t)
-		f.hosts[0].runScript("chmod 777 .")
-		require.NoError(t, f.checkConcurrentAppends([]int{0, 0}, 2500000, 6, `os.setuid(1001)
+		require.NoError(t, f.checkConcurrentAppends([]int{0, 0}, 2500000, 6, `
 def append_record(descriptor, letter): return os.write(descriptor, letter * 2500000)`))
 	})
 	t.Run("ring", func(t *testing.T) {
@@ -104,8 +102,6 @@ func TestAppendOfUnknownLengthThatFillsItsLastRequestIsPublished(t *testing.T) {
 	f := startClusterWithoutTracing(t)
 	f.runPython(`
 directories = [os.open(path, os.O_DIRECTORY) for path in (local, remote)]
-os.chmod(local, 0o777)
-os.setuid(1001)
 descriptor, aligned_buffer = os.open("log", os.O_WRONLY | os.O_APPEND | os.O_CREAT, dir_fd=directories[0]), mmap.mmap(-1, 1 << 20)
 os.write(descriptor, aligned_buffer)
 os.fsync(descriptor)
@@ -113,15 +109,4 @@ require_equal(os.stat("log", dir_fd=directories[1]).st_size, 1 << 20)
 os.write(descriptor, aligned_buffer)
 while os.stat("log", dir_fd=directories[1]).st_size != 2 << 20:
     time.sleep(0.05)`)
-}
-
-func TestRootMountWithoutTracingDoesNotSplitAVectoredAppend(t *testing.T) {
-	if scope, _ := os.ReadFile("/proc/sys/kernel/yama/ptrace_scope"); len(scope) > 0 && scope[0] != '0' {
-		t.Skip("Yama hides the system call of another process")
-	}
-	f := startClusterWithoutCapabilities(t, "-sys_ptrace")
-	f.hosts[0].runScript("chmod 777 .")
-	require.NoError(t, f.checkConcurrentAppends([]int{0, 0}, 12000, 100, `os.setuid(1001)
-PR_SET_DUMPABLE = 4; ctypes.CDLL(None).prctl(PR_SET_DUMPABLE, ctypes.c_long(1))
-def append_record(descriptor, letter): return os.writev(descriptor, [letter * 20] * 600)`))
 }

@@ -83,6 +83,9 @@ func init() {
 	// See journal/decisions/fuse-adapter.md.
 	flags.BoolVar(&options.usesNewCore, "new-core", false, "serve the mount with the new client core (for tests)")
 	_ = flags.MarkHidden("new-core")
+	flags.BoolVar(&options.kernel.EmulatesRingDefect, "emulate-ring-defect", false,
+		"make the kernel repeat the offsets of io_uring (for tests)")
+	_ = flags.MarkHidden("emulate-ring-defect")
 	rootCommand.AddCommand(command)
 }
 
@@ -94,6 +97,8 @@ func (f *mountFlags) validate() error {
 		return fmt.Errorf("--consistency is %q, expected standard or strict", f.consistency)
 	case f.client.Timeout <= 0:
 		return fmt.Errorf("--timeout is %v, expected a positive duration", f.client.Timeout)
+	case f.kernel.AllowOther:
+		return process.CheckTracing()
 	}
 	return nil
 }

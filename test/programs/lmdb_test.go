@@ -32,7 +32,7 @@ elif role != "create":
             transaction.put(f"{role}-{index}".encode(), b"x" * 300)
             transaction.put(b"count", b"%d" % (int(transaction.get(b"count", b"0")) + 1))
         print(f"{role}-{index}", flush=True)
-        time.sleep(0.002)
+        time.sleep(3600 if (role, index) == ("pausing", 2) else 0.002)
 `
 
 // newLMDBCommand uses the interpreter for which the distribution installs the binding.
@@ -40,12 +40,14 @@ func (d databaseTest) newLMDBCommand(hostIndex int, role string) *exec.Cmd {
 	return d.newCommand("/usr/bin/python3", "-c", lmdbProgram, d.getDataDirectory(hostIndex), role)
 }
 
+// startLMDBWriters starts the others after the first commit of the first.
 func (d databaseTest) startLMDBWriters(writerCount int) (acknowledged *acknowledgements, killWriters func()) {
 	var writers []*exec.Cmd
 	acknowledged = &acknowledgements{}
 	for index := range writerCount {
 		writers = append(writers, d.newLMDBCommand(0, fmt.Sprint("writer", index)))
 		acknowledged.startWriter(d.T, writers[index])
+		acknowledged.waitForCommits(d.T, 1)
 	}
 	return acknowledged, func() {
 		for _, writer := range writers {
@@ -64,6 +66,22 @@ func TestLMDBLosesNoCommitByDefault(t *testing.T) {
 		crash(killWriters)
 		acknowledged.requireStored(d.T, d.listLMDBKeys)
 	})
+}
+
+// The second writer reads the lock file's outdated transaction number, and then the newest revision of the data.
+func TestLMDBWriterThatStartsLaterOverwritesNoCommitByDefault(t *testing.T) {
+	d := startDatabaseTest(t)
+	acknowledged := &acknowledgements{}
+	first := d.newLMDBCommand(0, "pausing")
+	acknowledged.startWriter(t, first)
+	require.Equal(t, 1, acknowledged.waitForCommits(t, 3))
+	second := d.newLMDBCommand(0, "second")
+	acknowledged.startWriter(t, second)
+	require.Eventually(t, func() bool {
+		return acknowledged.waitForCommits(t, 0) == 1 || acknowledged.countCommits() > 10
+	}, timeout, pollInterval)
+	_, _ = first.Process.Kill(), second.Process.Kill()
+	acknowledged.requireStored(t, d.listLMDBKeys)
 }
 
 func TestLMDBWorksWithSharedOpens(t *testing.T) {

@@ -104,6 +104,12 @@ func (a *acknowledgements) waitForCommits(t *testing.T, count int) (runningCount
 	return runningCount
 }
 
+func (a *acknowledgements) countCommits() int {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return len(a.lines)
+}
+
 // requireStored waits for the writers, and fails unless readLines returns each acknowledged line.
 func (a *acknowledgements) requireStored(t *testing.T, readLines func() string) {
 	a.writers.Wait()
@@ -134,9 +140,10 @@ func (d databaseTest) runQuery(query string) string {
 
 // startPostgres returns once the server accepts connections. It listens only on a socket in localDirectory.
 // stopImmediately is `pg_ctl stop -m immediate`.
-func (d databaseTest) startPostgres(dataDirectory string) (stopImmediately func()) {
+func (d databaseTest) startPostgres(dataDirectory string, settings ...string) (stopImmediately func()) {
 	server := d.newPostgresCommand("postgres", "-D", dataDirectory, "-k", d.localDirectory, "-c", "listen_addresses=",
-		"-c", "shared_buffers=1MB", "-c", "max_wal_size=4MB", "-c", "min_wal_size=2MB", "-c", "restart_after_crash=off")
+		"--shared-buffers=1MB", "--max-wal-size=4MB", "--min-wal-size=2MB", "--restart-after-crash=off")
+	server.Args = append(server.Args, settings...)
 	var log strings.Builder
 	server.Stderr, server.Cancel = &log, func() error { return server.Process.Signal(syscall.SIGQUIT) }
 	require.NoError(d, server.Start())
@@ -153,14 +160,16 @@ func (d databaseTest) startPostgres(dataDirectory string) (stopImmediately func(
 	return stopImmediately
 }
 
-func (d databaseTest) createPostgres() (stopImmediately func()) {
+func (d databaseTest) createPostgres(settings ...string) (stopImmediately func()) {
 	d.runCommand(d.newPostgresCommand("initdb", "--wal-segsize=1", "--data-checksums", d.getDataDirectory(0)))
-	return d.startPostgres(d.getDataDirectory(0))
+	creator := d.newPostgresCommand("postgres", "--single", "-D", d.getDataDirectory(0), "postgres")
+	creator.Stdin = strings.NewReader("CREATE TABLE claims (id text PRIMARY KEY, body text)\n")
+	d.runCommand(creator)
+	return d.startPostgres(d.getDataDirectory(0), settings...)
 }
 
 // startInserts runs sessions that each keep one backend, and so one descriptor of the log.
 func (d databaseTest) startInserts(sessionCount int) *acknowledgements {
-	d.runQuery("CREATE TABLE claims (id text PRIMARY KEY, body text)")
 	acknowledged := &acknowledgements{}
 	for session := range sessionCount {
 		var script strings.Builder
@@ -170,6 +179,7 @@ func (d databaseTest) startInserts(sessionCount int) *acknowledgements {
 		command := d.newPostgresCommand("psql", "-XqAt", "-v", "ON_ERROR_STOP=1")
 		command.Stdin = strings.NewReader(script.String())
 		acknowledged.startWriter(d.T, command)
+		acknowledged.waitForCommits(d.T, 1)
 	}
 	return acknowledged
 }
@@ -192,7 +202,7 @@ func runCrashes(t *testing.T, mountArguments []string, test func(d databaseTest,
 // By default the server stops at an error, so its data is examined on the local disk.
 func TestPostgreSQLLosesNoCommitByDefault(t *testing.T) {
 	runCrashes(t, nil, func(d databaseTest, crash func(func())) {
-		stopImmediately := d.createPostgres()
+		stopImmediately := d.createPostgres("--wal-writer-delay=10s") // Otherwise even the first commit can fail.
 		acknowledged := d.startInserts(4)
 		acknowledged.waitForCommits(d.T, 500)
 		crash(stopImmediately)

@@ -58,9 +58,6 @@ func (h *Handle) Flush(caller Caller) error {
 		return lost.handle == h && lost.holder != nil && lost.holder.owner == caller.Owner
 	})
 	h.recordInheritedRead(closer.process)
-	if isFileLocked || isRewriting {
-		c.mappers.awaitOtherThreads(caller.Thread)
-	}
 	if isFileLocked {
 		h.recordCloser(caller.Thread, holder)
 		h.notifyGuardedWriters()
@@ -79,7 +76,7 @@ func (h *Handle) Flush(caller Caller) error {
 			h.continueUnlock(unlock)
 		}
 		if err = cmp.Or(err, h.checkUsable(ctx)); err != nil {
-			if !c.mappers.isKilled(caller.Thread) { // See isRewrittenBySurvivor.
+			if !caller.Thread.IsKilled() { // See isRewrittenBySurvivor.
 				h.recordCloseFailure(caller.Thread)
 			}
 			return err

@@ -171,6 +171,8 @@ type Handle struct {
 	rewriteDeadline time.Duration
 	unlockedRun     unlockedRun
 	saveCount       uint64
+	// saveTime is that of the latest save on clock.Now, or 0.
+	saveTime time.Duration
 	// recentReads lists the latest reads of a writable handle, oldest first.
 	recentReads []handleRead
 	// staleReads omits the bytes that have been read again or changed.

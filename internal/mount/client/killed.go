@@ -8,7 +8,7 @@ const noOwner = ^Owner(0)
 // interruptIfKilled keeps the unsaved changes of a killed process from replacing the file. With
 // isUnlocking it covers all files, because an unlock saves handles that the process has yet to close.
 func (h *Handle) interruptIfKilled(thread process.Thread, killed writer, isUnlocking bool) {
-	if !h.client.mappers.isKilled(thread) {
+	if !thread.IsKilled() {
 		return
 	}
 	handles := []*Handle{h}
@@ -38,7 +38,7 @@ func (h *Handle) interruptIfWriterKilled() {
 // recordCloser precedes a close of h by thread, which can end locks. posixHolder is the closer's, or nil.
 func (h *Handle) recordCloser(thread process.Thread, posixHolder *lockHolder) {
 	var killed process.Thread
-	if h.client.mappers.isKilled(thread) {
+	if thread.IsKilled() {
 		killed = thread.GetProcess()
 	}
 	h.file.mutex.Lock()

@@ -63,33 +63,6 @@ func (h *Handle) watchProcess(id process.Thread, isMapper bool) {
 		go h.client.followMapper(id, added) // removeHandle ends it.
 	}
 	table.mappers[id].handles[h] = isMapper || table.mappers[id].handles[h]
-	if !isMapper {
-		table.mappers[id].watch.WatchThreads()
-	}
-}
-
-// findWatch returns that of the process of thread, or nil.
-func (t *mapperTable) findWatch(thread process.Thread) *process.ExitWatch {
-	id := thread.GetProcess()
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if found := t.mappers[id]; found != nil {
-		return found.watch
-	}
-	return nil
-}
-
-// awaitOtherThreads precedes isKilled for a close by closer.
-func (t *mapperTable) awaitOtherThreads(closer process.Thread) {
-	if watch := t.findWatch(closer); watch != nil {
-		watch.AwaitThreads(closer)
-	}
-}
-
-// isKilled is process.Thread.IsKilled that also uses the exit status of the watched threads of the same process.
-func (t *mapperTable) isKilled(thread process.Thread) bool {
-	watch := t.findWatch(thread)
-	return thread.IsKilled() || watch != nil && watch.HasKilledThread()
 }
 
 // followMapper applies the exit of a mapper, and then watches the forks that have inherited its mappings.

@@ -306,6 +306,7 @@ func (h *Handle) forgetWriters() {
 	h.closeFailure, h.overdueWriteBacks.count = noCloseFailure, 0
 	h.storedPages = nil
 	h.saveCount++
+	h.saveTime = clock.Now()
 	h.noteSharedSave()
 }
 

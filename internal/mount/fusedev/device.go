@@ -93,10 +93,12 @@ type Device struct {
 	conn          syscall.RawConn
 	server        *fuse.ProtocolServer
 	// capabilities is what the kernel offered. It is set before any other request is served.
-	capabilities      uint64
-	emulatesOldKernel bool
-	onTimeout         func(thread uint32)
+	capabilities       uint64
+	emulatesOldKernel  bool
+	emulatesRingDefect bool
+	onTimeout          func(thread uint32)
 
+	ringProbe  ringProbe
 	workers    *workqueue.Pool[*buffer]
 	active     activeRequests
 	retrievals retrievals
@@ -110,11 +112,12 @@ type Device struct {
 	unreadableByte []byte
 }
 
-func newDevice(directory string, file *os.File, emulatesOldKernel bool) (*Device, error) {
+func newDevice(directory string, file *os.File, options Options) (*Device, error) {
 	conn, connErr := file.SyscallConn()
 	unreadableByte, mapErr := unix.Mmap(-1, 0, 1, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	return &Device{
-		directory: directory, number: readDeviceNumber(directory), file: file, emulatesOldKernel: emulatesOldKernel, conn: conn, unreadableByte: unreadableByte,
+		directory: directory, number: readDeviceNumber(directory), file: file, conn: conn, unreadableByte: unreadableByte,
+		emulatesOldKernel: options.EmulatesOldKernel, emulatesRingDefect: options.EmulatesRingDefect,
 		active: activeRequests{startTimes: map[*fuse.InHeader]time.Time{}}, onTimeout: func(uint32) {},
 	}, errors.Join(connErr, mapErr)
 }
@@ -127,6 +130,10 @@ func (d *Device) HasCapability(capability uint64) bool { return d.capabilities&c
 func (d *Device) Serve(ctx context.Context, fileSystem fuse.RawFileSystem, options fuse.MountOptions) error {
 	options.MaxWrite = MaxTransferBytes
 	options.Logger = slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn)
+	if d.emulatesRingDefect {
+		options.ExtraCapabilities |= fuse.CAP_ASYNC_DIO
+	}
+	d.startRingProbe(options)
 	d.server = fuse.NewProtocolServer(fileSystem, &options)
 	defer d.file.Close()
 	d.workers = workqueue.NewPool(workqueue.Unlimited, maxIdleWorkerCount, d.answerRequest)
@@ -209,7 +216,7 @@ func (d *Device) answerRequest(request *buffer) {
 	}
 	byteCount, code := 0, checkCaller(request)
 	if code.Ok() {
-		byteCount, code = d.server.HandleRequest([][]byte{request.bytes}, [][]byte{reply.bytes})
+		byteCount, code = d.selectServer(header).HandleRequest([][]byte{request.bytes}, [][]byte{reply.bytes})
 	}
 	if !code.Ok() {
 		byteCount = copy(reply.bytes, viewBytes(&fuse.OutHeader{Length: outHeaderBytes, Status: -int32(code), Unique: header.Unique}))

@@ -32,7 +32,9 @@ type Options struct {
 	AllowOther bool
 	// EmulatesOldKernel withholds optionalCapabilities, for tests.
 	EmulatesOldKernel bool
-	isGuard           bool
+	// EmulatesRingDefect adds FUSE_ASYNC_DIO, with which more kernels have RingPositionRepeats, for tests.
+	EmulatesRingDefect bool
+	isGuard            bool
 }
 
 // Mount mounts a file system on directory. Its requests wait until Serve is called.
@@ -55,7 +57,7 @@ func Mount(directory string, options Options) (*Device, error) {
 	if err := unix.SetNonblock(descriptor, true); err != nil {
 		return nil, errors.Join(err, detachMount(directory), unix.Close(descriptor))
 	}
-	device, err := newDevice(directory, os.NewFile(uintptr(descriptor), devicePath), options.EmulatesOldKernel)
+	device, err := newDevice(directory, os.NewFile(uintptr(descriptor), devicePath), options)
 	device.predecessorID = predecessorID
 	return device, err
 }

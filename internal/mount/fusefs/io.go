@@ -112,6 +112,9 @@ func isAppend(input *fuse.WriteIn, opened *description) bool {
 }
 
 func (fs *fileSystem) writeAtOffset(input *fuse.WriteIn, opened *description, caller client.Caller, data []byte) error {
+	if err := fs.checkSeparateMappings(input, opened); err != nil {
+		return err
+	}
 	if isAppendAtOldSize(input, opened) {
 		return fs.writeAtEnd(input, opened, caller, data)
 	}

@@ -20,10 +20,15 @@ type openNodes struct {
 	byInode map[model.InodeID][]*node
 	// The writable nodes of which the kernel may cache attributes, and pages.
 	attributeCachers, pageCachers map[*node]struct{}
+	// mappers has the writable nodes that have had pages.
+	mappers map[*node]struct{}
 }
 
 func newOpenNodes() openNodes {
-	return openNodes{map[model.InodeID][]*node{}, map[*node]struct{}{}, map[*node]struct{}{}}
+	return openNodes{
+		byInode:          map[model.InodeID][]*node{},
+		attributeCachers: map[*node]struct{}{}, pageCachers: map[*node]struct{}{}, mappers: map[*node]struct{}{},
+	}
 }
 
 func (o *openNodes) addNode(added *node) {
@@ -42,6 +47,7 @@ func (o *openNodes) removeNode(removed *node) {
 	}
 	delete(o.attributeCachers, removed)
 	delete(o.pageCachers, removed)
+	delete(o.mappers, removed)
 }
 
 // recordPages notes that the kernel is about to cache a page through opened, and returns the handle that fills it.
@@ -51,7 +57,7 @@ func (fs *fileSystem) recordPages(opened *description) (*client.Handle, *pageCop
 	target := opened.node
 	target.fillCount++
 	if target.hasPages = true; target.isWritable {
-		fs.open.pageCachers[target] = struct{}{}
+		fs.open.pageCachers[target], fs.open.mappers[target] = struct{}{}, struct{}{}
 	}
 	if target.isExecutable || target.isMapped && !opened.isWritable {
 		return target.handle, target.copies

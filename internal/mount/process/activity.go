@@ -93,11 +93,10 @@ func (t Thread) findMapping(inode uint64) (isMapped, isKnown bool) {
 
 // The indexes of fields of proc_pid_stat(5), counted from the one after the command name.
 const (
-	stateIndex       = 0
-	flagsIndex       = 9 - 3
-	minorFaultsIndex = 10 - 3
-	startTimeIndex   = 22 - 3
-	exitCodeIndex    = 52 - 3
+	stateIndex     = 0
+	flagsIndex     = 9 - 3
+	startTimeIndex = 22 - 3
+	exitCodeIndex  = 52 - 3
 )
 
 // signaledFlag is PF_SIGNALED, which a fatal signal sets, and so does the exit call of another thread.
@@ -124,29 +123,9 @@ func (t Thread) isExiting() bool { return bytes.HasPrefix(t.readFile("statm"), [
 // CanReceiveResult reports whether the current request of t returns to its program, unlike one that an exit makes.
 func (t Thread) CanReceiveResult() bool { return !t.isExiting() }
 
-// IsKilled reports whether t is exiting because of a signal.
+// IsKilled reports whether t is exiting, and a signal is the cause or the mount may not read the cause.
 func (t Thread) IsKilled() bool {
-	return t.isExiting() && (isCausedBySignal(t.readExitStatus()) || t.hasFatalSignalPending() || t.hasCrashedThread() || t.isSignaledSoleThread())
-}
-
-// hasCrashedThread recognizes a crash of a process whose exit code the mount may not read. The kernel
-// sets the flag before it applies RLIMIT_CORE, but not for a process that has changed its user without execve.
-func (t Thread) hasCrashedThread() bool {
-	const dumpedCore = 0x200 // PF_DUMPCORE
-	return slices.ContainsFunc(t.listDirectory("task", 0), func(name string) bool {
-		id, _ := strconv.ParseUint(name, 10, 32)
-		return Thread(id).readStatNumber(flagsIndex)&dumpedCore != 0
-	})
-}
-
-// isSignaledSoleThread recognizes the crash of a process that may not dump core, if no other thread can have called exit.
-// The page fault count of a process includes those of its ended threads.
-func (t Thread) isSignaledSoleThread() bool {
-	if t.readStatNumber(flagsIndex)&signaledFlag == 0 || t.mayReadExitStatus() {
-		return false
-	}
-	faultCount := parseStatField(t.readFile(fmt.Sprintf("task/%d/stat", t)), minorFaultsIndex)
-	return faultCount != "" && faultCount == t.readStatField(minorFaultsIndex)
+	return t.isExiting() && (isCausedBySignal(t.readExitStatus()) || t.hasFatalSignalPending() || !t.mayReadExitStatus())
 }
 
 // isCausedBySignal includes the status with which a runtime such as the JVM exits from its own handler of a termination signal.

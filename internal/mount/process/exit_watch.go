@@ -2,7 +2,6 @@ package process
 
 import (
 	"os"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,15 +10,11 @@ import (
 type ExitWatch struct {
 	watched Thread
 	file    *os.File
-	// threads is nil before WatchThreads.
-	threads atomic.Pointer[[]*ExitWatch]
 }
 
 // WatchExit returns nil if the process t has ended, or before Linux 5.10.
-func (t Thread) WatchExit() *ExitWatch { return t.openExitWatch(0) }
-
-func (t Thread) openExitWatch(flags int) *ExitWatch {
-	descriptor, err := unix.PidfdOpen(int(t), unix.PIDFD_NONBLOCK|flags)
+func (t Thread) WatchExit() *ExitWatch {
+	descriptor, err := unix.PidfdOpen(int(t), unix.PIDFD_NONBLOCK)
 	if err != nil {
 		return nil
 	}
@@ -60,9 +55,6 @@ func (w *ExitWatch) readReapedStatus() (status unix.WaitStatus, isReaped bool) {
 
 // Close may be called more than once.
 func (w *ExitWatch) Close() {
-	for _, thread := range w.listThreads() {
-		thread.Close()
-	}
 	_ = w.file.Close()
 }
 

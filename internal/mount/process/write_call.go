@@ -3,7 +3,6 @@ package process
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"os"
 	"slices"
 	"strconv"
@@ -58,13 +57,7 @@ func (t Thread) HasWriteFlag(flag uint64) bool {
 
 // GetWriteLength returns the number of bytes of the write or writev in which t is blocked, or 0 if that is unknown.
 func (t Thread) GetWriteLength() (length uint64) {
-	if call := t.getWriteCall(); call != (Call{}) {
-		return t.readWriteLength(call)
-	}
-	if mayTrace && mayTraceOwnUser {
-		t.runWithAccess(func() { length = t.readWriteLength(t.getWriteCall()) })
-	}
-	return length
+	return t.readWriteLength(t.getWriteCall())
 }
 
 func (t Thread) readWriteLength(call Call) (length uint64) {
@@ -121,13 +114,7 @@ func (t Thread) readMemory(address uint64, byteCount int) []byte {
 	content := make([]byte, byteCount)
 	local := []unix.Iovec{{Base: &content[0], Len: uint64(byteCount)}}
 	readCount, err := unix.ProcessVMReadv(int(t), local, []unix.RemoteIovec{{Base: uintptr(address), Len: byteCount}}, 0)
-	if err == unix.EPERM { // Only the file accepts the ids of runWithAccess.
-		if memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", t)); err == nil {
-			defer memory.Close()
-			readCount, _ = memory.ReadAt(content, int64(address))
-		}
-	}
-	if readCount != byteCount {
+	if err != nil || readCount != byteCount {
 		return nil
 	}
 	return content
