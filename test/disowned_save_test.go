@@ -26,5 +26,5 @@ os.close(claim)`))
 		return compareContent("saved!", []byte(f.hosts[1].runScript("find -name 'claim.conflict*' -exec cat {} +")))
 	})
 	require.NoError(t, script.finishScript())
-	require.Equal(t, "Wbject object saved!", f.hosts[1].runScript("grep -h . claim* | LC_ALL=C sort | xargs"))
+	require.Equal(t, "Wase object saved!", f.hosts[1].runScript("grep -h . claim* | LC_ALL=C sort | xargs"))
 }

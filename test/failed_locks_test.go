@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
@@ -108,14 +107,11 @@ func TestSQLiteConnectionThatClosesDuringAnOutageLeavesNoLock(t *testing.T) {
 	}
 }
 
-// The partial unlock must save the log, and report that it could not.
-func TestKnownBugSQLiteKeepsItsLockIfItsThreadHasWrittenAnotherFile(t *testing.T) {
+// The unlocks continue in the background, and save the log first.
+func TestSQLiteLeavesNoLockIfItsThreadHasWrittenAnotherFile(t *testing.T) {
 	failCommitInAnOutage(t, 1, `os.pwrite(log, b"line", 0)`, func(f *fixture) {
-		f.waitUntil(func() error {
-			content, err := f.hosts[0].ReadFile("log")
-			return errors.Join(err, compareContent("line", content))
-		})
-		devclustertest.ExpectViolation(t, "ledger/07", f.insertOnlyRow())
+		f.waitUntil(f.insertOnlyRow)
+		f.hosts[0].requireContent("log", "line")
 	})
 }
 

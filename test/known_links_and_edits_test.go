@@ -45,14 +45,3 @@ func TestKnownBugWinnerOfALockedRenameIsCopiedTwice(t *testing.T) {
 	f.runTool("sync", f.directory)
 	devclustertest.ExpectViolation(t, "closing/02", compareContent("1", []byte(f.hosts[1].runScript("grep -lx object * | wc -l"))))
 }
-
-func TestKnownBugLinkOfANeverSavedFileFailsOrPublishesItsHalf(t *testing.T) {
-	f := useSharedCluster(t)
-	writer := f.hosts[0].startWrite("doc", os.O_WRONLY|os.O_CREATE, "half")
-	devclustertest.ExpectViolation(t, "ledger/05", f.hosts[1].Link("doc", "remote"))
-	require.NoError(t, f.startProcess(0).Link("doc", "local"))
-	f.runTool("sync", f.directory)
-	devclustertest.ExpectViolation(t, "ledger/05", f.compareBucket(tree{}))
-	require.NoError(t, writer.Close())
-	f.waitForTree(tree{"doc": "half", "local": "half"})
-}

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// lockedMapping maps "table" and uses it once under lock, before another host rewrites it.
+// lockedMapping maps "table" and uses it once under lock, before another host edits it.
 const lockedMapping = `
 write_file(remote + "table", b"old")
 mapping = mmap.mmap(os.open(local + "table", os.O_RDWR), 3)
@@ -14,7 +14,7 @@ lock, unrelated_lock = (os.open(local + name, os.O_RDWR | os.O_CREAT) for name i
 fcntl.flock(lock, fcntl.LOCK_EX)
 require_equal(mapping[:], b"old")
 fcntl.flock(lock, fcntl.LOCK_UN)
-write_file(remote + "table", b"new")
+write_file(remote + "table", b"new", 0)
 `
 
 func TestLockHolderUsesAPageThatAnotherThreadHasFaultedIn(t *testing.T) {
@@ -67,7 +67,7 @@ fcntl.flock(lock, fcntl.LOCK_EX)
 require_equal(read_table(), b"old")
 fcntl.flock(lock, fcntl.LOCK_UN)
 after_first_lock()
-write_file(remote + "table", b"new")
+write_file(remote + "table", b"new", 0)
 fcntl.flock(lock, fcntl.LOCK_EX)
 run_threads(lambda: print(os.pread(descriptor, 3, 0).decode()))
 require_equal(read_table(), b"new")`))

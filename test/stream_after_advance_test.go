@@ -134,6 +134,7 @@ def write_record(table, record, offset):
 
 lock, table = (os.open(local + name, os.O_RDWR | os.O_CREAT | os.O_TRUNC) for name in ("lock", "table"))
 write_record(table, b"0", 0)
+os.fsync(table)  # The unlock of another file does not end a rewrite.
 write_file(remote + "table", b"0x2")
 write_record(table, b"1", 1)
 require_equal(os.pread(table, 9, 0), b"012")`)

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 func TestSynchronousWriteOfSeveralRequestsIsSavedOnce(t *testing.T) {
@@ -109,8 +107,8 @@ func TestAppendAfterTruncationIsPublishedWithoutUnlock(t *testing.T) {
 	f.waitForObject("pid", "current")
 }
 
-func TestKnownBugAppendTimerPublishesRewriteWithoutLock(t *testing.T) {
-	devclustertest.ExpectViolation(t, "clients/14", useSharedCluster(t).findViolation("previous", killedAppender+`
-os.waitpid(start_process(rewrite_half, fcntl.LOCK_UN), 0)
-print(read_file(remote + "doc").decode())`))
+func TestAppendTimerDoesNotPublishRewriteWithoutLock(t *testing.T) {
+	f := useSharedCluster(t)
+	f.runPython(killedAppender + `os.waitpid(start_process(rewrite_half, fcntl.LOCK_UN), 0)`)
+	f.waitForTree(tree{"doc": "previous", "doc.conflict": "half", "log": "xx"})
 }

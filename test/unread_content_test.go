@@ -21,7 +21,8 @@ func TestWriterOfEmptyFileIsNotMixedWithUnreadSave(t *testing.T) {
 		"preallocation": {`wait_for_size(); os.ftruncate(doc, 5); os.pwrite(doc, b"bb", 0)`, tree{"doc": "AAAA", "doc.conflict": "bb\x00\x00\x00"}},
 		"header-last":   {`wait_for_size(); os.pwrite(doc, b"b", 4); os.pwrite(doc, b"bbbb", 0)`, tree{"doc": "AAAA", "doc.conflict": "bbbbb"}},
 		"replacement":   {lockFile + `os.write(doc, b"bb"); os.write(doc, b"bb")`, tree{"doc": "bbbb"}},
-		"extension":     {lockOther + `os.pwrite(doc, b"bb", 4)`, tree{"doc": "AAAAbb"}},
+		"extension":     {lockFile + `os.pwrite(doc, b"bb", 4)`, tree{"doc": "AAAAbb"}},
+		"no-advance":    {lockOther + `os.pwrite(doc, b"b", 1)`, tree{"doc": "AAAA", "doc.conflict": "\x00b"}},
 		"edit":          {lockFile + `os.read(doc, 4); os.pwrite(doc, b"bb", 0)`, tree{"doc": "bbAA"}},
 	} {
 		for origin, preparation := range map[string]string{"created": "", "truncated": `write_file(remote + "doc", b"")`} {

@@ -74,15 +74,14 @@ func TestModifyTimeAdvancesWhileAMappingIsFilledAfterTheClose(t *testing.T) {
 	useSharedCluster(t).runPython(mappedScan + `
 ctypes.memset(map_scan(4096, os.O_CREAT), ord("A"), 4096)
 wait_for_modify_time_advances()
-require_equal(read_file(remote + "scan"), bytes(4096))`)
+require_equal(read_file(remote + "scan"), b"")`)
 }
 
-// The next holder of an O_EXCL lock file relies on that close, because the removal of such a lock saves nothing.
-func TestCloseOfAMappedFilePublishesItsSize(t *testing.T) {
+func TestCloseOfAMappedRewritePublishesNoZeros(t *testing.T) {
 	useSharedCluster(t).runPython(mappedScan + `
 write_file(local + "scan", b"old")
 map_scan(8, os.O_TRUNC)
-require_equal(read_file(remote + "scan"), bytes(8))`)
+require_equal(read_file(remote + "scan"), b"old")`)
 }
 
 func TestModifyTimeAdvancesDuringStoresThatBeginLate(t *testing.T) {

@@ -13,7 +13,8 @@ import (
 // lock, and nothing of the model:
 //
 //  1. Errors and listings are those of the local file system. But a call that can write or save may fail with EIO
-//     if two opens have changed one file: its own file, unless the call can end a lock.
+//     if two opens have changed one file: its own file, unless the call can end a lock. For an fsync, a change by
+//     another open suffices.
 //  2. A read returns whole cells that were written to that file, at that offset.
 //  3. A thread reads what it has written through the same open, at least until the next grant of a lock. If one
 //     has followed the open, another thread's use also ends that. Neither does while only that open has changed the file.
@@ -81,7 +82,7 @@ func (c *invariantChecker) mayLoseEdit(o operation) bool {
 	case "truncate":
 		return c.mayConflict(&openFile{cells: c.files[o.Path]})
 	case "fsync":
-		return c.hasConflict(c.descriptors[o.Descriptor].cells)
+		return c.mayConflict(c.descriptors[o.Descriptor])
 	case "rename":
 		return c.hasConflict(c.files[o.Path])
 	case "close":

@@ -42,6 +42,10 @@ type revision struct {
 	isMapped bool
 	// mayBeLocked and mayBeUnlocked are both true if the rules do not say whether a lock holder wrote.
 	mayBeLocked, mayBeUnlocked bool
+	// isRewrite means that this is the first save after an open with O_TRUNC.
+	isRewrite bool
+	changes   []change
+	guards    guards
 }
 
 type file struct {
@@ -79,6 +83,11 @@ type handle struct {
 	hasLostEdit bool
 	// mayReportSiblingFailure means that another handle has lost an edit after its last close had returned.
 	mayReportSiblingFailure bool
+	// truncator has removed the unsaved writes for the same process. wasTruncatedAway follows its save.
+	truncator        *handle
+	wasTruncatedAway bool
+	// hasUnsyncedAppends means that O_APPEND writes follow the last fsync.
+	hasUnsyncedAppends bool
 	// isCreator means that the creation of the file is unsaved.
 	isCreator bool
 	// expectsEmpty means that the handle has created or truncated an empty file, and has read no byte since.
@@ -254,6 +263,14 @@ func (m *model) resizeHandle(h *handle, size int) {
 	}))
 	h.file.localContent, h.wasEmptied = resizeContent(h.file.localContent, size), h.wasEmptied || size == 0
 	h.streamed = ""
+	m.recordChange(h)
+	for _, other := range h.file.handles {
+		if other != h && other.opener == m.caller && other.written != 0 && other.conflictCopy == nil &&
+			size <= other.retainedSize && other.written&makeCells(0, size) == 0 {
+			m.rejectIf(size == len(h.content) || other.isStale()) // Does a truncation that changes nothing need a save?
+			other.truncator = h
+		}
+	}
 	if size == len(h.content) {
 		h.expectsEmpty = h.getBaseContent() == ""
 		m.rejectIf(h.written != 0 && !slices.Contains(h.writers, m.caller)) // Has the caller written?
@@ -273,6 +290,10 @@ func (m *model) writeHandle(h *handle, offset int, data string) {
 		h.writers = nil // A truncation to 0 has the same effect as O_TRUNC.
 	}
 	h.writers = append(h.writers, m.caller)
+	if !h.isDirty() {
+		h.changes, h.guards = nil, guards{}
+	}
+	m.recordChange(h)
 	if h.flags&unix.O_APPEND != 0 {
 		h.streamed = ""
 		m.appendToHandle(h, data)
@@ -335,7 +356,9 @@ func (m *model) appendToHandle(h *handle, data string) {
 	appended.written = makeCells(len(appended.content), len(data))
 	appended.content += data
 	f.localContent += data
-	h.isAppending = true
+	appended.guards, appended.isRewrite = h.guards, h.isInRewrite
+	appended.guards.certain = nil // The save comes later.
+	h.isAppending, h.hasUnsyncedAppends, h.isInRewrite = true, true, false
 	m.publishRevision(h, appended)
 }
 
@@ -361,7 +384,8 @@ func (m *model) saveHandle(h *handle) {
 	}
 	// The order of two saves in one call, or of a save and a pending append, is open.
 	m.rejectIf(f.saveTime == m.time || h.hasAppendingSibling())
-	f.saveTime = m.time
+	f.saveTime, h.isRewrite = m.time, h.isInRewrite
+	m.recordGuards(h)
 	h.mayBeLocked = h.mayBeLocked || m.mayHoldLock(h)
 	intervening := revision{mayBeLocked: true}
 	for _, newer := range f.revisions[h.base+1:] {
@@ -442,6 +466,7 @@ func (m *model) saveToCopy(h *handle) {
 	}
 	h.hasUnreadBase = false
 	for _, other := range h.file.handles {
+		m.rejectIf(other.truncator == h) // Does a truncation that lost count?
 		other.isUnknown = other.isUnknown || other.findVisibleWriter() == h
 	}
 	if h.conflictCopy == nil {
@@ -478,6 +503,12 @@ func (m *model) publishRevision(saver *handle, saved revision) {
 	for _, h := range f.handles {
 		writer := visibleWriters[h]
 		followsCaller := h.isWritable() && h.written == 0 && h.conflictCopy == nil
+		if h.truncator == saver {
+			m.rejectIf(m.caller != h.opener || saver.isAppending) // Who saves, and when?
+			m.resetHandle(h)
+			h.truncator, h.wasTruncatedAway, h.isInRewrite, h.streamed = nil, true, false, ""
+			continue
+		}
 		// Who saves, if one process publishes what another wrote?
 		m.rejectIf(h != saver && followsCaller && slices.ContainsFunc(writers, func(other *process) bool {
 			return other.isOrDescendsFrom(h.opener) != m.caller.isOrDescendsFrom(h.opener)

@@ -16,6 +16,9 @@ type grant struct {
 	cells        cells
 	mode         lockMode
 	thread, time int
+	// firstTime is that of the oldest grant that this one replaced. isPartial means that it was for less than the file.
+	firstTime int
+	isPartial bool
 	// used lists the writable handles that thread has used since time, and guarded adds those of the grants that this one replaced.
 	used, guarded []*handle
 }
@@ -43,7 +46,9 @@ func (m *model) findNewGrant(h *handle) *grant {
 func (m *model) useHandle(h *handle) {
 	if held := m.findNewGrant(h); held != nil {
 		m.rejectIf(held.time < h.advanceTime && h.isStale()) // Does an advance that changed nothing count as the last one?
-		m.advanceHandle(h)
+		if m.canFollowOtherLock(h) {
+			m.advanceHandle(h)
+		}
 	}
 	m.recordUse(h)
 }
@@ -64,6 +69,7 @@ func (m *model) requestLock(h *handle, o operation) (errno string) {
 	if o.Length > 0 {
 		requested.cells = makeCells(o.Offset, o.Length)
 	}
+	requested.firstTime, requested.isPartial = m.time, requested.cells != allCells
 	isHolder := slices.ContainsFunc(m.grants, func(held *grant) bool { return held.file == h.file && held.owner == requested.owner })
 	isWeakening := slices.ContainsFunc(m.grants, func(held *grant) bool { return held.isWeakenedBy(h, requested.owner, requested.cells, o.Mode) })
 	for _, held := range m.grants {
@@ -74,6 +80,7 @@ func (m *model) requestLock(h *handle, o operation) (errno string) {
 			m.rejectIf(held.thread != m.thread && slices.ContainsFunc(m.grants, func(other *grant) bool {
 				return (other == held || other.thread == m.thread) && slices.ContainsFunc(other.guarded, (*handle).isDirty)
 			}))
+			requested.firstTime = min(requested.firstTime, held.firstTime)
 			if held.thread == m.thread {
 				requested.guarded = append(requested.guarded, held.guarded...)
 			}
@@ -103,6 +110,7 @@ func (m *model) requestLock(h *handle, o operation) (errno string) {
 		h.conflictCopy = nil
 	}
 	m.grants = append(m.grants, requested)
+	m.advanceReaders(h.file, isHolder)
 	for _, other := range h.file.handles {
 		if other == h || o.Call == "setlk" && other.opener == m.caller {
 			if other.conflictCopy == nil || !isHolder {
@@ -131,6 +139,9 @@ func (m *model) weakenLocks(h *handle, owner lockOwner, changed cells, mode lock
 	weakened := slices.DeleteFunc(slices.Clone(m.grants), func(held *grant) bool { return !held.isWeakenedBy(h, owner, changed, mode) })
 	for _, held := range weakened {
 		for _, other := range held.guarded {
+			if other.file != h.file && !m.isSavedByUnlock(other, held) {
+				continue
+			}
 			m.rejectIf(other.isDirty() && other.content == "") // An unlock publishes, but never an empty placeholder.
 			if !m.isRewrittenBySurvivor(other) && (other == h || len(other.writers) > 0) {
 				m.saveHandle(other)
@@ -144,8 +155,10 @@ func (m *model) weakenLocks(h *handle, owner lockOwner, changed cells, mode lock
 		}
 	}
 	for _, held := range m.grants {
-		// Does an unlock save a handle that the thread used only under another lock?
-		m.rejectIf(len(weakened) > 0 && held.thread == m.thread && slices.ContainsFunc(held.guarded, (*handle).isDirty))
+		// Does an unlock save a handle of its file that the thread used only under another lock?
+		m.rejectIf(len(weakened) > 0 && held.thread == m.thread && slices.ContainsFunc(held.guarded, func(other *handle) bool {
+			return other.isDirty() && other.file == h.file
+		}))
 		if held.file == h.file && held.owner == owner {
 			held.cells &^= changed
 		}

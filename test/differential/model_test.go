@@ -39,8 +39,10 @@ func (p *process) hasHandle(h *handle) bool {
 type model struct {
 	threads map[int]*process
 	files   map[string]*file
-	copies  []*string
-	grants  []*grant
+	// allFiles also has the removed files.
+	allFiles []*file
+	copies   []*string
+	grants   []*grant
 	// optionalCopies are saves of hidden writes, of which the rules do not say whether their remover has seen them.
 	optionalCopies []string
 	// time counts operations. thread and caller make the current one.
@@ -163,8 +165,7 @@ func (m *model) applyCall(o operation) prediction {
 	case "fsync":
 		m.rejectIf(h.isStale() && m.findNewGrant(h) != nil) // Is an fsync a use?
 		m.rejectIf(h.mayReportSiblingFailure)
-		m.saveVisibleWriters(h)
-		m.saveHandle(h)
+		m.syncHandle(h)
 	case "flock", "setlk", "ofd-setlk", "getlk":
 		return predictSame(m.requestLock(h, o))
 	case "list":
@@ -210,6 +211,7 @@ func (m *model) openPath(o operation) (errno string) {
 		return "ENOENT"
 	case isNew:
 		m.files[o.Path] = &file{revisions: []revision{{}}}
+		m.allFiles = append(m.allFiles, m.files[o.Path])
 	case o.Flags&unix.O_EXCL != 0:
 		return "EEXIST"
 	}
@@ -260,6 +262,26 @@ func (m *model) applyToPath(o operation) prediction {
 	return prediction{}
 }
 
+// syncHandle fails if h has no changes, and cannot publish the unlocked edit in place of another handle.
+func (m *model) syncHandle(h *handle) {
+	hasOwnChanges := h.isDirty() || h.hasUnsyncedAppends
+	h.hasUnsyncedAppends = false
+	m.saveVisibleWriters(h)
+	m.saveHandle(h)
+	for _, other := range h.file.handles {
+		isEdit := other.written != 0 && !other.isInRewrite && other.conflictCopy == nil
+		if other == h || other.opener.host != h.opener.host || hasOwnChanges {
+			continue
+		}
+		m.rejectIf(other.isAppending && h.file.isReplacing) // Is an append after a truncation an edit in place?
+		if isEdit && !slices.ContainsFunc(m.grants, func(held *grant) bool { return slices.Contains(held.used, other) }) {
+			// Is a creation a change? Is the edit locked? Has a removed file anything to make durable?
+			m.rejectIf(h.expectsEmpty || len(m.grants) > 0 || h.file.remover != nil)
+			m.hasFailed = true
+		}
+	}
+}
+
 // saveVisibleWriters saves the unsaved bytes of other handles that h can read.
 func (m *model) saveVisibleWriters(h *handle) {
 	if writer := h.findVisibleWriter(); writer != nil {
@@ -271,13 +293,12 @@ func (m *model) saveVisibleWriters(h *handle) {
 	m.rejectIf(h.hasAppendingSibling() && h.file.isReplacing || h.isUnknown && h.hasSibling((*handle).isDirty))
 }
 
-// saveBeforeRename saves what the caller has written to f, what its ancestors have added, and a never-saved f that replaces a file.
+// saveBeforeRename saves what the caller has written to f, and its creation of an f that replaces a file.
 func (m *model) saveBeforeRename(f *file, hasTarget bool) {
 	for _, h := range f.handles {
-		isWriter := slices.Contains(h.writers, m.caller) || !h.isOverwriting() && slices.ContainsFunc(h.writers, m.caller.isOrDescendsFrom)
-		if isWriter && (h.written != 0 || h.isResized && h.content != "") || hasTarget && len(f.revisions) == 1 && h.isDirty() {
-			m.rejectIf(!isWriter && h.opener.host != m.caller.host) // Another host cannot save it.
-			m.rejectIf(h.hasSibling((*handle).isDirty))             // The order of the saves is open.
+		hasWrites := slices.Contains(h.writers, m.caller) && (h.written != 0 || h.isResized && h.content != "")
+		if hasWrites || hasTarget && len(f.revisions) == 1 && h.isDirty() && h.written == 0 && h.opener == m.caller {
+			m.rejectIf(h.hasSibling((*handle).isDirty)) // The order of the saves is open.
 			m.saveHandle(h)
 		}
 	}

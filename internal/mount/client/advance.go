@@ -232,7 +232,7 @@ func (r blockReader) compareRange(older, newer model.Extents, start, end uint64)
 }
 
 // Use precedes each access of thread to h. A writable handle advances if the thread holds a lock,
-// on any file, that is newer than the handle's content. The end of that lock then saves it.
+// on any file, that is newer than the handle's content. See canFollowOtherLock and listSavedByUnlock.
 func (h *Handle) Use(thread process.Thread) error {
 	if !h.state.IsWritable() {
 		return nil
@@ -284,6 +284,11 @@ func (h *Handle) advanceToNewest(ctx context.Context, wasLocked bool) error {
 }
 
 func (h *Handle) fetchAndAdvance(ctx context.Context, wasLocked bool) error {
+	return h.fetchAndAdvanceIf(ctx, wasLocked, func(*model.Stat) bool { return true })
+}
+
+// fetchAndAdvanceIf advances h to the newest revision if isPermitted accepts that. It requires h.operation.
+func (h *Handle) fetchAndAdvanceIf(ctx context.Context, wasLocked bool, isPermitted func(*model.Stat) bool) error {
 	request := &protocol.GetFileRequest{File: h.GetFileRef(), Content: true, CheckBucket: h.client.config.Strict}
 	if h.state.IsWritable() {
 		request.Holder = h.client.terms.Epoch
@@ -292,10 +297,12 @@ func (h *Handle) fetchAndAdvance(ctx context.Context, wasLocked bool) error {
 	if err == nil {
 		h.client.recordHolds(ctx, request.Holder, reply.Snapshot.Extents)
 		h.client.observeStat(reply.Location, reply.Snapshot.Stat)
-		err = h.advanceTo(&reply.Snapshot, wasLocked)
+		if isPermitted(&reply.Snapshot.Stat) {
+			err = h.advanceTo(&reply.Snapshot, wasLocked)
+		}
 	} else if isGone(err) {
 		h.recordReply(request, nil, err)
-		if last := h.findLastRevision(); last != nil {
+		if last := h.findLastRevision(); last != nil && isPermitted(&last.Stat) {
 			err = h.advanceTo(last, wasLocked)
 		}
 	}

@@ -97,6 +97,8 @@ type Client struct {
 	offers         sync.Map // waiter id: *offeredLock
 	handovers      handoverSocket
 	shardProbes    sync.Map // statemachine.ShardID: *shardProbe
+	readers        readerTable
+	draftCount     atomic.Uint64
 	waiterCount    atomic.Uint64
 	heldChunks     sync.Map // chunkref.Ref of each unreleased chunk to its earliest release time, on clock.Now
 	chunkReleases  sync.Map // chunkref.Ref of each release of the last pin interval to a channel that the end of its call closes
@@ -194,6 +196,8 @@ type FrontEnd interface {
 	// ListOtherHandles returns at least the handles of inode that thread has a descriptor of, besides the
 	// descriptor of its current lock request. isComplete is false if the mount may not inspect them all.
 	ListOtherHandles(thread process.Thread, inode model.InodeID) (handles []*Handle, isComplete bool)
+	// ListHandles is ListOtherHandles for a lock request on another file.
+	ListHandles(thread process.Thread, inode model.InodeID) (handles []*Handle, isComplete bool)
 	// ListHandlesWithStores returns the handles that isSelected accepts, and whose mappings have stores that were not written back.
 	ListHandlesWithStores(isSelected func(*Handle) bool) []*Handle
 }

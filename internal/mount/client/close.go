@@ -25,8 +25,6 @@ type deferredClose struct {
 	isSaving bool
 	// guarded lists the files whose other handles the release of a lock may save.
 	guarded []model.FileRef
-	// rewriters lists those of the handles that the release waits for. Their own calls must not wait for it in turn.
-	rewriters []*Handle
 	// hasSuccessors means that it can start other deferred closes of the file.
 	hasSuccessors bool
 	// isWithdrawal means that it cancels a queued lock request.
@@ -124,13 +122,13 @@ func (h *Handle) saveAtClose(ctx context.Context, thread process.Thread, closer 
 	}
 	switch {
 	case err != nil:
-	case hasFailed, hasLostEdit, hasDelayedStores, (isWriter || needsRetry) && phase > filestate.Durable:
+	case hasFailed, hasLostEdit, hasDelayedStores, (isWriter || needsRetry) && phase > filestate.Resized:
 		err = h.saveChanges(ctx)
 	// The kernel reports the last close only after close has returned, too late to wait for an export.
-	case h.client.config.Strict && (phase == filestate.Bare || phase == filestate.Durable) &&
+	case h.client.config.Strict && (phase.IsBare() || phase == filestate.Durable) &&
 		!process.MayHaveDescriptor(h.inodeNumber, h.opener, closer.process):
 		err = h.saveChanges(ctx)
-	case phase == filestate.Bare && (isWriter || closer.process == h.opener):
+	case phase.IsBare() && (isWriter || closer.process == h.opener):
 		err = h.saveProvisionally(ctx, closer.process)
 	case phase == filestate.Touched && isEmpty:
 		return h.saveModifyTime(ctx)
@@ -165,7 +163,7 @@ func (h *Handle) saveModifyTime(ctx context.Context) error {
 	return nil
 }
 
-// saveProvisionally makes a bare create or truncation durable without publishing it.
+// saveProvisionally makes a bare create, truncation or extension durable without publishing it.
 func (h *Handle) saveProvisionally(ctx context.Context, closer process.Thread) error {
 	mayStayOpen := h.mayStayOpen(closer)
 	hasExclusiveName := mayStayOpen && h.client.hasExclusiveName(closer)
@@ -202,7 +200,6 @@ func (h *Handle) Release(description Description) (isLast bool) {
 	c, file := h.client, h.file
 	var unlocks []model.Lock
 	var guarded []*Handle
-	weakened := map[process.Thread]uint64{}
 	file.mutex.Lock()
 	for _, holder := range file.holders {
 		if holder.handle == h && holder.description == description && (len(holder.ranges) > 0 || holder.isUncertain) {
@@ -211,7 +208,6 @@ func (h *Handle) Release(description Description) (isLast bool) {
 			}
 			for thread, sequence := range holder.listWeakened(model.Lock{End: model.LockEnd}) {
 				guarded = append(guarded, c.guards.listGuarded(thread, sequence)...)
-				weakened[thread] = max(weakened[thread], sequence)
 			}
 			holder.isReleasing, holder.guardedAtClose, holder.killedCloser = true, guarded, h.killedCloser
 			unlocks = append(unlocks, model.Lock{Owner: uint64(holder.owner), Flock: holder.isFlock, End: model.LockEnd})
@@ -221,7 +217,7 @@ func (h *Handle) Release(description Description) (isLast bool) {
 	if isLast = h.referenceCount == 0; isLast {
 		h.advancePostponedRelatives()
 	}
-	ref, isSaving := file.Ref, h.isClosing()
+	ref, isSaving, endsDraft := file.Ref, h.isClosing(), isLast && h.mayHaveStagedDraft
 	if isSaving {
 		c.pendingCloses.LoadOrStore(h, c.guards.sequence.Load())
 	}
@@ -240,12 +236,16 @@ func (h *Handle) Release(description Description) (isLast bool) {
 			c.removeHandle(h)
 		}
 	}
-	if !isSaving && len(unlocks) == 0 {
+	if !isSaving && !endsDraft && len(unlocks) == 0 {
 		removeIfLast()
 		return isLast
 	}
 	pending := &deferredClose{file: ref, isSaving: isSaving}
-	pending.addGuardedHandles(h, guarded, weakened)
+	for _, other := range guarded {
+		if other != h {
+			pending.guarded = append(pending.guarded, other.GetFileRef())
+		}
+	}
 	c.startDeferredClose(pending, func(ctx context.Context) (err error) {
 		for _, unlock := range unlocks {
 			for _, saved := range slices.Concat(guarded, []*Handle{h}) {
@@ -257,23 +257,14 @@ func (h *Handle) Release(description Description) (isLast bool) {
 		}
 		if isSaving {
 			saveErr = h.saveLastChanges(ctx)
-			return saveErr
+			err = saveErr
+		}
+		if endsDraft && !isOutcomeUnknown(err) {
+			err = cmp.Or(h.endStagedDraft(ctx), err)
 		}
 		return err
 	}, removeIfLast)
 	return isLast
-}
-
-// addGuardedHandles records the handles other than closed that the end of the grants in weakened can save.
-func (d *deferredClose) addGuardedHandles(closed *Handle, handles []*Handle, weakened map[process.Thread]uint64) {
-	for _, other := range handles {
-		if other == closed {
-			continue
-		}
-		if d.guarded = append(d.guarded, other.GetFileRef()); other.hasUnlockedRewrite(weakened) {
-			d.rewriters = append(d.rewriters, other)
-		}
-	}
 }
 
 // maySave reports whether d can save a file that isSelected accepts.
@@ -417,7 +408,7 @@ func (c *Client) awaitSavesOf(ctx context.Context, isSelected func(model.FileRef
 func (h *Handle) awaitClosedHandles(ctx context.Context) error {
 	inode := h.GetFileRef().Inode
 	return h.client.awaitDeferredCloses(ctx, func(pending *deferredClose) bool {
-		return !slices.Contains(pending.rewriters, h) && pending.maySave(func(saved model.FileRef) bool { return saved.Inode == inode })
+		return pending.maySave(func(saved model.FileRef) bool { return saved.Inode == inode })
 	})
 }
 

@@ -24,12 +24,13 @@ func (h *Handle) SetLock(lock model.Lock, options LockOptions) error {
 		}
 		return err
 	}
-	canOmitError := h.canOmitUnlockError(lock, options.Thread)
+	canOmitTimeout, canOmitFailure := h.canOmitUnlockError(lock, options.Thread)
 	err := h.changeLock(lock, options)
 	if isOutcomeUnknown(err) {
 		h.continueUnlock(lock)
 	}
-	if err != nil && canOmitError && !status.Is(err, status.Fenced) && (isOutcomeUnknown(err) || !h.file.isWeakenedBy(lock)) {
+	canOmitError := canOmitTimeout && isOutcomeUnknown(err) || canOmitFailure && !h.file.isWeakenedBy(lock)
+	if canOmitError && !status.Is(err, status.Fenced) {
 		return nil
 	}
 	return err

@@ -20,6 +20,9 @@ type grant struct {
 	sequence, firstSequence uint64
 	// recordLockFile is the locked file if the request was exclusive, and for less than the whole file. Otherwise it is 0.
 	recordLockFile model.InodeID
+	isExclusive    bool
+	// holders has the locking process, and the opener of the description if other processes can inherit the lock.
+	holders [2]process.Thread
 	// previousRanges lists the parts of the request that its owner held in a lower mode or not at all.
 	previousRanges []model.Lock
 	// rangeCount is guarded by the mutex of the locked file.
@@ -46,7 +49,9 @@ type threadGuards struct {
 	handles map[*Handle]uint64
 }
 
-func (t *guardTable) addGrant(thread process.Thread, held *lease, inode model.InodeID, lock model.Lock) *grant {
+// addGrant records lock, which thread has taken through handle. It requires the mutex of that file.
+func (t *guardTable) addGrant(thread process.Thread, held *lease, handle *Handle, lock model.Lock) *grant {
+	inode := handle.file.Ref.Inode
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.threads == nil {
@@ -57,7 +62,11 @@ func (t *guardTable) addGrant(thread process.Thread, held *lease, inode model.In
 	}
 	sequence := t.sequence.Add(1)
 	added := &grant{thread: thread, lease: held, file: inode, sequence: sequence, firstSequence: sequence}
-	if lock.Mode == model.LockExclusive && !lock.IsEntire(model.LockExclusive) {
+	added.isExclusive, added.holders[0] = lock.Mode == model.LockExclusive, process.Thread(lock.PID)
+	if lock.Flock && !handle.IsShared() { // A shell passes its descriptor to flock(1).
+		added.holders[1] = handle.opener
+	}
+	if added.isExclusive && !lock.IsEntire(model.LockExclusive) {
 		added.recordLockFile = inode
 	}
 	added.element = t.threads[thread].grants.PushBack(added)
@@ -142,13 +151,14 @@ func (t *guardTable) isGuarded(handle *Handle) bool {
 
 // listRecordLockFiles returns each recordLockFile among the latest maxInspectedGrantCount grants of the threads that have used handle.
 func (t *guardTable) listRecordLockFiles(handle *Handle) (files []model.InodeID) {
-	const maxInspectedGrantCount = 256
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, guards := range t.threads {
-		element := guards.grants.Back()
-		for count := 0; count < maxInspectedGrantCount && element != nil && guards.handles[handle] != 0; count, element = count+1, element.Prev() {
-			if file := element.Value.(*grant).recordLockFile; file != 0 && !slices.Contains(files, file) {
+		if guards.handles[handle] == 0 {
+			continue
+		}
+		for held := range guards.visitLatestGrants {
+			if file := held.recordLockFile; file != 0 && !slices.Contains(files, file) {
 				files = append(files, file)
 			}
 		}

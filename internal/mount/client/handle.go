@@ -122,6 +122,9 @@ type Handle struct {
 	gaps []gap
 	// streamedCount counts the full segments that were uploaded. Guarded by operation.
 	streamedCount uint64
+	// changeCount counts the changes of the content. It and staged are guarded by operation.
+	changeCount uint64
+	staged      stagedDraft
 
 	// The remaining fields are guarded by file.mutex.
 	state          *filestate.Handle
@@ -160,6 +163,10 @@ type Handle struct {
 	incompleteRead *incompleteRead
 	// truncatedRead is the IncompleteRead of the next save, or nil.
 	truncatedRead *protocol.ReadPosition
+	// mayHaveStagedDraft means that an fsync has tried to stage h.
+	mayHaveStagedDraft bool
+	// hasUnsyncedAppends means that O_APPEND writes follow the last fsync. Other events can have saved them.
+	hasUnsyncedAppends bool
 	// isTimerSaving means that the append timer is saving. See postponeRelative.
 	isTimerSaving         bool
 	hasPostponedRelatives bool
@@ -167,9 +174,11 @@ type Handle struct {
 	hasMappedStores bool
 	// storedPages lists the pages that were written back under a record lock on another file, of which only the changed bytes count as written.
 	storedPages model.Ranges[bool]
-	// rewriteDeadline, on clock.Now, postpones the save of O_APPEND writes that follow a truncation under a lock. Otherwise it is 0.
+	// rewriteDeadline, on clock.Now, postpones the save of O_APPEND writes that follow a truncation. Otherwise it is 0.
 	rewriteDeadline time.Duration
-	unlockedRun     unlockedRun
+	origins         unsavedOrigins
+	// changerAncestry caches the ancestry of its first process for listGuardFiles.
+	changerAncestry []process.Thread
 	saveCount       uint64
 	// saveTime is that of the latest save on clock.Now, or 0.
 	saveTime time.Duration
@@ -308,6 +317,9 @@ func (c *Client) addHandle(ref model.FileRef, openLocation model.Location, snaps
 	if options.WriteOnly && !options.IsShared {
 		handle.state.MarkWriteOnly()
 	}
+	if !handle.state.IsWritable() {
+		c.readers.addHandle(handle)
+	}
 	shared.handles = append(shared.handles, handle)
 	shared.recordOtherOpens()
 	return handle
@@ -324,6 +336,7 @@ func (c *Client) removeHandle(handle *Handle) {
 	handle.setRegistered(false)
 	handle.dropUnsavedState()
 	c.guards.removeHandle(handle)
+	c.readers.removeHandle(handle)
 	c.mappers.removeHandle(handle)
 	c.pendingCloses.Delete(handle)
 	if file.handles = slices.DeleteFunc(file.handles, func(other *Handle) bool { return other == handle }); len(file.handles) == 0 {

@@ -44,7 +44,8 @@ type handover struct {
 func (h *Handle) planHandover(request *protocol.SaveRequest) *handover {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	if request.Unlock != nil || request.Provisional || request.File.Inode != h.file.Ref.Inode || h.client.config.Strict {
+	isPublished := !request.Provisional && !request.Stage
+	if request.Unlock != nil || !isPublished || request.File.Inode != h.file.Ref.Inode || h.client.config.Strict {
 		return nil
 	}
 	for _, holder := range h.file.holders {

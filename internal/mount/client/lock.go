@@ -32,6 +32,8 @@ type LockOptions struct {
 	// Interrupt makes the request wait until it is granted or the channel is closed. If it is nil,
 	// a conflicting request fails with status.WouldBlock.
 	Interrupt <-chan struct{}
+	// OnAdvance, if not nil, is called concurrently with each other file of which the lock advances a read-only handle.
+	OnAdvance func(model.InodeID)
 	// isNonBlocking makes a conflicting request fail although it has an Interrupt.
 	isNonBlocking bool
 	// isNested is the result of isNestedRequest.
@@ -190,6 +192,9 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 	if err == nil {
 		err = h.refreshSharedHandles()
 	}
+	if err == nil && len(granted.previousRanges) > 0 { // Otherwise no other owner can have saved under this lock.
+		err = h.advanceGuardedReaders(options)
+	}
 	if len(weakened) > 0 && len(granted.previousRanges) == 0 && status.Is(err, status.Unavailable) {
 		return nil // The downgrade has applied, and no other owner can have changed its bytes.
 	}
@@ -215,7 +220,7 @@ func (h *Handle) finishLockRequest(holder *lockHolder, request *protocol.LockReq
 	}
 	// Another thread of the owner can have used and closed another description during the request.
 	holder.handle, holder.description, holder.isReleasing = h, options.Description, false
-	granted := h.client.guards.addGrant(options.Thread, holder.lease, file.Ref.Inode, request.Lock)
+	granted := h.client.guards.addGrant(options.Thread, holder.lease, h, request.Lock)
 	if reply.IsEarlyGrant {
 		holder.grantedWaiterID = request.WaiterID
 	}

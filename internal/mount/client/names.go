@@ -2,14 +2,12 @@ package client
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/dirlease"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
-	"duplexfs.dev/duplexfs/internal/mount/filestate"
 	"duplexfs.dev/duplexfs/internal/mount/process"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
@@ -177,18 +175,17 @@ func (c *Client) CreateEntry(thread process.Thread, request *protocol.CreateRequ
 	return reply.Snapshot.Stat, c.awaitNames(reply.Snapshot.Stat.Kind, request.Location)
 }
 
-// LinkFile gives a file another name. It first saves a file that this host has created and never saved.
+// LinkFile gives a file another name. It first saves what the caller has written to that file.
 func (c *Client) LinkFile(thread process.Thread, request *protocol.LinkRequest) (model.Stat, error) {
+	err := c.saveBeforeLink(thread, request.File.Inode)
+	if err != nil {
+		return model.Stat{}, err
+	}
 	c.transferStaleRead(thread, request.File.Location)
 	request.LastRead = c.getLastReadOfName(thread, request.Location)
 	reply, err := mutateAs(c, thread, mountrpc.Link, request, &request.ID)
-	if file := c.findFile(request.File.Inode); file != nil && status.Is(err, status.Unsupported) {
-		for _, writer := range file.listHandles(func(handle *Handle) bool { return handle.state.NeedsSave() }) {
-			if err := writer.Sync(thread); err != nil {
-				return model.Stat{}, err
-			}
-		}
-		reply, err = mutateAs(c, thread, mountrpc.Link, request, &request.ID)
+	if status.Is(err, status.Unsupported) { // The kernel refuses a directory itself.
+		err = ErrNeverSaved
 	}
 	if err != nil {
 		return model.Stat{}, err
@@ -263,47 +260,6 @@ func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequ
 	c.expireFilesAt(request.Target)
 	c.observeStat(reply.Location, stat)
 	return stat.ChangeTime, c.awaitNames(stat.Kind, reply.Location, request.Source)
-}
-
-// saveBeforeRename saves what thread and its ancestors have written to the source of request. It also saves a
-// never-saved source that would replace a file, because the target would otherwise have no object.
-func (c *Client) saveBeforeRename(thread process.Thread, request *protocol.RenameRequest) error {
-	for _, changed := range c.listHandles(func(h *Handle) bool {
-		mayBeLink := h.file.Newest.ExtraLinkCount > 0 && h.file.Ref.Location.Directory == request.Source.Directory
-		return (h.file.Ref.Location == request.Source || mayBeLink) && request.Source != request.Target && !h.file.IsUnlinked && h.state.IsDirty()
-	}) {
-		ancestry := thread.ListAncestry()
-		changed.file.mutex.Lock()
-		needsSave := changed.state.NeedsSave() && changed.state.Phase() > filestate.Durable && changed.isSavedByRename(ancestry)
-		isNeverSaved := changed.file.IsNeverSaved()
-		changed.file.mutex.Unlock()
-		if !needsSave && isNeverSaved && !request.NoReplace {
-			_, err := c.LookupName(request.Target)
-			if needsSave = err == nil; !needsSave && !isGone(err) {
-				return err
-			}
-		}
-		if needsSave { // Another file can have taken the name.
-			current, err := c.LookupName(request.Source)
-			if err != nil {
-				return err
-			}
-			needsSave = current.Inode == changed.GetFileRef().Inode
-		}
-		if needsSave {
-			if err := changed.Sync(thread); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// isSavedByRename reports whether h has changes of the first process of ancestry, or changes of
-// another that replace no saved byte, and so cannot be part of a mix. It requires file.mutex.
-func (h *Handle) isSavedByRename(ancestry []process.Thread) bool {
-	index := slices.IndexFunc(ancestry, func(member process.Thread) bool { return h.isChangedBy(writer{member, noOwner}) })
-	return index == 0 || index > 0 && !h.state.IsOverwriting()
 }
 
 // SetAttributes changes attributes and returns the result as LookupName does.

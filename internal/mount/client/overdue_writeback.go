@@ -40,7 +40,7 @@ func (h *Handle) applyDelayedWriteBacks(ctx context.Context) {
 	if len(delayed) == 0 {
 		return
 	}
-	h.recordWriter(writer{process: h.opener}, false)
+	h.recordWriter(0, writer{process: h.opener}, gap{length: 1})
 	var err error
 	for ; err == nil && len(delayed) > 0; delayed = delayed[1:] {
 		err = delayed[0](ctx)

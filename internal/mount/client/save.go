@@ -29,11 +29,11 @@ const (
 var errLeaseReplaced = errors.New("the save was refused under a lease that has a successor")
 
 // Save publishes the unsaved changes atomically on behalf of the opener.
-func (h *Handle) Save() error { return h.Sync(h.opener) }
+func (h *Handle) Save() error { return h.SaveAs(h.opener) }
 
-// Sync is the fsync of thread, which publishes the unsaved changes atomically. It also saves the bytes
-// of other handles that h can read.
-func (h *Handle) Sync(thread process.Thread) (err error) {
+// SaveAs publishes the unsaved changes atomically on behalf of thread. It also saves the bytes of other handles
+// that h can read.
+func (h *Handle) SaveAs(thread process.Thread) (err error) {
 	defer func() { h.recordResult(thread, err) }()
 	err = h.awaitClosedHandles(h.client.getContext())
 	h.recordSaver(thread)
@@ -235,6 +235,7 @@ func (h *Handle) newSaveRequest(needsBase bool) *protocol.SaveRequest {
 	if h.isSaving = request != nil; h.isSaving {
 		request.LastRead, request.ClearsPrivileges = lastRead, h.unprivilegedWriter != 0
 		request.RecordLockFiles, request.OmitsEqualStores = h.client.guards.listRecordLockFiles(h), len(h.storedPages) > 0
+		request.GuardFiles = h.describeGuards()
 		h.describeOpenName(request)
 		if base := &h.state.Base().Stat; base.Revision == base.ImportRevision && base.Revision > 0 {
 			request.OpenTime = h.shardOpenTime
@@ -249,6 +250,9 @@ func (h *Handle) newSaveRequest(needsBase bool) *protocol.SaveRequest {
 
 func (h *Handle) sendSave(ctx context.Context, request *protocol.SaveRequest) (err error) {
 	request.User = h.user
+	if !request.Provisional {
+		request.DraftID = h.staged.id
+	}
 	held, err := h.authorizeSave(ctx, request)
 	if err == nil && len(h.gaps) > 0 {
 		err = status.Errorf(status.DataLoss, "the change at offset %d timed out and was not repeated", h.gaps[0].offset)
@@ -282,9 +286,12 @@ func (h *Handle) resolveSave(ctx context.Context) error {
 	if errors.Is(err, errLockLost) {
 		h.failFencedSave(request)
 	}
-	if err != nil {
+	if err != nil || request.Stage {
 		h.cancelSave()
 		return err
+	}
+	if request.DraftID != 0 {
+		h.staged = stagedDraft{}
 	}
 	if reply.Outcome == protocol.OutcomeConflict {
 		slog.Warn("a save is kept as a conflict copy", "name", request.File.Location.Name, "copy", reply.Location.Name)

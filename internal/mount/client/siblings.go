@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/mount/filestate"
@@ -111,10 +110,10 @@ func (h *Handle) joinWriters(ctx context.Context, options OpenOptions) error {
 	h.recordHiddenWrites()
 	if options.Truncate {
 		h.noteTruncation(h.opener)
-		h.state.Resize(0, time.Now().UnixNano())
+		h.truncateAs(h.opener, 0)
 		h.client.incompleteReads.recordRead(h.opener, h.file.Ref.Inode, h.state.Base().Stat.Revision)
 		h.watchRewriter(h.opener)
-		if held := h.client.guards.findNewGrant(options.Thread, h); held != nil { // The unlock saves it, as after ftruncate.
+		if held := h.client.guards.findNewGrant(options.Thread, h); held != nil { // An unlock of this file saves it.
 			h.client.guards.recordUse(held, h)
 			h.writers = []writer{{process: h.opener}}
 		}

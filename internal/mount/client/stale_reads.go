@@ -70,10 +70,11 @@ func (h *Handle) advanceForGrant(ctx context.Context, held *grant) error {
 	h.file.mutex.Lock()
 	wasLocked, previous := h.isOwnerLocking(), *h.state.Base()
 	h.file.mutex.Unlock()
+	isPermitted := func(newer *model.Stat) bool { return h.canFollowOtherLock(held.thread, newer) }
 	if err := h.prepareOperation(ctx); err != nil {
 		return err
 	}
-	if err := h.fetchAndAdvance(ctx, wasLocked); err != nil {
+	if err := h.fetchAndAdvanceIf(ctx, wasLocked, isPermitted); err != nil {
 		return err
 	}
 	h.markStaleReads(&previous, held)

@@ -16,12 +16,9 @@ func (h *Handle) saveGuardedHandles(ctx context.Context, holder *lockHolder, wea
 	if err := h.saveSharedHandles(ctx); err != nil {
 		return err
 	}
-	guarded := h.file.listHandles(holder.isWriterOf)
+	guarded := append(h.file.listHandles(holder.isWriterOf), h.listSavedByUnlock(weakened)...)
 	var closed []*Handle
-	for thread, sequence := range weakened {
-		guarded = append(guarded, slices.DeleteFunc(h.client.guards.listGuarded(thread, sequence), func(other *Handle) bool {
-			return other.file != h.file && other.awaitRewriteOfAnotherTask(ctx, thread, sequence)
-		})...)
+	for _, sequence := range weakened {
 		closed = append(closed, h.client.listPendingCloses(sequence)...)
 	}
 	h.file.mutex.Lock()

@@ -13,6 +13,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/mount/filestate"
+	"duplexfs.dev/duplexfs/internal/mount/process"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -25,10 +26,10 @@ const (
 
 	// appendSaveDelay leaves the save time to publish O_APPEND writes within 250 ms.
 	appendSaveDelay = 150 * time.Millisecond
-	// lockedRewriteDelay is the time without a change after which a rewrite by O_APPEND writes under a lock is
-	// saved before the unlock. A daemon never unlocks its PID file.
-	lockedRewriteDelay = 10 * time.Second
-	maxUploadCount     = 8
+	// rewriteSaveDelay replaces appendSaveDelay after a truncation, which must not be published if its writer is killed.
+	// It is finite, because a daemon neither saves nor unlocks its PID file.
+	rewriteSaveDelay = 10 * time.Second
+	maxUploadCount   = 8
 	// Above softBufferLimit in all open segments, a segment is uploaded once it has minSegmentBytes.
 	// Above hardBufferLimit, writers first upload the oldest segments of any file.
 	softBufferLimit = 8 << 20
@@ -77,7 +78,6 @@ func (h *Handle) WriteAt(caller Caller, data []byte, offset uint64) error {
 		isFirstWrite = !h.state.HasWrites()
 		h.file.mutex.Unlock()
 		h.checkStream(offset, len(data))
-		h.extendUnlockedRun(caller.Thread, offset, uint64(len(data)))
 		h.bufferBytes(ctx, data, offset)
 		return h.compactExtents()
 	})
@@ -106,12 +106,23 @@ func (h *Handle) resizeFile(caller Caller, size uint64, canShrink bool) error {
 		defer h.file.mutex.Unlock()
 		if canShrink {
 			h.noteTruncation(changer)
-			h.state.Resize(size, time.Now().UnixNano())
+			h.truncateAs(changer, size)
 		} else {
 			h.state.Extend(size, time.Now().UnixNano())
 		}
 		return nil
 	})
+}
+
+// truncateAs sets the size of h for the process changer, whose earlier writes through other handles that can remove.
+// It requires file.mutex.
+func (h *Handle) truncateAs(changer process.Thread, size uint64) {
+	h.state.Resize(size, time.Now().UnixNano())
+	for _, other := range h.file.handles {
+		if other != h && other.opener == changer && !other.IsShared() {
+			other.state.MarkTruncatedBy(h.state, size)
+		}
+	}
 }
 
 // ZeroRange overwrites the bytes in [start, end) with zeros, without changing the size.
@@ -176,7 +187,7 @@ func (h *Handle) changeContent(caller Caller, offset, length uint64, change func
 		}
 	}
 	if err == nil {
-		h.recordWriter(changer, offset == AppendOffset)
+		h.recordWriter(caller.Thread, changer, gap{offset, length})
 		err = change(ctx)
 	}
 	h.file.mutex.Lock()
@@ -195,21 +206,25 @@ func (h *Handle) scheduleAppendSave(isAppend bool) {
 	if isAppend && h.appendTimer == nil {
 		h.appendTimer = time.AfterFunc(appendSaveDelay, h.saveAppends)
 	}
-	beginsRewrite := h.rewriteDeadline == 0 && !isAppend && h.state.IsRewriting()
-	// A daemon can hold a lock on another file for ever, and empty its log. It rarely reads that first, and its appends do not extend the delay.
-	if (beginsRewrite || h.rewriteDeadline != 0) && h.isOwnerLocking() || beginsRewrite && h.state.HasRead() && h.client.guards.isGuarded(h) {
-		h.rewriteDeadline = clock.Now() + lockedRewriteDelay
+	// A logger that has emptied its file never stops appending, so only a lock on the file lets changes extend the delay.
+	if h.state.IsRewriting() && (h.rewriteDeadline == 0 || h.isOwnerLocking()) {
+		h.rewriteDeadline = clock.Now() + rewriteSaveDelay
 	}
 }
 
-func (h *Handle) recordWriter(changer writer, isAppend bool) {
+// recordWriter precedes a change by thread, which is 0 for mapped stores. The length of a resize is 0.
+func (h *Handle) recordWriter(thread process.Thread, changer writer, change gap) {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
+	isAppend := change.offset == AppendOffset
+	h.state.RestoreTruncatedWrites(thread != 0 && change == gap{})
+	h.recordOrigin(thread, changer.process)
 	if !isAppend { // An append merges with the newest revision instead.
 		h.state.AdoptConflictedPreview()
 	}
 	h.state.EndPreview()
 	h.closeFailure, h.informedThread = noCloseFailure, 0
+	h.changeCount, h.hasUnsyncedAppends = h.changeCount+1, h.hasUnsyncedAppends || isAppend
 	if h.state.Phase() <= filestate.Durable { // Like O_TRUNC, a truncation to 0 does not make its process a writer of later bytes.
 		h.writers = nil
 	}
@@ -302,7 +317,7 @@ func (h *Handle) forgetWriters() {
 		h.appendTimer.Stop()
 	}
 	h.appendTimer, h.writers, h.isStreaming, h.hasMappedStores = nil, nil, false, false
-	h.rewriteDeadline, h.unlockedRun, h.hasHiddenWrites = 0, unlockedRun{}, false
+	h.rewriteDeadline, h.origins, h.hasHiddenWrites = 0, unsavedOrigins{}, false
 	h.closeFailure, h.overdueWriteBacks.count = noCloseFailure, 0
 	h.storedPages = nil
 	h.saveCount++

@@ -30,13 +30,17 @@ const (
 	Touched
 	// Bare is a create or a truncation to 0, which only the last close publishes.
 	Bare
-	// Durable is Bare after a provisional save.
+	// Durable is Bare or Resized after a provisional save.
 	Durable
+	// Resized is like Bare, for a size above 0.
 	Resized
 	Appended
 	Extended
 	Modified
 )
+
+// IsBare reports whether p has changes without written bytes that no close has made durable yet.
+func (p Phase) IsBare() bool { return p == Bare || p == Resized }
 
 // draft is a saved revision plus the changes of one handle.
 type draft struct {

@@ -61,6 +61,10 @@ type Handle struct {
 	wasEmptied bool
 	// For isInRewrite and hasLostEdit, see lost_edit.go.
 	isInRewrite, hasLostEdit bool
+	// truncator has removed the writes of h, which truncatedDraft keeps after its save. See truncated_writes.go.
+	truncator                   *Handle
+	truncatedDraft              *draft
+	isInRewriteBeforeTruncation bool
 	// unreadAppends is empty unless a writable handle has advanced over appends. A lock ends it, but a save does not.
 	unreadAppends model.Ranges[bool]
 	// lastAppend describes the latest save of h, if that had only O_APPEND writes, and is otherwise nil.

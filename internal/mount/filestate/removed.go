@@ -43,7 +43,7 @@ func (h *Handle) IsLocal() bool {
 
 // SaveProvisionallyIfLocal keeps a later kill from undoing the bare truncation of a removed file.
 func (h *Handle) SaveProvisionallyIfLocal() {
-	if h.IsLocal() && h.phase == Bare && h.condition == usable {
+	if h.IsLocal() && h.phase.IsBare() && h.condition == usable {
 		h.phase = Durable
 	}
 }
@@ -100,6 +100,9 @@ func (h *Handle) SaveLocally(isLocked bool, relatives []*Handle) {
 			!last.Stat.HasImportedBytesAfter(h.base.Stat.Revision)
 	} else if h.IsOverwriting() || last.Stat.Revision > h.base.Stat.Revision {
 		stat.AppendBase = stat.Revision
+	}
+	if request.IsRewrite && !isLocked { // The host records no lock files, so any lock counts as the reader's.
+		stat.RewriteRevision, stat.RewriteGuards = stat.Revision, model.Guards{}
 	}
 	request.Locked, reply.Snapshot.Stat = isLocked, stat
 	if h.FinishSave(request, reply, relatives); canPublish {

@@ -59,7 +59,7 @@ func (h *Handle) FinishWithdrawal() { h.hasProvisionalSave = false }
 func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileReply, relatives []*Handle) {
 	switch {
 	case request.Provisional:
-		if h.hasProvisionalSave = true; h.phase == Bare {
+		if h.hasProvisionalSave = true; h.phase.IsBare() {
 			h.phase = Durable
 		}
 		return
@@ -123,7 +123,13 @@ func (h *Handle) followSave(saver *Handle, request *protocol.SaveRequest, saved 
 		h.endStreamAt(&saved.Stat)
 		defer h.KeepUnreadAppends(saver, &saved.Stat)()
 	}
+	isTruncator := h.truncator == saver
+	if isTruncator {
+		h.truncator = nil
+	}
 	switch {
+	case isTruncator && isRelative && h.HasWrites() && h.isAttached() && !saved.Stat.HasImportedBytesAfter(h.base.Stat.Revision):
+		h.followTruncator(saved)
 	case h.IsPreviewing(saver) && (h.preview.isObserved || !h.isWritable):
 		h.replaceDraft(newDraft(*saved), &h.advanceCounts.Extensions)
 	case h.IsPreviewing(saver) && isRelative:

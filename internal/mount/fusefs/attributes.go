@@ -241,7 +241,7 @@ func (fs *fileSystem) truncateFile(input *fuse.SetAttrIn, target *node, size uin
 		if err := setSize(handle); err != nil {
 			return err
 		}
-		return handle.Sync(thread)
+		return handle.SaveAs(thread)
 	}
 	options := client.OpenOptions{Thread: thread, User: model.MakeUser(input.Caller.Uid), Write: true}
 	if fs.client.SharesOpens() {

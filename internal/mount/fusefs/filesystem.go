@@ -138,6 +138,9 @@ func (fs *fileSystem) convertError(err error) fuse.Status {
 	if errors.Is(err, client.ErrInterrupted) {
 		return fuse.EINTR
 	}
+	if errors.Is(err, client.ErrNeverSaved) {
+		return fuse.EBUSY
+	}
 	if errors.Is(err, errAccessDenied) {
 		return fuse.EACCES
 	}

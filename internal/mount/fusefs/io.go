@@ -100,7 +100,7 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 		fs.recordKernelSize(opened, input.Offset+uint64(len(data)))
 	}
 	if err == nil && isComplete && isSynchronous {
-		err = opened.handle.Sync(caller.Thread)
+		err = opened.handle.SaveAs(caller.Thread)
 	}
 	return uint32(len(data)), fs.convertError(opened.recordFencing(&input.InHeader, err))
 }
@@ -215,7 +215,7 @@ func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status 
 	opened, thread := fs.getDescription(input.Fh), getThread(&input.InHeader)
 	opened.handle.EndAppendCall(thread)
 	fs.getPageCopies(opened).dropWrittenPages(func(offset, length uint64) { fs.device.InvalidateRange(input.NodeId, offset, length) })
-	fs.dropWriterPages(thread, opened.isSibling)
+	fs.dropSiblingPages(opened)
 	defer fs.announceAdvances(opened, thread)
 	return fs.convertError(cmp.Or(opened.recordFencing(&input.InHeader, opened.handle.Sync(thread)), opened.handle.TakeSiblingFailure()))
 }
@@ -279,7 +279,10 @@ func (fs *fileSystem) setLock(input *fuse.LkIn, interrupt <-chan struct{}) fuse.
 	lock := opened.convertLock(input)
 	opened.hasLocked.Store(true)
 	fs.dropWriterPages(thread, isAnyNode)
-	err := opened.handle.SetLock(lock, client.LockOptions{Thread: thread, Description: client.Description(input.Fh), Interrupt: interrupt})
+	err := opened.handle.SetLock(lock, client.LockOptions{
+		Thread: thread, Description: client.Description(input.Fh), Interrupt: interrupt,
+		OnAdvance: func(inode model.InodeID) { fs.announceFile(inode, thread) },
+	})
 	if lock.Mode == model.LockNone {
 		err = opened.filterUnlockError(&input.InHeader, err)
 	} else if err == nil {

@@ -81,7 +81,7 @@ func (fs *fileSystem) Mknod(_ <-chan struct{}, input *fuse.MknodIn, name string,
 			return model.Stat{}, err
 		}
 		defer handle.Release(0)
-		err = handle.Sync(getThread(header))
+		err = handle.SaveAs(getThread(header))
 		return handle.GetStat(), err
 	})
 }

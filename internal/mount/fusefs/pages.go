@@ -110,6 +110,18 @@ func (fs *fileSystem) dropWriterPages(thread process.Thread, isSelected func(*no
 	}
 }
 
+// dropSiblingPages is dropWriterPages for each other writable node of opened's file, whichever process has opened it.
+func (fs *fileSystem) dropSiblingPages(opened *description) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	for _, other := range slices.Clone(fs.open.byInode[opened.node.stat.Inode]) {
+		_, hasPages := fs.open.pageCachers[other]
+		if hasPages && other != opened.node {
+			fs.dropPages(other, other.handle)
+		}
+	}
+}
+
 // writeBackStores precedes an open that can read inode. The mount must know of earlier mapped stores, to show
 // them to that reader or to keep them after its removal of the file. It requires fs.mutex, and releases it meanwhile.
 func (fs *fileSystem) writeBackStores(inode model.InodeID) {
@@ -173,8 +185,16 @@ func (fs *fileSystem) expireAttributes(locked *description) {
 // announceAdvances tells the kernel of each handle of opened's file that has advanced, during a request of thread.
 func (fs *fileSystem) announceAdvances(opened *description, thread process.Thread) {
 	fs.mutex.Lock()
+	inode := opened.node.stat.Inode
+	fs.mutex.Unlock()
+	fs.announceFile(inode, thread)
+}
+
+// announceFile is announceAdvances for the file inode.
+func (fs *fileSystem) announceFile(inode model.InodeID, thread process.Thread) {
+	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	for _, target := range slices.Clone(fs.open.byInode[opened.node.stat.Inode]) {
+	for _, target := range slices.Clone(fs.open.byInode[inode]) {
 		fs.announceContent(target, thread, (*node).lacksAdvance)
 	}
 }

@@ -192,6 +192,9 @@ func (e *Entry) AddCopiedRevision(txn *statemachine.Txn, object *model.ObjectRef
 	e.IsEditOfImport = isEditOfImport
 	if txn.ClusterVersion >= 3 && source != nil && source.ETag != "" && source.ETag == object.ETag && source.Size == object.Size {
 		e.Stat.AppendBase, e.Stat.CopyFloor = previous.AppendBase, cmp.Or(previous.CopyFloor, previous.ImportRevision+1)
+		// No byte has changed, so the same locks still advance the same handles.
+		e.Stat.Guards, e.Stat.RewriteGuards = previous.Guards, previous.RewriteGuards
+		e.Stat.RewriteRevision = previous.RewriteRevision
 	}
 	e.Writer = writer
 	if e.Began, e.FirstMove = began, firstMove; began == nil && firstMove == nil {

@@ -1,0 +1,119 @@
+package differential
+
+import (
+	"slices"
+	"strings"
+)
+
+// This file has the rules by which a lock on one file advances and saves the handles of another.
+
+// change is one write or resize.
+type change struct{ thread, time int }
+
+// guards describes the exclusive locks on other files under which a revision was made.
+type guards struct {
+	// certain lists the files on which the writer itself has held one at each change and at the save.
+	certain []*file
+	// possible lists those on which any process of its host has held one at any of those times.
+	possible []*file
+	isKnown  bool
+}
+
+// recordGuards precedes each change and the save of h.
+func (m *model) recordGuards(h *handle) {
+	var held []*file
+	for _, granted := range m.grants {
+		locker := m.threads[granted.thread]
+		if granted.mode == exclusive && (locker == nil || locker.host == m.caller.host) {
+			h.guards.possible = append(h.guards.possible, granted.file)
+		}
+		if granted.mode == exclusive && locker == m.caller {
+			held = append(held, granted.file)
+		}
+	}
+	if h.guards.isKnown {
+		held = slices.DeleteFunc(held, func(locked *file) bool { return !slices.Contains(h.guards.certain, locked) })
+	}
+	h.guards.certain, h.guards.isKnown = held, true
+}
+
+func (m *model) recordChange(h *handle) {
+	h.changes, h.truncator = append(h.changes, change{m.thread, m.time}), nil
+	m.rejectIf(h.wasTruncatedAway && h.openTime < m.time) // Which of its earlier writes does the conflict copy have?
+	m.recordGuards(h)
+}
+
+// isGuardedBy reports whether each of revisions was made under a lock on one of lockFiles.
+func (m *model) isGuardedBy(revisions []revision, lockFiles []*file) bool {
+	isUnder := func(listFiles func(guards) []*file) bool {
+		return slices.ContainsFunc(lockFiles, func(locked *file) bool {
+			return !slices.ContainsFunc(revisions, func(saved revision) bool {
+				return !slices.Contains(listFiles(saved.guards), locked)
+			})
+		})
+	}
+	isCertain := isUnder(func(saved guards) []*file { return saved.certain })
+	m.rejectIf(!isCertain && isUnder(func(saved guards) []*file { return saved.possible })) // Was the lock inherited?
+	return isCertain
+}
+
+// canFollowOtherLock reports whether a use of the writable handle h under the calling thread's locks advances it.
+func (m *model) canFollowOtherLock(h *handle) bool {
+	var lockFiles []*file
+	for _, held := range m.grants {
+		if held.thread == m.thread {
+			lockFiles = append(lockFiles, held.file)
+		}
+	}
+	rewrites := slices.DeleteFunc(slices.Clone(h.file.revisions[h.base+1:]), func(saved revision) bool {
+		return !saved.isRewrite
+	})
+	switch {
+	case slices.Contains(lockFiles, h.file), !h.isStale():
+		return true
+	case h.isInRewrite:
+		m.rejectIf(h.isUnknown || h.isLagging)
+		return false
+	case !h.hasRead || len(rewrites) == 0:
+		m.rejectIf(h.hasRead && h.isUnknown) // Which revision has it read?
+		return true
+	}
+	// Does a rewrite that keeps every byte append? Does a removed file record its locks?
+	m.rejectIf(strings.HasPrefix(h.file.getNewestContent(), h.getBaseContent()) || h.file.remover != nil)
+	m.rejectIf(h.isUnknown || h.isLagging || h.conflictCopy != nil || h.content == "")
+	return m.isGuardedBy(rewrites, lockFiles)
+}
+
+// advanceReaders follows the grant of a lock on locked. isHolder means that its owner already had one.
+func (m *model) advanceReaders(locked *file, isHolder bool) {
+	for _, f := range m.allFiles {
+		for _, h := range f.handles {
+			if f == locked || h.isWritable() || h.opener != m.caller && !m.caller.hasHandle(h) {
+				continue
+			}
+			newer := f.revisions[h.base+1:]
+			if len(newer) == 0 || slices.ContainsFunc(newer, func(saved revision) bool { return saved.isRewrite }) {
+				continue
+			}
+			if m.isGuardedBy(newer, []*file{locked}) {
+				// Does a request for bytes that are locked acquire a lock? Has the handle followed the earlier appends?
+				m.rejectIf(isHolder || f.remover != nil || h.isUnknown || h.isLagging)
+				m.advanceHandle(h)
+			}
+		}
+	}
+}
+
+// isSavedByUnlock reports whether the end of held, a lock on another file that has guarded h, saves h.
+func (m *model) isSavedByUnlock(h *handle, held *grant) bool {
+	m.rejectIf(h.isAppending && h.file.isReplacing) // Under which lock was its truncation made?
+	if h.isInRewrite {
+		return false
+	}
+	if !slices.ContainsFunc(h.changes, func(made change) bool { return made.thread != held.thread || made.time < held.firstTime }) {
+		return true
+	}
+	// Are locks on parts of one file one lock?
+	m.rejectIf(slices.ContainsFunc(m.grants, func(other *grant) bool { return other.file == held.file && other.isPartial }))
+	return false
+}

@@ -1,0 +1,134 @@
+package test
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// guardedTable has the files index, other and table. update_table changes table on the other host, in its own process.
+const guardedTable = `
+import subprocess
+
+def update_table(content, flags=0, lock="index", mode=fcntl.LOCK_EX, directory=remote):
+    def run_update():
+        if lock:
+            locked = os.open(directory + lock, os.O_RDWR)
+            fcntl.lockf(locked, mode)
+        write_file(directory + "table", content, flags)
+    join_processes([start_process(run_update)])
+
+def read_locked(descriptor):
+    fcntl.lockf(index, fcntl.LOCK_SH)
+    content = os.pread(descriptor, 99, 0)
+    fcntl.lockf(index, fcntl.LOCK_UN)
+    return content
+
+for name in ("index", "other"):
+    write_file(local + name, b"")
+write_file(local + "table", b"old.")
+index = os.open(local + "index", os.O_RDWR)
+`
+
+func TestLockOnAnotherFileAdvancesAHandleThatHasRead(t *testing.T) {
+	const editInShell = `dd of=table conv=notrunc status=none <<< NEW`
+	runShell := func(script string) string {
+		return `subprocess.run(["bash", "-c", """` + script + `"""], cwd=remote, check=True)`
+	}
+	for name, variant := range map[string]struct{ update, readOnly, writable string }{
+		"edit under the lock":      {`update_table(b"NEW")`, "NEW.", "NEW."},
+		"edit on the same host":    {`update_table(b"NEW", directory=local)`, "NEW.", "NEW."},
+		"edit and append":          {`update_table(b"NEW"); update_table(b"+", os.O_APPEND)`, "NEW.+", "NEW.+"},
+		"child of flock(1)":        {runShell(`flock index ` + editInShell), `NEW\n`, `NEW\n`},
+		"shell that has the flock": {runShell(`exec 9< index; flock 9; ` + editInShell + `; true`), `NEW\n`, `NEW\n`},
+		"edit without a lock":      {`update_table(b"NEW", lock=None)`, "old.", "NEW."},
+		"edit under a shared lock": {`update_table(b"NEW", mode=fcntl.LOCK_SH)`, "old.", "NEW."},
+		"edit under another lock":  {`update_table(b"NEW", lock="other")`, "old.", "NEW."},
+		"one of two under the lock": {
+			`update_table(b"NEW", lock=None); update_table(b"F")`, "old.", "FEW.",
+		},
+		"rewrite under the lock":     {`update_table(b"NEW", os.O_TRUNC)`, "old.", "NEW"},
+		"rewrite without a lock":     {`update_table(b"NEW", os.O_TRUNC, lock=None)`, "old.", "old."},
+		"rewrite under another lock": {`update_table(b"NEW", os.O_TRUNC, lock="other")`, "old.", "old."},
+		"edit after such a rewrite": {
+			`update_table(b"NEW", os.O_TRUNC, lock=None); update_table(b"F")`, "old.", "old.",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			useSharedCluster(t).runPython(guardedTable + `
+reader, writer = os.open(local + "table", os.O_RDONLY), os.open(local + "table", os.O_RDWR)
+require_equal([read_locked(reader), read_locked(writer)], [b"old."] * 2)
+` + variant.update + `
+require_equal(os.pread(reader, 99, 0), b"old.")
+require_equal(read_locked(reader), b"` + variant.readOnly + `")
+require_equal(os.fstat(reader).st_size, len(b"` + variant.readOnly + `"))
+require_equal(read_locked(writer), b"` + variant.writable + `")`)
+		})
+	}
+}
+
+func TestLockOnAnotherFileAdvancesAReadOnlyMapping(t *testing.T) {
+	useSharedCluster(t).runPython(guardedTable + `
+mapping = mmap.mmap(os.open(local + "table", os.O_RDONLY), 0, prot=mmap.PROT_READ)
+require_equal(mapping[:], b"old.")
+update_table(b"NEW")
+fcntl.flock(index, fcntl.LOCK_SH)
+require_equal(mapping[:], b"NEW.")`)
+}
+
+func TestLockAdvancesOnlyTheReadOnlyHandlesThatItsProcessHas(t *testing.T) {
+	useSharedCluster(t).runPython(guardedTable + `
+def read_in_child():
+    os.close(private)
+    require_equal(read_locked(inherited), b"NEW.")
+
+inherited, private = (os.open(local + "table", os.O_RDONLY) for _ in range(2))
+require_equal([os.pread(descriptor, 9, 0) for descriptor in (inherited, private)], [b"old."] * 2)
+update_table(b"NEW")
+join_processes([start_process(read_in_child)])
+require_equal(os.pread(private, 9, 0), b"old.")`)
+}
+
+func TestLockOnAnotherFileAdvancesOnlyAnUnreadHandleAcrossAPut(t *testing.T) {
+	f := useSharedCluster(t)
+	f.importObject("table", "old")
+	lock := f.hosts[0].openFile("lock", os.O_RDWR|os.O_CREATE)
+	reader, writer := f.hosts[0].openFile("table", os.O_RDONLY), f.hosts[0].openFile("table", os.O_RDWR)
+	unread := f.hosts[0].openFile("table", os.O_RDWR)
+	requireHandleContent(t, reader, "old")
+	requireHandleContent(t, writer, "old")
+	f.importObject("table", "object")
+	require.NoError(t, lock.Lock(exclusiveFlock))
+	requireHandleContent(t, reader, "old")
+	requireHandleContent(t, writer, "old")
+	requireHandleContent(t, unread, "object")
+	require.NoError(t, errors.Join(writer.WriteRange(0, []byte("W")), lock.Unlock(exclusiveFlock)))
+	f.waitForTree(tree{"table": "object", "table.conflict": "Wld", "lock": ""})
+}
+
+func TestCopyInPlaceDoesNotEndTheAdvancesUnderAnotherFilesLock(t *testing.T) {
+	f := useSharedCluster(t)
+	f.hosts[0].writeFile("table", "old")
+	lock := f.hosts[0].openFile("lock", os.O_RDWR|os.O_CREATE)
+	reader := f.hosts[0].openFile("table", os.O_RDONLY)
+	requireHandleContent(t, reader, "old")
+	f.hosts[1].runScript("printf N | flock lock dd of=table conv=notrunc status=none")
+	f.waitForObject("table", "Nld")
+	f.copyInPlace("table")
+	require.NoError(t, lock.Lock(exclusiveFlock))
+	requireHandleContent(t, reader, "Nld")
+}
+
+func TestLockOnAnotherFileDoesNotAdvanceARewrite(t *testing.T) {
+	f := useSharedCluster(t)
+	f.runPython(guardedTable + `
+write_file(local + "table", b"")
+rewriter = os.open(local + "table", os.O_RDWR | os.O_TRUNC)
+os.pwrite(rewriter, b"B", 2)
+update_table(b"A")
+require_equal(read_locked(rewriter), b"\0\0B")
+os.close(rewriter)`)
+	f.waitForTree(tree{"table": "A", "table.conflict": "\x00\x00B", "index": "", "other": ""})
+}
