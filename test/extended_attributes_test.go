@@ -103,3 +103,17 @@ os.close(descriptor)
 require_equal((os.listdir(remote), read_file(remote + "doc")), (["doc"], b"B..A"))
 require_equal({name: os.getxattr(remote + "doc", name) for name in os.listxattr(remote + "doc")}, {"user.kept": b"earlier", "user.replaced": b"later"})`)
 }
+
+func TestLargestExtendedAttributeOfALoserReachesOnlyItsCopy(t *testing.T) {
+	require.Equal(t, separateAttributes, useSharedCluster(t).runPython(extendedAttributeRace+`
+largest = bytes(65536 - len("user.class" + "medical" + "user.digest"))
+try:
+    os.setxattr(descriptor, "user.digest", largest + b"x")
+    print("the limit was not enforced")
+except OSError as error:
+    require_equal(error.errno, errno.ENOSPC)
+os.setxattr(descriptor, "user.digest", largest)
+os.close(descriptor)
+require_equal(os.getxattr(remote + max(os.listdir(remote)), "user.digest"), largest)
+print_attributes()`))
+}

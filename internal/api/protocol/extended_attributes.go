@@ -21,3 +21,25 @@ func (c *AttributeChange) Apply(attributes []model.ExtendedAttribute) ([]model.E
 	}
 	return changed, nil
 }
+
+// Defer returns c as a change for SaveRequest.ExtendedChanges. The file has attributes.
+func (c *AttributeChange) Defer(attributes []model.ExtendedAttribute) AttributeChange {
+	attribute := model.ExtendedAttribute{Name: c.Attribute.Name, Value: slices.Clone(c.Attribute.Value)}
+	return AttributeChange{Attribute: attribute, Remove: c.Remove, Expected: new(c.findAttribute(attributes))}
+}
+
+// IsExpectedIn reports whether attributes meet the condition Expected.
+func (c *AttributeChange) IsExpectedIn(attributes []model.ExtendedAttribute) bool {
+	current := c.findAttribute(attributes)
+	return c.Expected == nil || c.Expected.Name == current.Name && slices.Equal(c.Expected.Value, current.Value)
+}
+
+// findAttribute returns the zero value if attributes lack the name of c.
+func (c *AttributeChange) findAttribute(attributes []model.ExtendedAttribute) model.ExtendedAttribute {
+	for _, attribute := range attributes {
+		if attribute.Name == c.Attribute.Name {
+			return attribute
+		}
+	}
+	return model.ExtendedAttribute{}
+}

@@ -167,6 +167,9 @@ type AttributeChange struct {
 	Remove      bool
 	MustCreate  bool
 	MustReplace bool
+	// Expected, if set in SaveRequest.ExtendedChanges, is what the file had under that name when the program made the
+	// change. It has no Name for an absent attribute. The change reaches the file only if it still has that.
+	Expected *model.ExtendedAttribute
 }
 
 // SetAttributesRequest changes the fields of Attributes that Mask selects.

@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *AttributeChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Attribute.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attribute")
@@ -20,6 +20,15 @@ func (z *AttributeChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Remove)
 	o = msgp.AppendBool(o, z.MustCreate)
 	o = msgp.AppendBool(o, z.MustReplace)
+	if z.Expected == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Expected.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Expected")
+			return
+		}
+	}
 	return
 }
 
@@ -64,6 +73,25 @@ func (z *AttributeChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Expected = nil
+		} else {
+			if z.Expected == nil {
+				z.Expected = new(model.ExtendedAttribute)
+			}
+			bts, err = z.Expected.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Expected")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -79,6 +107,11 @@ func (z *AttributeChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AttributeChange) Msgsize() (s int) {
 	s = 1 + z.Attribute.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	if z.Expected == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Expected.Msgsize()
+	}
 	return
 }
 

@@ -55,8 +55,8 @@ func (h *Handle) SetCopyAttributes(thread process.Thread, request *protocol.SetA
 	return true, nil
 }
 
-// maxDeferredAttributeBytes is half the gateway's limit, since a save cannot report that its extended attributes exceed that.
-const maxDeferredAttributeBytes = 32 << 10
+// maxExtendedAttributeBytes is the gateways' limit for one file. A save cannot report that it is exceeded.
+const maxExtendedAttributeBytes = 64 << 10
 
 // deferExtendedChange leaves request.Extended to the next save of h, if that will lose. It requires h.operation.
 func (h *Handle) deferExtendedChange(ctx context.Context, request *protocol.SetAttributesRequest) (isDeferred bool, err error) {
@@ -78,32 +78,18 @@ func (h *Handle) deferExtendedChange(ctx context.Context, request *protocol.SetA
 	if err != nil {
 		return false, err
 	}
-	byteCount := 0
+	byteCount, listByteCount := 0, 0
 	for _, attribute := range attributes {
-		byteCount += len(attribute.Name) + 1 + len(attribute.Value)
+		byteCount += len(attribute.Name) + len(attribute.Value)
+		listByteCount += len(attribute.Name) + 1 // listxattr terminates each name
 	}
-	if isDeferred = byteCount <= maxDeferredAttributeBytes; isDeferred {
-		h.state.RecordDeferralOrigin(request.Extended.Attribute.Name, stored)
-		h.state.DeferExtendedChange(request.Extended)
-	} else if hasDeferred { // The change of the file would not replace a deferred one.
-		err = status.Errorf(status.NoSpace, "extended attributes would have %d bytes; the limit before the save is %d", byteCount, maxDeferredAttributeBytes)
+	byteCount = max(byteCount, listByteCount)
+	if byteCount > maxExtendedAttributeBytes && !request.Extended.Remove {
+		return false, status.Errorf(status.NoSpace,
+			"extended attributes would have %d bytes; the limit is %d", byteCount, maxExtendedAttributeBytes)
 	}
-	return isDeferred, err
-}
-
-// dropSupersededChanges precedes a save. If the file's attributes cannot be read, all changes stay. It requires h.operation.
-func (h *Handle) dropSupersededChanges() {
-	h.file.mutex.Lock()
-	hasAdvanced := h.state.HasAdvancedWithDeferredChanges()
-	h.file.mutex.Unlock()
-	if !hasAdvanced {
-		return
-	}
-	if stored, err := h.client.GetExtendedAttributes(h.GetFileRef()); err == nil {
-		h.file.mutex.Lock()
-		defer h.file.mutex.Unlock()
-		h.state.DropSupersededChanges(stored)
-	}
+	h.state.DeferExtendedChange(request.Extended.Defer(stored))
+	return true, nil
 }
 
 // AddDeferredChanges returns attributes, those of the file, as the system call of thread must see them.

@@ -9,6 +9,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -41,6 +42,18 @@ func (c *Client) isOutsidePrefix(directory model.InodeID) bool {
 // ResolveRoot makes the directory that now has the path of Subdirectory the Root. With creates it
 // restores that path if necessary.
 func (c *Client) ResolveRoot(creates bool) (model.Location, model.Stat, error) {
+	ctx := c.getContext()
+	location, stat, err := c.resolveRootOnce(creates)
+	for status.Is(err, status.Stale) { // A directory of the path was removed between two lookups.
+		if clock.Sleep(ctx, retryDelay) != nil {
+			return location, stat, status.Errorf(status.Unavailable, "the path kept changing until the timeout: %v", err)
+		}
+		location, stat, err = c.resolveRootOnce(creates)
+	}
+	return location, stat, err
+}
+
+func (c *Client) resolveRootOnce(creates bool) (model.Location, model.Stat, error) {
 	names := splitPath(c.subdirectory)
 	if creates && len(names) > 0 {
 		request := &protocol.RestorePrefixRequest{Prefix: keymap.DecodePrefix(names), Permissions: c.getRootPermissions()}
@@ -58,7 +71,6 @@ func (c *Client) ResolveRoot(creates bool) (model.Location, model.Stat, error) {
 		switch stat, err = c.lookupDirectory(location); {
 		case status.Is(err, status.Stale):
 			c.DropDirectory(root)
-			return c.ResolveRoot(creates)
 		case status.Is(err, status.PermissionDenied): // outside its prefix, a host is not told what is absent
 			err = errNotFound
 		}

@@ -202,7 +202,6 @@ func (h *Handle) rebaseLockedWrites(ctx context.Context, request *protocol.SaveR
 
 // prepareSave uploads what cannot travel inline. It returns nil if there is nothing to publish.
 func (h *Handle) prepareSave(ctx context.Context, inlineLimit int, needsBase bool) (*protocol.SaveRequest, error) {
-	h.dropSupersededChanges()
 	if h.canSaveInline(inlineLimit) {
 		return h.newSaveRequest(needsBase), nil
 	}

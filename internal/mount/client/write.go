@@ -207,7 +207,7 @@ func (h *Handle) scheduleAppendSave(isAppend bool) {
 		h.appendTimer = time.AfterFunc(appendSaveDelay, h.saveAppends)
 	}
 	// A logger that has emptied its file never stops appending, so only a lock on the file lets changes extend the delay.
-	if h.state.IsRewriting() && (h.rewriteDeadline == 0 || h.isOwnerLocking()) {
+	if h.appendTimer != nil && h.state.IsRewriting() && (h.rewriteDeadline == 0 || h.isOwnerLocking()) {
 		h.rewriteDeadline = clock.Now() + rewriteSaveDelay
 	}
 }
@@ -249,6 +249,8 @@ func (h *Handle) saveAppends() {
 	h.isTimerSaving = false
 	if (isPostponed || isOutcomeUnknown(err) || errors.Is(err, errLockLost) && h.state.NeedsSave()) && h.appendTimer != nil && h.client.ctx.Err() == nil {
 		h.appendTimer.Reset(appendSaveDelay)
+	} else { // After a refusal, the next append starts another timer.
+		h.appendTimer = nil
 	}
 }
 

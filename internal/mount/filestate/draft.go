@@ -67,8 +67,6 @@ type draft struct {
 	deferredAttributes model.Attributes
 	// deferredChanges are the changes of extended attributes that the next save makes, one for each name.
 	deferredChanges []protocol.AttributeChange
-	// Invariant: origins is not nil while deferredChanges is not empty.
-	origins *deferralOrigins
 }
 
 func newDraft(base model.Snapshot) draft {
@@ -226,7 +224,7 @@ func (d *draft) rebaseOnto(newer model.Snapshot) draft {
 // copyAttributesTo gives the unsaved attributes of d to result, if that has changes.
 func (d *draft) copyAttributesTo(result *draft) {
 	if result.IsDirty() {
-		result.isTimeExplicit, result.deferredChanges, result.origins = d.isTimeExplicit, d.deferredChanges, d.origins
+		result.isTimeExplicit, result.deferredChanges = d.isTimeExplicit, d.deferredChanges
 		result.modifyTime, result.deferredMask, result.deferredAttributes = d.modifyTime, d.deferredMask, d.deferredAttributes
 	}
 }

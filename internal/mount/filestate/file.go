@@ -108,11 +108,10 @@ func (f *File) ClearExplicitTimes() {
 	}
 }
 
-// DeferExtendedChange makes change, without its conditions, part of the next save of h.
-func (h *Handle) DeferExtendedChange(change *protocol.AttributeChange) {
-	attribute := model.ExtendedAttribute{Name: change.Attribute.Name, Value: slices.Clone(change.Attribute.Value)}
-	others := slices.DeleteFunc(slices.Clone(h.deferredChanges), func(other protocol.AttributeChange) bool { return other.Attribute.Name == attribute.Name })
-	h.deferredChanges = append(others, protocol.AttributeChange{Attribute: attribute, Remove: change.Remove})
+// DeferExtendedChange makes change, a result of AttributeChange.Defer, part of the next save of h.
+func (h *Handle) DeferExtendedChange(change protocol.AttributeChange) {
+	isReplaced := func(other protocol.AttributeChange) bool { return other.Attribute.Name == change.Attribute.Name }
+	h.deferredChanges = append(slices.DeleteFunc(slices.Clone(h.deferredChanges), isReplaced), change)
 }
 
 // ApplyDeferredChanges returns the extended attributes that the next save of h would make of attributes.

@@ -56,7 +56,6 @@ func (h *Handle) SeparateFromUnreadBase() {
 	}
 	restored.modifyTime, restored.isTimeExplicit = h.modifyTime, h.isTimeExplicit
 	restored.deferredMask, restored.deferredAttributes, restored.deferredChanges = h.deferredMask, h.deferredAttributes, h.deferredChanges
-	restored.origins = h.origins
 	h.unreadDraft = nil
 	h.replaceDraft(*restored, &h.advanceCounts.Replacements)
 }

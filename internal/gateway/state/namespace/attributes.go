@@ -83,10 +83,13 @@ func (e *Entry) inheritExtendedAttributes(txn *statemachine.Txn, original *Entry
 	}
 }
 
-// applyExtendedChanges runs when e receives the save request. The host has checked the conditions and the limit.
+// applyExtendedChanges runs when e receives the save request. The host has checked the limit. A conflict copy takes
+// every change, and the file only those that replace no later one.
 func (e *Entry) applyExtendedChanges(txn *statemachine.Txn, request *protocol.SaveRequest) {
 	for _, change := range request.ExtendedChanges {
-		_ = changeExtendedAttribute(txn, e, &change)
+		if e.Stat.Inode != request.File.Inode || change.IsExpectedIn(e.ExtendedAttributes) {
+			_ = changeExtendedAttribute(txn, e, &change)
+		}
 	}
 }
 
