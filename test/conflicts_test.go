@@ -229,7 +229,6 @@ func TestAlternatingWritesLeaveNoConflictCopy(t *testing.T) {
 		f.putObject("scan.pdf", "object")
 		f.startProcess(host).writeFile("scan.pdf", "file")
 		f.waitForTree(tree{"scan.pdf": "file"})
-		f.waitForRaceWindow("scan.pdf")
 	}
 }
 

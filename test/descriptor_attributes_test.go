@@ -16,7 +16,6 @@ func TestAttributeChangeThroughLosingHandleLeavesTheWinner(t *testing.T) {
 			f := useSharedCluster(t)
 			f.hosts[0].runScript("umask 077; printf base > doc")
 			f.waitForObject("doc", "base")
-			f.waitForRaceWindow("doc")
 			script := f.startSuspendedScript(formatPython(fmt.Sprintf(`
 descriptor = os.open("doc", os.O_WRONLY | os.O_TRUNC)
 os.write(descriptor, b"public")

@@ -13,7 +13,7 @@ func TestRacesAreDecidedAcrossRecovery(t *testing.T) {
 	for _, name := range []string{"scan.tmp", "log", "log.1", "state", "edited"} {
 		f.hosts[0].writeFile(name, name)
 	}
-	f.waitForConfirmedAge("edited", 0)
+	f.waitForObject("edited", "edited")
 	f.hosts[0].requireContent("state", "state")
 	f.hosts[0].requireContent("edited", "edited")
 	f.runTool("sync", f.directory)
@@ -28,7 +28,7 @@ func TestRacesAreDecidedAcrossRecovery(t *testing.T) {
 	f.hosts[0].writeFile("state", "new state")
 	f.hosts[0].writeFile("edited", "stale")
 	require.NoError(t, f.syncAndCompare(tree{
-		"scan": "scan.tmp", "scan.conflict": "object", "log.1": "log", "log.2": "log.1",
+		"scan": "scan.tmp", retainedPrefix + "scan": "object", "log.1": "log", "log.2": "log.1",
 		"state": "new state", "edited": "stale", "edited.conflict": "edited by a client",
 	}))
 }
@@ -48,6 +48,7 @@ func TestRacesOfMovedDirectoriesAreDecidedAcrossRecovery(t *testing.T) {
 	f.runTool("sync", f.directory)
 	f.hosts[0].runScript("mv done/scan scan; rm -r done old previous")
 	f.waitForTree(tree{
-		"scan": "batch", "scan.conflict": "first object", "live/scan": "staging", "live/scan.conflict": "second object", "current/scan": "new",
+		"scan": "batch", retainedPrefix + "scan": "first object",
+		"live/scan": "staging", retainedPrefix + "live/scan": "second object", "current/scan": "new",
 	})
 }

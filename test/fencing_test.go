@@ -32,7 +32,6 @@ func TestPausedLockHolderIsFenced(t *testing.T) {
 	require.NoError(t, errors.Join(successor.Lock(exclusiveFlock), successor.WriteAll([]byte("successor")), successor.Close()))
 	f.hosts[1].runScript("flock x.lock sh -c 'printf successor > x'")
 	f.waitForObject("claim", "successor")
-	f.waitForRaceWindow("claim")
 	f.putObject("claim", "object")
 	f.cluster.Hosts[0].Resume()
 

@@ -188,7 +188,8 @@ func (f *fixture) waitForObject(key, expected string) {
 }
 
 // tree maps paths to contents. An empty directory is "name/". The unique part of a conflict copy's
-// name is omitted, as in "scan.conflict.pdf".
+// name is omitted, as in "scan.conflict.pdf". A path after retainedPrefix has the content of one of its retained
+// copies. Comparisons ignore the other retained copies; see requireRetainedCopies.
 type tree map[string]string
 
 var conflictTagPattern = regexp.MustCompile(`\.conflict-\d{8}T\d{6}Z-[^./]+`)
@@ -223,6 +224,7 @@ func compareTrees(location string, expected, actual tree) error {
 }
 
 func (f *fixture) compareMounts(expected tree) error {
+	expected, _ = splitRetainedCopies(expected)
 	for index, host := range f.hosts {
 		paths, err := host.ListTree(".")
 		if err != nil {
@@ -244,6 +246,11 @@ func (f *fixture) compareMounts(expected tree) error {
 }
 
 func (f *fixture) compareBucket(expected tree) error {
+	expected, retained := splitRetainedCopies(expected)
+	err := f.findRetainedCopies(retained)
+	if err != nil {
+		return err
+	}
 	versionsByKey, err := f.bucket.ListVersions(f.t.Context())
 	if err != nil {
 		return err

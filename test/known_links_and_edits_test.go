@@ -29,19 +29,3 @@ func TestKnownBugUnlinkAfterAnEditAndARenameDropsAnUnreadPut(t *testing.T) {
 	require.NoError(t, errors.Join(f.hosts[1].startWrite("doc", os.O_WRONLY, "O").Close(), reader.Rename("doc", "done"), reader.Unlink("done")))
 	devclustertest.ExpectViolation(t, "desktop/02", f.syncAndCompare(tree{"done.conflict": "object"}))
 }
-
-func TestKnownBugWinnerOfALockedRenameIsCopiedTwice(t *testing.T) {
-	f := useSharedCluster(t)
-	program := f.startProcess(0)
-	f.importObject("doc", "base")
-	program.requireContent("doc", "base")
-	first := program.startWrite("first", os.O_WRONLY|os.O_CREATE, "first")
-	require.NoError(t, errors.Join(first.Lock(exclusiveFlock), first.Sync()))
-	f.importObject("doc", "object")
-	require.NoError(t, errors.Join(program.Rename("first", "doc"), first.Close()))
-	f.runTool("sync", f.directory)
-	program.writeFile("second", "second")
-	require.NoError(t, program.Rename("second", "doc"))
-	f.runTool("sync", f.directory)
-	devclustertest.ExpectViolation(t, "closing/02", compareContent("1", []byte(f.hosts[1].runScript("grep -lx object * | wc -l"))))
-}

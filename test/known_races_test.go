@@ -2,24 +2,12 @@ package test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
-
-func TestKnownBugPutSlowerThanItsRaceWindowDropsTheSave(t *testing.T) {
-	f := useSharedCluster(t)
-	f.putSlowly("doc", "object", func() {
-		f.hosts[0].writeFile("doc", "file")
-		f.waitForConfirmedAge("doc", 2100*time.Millisecond)
-	})
-	f.runTool("sync", f.directory)
-	f.waitForObject("doc", "object")
-	devclustertest.ExpectViolation(t, "known/02", f.compareMounts(tree{"doc": "object", "doc.conflict": "file"}))
-}
 
 func TestKnownBugTemporaryFileLosesToEarlierPutWithLateEvent(t *testing.T) {
 	f := startMinimalCluster(t)

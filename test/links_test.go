@@ -70,7 +70,6 @@ func TestObjectWriteChangesOnlyItsOwnName(t *testing.T) {
 	f.hosts[0].runScript("ln a b; ln a c")
 	f.waitForTree(tree{"a": "old", "b": "old", "c": "old"})
 	f.requireMetadata("b")
-	f.waitForRaceWindow("b")
 	f.putObject("a", "new")
 	f.deleteObject("b")
 	f.waitForTree(tree{"a": "new", "c": "old"})

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
@@ -52,8 +51,11 @@ func TestRenameThatLosesToAPutTakesItsLockToTheName(t *testing.T) {
 
 			require.NoError(t, errors.Join(file.WriteRange(0, []byte("NEW")), file.Close()))
 			require.NoError(t, errors.Join(rival.Lock(exclusiveFlock), rival.Truncate(0), rival.WriteRange(0, []byte("next")), rival.Close()))
-			if expected["doc"], expected["doc.conflict"] = "next", "NEW"; expected["link"] == "new" {
-				expected["link"] = "NEW"
+			expected["doc"] = "next"
+			if expected["link"] == "new" { // The PUT has separated the name from the inode, as if it had followed the rename.
+				expected["tmp.conflict"] = "NEW"
+			} else {
+				expected["doc.conflict"] = "NEW"
 			}
 			f.waitForTree(expected)
 		})
@@ -102,18 +104,16 @@ func TestWaiterSeesThatALockedRenameHasReplacedItsFile(t *testing.T) {
 	}
 }
 
-func TestDescriptorOfARenameThatLostCannotLockItsConflictCopy(t *testing.T) {
+func TestDescriptorOfARenameThatLostLocksTheTarget(t *testing.T) {
 	f := useSharedCluster(t)
 	f.importObject("doc", "base")
 	file := f.createLockedFile("tmp")
 	require.NoError(t, file.Unlock(exclusiveFlock))
 	f.importObject("doc", "object")
 	require.NoError(t, f.hosts[0].Rename("tmp", "doc"))
-	require.ErrorIs(t, file.Lock(exclusiveFlock), syscall.EIO)
-	f.hosts[0].runScript("flock doc.conflict-* true")
-
-	f.hosts[1].runScript("cat doc; mv doc.conflict-* doc")
-	f.waitUntil(func() error { return file.Lock(exclusiveFlock) })
+	require.NoError(t, file.Lock(exclusiveFlock))
+	requireHandleContent(t, file, "object")
+	f.hosts[0].runScript("flock -n doc.conflict-* true")
 	require.ErrorIs(t, f.hosts[1].openFile("doc", os.O_RDWR).Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
 }
 
@@ -125,17 +125,19 @@ func checkSecondHolder(first, second *fileagent.File) error {
 	return nil
 }
 
-func TestKnownBugOtherHostLocksTheCopyOfARenameThatLost(t *testing.T) {
+func TestDescriptorOfAnotherHostLocksTheTargetOfARenameThatLost(t *testing.T) {
 	f := useSharedCluster(t)
 	f.importObject("doc", "base")
 	f.hosts[0].writeFile("tmp", "new")
 	file := f.hosts[1].openFile("tmp", os.O_RDWR)
 	f.importObject("doc", "object")
 	require.NoError(t, f.hosts[0].Rename("tmp", "doc"))
-	devclustertest.ExpectViolation(t, "ledger/03", checkSecondHolder(file, f.hosts[0].openFile("doc", os.O_RDWR)))
+	require.NoError(t, file.Lock(nonBlockingFlock))
+	require.ErrorIs(t, f.hosts[0].openFile("doc", os.O_RDWR).Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
+	f.waitForTree(tree{"doc": "object", "doc.conflict": "new"})
 }
 
-func TestKnownBugNeverSavedWinnerOfALockedRenameKeepsItsHolder(t *testing.T) {
+func TestLockedRenameReplacesANeverSavedFileAfterAPut(t *testing.T) {
 	f := useSharedCluster(t)
 	f.createLockedFile("tmp")
 	f.importObject("doc", "object")
@@ -145,11 +147,9 @@ func TestKnownBugNeverSavedWinnerOfALockedRenameKeepsItsHolder(t *testing.T) {
 	require.NoError(t, errors.Join(err, f.hosts[0].Rename("tmp", "doc")))
 	after, err := f.hosts[1].Stat("doc")
 	require.NoError(t, err)
-	var violation error
-	if before.Ino == after.Ino {
-		violation = errors.New("the other holder's inode still has the name")
-	}
-	devclustertest.ExpectViolation(t, "hosts/09", violation)
+	require.NotEqual(t, before.Ino, after.Ino)
+	require.ErrorIs(t, f.hosts[1].openFile("doc", os.O_RDWR).Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
+	f.waitForTree(tree{"doc": "new", "doc.conflict": "object"})
 }
 
 func TestLoserOfALockedRenameDoesNotReachAPrivateWinner(t *testing.T) {
@@ -162,4 +162,31 @@ func TestLoserOfALockedRenameDoesNotReachAPrivateWinner(t *testing.T) {
 	require.ErrorIs(t, file.Lock(exclusiveFlock), syscall.EIO)
 	requireHandleContent(t, file, "new")
 	f.hosts[1].runScript(`test "$(stat -c %u:%a doc)" = 1234:600`)
+}
+
+func TestWinnerOfARenameGetsOneCopyFromAStaleReader(t *testing.T) {
+	f := useSharedCluster(t)
+	program := f.startProcess(0)
+	f.importObject("doc", "base")
+	program.requireContent("doc", "base")
+	first := program.startWrite("first", os.O_WRONLY|os.O_CREATE, "first")
+	require.NoError(t, errors.Join(first.Lock(exclusiveFlock), first.Sync()))
+	f.importObject("doc", "object")
+	require.NoError(t, errors.Join(program.Rename("first", "doc"), first.Close()))
+	f.runTool("sync", f.directory)
+	program.writeFile("second", "second")
+	require.NoError(t, program.Rename("second", "doc"))
+	f.runTool("sync", f.directory)
+	require.Equal(t, "1", f.hosts[1].runScript("grep -lx object * | wc -l"))
+	f.requireRetainedCopies(retainedCopies{})
+}
+
+func TestDescriptorOfALinkWhoseRenameLostIsNoSecondHolder(t *testing.T) {
+	f := useSharedCluster(t)
+	f.hosts[0].runScript("printf new > tmp; ln tmp link")
+	file := f.hosts[1].openFile("tmp", os.O_RDWR)
+	f.importObject("doc", "object")
+	require.NoError(t, f.hosts[0].Rename("tmp", "doc"))
+	require.NoError(t, checkSecondHolder(file, f.hosts[0].openFile("doc", os.O_RDWR)))
+	f.waitForTree(tree{"doc": "object", "doc.conflict": "new", "link": "new"})
 }

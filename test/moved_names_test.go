@@ -22,7 +22,7 @@ func TestPutDuringTemporaryFileSurvivesDirectoryRenames(t *testing.T) {
 func TestNewerTreeReplacesObjectsWithoutConflictCopy(t *testing.T) {
 	f := useSharedCluster(t)
 	f.importObject("d/doc", "object")
-	f.waitForRaceWindow("d/doc") // Two shards order only writes that are a margin apart.
+	f.waitForOrderedWrite("d/doc") // Two shards order only writes that are a margin apart.
 	f.hosts[0].runScript("mkdir new; printf file > new/doc; mv d old; mv new d; rm -r old")
 	f.waitForTree(tree{"d/doc": "file"})
 }

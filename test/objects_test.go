@@ -165,7 +165,6 @@ func TestObjectCopyOfExportedFileIsImported(t *testing.T) {
 	source := fmt.Sprintf("%s/%s?versionId=%s", *f.bucket.Bucket, *f.bucket.GetFullKey("scan.pdf"), *f.headObject("scan.pdf").VersionId)
 	f.hosts[0].writeFile("scan.pdf", "second")
 	f.waitForObject("scan.pdf", "second")
-	f.waitForRaceWindow("scan.pdf")
 	// A copy keeps the metadata by which the gateway recognizes its own writes.
 	for _, key := range []string{"scan.pdf", "copy.pdf"} {
 		_, err := f.bucket.SDK.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: f.bucket.Bucket, Key: f.bucket.GetFullKey(key), CopySource: &source})

@@ -14,7 +14,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/verify/testbuild"
 )
 
-// slowPutSize gives a PUT a race window of 22 s, which covers an export on a loaded machine.
+// slowPutSize exceeds the buffers of a connection, so the store has begun such a PUT before its client pauses.
 const slowPutSize = 20 << 20
 
 // putSlowly runs duringPut between the start and the end of a PUT.
@@ -41,7 +41,7 @@ func TestPutThatSpansDelayedExportKeepsTheSave(t *testing.T) {
 	f := startMinimalCluster(t, "--race-window=10s", "--export-delay=12s")
 	f.hosts[0].writeFile("doc", "file")
 	f.putSlowly("doc", "object", func() { f.waitForObject("doc", "file") })
-	f.waitForTree(tree{"doc": "object", "doc.conflict": "file"})
+	f.waitForTree(tree{"doc": "object", retainedPrefix + "doc": "file"})
 }
 
 func TestPutThatSpansDirectoryMoveKeepsTheMovedFile(t *testing.T) {
@@ -53,7 +53,7 @@ func TestPutThatSpansDirectoryMoveKeepsTheMovedFile(t *testing.T) {
 		require.NoError(t, f.hosts[0].Rename("staging", "final"))
 		f.waitForObject("final/doc", "file")
 	})
-	f.waitForTree(tree{"final/doc": object, "final/doc.conflict": "file"})
+	f.waitForTree(tree{"final/doc": object, retainedPrefix + "final/doc": "file"})
 }
 
 func TestPutThatSpansInPlaceCopyKeepsTheSave(t *testing.T) {
@@ -64,11 +64,11 @@ func TestPutThatSpansInPlaceCopyKeepsTheSave(t *testing.T) {
 		f.runTool("sync", f.directory)
 		f.copyInPlace("doc")
 	})
-	f.waitForTree(tree{"doc": object, "doc.conflict": "file"})
+	f.waitForTree(tree{"doc": object, retainedPrefix + "doc": "file"})
 }
 
-func TestCopyOfMultipartExportWithinItsRaceWindowLeavesNoConflictCopy(t *testing.T) {
-	f := startMinimalCluster(t, "--race-window=60s")
+func TestCopyOfMultipartExportWithinItsRaceWindowLeavesNoCopy(t *testing.T) {
+	f := useSharedCluster(t)
 	saved := generateContent(1, 9<<20)
 	edited := saved[:5<<20] + "edit" + saved[5<<20+4:]
 	f.hosts[0].writeFile("copied", saved)
@@ -77,7 +77,8 @@ func TestCopyOfMultipartExportWithinItsRaceWindowLeavesNoConflictCopy(t *testing
 	f.sendCopyInPlace("copied")
 	f.putObject("edited", edited)
 	f.runTool("sync", f.directory)
-	f.waitForTree(tree{"copied": saved, "edited": edited, "edited.conflict": saved})
+	f.waitForTree(tree{"copied": saved, "edited": edited})
+	f.requireRetainedCopies(retainedCopies{"edited": {saved}})
 }
 
 func TestUploadThatBeginsDuringMultipartExportKeepsTheSave(t *testing.T) {
@@ -88,13 +89,14 @@ func TestUploadThatBeginsDuringMultipartExportKeepsTheSave(t *testing.T) {
 	f.waitForHeldRequests(true)
 	_, err := f.bucket.PutMultipart(t.Context(), "overlapping", []byte("object"), func() {
 		f.setStoreFaults(control.Faults{})
-		f.hosts[0].writeFile("sequential", saved)
-		f.runTool("drain") // The upload outlasts every confirmation of the export.
+		f.hosts[0].writeFile("sequential", "file")
+		f.runTool("sync", f.directory)
 	})
 	require.NoError(t, err)
 	_, err = f.bucket.PutMultipart(t.Context(), "sequential", []byte("object"), func() {})
 	require.NoError(t, err)
-	f.waitForTree(tree{"overlapping": "object", "overlapping.conflict": saved, "sequential": "object"})
+	f.waitForTree(tree{"overlapping": "object", "sequential": "object"})
+	f.requireRetainedCopies(retainedCopies{"overlapping": {saved}})
 }
 
 // startClusterWithSettableClocks returns the directory for testbuild.SetClockOffset.
@@ -121,48 +123,55 @@ func TestStepOfStoreClockDoesNotHideRacingPut(t *testing.T) {
 	})
 	time.Sleep(raceWindow) // The import must follow the window on the gateway's clock too.
 	f.setStoreFaults(control.Faults{})
-	f.waitForTree(tree{"doc": "object", "doc.conflict": "file"})
+	f.waitForTree(tree{"doc": "object", retainedPrefix + "doc": "file"})
 }
 
-func TestLargePutAfterItsRaceWindowLeavesNoConflictCopy(t *testing.T) {
+func TestPutThatTakesLongerThanAnyExportKeepsTheSave(t *testing.T) {
 	f := useSharedCluster(t)
-	f.hosts[0].writeFile("doc", "file")
-	f.waitForConfirmedAge("doc", 10*time.Second)
-	object := generateContent(1, 9<<20)
-	time.Sleep(5 * time.Second) // The window is 11 s, and the store's clock has a resolution of 1 s.
-	f.putObject("doc", object)
-	f.runTool("sync", f.directory)
-	f.waitForTree(tree{"doc": object})
+	f.putSlowly("doc", "object", func() {
+		f.hosts[0].writeFile("doc", "file")
+		f.waitForWriteAge("doc", 11*time.Second)
+	})
+	f.waitForTree(tree{"doc": "object", retainedPrefix + "doc": "file"})
 }
 
-// A save of cluster version 2 has no confirmations, so a PUT of any size over it is judged like this one.
-func TestLargePutAfterRestartLeavesNoConflictCopy(t *testing.T) {
+func TestRaceWindowGrowsWithTheSizeOfThePut(t *testing.T) {
+	f := startMinimalCluster(t, "--race-window=1s", "--race-window-per-mib=10s")
+	f.hosts[0].runScript("printf file | tee small > large")
+	f.waitForWriteAge("small", 4*time.Second)
+	object := generateContent(1, 9<<20)
+	f.putObject("small", "object")
+	f.putObject("large", object)
+	require.NoError(t, f.syncAndCompare(tree{"small": "object", "large": object}))
+	f.requireRetainedCopies(retainedCopies{"large": {"file"}})
+}
+
+func TestRaceWindowRestartsWithTheGateway(t *testing.T) {
 	f := startMinimalCluster(t, "--race-window=1s", "--race-window-per-mib=100ms")
-	f.hosts[0].writeFile("doc", "file")
-	f.waitForConfirmedAge("doc", 1800*time.Millisecond)
+	f.hosts[0].writeFile("saved", "file")
+	f.importObject("imported", "object")
+	f.runTool("sync", f.directory)
 	f.restartFirstGateway()
 	f.runTool("sync", f.directory)
 	time.Sleep(10 * time.Second) // The window is 1.9 s, and the store's clock has a resolution of 1 s.
 	object := generateContent(1, 9<<20)
-	f.putObject("doc", object)
-	require.NoError(t, f.syncAndCompare(tree{"doc": object}))
+	f.putObject("saved", object)
+	f.hosts[0].runScript("printf file > imported")
+	require.NoError(t, f.syncAndCompare(tree{"saved": object, "imported": "file"}))
+	f.requireRetainedCopies(retainedCopies{})
 }
 
-func TestNewLeaderFinishesTheConfirmationsOfASave(t *testing.T) {
-	f := startMinimalCluster(t)
-	f.applyToGateways(control.Rule{Action: control.Fail, Operations: []string{"HeadObject"}, KeyPrefix: f.bucket.Prefix + "doc"})
-	f.hosts[0].writeFile("tmp", "file")
-	require.NoError(t, f.hosts[0].Rename("tmp", "doc"))
+func TestExportSendsNoFurtherRequestForItsKey(t *testing.T) {
+	f := startMinimalCluster(t, "--race-window=1s")
+	f.waitForMeasuredFeed()
+	f.hosts[0].writeFile("doc", "file")
 	f.waitForObject("doc", "file")
-	f.cluster.Gateways[0].Kill()
-	f.setStoreFaults(control.Faults{})
-	require.NoError(t, f.cluster.Gateways[0].Restart(t.Context()))
-	f.waitForConfirmedAge("doc", 2*time.Second)
-	f.importObject("doc", "object")
-	f.waitForTree(tree{"doc": "object"})
+	f.applyToGateways(control.Rule{Action: control.Hold, Operations: []string{"HeadObject"}, KeyPrefix: f.bucket.Prefix + "doc"})
+	time.Sleep(4 * time.Second)
+	require.Zero(t, f.getStoreStatistics().HeldRequests)
 }
 
-func TestDrainExportsTheConflictCopiesOfRacesWithLateEvents(t *testing.T) {
+func TestDrainExportsTheCopiesOfRacesWithLateEvents(t *testing.T) {
 	f := startMinimalCluster(t, "--race-window=5s")
 	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{MinDelay: 10 * time.Second, MaxDelay: 10 * time.Second}})
 	_, err := f.bucket.PutMultipart(t.Context(), "uploaded", []byte("object"), func() {
@@ -176,5 +185,5 @@ func TestDrainExportsTheConflictCopiesOfRacesWithLateEvents(t *testing.T) {
 		f.waitForObject("put", "file")
 	})
 	f.runTool("drain")
-	require.NoError(t, f.compareBucket(tree{"uploaded": "file", "uploaded.conflict": "object", "put": object, "put.conflict": "file"}))
+	require.NoError(t, f.compareBucket(tree{"uploaded": "file", "uploaded.conflict": "object", "put": object, retainedPrefix + "put": "file"}))
 }

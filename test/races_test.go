@@ -1,12 +1,10 @@
 package test
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"testing"
 	"time"
 
@@ -15,34 +13,23 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
-	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/verify/testbuild"
 )
 
-// waitForRaceWindow waits until a small PUT of key provably begins after the save in its current version.
-func (f *fixture) waitForRaceWindow(key string) {
+// waitForWriteAge waits until the gateways have the current version of key, and it is at least age old.
+func (f *fixture) waitForWriteAge(key string, age time.Duration) {
 	f.t.Helper()
-	const raceWindow, timeResolution = 2 * time.Second, time.Second
-	time.Sleep(time.Until(f.headObject(key).LastModified.Add(raceWindow + 2*timeResolution)))
-	f.waitForConfirmedAge(key, raceWindow+100*time.Millisecond)
+	const timeResolution = time.Second
+	f.runTool("sync", f.directory+"/"+key)
+	time.Sleep(time.Until(f.headObject(key).LastModified.Add(age + timeResolution)))
 }
 
-// waitForConfirmedAge waits until the gateway has seen that the save in key, if any, was still current at age.
-func (f *fixture) waitForConfirmedAge(key string, age time.Duration) {
+// waitForOrderedWrite waits until every shard can prove that the current version of key precedes a later write.
+func (f *fixture) waitForOrderedWrite(key string) {
 	f.t.Helper()
-	f.waitUntil(func() error {
-		output, _ := exec.CommandContext(f.t.Context(), f.cluster.Config.Binary, "status", f.bucket.Prefix+key, "--json", "--cluster", f.cluster.InfoPath()).Output()
-		var status admin.PathStatus
-		if err := json.Unmarshal(output, &status); err != nil {
-			return err
-		}
-		if status.State != admin.StateSynchronized || status.ConfirmedAgeSeconds != nil && *status.ConfirmedAgeSeconds < age.Seconds() {
-			return fmt.Errorf("the status is %s, expected a confirmed age of %v", output, age)
-		}
-		return nil
-	})
+	f.waitForWriteAge(key, 3*time.Second)
 }
 
 func TestPutDuringTemporaryFileSurvivesAnyRenames(t *testing.T) {
@@ -103,7 +90,7 @@ func TestTemporaryFileInAnotherDirectoryReplacesEarlierPut(t *testing.T) {
 		f.importObject(name, "object")
 		expected[name] = "file"
 	}
-	f.waitForRaceWindow("doc3") // Host 1 has not seen the imports, so they must be older by a margin.
+	f.waitForOrderedWrite("doc3") // Host 1 has not seen the imports, so they must be older by a margin.
 	f.hosts[1].runScript("for name in doc*; do mkdir $name.d; printf file > $name.d/tmp; mv $name.d/tmp $name; rmdir $name.d; done")
 	f.waitForTree(expected)
 }
@@ -160,7 +147,6 @@ func TestStaleReaderThatReplacesFileKeepsThePut(t *testing.T) {
 func TestSaveDuringSlowPutKeepsBothBodies(t *testing.T) {
 	f := useSharedCluster(t)
 	f.importObject("doc", "base")
-	// The size gives the save and its export 14 s on a loaded machine.
 	object := generateContent(1, 12<<20)
 	body, sender := io.Pipe()
 	result := make(chan error, 1)
@@ -177,7 +163,7 @@ func TestSaveDuringSlowPutKeepsBothBodies(t *testing.T) {
 	f.waitForObject("doc", "file")
 	_, err = io.WriteString(sender, object[len(object)-1:])
 	require.NoError(t, errors.Join(err, sender.Close(), <-result))
-	f.waitForTree(tree{"doc": object, "doc.conflict": "file"})
+	f.waitForTree(tree{"doc": object, retainedPrefix + "doc": "file"})
 }
 
 func TestPutThatRulesOutRaceLeavesNoConflictCopy(t *testing.T) {
@@ -187,7 +173,6 @@ func TestPutThatRulesOutRaceLeavesNoConflictCopy(t *testing.T) {
 		f.waitForObject(name, "file")
 	}
 	f.putObject("equal", "file")
-	f.waitForRaceWindow("later")
 	f.hosts[0].runScript("chmod 600 later")
 	f.runTool("sync", f.directory)
 	f.putObject("later", "object")

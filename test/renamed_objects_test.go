@@ -63,7 +63,7 @@ func TestPutDuringRenameOfImportedFileIsKept(t *testing.T) {
 	f.runTool("sync", f.directory)
 	f.cluster.Hosts[0].Resume()
 	require.NoError(t, <-renamed)
-	f.waitForTree(tree{"doc": "moved", "doc.conflict": "object"})
+	f.waitForTree(tree{"doc": "moved", retainedPrefix + "doc": "object"})
 }
 
 func TestRenameOfImportedFileReplacesEarlierPut(t *testing.T) {
@@ -120,5 +120,5 @@ func TestExportThatEndsAfterDirectoryRenameLeavesNewerPut(t *testing.T) {
 	f.runTool("drain")
 	require.Equal(t, versionID, f.headObject("final/doc").VersionId)
 	f.requireMetadata("final/doc")
-	f.waitForTree(tree{"final/doc": object, "final/doc.conflict": "file"})
+	f.waitForTree(tree{"final/doc": object, retainedPrefix + "final/doc": "file"})
 }

@@ -20,7 +20,7 @@ func TestRewriteOfImportedFileBeginsAtItsOpen(t *testing.T) {
 		file := writer.startWrite(directory+raced+".tmp", os.O_WRONLY|os.O_TRUNC, "file")
 		f.importObject(raced, "object")
 		require.NoError(t, errors.Join(file.Close(), writer.Rename(directory+raced+".tmp", raced)))
-		f.waitForRaceWindow(replaced) // Two shards order only writes that are a margin apart.
+		f.waitForOrderedWrite(replaced) // Two shards order only writes that are a margin apart.
 		writer.writeFile(directory+replaced+".tmp", "file")
 		require.NoError(t, writer.Rename(directory+replaced+".tmp", replaced))
 		expected[directory], expected[raced], expected[raced+".conflict"], expected[replaced] = "", "object", "file", "file"

@@ -2,7 +2,6 @@ package test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -32,7 +31,7 @@ func TestKnownBugRotationReplacesLogThatWasCopiedInPlace(t *testing.T) {
 func TestTemporaryFileThatWasEncryptedInPlaceLosesToPut(t *testing.T) {
 	f := startMinimalCluster(t)
 	f.hosts[0].writeFile("doc.tmp", "file")
-	f.waitForConfirmedAge("doc.tmp", 2100*time.Millisecond)
+	f.waitForWriteAge("doc.tmp", 0)
 	f.importObject("doc", "object")
 	exportedETag, key := f.headObject("doc.tmp").ETag, f.bucket.GetFullKey("doc.tmp")
 	_, err := f.bucket.SDK.CopyObject(t.Context(), &s3.CopyObjectInput{
@@ -50,7 +49,7 @@ func TestRenameOfUploadWithUnchangedSizeTakesTheName(t *testing.T) {
 	f := useSharedCluster(t)
 	padding := generateContent(1, 100<<10)
 	f.hosts[0].writeFile("incoming", padding+"template"+padding)
-	f.waitForConfirmedAge("incoming", 2100*time.Millisecond)
+	f.waitForWriteAge("incoming", 0)
 	f.importObject("doc", "old scan")
 	_, err := f.bucket.PutMultipart(t.Context(), "incoming", []byte(padding+"new scan"+padding), func() {})
 	require.NoError(t, err)
@@ -75,7 +74,7 @@ func TestObjectThatIsMovedAwayAndBackKeepsPutToItsFormerName(t *testing.T) {
 			f.putObject("doc", "second")
 			f.runTool("sync", f.directory)
 			f.hosts[0].runScript(test.afterPut)
-			f.waitForTree(tree{"doc": test.expected, "doc.conflict": "second"})
+			f.waitForTree(tree{"doc": test.expected, retainedPrefix + "doc": "second"})
 		})
 	}
 }
@@ -96,7 +95,7 @@ func TestObjectThatMovesWithItsDirectoryKeepsPutToItsFormerName(t *testing.T) {
 			f.importObject("case/sub/doc", "second")
 			f.runTool("sync", f.directory)
 			f.hosts[0].runScript("printf +edit >> work/sub/doc; " + moveBack)
-			f.waitForTree(tree{"case/sub/doc": "first+edit", "case/sub/doc.conflict": "second"})
+			f.waitForTree(tree{"case/sub/doc": "first+edit", retainedPrefix + "case/sub/doc": "second"})
 		})
 	}
 }
@@ -134,4 +133,16 @@ func TestSwapOfObjectsLeavesNoConflictCopy(t *testing.T) {
 		f.runTool("sync", f.directory)
 	}
 	f.waitForTree(tree{"left": "second+", "right": "first++"})
+}
+
+func TestRollbackOfADirectoryAddsNoNameToIt(t *testing.T) {
+	f := useSharedCluster(t)
+	f.importObject("current/doc", "first")
+	require.NoError(t, f.hosts[0].Rename("current", "previous"))
+	f.runTool("sync", f.directory)
+	f.importObject("current/doc", "second")
+	f.runTool("sync", f.directory)
+	f.hosts[0].runScript("mv current rejected; mv previous current")
+	require.NoError(t, f.syncAndCompare(tree{"current/doc": "first", "rejected/doc": "second"}))
+	f.requireRetainedCopies(retainedCopies{"current/doc": {"second"}})
 }

@@ -2,7 +2,6 @@ package test
 
 import (
 	"testing"
-	"time"
 
 	"duplexfs.dev/duplexfs/internal/testing/buckettest"
 )
@@ -14,10 +13,11 @@ func TestPutSlowerThanItsRaceWindowKeepsTheSaveOnSeaweedFS(t *testing.T) {
 		f.hosts[0].writeFile(name, "file")
 		f.waitForObject(name, "file")
 	}
-	f.waitForConfirmedAge("slow", 2100*time.Millisecond)
-	f.waitForConfirmedAge("sequential", 2100*time.Millisecond)
+	f.waitForWriteAge("slow", 0)
+	f.waitForWriteAge("sequential", 0)
 	f.putObject("slow", buckettest.SlowBody)
 	f.putObject("sequential", "object")
 	f.runTool("sync", f.directory)
 	f.waitForTree(tree{"slow": buckettest.SlowBody, "slow.conflict": "file", "sequential": "object"})
+	f.requireRetainedCopies(retainedCopies{"sequential": {"file"}})
 }

@@ -18,7 +18,8 @@ func TestUploadThatBeginsAfterAnExportIsNoRace(t *testing.T) {
 	_, err := f.bucket.PutMultipart(t.Context(), "uploaded", []byte("object"), func() {})
 	require.NoError(t, err)
 	f.putObject("put", "object")
-	f.waitForTree(tree{"uploaded": "object", "put": "object", "put.conflict": "file"})
+	f.waitForTree(tree{"uploaded": "object", "put": "object"})
+	f.requireRetainedCopies(retainedCopies{"put": {"file"}})
 }
 
 func TestKeysAreNoMoreOpenThanAMarkerWhoseEventIsLate(t *testing.T) {

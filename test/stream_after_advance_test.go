@@ -49,7 +49,6 @@ func TestSequentialWriterUnderALockKeepsAShorterPut(t *testing.T) {
 			report := writer.startWrite("report", variant.access|os.O_CREATE|os.O_TRUNC, "head")
 			require.NoError(t, report.Sync())
 			f.waitForObject("report", "head")
-			f.waitForRaceWindow("report")
 			f.importObject("report", "PUT")
 			if variant.appended != "" {
 				require.NoError(t, writer.startWrite("report", os.O_WRONLY|os.O_APPEND, variant.appended).Close())
@@ -112,7 +111,6 @@ func TestStreamContinuesInAPutOnlyIfItsProcessHasReadThat(t *testing.T) {
 			}
 			require.NoError(t, report.Sync())
 			f.waitForObject("report", "head")
-			f.waitForRaceWindow("report")
 			f.importObject("report", "PUT BODY")
 			require.NoError(t, report.Lock(exclusiveFlock))
 			if variant.readsPut {

@@ -18,7 +18,6 @@ func TestBrieflyUnreadableObjectsGetTheirAttributes(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: longLease})
 	f.hosts[0].runScript("mkdir -p d/existing; printf old > d/public; printf old > d/private; chmod 640 d/private")
 	f.runTool("sync", f.directory)
-	f.waitForRaceWindow("d/private")
 	expiredVersion := *f.headObject("d/private").VersionId
 	f.applyToGateways(control.Rule{Action: control.Deny, Operations: []string{"HeadObject", "GetObject"}, KeyPrefix: f.bucket.Prefix + "d/"})
 	putWithMode := func(key, body, mode string) {

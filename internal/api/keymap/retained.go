@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 
@@ -77,6 +78,17 @@ func (k RetainedKeys) Contains(key string) bool {
 
 // IsRetainedKey reports whether key is below RetainedPrefix.
 func IsRetainedKey(key string) bool { return strings.HasPrefix(key, RetainedPrefix) }
+
+// ParseRetainedID returns the uniqueID in key, if that is a result of FormatKey.
+func ParseRetainedID(key string) (uniqueID uint64, isValid bool) {
+	if !IsRetainedKey(key) {
+		return 0, false
+	}
+	_, name := SplitKey(key)
+	stem, _ := SplitExtension(name)
+	uniqueID, err := strconv.ParseUint(stem[max(0, len(stem)-hashDigitCount):], 16, 64)
+	return uniqueID, err == nil
+}
 
 // SplitExtension splits name before the extension that its conflict name keeps, which can be "".
 func SplitExtension(name string) (stem, extension string) {

@@ -30,6 +30,8 @@ func TestRetainedKeysFitAndBelongToOneSource(t *testing.T) {
 		require.LessOrEqual(t, len(key), keyLimit, "source %q", source)
 		require.LessOrEqual(t, len(name), MaxPortableNameBytes, "source %q", source)
 		require.True(t, utf8.ValidString(key) && IsRetainedKey(key) && name == EncodeName(name), "key %q", key)
+		uniqueID, isValid := ParseRetainedID(key)
+		require.True(t, isValid && uniqueID == 1, "key %q", key)
 		for _, other := range sources {
 			isContained := MakeRetainedKeys(other, keyLimit).Contains(key)
 			require.Equal(t, other == source, isContained, "key %q, source %q", key, other)

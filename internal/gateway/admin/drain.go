@@ -19,9 +19,12 @@ const (
 	quietPollCount = 3
 )
 
-var stuckWorkMethod = rpc.NewMethod[stuckWorkRequest, stuckWork](736, "admin.count_stuck_work")
+var (
+	stuckWorkMethod  = rpc.NewMethod[stuckWorkRequest, stuckWork](736, "admin.count_stuck_work")
+	uploadWaitMethod = rpc.NewMethod[stuckWorkRequest, uploadWait](1005, "admin.get_upload_wait")
+)
 
-// Drain returns once the bucket has every saved change and the conflict copy of every race with one, and
+// Drain returns once the bucket has every saved change and the copy of every race with one, and
 // reports the number of remaining keys meanwhile. It fails if only stuck keys remain. Hosts that keep writing delay it.
 func (c *Client) Drain(ctx context.Context, reportRemaining func(keyCount uint64)) (*Status, error) {
 	if _, err := c.awaitExports(ctx, reportRemaining); err != nil {
@@ -43,8 +46,8 @@ func (c *Client) awaitExports(ctx context.Context, reportRemaining func(keyCount
 		isDone func() bool
 	}{
 		{"the export", func() bool { return current.areExportsIdle(stuck) }},
-		{"the race window of the last export", func() bool {
-			return current.areExportsIdle(stuck) && current.unconfirmedCount <= stuck.UnconfirmedCount
+		{"the wait for uploads that overlap the last export", func() bool {
+			return current.areExportsIdle(stuck) && c.haveOverlappingUploadsEnded(ctx)
 		}},
 		{"the import of the change feed", func() bool { return current.hasImportedWritesOlderThan(clock.Now() - stepStart) }},
 		{"the export of conflict copies", func() bool { return current.areExportsIdle(stuck) }},
@@ -66,10 +69,28 @@ func (c *Client) awaitExports(ctx context.Context, reportRemaining func(keyCount
 			return nil, fmt.Errorf("keys that cannot be exported: %d, such as %q: %s", stuck.ExportCount, stuck.Key, stuck.Cause)
 		}
 	}
-	if stuck.UnconfirmedCount > 0 {
-		return nil, fmt.Errorf("exported saves that cannot be checked for a race: %d, such as %q: %s", stuck.UnconfirmedCount, stuck.Key, stuck.Cause)
+	if stuck.UncheckedCount > 0 {
+		return nil, fmt.Errorf("exported saves that cannot be checked for a race: %d, such as %q: %s",
+			stuck.UncheckedCount, stuck.Key, stuck.Cause)
 	}
 	return current, nil
+}
+
+// haveOverlappingUploadsEnded is false if a shard does not answer.
+func (c *Client) haveOverlappingUploadsEnded(ctx context.Context) bool {
+	waits, err := collectFromShards(ctx, c.caller, func(ctx context.Context, shard statemachine.ShardID) ([]uploadWait, error) {
+		wait, err := membership.CallShard(ctx, c.router, shard, uploadWaitMethod, &stuckWorkRequest{uint32(shard)})
+		if err != nil || wait.Remaining == 0 {
+			return nil, err
+		}
+		return []uploadWait{*wait}, nil
+	})
+	return err == nil && len(waits) == 0
+}
+
+func (s *Server) serveUploadWait(_ context.Context, _ *rpc.Conn, request *stuckWorkRequest) (*uploadWait, error) {
+	remaining, err := s.Syncer.GetRemainingUploadWait(statemachine.ShardID(request.Shard))
+	return &uploadWait{remaining}, err
 }
 
 // sumStuckWork sends no request unless current has stuck keys.
@@ -85,7 +106,8 @@ func (c *Client) sumStuckWork(ctx context.Context, current *Status) (total stuck
 		return []stuckWork{*part}, nil
 	})
 	for _, part := range parts {
-		if total.UnconfirmedCount += part.UnconfirmedCount; part.ExportCount > 0 {
+		total.UncheckedCount += part.UncheckedCount
+		if part.ExportCount > 0 {
 			total.ExportCount, total.Key, total.Cause = total.ExportCount+part.ExportCount, part.Key, part.Cause
 		} else if total.ExportCount == 0 && part.Key != "" {
 			total.Key, total.Cause = part.Key, part.Cause
@@ -110,8 +132,9 @@ func (s *Server) serveStuckWork(ctx context.Context, _ *rpc.Conn, request *stuck
 			if record.Mark != nil {
 				work.ExportCount, work.Key, work.Cause = work.ExportCount+1, stuck.Key, stuck.Cause
 			}
-			if record.Save != nil && !record.Save.IsConfirmed() {
-				if work.UnconfirmedCount++; work.ExportCount == 0 {
+			if record.Save != nil || record.FormerSave != nil {
+				work.UncheckedCount++
+				if work.ExportCount == 0 {
 					work.Key, work.Cause = stuck.Key, stuck.Cause
 				}
 			}

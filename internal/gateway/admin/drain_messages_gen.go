@@ -12,7 +12,7 @@ func (z *stuckWork) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 4
 	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.ExportCount)
-	o = msgp.AppendUint64(o, z.UnconfirmedCount)
+	o = msgp.AppendUint64(o, z.UncheckedCount)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendString(o, z.Cause)
 	return
@@ -35,9 +35,9 @@ func (z *stuckWork) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.UnconfirmedCount, bts, err = msgp.ReadUint64Bytes(bts)
+		z.UncheckedCount, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "UnconfirmedCount")
+			err = msgp.WrapError(err, "UncheckedCount")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -118,5 +118,49 @@ func (z *stuckWorkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z stuckWorkRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z uploadWait) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendDuration(o, z.Remaining)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *uploadWait) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Remaining, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Remaining")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z uploadWait) Msgsize() (s int) {
+	s = 1 + msgp.DurationSize
 	return
 }

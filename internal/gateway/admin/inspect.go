@@ -47,9 +47,6 @@ func (s *Server) serveInspectPath(ctx context.Context, _ *rpc.Conn, request *pat
 		}
 	}
 	result, err := s.inspectKey(ctx, key, false)
-	if err == nil && result.State == StateSynchronized && !result.IsDirectory {
-		result.ConfirmedAgeSeconds, err = s.getConfirmedAge(ctx, key)
-	}
 	if err != nil || result.Inode != 0 || isAliasPath(request.Path) {
 		return result, err
 	}
@@ -64,15 +61,6 @@ func isAliasPath(filePath string) bool { return keymap.IsAlias(path.Clean(filePa
 
 func (s *Server) getRecord(ctx context.Context, key string) (*keytable.RecordReply, error) {
 	return keytable.GetRecord.Call(ctx, s.Node, keytable.GetShard(key, s.Node.ShardCount()), &keytable.KeyQuery{Key: key})
-}
-
-// getConfirmedAge returns the PathStatus.ConfirmedAgeSeconds of key.
-func (s *Server) getConfirmedAge(ctx context.Context, key string) (*float64, error) {
-	reply, err := s.getRecord(ctx, key)
-	if err != nil || reply.Record.Save == nil {
-		return nil, err
-	}
-	return new(reply.Record.Save.ConfirmedAge.Seconds()), nil
 }
 
 func (s *Server) serveInspectKey(ctx context.Context, _ *rpc.Conn, request *inspectRequest) (*PathStatus, error) {

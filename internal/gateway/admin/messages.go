@@ -56,8 +56,6 @@ type PathStatus struct {
 	FileVersion model.VersionID `json:"file_version"`
 	// BucketVersion is the key's current version, or empty.
 	BucketVersion model.VersionID `json:"bucket_version"`
-	// ConfirmedAgeSeconds is set if the key has the export of a save. A PUT whose race window is no longer replaces it without a conflict copy.
-	ConfirmedAgeSeconds *float64 `json:"confirmed_age_seconds,omitempty"`
 }
 
 type pathRequest struct{ Path string }

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *PathStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendString(o, string(z.State))
 	o = msgp.AppendBool(o, z.IsDirectory)
@@ -30,11 +30,6 @@ func (z *PathStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "BucketVersion")
 		return
-	}
-	if z.ConfirmedAgeSeconds == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o = msgp.AppendFloat64(o, *z.ConfirmedAgeSeconds)
 	}
 	return
 }
@@ -116,25 +111,6 @@ func (z *PathStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.ConfirmedAgeSeconds = nil
-		} else {
-			if z.ConfirmedAgeSeconds == nil {
-				z.ConfirmedAgeSeconds = new(float64)
-			}
-			*z.ConfirmedAgeSeconds, bts, err = msgp.ReadFloat64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ConfirmedAgeSeconds")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -150,11 +126,6 @@ func (z *PathStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PathStatus) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.StringPrefixSize + len(string(z.State)) + msgp.BoolSize + z.Inode.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.FileVersion.Msgsize() + z.BucketVersion.Msgsize()
-	if z.ConfirmedAgeSeconds == nil {
-		s += msgp.NilSize
-	} else {
-		s += msgp.Float64Size
-	}
 	return
 }
 

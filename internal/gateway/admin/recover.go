@@ -134,11 +134,13 @@ func (c *Client) Recover(ctx context.Context, options RecoveryOptions) error {
 			}
 			return err
 		}},
-		{"settling races", true, func() error { return run.callShards(ctx, recoveryRequest{Step: stepKeepRacedSaves}, nil) }},
+		{"exporting retained copies", true, func() error {
+			return run.callShards(ctx, recoveryRequest{Step: stepStoreRetainedCopies}, nil)
+		}},
 		{"exporting saves", true, func() error { return exports.exportSaves(ctx) }},
 		{"exporting deletes", true, func() error { return exports.deleteObsolete(ctx) }},
 		{"storing permissions", true, func() error { return exports.storePermissions(ctx) }},
-		{"waiting for racing object writes", true, func() error { return exports.settleExports(ctx) }},
+		{"recording the exports", true, func() error { return exports.recordExportedSaves(ctx) }},
 		{"removing pointers", true, func() error { return run.removePointers(ctx) }},
 		{"storing the report", true, func() error { return run.storeExportReport(ctx, &exports.report, report.RecoveryReport) }},
 		{"clearing shards", false, func() error { return run.clearShards(ctx) }},

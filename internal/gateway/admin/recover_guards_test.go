@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
@@ -37,9 +38,7 @@ func (f *fixture) listBodies(prefix string) []string {
 
 func TestRecoveryKeepsAnExportOfItsOwnThatAPutReplaces(t *testing.T) {
 	t.Parallel()
-	config := threeGateways
-	config.GatewayArgs = []string{"--race-window=15s", "--race-window-per-mib=0s"} // On a loaded machine, the PUT can miss the default window.
-	f := startFixture(t, config)
+	f := startFixture(t, threeGateways)
 	f.putObject("t/unlinked", "unlinked")
 	f.requireCommand("sync", "/")
 	f.denyExports("t/")
@@ -53,7 +52,9 @@ func TestRecoveryKeepsAnExportOfItsOwnThatAPutReplaces(t *testing.T) {
 	f.putObject("t/doc", "object")
 	f.setStoreFaults(control.Faults{})
 	require.NoError(t, group.Wait())
-	require.ElementsMatch(t, []string{"object", "save"}, f.listBodies("t/"))
+	f.requireCommand("drain")
+	require.Equal(t, []string{"object"}, f.listBodies("t/"))
+	require.Equal(t, []string{"save"}, f.listBodies(keymap.RetainedPrefix+"t/"))
 }
 
 func TestRecoveryKeepsAPutThatADirectorySwapReplaces(t *testing.T) {
@@ -173,7 +174,8 @@ func TestReplacementThatSpansARecoveryKeepsAPut(t *testing.T) {
 	f.recoverWithoutFaults()
 	runPhase(2)
 	for name := range cases {
-		require.ElementsMatch(t, []string{"file", "object"}, f.listBodies(name+"/"), name)
+		require.Equal(t, []string{"file"}, f.listBodies(name+"/"), name)
+		require.Equal(t, []string{"object"}, f.listBodies(keymap.RetainedPrefix+name+"/"), name)
 	}
 }
 

@@ -1,8 +1,6 @@
 package admin
 
 import (
-	"time"
-
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
@@ -30,7 +28,7 @@ const (
 	stepStoreAnnotations
 	stepExport
 	stepDelete
-	stepKeepRacedSaves
+	stepStoreRetainedCopies
 	stepListDisplaced
 	stepKeepDisplaced
 	stepRemovePointers
@@ -40,8 +38,7 @@ const (
 	stepResume
 	stepAnnotate
 	stepRecordWrite
-	stepGetRaceWindow
-	stepKeepRacedExports
+	stepRecordSaves
 	stepStoreReport
 	stepReadReport
 )
@@ -84,7 +81,6 @@ type recoveryReply struct {
 	// PermissionOrders continue those of the request.
 	PermissionOrders []permissionOrder
 	Displaced        []model.ObjectRef
-	RaceWindow       time.Duration
 }
 
 // inspectedKey is the current version of a key, and what the key's record knows about it.

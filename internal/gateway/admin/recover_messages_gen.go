@@ -768,8 +768,8 @@ func (z *permissionOrder) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendBytes(o, z.Cursor)
 	o, err = z.Suspension.MarshalMsg(o)
 	if err != nil {
@@ -841,7 +841,6 @@ func (z *recoveryReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendDuration(o, z.RaceWindow)
 	return
 }
 
@@ -1080,14 +1079,6 @@ func (z *recoveryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.RaceWindow, bts, err = msgp.ReadDurationBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RaceWindow")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1134,7 +1125,6 @@ func (z *recoveryReply) Msgsize() (s int) {
 	for za0008 := range z.Displaced {
 		s += z.Displaced[za0008].Msgsize()
 	}
-	s += msgp.DurationSize
 	return
 }
 

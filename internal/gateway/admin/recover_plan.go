@@ -41,9 +41,8 @@ type exportPlan struct {
 	isFinal map[string]bool
 	backups []backup
 	report  RecoveryReport
-	// exported has the versions with the bytes of saves and moved files, by the shards of their keys. The last one was visible at exportTime.
-	exported   map[statemachine.ShardID][]model.ObjectRef
-	exportTime time.Time
+	// exported has the versions with the bytes of saves and moved files, by the shards of their keys.
+	exported map[statemachine.ShardID][]model.ObjectRef
 }
 
 type survivingFile struct {
@@ -314,7 +313,7 @@ func (p *exportPlan) addResult(file *survivingFile, result *exportResult) {
 	}
 	if stored := result.Stored; stored != nil && stored.Key == file.key && stored.Size > 0 {
 		shard := p.getKeyShard(stored.Key)
-		p.exported[shard], p.exportTime = append(p.exported[shard], *stored), time.Now()
+		p.exported[shard] = append(p.exported[shard], *stored)
 	}
 	if result.Backup != nil {
 		p.backups = append(p.backups, backup{p.keys[file.key], *result.Backup, file.getShard()})

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -11,54 +10,50 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
-	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
-// keepRacedSaves makes a conflict copy of each save in a batch of unconfirmed ones that a racing object write has replaced.
-func (s *Server) keepRacedSaves(ctx context.Context, caller shard.RecoveryCaller, cursor []byte) (next []byte, err error) {
-	var keys []string
-	records := map[string]*keytable.Record{}
+// storeRetainedCopies writes a batch of the pending retained copies of a suspended shard to the bucket.
+func (s *Server) storeRetainedCopies(ctx context.Context, caller shard.RecoveryCaller, cursor []byte) (next []byte, err error) {
+	var records []namespace.RetainedCopy
 	err = readUncleared(ctx, caller.Leader, func(view *statemachine.View) {
-		keys, next = keytable.ListUnconfirmedKeys(view, cursor, recoveryBatchLength)
-		for _, key := range keys {
-			records[key] = keytable.InspectRecord(view, key)
-		}
+		records = namespace.ListRetainedCopies(view, string(cursor), recoveryBatchLength)
 	})
-	if err != nil {
+	if err != nil || len(records) == 0 {
 		return nil, err
 	}
-	return next, runConcurrently(ctx, keys, func(ctx context.Context, key *string) error {
-		if records[*key].Mark != nil { // exportPlan handles the later change of the file
-			return nil
+	next = []byte(records[len(records)-1].Key)
+	return next, runConcurrently(ctx, records, func(ctx context.Context, record *namespace.RetainedCopy) error {
+		_, err := retryKeyRequest(ctx, s, record.Key, func() (wire.Empty, error) {
+			return wire.Empty{}, s.Syncer.StoreRetainedCopy(ctx, record)
+		})
+		if isKeyRefused(err) { // The refusal of all writes must stop the recovery, before it discards the bytes.
+			probeErr := s.probeWrites(ctx)
+			if probeErr != nil {
+				return probeErr
+			}
 		}
-		return s.keepRacedSave(ctx, caller, *key, records[*key])
+		return reportRefusal(ctx, caller, "retained", record.Key, "store a retained copy", err)
 	})
 }
 
-// settleExports waits out the race window of the exports of p, and makes a conflict copy of each one that an object write has replaced.
+// recordExportedSaves lets the recovered cluster retain each export of p that an object write replaces within its race window.
 // After an interruption, the next run finds each of them again, or exports a conflict copy instead.
-func (p *exportPlan) settleExports(ctx context.Context) error {
-	if len(p.exported) == 0 {
-		return nil
-	}
-	var window time.Duration
-	request := recoveryRequest{Shard: model.RootDirectory.Home(), Step: stepGetRaceWindow}
-	if err := p.callShard(ctx, request, func(_ *recoveryRequest, reply *recoveryReply) { window = reply.RaceWindow }); err != nil {
-		return err
-	}
-	if err := clock.Sleep(ctx, max(0, window-time.Since(p.exportTime))); err != nil {
-		return err
-	}
+func (p *exportPlan) recordExportedSaves(ctx context.Context) error {
 	return sendBatches(ctx, p.recovery, p.exported, func(versions []model.ObjectRef) recoveryRequest {
-		return recoveryRequest{Step: stepKeepRacedExports, Exported: versions}
+		return recoveryRequest{Step: stepRecordSaves, Exported: versions}
 	}, nil)
 }
 
-func (s *Server) keepRacedExports(ctx context.Context, caller shard.RecoveryCaller, versions []model.ObjectRef) error {
+func (s *Server) recordSaves(ctx context.Context, caller shard.RecoveryCaller, versions []model.ObjectRef) error {
 	return runConcurrently(ctx, versions, func(ctx context.Context, version *model.ObjectRef) error {
-		unconfirmed := &keytable.ExportedSave{NextAge: s.Syncer.GetFinalConfirmationAge()}
-		return s.keepRacedSave(ctx, caller, version.Key, &keytable.Record{Base: keytable.NewVersion(version), Save: unconfirmed})
+		save := keytable.ExportedSave{
+			StoreTime: s.Bucket.GetTime().UnixNano(), MayOverlapUpload: keytable.IsMultipartETag(version.ETag),
+		}
+		former := &keytable.FormerSave{Version: keytable.NewVersion(version), Save: save}
+		_, err := keytable.RecordDirectWrite.Call(ctx, caller, caller.Shard, &keytable.DirectWrite{Key: version.Key, Save: former})
+		return err
 	})
 }
 
@@ -85,14 +80,6 @@ func reportRefusal(ctx context.Context, caller shard.RecoveryCaller, rowPrefix, 
 		return storeReportRows(ctx, caller, makeExceptionRow(rowPrefix+" "+key, RecoveredSave{Key: key, RefusalCause: action + ": " + err.Error()}))
 	}
 	return err
-}
-
-func (s *Server) keepRacedSave(ctx context.Context, caller shard.RecoveryCaller, key string, record *keytable.Record) error {
-	hasLost, err := retryKeyRequest(ctx, s, key, func() (bool, error) { return s.Syncer.HasSaveLostRace(ctx, key, record) })
-	if err == nil && hasLost {
-		err = s.copyNoncurrentVersion(ctx, caller, record.Base.MakeRef(key))
-	}
-	return reportRefusal(ctx, caller, "race", key, "check for a racing object write", err)
 }
 
 // copyNoncurrentVersion stores version as a conflict copy beside its key, and reports that.

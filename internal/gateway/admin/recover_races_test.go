@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
@@ -38,12 +39,13 @@ func TestRecoveryKeepsTheLosersOfPendingRaces(t *testing.T) {
 	completeEarly()
 
 	report := getReport[admin.RecoveryReport](f, "recover", "--lost", "2,3")
-	require.Len(t, report.Exceptions, 1)
-	require.Equal(t, "a/put", report.Exceptions[0].Key)
+	require.Empty(t, report.Exceptions)
 	completeLate()
-	waitForReport(f, func(conflicts []admin.Conflict) bool { return len(conflicts) >= 3 }, "conflicts", "list")
-	require.ElementsMatch(t, []string{"object:a/put", "object:b/early", "object:c/late", "save:a/put", "save:b/early", "save:c/late"},
+	waitForReport(f, func(conflicts []admin.Conflict) bool { return len(conflicts) >= 2 }, "conflicts", "list")
+	require.ElementsMatch(t, []string{"object:a/put", "object:b/early", "object:c/late", "save:b/early", "save:c/late"},
 		strings.Fields(f.runScript(0, "cat */*")))
+	f.requireCommand("drain")
+	require.Equal(t, []string{"save:a/put"}, f.listBodies(keymap.RetainedPrefix))
 }
 
 func TestRecoveryDoesNotRepeatAnExportThatWasDeletedSince(t *testing.T) {

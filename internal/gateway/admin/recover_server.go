@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"strings"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
@@ -54,7 +55,7 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 	case step == stepInspectMarkedKeys:
 		var keys []string
 		if err = readUncleared(ctx, leader, func(view *statemachine.View) { keys, reply.Cursor = listMarkedKeys(view, request.Cursor) }); err == nil {
-			reply.Keys, err = s.inspectKeys(ctx, leader, keys)
+			reply.Keys, err = s.inspectKeys(ctx, leader, slices.DeleteFunc(keys, keymap.IsRetainedKey))
 		}
 	case step == stepInspectKeys:
 		reply.Keys, err = s.inspectKeys(ctx, leader, request.Keys)
@@ -74,14 +75,12 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 				reply.Cursor = []byte(reply.Rows[len(reply.Rows)-1].Name)
 			}
 		})
-	case step == stepKeepRacedSaves:
-		reply.Cursor, err = s.keepRacedSaves(ctx, caller, request.Cursor)
+	case step == stepStoreRetainedCopies:
+		reply.Cursor, err = s.storeRetainedCopies(ctx, caller, request.Cursor)
 	case step == stepRecordWrite:
 		_, err = keytable.RecordDirectWrite.Call(ctx, caller, request.Shard, &request.Write)
-	case step == stepGetRaceWindow:
-		reply.RaceWindow = s.Syncer.GetFinalConfirmationAge()
-	case step == stepKeepRacedExports:
-		err = s.keepRacedExports(ctx, caller, request.Exported)
+	case step == stepRecordSaves:
+		err = s.recordSaves(ctx, caller, request.Exported)
 	case step == stepListDisplaced:
 		reply.Displaced, reply.Cursor, err = s.readPointers(ctx, request.Cursor)
 	case step == stepKeepDisplaced:

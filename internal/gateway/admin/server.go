@@ -77,6 +77,7 @@ func (s *Server) Register() {
 	rpc.Handle(mux, loadMethod, allowedRoles, s.serveLoad)
 	rpc.Handle(mux, stuckWorkMethod, allowedRoles, s.serveStuckWork)
 	rpc.Handle(mux, ownershipMethod, allowedRoles, s.serveOwnership)
+	rpc.Handle(mux, uploadWaitMethod, allowedRoles, s.serveUploadWait)
 	rpc.Handle(mux, recoveryMethod, allowedRoles, s.serveRecovery)
 	s.registerRetainedCopies()
 	namespace.RegisterRecovery(s.Node.Config().Registry)

@@ -53,9 +53,8 @@ type Status struct {
 	hasUnmeasuredFeed bool
 	// exportOverdue is the export lag without stuck keys and planned delays.
 	exportOverdue time.Duration
-	// importOverdue and unconfirmedCount are those of reconcile.ShardStatus, over all shards.
-	importOverdue    time.Duration
-	unconfirmedCount uint64
+	// importOverdue is that of reconcile.ShardStatus, over all shards.
+	importOverdue time.Duration
 }
 
 // MarshalJSON writes null for each figure that is unknown.
@@ -165,7 +164,6 @@ func (s *Status) addReport(report *nodeStatus) {
 	s.ExportLagSeconds = max(s.ExportLagSeconds, total.ExportLag.Seconds())
 	s.exportOverdue = max(s.exportOverdue, total.ExportOverdue)
 	s.importOverdue = max(s.importOverdue, total.ImportOverdue)
-	s.unconfirmedCount += total.UnconfirmedCount
 	s.ImportBacklog += total.ImportBacklog
 	s.ExportBacklog += total.ExportBacklog
 	s.MoveBacklog += total.MoveBacklog

@@ -35,7 +35,7 @@ type Config struct {
 func NewConfig() Config {
 	return Config{
 		Defaults:    engine.Defaults{File: model.Attributes{Mode: 0o644}, Directory: model.Attributes{Mode: 0o755}},
-		RaceWindow:  engine.RaceWindow{Fixed: 2 * time.Second, PerMiB: time.Second},
+		RaceWindow:  engine.RaceWindow{Fixed: 15 * time.Minute, PerMiB: time.Second},
 		ExportDelay: 250 * time.Millisecond,
 		ScanRate:    5000,
 
@@ -52,7 +52,8 @@ func AddFlags(flags *pflag.FlagSet, config *Config) {
 	flags.Var(newModeFlag(&file.Mode), "default-file-mode", "permissions of objects that have no file attributes")
 	flags.Var(newModeFlag(&directory.Mode), "default-directory-mode", "permissions of directories that have no file attributes")
 	flags.DurationVar(&config.ExportDelay, "export-delay", config.ExportDelay, "time from a file's first unexported save to its export; later saves share that version")
-	flags.DurationVar(&config.RaceWindow.Fixed, "race-window", config.RaceWindow.Fixed, "time after a save within which a PUT can have begun before it, so that the save becomes a conflict copy")
+	flags.DurationVar(&config.RaceWindow.Fixed, "race-window", config.RaceWindow.Fixed,
+		"time within which a save that a PUT replaces, or a PUT that a program replaces unread, is retained")
 	flags.DurationVar(&config.RaceWindow.PerMiB, "race-window-per-mib", config.RaceWindow.PerMiB, "addition to --race-window for each MiB of the PUT")
 	flags.BoolVar(&config.TrustsEvents, "trust-events", false, "import a new key from its event, and delay the HEAD until its first use; set it alike on all gateways")
 	flags.DurationVar(&config.PermissionCheckInterval, "permission-check-interval", config.PermissionCheckInterval, "time between searches for private files whose objects lack their permissions; keep it below the lifetime of noncurrent versions")

@@ -71,8 +71,6 @@ type ShardStatus struct {
 	// StuckKeys and Walks are samples of bounded length.
 	StuckKeys []StuckKey
 	Walks     []bucketsync.WalkInfo
-	// UnconfirmedCount counts the exported saves whose race window the gateway still observes.
-	UnconfirmedCount uint64
 	// ImportOverdue is the age of the oldest unprocessed hint of a key that is not stuck.
 	ImportOverdue time.Duration
 }

@@ -525,8 +525,8 @@ func (z *NodeStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint64(o, z.ImportBacklog)
 	o = msgp.AppendUint64(o, z.ExportBacklog)
@@ -551,7 +551,6 @@ func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendUint64(o, z.UnconfirmedCount)
 	o = msgp.AppendDuration(o, z.ImportOverdue)
 	return
 }
@@ -709,14 +708,6 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.UnconfirmedCount, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "UnconfirmedCount")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		z.ImportOverdue, bts, err = msgp.ReadDurationBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "ImportOverdue")
@@ -747,7 +738,7 @@ func (z *ShardStatus) Msgsize() (s int) {
 	for za0002 := range z.Walks {
 		s += z.Walks[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.DurationSize
+	s += msgp.DurationSize
 	return
 }
 

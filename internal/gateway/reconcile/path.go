@@ -73,10 +73,23 @@ func (s *Service) syncPath(ctx context.Context, names []string) error {
 	if err == nil && prefix != "" {
 		err = s.newSyncRepair().AuditKey(ctx, prefix[:len(prefix)-1])
 	}
+	if err == nil {
+		err = s.awaitDeletes(ctx, prefix)
+	}
 	if err != nil {
 		return err
 	}
-	return s.awaitDeletes(ctx, prefix)
+	return s.awaitRetainedCopies(ctx, prefix)
+}
+
+// awaitRetainedCopies waits for the pending retained copies of the keys at and below the path of prefix.
+func (s *Service) awaitRetainedCopies(ctx context.Context, prefix string) error {
+	err := s.awaitMarks(ctx, keymap.RetainedPrefix+prefix)
+	if err != nil || prefix == "" {
+		return err
+	}
+	keys := keymap.MakeRetainedKeys(prefix[:len(prefix)-1], keymap.MaxKeyBytes-len(s.bucket.GetPrefix()))
+	return s.awaitMarks(ctx, keys.ListingPrefix)
 }
 
 // newSyncRepair returns a repair that waits for its imports and audits.

@@ -11,18 +11,15 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
-// HasSaveLostRace is engine.Engine.HasSaveLostRace.
-func (s *Service) HasSaveLostRace(ctx context.Context, key string, record *keytable.Record) (bool, error) {
-	return s.engine.HasSaveLostRace(ctx, key, record)
+// StoreRetainedCopy is engine.Engine.StoreRetainedCopy.
+func (s *Service) StoreRetainedCopy(ctx context.Context, record *namespace.RetainedCopy) error {
+	return s.engine.StoreRetainedCopy(ctx, record)
 }
 
 // FindUnknownDelete is engine.Engine.FindUnknownDelete.
 func (s *Service) FindUnknownDelete(ctx context.Context, key string, record *keytable.Record) (time.Time, error) {
 	return s.engine.FindUnknownDelete(ctx, key, record)
 }
-
-// GetFinalConfirmationAge is engine.Engine.GetFinalConfirmationAge.
-func (s *Service) GetFinalConfirmationAge() time.Duration { return s.engine.GetFinalConfirmationAge() }
 
 // FindUnseenImport is engine.Engine.FindUnseenImport.
 func (s *Service) FindUnseenImport(ctx context.Context, key string, record *keytable.Record, source *namespace.ExportSource) (*bucket.Object, error) {

@@ -66,7 +66,6 @@ func (t *term) getStatus(ctx context.Context) (ShardStatus, error) {
 		return report, err
 	}
 	report.ExportBacklog, report.MoveBacklog = statistics.MarkCounts[keytable.ClassOrdinary], statistics.MarkCounts[keytable.ClassMove]
-	report.UnconfirmedCount = statistics.UnconfirmedCount
 	walks, err := bucketsync.ListWalks.Call(ctx, t.leader, report.Shard, &namespace.DirectoryPage{Limit: maxSampleLength})
 	if err == nil {
 		report.Walks = walks.Walks
@@ -108,7 +107,6 @@ func (n *NodeStatus) SumShards() (total ShardStatus) {
 		total.IsLagKnown = total.IsLagKnown && shard.IsLagKnown
 		total.ExportOverdue = max(total.ExportOverdue, shard.ExportOverdue)
 		total.ImportOverdue = max(total.ImportOverdue, shard.ImportOverdue)
-		total.UnconfirmedCount += shard.UnconfirmedCount
 		total.ImportBacklog += shard.ImportBacklog
 		total.ExportBacklog += shard.ExportBacklog
 		total.MoveBacklog += shard.MoveBacklog

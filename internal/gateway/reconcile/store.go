@@ -3,12 +3,15 @@ package reconcile
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/content"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/peercopy"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
 
@@ -20,7 +23,9 @@ type store struct {
 	upload      peercopy.UploadFunc
 	ownVersions *ownVersions
 	uploads     *uploadMonitor
-	deletes     *workqueue.Batcher[deletion, bucket.DeleteResult]
+	// lastUploadTime is the clock.Now() after the last export of a file's bytes.
+	lastUploadTime *atomic.Int64
+	deletes        *workqueue.Batcher[deletion, bucket.DeleteResult]
 }
 
 type deletion struct {
@@ -30,6 +35,7 @@ type deletion struct {
 
 func newStore(client *bucket.Client, contentService *content.Service, versions *ownVersions, uploads *uploadMonitor) *store {
 	s := &store{Client: client, upload: contentService.Upload, ownVersions: versions, uploads: uploads}
+	s.lastUploadTime = new(atomic.Int64)
 	s.deletes = workqueue.NewBatcher(deleteBatchDelay, bucket.MaxDeletionCount, s.sendDeletions)
 	return s
 }
@@ -47,11 +53,17 @@ func (s store) withPeerCopies(peers *peercopy.Service, isShared func(key string)
 }
 
 func (s *store) Upload(ctx context.Context, upload *content.Upload) (model.ObjectRef, error) {
+	if keymap.IsRetainedKey(upload.Key) { // Its content never becomes obsolete, and its events are discarded.
+		return s.upload(ctx, upload)
+	}
 	upload.IsObsolete = s.uploads.newObsolescenceCheck(upload)
 	defer s.uploads.finishUpload(upload)
 	object, err := s.upload(ctx, upload)
 	if err == nil {
 		s.ownVersions.addVersion(upload.Key, object.Version)
+	}
+	if upload.Snapshot.Stat.Size > 0 {
+		s.lastUploadTime.Store(int64(clock.Now()))
 	}
 	return object, err
 }

@@ -73,11 +73,10 @@ type term struct {
 	// hasLoadedMarks is set once the scheduler has every mark of ClassOrdinary from earlier terms.
 	hasLoadedMarks atomic.Bool
 
-	marksPending         [keytable.ClassCount]trigger
-	walksPending         trigger
-	emptyChecksPending   trigger
-	renameChecksPending  trigger
-	confirmationsPending trigger
+	marksPending        [keytable.ClassCount]trigger
+	walksPending        trigger
+	emptyChecksPending  trigger
+	renameChecksPending trigger
 }
 
 func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
@@ -85,7 +84,6 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 	t := &term{
 		service: s, leader: leader, engine: *s.engine,
 		marksPending: [...]trigger{newTrigger(), newTrigger()}, walksPending: newTrigger(), emptyChecksPending: newTrigger(),
-		confirmationsPending: newTrigger(),
 	}
 	t.renameChecksPending = newTrigger()
 	t.scanPacer.idleLimiter, t.scanPacer.isFeedStale = s.idleScanLimiter, s.health.Feed.IsStale
@@ -126,7 +124,7 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 			t.repeatOnTrigger(ctx, t.marksPending[class], func(ctx context.Context) error { return t.loadMarks(ctx, class) })
 		})
 	}
-	group.Go(func() { t.repeatOnTrigger(ctx, t.confirmationsPending, t.confirmSaves) })
+	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.setRaceWindow) })
 	group.Go(func() { t.repeatOnTrigger(ctx, t.walksPending, t.advanceWalks) })
 	group.Go(func() { t.repeatOnTrigger(ctx, t.emptyChecksPending, t.checkEmptyDirectories) })
 	group.Go(func() { t.repeatOnTrigger(ctx, t.renameChecksPending, t.retryRenameChecks) })
@@ -164,8 +162,6 @@ func (t *term) receiveEvent(event any) {
 		}
 	case keytable.MoveMarked:
 		t.scheduler.addMoveMarks(event.Keys)
-	case keytable.ConfirmationQueued:
-		t.confirmationsPending.fire()
 	case bucketsync.RenameCheckStored:
 		t.renameChecksPending.fire()
 	case bucketsync.WalkStarted:

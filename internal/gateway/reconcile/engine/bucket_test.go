@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/content"
@@ -38,6 +39,8 @@ type modelVersion struct {
 	token string
 	// number counts the versions of the bucket.
 	number int
+	// writeTime is when it was written, on the clock of the world.
+	writeTime time.Duration
 	// isLate marks a gateway write that took effect after the gateway could stop waiting for it.
 	isLate bool
 	// precedesRefusedDelete marks a version that existed when the store refused a delete of the gateway, and is newer than its base.
@@ -78,7 +81,7 @@ func (b *modelBucket) findVersion(key string, id model.VersionID) *modelVersion 
 func (b *modelBucket) insertVersion(key string, index int, token, etag string, metadata map[string]string) *modelVersion {
 	b.versionCount++
 	id := model.VersionID(fmt.Sprint("v", b.versionCount))
-	version := &modelVersion{token: token, number: b.versionCount}
+	version := &modelVersion{token: token, number: b.versionCount, writeTime: b.world.now}
 	version.ObjectRef = model.ObjectRef{Key: key, Version: id, ETag: etag, Size: uint64(len(token))}
 	version.IsDeleteMarker, version.Metadata.User, version.LastModified = etag == "", metadata, b.GetTime().Truncate(time.Second)
 	b.histories[key] = slices.Insert(b.histories[key], index, version)
@@ -86,7 +89,9 @@ func (b *modelBucket) insertVersion(key string, index int, token, etag string, m
 	if version.IsDeleteMarker {
 		hints = engine.Hints{Markers: hints.Created}
 	}
-	b.world.requeueHints(key, hints)
+	if !keymap.IsRetainedKey(key) {
+		b.world.requeueHints(key, hints)
+	}
 	b.world.logStep("    bucket: %q gains %s with token %q and ETag %q at index %d", key, id, token, etag, index)
 	return version
 }
@@ -312,8 +317,4 @@ func (b *modelBucket) ScanUploads(_ context.Context, visit func(key string) erro
 		}
 	}
 	return nil
-}
-
-func (b *modelBucket) HasUploads(_ context.Context, key string) (bool, error) {
-	return slices.Contains(b.uploadKeys, key), nil
 }

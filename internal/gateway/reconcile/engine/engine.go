@@ -154,6 +154,8 @@ type keyState struct {
 	*keytable.RecordReply
 	// listedHistory is the Hints.History of an import.
 	listedHistory []ListedVersion
+	// history is the result of readHistoryToCurrent, or nil.
+	history []historyItem
 }
 
 // guardTransition makes transition apply only to the record that was read.

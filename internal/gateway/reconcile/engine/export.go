@@ -47,6 +47,9 @@ func parseExportMetadata(object *bucket.Object) (id string, replaced model.Versi
 // ExportKey makes the bucket reflect the entry at the path of key, if the key is marked. A mark that
 // arrives during the call remains.
 func (e *Engine) ExportKey(ctx context.Context, key *Key) error {
+	if keymap.IsRetainedKey(key.Name) {
+		return e.exportRetainedCopy(ctx, key.Name)
+	}
 	return e.repeatWhileStale(ctx, func() error {
 		state, err := e.readSettledState(ctx, key)
 		if err != nil || state.Record.Mark == nil {
@@ -54,6 +57,9 @@ func (e *Engine) ExportKey(ctx context.Context, key *Key) error {
 		}
 		if e.hasLostOwnership() {
 			return e.exportAsFormerOwner(ctx, state)
+		}
+		if state.Record.FormerSave != nil {
+			return e.settleFormerSave(ctx, state)
 		}
 		if err := e.removeReleasedPointers(ctx, state); err != nil {
 			return err
@@ -212,7 +218,7 @@ func (e *Engine) writeKey(ctx context.Context, state keyState, source *namespace
 	if intent.Nonce = e.GenerateNonce(); source.File.Inode != 0 {
 		intent.ID = formatExportID(state.Name, intent.Nonce)
 	}
-	intent.Save, intent.DetachesImport = e.newSave(state, source), findUnorderedImport(record, source) != nil
+	intent.Save, intent.DetachesImport = newSave(state, source), findUnorderedImport(record, source) != nil
 	describeDisplacement(intent, state, source)
 	// The commit of the intent proves that this leader was entitled to write at IssuedAt.
 	condition := bucket.Condition{ETag: record.GetCurrent().ETag, IssuedAt: e.Clock.Now(), Unconditional: failpoint.IsDisabled(failpoint.ConditionalExport)}
@@ -265,6 +271,9 @@ func (e *Engine) finishRefusedWrite(ctx context.Context, state keyState, refusal
 
 func (e *Engine) finishWrite(ctx context.Context, state keyState, outcome *keytable.Outcome) error {
 	outcome.Nonce = state.Record.Intent.Nonce
+	if state.Record.Intent.Save != nil {
+		outcome.StoreTime = e.Store.GetTime().UnixNano()
+	}
 	err := e.detectOverriddenDelete(ctx, state, outcome)
 	if err == nil {
 		err = e.advanceRecord(ctx, state, keytable.Transition{Outcome: outcome})

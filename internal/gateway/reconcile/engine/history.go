@@ -43,6 +43,22 @@ func (e *Engine) readHistory(ctx context.Context, key string, versions ...model.
 	return history, err
 }
 
+// readHistoryToCurrent is readHistory down to the last known version. The steps of one import share its request.
+func (e *Engine) readHistoryToCurrent(ctx context.Context, state *keyState) ([]historyItem, error) {
+	if state.history != nil {
+		return state.history, nil
+	}
+	history, err := e.readHistory(ctx, state.Name, state.Record.GetCurrent().ID)
+	if err != nil {
+		return nil, err
+	}
+	state.history, state.listedHistory = history, nil
+	for _, item := range history {
+		state.listedHistory = append(state.listedHistory, ListedVersion{item.ID, item.writeTime.UnixNano(), item.isMarker})
+	}
+	return history, nil
+}
+
 func findHistoryIndex(history []historyItem, version model.VersionID) int {
 	return slices.IndexFunc(history, func(item historyItem) bool { return item.ID == version })
 }

@@ -122,7 +122,7 @@ func (e *Engine) importCurrent(ctx context.Context, state keyState, current *buc
 // importChange makes object, which is nil for a delete, the base of its key.
 func (e *Engine) importChange(ctx context.Context, state keyState, object *bucket.Object, request *keytable.Import) (err error) {
 	if object == nil {
-		if err := e.confirmDelete(ctx, state); err != nil {
+		if err := e.confirmDelete(ctx, &state); err != nil {
 			return err
 		}
 		if request.IsRacing, err = e.canBeLateDelete(ctx, state); err != nil {
@@ -132,7 +132,7 @@ func (e *Engine) importChange(ctx context.Context, state keyState, object *bucke
 	if request.IsRacing && state.Record.IsUnreferenced() { // the gateway meant to remove the base
 		return e.advanceRecord(ctx, state, keytable.Transition{Import: request})
 	}
-	if err := e.checkRaceWindow(ctx, state, object, request); err != nil {
+	if err := e.checkRaceWindow(ctx, &state, object, request); err != nil {
 		return err
 	}
 	return e.deliverVersion(ctx, state, object, request)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -36,8 +37,14 @@ type oracle struct {
 	ambiguousTokens map[string]bool
 	// settledTokens holds the tokens that were on the mount, two rounds ago, when the program began.
 	settledTokens map[string]bool
-	// racingTokens holds the tokens that must survive although a user replaced them.
-	racingTokens map[string]bool
+	// racingTokens holds the tokens that must stay on the mount although a user replaced them. retainedTokens must
+	// stay in some current object.
+	racingTokens, retainedTokens map[string]bool
+	// windowTokens holds the exports that a PUT replaced within their window.
+	windowTokens map[string]bool
+	// saveTimes holds the time of the save of each token. renamedToken is that of the source of the running rename.
+	saveTimes    map[string]time.Duration
+	renamedToken string
 	// racingCopies holds the copies in place of exports that a PUT replaced within their window. Their bytes must survive.
 	racingCopies map[*modelVersion]bool
 	// repeatedTokens holds the tokens that a repeated request wrote over themselves. They can survive, but only as a conflict copy.
@@ -58,6 +65,7 @@ func newOracle(w *world) *oracle {
 		world: w, etags: map[string]string{"": "empty"}, saved: map[string]bool{},
 		replacedFiles: map[string]bool{}, replacedObjects: map[string]bool{}, foreignVersions: map[*modelVersion]bool{},
 		ambiguousTokens: map[string]bool{}, racingTokens: map[string]bool{}, racingCopies: map[*modelVersion]bool{}, repeatedTokens: map[string]bool{},
+		retainedTokens: map[string]bool{}, windowTokens: map[string]bool{}, saveTimes: map[string]time.Duration{},
 		copyableTokens: map[string]bool{}, settledTokens: map[string]bool{}, creations: map[string]int{}, imports: map[string]*modelVersion{},
 	}
 }
@@ -96,13 +104,11 @@ func (o *oracle) recordShadowedWrite(token string, above *modelVersion) {
 }
 
 // recordReplacement records that an object client replaces or deletes current. The race rule is that an
-// export survives each PUT within its window, and can survive a later one only until it has been confirmed.
+// export survives each PUT within its window, as a retained copy and never beside the file.
 func (o *oracle) recordReplacement(current *modelVersion, isPlainPut bool) {
 	w, token := o.world, current.token
 	isInWindow := current.exportTime != 0 && w.now-current.exportTime < w.raceWindow.Fixed
-	record := o.getRecord(current.Key)
-	isUnconfirmed := w.raceWindow.Fixed > 0 && (record.Intent != nil || record.Save != nil && !record.Save.IsConfirmed())
-	o.ambiguousTokens[token] = o.ambiguousTokens[token] || isInWindow || isUnconfirmed || current.isLate
+	o.ambiguousTokens[token] = o.ambiguousTokens[token] || current.isLate
 	// Until its repair, a late write stands for the version that it hides.
 	history := w.bucket.histories[current.Key]
 	if older := history[slices.Index(history, current)+1:]; current.isLate && len(older) > 0 {
@@ -116,6 +122,8 @@ func (o *oracle) recordReplacement(current *modelVersion, isPlainPut bool) {
 	isRepair := !o.hasRename && slices.ContainsFunc(history, func(version *modelVersion) bool { return version.token == token && o.foreignVersions[version] })
 	if !isInWindow || !isPlainPut || o.foreignVersions[current] || isRepair {
 		o.replacedObjects[token] = true
+	} else {
+		o.windowTokens[token] = true
 	}
 }
 
@@ -148,10 +156,16 @@ func (o *oracle) recordAmbiguousUploads() {
 	}
 }
 
-// recordRename records that a file took the name path by a rename. The bucket had versionCount when
+// recordRename records that the file with token took the name path by a rename. The bucket had versionCount when
 // the file was created or, if an object client wrote it, when the rename began.
-func (o *oracle) recordRename(versionCount int, path string) {
-	if imported := o.imports[path]; imported != nil && imported.number > versionCount {
+func (o *oracle) recordRename(token string, versionCount int, path string) {
+	imported := o.imports[path]
+	if imported == nil || imported.number <= versionCount {
+		return
+	}
+	o.retainedTokens[imported.token] = true
+	saveTime, isSaved := o.saveTimes[token]
+	if isSaved && imported.writeTime-saveTime < temporaryFileLifetime {
 		o.racingTokens[imported.token] = true
 	}
 }
@@ -224,7 +238,7 @@ func (o *oracle) observeCommand(shard statemachine.ShardID, id statemachine.Oper
 		}
 	}
 	for _, token := range previous {
-		o.replacedFiles[token] = true
+		o.recordDestruction(id, token)
 	}
 }
 
@@ -319,8 +333,9 @@ func (w *world) checkConvergence() {
 	if w.violation != nil {
 		return
 	}
-	tree := w.readMount()
-	if expected := convertToTree(w.readBucket()); !maps.Equal(tree, expected) {
+	tree, objects := w.readMount(), w.readBucket()
+	retained := listRetainedTokens(objects)
+	if expected := convertToTree(objects); !maps.Equal(tree, expected) {
 		w.reportViolation("the mount has %v, and the bucket has %v", tree, expected)
 	}
 	if len(w.pointers) > 0 {
@@ -333,17 +348,19 @@ func (w *world) checkConvergence() {
 		// After a lost reply, an object client's delete marker can pass for the gateway's own.
 		isAmbiguous := o.hasAbandonedDelete && strings.Contains(o.etags[token], "-")
 		switch {
-		case o.saved[token] && !isPresent && (!isReplaced || o.racingTokens[token]):
+		case o.saved[token] && !isPresent && (!isReplaced && !o.windowTokens[token] || o.racingTokens[token]):
 			w.reportViolation("token %s is lost; the mount has %v", token, tree)
+		case o.saved[token] && !isPresent && !slices.Contains(retained, token) && (!isReplaced || o.retainedTokens[token]):
+			w.reportViolation("token %s has no retained copy; the mount has %v, and %v are retained", token, tree, retained)
 		case o.racingTokens[token], o.ambiguousTokens[token], (o.repeatedTokens[token] || o.copyableTokens[token]) && !hasOrdinaryName(tree, token):
-		case token != "" && isPresent && (o.replacedFiles[token] || isReplaced && !o.hasRename && !o.hasEqualETags && !isAmbiguous):
+		case token != "" && isPresent && (o.replacedFiles[token] || (isReplaced || o.windowTokens[token]) && !o.hasRename && !o.hasEqualETags && !isAmbiguous):
 			w.reportViolation("token %s was replaced, but the mount has %v", token, tree)
 		}
 	}
 	for _, version := range slices.SortedFunc(maps.Keys(o.racingCopies), func(left, right *modelVersion) int { return left.number - right.number }) {
 		etag := version.ETag
 		hasETag := func(token string) bool { return trimPartCount(o.etags[token]) == trimPartCount(etag) }
-		if !slices.ContainsFunc(tokens, hasETag) && !slices.ContainsFunc(slices.Collect(maps.Keys(o.replacedFiles)), hasETag) {
+		if !slices.ContainsFunc(slices.Concat(tokens, retained), hasETag) && !slices.ContainsFunc(slices.Collect(maps.Keys(o.replacedFiles)), hasETag) {
 			w.reportViolation("the bytes with ETag %s are lost; the mount has %v", etag, tree)
 		}
 	}

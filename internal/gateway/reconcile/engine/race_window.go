@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -11,27 +12,22 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
-// RaceWindow is how long a PUT is assumed to take at most, since the store does not say when one began.
-// The zero value disables the check.
-type RaceWindow struct{ Fixed, PerMiB time.Duration }
+// The store does not say when a PUT began. This file gathers the evidence on a write that has replaced an exported
+// save. Package namespace makes the copy, in the command that imports the write.
 
-func (w RaceWindow) getDuration(size uint64) time.Duration {
-	return w.Fixed + time.Duration(float64(w.PerMiB)*float64(size)/(1<<20)).Truncate(time.Millisecond)
-}
-
-// maxStoreClockStep is the step of the store's clock that is tolerated if no boot clock spans it.
-const maxStoreClockStep = 15 * time.Minute
+// RaceWindow is namespace.RaceWindow.
+type RaceWindow = namespace.RaceWindow
 
 // maxSpannedVersionCount bounds the writes of a key that one slow PUT is assumed to span.
 const maxSpannedVersionCount = 64
 
 // newSave returns the Intent.Save for the export of source, or nil if the key has its bytes already.
-func (e *Engine) newSave(state keyState, source *namespace.ExportSource) *keytable.ExportedSave {
+func newSave(state keyState, source *namespace.ExportSource) *keytable.ExportedSave {
 	stat := &source.Snapshot.Stat
 	if stat.Size == 0 || source.Sync.RefersTo(state.Name, state.Record.Base.ID) && source.Sync.Revision == stat.Revision {
 		return nil
 	}
-	return &keytable.ExportedSave{NextAge: e.RaceWindow.getDuration(confirmedSizes[0])}
+	return &keytable.ExportedSave{}
 }
 
 // followsSave reports whether object, which may be nil, has the export id of save, so that its writer has read the save.
@@ -48,19 +44,19 @@ func namesReplacedVersion(object *bucket.Object, version model.VersionID) bool {
 
 // checkRaceWindow sets the fields of request that keep an exported save, unless the write that replaced it
 // is known to have begun after the export. That write need not be current, which is nil for an absent key.
-func (e *Engine) checkRaceWindow(ctx context.Context, state keyState, current *bucket.Object, request *keytable.Import) error {
+func (e *Engine) checkRaceWindow(ctx context.Context, state *keyState, current *bucket.Object, request *keytable.Import) error {
 	record := &state.Record
-	request.HasSameBytes = e.canBeCopyOfBase(ctx, state, current)
+	request.HasSameBytes = e.canBeCopyOfBase(ctx, *state, current)
 	if record.Save == nil || e.RaceWindow == (RaceWindow{}) || followsSave(current, record.Save) || current != nil && current.ETag == record.Base.ETag {
 		return nil
 	}
-	history, err := e.readHistory(ctx, state.Name, record.GetCurrent().ID)
+	history, err := e.readHistoryToCurrent(ctx, state)
 	if err != nil {
 		return err
 	}
 	exportIndex := findHistoryIndex(history, record.GetCurrent().ID)
 	if exportIndex > 0 && e.Store.CanReorderWrites() {
-		if isSpanned, err := e.hasSpanningWrite(ctx, state, history[exportIndex]); err != nil || isSpanned {
+		if isSpanned, err := e.hasSpanningWrite(ctx, *state, history[exportIndex]); err != nil || isSpanned {
 			request.IsRacing = true
 			return err
 		}
@@ -80,10 +76,10 @@ func (e *Engine) checkRaceWindow(ctx context.Context, state keyState, current *b
 			}
 		}
 		isSuspect := (isRacing || bootWindow > 0) && !followsSave(object, record.Save) && !namesReplacedVersion(object, history[exportIndex].ID)
-		if isSuspect && !e.isCopyOfBase(ctx, state, object) {
-			request.IsRacing, request.RaceWindow = request.IsRacing || isRacing, max(request.RaceWindow, bootWindow)
+		if isSuspect && !e.isCopyOfBase(ctx, *state, object) {
+			request.MayBeRacing, request.RaceWindow = isRacing, max(request.RaceWindow, bootWindow)
 		}
-		if request.IsRacing || object == current || !e.canBeCopyOfBase(ctx, state, object) {
+		if request.MayBeRacing || object == current || !e.canBeCopyOfBase(ctx, *state, object) {
 			break
 		}
 	}
@@ -118,26 +114,46 @@ func (e *Engine) hasSpanningWrite(ctx context.Context, state keyState, export hi
 // judgeSuccessor reports whether successor can have begun before export, which has the bytes of save, was visible.
 // If only the store's clock denies that, bootWindow is the keytable.Import.RaceWindow with which the boot clock verifies it.
 func (e *Engine) judgeSuccessor(save *keytable.ExportedSave, export, successor historyItem) (isRacing bool, bootWindow time.Duration) {
-	window := e.RaceWindow.getDuration(successor.Size)
-	if isRankedByStart := isMultipartETag(successor.ETag) && e.Store.RanksUploadsByStart(); isRankedByStart && !save.MayOverlapUpload {
+	if isMultipartETag(successor.ETag) && e.Store.RanksUploadsByStart() && !save.MayOverlapUpload {
 		return false, 0 // It ranks above the export, so it began after it.
-	} else if !isRankedByStart && window <= save.ConfirmedAge {
-		return false, 0
 	}
+	window := e.RaceWindow.GetDuration(successor.Size)
 	exportTime := export.writeTime
-	if save.StoreTime != 0 { // The write time of a multipart export is its start.
+	if save.StoreTime != 0 { // export can be a later copy in place, or a multipart upload with the time of its start.
 		exportTime = time.Unix(0, save.StoreTime).Add(-save.ConfirmedAge)
 	}
-	switch interval := successor.writeTime.Sub(exportTime) - namespace.WriteTimeResolution; {
-	case !save.IsConfirmed() || interval < window:
+	if successor.writeTime.Sub(exportTime)-namespace.WriteTimeResolution < window {
 		return true, 0
-	case interval >= window+maxStoreClockStep:
-		return false, 0
 	}
-	// A step of the store's clock between the two writes changes interval, but not the age of successor.
+	// A step of the store's clock between the two writes changes their distance, but not the age of successor.
 	bootWindow = window + max(0, e.Store.GetTime().Sub(successor.writeTime)) + namespace.WriteTimeResolution
 	if save.Term < e.Term && e.Clock.Now()-e.TermStart >= bootWindow {
 		return false, 0 // The export was visible before this term began.
 	}
 	return false, bootWindow
+}
+
+// settleFormerSave makes the copy that an import would have made of the save of state, had a recovery not
+// discarded its entry. It then fails with errChanged.
+func (e *Engine) settleFormerSave(ctx context.Context, state keyState) error {
+	former := state.Record.FormerSave
+	formerState := makeSuspendedState(state.Name, &keytable.Record{Base: former.Version, Save: &former.Save})
+	current, err := e.headListedObject(ctx, state.Name, "")
+	var evidence keytable.Import
+	if err == nil && !state.Record.Knows(former.Version.ID) {
+		err = e.checkRaceWindow(ctx, &formerState, current, &evidence)
+	}
+	var object *bucket.Object
+	if err == nil && (evidence.IsRacing || evidence.MayBeRacing || evidence.RaceWindow > 0) {
+		object, err = e.headRecoveredVersion(ctx, state.Key, former.Version.ID)
+	}
+	switch {
+	case err != nil:
+	case object != nil: // The record then knows the version.
+		request := &keytable.Import{Mode: keytable.ImportShadowed, MayBeRacing: !evidence.IsRacing}
+		err = e.deliverVersion(ctx, state, object, request)
+	default:
+		err = e.advanceRecord(ctx, state, keytable.Transition{EndsFormerSave: true})
+	}
+	return cmp.Or(err, errChanged)
 }

@@ -15,17 +15,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
-// HasSaveLostRace reports whether an import of key would make a conflict copy of the base of record. It changes no shard.
-func (e *Engine) HasSaveLostRace(ctx context.Context, key string, record *keytable.Record) (bool, error) {
-	current, err := e.headListedObject(ctx, key, "")
-	if err != nil || isVersion(current, record.GetCurrent().MakeRef(key)) {
-		return false, err
-	}
-	var request keytable.Import
-	err = e.checkRaceWindow(ctx, makeSuspendedState(key, record), current, &request)
-	return request.IsRacing || request.RaceWindow > 0, err
-}
-
 func makeSuspendedState(key string, record *keytable.Record) keyState {
 	return keyState{Key: &Key{Name: key}, RecordReply: &keytable.RecordReply{Record: *record}}
 }
@@ -37,12 +26,7 @@ func (suspendedCaller) Call(_ context.Context, shard statemachine.ShardID, _ sta
 	return nil, status.Errorf(status.Unsupported, "shard %d is suspended", shard)
 }
 
-// GetFinalConfirmationAge returns the age at which a save gets its last check for a racing object write.
-func (e *Engine) GetFinalConfirmationAge() time.Duration {
-	return e.RaceWindow.getDuration(confirmedSizes[len(confirmedSizes)-1])
-}
-
-// FindUnseenImport returns the object of which the export of source to key would make a conflict copy, or nil.
+// FindUnseenImport returns the object of which the export of source to key would make a copy, or nil.
 // Suspended shards do not report their boot clocks, so two writes that only those could order count as a race.
 func (e *Engine) FindUnseenImport(ctx context.Context, key string, record *keytable.Record, source *namespace.ExportSource) (*bucket.Object, error) {
 	suspended := *e
@@ -50,7 +34,8 @@ func (e *Engine) FindUnseenImport(ctx context.Context, key string, record *keyta
 	suspended.OrderWrites = func(context.Context, *namespace.WritePair) (*namespace.WriteOrder, error) {
 		return &namespace.WriteOrder{}, nil
 	}
-	return suspended.findUnseenImport(ctx, makeSuspendedState(key, record), source)
+	object, _, err := suspended.findUnseenImport(ctx, makeSuspendedState(key, record), source)
+	return object, err
 }
 
 // PrepareUpload is NewUpload with the encryption and the permissions that an export takes from other versions.

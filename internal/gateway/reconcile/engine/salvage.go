@@ -19,15 +19,9 @@ func (e *Engine) salvageSource(ctx context.Context, key string, source *namespac
 	if record := &reply.Record; record.History != nil && record.History.Inode == source.File.Inode && !record.Released && !source.Sync.RefersTo(key, record.Base.ID) {
 		return exportErr // the entry has not received the result of its last export, whose version is intact
 	}
-	request := &namespace.DeletedVersions{File: source.File}
-	for _, object := range listReferencedVersions(source) {
-		found, err := e.headListedObject(ctx, object.Key, object.Version)
-		if err != nil {
-			return err
-		}
-		if found == nil || !bucket.IsSameVersion(&found.ObjectRef, &object) {
-			request.Objects = append(request.Objects, object)
-		}
+	request, err := e.findDeletedVersions(ctx, source)
+	if err != nil {
+		return err
 	}
 	if !slices.ContainsFunc(source.Snapshot.Extents, request.HasExtent) {
 		return exportErr // a missing chunk can return with its node
@@ -36,6 +30,21 @@ func (e *Engine) salvageSource(ctx context.Context, key string, source *namespac
 		return err
 	}
 	return errChanged
+}
+
+// findDeletedVersions returns the versions that source refers to, and that the bucket no longer has.
+func (e *Engine) findDeletedVersions(ctx context.Context, source *namespace.ExportSource) (*namespace.DeletedVersions, error) {
+	deleted := &namespace.DeletedVersions{File: source.File}
+	for _, object := range listReferencedVersions(source) {
+		found, err := e.headListedObject(ctx, object.Key, object.Version)
+		if err != nil {
+			return nil, err
+		}
+		if found == nil || !bucket.IsSameVersion(&found.ObjectRef, &object) {
+			deleted.Objects = append(deleted.Objects, object)
+		}
+	}
+	return deleted, nil
 }
 
 // listReferencedVersions returns the distinct versions of the extents of source and of its Sync.Source.

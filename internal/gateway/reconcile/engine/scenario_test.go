@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
@@ -18,7 +19,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
-var conflictSuffix = regexp.MustCompile(`\.conflict-\S+=`)
+var conflictSuffix = regexp.MustCompile(`\.conflict-\S+`)
 
 func parseProgram(text string) (program []operation) {
 	for step := range strings.SplitSeq(text, "; ") {
@@ -41,12 +42,23 @@ func runProgram(t *testing.T, setup, program string) *world {
 	return w
 }
 
+// formatObjects shows a conflict copy of KEY as KEY.conflict, and a retained one as KEY.retained.
 func formatObjects(objects map[string]string) string {
 	var items []string
 	for _, key := range slices.Sorted(maps.Keys(objects)) {
-		items = append(items, key+"="+strings.TrimLeft(objects[key], "t0"))
+		path, isRetained := strings.CutPrefix(key, keymap.RetainedPrefix)
+		suffix := ".conflict"
+		if isRetained {
+			suffix = ".retained"
+		}
+		items = append(items, conflictSuffix.ReplaceAllString(path, suffix)+"="+strings.TrimLeft(objects[key], "t0"))
 	}
-	return conflictSuffix.ReplaceAllString(strings.Join(items, " "), ".conflict=")
+	slices.SortStableFunc(items, func(left, right string) int {
+		leftKey, _, _ := strings.Cut(left, "=")
+		rightKey, _, _ := strings.Cut(right, "=")
+		return strings.Compare(leftKey, rightKey)
+	})
+	return strings.Join(items, " ")
 }
 
 // The expected objects are KEY=N, where N counts the writes of setup and program from 1.

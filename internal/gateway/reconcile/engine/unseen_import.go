@@ -24,46 +24,81 @@ func findUnorderedImport(record *keytable.Record, source *namespace.ExportSource
 	return stamp
 }
 
-// preserveUnseenImport makes the result of findUnseenImport a conflict copy, and then fails with errChanged.
+// preserveUnseenImport makes a copy of the result of findUnseenImport, and then fails with errChanged.
 func (e *Engine) preserveUnseenImport(ctx context.Context, state keyState, source *namespace.ExportSource) error {
-	object, err := e.findUnseenImport(ctx, state, source)
+	object, race, err := e.findUnseenImport(ctx, state, source)
 	if object == nil {
 		return err
 	}
-	return cmp.Or(e.deliverVersion(ctx, state, object, &keytable.Import{Mode: keytable.ImportUnseen}), errChanged)
+	request := &keytable.Import{Mode: keytable.ImportUnseen, MayBeRacing: race != raceCertain}
+	return cmp.Or(e.deliverVersion(ctx, state, object, request), errChanged)
 }
 
-// findUnseenImport returns the last import of a key, restricted to its owner, if the writer of source can have begun
-// before it, or last read the path before it. Otherwise it returns nil. It covers the races that a rename cannot detect:
+// raceKind says what is known about an import and the file that replaces it.
+type raceKind uint8
+
+const (
+	raceExcluded raceKind = iota
+	racePossible
+	raceCertain
+)
+
+// findUnseenImport returns the last import of a key, restricted to its owner, if source can be older than it, or its
+// writer last read the path before it. Otherwise it returns nil. It covers the races that a rename cannot detect:
 // those in which a directory has moved, or the record of the vacant name has expired.
-func (e *Engine) findUnseenImport(ctx context.Context, state keyState, source *namespace.ExportSource) (*bucket.Object, error) {
+func (e *Engine) findUnseenImport(
+	ctx context.Context, state keyState, source *namespace.ExportSource,
+) (*bucket.Object, raceKind, error) {
 	last, stamp := state.Record.LastImport, findUnorderedImport(&state.Record, source)
 	// The first export to the key decides, since the clocks that order the two do not survive a restart.
 	if history := state.Record.History; stamp == nil || history != nil && history.Inode == source.File.Inode {
-		return nil, nil
+		return nil, raceExcluded, nil
 	}
-	isOlder, err := e.isImportReplaceable(ctx, stamp, last.IsDetached, source)
-	if err != nil || isOlder && (source.Sync.PathImportIndex != nil || !e.canBeEarlierExport(ctx, source)) {
-		return nil, err
+	race, err := e.classifyRace(ctx, stamp, last.IsDetached, source)
+	if err != nil || race == raceExcluded && (source.Sync.PathImportIndex != nil || !e.canBeEarlierExport(ctx, source)) {
+		return nil, raceExcluded, err
 	}
 	object, err := e.headRecoveredVersion(ctx, state.Key, last.Version)
-	if object == nil || isOlder && e.identifyWriter(ctx, object) == keytable.WriterGateway {
-		return nil, err // A lifecycle rule can have expired the version.
+	if object == nil || race == raceExcluded && e.identifyWriter(ctx, object) == keytable.WriterGateway {
+		return nil, raceExcluded, err // A lifecycle rule can have expired the version.
 	}
-	return e.restrictToOwner(object, stamp.Owner), nil
+	return e.restrictToOwner(object, stamp.Owner), max(race, racePossible), nil
 }
 
-// isImportReplaceable reports whether the stamps and the last read of source show that its writer meant to replace the import with stamp.
-func (e *Engine) isImportReplaceable(ctx context.Context, stamp *namespace.Stamp, isDetached bool, source *namespace.ExportSource) (bool, error) {
+// classifyRace relates the import with stamp to source, by their stamps and the last read of its writer.
+func (e *Engine) classifyRace(
+	ctx context.Context, stamp *namespace.Stamp, isDetached bool, source *namespace.ExportSource,
+) (raceKind, error) {
 	readIndex := source.Sync.PathImportIndex
 	isRead := readIndex != nil && *readIndex == stamp.Index
 	if readIndex != nil && !isRead && !isDetached {
-		return false, nil
+		return raceCertain, nil
 	}
-	if isOlder, err := e.isImportOlder(ctx, stamp, source.Began); !isOlder || isRead {
-		return isOlder, err
+	isOlder, err := e.isImportOlder(ctx, stamp, source.Began)
+	if err == nil && !isOlder {
+		var isExpired bool
+		isExpired, err = e.hasTemporaryFileExpired(ctx, source.SaveTime, stamp)
+		if !isExpired {
+			return raceCertain, err
+		}
+	} else if err == nil && !isRead {
+		isOlder, err = e.isImportOlder(ctx, stamp, source.FirstMove)
 	}
-	return e.isImportOlder(ctx, stamp, source.FirstMove)
+	if isOlder || isRead {
+		return raceExcluded, err
+	}
+	return racePossible, err
+}
+
+// hasTemporaryFileExpired reports whether a file with saveTime was no temporary file any more at the write with stamp.
+func (e *Engine) hasTemporaryFileExpired(ctx context.Context, saveTime *model.ShardTime, stamp *namespace.Stamp) (bool, error) {
+	pair := namespace.MakeExpiryPair(saveTime, stamp)
+	isExpired, isKnown := pair.OrderOnShard()
+	if isKnown {
+		return isExpired, nil
+	}
+	order, err := e.OrderWrites(ctx, &pair)
+	return err == nil && order.IsObjectOlder, err
 }
 
 // canBeEarlierExport reports whether source has moved, and can be a temporary file whose creation a recovery has forgotten.

@@ -190,15 +190,16 @@ func (m mount) runFileOperation(verb, path, targetPath string) error {
 			request.EarlierImport.IndexBeforeCall = m.findImportBefore(request.Target, startTime)
 			isSourceImported := m.findImportBefore(location, startTime) != 0
 			var reply *protocol.FileReply
+			m.oracle.renamedToken = m.bucket.readToken(file.Extents)
 			reply, err = runMutation(m, namespace.Rename, namespace.RenameCommand{Request: request})
 			// An import can have replaced the source since its lookup.
 			if err == nil && reply.Outcome == protocol.OutcomeApplied && path != targetPath &&
 				reply.Snapshot.Stat.Inode == inode && reply.Snapshot.Stat.Revision == file.Stat.Revision {
 				token := m.bucket.readToken(file.Extents)
 				if createdCount, wasCreated := m.oracle.creations[token]; wasCreated {
-					m.oracle.recordRename(createdCount, targetPath)
+					m.oracle.recordRename(token, createdCount, targetPath)
 				} else if isSourceImported {
-					m.oracle.recordRename(versionCount, targetPath)
+					m.oracle.recordRename(token, versionCount, targetPath)
 					m.oracle.creations[token] = m.bucket.versionCount
 				}
 			}
@@ -265,6 +266,7 @@ func (m mount) saveFile(location model.Location, base *model.Snapshot, unlock *m
 	}
 	token := m.oracle.newToken("")
 	size := uint64(len(token))
+	m.oracle.saveTimes[token] = m.now
 	if isNew {
 		m.oracle.creations[token] = m.bucket.versionCount
 	}

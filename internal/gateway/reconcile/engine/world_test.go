@@ -105,7 +105,6 @@ type leader struct {
 	tasks      map[string]*task
 	// reportsOutcomes says whether the leader still reaches the shard after it is deposed.
 	reportsOutcomes bool
-	isConfirming    bool
 }
 
 type task struct {
@@ -256,11 +255,15 @@ func (w *world) electLeader(shard statemachine.ShardID) {
 	next := &leader{settleTime: w.now + bucket.WriteLifetime, tasks: map[string]*task{}}
 	next.engine, w.leaders[shard] = w.newEngine(caller{w, shard, next}), next
 	w.stateVersion++
+	if previous != nil {
+		w.logStep("new leader of shard %d", shard)
+		w.simulator.Term++
+	}
+	next.engine.Term, next.engine.TermStart = w.simulator.Term, w.now
+	mustCall(w, namespace.SetRaceWindow.Operation, shard, &w.raceWindow)
 	if previous == nil {
 		return
 	}
-	w.logStep("new leader of shard %d", shard)
-	w.simulator.Term++
 	for _, key := range slices.Sorted(maps.Keys(previous.tasks)) {
 		w.requeueHints(key, previous.tasks[key].hints)
 	}
@@ -384,7 +387,6 @@ func (w *world) listActions() (actions []func()) {
 			}
 		}
 	}
-	actions = w.appendConfirmationActions(actions)
 	for index := range w.events {
 		actions = append(actions, func() { w.deliverEvent(index) })
 	}
@@ -405,26 +407,6 @@ func (w *world) listActions() (actions []func()) {
 		}
 	}
 	return appendWriteActions(actions, &w.bucket.lateWrites)
-}
-
-// appendConfirmationActions appends the check of the first due save of each shard.
-func (w *world) appendConfirmationActions(actions []func()) []func() {
-	for shard := range listShards() {
-		leader, query := w.leaders[shard], &keytable.DueSaveQuery{Term: w.simulator.Term, Uptime: w.simulator.Uptime, Limit: 1}
-		if w.raceWindow.Fixed == 0 || leader.isConfirming {
-			continue
-		}
-		for _, save := range mustCall(w, keytable.ListDueSaves.Operation, shard, query).Saves {
-			actions = append(actions, func() {
-				leader.isConfirming = true
-				w.startActor("confirm "+save.Key, false, func() {
-					_ = leader.engine.CommitConfirmations(background, shard, []keytable.Confirmation{leader.engine.CheckSave(background, save, w.bucket, w.importKeys)})
-					leader.isConfirming = false
-				})
-			})
-		}
-	}
-	return actions
 }
 
 func (w *world) deliverMessage(link statemachine.Link) {

@@ -55,7 +55,9 @@ func importVersion(txn *statemachine.Txn, directory *namespace.Directory, locati
 		} else {
 			entry.RecordRemovedOrigins(txn, directory)
 		}
-		preserveUnexportedContent(txn, directory, entry, request)
+		if request.IsRacing || !hasPermissionCopy(txn, entry, request.Key) {
+			namespace.PreserveImportedName(txn, directory, entry, request)
+		}
 		if !isFile {
 			dropDeletedFile(txn, directory, entry)
 		}
@@ -88,27 +90,6 @@ func dropDeletedFile(txn *statemachine.Txn, directory *namespace.Directory, entr
 	namespace.QueueEmptyCheck(txn, directory.ID, namespace.ObjectSide)
 }
 
-// hasPreviousVersion reports whether the content of entry is the version that request follows.
-func hasPreviousVersion(entry *namespace.Entry, request *keytable.Import) bool {
-	return entry.Sync.RefersTo(request.Key, request.Previous) && entry.Sync.Revision == entry.Stat.Revision
-}
-
-// preserveUnexportedContent makes a conflict copy of entry unless its content is the version that
-// the object client meant to replace.
-func preserveUnexportedContent(txn *statemachine.Txn, directory *namespace.Directory, entry *namespace.Entry, request *keytable.Import) {
-	if !request.IsRacing && (hasPreviousVersion(entry, request) || hasPermissionCopy(txn, entry, request.Key)) {
-		return
-	}
-	cause := namespace.CauseObjectWrite
-	if !request.Version.Exists() {
-		cause = namespace.CauseObjectDelete
-	} else if isRead := request.Mode != keytable.ImportListed && request.Mode != keytable.ImportTrusted; isRead &&
-		request.Missing&protocol.SetMode == 0 && entry.Stat.Kind == model.KindFile {
-		entry.RestrictToImport(txn, request.Attributes.Mode)
-	}
-	namespace.DisplaceToConflictCopy(txn, directory, entry, cause)
-}
-
 // replaceContent gives entry, or a new entry if that is nil, the imported version. The caller stores it.
 func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, location model.Location, entry *namespace.Entry, request *keytable.Import) *namespace.Entry {
 	attributes, hasPrevious := resolveImportedAttributes(txn, directory, location, entry, request)
@@ -136,7 +117,7 @@ func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, locat
 		sync.InheritingImportCount = entry.Sync.InheritingImportCount + 1
 	}
 	sync.HasMovedPredecessor = replacesMovedFile || wasVisible && entry.NeedsMetadata && entry.Sync.HasMovedPredecessor
-	if request.HasSameBytes && wasVisible && hasPreviousVersion(entry, request) {
+	if request.HasSameBytes && wasVisible && entry.HasPreviousVersion(request) {
 		entry.AddCopiedRevision(txn, object)
 	} else {
 		entry.AddImportedRevision(txn, object)
@@ -162,6 +143,7 @@ func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, locat
 	if !directory.Listed && request.Previous == "" {
 		entry.StampDiscovery(txn, request)
 	}
+	entry.StampImportDelay(request)
 	request.Stamp = entry.EncodeImportStamp()
 	return entry
 }
@@ -189,11 +171,7 @@ func recoverVersion(txn *statemachine.Txn, directory *namespace.Directory, locat
 		return
 	}
 	attributes, _ := resolveImportedAttributes(txn, directory, location, entry, request)
-	preserve := namespace.PreserveShadowedVersion
-	if request.Mode == keytable.ImportUnseen {
-		preserve = namespace.PreserveUnseenVersion
-	}
-	preserve(txn, directory, location, model.Stat{Kind: request.Kind, Attributes: attributes}, request.Version.MakeRef(request.Key))
+	namespace.PreserveNoncurrentVersion(txn, directory, location, attributes, request)
 }
 
 // resolveImportedAttributes returns the attributes that request gives to the name at location.

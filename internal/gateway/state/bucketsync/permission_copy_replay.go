@@ -22,7 +22,7 @@ func restoreBelowPermissionCopy(
 	request *keytable.Import,
 ) (isRestored bool) {
 	if request.Mode != keytable.ImportRestored || request.IsUnreadable ||
-		!hasPermissionCopy(txn, entry, request.Key) || !hasPreviousVersion(entry, request) {
+		!hasPermissionCopy(txn, entry, request.Key) || !entry.HasPreviousVersion(request) {
 		return false
 	}
 	namespace.ReleaseSource(txn, entry)

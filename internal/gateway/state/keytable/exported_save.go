@@ -23,14 +23,12 @@ func dateReplayedSave(txn *statemachine.Txn, record *Record) {
 	}
 }
 
-// selectSave returns the Save of the record once intent has written version.
-func (r *Record) selectSave(txn *statemachine.Txn, intent *Intent, version Version) *ExportedSave {
-	save := intent.Save
+// selectSave returns the Save of the record once intent has had outcome.
+func (r *Record) selectSave(txn *statemachine.Txn, intent *Intent, outcome *Outcome) *ExportedSave {
+	save, version := intent.Save, outcome.Version
 	if save != nil && txn.ClusterVersion >= 3 {
-		save.Term, save.Uptime, save.MayOverlapUpload = txn.Term, txn.Uptime, IsMultipartETag(version.ETag)
-		if save.DueUptime = txn.Uptime; !save.MayOverlapUpload { // Uploads are listed at once, before later ones begin.
-			save.DueUptime += int64(save.NextAge)
-		}
+		save.Term, save.Uptime, save.StoreTime = txn.Term, txn.Uptime, outcome.StoreTime
+		save.MayOverlapUpload = IsMultipartETag(version.ETag)
 	}
 	if save == nil && version.Size == r.Base.Size {
 		save = r.Save
@@ -50,4 +48,18 @@ func (s *ExportedSave) isWithin(txn *statemachine.Txn, window time.Duration) boo
 		return txn.ClusterVersion >= 3
 	}
 	return time.Duration(txn.Uptime-s.Uptime) < window
+}
+
+// reviewFormerSave runs before record is stored. After the first import since a recovery, its FormerSave either is the
+// base again, or has been replaced. The export of the key then decides whether it needs a copy.
+func reviewFormerSave(txn *statemachine.Txn, key string, record *Record) {
+	former := record.FormerSave
+	switch {
+	case former == nil, record.Sequence == 0, record.Delivery != nil, statemachine.GetSuspension(txn) != nil:
+	case record.Base.ID == former.Version.ID:
+		record.Save, record.FormerSave = &former.Save, nil
+	case record.Mark == nil:
+		addMark(txn, record, &Notice{Key: key})
+		txn.Emit(KeyMarked{Key: key})
+	}
 }

@@ -28,8 +28,8 @@ const (
 	tableTickCount        = 0x45 // ticks in the current generation
 	tableLastImport       = 0x46 // key: the LastImport of a reclaimed record
 	tableLastImportExpiry = 0x47 // obsolete: LastImport.Generation, key
-	tableUnconfirmed      = 0x48 // ExportedSave.Term, ExportedSave.DueUptime, key of each save that needs a confirmation
-	tableUnconfirmedCount = 0x49 // row count of tableUnconfirmed
+	tableUnconfirmed      = 0x48 // obsolete: the saves that cluster version 3 had yet to confirm
+	tableUnconfirmedCount = 0x49 // obsolete
 )
 
 // The operations of a shard's reconcile workers.
@@ -51,10 +51,6 @@ var (
 	ListTombstonePrefixes = statemachine.NewQuery[Reclamation, PrefixPage](306, "keytable.list_tombstone_prefixes")
 	// FindExpiringRows fails with status.NotFound if no Reclaim would ever delete anything.
 	FindExpiringRows = statemachine.NewQuery[wire.Empty, wire.Empty](932, "keytable.find_expiring_rows")
-	// ListDueSaves returns the saves whose next confirmation is due, in the order of their due times.
-	ListDueSaves = statemachine.NewQuery[DueSaveQuery, DueSaves](308, "keytable.list_due_saves")
-	// ConfirmSaves must be proposed by the leader that made its observations, in the same term.
-	ConfirmSaves = statemachine.NewCommand[ConfirmationBatch, wire.Empty](309, "keytable.confirm_saves")
 	// GetStatistics returns the shard's counters.
 	GetStatistics = statemachine.NewQuery[wire.Empty, Statistics](305, "keytable.get_statistics")
 )
@@ -88,8 +84,7 @@ func Register(registry *statemachine.Registry, namespace Namespace) {
 	Tick.Handle(registry, countTick)
 	ListTombstonePrefixes.Handle(registry, listTombstonePrefixes)
 	GetStatistics.Handle(registry, getStatistics)
-	ListDueSaves.Handle(registry, listDueSaves)
-	ConfirmSaves.Handle(registry, confirmSaves)
+	savesConfirmed.Handle(registry, replayConfirmations)
 	noticesSent.Handle(registry, applyNotices)
 	importsSent.Handle(registry, t.applyImports)
 	importsAnswered.Handle(registry, applyImportResults)
@@ -98,6 +93,10 @@ func Register(registry *statemachine.Registry, namespace Namespace) {
 
 // GetShard returns the shard of the record of key.
 func GetShard(key string, shardCount int) statemachine.ShardID {
+	uniqueID, isRetained := keymap.ParseRetainedID(key)
+	if isRetained {
+		return getRetainedShard(uniqueID, shardCount)
+	}
 	prefix, _ := keymap.SplitKey(key)
 	return model.GetPrefixShard(prefix, shardCount)
 }
@@ -151,7 +150,6 @@ func makeRecordKey(key string) []byte {
 // getRecord returns the zero Record for a key that has none.
 func getRecord(reader kv.Reader, key string) *Record {
 	if record := kv.GetRecord[Record](reader, makeRecordKey(key)); record != nil {
-		record.unconfirmedKey = record.makeUnconfirmedKey(key)
 		return record
 	}
 	return &Record{}
@@ -160,7 +158,7 @@ func getRecord(reader kv.Reader, key string) *Record {
 // putRecord stores record. One that holds no version and no work becomes a tombstone, which rejects
 // late observations and serves the audit of a delete.
 func putRecord(txn *statemachine.Txn, key string, record *Record) {
-	updateUnconfirmedIndex(txn, key, record)
+	reviewFormerSave(txn, key, record)
 	if record.isTombstone() {
 		if record.Sequence == 0 && record.History == nil {
 			txn.Delete(makeRecordKey(key))

@@ -115,7 +115,7 @@ func TestImportRacesOnlyWithinTheWindowAfterASave(t *testing.T) {
 		transition := makeImport(localDirectory, "v2")
 		transition.Import.RaceWindow = time.Second
 		require.True(t, f.applyTransition(transition))
-		require.Equal(t, expected, f.imports[0].IsRacing, "after %v", elapsed)
+		require.Equal(t, expected, f.imports[0].MayBeRacing, "after %v", elapsed)
 		require.EqualValues(t, "v1", f.imports[0].Previous)
 	}
 }

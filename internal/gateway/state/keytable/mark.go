@@ -156,7 +156,7 @@ func listIndex(reader kv.Reader, prefix []byte, after string, limit int) []strin
 }
 
 func getStatistics(view *statemachine.View, _ *wire.Empty) (*Statistics, error) {
-	statistics := &Statistics{Generation: getGeneration(view), UnconfirmedCount: kv.GetUint64(view, []byte{tableUnconfirmedCount})}
+	statistics := &Statistics{Generation: getGeneration(view)}
 	for class := range ClassCount {
 		statistics.MarkCounts[class] = kv.GetUint64(view, makeMarkCountKey(class))
 	}

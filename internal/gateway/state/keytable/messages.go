@@ -11,7 +11,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple KeyQuery RecordReply Transition LateWrite Outcome TransitionBatch TransitionResults Import ImportBatch ImportResult ImportResults
 //msgp:vartuple Export ExportBatch Notice NoticeBatch MarkQuery KeyList RangeQuery KeyVersion RangeReply Reclamation PrefixPage Statistics
-//msgp:vartuple DueSaveQuery DueSave DueSaves Confirmation ConfirmationBatch SkippedVersions DirectWrite
+//msgp:vartuple SkippedVersions DirectWrite
 //msgp:replace statemachine.ShardID with:uint32
 //msgp:replace protocol.AttributeMask with:uint8
 //msgp:replace Class with:uint8
@@ -45,6 +45,8 @@ type Transition struct {
 	HasUpload bool
 	// RemovedPointer is a DisplacedVersion that no longer has a pointer.
 	RemovedPointer model.VersionID
+	// EndsFormerSave says that Record.FormerSave needs no further copy.
+	EndsFormerSave bool
 }
 
 // LateWrite says that Version, which is current, is the AbandonedWrite with Nonce.
@@ -70,6 +72,8 @@ type Outcome struct {
 	IsPremature bool
 	// HasOverriddenDelete means that the key was deleted when the write passed its If-Match.
 	HasOverriddenDelete bool
+	// StoreTime becomes ExportedSave.StoreTime.
+	StoreTime int64
 }
 
 // TransitionBatch is the request of Apply. Its keys are distinct.
@@ -130,9 +134,9 @@ type Import struct {
 	Missing protocol.AttributeMask
 	// NeedsMetadata says that those values depend on a directory whose permissions are not known yet.
 	NeedsMetadata bool
-	// IsRacing means that the change was not provably meant to replace Previous, whose content is therefore kept.
+	// IsRacing means that the change began before Previous, or can be a late delete of the gateway.
 	IsRacing bool
-	// RaceWindow is the time after Record.Save within which the key table sets IsRacing. It also does if
+	// RaceWindow is the time after Record.Save within which the key table sets MayBeRacing. It also does if
 	// another leader dated the save.
 	RaceWindow time.Duration
 	// StoreTime is when the version was observed, on the bucket's clock, or 0.
@@ -156,6 +160,9 @@ type Import struct {
 	// StoredPermissions, if set, are those that Version has without its older versions. An import whose file they would
 	// expose is refused.
 	StoredPermissions *model.Attributes
+	// MayBeRacing means that nothing proves that the change began after Previous, an exported save, was visible. With
+	// ImportShadowed or ImportUnseen, the version becomes a retained copy instead of a conflict copy.
+	MayBeRacing bool
 }
 
 // SkippedVersions describes the versions between the base of a key and an imported one.
@@ -172,6 +179,8 @@ type SkippedVersions struct {
 type DirectWrite struct {
 	Key             string
 	Marker, Deleted model.VersionID
+	// Save, if set, follows the export of a save by a recovery.
+	Save *FormerSave
 }
 
 // ImportBatch is the payload of the message that carries imports.
@@ -284,48 +293,4 @@ type Statistics struct {
 	MarkCounts [2]uint64
 	// TickCount is set only by Tick.
 	TickCount uint64
-	// UnconfirmedCount counts the saves that need a confirmation.
-	UnconfirmedCount uint64
-}
-
-// DueSaveQuery asks for up to Limit saves that are due at Uptime, on the boot clock of the leader of Term.
-type DueSaveQuery struct {
-	Term   uint64
-	Uptime int64
-	Limit  int
-}
-
-// DueSave is a key whose save needs a confirmation, and the version that must be current.
-type DueSave struct {
-	Key     string
-	Version model.VersionID
-	// NeedsUploadListing is ExportedSave.MayOverlapUpload.
-	NeedsUploadListing bool
-}
-
-// DueSaves is the response of ListDueSaves.
-type DueSaves struct {
-	Saves []DueSave
-	// UnconfirmedCount includes the saves that are not due yet.
-	UnconfirmedCount uint64
-}
-
-// Confirmation is the result of the check of a DueSave. Without IsCurrent it only postpones the next check.
-type Confirmation struct {
-	Key     string
-	Version model.VersionID
-	// IsCurrent means that Version was current at or after Uptime, on the leader's boot clock.
-	IsCurrent bool
-	Uptime    int64
-	// StoreTime is the time of the response, on the bucket's clock.
-	StoreTime int64
-	// HasNoUploads means that the key had no multipart upload in progress before that check.
-	HasNoUploads bool
-}
-
-// ConfirmationBatch is the request of ConfirmSaves.
-type ConfirmationBatch struct {
-	Confirmations []Confirmation
-	// Ages lists the ages at which a save is confirmed, in ascending order.
-	Ages []time.Duration
 }

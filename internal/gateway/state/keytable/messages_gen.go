@@ -3,8 +3,6 @@
 package keytable
 
 import (
-	"time"
-
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
@@ -12,196 +10,10 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Confirmation) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	o = msgp.AppendString(o, z.Key)
-	o, err = z.Version.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	o = msgp.AppendBool(o, z.IsCurrent)
-	o = msgp.AppendInt64(o, z.Uptime)
-	o = msgp.AppendInt64(o, z.StoreTime)
-	o = msgp.AppendBool(o, z.HasNoUploads)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Confirmation) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Key, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Key")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Version.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Version")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsCurrent, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsCurrent")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Uptime, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Uptime")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.StoreTime, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "StoreTime")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.HasNoUploads, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HasNoUploads")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Confirmation) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Key) + z.Version.Msgsize() + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *ConfirmationBatch) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Confirmations)))
-	for za0001 := range z.Confirmations {
-		o, err = z.Confirmations[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Confirmations", za0001)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Ages)))
-	for za0002 := range z.Ages {
-		o = msgp.AppendDuration(o, z.Ages[za0002])
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ConfirmationBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Confirmations")
-			return
-		}
-		if cap(z.Confirmations) >= int(zb0002) {
-			z.Confirmations = (z.Confirmations)[:zb0002]
-		} else {
-			z.Confirmations = make([]Confirmation, zb0002)
-		}
-		for za0001 := range z.Confirmations {
-			bts, err = z.Confirmations[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Confirmations", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Ages")
-			return
-		}
-		if cap(z.Ages) >= int(zb0003) {
-			z.Ages = (z.Ages)[:zb0003]
-		} else {
-			z.Ages = make([]time.Duration, zb0003)
-		}
-		for za0002 := range z.Ages {
-			z.Ages[za0002], bts, err = msgp.ReadDurationBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Ages", za0002)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ConfirmationBatch) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Confirmations {
-		s += z.Confirmations[za0001].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize + (len(z.Ages) * (msgp.DurationSize))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *DirectWrite) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Key)
 	o, err = z.Marker.MarshalMsg(o)
 	if err != nil {
@@ -212,6 +24,15 @@ func (z *DirectWrite) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Deleted")
 		return
+	}
+	if z.Save == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Save.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Save")
+			return
+		}
 	}
 	return
 }
@@ -249,6 +70,25 @@ func (z *DirectWrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Save = nil
+		} else {
+			if z.Save == nil {
+				z.Save = new(FormerSave)
+			}
+			bts, err = z.Save.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Save")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -264,249 +104,11 @@ func (z *DirectWrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DirectWrite) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Key) + z.Marker.Msgsize() + z.Deleted.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *DueSave) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendString(o, z.Key)
-	o, err = z.Version.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
+	if z.Save == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Save.Msgsize()
 	}
-	o = msgp.AppendBool(o, z.NeedsUploadListing)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *DueSave) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Key, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Key")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Version.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Version")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.NeedsUploadListing, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "NeedsUploadListing")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *DueSave) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Key) + z.Version.Msgsize() + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z DueSaveQuery) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Term)
-	o = msgp.AppendInt64(o, z.Uptime)
-	o = msgp.AppendInt(o, z.Limit)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *DueSaveQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Term")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Uptime, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Uptime")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Limit, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Limit")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z DueSaveQuery) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.IntSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *DueSaves) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Saves)))
-	for za0001 := range z.Saves {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Saves[za0001].Key)
-		o, err = z.Saves[za0001].Version.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Saves", za0001, "Version")
-			return
-		}
-		o = msgp.AppendBool(o, z.Saves[za0001].NeedsUploadListing)
-	}
-	o = msgp.AppendUint64(o, z.UnconfirmedCount)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *DueSaves) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Saves")
-			return
-		}
-		if cap(z.Saves) >= int(zb0002) {
-			z.Saves = (z.Saves)[:zb0002]
-		} else {
-			z.Saves = make([]DueSave, zb0002)
-		}
-		for za0001 := range z.Saves {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Saves", za0001)
-				return
-			}
-			for zb0003 > 0 {
-				z.Saves[za0001].Key, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Saves", za0001, "Key")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Saves[za0001].Version.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Saves", za0001, "Version")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Saves[za0001].NeedsUploadListing, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Saves", za0001, "NeedsUploadListing")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.UnconfirmedCount, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "UnconfirmedCount")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *DueSaves) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Saves {
-		s += 1 + msgp.StringPrefixSize + len(z.Saves[za0001].Key) + z.Saves[za0001].Version.Msgsize() + msgp.BoolSize
-	}
-	s += msgp.Uint64Size
 	return
 }
 
@@ -694,8 +296,8 @@ func (z *ExportBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendString(o, z.Key)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
@@ -753,6 +355,7 @@ func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.MayBeRacing)
 	return
 }
 
@@ -1005,6 +608,14 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayBeRacing, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayBeRacing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1031,6 +642,7 @@ func (z *Import) Msgsize() (s int) {
 	} else {
 		s += z.StoredPermissions.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -1854,8 +1466,8 @@ func (z *NoticeBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendBool(o, z.Applied)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
@@ -1875,6 +1487,7 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsAbandoned)
 	o = msgp.AppendBool(o, z.IsPremature)
 	o = msgp.AppendBool(o, z.HasOverriddenDelete)
+	o = msgp.AppendInt64(o, z.StoreTime)
 	return
 }
 
@@ -1964,6 +1577,14 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StoreTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StoreTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1982,7 +1603,7 @@ func (z *Outcome) Msgsize() (s int) {
 	for za0001 := range z.CandidateMarkers {
 		s += z.CandidateMarkers[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size
 	return
 }
 
@@ -2414,15 +2035,14 @@ func (z SkippedVersions) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Statistics) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendArrayHeader(o, uint32(2))
 	for za0001 := range z.MarkCounts {
 		o = msgp.AppendUint64(o, z.MarkCounts[za0001])
 	}
 	o = msgp.AppendUint64(o, z.TickCount)
-	o = msgp.AppendUint64(o, z.UnconfirmedCount)
 	return
 }
 
@@ -2471,14 +2091,6 @@ func (z *Statistics) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.UnconfirmedCount, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "UnconfirmedCount")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2493,15 +2105,15 @@ func (z *Statistics) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Statistics) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (2 * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (2 * (msgp.Uint64Size)) + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Transition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendUint64(o, z.Generation)
@@ -2551,6 +2163,7 @@ func (z *Transition) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "RemovedPointer")
 		return
 	}
+	o = msgp.AppendBool(o, z.EndsFormerSave)
 	return
 }
 
@@ -2713,6 +2326,14 @@ func (z *Transition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.EndsFormerSave, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EndsFormerSave")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2749,7 +2370,7 @@ func (z *Transition) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint64Size + z.LateWrite.Version.Msgsize()
 	}
-	s += msgp.BoolSize + z.RemovedPointer.Msgsize()
+	s += msgp.BoolSize + z.RemovedPointer.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -8,6 +8,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Version Record Mark Intent Delivery History Deletion AbandonedWrite ExportedSave LastImport Owner DisplacedVersion
+//msgp:vartuple FormerSave
 
 // Version is an object version without its key. The zero Version means that the key is absent.
 type Version struct {
@@ -51,9 +52,14 @@ type Record struct {
 	Successor SuccessorState
 	// HasRecentWrite means that the last write was abandoned within its lifetime, so the next one waits as for an Intent.
 	HasRecentWrite bool
+	// FormerSave is set from a recovery until the key's next import or export.
+	FormerSave *FormerSave
+}
 
-	// unconfirmedKey is the row of the stored record in tableUnconfirmed, or nil.
-	unconfirmedKey []byte
+// FormerSave is an exported save whose entry a recovery has discarded. A write can still replace it within its race window.
+type FormerSave struct {
+	Version Version
+	Save    ExportedSave
 }
 
 // SuccessorState says whether the bucket has the content that follows a released version.
@@ -131,7 +137,7 @@ type Intent struct {
 	// RemainingWait, if not 0, bounds how much longer the write can take effect. So the wait does not
 	// start again with each leader.
 	RemainingWait time.Duration
-	// Save is set if the write carries a save. The writer sets its NextAge, and the key table the rest.
+	// Save is set if the write carries a save. The key table sets its fields.
 	Save *ExportedSave
 	// DetachesImport makes the write set LastImport.IsDetached.
 	DetachesImport bool
@@ -202,11 +208,10 @@ type ExportedSave struct {
 	Uptime int64
 	// Nonce is that of the last export of the bytes.
 	Nonce uint64
-	// ConfirmedAge is the greatest time after Uptime at which the gateway saw that the export was still current.
+	// ConfirmedAge, NextAge and DueUptime are set only in records of cluster version 3. See confirmation_replay.go.
 	ConfirmedAge time.Duration
-	// StoreTime is that of the last Confirmation, or 0.
+	// StoreTime, unless it is 0, is a time of the store's clock at which the export had been visible for ConfirmedAge.
 	StoreTime int64
-	// NextAge is the age of the next confirmation, or 0 after the last. It is due at DueUptime.
 	NextAge   time.Duration
 	DueUptime int64
 	// MayOverlapUpload means that the export was a multipart upload, and that one of an object client can have begun during it.

@@ -604,6 +604,105 @@ func (z *ExportedSave) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *FormerSave) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Version.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version", "ID")
+		return
+	}
+	o = msgp.AppendString(o, z.Version.ETag)
+	o = msgp.AppendUint64(o, z.Version.Size)
+	o, err = z.Save.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Save")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FormerSave) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Version.ID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version", "ID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Version.ETag, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version", "ETag")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Version.Size, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version", "Size")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Save.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Save")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FormerSave) Msgsize() (s int) {
+	s = 1 + 1 + z.Version.ID.Msgsize() + msgp.StringPrefixSize + len(z.Version.ETag) + msgp.Uint64Size + z.Save.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -1176,8 +1275,8 @@ func (z *Owner) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Base.ID.MarshalMsg(o)
@@ -1296,6 +1395,15 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, uint8(z.Successor))
 	o = msgp.AppendBool(o, z.HasRecentWrite)
+	if z.FormerSave == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.FormerSave.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerSave")
+			return
+		}
+	}
 	return
 }
 
@@ -1690,6 +1798,25 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.FormerSave = nil
+		} else {
+			if z.FormerSave == nil {
+				z.FormerSave = new(FormerSave)
+			}
+			bts, err = z.FormerSave.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FormerSave")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1755,6 +1882,11 @@ func (z *Record) Msgsize() (s int) {
 		s += 1 + z.Displaced[za0002].ID.Msgsize() + msgp.BoolSize
 	}
 	s += msgp.Uint8Size + msgp.BoolSize
+	if z.FormerSave == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.FormerSave.Msgsize()
+	}
 	return
 }
 

@@ -30,11 +30,14 @@ func recordDirectWrite(txn *statemachine.Txn, write *DirectWrite) (*wire.Empty, 
 		record.History.addDeletion(txn, Deletion{Marker: hashVersion(write.Marker), Replaced: hashVersion(write.Deleted)})
 		record.resolveImportedVersion()
 	}
+	if write.Save != nil {
+		record.FormerSave = write.Save
+	}
 	putRecord(txn, write.Key, record)
 	return nil, nil
 }
 
-// ResetRecords reduces a batch of records, from the row start on, to tombstones with their History. A multipart upload
+// ResetRecords reduces a batch of records, from the row start on, to tombstones with their History and Save. A multipart upload
 // can still complete below a write of the gateway. A last import that no longer has its key is kept for a later rename to that key.
 // It returns the start of the next batch, or nil after the last one.
 func ResetRecords(txn *statemachine.Txn, start []byte) (next []byte) {
@@ -49,14 +52,14 @@ func ResetRecords(txn *statemachine.Txn, start []byte) (next []byte) {
 		if history != nil {
 			history.Inode, history.Change = 0, 0
 		}
-		putRecord(txn, key, &Record{History: history})
+		former := record.FormerSave
+		if former == nil && record.Save != nil && txn.ClusterVersion >= 4 {
+			former = &FormerSave{Version: record.Base, Save: *record.Save}
+			former.Save.Term = 0 // The recovered log can repeat that term, on another clock.
+		}
+		putRecord(txn, key, &Record{History: history, FormerSave: former})
 	}
 	return next
-}
-
-// ListUnconfirmedKeys returns up to limit keys whose Save needs a confirmation. start and next are as for ResetRecords.
-func ListUnconfirmedKeys(reader kv.Reader, start []byte, limit int) (keys []string, next []byte) {
-	return listRowKeys(reader, tableUnconfirmed, unconfirmedKeyOffset, start, limit)
 }
 
 // listRowKeys returns the object keys that begin at keyOffset in the rows of table.

@@ -16,6 +16,9 @@ const (
 	obsoleteRowBatchSize = 4096
 )
 
+// obsoleteTables have rows only from earlier cluster versions.
+var obsoleteTables = []byte{tableLastImportExpiry, tableUnconfirmed, tableUnconfirmedCount}
+
 func getGeneration(reader kv.Reader) uint64 { return kv.GetUint64(reader, []byte{tableGeneration}) }
 
 // isObservationExpired reports whether a tombstone from generation observed can have been reclaimed.
@@ -54,7 +57,9 @@ func reclaimTombstones(txn *statemachine.Txn, request *Reclamation) (*Reclamatio
 		}
 		txn.Delete(makeTombstoneKey(expired, key))
 	}
-	kv.DeletePrefix(txn, []byte{tableLastImportExpiry}, obsoleteRowBatchSize) // Only cluster versions 1 and 2 wrote these rows.
+	for _, table := range obsoleteTables {
+		kv.DeletePrefix(txn, []byte{table}, obsoleteRowBatchSize)
+	}
 	if len(keys) == reclaimBatchSize {
 		return &Reclamation{Generation: generation, After: keys[reclaimBatchSize-1]}, nil
 	}
@@ -64,7 +69,7 @@ func reclaimTombstones(txn *statemachine.Txn, request *Reclamation) (*Reclamatio
 }
 
 func findExpiringRows(view *statemachine.View, _ *wire.Empty) (*wire.Empty, error) {
-	for _, table := range []byte{tableTombstone, tableLastImportExpiry} {
+	for _, table := range append([]byte{tableTombstone}, obsoleteTables...) {
 		if len(listIndex(view, []byte{table}, "", 1)) > 0 {
 			return nil, nil
 		}

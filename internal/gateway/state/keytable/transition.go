@@ -60,6 +60,8 @@ func (t table) applyTransitions(txn *statemachine.Txn, batch *TransitionBatch) (
 			adoptLateWrite(txn, key, record, transition.LateWrite)
 		case transition.RemovedPointer != "":
 			record.removeDisplaced(transition.RemovedPointer)
+		case transition.EndsFormerSave:
+			record.FormerSave = nil
 		default:
 			clearMark(txn, key, record, transition.ClearMark)
 		}
@@ -85,10 +87,12 @@ func (t table) beginImport(txn *statemachine.Txn, key string, record *Record, re
 		return false
 	}
 	request.Key, request.Previous = key, record.Base.ID
-	request.IsRacing = request.IsRacing || record.Save.isWithin(txn, request.RaceWindow)
+	if record.Save.isWithin(txn, request.RaceWindow) {
+		request.MayBeRacing, request.IsRacing = true, request.IsRacing || txn.ClusterVersion < 4
+	}
 	record.attributeMarkerDelete(request)
 	delivery := Delivery{Version: request.Version, IsRecovery: request.Mode.IsRecovery(), IsUnseen: request.Mode == ImportUnseen}
-	delivery.KeepsSave = request.HasSameBytes && !request.IsRacing
+	delivery.KeepsSave = request.HasSameBytes && !request.IsRacing && !request.MayBeRacing
 	record.Sequence++
 	switch {
 	case request.Directory == 0:
@@ -195,7 +199,7 @@ func finishWrite(txn *statemachine.Txn, key string, record *Record, outcome *Out
 		record.setBase(Version{})
 		return exports
 	}
-	save := record.selectSave(txn, intent, outcome.Version)
+	save := record.selectSave(txn, intent, outcome)
 	record.setBase(outcome.Version)
 	record.Save = save
 	record.History.Inode, record.History.Change = intent.File.Inode, intent.Change

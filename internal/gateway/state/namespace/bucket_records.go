@@ -187,6 +187,8 @@ type ExportSource struct {
 	// EncryptionSources is set by the exporter, for content.Upload.
 	EncryptionSources []model.ObjectRef
 	Predecessors      []Predecessor
+	// SaveTime is set with Began.
+	SaveTime *model.ShardTime
 }
 
 // DirectoryList is a list of directories.
@@ -238,6 +240,7 @@ func NewExportSource(entry *Entry) *ExportSource {
 	}
 	if entry.Conflict == nil && entry.Stat.Kind != model.KindDirectory {
 		source.Began, source.FirstMove, source.Writer = entry.Began, entry.FirstMove, entry.Writer
+		source.SaveTime = entry.SaveTime
 	}
 	if write := entry.getObjectWrite(); write != nil {
 		source.Superseded = &write.Stamp

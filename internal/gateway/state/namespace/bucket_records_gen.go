@@ -1265,8 +1265,8 @@ func (z *EntrySync) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExportSource) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -1329,6 +1329,15 @@ func (z *ExportSource) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Predecessors[za0003].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Predecessors", za0003)
+			return
+		}
+	}
+	if z.SaveTime == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.SaveTime.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SaveTime")
 			return
 		}
 	}
@@ -1516,6 +1525,25 @@ func (z *ExportSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.SaveTime = nil
+		} else {
+			if z.SaveTime == nil {
+				z.SaveTime = new(model.ShardTime)
+			}
+			bts, err = z.SaveTime.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SaveTime")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1554,6 +1582,11 @@ func (z *ExportSource) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0003 := range z.Predecessors {
 		s += z.Predecessors[za0003].Msgsize()
+	}
+	if z.SaveTime == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.SaveTime.Msgsize()
 	}
 	return
 }

@@ -12,6 +12,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 )
 
@@ -58,11 +59,6 @@ func (e *Entry) restrictSuperseded(txn *statemachine.Txn, mask protocol.Attribut
 		}
 		write.Attributes.Mode = restrictCopyMode(txn, write.Attributes.Mode, e)
 	}
-}
-
-// RestrictToImport precedes DisplaceToConflictCopy for an object write that states mode.
-func (e *Entry) RestrictToImport(txn *statemachine.Txn, mode uint32) {
-	e.Stat.Attributes.Mode = restrictCopyMode(txn, e.Stat.Attributes.Mode, &Entry{Stat: model.Stat{Attributes: model.Attributes{Mode: mode}}})
 }
 
 func newConflict(txn *statemachine.Txn, directory *Directory, name, host, cause string) *Conflict {
@@ -137,10 +133,24 @@ func DisplaceToConflictCopy(txn *statemachine.Txn, directory *Directory, entry *
 	PutEntry(txn, duplicate)
 }
 
-// PreserveShadowedVersion makes object a conflict copy of the name at location.
-func PreserveShadowedVersion(txn *statemachine.Txn, directory *Directory, location model.Location, stat model.Stat, object *model.ObjectRef) {
-	shadowed := &Entry{location: location, Stat: stat}
-	shadowed.Sync.Source = object
-	shadowed.AddImportedRevision(txn, shadowed.Sync.Source)
-	DisplaceToConflictCopy(txn, directory, shadowed, CauseShadowedVersion)
+// PreserveNoncurrentVersion makes a copy with attributes of the version of request, which a write in the bucket has
+// replaced at location. The engine has found it in the key's history, with the evidence on that race.
+func PreserveNoncurrentVersion(
+	txn *statemachine.Txn, directory *Directory, location model.Location, attributes model.Attributes, request *keytable.Import,
+) {
+	write := &ObjectWrite{Object: request.Version.MakeRef(request.Key), Kind: request.Kind, Attributes: attributes}
+	isUnseen := request.Mode == keytable.ImportUnseen
+	switch {
+	case request.MayBeRacing && isUnseen:
+		retainContent(txn, directory, location.Name, write.describeContent(), CauseUnreadObject)
+	case request.MayBeRacing:
+		retainContent(txn, directory, location.Name, write.describeContent(), CauseObjectWrite)
+	case isUnseen:
+		write.preserve(txn, directory, location.Name)
+	default:
+		shadowed := &Entry{location: location, Stat: model.Stat{Kind: request.Kind, Attributes: attributes}}
+		shadowed.Sync.Source = write.Object
+		shadowed.AddImportedRevision(txn, write.Object)
+		DisplaceToConflictCopy(txn, directory, shadowed, CauseShadowedVersion)
+	}
 }

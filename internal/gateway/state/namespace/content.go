@@ -54,6 +54,7 @@ func addRevision(txn *statemachine.Txn, entry *Entry, retained uint64, writes mo
 	hasImportedBytes := entry.IsEditOfImport || stat.ImportRevision > 0 && stat.Revision == stat.ImportRevision && entry.Began == nil
 	entry.IsEditOfImport = txn.ClusterVersion >= 3 && hasImportedBytes && countBytes(writes.Clip(0, retained)) < retained
 	stat.Revision++
+	entry.stampSave(txn)
 	for index := range writes {
 		writes[index].Revision = stat.Revision
 	}

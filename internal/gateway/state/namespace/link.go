@@ -96,13 +96,12 @@ func linkFile(txn *statemachine.Txn, command *LinkCommand) (*Result, error) {
 // settleLinkRace keeps the last object write of a vacant name, unless the content of added is known to be newer.
 func settleLinkRace(txn *statemachine.Txn, directory *Directory, added *Entry, read protocol.LastRead) {
 	write := getVacantWrite(txn, directory, added.location)
-	rename := &PendingRename{Entry: *added, Command: RenameCommand{Request: protocol.RenameRequest{LastRead: read}}}
-	if verdict, _ := judgeRename(txn, rename, nil, write); verdict != verdictReplace {
-		write.preserve(txn, directory, added.location.Name)
-		write.preserveVacated(txn, directory, added.location.Name, read, added)
-	}
-	if read.Inode != added.Stat.Inode {
-		preserveMovedWrite(txn, directory, added.location, nil, read)
+	if txn.ClusterVersion < 4 {
+		replayLinkRace(txn, directory, added, write, read)
+	} else {
+		r := &replacement{action: actionTakeName, read: read, source: added}
+		r.order, _ = orderSource(txn, added, write, nil)
+		preserveReplacedContent(txn, directory, added.location, nil, write, r)
 	}
 	added.supersede(write)
 	added.stampFirstMove(txn)

@@ -143,6 +143,7 @@ func Register(registry *statemachine.Registry) {
 	RefuseRenewals.Handle(registry, refuseRenewals)
 	ExpireLease.Handle(registry, expireLease)
 	ExpireLocks.Handle(registry, expireLocks)
+	SetRaceWindow.Handle(registry, setRaceWindow)
 	Reclaim.Handle(registry, reclaimForwards)
 
 	Lookup.Handle(registry, lookupName)
@@ -178,6 +179,7 @@ func Register(registry *statemachine.Registry) {
 	renameArrived.Handle(registry, receiveRename)
 	directoryRelinked.Handle(registry, relinkDirectory)
 	renameDecided.Handle(registry, finishRename)
+	renameLost.Handle(registry, separateLosingLink)
 	renameDequeued.Handle(registry, dequeueRename)
 	predecessorSent.Handle(registry, receivePredecessor)
 
@@ -192,5 +194,6 @@ func Register(registry *statemachine.Registry) {
 	nameVacated.Handle(registry, restoreAliasName)
 
 	registerRounds(registry)
+	registerRetainedCopies(registry)
 	registerDrafts(registry)
 }

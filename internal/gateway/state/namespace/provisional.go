@@ -26,6 +26,9 @@ func recordProvisional(txn *statemachine.Txn, entry *Entry, request *protocol.Sa
 			Epoch: request.ID.Epoch, Publish: true, Retained: request.Retained, Size: request.Size, Time: txn.Time,
 			Resumable: true, MayStayOpen: request.MayStayOpen, User: request.User, HasExclusiveName: request.HasExclusiveName,
 		}
+		if request.Retained < entry.Stat.Size && txn.ClusterVersion >= 4 {
+			entry.Provisional.LastRead = &request.LastRead
+		}
 		PutEntry(txn, entry)
 	}
 }
@@ -69,6 +72,9 @@ func applyProvisional(txn *statemachine.Txn, entry *Entry, host string) {
 	if !provisional.Publish {
 		discardProvisional(txn, directory, entry)
 		return
+	}
+	if provisional.LastRead != nil {
+		preserveFileContent(txn, directory, entry, classifyTruncation(provisional.Size), *provisional.LastRead)
 	}
 	addRevision(txn, entry, provisional.Retained, nil, provisional.Size)
 	recordTruncation(txn, entry)

@@ -11,16 +11,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
-// Content carries the logical time at which its writer began (Entry.Began), through every rename.
-// A name remembers its last object write, through every save, rename and unlink. Where the two meet:
-//
-//   - Content that began before the object write does not replace the file at the name. It becomes
-//     a conflict copy.
-//   - If the name is vacant, such content takes it, and the object becomes a conflict copy.
-//   - So it does if the process that replaces it last read the name before the object write.
-//   - Content that an object client wrote has no such time. Its rename can have begun at any time since
-//     its import, within maxRenameDuration. If it replaces an object write of that interval, the object becomes a conflict copy.
-//     From its second rename on, that interval begins at the first (Entry.FirstMove), even if the content was edited since.
+// Content carries the logical time at which its writer began (Entry.Began), through every rename. A name remembers
+// its last object write, through every save, rename and unlink. judgeReplacement decides where the two meet.
 //
 // A name moves with its directory, and a vacant one expires. The export covers both, with keytable.LastImport
 // and EntrySync.PathImportIndex.
@@ -31,114 +23,47 @@ const (
 	generationsPerEra = 1024
 )
 
-// raceVerdict says what a rename does about the last object write of its target.
-type raceVerdict uint8
-
-const (
-	verdictReplace raceVerdict = iota
-	verdictCopyFile
-	verdictCopyObject
-	// verdictUnordered needs WritePair.OrderByAge.
-	verdictUnordered
-)
-
 // settleRenameRace applies the rule to the rename of a file onto target, which may be nil. It reports
 // whether it has decided the rename; otherwise the file takes the name.
 func settleRenameRace(txn *statemachine.Txn, directory *Directory, rename *PendingRename, target *Entry) (isDecided bool) {
+	if txn.ClusterVersion < 4 {
+		return replayRenameRace(txn, directory, rename, target)
+	}
 	source, request := &rename.Entry, &rename.Command.Request
 	write := getLastObjectWrite(txn, directory, request.Target, target)
 	source.ApplyFormerPath(directory.GetKey(request.Target.Name, model.KindFile))
-	verdict, unordered := judgeRename(txn, rename, target, write)
-	name := request.Target.Name
-	if verdict == verdictUnordered {
-		result := newFailure(statemachine.NewPending(0, "the rename is not ordered against an import yet"))
-		result.Unordered = unordered
-		decideRename(txn, rename, result)
+	order, unordered := orderSource(txn, source, write, &rename.Command)
+	if unordered != nil {
+		requestOrder(txn, rename, unordered)
 		return true
 	}
-	if verdict != verdictReplace && write.preserveVacated(txn, directory, name, request.LastRead, source) && target.IsVisible() {
-		PutEntry(txn, target)
+	r := &replacement{action: actionTakeName, read: request.LastRead, source: source, order: order}
+	if order == writeOverlapsSource && target.IsVisible() && !target.Unsaved {
+		r.action = actionLoseRename
 	}
-	source.Sync.PathImportIndex = request.LastRead.PathImportIndex
-	if source.Creator = 0; !HasRounds(txn) {
-		source.Began, write = nil, nil
-	} else if source.Conflict != nil {
+	preserveReplacedContent(txn, directory, request.Target, target, write, r)
+	source.Sync.PathImportIndex, source.Creator = request.LastRead.PathImportIndex, 0
+	if source.Conflict != nil {
 		source.Began, source.FirstMove, source.Writer = makeStamp(txn), nil, keytable.WriterObjectClient
+		source.stampSave(txn)
 	}
 	source.stampFirstMove(txn)
-	switch verdict {
-	case verdictCopyFile:
+	if r.action == actionLoseRename {
 		installLosingRename(txn, directory, rename, target)
 		return true
-	case verdictCopyObject:
-		write.preserve(txn, directory, name)
 	}
-	if request.LastRead.Inode != source.Stat.Inode {
-		preserveMovedWrite(txn, directory, request.Target, target, request.LastRead)
-	}
-	if source.supersede(write); target != nil {
+	source.supersede(write)
+	if target != nil {
 		target.supersede(nil)
 	}
 	return false
 }
 
-// judgeRename returns the verdict on rename. write and target, which may be nil, are those of its target name.
-// unordered is set for verdictUnordered.
-func judgeRename(txn *statemachine.Txn, rename *PendingRename, target *Entry, write *ObjectWrite) (_ raceVerdict, unordered *WritePair) {
-	source, request := &rename.Entry, &rename.Command.Request
-	isOwnImport := write != nil && source.Began != nil && write.Stamp.Inode != 0 && txn.ClusterVersion >= 3 &&
-		source.getImportStamp() != nil && *source.getImportStamp() == write.Stamp
-	switch {
-	case write == nil, source.Began == nil && write.Object != nil && source.Sync.RefersTo(write.Object.Key, write.Object.Version),
-		isOwnImport && source.Stat.Revision == source.Stat.ImportRevision:
-		return verdictReplace, nil
-	case !HasRounds(txn):
-		return judgeReplayedRename(txn, rename, target), new(source.makeWritePair(write))
-	}
-	// To rename a conflict copy is to resolve it.
-	isObjectOlder := source.Conflict != nil || isOwnImport
-	if source.Began != nil {
-		isObjectOlder = isObjectOlder || precedesWithoutRounds(txn, &write.Stamp, source.Began) ||
-			request.EarlierImport.Inode == source.Stat.Inode && request.EarlierImport.ImportIndex == write.Stamp.Index
-	} else { // Only an object that the rename itself removes, and that its host has not seen earlier, can have landed during it.
-		isObjectOlder = isObjectOlder || txn.ClusterVersion < 3 || source.FirstMove != nil || !target.IsVisible() || target.Imported == nil || write.Object == nil ||
-			request.EarlierImport.IndexBeforeCall == write.Stamp.Index || request.LastRead.Exists && !write.followsRead(request.LastRead)
-	}
-	if !isObjectOlder {
-		var isKnown bool
-		pair := source.makeWritePair(write)
-		if isObjectOlder, isKnown = rename.orderPair(pair); !isKnown {
-			return verdictUnordered, &pair
-		}
-	}
-	switch {
-	case !isObjectOlder && target.IsVisible() && source.Began != nil:
-		return verdictCopyFile, nil
-	case !isObjectOlder, write.followsRead(request.LastRead), source.lacksOrder(write, request.LastRead):
-		return verdictCopyObject, nil
-	case source.needsMoveOrder(write, request.LastRead):
-		pair := WritePair{Object: write.Stamp, File: *source.FirstMove}
-		if precedesMove, isKnown := rename.orderPair(pair); !isKnown {
-			return verdictUnordered, &pair
-		} else if !precedesMove {
-			return verdictCopyObject, nil
-		}
-	}
-	return verdictReplace, nil
-}
-
-// makeWritePair returns the pair that orders write against the rename of e.
-func (e *Entry) makeWritePair(write *ObjectWrite) WritePair {
-	if e.Began != nil {
-		return WritePair{Object: write.Stamp, File: *e.Began}
-	}
-	pair := WritePair{Object: write.Stamp, File: write.Stamp, IsFileImported: true}
-	if imported := e.getImportStamp(); imported != nil {
-		pair.File = *imported
-	} else { // Cluster version 2 dropped the stamp at a rename, so only the age of write can decide.
-		pair.File.Index, pair.File.Term = 0, 0
-	}
-	return pair
+// requestOrder makes the gateway repeat rename with the result of pair.OrderByAge.
+func requestOrder(txn *statemachine.Txn, rename *PendingRename, pair *WritePair) {
+	result := newFailure(statemachine.NewPending(0, "the rename is not ordered against an import yet"))
+	result.Unordered = pair
+	decideRename(txn, rename, result)
 }
 
 // getImportStamp returns the stamp of the import that e has or was edited from, under any name, or nil.
@@ -162,11 +87,17 @@ func (e *Entry) getObjectWrite() *ObjectWrite {
 		return e.Superseded
 	}
 	write := &ObjectWrite{Stamp: *e.Imported, Kind: e.Stat.Kind, Attributes: e.Stat.Attributes, NeedsMetadata: e.NeedsMetadata, IsExport: e.Writer == keytable.WriterGateway}
-	write.Vacated = e.Superseded
+	write.Vacated, write.ImportRevision = e.Superseded, e.Stat.ImportRevision
 	if source := e.Sync.Source; source != nil && source.Size > 0 && e.Sync.Revision <= e.Stat.ImportRevision {
 		write.Object = source
 	}
 	return write
+}
+
+// isLastImport reports whether write, which may be nil, is the last import into the inode of e, under any name.
+func (e *Entry) isLastImport(write *ObjectWrite) bool {
+	return write != nil && write.Stamp.Inode == e.Stat.Inode &&
+		(write.ImportRevision == 0 || write.ImportRevision == e.Stat.ImportRevision)
 }
 
 // supersede records that e has a name whose last object write is write, which may be nil, but not its content.
@@ -177,6 +108,7 @@ func (e *Entry) supersede(write *ObjectWrite) {
 
 // stampImport records that the content of e is an object write.
 func (e *Entry) stampImport(txn *statemachine.Txn) {
+	e.SaveTime = nil
 	e.Creator, e.Began, e.FirstMove, e.FirstStamp, e.Imported, e.Superseded = 0, nil, nil, nil, makeStamp(txn), nil
 	e.Imported.Inode, e.Stat.ImportIndex = e.Stat.Inode, e.getObjectWrite().getIndex()
 	e.Writer = keytable.WriterObjectClient
@@ -188,8 +120,9 @@ func (e *Entry) AddCopiedRevision(txn *statemachine.Txn, object *model.ObjectRef
 	began, firstMove, imported := e.Began, e.FirstMove, e.getImportStamp()
 	writer := min(e.Writer, keytable.WriterUnknown)
 	previous, source, isEditOfImport := e.Stat, e.Sync.Source, e.IsEditOfImport
+	saveTime := e.SaveTime
 	e.AddImportedRevision(txn, object)
-	e.IsEditOfImport = isEditOfImport
+	e.IsEditOfImport, e.SaveTime = isEditOfImport, saveTime
 	if txn.ClusterVersion >= 3 && source != nil && source.ETag != "" && source.ETag == object.ETag && source.Size == object.Size {
 		e.Stat.AppendBase, e.Stat.CopyFloor = previous.AppendBase, cmp.Or(previous.CopyFloor, previous.ImportRevision+1)
 		// No byte has changed, so the same locks still advance the same handles.
@@ -236,11 +169,13 @@ func stampCreation(txn *statemachine.Txn, directory *Directory, entry *Entry, ep
 // settleCreationRace keeps the last object write of the name of the new entry, if its creator has read only an earlier one.
 // A save would be too late: a symlink has none, and an import can replace the entry first.
 func settleCreationRace(txn *statemachine.Txn, directory *Directory, entry *Entry, read protocol.LastRead) {
-	preserveMovedWrite(txn, directory, entry.location, nil, read)
-	if entry.Sync.PathImportIndex = read.PathImportIndex; entry.Superseded.followsRead(read) {
-		entry.Superseded.preserve(txn, directory, entry.location.Name)
-		entry.Superseded.preserveVacated(txn, directory, entry.location.Name, read, nil)
+	entry.Sync.PathImportIndex = read.PathImportIndex
+	if txn.ClusterVersion < 4 {
+		replayCreationRace(txn, directory, entry, read)
+		return
 	}
+	r := &replacement{action: actionTakeName, read: read}
+	preserveReplacedContent(txn, directory, entry.location, nil, entry.Superseded, r)
 }
 
 // stampEdit runs before a file-side change is stored. The first save of imported content ends a file write
@@ -261,31 +196,6 @@ func stampEdit(txn *statemachine.Txn, entry *Entry, openTime *model.ShardTime) {
 	entry.supersede(entry.getObjectWrite())
 }
 
-// preserveUnreadObject runs before a save applies to entry.
-func preserveUnreadObject(txn *statemachine.Txn, directory *Directory, entry *Entry, request *protocol.SaveRequest) {
-	isAppend := request.BaseSize > 0 && request.Retained == request.BaseSize && (len(request.Writes) == 0 || request.Writes[0].Offset >= request.BaseSize)
-	if !isAppend {
-		preserveImportAfterRead(txn, directory, entry, request.LastRead)
-	}
-}
-
-// preserveImportAfterRead runs before a process with read replaces or removes the content of entry.
-func preserveImportAfterRead(txn *statemachine.Txn, directory *Directory, entry *Entry, read protocol.LastRead) {
-	write := entry.getObjectWrite()
-	isCopyInPlace := write != nil && write.Stamp.Inode == entry.Stat.Inode && entry.Stat.CopyFloor != 0
-	if !read.Exists || isCopyInPlace && read.Inode == entry.Stat.Inode && read.Revision > 0 && !entry.Stat.HasImportedBytesAfter(read.Revision) {
-		return
-	}
-	preserveMovedWrite(txn, directory, entry.location, entry, read)
-	if read.ImportIndex < entry.Stat.ImportIndex && write.followsRead(read) {
-		hasVacatedCopy := write.preserveVacated(txn, directory, entry.location.Name, read, nil)
-		if write.preserve(txn, directory, entry.location.Name) || hasVacatedCopy {
-			entry.supersede(write)
-			PutEntry(txn, entry)
-		}
-	}
-}
-
 // preserve makes the object a conflict copy of name, and reports whether it needed one.
 func (w *ObjectWrite) preserve(txn *statemachine.Txn, directory *Directory, name string) bool {
 	if w == nil || w.Object == nil {
@@ -299,11 +209,6 @@ func (w *ObjectWrite) preserve(txn *statemachine.Txn, directory *Directory, name
 	duplicate.Sync.HasUnreadPredecessor = w.NeedsMetadata
 	PutEntry(txn, duplicate)
 	return true
-}
-
-// PreserveUnseenVersion makes object, with the kind and attributes of stat, a conflict copy of location.
-func PreserveUnseenVersion(txn *statemachine.Txn, directory *Directory, location model.Location, stat model.Stat, object *model.ObjectRef) {
-	(&ObjectWrite{Object: object, Kind: stat.Kind, Attributes: stat.Attributes}).preserve(txn, directory, location.Name)
 }
 
 // getEra counts from 1.
@@ -338,8 +243,10 @@ func recordVacantWrite(txn *statemachine.Txn, directory *Directory, entry *Entry
 	write := entry.getObjectWrite()
 	write.setVacatedExpiry(txn, cause == byUnlink && entry.Stat.ExtraLinkCount == 0)
 	putVacantWrite(txn, directory, entry.location.Name, write)
-	if txn.ClusterVersion >= 3 {
+	if txn.ClusterVersion >= 4 {
 		putVacantWrite(txn, directory, entry.location.Name+movedWriteSuffix, entry.getMovedWrite())
+	} else if txn.ClusterVersion == 3 {
+		putVacantWrite(txn, directory, entry.location.Name+movedWriteSuffix, entry.getReplayedMovedWrite())
 	}
 }
 

@@ -23,6 +23,10 @@ type ObjectWrite struct {
 	Vacated *ObjectWrite
 	// VacatedExpiry is when the write stops counting as the Vacated of a later one, in Unix nanoseconds, or 0.
 	VacatedExpiry int64
+	// IsRetained means that Object has a retained copy.
+	IsRetained bool
+	// ImportRevision is the revision that the import gave the inode of Stamp, or 0 if that is unknown.
+	ImportRevision model.Revision
 }
 
 // RemovedDirectory has the fields of DirectorySync that outlive a directory.

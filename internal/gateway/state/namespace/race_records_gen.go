@@ -147,8 +147,8 @@ func (z *ClockReading) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ObjectWrite) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Stamp.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stamp")
@@ -195,6 +195,12 @@ func (z *ObjectWrite) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, z.VacatedExpiry)
+	o = msgp.AppendBool(o, z.IsRetained)
+	o, err = z.ImportRevision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ImportRevision")
+		return
+	}
 	return
 }
 
@@ -309,6 +315,22 @@ func (z *ObjectWrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsRetained, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRetained")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.ImportRevision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportRevision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -335,7 +357,7 @@ func (z *ObjectWrite) Msgsize() (s int) {
 	} else {
 		s += z.Vacated.Msgsize()
 	}
-	s += msgp.Int64Size
+	s += msgp.Int64Size + msgp.BoolSize + z.ImportRevision.Msgsize()
 	return
 }
 

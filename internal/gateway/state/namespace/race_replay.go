@@ -30,12 +30,12 @@ func stampReplayedDeparture(txn *statemachine.Txn, rename *PendingRename) {
 	}
 }
 
-func judgeReplayedRename(txn *statemachine.Txn, rename *PendingRename, target *Entry) raceVerdict {
+func judgeReplayedRename(txn *statemachine.Txn, rename *PendingRename, target *Entry) renameVerdict {
 	if rename.Entry.Began == nil || !target.IsVisible() || target.Imported == nil || target.Stat.Revision != target.Stat.ImportRevision {
-		return verdictReplace
+		return renameReplaces
 	}
 	if rename.Departure == nil { // the source shard has started its rounds already
-		return verdictUnordered
+		return renameIsUnordered
 	}
 	measureAge := func(start, end *Stamp) int64 {
 		if start.Term == end.Term {
@@ -49,9 +49,9 @@ func judgeReplayedRename(txn *statemachine.Txn, rename *PendingRename, target *E
 		isImportOlder = fileAge >= 0 && measureAge(imported, makeStamp(txn)) > fileAge && imported.Time < created.Time
 	}
 	if isImportOlder || rename.Entry.Creator == 0 {
-		return verdictReplace
+		return renameReplaces
 	}
-	return verdictCopyFile
+	return renameCopiesFile
 }
 
 // precedesWithoutRounds reports whether imported and created are both stamps of the first release, and the clock of

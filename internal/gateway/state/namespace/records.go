@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 )
@@ -90,6 +91,8 @@ type Entry struct {
 	EarlierInodes []model.InodeID
 	// IsEditOfImport means that each revision since the last import that changed bytes has kept some bytes of the previous one.
 	IsEditOfImport bool
+	// SaveTime is that of the last change of the content by a file program. It is nil for an object write.
+	SaveTime *model.ShardTime
 
 	location model.Location
 	// stored is that of the record in the state, or zero.
@@ -129,6 +132,10 @@ type Stamp struct {
 	Inode model.InodeID
 	// Owner is that of the imported file. Only EncodeImportStamp sets it.
 	Owner model.User
+	// MaxAge is the upper bound that corresponds to Age, by the store's clock.
+	MaxAge time.Duration
+	// OriginalInode is the Inode at the import, if a rename that lost has changed that since. Otherwise it is 0.
+	OriginalInode model.InodeID
 }
 
 // WrittenRange is a range that a lock holder's save changed.
@@ -153,6 +160,8 @@ type Provisional struct {
 	User        model.User
 	// HasExclusiveName is that of the save.
 	HasExclusiveName bool
+	// LastRead is that of a save that truncates, or nil.
+	LastRead *protocol.LastRead
 }
 
 // Conflict records why a conflict copy exists.

@@ -4,6 +4,7 @@ package namespace
 
 import (
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"github.com/tinylib/msgp/msgp"
@@ -324,8 +325,8 @@ func (z *Displacement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 32
-	o = append(o, 0xdc, 0x0, 0x20)
+	// array header, size 33
+	o = append(o, 0xdc, 0x0, 0x21)
 	o, err = z.Stat.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stat")
@@ -512,6 +513,15 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsEditOfImport)
+	if z.SaveTime == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.SaveTime.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SaveTime")
+			return
+		}
+	}
 	return
 }
 
@@ -1035,6 +1045,25 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.SaveTime = nil
+		} else {
+			if z.SaveTime == nil {
+				z.SaveTime = new(model.ShardTime)
+			}
+			bts, err = z.SaveTime.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SaveTime")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1116,6 +1145,11 @@ func (z *Entry) Msgsize() (s int) {
 		s += z.EarlierInodes[za0005].Msgsize()
 	}
 	s += msgp.BoolSize
+	if z.SaveTime == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.SaveTime.Msgsize()
+	}
 	return
 }
 
@@ -1799,8 +1833,8 @@ func (z *PredecessorTransfer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Provisional) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -1814,6 +1848,15 @@ func (z *Provisional) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.MayStayOpen)
 	o = msgp.AppendUint32(o, uint32(z.User))
 	o = msgp.AppendBool(o, z.HasExclusiveName)
+	if z.LastRead == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.LastRead.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LastRead")
+			return
+		}
+	}
 	return
 }
 
@@ -1902,6 +1945,25 @@ func (z *Provisional) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.LastRead = nil
+		} else {
+			if z.LastRead == nil {
+				z.LastRead = new(protocol.LastRead)
+			}
+			bts, err = z.LastRead.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastRead")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1917,6 +1979,11 @@ func (z *Provisional) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Provisional) Msgsize() (s int) {
 	s = 1 + z.Epoch.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize
+	if z.LastRead == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.LastRead.Msgsize()
+	}
 	return
 }
 
@@ -2008,8 +2075,8 @@ func (z *RemovedTail) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Stamp) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendInt64(o, z.Time)
@@ -2024,6 +2091,12 @@ func (z *Stamp) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint32(o, uint32(z.Owner))
+	o = msgp.AppendDuration(o, z.MaxAge)
+	o, err = z.OriginalInode.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "OriginalInode")
+		return
+	}
 	return
 }
 
@@ -2124,6 +2197,22 @@ func (z *Stamp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MaxAge, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxAge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.OriginalInode.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OriginalInode")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2138,7 +2227,7 @@ func (z *Stamp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Stamp) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.DurationSize + z.Inode.Msgsize() + msgp.Uint32Size
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.DurationSize + z.Inode.Msgsize() + msgp.Uint32Size + msgp.DurationSize + z.OriginalInode.Msgsize()
 	return
 }
 

@@ -80,7 +80,7 @@ func GetHighestCounter(reader kv.Reader) uint64 {
 }
 
 func clearShard(txn *statemachine.Txn, request *Clearing) (*Clearing, error) {
-	keptTables := append([]byte{tableAnnotation, tableReportRow}, counterTables...)
+	keptTables := append([]byte{tableTermSettings, tableAnnotation, tableReportRow}, counterTables...)
 	if request.KeepsAuditTables {
 		keptTables = append(keptTables, keytable.AuditTables...)
 	}

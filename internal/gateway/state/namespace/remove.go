@@ -27,13 +27,12 @@ func removeName(txn *statemachine.Txn, command *RemoveCommand) (*Result, error) 
 	case request.RequiresExport && hasUnexportedChange(directory, entry):
 		return nil, errNotExported
 	case !entry.IsDirectory():
-		if !preserveHiddenWrites(txn, directory, entry, request.IncompleteRead) {
-			preserveUnreadAppends(txn, directory, entry, command)
-			preserveUnlinkedImport(txn, directory, entry, request.LastRead)
-		}
 		remover := request.ID.Epoch
-		if rotated := request.Rotated; request.KeepsOwnSaves && rotated != nil && rotated.Inode == entry.Stat.Inode {
-			remover = 0
+		if txn.ClusterVersion < 4 {
+			remover = replayUnlinkRace(txn, directory, entry, command)
+		} else if !preserveHiddenWrites(txn, directory, entry, request.IncompleteRead) {
+			preserveUnreadAppends(txn, directory, entry, command)
+			preserveFileContent(txn, directory, entry, actionUnlink, request.LastRead)
 		}
 		unlinkEntry(txn, directory, entry, remover, 0)
 		TouchDirectory(txn, directory, entry)
@@ -50,53 +49,6 @@ var errNotExported = status.Errorf(status.WouldBlock, "a program keeps changing 
 
 func hasUnexportedChange(directory *Directory, entry *Entry) bool {
 	return !entry.Unsaved && !entry.Sync.HasExported(directory.GetKey(entry.location.Name, model.KindFile), entry.Change)
-}
-
-// preserveHiddenWrites precedes the removal of entry. It keeps a non-empty revision that is newer than read, which may be nil, and reports whether it did.
-func preserveHiddenWrites(txn *statemachine.Txn, directory *Directory, entry *Entry, read *protocol.ReadPosition) bool {
-	if read == nil || read.Inode != entry.Stat.Inode || read.Revision >= entry.Stat.Revision || entry.Stat.Size == 0 || entry.Stat.ExtraLinkCount > 0 {
-		return false
-	}
-	content := &model.Snapshot{Stat: entry.Stat, Extents: entry.Extents.Clip(0, entry.Stat.Size)}
-	createConflictCopy(txn, directory, entry.location.Name, content, entry.Sync.getAuthor(), CauseFileRemoval)
-	return true
-}
-
-// preserveUnlinkedImport precedes the unlink of entry by a process with read. Only an object write whose
-// bytes entry still has, at least in part, is kept: not an earlier one of the name, nor the copy in place of a file write.
-func preserveUnlinkedImport(txn *statemachine.Txn, directory *Directory, entry *Entry, read protocol.LastRead) {
-	stat, write := &entry.Stat, entry.getObjectWrite()
-	switch {
-	case stat.ExtraLinkCount > 0, entry.getImportStamp() == nil, !entry.IsEditOfImport && (stat.AppendBase > stat.ImportRevision || entry.isCopyOfFileWrite()):
-	case write != nil && write.Stamp.Inode == stat.Inode:
-		preserveImportAfterRead(txn, directory, entry, read)
-	default:
-		preserveMovedWrite(txn, directory, entry.location, entry, read)
-	}
-}
-
-// isCopyOfFileWrite reports whether the content of e is the copy in place of a file write that is known not to extend an object write.
-func (e *Entry) isCopyOfFileWrite() bool {
-	stat := &e.Stat
-	return e.Imported != nil && e.Began != nil && stat.CopyFloor != 0 && (stat.AppendBase >= stat.CopyFloor || stat.CopyFloor <= stat.CreationRevision+1)
-}
-
-// preserveUnreadAppends keeps the lines that reach a rotated log between its compression and its removal.
-func preserveUnreadAppends(txn *statemachine.Txn, directory *Directory, entry *Entry, command *RemoveCommand) {
-	read, stat := command.Request.Rotated, entry.Stat
-	if earlier := command.Request.EarlierRotated; earlier != nil && earlier.Revision >= stat.AppendBase && earlier.Revision < entry.FormerNameRevision &&
-		(read == nil || earlier.Size < read.Size) {
-		read = earlier
-	}
-	if read == nil || read.Inode != stat.Inode || read.Revision < stat.AppendBase || read.Size >= stat.Size || stat.ExtraLinkCount > 0 {
-		return
-	}
-	unread := &model.Snapshot{Stat: stat, Extents: entry.Extents.Clip(read.Size, stat.Size)}
-	unread.Stat.Size -= read.Size
-	for index := range unread.Extents {
-		unread.Extents[index].Offset -= read.Size
-	}
-	createConflictCopy(txn, directory, entry.location.Name, unread, entry.Sync.getAuthor(), CauseFileRemoval)
 }
 
 func beginRemoval(txn *statemachine.Txn, entry *Entry, removal *Removal) {

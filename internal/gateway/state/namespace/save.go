@@ -28,6 +28,9 @@ const CauseKilledWriter = "killed-writer"
 
 func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 	request := &command.Request
+	if request.OnlyRetains {
+		return retainRemovedSave(txn, command)
+	}
 	file, err := resolveFile(txn, &command.Origin, request.File)
 	if request.IgnoresForwarding && file.getRedirect() != nil {
 		file.forward = Forward{RemovalReason: RemovalDeleted}
@@ -69,9 +72,13 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 	entry := file.entry
 	mayLoseToFileSave := entry != nil && !request.Unfinished && !entry.Stat.HasImportedBytesAfter(request.Base)
 	if outcome == protocol.OutcomeApplied || outcome == protocol.OutcomeMerged {
-		preserveUnreadObject(txn, file.directory, entry, request)
-		if request.Retained < request.BaseSize {
-			preserveHiddenWrites(txn, file.directory, entry, request.IncompleteRead)
+		if txn.ClusterVersion < 4 {
+			replaySaveRace(txn, file.directory, entry, request)
+		} else {
+			preserveBeforeSave(txn, file.directory, entry, request)
+			if request.Retained < request.BaseSize {
+				preserveHiddenWrites(txn, file.directory, entry, request.IncompleteRead)
+			}
 		}
 	}
 	switch {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 )
@@ -89,5 +90,12 @@ func (p *WritePair) OrderByAge(objectClock, fileClock *ClockReading) bool {
 
 // IsSameImport reports whether s and other, which may be nil, identify one import.
 func (s *Stamp) IsSameImport(other *Stamp) bool {
-	return other != nil && s.Shard == other.Shard && s.Term == other.Term && s.Index == other.Index && s.Inode == other.Inode
+	return other != nil && s.Shard == other.Shard && s.Term == other.Term && s.Index == other.Index &&
+		cmp.Or(s.OriginalInode, s.Inode) == cmp.Or(other.OriginalInode, other.Inode)
+}
+
+// transferTo returns the stamp of the same import, for the inode that has taken over its content.
+func (s Stamp) transferTo(inode model.InodeID) Stamp {
+	s.OriginalInode, s.Inode = cmp.Or(s.OriginalInode, s.Inode), inode
+	return s
 }

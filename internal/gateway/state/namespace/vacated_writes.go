@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
-	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 )
 
@@ -57,19 +56,6 @@ func getLastObjectWrite(txn *statemachine.Txn, directory *Directory, location mo
 		return entry.getObjectWrite()
 	}
 	return getVacantWrite(txn, directory, location)
-}
-
-// preserveVacated makes a conflict copy of each write in w.Vacated that the replacement of name can drop unseen, and reports whether it made any.
-// w may be nil. read is that of the replacing process, and source is the file that it renames or links, or nil.
-func (w *ObjectWrite) preserveVacated(txn *statemachine.Txn, directory *Directory, name string, read protocol.LastRead, source *Entry) (hasCopy bool) {
-	for ; w != nil && w.Vacated != nil; w = w.Vacated {
-		isUnseen := w.Vacated.followsRead(read)
-		if source != nil {
-			isUnseen = source.canDropUnseen(w.Vacated, read) && (isUnseen || source.canPrecede(w.Vacated))
-		}
-		hasCopy = isUnseen && txn.Time < w.Vacated.VacatedExpiry && w.Vacated.preserve(txn, directory, name) || hasCopy
-	}
-	return hasCopy
 }
 
 // canPrecede reports whether e can have become a temporary file before write, as far as the stamps alone tell.

@@ -6,60 +6,73 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
-	"duplexfs.dev/duplexfs/internal/gateway/state/locks"
 )
 
-// A program that locks a temporary file and renames it relies on that lock to cover the target name. If the
-// rename loses to an object write, the inode therefore takes the name all the same, and only its content
-// becomes the conflict copy. An import just after the rename has the same result.
+// A rename always moves the inode, with its handles and locks, since its program relies on those to cover the target
+// name. If it loses to an object write, only its content becomes the conflict copy. An import just after the rename has
+// the same result.
 
-// installLosingRename applies a rename that has lost to winner, the entry at its target.
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple LostRename
+
+// LostRename has the content that File, a hard link that a rename has just given its name, must give way to.
+type LostRename struct {
+	File   model.FileRef
+	Winner Entry
+}
+
+// renameLost stays on its shard, where it applies after the rename has removed the link's former name.
+var renameLost = statemachine.NewMessage[LostRename](1003, "namespace.rename_lost")
+
+// installLosingRename applies a rename that has lost to winner, the saved entry at its target.
 func installLosingRename(txn *statemachine.Txn, directory *Directory, rename *PendingRename, winner *Entry) {
 	source, name := &rename.Entry, winner.location.Name
 	source.supersede(nil)
 	source.inheritFromReplacedContent(directory, winner)
-	if txn.ClusterVersion >= 3 && rename.Locks != nil && len(rename.Locks.Held) > 0 &&
-		source.Stat.Kind == model.KindFile && winner.Stat.Kind == model.KindFile && !winner.Unsaved {
-		if source.Stat.ExtraLinkCount == 0 {
-			installLockedLoser(txn, directory, rename, winner)
-			return
-		}
-		if locks.LoadRecord(txn, winner.Stat.Inode) != nil {
-			winner = replaceWinnerInode(txn, directory, rename, winner)
-		}
+	if source.Stat.Kind == model.KindFile && winner.Stat.Kind == model.KindFile {
+		installLosingFile(txn, directory, rename, winner)
+		return
 	}
-	rename.Command.Request.Target = chooseConflictLocation(txn, directory, name, source.Stat.Inode, rename.Command.Origin.Host)
+	// An inode never changes its kind, and no program locks a symlink.
+	host := rename.Command.Origin.Host
+	rename.Command.Request.Target = chooseConflictLocation(txn, directory, name, source.Stat.Inode, host)
 	installConflictingRename(txn, directory, rename, name)
-	if rename.Locks != nil && txn.ClusterVersion >= 3 { // The inode cannot take the name, so its locks cover that from the copy.
-		retainFormerLocks(txn, winner, source.Stat.Inode)
-		PutEntry(txn, winner)
-	}
 }
 
-// installLockedLoser gives the renamed inode the name and the content of winner.
-func installLockedLoser(txn *statemachine.Txn, directory *Directory, rename *PendingRename, winner *Entry) {
+// installLosingFile gives the renamed inode the name and the content of winner.
+func installLosingFile(txn *statemachine.Txn, directory *Directory, rename *PendingRename, winner *Entry) {
 	name := winner.location.Name
 	rename.Entry.restrictToWinner(txn, directory, name)
 	rename.Entry.inheritFromOriginal(directory, name)
-	kept := unlinkWinner(txn, directory, rename, winner, rename.Entry.Stat.Inode)
+	donor := unlinkWinner(txn, directory, rename, winner, rename.Entry.Stat.Inode)
 	rename.Entry.Provisional = nil
 	entry := storeRenamedEntry(txn, directory, rename)
-	if !entry.Unsaved {
-		DisplaceToConflictCopy(txn, directory, entry, CauseObjectWrite)
+	isLink := entry.Stat.ExtraLinkCount > 0
+	if !isLink {
+		entry.yieldToWinner(txn, directory, donor)
 	}
-	entry.takeContent(txn, kept)
-	PutEntry(txn, entry)
 	decideRename(txn, rename, newResult(protocol.OutcomeConflict, entry))
+	if isLink {
+		renameLost.Send(txn, txn.Shard, &LostRename{File: entry.GetRef(), Winner: *donor})
+	}
 }
 
-// replaceWinnerInode moves the name and the content of winner to a new inode, and returns its entry. The holders and
-// waiters of the old inode then see that the rename has replaced their file.
-func replaceWinnerInode(txn *statemachine.Txn, directory *Directory, rename *PendingRename, winner *Entry) *Entry {
-	entry := NewEntry(txn, winner.location, model.KindFile, 0, winner.Stat.Attributes)
-	entry.takeContent(txn, unlinkWinner(txn, directory, rename, winner, entry.Stat.Inode))
-	PutEntry(txn, entry)
-	MarkName(txn, directory, entry.location.Name)
-	return entry
+// separateLosingLink gives the winner an inode of its own, since the other names of the link keep their content.
+func separateLosingLink(txn *statemachine.Txn, lost *LostRename) {
+	entry := LoadReferencedEntry(txn, lost.File)
+	lost.Winner.location = entry.location
+	SeparateName(txn, entry)
+	entry.Stat.Attributes.Mode = restrictCopyMode(txn, entry.Stat.Attributes.Mode, &lost.Winner)
+	entry.yieldToWinner(txn, LoadParent(txn, entry), &lost.Winner)
+}
+
+// yieldToWinner moves the content of e to a conflict copy, and stores e with that of donor.
+func (e *Entry) yieldToWinner(txn *statemachine.Txn, directory *Directory, donor *Entry) {
+	if !e.Unsaved {
+		DisplaceToConflictCopy(txn, directory, e, CauseObjectWrite)
+	}
+	e.takeContent(txn, donor)
+	PutEntry(txn, e)
 }
 
 // unlinkWinner returns the donor for the takeContent of the inode replacer.
@@ -80,7 +93,11 @@ func (e *Entry) takeContent(txn *statemachine.Txn, donor *Entry) {
 	stat.Attributes, stat.PermissionSource, stat.ImportIndex = donor.Stat.Attributes, donor.Stat.PermissionSource, donor.Stat.ImportIndex
 	e.NeedsMetadata, e.ExtendedAttributes, e.Conflict, e.Writer = donor.NeedsMetadata, donor.ExtendedAttributes, donor.Conflict, donor.Writer
 	e.Began, e.Imported, e.Superseded, e.FirstStamp, e.FirstMove = donor.Began, donor.Imported, donor.Superseded, donor.FirstStamp, donor.FirstMove
+	e.SaveTime = donor.SaveTime
 	e.adoptImportStamps(donor.Stat.Inode)
+	if donor.isLastImport(donor.Superseded) {
+		e.Superseded.ImportRevision = stat.ImportRevision
+	}
 	e.Change++
 	e.Sync = donor.Sync
 	e.Sync.Change, e.Sync.Revision = e.Change-1, 0
@@ -96,14 +113,12 @@ func (e *Entry) takeContent(txn *statemachine.Txn, donor *Entry) {
 func (e *Entry) adoptImportStamps(former model.InodeID) {
 	for _, field := range []**Stamp{&e.Imported, &e.FirstStamp} {
 		if *field != nil && (*field).Inode == former {
-			adopted := **field
-			adopted.Inode = e.Stat.Inode
-			*field = &adopted
+			*field = new((*field).transferTo(e.Stat.Inode))
 		}
 	}
 	if e.Superseded != nil && e.Superseded.Stamp.Inode == former && e.Superseded.Revision == 0 { // That of a moved write counts in former.
 		adopted := *e.Superseded
-		adopted.Stamp.Inode = e.Stat.Inode
+		adopted.Stamp = adopted.Stamp.transferTo(e.Stat.Inode)
 		e.Superseded = &adopted
 	}
 }

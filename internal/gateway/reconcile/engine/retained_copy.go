@@ -1,0 +1,192 @@
+package engine
+
+import (
+	"context"
+	"log/slog"
+	"net/url"
+	"slices"
+	"strings"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/content"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+const (
+	// maxPathMetadataBytes keeps the headers of a copy within the 8 KB that S3 accepts.
+	maxPathMetadataBytes = 1024
+	ownerModeMask        = 0o700
+)
+
+// exportRetainedCopy is ExportKey for the key of a retained copy. Only one content can ever have that key, so the
+// write needs no intent: a repeated one fails its condition, and a late one changes nothing.
+func (e *Engine) exportRetainedCopy(ctx context.Context, key string) error {
+	shard, query := keytable.GetShard(key, e.Caller.ShardCount()), &keytable.KeyQuery{Key: key}
+	record, err := namespace.GetRetainedCopy.Call(ctx, e.Caller, shard, query)
+	if status.Is(err, status.NotFound) {
+		return nil
+	}
+	if err == nil && e.AdmitWrite != nil {
+		err = e.AdmitWrite(key, record.Source.Snapshot.Stat.Size)
+	}
+	if err == nil {
+		err = e.storeRetainedCopy(ctx, record, e.LookupName)
+	}
+	if err != nil {
+		return err
+	}
+	_, err = namespace.FinishRetainedCopy.Call(ctx, e.Caller, shard, query)
+	return err
+}
+
+// StoreRetainedCopy writes a pending copy of a suspended shard to the bucket, with access for its owner only.
+func (e *Engine) StoreRetainedCopy(ctx context.Context, record *namespace.RetainedCopy) error {
+	return e.storeRetainedCopy(ctx, record, nil)
+}
+
+// storeRetainedCopy returns nil once the bucket has record. lookupName may be nil.
+func (e *Engine) storeRetainedCopy(ctx context.Context, record *namespace.RetainedCopy, lookupName NameLookup) error {
+	source := &record.Source
+	err := e.readUnknownPermissions(ctx, source)
+	if err == nil {
+		err = restrictToDirectories(ctx, record, lookupName)
+	}
+	if err == nil {
+		err = e.addOriginalVersions(ctx, source)
+	}
+	if err != nil {
+		return err
+	}
+	err = e.uploadRetainedCopy(ctx, record)
+	if status.Is(err, status.DataLoss) || status.Is(err, status.Archived) {
+		return e.storeReadableBytes(ctx, record, err)
+	}
+	return err
+}
+
+// storeReadableBytes follows an upload of record that failed with uploadErr. It leaves holes for the versions that a
+// client has permanently deleted, or that the store has archived. Nobody would restore those for a copy that no
+// directory shows, so it would stay stuck for ever.
+func (e *Engine) storeReadableBytes(ctx context.Context, record *namespace.RetainedCopy, uploadErr error) error {
+	snapshot := &record.Source.Snapshot
+	isUnreadable := func(extent model.Extent) bool { return extent.Object != nil }
+	if status.Is(uploadErr, status.DataLoss) {
+		deleted, err := e.findDeletedVersions(ctx, &record.Source)
+		if err != nil {
+			return err
+		}
+		isUnreadable = deleted.HasExtent
+	}
+	if !slices.ContainsFunc(snapshot.Extents, isUnreadable) {
+		return uploadErr // A missing chunk can return with its node.
+	}
+	slog.Warn("a retained copy omits the bytes of a deleted or archived version",
+		"audit", true, "key", record.Key, "original_path", record.Conflict.OriginalPath, "error", uploadErr)
+	snapshot.Extents = slices.DeleteFunc(snapshot.Extents, isUnreadable)
+	if len(snapshot.Extents) == 0 {
+		return nil
+	}
+	record.Conflict.Cause = namespace.CauseDeletedBase
+	snapshot.Stat.Attributes.Mode &= ownerModeMask
+	return e.uploadRetainedCopy(ctx, record)
+}
+
+func (e *Engine) uploadRetainedCopy(ctx context.Context, record *namespace.RetainedCopy) error {
+	_, err := e.Store.Upload(ctx, e.newRetainedUpload(record))
+	if !status.Is(err, status.Stale) && !status.Is(err, status.DataLoss) {
+		return err
+	}
+	existing, headErr := e.headListedObject(ctx, record.Key, "")
+	switch {
+	case headErr != nil:
+		return headErr
+	case existing != nil && existing.Size == record.Source.Snapshot.Stat.Size: // An earlier attempt has written it.
+		return nil
+	case status.Is(err, status.Stale):
+		return status.Errorf(status.Unavailable, "write retained copy %q: %v", record.Key, err)
+	}
+	return err
+}
+
+func (e *Engine) newRetainedUpload(record *namespace.RetainedCopy) *content.Upload {
+	upload := NewUpload(record.Key, &record.Source, e.GenerateNonce(), "")
+	upload.Condition.IsByFormerOwner = e.hasLostOwnership()
+	path := strings.ReplaceAll(url.PathEscape(record.Conflict.OriginalPath), "%2F", "/")
+	if len(path) > maxPathMetadataBytes {
+		path = ""
+	}
+	upload.UserMetadata[keymap.ConflictPathMetadataName] = path
+	upload.UserMetadata[keymap.ConflictHostMetadataName] = url.PathEscape(record.Conflict.Host)
+	upload.UserMetadata[keymap.ConflictCauseMetadataName] = record.Conflict.Cause
+	return upload
+}
+
+// readUnknownPermissions completes a source that NeedsMetadata from its object. What no version states fails closed.
+func (e *Engine) readUnknownPermissions(ctx context.Context, source *namespace.ExportSource) error {
+	if !source.NeedsMetadata {
+		return nil
+	}
+	private := Defaults{File: model.Attributes{Mode: 0o600}}
+	stat := &source.Snapshot.Stat
+	stat.Attributes.Mode, stat.Attributes.UID, stat.Attributes.GID = private.File.Mode, 0, 0
+	source.NeedsMetadata = false
+	origin := findOrigin(source)
+	if origin == nil {
+		return nil
+	}
+	object, err := e.headObject(ctx, origin.Key, origin.Version)
+	if object == nil {
+		return err
+	}
+	metadata, err := e.readMarkerAttributes(ctx, object, private)
+	stat.Kind, stat.Attributes = metadata.Kind, metadata.Attributes
+	return err
+}
+
+// restrictToDirectories removes from record the access that the directories on its original path deny, since they do
+// not protect the copy. If that path no longer leads to its directory, or lookupName is nil, only the owner keeps any.
+func restrictToDirectories(ctx context.Context, record *namespace.RetainedCopy, lookupName NameLookup) error {
+	attributes := &record.Source.Snapshot.Stat.Attributes
+	attributes.Mode &= 0o777
+	prefix, _ := keymap.SplitKey(record.Conflict.OriginalPath)
+	location, names := model.RootRef.Location, keymap.EncodePrefix(prefix)
+	for lookupName != nil {
+		stat, err := lookupName(ctx, location)
+		if IgnoreStale(err) != nil {
+			return err
+		}
+		isKnown := stat.PermissionSource == model.PermissionsOwn || stat.PermissionSource == model.PermissionsInherited
+		if stat.Kind != model.KindDirectory || !isKnown {
+			break
+		}
+		restrictToDirectory(attributes, stat.Attributes)
+		if len(names) == 0 && stat.Inode == record.Directory {
+			return nil
+		}
+		if len(names) == 0 {
+			break
+		}
+		location, names = model.Location{Directory: stat.Inode, Name: names[0]}, names[1:]
+	}
+	attributes.Mode &= ownerModeMask
+	return nil
+}
+
+// restrictToDirectory removes from file the access of each class of users that cannot all search directory.
+func restrictToDirectory(file *model.Attributes, directory model.Attributes) {
+	canGroupSearch := directory.Mode>>3&model.AccessSearch != 0
+	canOthersSearch := directory.Mode&model.AccessSearch != 0
+	if canGroupSearch && canOthersSearch {
+		return
+	}
+	file.Mode &^= 0o007
+	if !canGroupSearch || file.GID != directory.GID {
+		file.Mode &^= 0o070
+	}
+	if !canGroupSearch && !canOthersSearch && file.UID != directory.UID {
+		file.UID = 0 // The owner of the file could not reach it.
+	}
+}

@@ -1,0 +1,27 @@
+# A rename always moves the inode
+
+## Problem
+
+A rename that lost to a PUT returned 0, but moved its inode to the conflict name, unless that inode had a lock at the time. A descriptor on another host could
+then lock the copy while a second program locked the target, and both believed that they held the document. If the target was a never-saved file with a lock, its
+holder kept the name too. The mount refused such locks for its own descriptors, which could not cover other hosts.
+
+## Decision
+
+The inode always takes the name, and then receives the winner's content as it would from an import just after the rename.
+
+| Case | Result |
+|---|---|
+| Two files | The renamed inode has the name and the object's bytes. Its own bytes are the conflict copy. |
+| The source has other hard links | The name gets an inode of its own, as at any PUT to one name of a linked file. That happens in a message to the same shard, because the source's former name is still in the link index during the rename. |
+| The target was unlinked and created again, and is not saved yet | The renamed file keeps its content, and the object becomes the copy. A program has itself removed the object. |
+| Either side is a symlink | The source moves to the conflict name. An inode cannot change its kind, and nobody locks a symlink. |
+
+Making the object the copy whenever the source is linked would have been shorter, but the bucket must win.
+
+The cost is that the winner's open descriptors lose the name, as after any rename.
+
+## The second copy of the winner
+
+The winner's import stamp named its inode, and taking over the content rewrote that number. The key table still had the original stamp, so the next export took the
+import for one that nobody had ordered, and copied it again. A stamp now keeps its original inode for that comparison.
