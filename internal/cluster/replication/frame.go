@@ -18,6 +18,8 @@ const (
 
 	flagNeedsReply = 1 << 0
 	flagSlowDisk   = 1 << 1
+	// flagNeedsPromptReply is flagNeedsReply without replyInterval.
+	flagNeedsPromptReply = 1 << 2
 )
 
 var errMalformedFrame = errors.New("malformed replication frame")

@@ -49,6 +49,8 @@ type peer struct {
 	// pingInterval is the shortest interval that requireContact was given in this tick, or 0.
 	pingInterval time.Duration
 	needsReplies bool
+	// needsPromptReply applies to the frame of this round.
+	needsPromptReply bool
 	// frame collects the messages of this round. If it is not nil, the peer is in Runtime.pendingPeers.
 	frame []byte
 	// deferred holds encoded messages for a later frame.
@@ -140,6 +142,9 @@ func (p *peer) flushFrame() {
 	if p.needsReplies {
 		header.flags |= flagNeedsReply
 	}
+	if p.needsPromptReply {
+		header.flags, p.needsPromptReply = header.flags|flagNeedsPromptReply, false
+	}
 	if runtime.isDiskSlow() {
 		header.flags |= flagSlowDisk
 	}
@@ -167,7 +172,8 @@ func (p *peer) receiveFrame(source *connection, header frameHeader, messages []g
 	p.recordWitness(header.logSequence)
 	p.sampleClock(header.sendTime)
 	p.latency.recordFrame(header, runtime.now)
-	if header.flags&flagNeedsReply != 0 && runtime.now-p.lastSendTime >= replyInterval {
+	isReplyDue := header.flags&flagNeedsReply != 0 && runtime.now-p.lastSendTime >= replyInterval
+	if isReplyDue || header.flags&flagNeedsPromptReply != 0 {
 		p.openFrame()
 	}
 	for _, each := range messages {

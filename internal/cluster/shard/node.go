@@ -254,6 +254,7 @@ func (n *Node) Run(ctx context.Context) error {
 		return err
 	}
 	n.lastPollTime.Store(int64(clock.Now()))
+	n.Mux().SetClockCheck(n.runtime.ConfirmLeases)
 	close(n.opened)
 
 	// The node keeps serving during the hand-off, so its tasks outlive ctx.

@@ -48,6 +48,9 @@ type Conn struct {
 
 	silentTicks atomic.Int32
 	droppedBy   atomic.Pointer[Partition]
+	// lastClockTime is the reading in a clock frame that has been queued.
+	lastClockTime atomic.Int64
+	callerClock   callerClock
 
 	mutex      sync.Mutex
 	closeError error
@@ -296,16 +299,24 @@ func (c *Conn) sendFrame(header frameHeader, message wire.Message) error {
 	if c.dropsFrame(true) {
 		return nil
 	}
-	capacity := headerBytes
+	capacity := 2 * headerBytes
 	if message != nil {
 		capacity += message.Msgsize()
 	}
 	frame := acquireBuffer(capacity)
+	var clockTime time.Duration
+	if header.kind == kindRequest {
+		frame.data, clockTime = c.appendClockFrame(frame.data)
+	}
+	payloadStart := len(frame.data) + headerBytes
 	frame.data = appendFrame(frame.data, header, message)
-	if length := len(frame.data) - headerBytes; length > c.sendLimit {
+	if length := len(frame.data) - payloadStart; length > c.sendLimit {
 		return status.Errorf(status.TooLarge, "a message of %d bytes exceeds the limit of %d bytes", length, c.sendLimit)
 	}
 	c.writer.enqueue(frame)
+	if clockTime != 0 {
+		c.lastClockTime.Store(int64(clockTime))
+	}
 	return nil
 }
 

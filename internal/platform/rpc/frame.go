@@ -28,6 +28,7 @@ const (
 	kindStream // replaces the client's kindHello; raw bytes follow the server's reply
 	kindPing
 	kindPong
+	kindClock // the call id field holds the sender's boot clock in milliseconds
 )
 
 // frameHeader is sent big-endian: payload length (4 bytes), kind (1), reserved (1), method (2),

@@ -25,6 +25,8 @@ type Mux struct {
 	handlers  [methodIDLimit]atomic.Pointer[handler]
 	partition atomic.Pointer[Partition]
 	refusal   atomic.Pointer[error]
+	// confirmClock is the argument of SetClockCheck.
+	confirmClock atomic.Pointer[func()]
 }
 
 type handler struct {

@@ -90,6 +90,8 @@ func (c *Conn) dispatchFrame(header frameHeader, payload []byte) error {
 		c.cancelRequest(header.callID)
 	case kindPing:
 		c.sendControl(kindPong, 0)
+	case kindClock:
+		c.receiveClock(header.callID)
 	case kindPong:
 	default:
 		return fmt.Errorf("unknown frame kind %d", header.kind)
