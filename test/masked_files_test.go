@@ -26,7 +26,8 @@ func TestOpensAndSavesDoNotUncoverAMaskedFile(t *testing.T) {
 				mount --bind $volume container; ` + mask + `
 				exec 5< $volume/settings 6< $volume/settings; [ "$(cat container/settings)" = private ]
 				echo rewritten > $remote/settings
-				[ "$(stat -c %s $volume/settings) $(cat $volume/settings container/settings | xargs)" = "10 rewritten private" ]
+				[ "$(stat -c %s $volume/settings)" = 10 ]
+				[ "$(cat $volume/settings container/settings | xargs)" = "rewritten private" ]
 				echo local > $volume/settings
 				[ "$(cat - $remote/settings container/settings <&5 | xargs)" = "shared local private" ]
 				exec 5<&- 6<&-; [ "$(cat $volume/settings container/settings | xargs)" = "local private" ]`)
@@ -44,7 +45,8 @@ import subprocess
 libc, CLONE_NEWNS, volume = ctypes.CDLL(None), 0x20000, os.environ["volume"]
 assert libc.unshare(CLONE_NEWNS) == 0
 subprocess.run("mount --make-rprivate /; echo private > override; mkdir container; "
-    "until mount --bind $volume container; do :; done; until mount --bind override container/settings; do :; done", shell=True)
+    "until mount --bind $volume container; do :; done; "
+    "until mount --bind override container/settings; do :; done", shell=True)
 suspend()
 while subprocess.run("cat container/settings > content", shell=True).returncode != 0:
     pass

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// smbDefinitions is an anonymous SMB 2.1 client. Like Windows, it keeps a lock to itself while the server lets it cache.
+// smbDefinitions is an anonymous SMB 2.1 client. Like Windows, it keeps its locks to itself while it may cache.
 const smbDefinitions = `
 import socket, struct
 NEGOTIATE, SESSION_SETUP, TREE_CONNECT, CREATE, FLUSH, WRITE, LOCK = 0, 1, 3, 5, 7, 9, 10
@@ -32,7 +32,8 @@ class Client:
         require_equal(self.call(TREE_CONNECT, struct.pack("<HHHH", 9, 0, 72, len(path)) + path)[0], 0)
 
     def call(self, command, body):
-        header = struct.pack("<4sHHIHHIIQIIQ16x", b"\xfeSMB", 64, 1, 0, command, 8, 0, 0, self.message_count, 0, self.tree, self.session)
+        header = struct.pack("<4sHHIHHIIQIIQ16x", b"\xfeSMB", 64, 1, 0, command, 8, 0, 0,
+            self.message_count, 0, self.tree, self.session)
         self.socket.sendall(struct.pack(">I", 64 + len(body)) + header + body)
         self.message_count, status = self.message_count + 1, PENDING
         while status == PENDING:
@@ -44,8 +45,10 @@ class Client:
 
     def open_file(self, name, level):
         name = name.encode("utf-16le")
-        lease = struct.pack("<IHHHHI4s4x16sI12x", 0, 16, 4, 0, 24, 32, b"RqLs", os.urandom(16), 7) if level == LEASE else b""
-        request = struct.pack("<HBBI16xIIIIIHHII", 57, 0, level, 2, 0xc0000000, 0, 7, 1, 0x40, 120, len(name), 152 if lease else 0, len(lease))
+        lease = struct.pack("<IHHHHI4s4x16sI12x", 0, 16, 4, 0, 24, 32, b"RqLs", os.urandom(16), 7)
+        lease = lease if level == LEASE else b""
+        request = struct.pack("<HBBI16xIIIIIHHII", 57, 0, level, 2, 0xc0000000, 0, 7, 1, 0x40,
+            120, len(name), 152 if lease else 0, len(lease))
         status, reply = self.call(CREATE, request + name.ljust(32, b"\0") + lease)
         require_equal(status, 0)
         self.file = reply[64:80]
@@ -73,7 +76,9 @@ func (f *fixture) startSamba(directory string) (port int) {
 	lines := []string{"[global]", "map to guest = bad user", "guest account = root", "load printers = no",
 		"disable spoolss = yes", "disable netbios = yes", "interfaces = 127.0.0.1", "bind interfaces only = yes",
 		fmt.Sprint("smb ports = ", port), "log file = " + state + "/log"}
-	for _, name := range []string{"private dir", "lock directory", "state directory", "cache directory", "pid directory"} {
+	for _, name := range []string{
+		"private dir", "lock directory", "state directory", "cache directory", "pid directory",
+	} {
 		lines = append(lines, name+" = "+state)
 	}
 	lines = append(lines, "ncalrpc dir = "+state+"/rpc",
@@ -89,7 +94,7 @@ func (f *fixture) startSamba(directory string) (port int) {
 		defer close(done)
 		for connection, err := listener.AcceptTCP(); err == nil; connection, err = listener.AcceptTCP() {
 			socket, _ := connection.File()
-			server := exec.CommandContext(f.t.Context(), "/usr/sbin/smbd", "--configfile", state+"/smb.conf", "-l", state)
+			server := exec.CommandContext(f.t.Context(), "/usr/sbin/smbd", "-s", state+"/smb.conf", "-l", state)
 			server.Stdin, server.SysProcAttr = socket, &syscall.SysProcAttr{Setsid: true}
 			err = server.Start()
 			connection.Close()

@@ -189,7 +189,8 @@ var sharedOpensScripts = map[string]string{
 		rm merged/cat; [ "$(ls merged)" = etc ]`,
 }
 
-// runInMountNamespace runs a bash script in a local directory. $volume and $remote are the test's directory on two hosts.
+// runInMountNamespace runs a bash script in a local directory. $volume and $remote are the test's directory on
+// two hosts.
 func (f *fixture) runInMountNamespace(script string) string {
 	skipUnlessRoot(f.t)
 	return f.hosts[0].runScript("export volume=$PWD remote=" + f.hosts[1].directory + "; cd " + f.t.TempDir() +

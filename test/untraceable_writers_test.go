@@ -16,7 +16,7 @@ import (
 func startClusterWithoutTracing(t *testing.T) *fixture {
 	skipUnlessRoot(t)
 	wrapper := filepath.Join(t.TempDir(), "duplexfs")
-	script := fmt.Sprintf("#!/bin/sh\nexec setpriv --bounding-set=-sys_ptrace %s \"$@\"\n", devclustertest.BuildBinary(t))
+	script := "#!/bin/sh\nexec setpriv --bounding-set=-sys_ptrace " + devclustertest.BuildBinary(t) + ` "$@"`
 	// A fork of this process would keep the file busy.
 	require.NoError(t, exec.Command("sh", "-c", `printf %s "$1" > "$0" && chmod +x "$0"`, wrapper, script).Run())
 	return startPrivateCluster(t, devcluster.Config{

@@ -1,8 +1,12 @@
 package programs
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -27,12 +31,16 @@ elif role == "follow":
     while len(read_keys()) < 100:
         time.sleep(0.01)
 elif role != "create":
-    for index in itertools.count():
+    if role == "second":
+        open("opened", "w").close()
+        sys.stdin.read()
+    for index in range(3) if role in ("first", "second") else itertools.count():
         with environment.begin(write=True) as transaction:
             transaction.put(f"{role}-{index}".encode(), b"x" * 300)
             transaction.put(b"count", b"%d" % (int(transaction.get(b"count", b"0")) + 1))
         print(f"{role}-{index}", flush=True)
-        time.sleep(3600 if (role, index) == ("pausing", 2) else 0.002)
+        time.sleep(0.002)
+    sys.stdin.read()
 `
 
 // newLMDBCommand uses the interpreter for which the distribution installs the binding.
@@ -70,18 +78,34 @@ func TestLMDBLosesNoCommitByDefault(t *testing.T) {
 
 // The second writer reads the lock file's outdated transaction number, and then the newest revision of the data.
 func TestLMDBWriterThatStartsLaterOverwritesNoCommitByDefault(t *testing.T) {
-	d := startDatabaseTest(t)
-	acknowledged := &acknowledgements{}
-	first := d.newLMDBCommand(0, "pausing")
-	acknowledged.startWriter(t, first)
-	require.Equal(t, 1, acknowledged.waitForCommits(t, 3))
-	second := d.newLMDBCommand(0, "second")
-	acknowledged.startWriter(t, second)
-	require.Eventually(t, func() bool {
-		return acknowledged.waitForCommits(t, 0) == 1 || acknowledged.countCommits() > 10
-	}, timeout, pollInterval)
-	_, _ = first.Process.Kill(), second.Process.Kill()
-	acknowledged.requireStored(t, d.listLMDBKeys)
+	t.Parallel()
+	for _, ending := range []string{"first-stays", "first-ends"} {
+		t.Run(ending, func(t *testing.T) {
+			d, acknowledged := startDatabaseTest(t), &acknowledgements{}
+			first, second := d.newLMDBCommand(0, "first"), d.newLMDBCommand(0, "second")
+			firstInput, firstErr := first.StdinPipe()
+			secondInput, secondErr := second.StdinPipe()
+			require.NoError(t, errors.Join(firstErr, secondErr))
+			acknowledged.startWriter(t, first)
+			require.Equal(t, 1, acknowledged.waitForCommits(t, 3))
+			acknowledged.startWriter(t, second)
+			require.Eventually(t, func() bool {
+				_, err := os.Stat(filepath.Join(d.localDirectory, "opened"))
+				return err == nil
+			}, timeout, pollInterval)
+			runningCount := 2
+			for _, input := range map[string][]io.Closer{
+				"first-stays": {secondInput, firstInput}, "first-ends": {firstInput, secondInput},
+			}[ending] {
+				require.NoError(t, input.Close())
+				runningCount--
+				require.Eventually(t, func() bool {
+					return acknowledged.waitForCommits(t, 0) <= runningCount
+				}, timeout, pollInterval)
+			}
+			acknowledged.requireStored(t, d.listLMDBKeys)
+		})
+	}
 }
 
 func TestLMDBWorksWithSharedOpens(t *testing.T) {

@@ -18,6 +18,7 @@ func TestOptions(t *testing.T) {
 		"root-squash":  checkRootSquash,
 		"read-only":    checkReadOnlySubdirectory,
 		"mount-helper": checkMountHelper,
+		"shared-opens": checkSharedOpensSetting,
 	})
 }
 
@@ -70,4 +71,19 @@ func checkMountHelper(s scenario) {
 		./mount.duplexfs $GATEWAY:/mount-helper mnt -o $options; trap 'umount -l mnt || fusermount3 -uz mnt' EXIT
 		[ "$(cat mnt/f)" = content ]; expect_failure Read-only rm mnt/f; grep -q mounted log`,
 		"BINARY="+devclustertest.BuildBinary(s), "TLS="+s.cluster.Hosts[0].TLSDirectory, "GATEWAY="+s.cluster.Gateways[0].Address)
+}
+
+func checkSharedOpensSetting(s scenario) {
+	s.runScript(`
+		mkdir mnt; ln -s $BINARY mount.duplexfs; printf 'mount:\r\n  shared-opens: true\r\n' > settings.yaml
+		trap 'umount -l mnt || true' EXIT
+		for case in shared-opens:new config=$PWD/settings.yaml:new defaults:old; do
+			./mount.duplexfs $GATEWAY:/shared-opens mnt -o tls-dir=$TLS,log-file=$PWD/log,${case%:*}
+			printf old > mnt/f
+			python3 -c 'import os; os.write(os.open("mnt/f", os.O_RDWR), b"new"); print(open("mnt/f").read())' > seen
+			umount -l mnt || fusermount3 -uz mnt
+			[ "$(cat seen)" = ${case##*:} ]
+		done`,
+		"BINARY="+devclustertest.BuildBinary(s), "TLS="+s.cluster.Hosts[0].TLSDirectory,
+		"GATEWAY="+s.cluster.Gateways[0].Address)
 }

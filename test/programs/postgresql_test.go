@@ -34,7 +34,8 @@ func startDatabaseTest(t *testing.T, mountArguments ...string) databaseTest {
 	}
 	t.Parallel()
 	cluster := devclustertest.Start(t, devcluster.Config{Hosts: 2, Stores: 1, MountArgs: mountArguments})
-	for directory := filepath.Dir(cluster.Hosts[0].MountPath); directory != os.TempDir(); directory = filepath.Dir(directory) {
+	directory := filepath.Dir(cluster.Hosts[0].MountPath)
+	for ; directory != filepath.Clean(os.TempDir()); directory = filepath.Dir(directory) {
 		require.NoError(t, os.Chmod(directory, 0o755))
 	}
 	localDirectory, err := os.MkdirTemp("", "database-") // The path of a socket must be short.
@@ -104,12 +105,6 @@ func (a *acknowledgements) waitForCommits(t *testing.T, count int) (runningCount
 	return runningCount
 }
 
-func (a *acknowledgements) countCommits() int {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return len(a.lines)
-}
-
 // requireStored waits for the writers, and fails unless readLines returns each acknowledged line.
 func (a *acknowledgements) requireStored(t *testing.T, readLines func() string) {
 	a.writers.Wait()
@@ -156,7 +151,8 @@ func (d databaseTest) startPostgres(dataDirectory string, settings ...string) (s
 			d.Logf("the log of PostgreSQL:\n%s", log.String())
 		}
 	})
-	require.Eventually(d, func() bool { return d.newPostgresCommand("pg_isready").Run() == nil }, timeout, 5*pollInterval)
+	isReady := func() bool { return d.newPostgresCommand("pg_isready").Run() == nil }
+	require.Eventually(d, isReady, timeout, 5*pollInterval)
 	return stopImmediately
 }
 
@@ -174,7 +170,8 @@ func (d databaseTest) startInserts(sessionCount int) *acknowledgements {
 	for session := range sessionCount {
 		var script strings.Builder
 		for index := range 20000 {
-			fmt.Fprintf(&script, "INSERT INTO claims VALUES ('%d-%d', repeat('x', 1500)) RETURNING id;\n", session, index)
+			const statement = "INSERT INTO claims VALUES ('%d-%d', repeat('x', 1500)) RETURNING id;\n"
+			fmt.Fprintf(&script, statement, session, index)
 		}
 		command := d.newPostgresCommand("psql", "-XqAt", "-v", "ON_ERROR_STOP=1")
 		command.Stdin = strings.NewReader(script.String())
@@ -232,7 +229,8 @@ func TestPostgreSQLRecoversOnAnotherHostWithSharedOpens(t *testing.T) {
 			return d.runQuery("SELECT id FROM claims")
 		})
 		require.Equal(d, "1", d.runQuery(`SELECT count(DISTINCT total) FROM (
-			SELECT sum(abalance) AS total FROM pgbench_accounts UNION ALL SELECT sum(tbalance) FROM pgbench_tellers UNION ALL
+			SELECT sum(abalance) AS total FROM pgbench_accounts UNION ALL
+			SELECT sum(tbalance) FROM pgbench_tellers UNION ALL
 			SELECT sum(bbalance) FROM pgbench_branches UNION ALL SELECT sum(delta) FROM pgbench_history) AS totals`))
 		d.runCommand(d.newPostgresCommand("pg_amcheck", "--install-missing", "--heapallindexed"))
 		require.Empty(d, d.runCommand(d.newCommand("find", d.getDataDirectory(1), "-name", "*.conflict-*")))

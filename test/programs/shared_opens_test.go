@@ -9,7 +9,8 @@ func TestSharedOpens(t *testing.T) {
 		scenarios[name] = run
 	}
 	for _, name := range []string{
-		"lock-advances-one-handle", "concurrent-opens", "unsaved-visibility", "lock-scope", "extending-rewrite", "own-saves",
+		"lock-advances-one-handle", "concurrent-opens", "unsaved-visibility", "lock-scope",
+		"extending-rewrite", "own-saves",
 	} {
 		delete(scenarios, name)
 	}

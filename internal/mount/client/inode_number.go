@@ -12,7 +12,8 @@ func (o *OpenOptions) getInodeNumber(inode model.InodeID) uint64 {
 	return o.GetInodeNumber(inode)
 }
 
-// IsOutdatedBy reports whether newest has replaced bytes of the revision that h reads, so that only a lock can advance h.
+// IsOutdatedBy reports whether newest has replaced bytes of the revision that h reads, so that only a lock can
+// advance h.
 func (h *Handle) IsOutdatedBy(newest *model.Stat) bool {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()

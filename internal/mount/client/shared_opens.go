@@ -145,7 +145,9 @@ func (h *Handle) Join(lookedUp *model.Stat, options OpenOptions) error {
 }
 
 // findNewestForJoin returns the revision that a new handle would start from, or that of h if the file has no name.
-func (h *Handle) findNewestForJoin(ctx context.Context, lookedUp *model.Stat, options OpenOptions) (*model.Stat, error) {
+func (h *Handle) findNewestForJoin(ctx context.Context, lookedUp *model.Stat, options OpenOptions) (
+	*model.Stat, error,
+) {
 	if lookedUp != nil && (!options.Write || h.client.takeCheckedSnapshot(options.Thread, lookedUp) != nil) {
 		return lookedUp, nil
 	}
@@ -239,7 +241,8 @@ func (c *Client) listUnsavedSharedHandles() []*Handle {
 // saveSharedHandles precedes an unlock through h. It returns only an error that leaves an outcome unknown: the
 // programs that have the other files open learn of the others.
 func (h *Handle) saveSharedHandles(ctx context.Context) error {
-	return visitHandles(h.client.listUnsavedSharedHandles(), h, func(other *Handle) error { return other.saveChanges(ctx) })
+	unsaved := h.client.listUnsavedSharedHandles()
+	return visitHandles(unsaved, h, func(other *Handle) error { return other.saveChanges(ctx) })
 }
 
 // refreshSharedHandles follows the grant of a lock through h. Its errors are those of saveSharedHandles.

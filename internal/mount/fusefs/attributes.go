@@ -257,9 +257,9 @@ func (fs *fileSystem) truncateFile(input *fuse.SetAttrIn, target *node, size uin
 }
 
 // truncateSeparately calls truncate with a handle that no program has.
-func (fs *fileSystem) truncateSeparately(ref model.FileRef, options client.OpenOptions, truncate func(*client.Handle) error) (
-	model.Stat, error,
-) {
+func (fs *fileSystem) truncateSeparately(
+	ref model.FileRef, options client.OpenOptions, truncate func(*client.Handle) error,
+) (model.Stat, error) {
 	handle, err := fs.client.OpenFile(ref, nil, options)
 	if err != nil {
 		return model.Stat{}, err

@@ -41,7 +41,8 @@ func (fs *fileSystem) readPagesOnce(input *fuse.ReadIn, buffer []byte) (int, err
 func (d *description) recordFailedReadAhead(input *fuse.ReadIn, err error) {
 	for {
 		previous, now := d.failedReadAhead.Load(), clock.Now()
-		added := &failedReadAhead{input.Pid, input.Offset, input.Offset + uint64(input.Size), now + queuedCallWindow, err}
+		end := input.Offset + uint64(input.Size)
+		added := &failedReadAhead{input.Pid, input.Offset, end, now + queuedCallWindow, err}
 		if previous != nil && previous.thread == added.thread && now <= previous.expiry {
 			added.start, added.end = min(added.start, previous.start), max(added.end, previous.end)
 		}

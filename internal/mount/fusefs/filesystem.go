@@ -21,7 +21,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
-	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/mount/client"
 	"duplexfs.dev/duplexfs/internal/mount/fusedev"
 	"duplexfs.dev/duplexfs/internal/mount/process"
@@ -34,7 +33,7 @@ const maxBackgroundCount = 1024
 // Options holds the settings of Serve.
 type Options struct {
 	LogsRequests bool
-	// Has32BitNumbers keeps inode numbers and the capacity within what 32-bit programs without large-file support accept.
+	// Has32BitNumbers keeps inode numbers and the capacity within the limits of programs without large-file support.
 	Has32BitNumbers bool
 }
 
@@ -68,7 +67,7 @@ func Serve(ctx context.Context, device *fusedev.Device, host *client.Client, opt
 	fs := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		options:       options,
-		numbers:       numberTable{replacements: map[model.InodeID]*replacement{}, openingWriterCounts: map[model.InodeID]int{}},
+		numbers:       newNumberTable(),
 		client:        host,
 		device:        device,
 		errorLogging:  rate.Sometimes{First: 10, Interval: time.Second},

@@ -29,6 +29,10 @@ type numberTable struct {
 	openingWriterCounts map[model.InodeID]int
 }
 
+func newNumberTable() numberTable {
+	return numberTable{replacements: map[model.InodeID]*replacement{}, openingWriterCounts: map[model.InodeID]int{}}
+}
+
 type replacement struct {
 	number uint64
 	// nodeCount counts the nodes that were added since the first replacement, and are not forgotten.

@@ -20,7 +20,7 @@ func newCaller(header *fuse.InHeader, lockOwner uint64) client.Caller {
 }
 
 func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	read, fillsPages := fs.readPagesOnce, input.ReadFlags&fuse.READ_LOCKOWNER == 0 // only direct reads name their lock owner
+	read, fillsPages := fs.readPagesOnce, input.ReadFlags&fuse.READ_LOCKOWNER == 0 // Direct reads name an owner.
 	if !fillsPages {
 		read = fs.readDirectly
 	}

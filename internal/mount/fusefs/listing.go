@@ -126,7 +126,8 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.D
 			return fs.convertError(err)
 		}
 		number := fs.readCurrentNumber(entry.Inode)
-		if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Mode: typeByKind[entry.Kind], Ino: number, Off: offset + 1}) {
+		listed := fuse.DirEntry{Name: entry.Name, Mode: typeByKind[entry.Kind], Ino: number, Off: offset + 1}
+		if !out.AddDirEntry(listed) {
 			return fuse.OK
 		}
 		opened.returnedCount = max(opened.returnedCount, offset+1)

@@ -36,6 +36,7 @@ type description struct {
 	informedThread atomic.Uint32
 	// hasLocked means that a lock request has used the description.
 	hasLocked       atomic.Bool
+	staleMapping    atomic.Pointer[staleMapping]
 	failedReadAhead atomic.Pointer[failedReadAhead]
 	// isOptionallyDirect means that the description would also work with the page cache.
 	isOptionallyDirect bool
@@ -67,6 +68,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	}
 	options := newOpenOptions(header, input.Flags)
 	defer fs.cacheForRing(header, out)
+	defer fs.recordStaleMapping(header, out)
 
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()

@@ -119,12 +119,15 @@ func (fs *fileSystem) acquireSharedHandle(input *fuse.OpenIn, target *node, opti
 	handle *client.Handle, err error,
 ) {
 	var lookedUp *model.Stat
-	if target.lookupThread == options.Thread && target.isLookupForOpen && clock.Now()-target.lookupTime < typicalReplyDelay {
+	isRecent := clock.Now()-target.lookupTime < typicalReplyDelay
+	if target.lookupThread == options.Thread && target.isLookupForOpen && isRecent {
 		lookedUp, target.lookupThread = new(target.lookedUp), 0
 	}
 	fs.awaitOpening(target)
 	before := *target
-	options.CheckAccess = func(attributes model.Attributes) error { return fs.checkOpenAccess(input, &before, attributes) }
+	options.CheckAccess = func(attributes model.Attributes) error {
+		return fs.checkOpenAccess(input, &before, attributes)
+	}
 	if handle = target.handle; handle != nil {
 		err = fs.joinHandle(target, lookedUp, options)
 	} else {

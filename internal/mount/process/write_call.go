@@ -28,7 +28,7 @@ func (t Thread) getWriteCall() Call {
 	return call
 }
 
-// IsCallingIoctl reports whether t is known to be blocked in ioctl, or in a call for the attributes of lsattr and chattr.
+// IsCallingIoctl reports whether t is known to be blocked in ioctl, or in a newer call of lsattr or chattr.
 func (t Thread) IsCallingIoctl() bool {
 	const fileGetAttributes, fileSetAttributes = 468, 469 // from Linux 6.17, on all architectures
 	number := t.getWriteCall()[0]
