@@ -52,7 +52,8 @@ func TestRenameThatLosesToAPutTakesItsLockToTheName(t *testing.T) {
 			require.NoError(t, errors.Join(file.WriteRange(0, []byte("NEW")), file.Close()))
 			require.NoError(t, errors.Join(rival.Lock(exclusiveFlock), rival.Truncate(0), rival.WriteRange(0, []byte("next")), rival.Close()))
 			expected["doc"] = "next"
-			if expected["link"] == "new" { // The PUT has separated the name from the inode, as if it had followed the rename.
+			// The PUT has separated the name from the inode, as if it had followed the rename.
+			if expected["link"] == "new" {
 				expected["tmp.conflict"] = "NEW"
 			} else {
 				expected["doc.conflict"] = "NEW"

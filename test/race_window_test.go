@@ -166,7 +166,8 @@ func TestExportSendsNoFurtherRequestForItsKey(t *testing.T) {
 	f.waitForMeasuredFeed()
 	f.hosts[0].writeFile("doc", "file")
 	f.waitForObject("doc", "file")
-	f.applyToGateways(control.Rule{Action: control.Hold, Operations: []string{"HeadObject"}, KeyPrefix: f.bucket.Prefix + "doc"})
+	f.applyToGateways(control.Rule{Action: control.Hold, Operations: []string{"HeadObject"},
+		KeyPrefix: f.bucket.Prefix + "doc"})
 	time.Sleep(4 * time.Second)
 	require.Zero(t, f.getStoreStatistics().HeldRequests)
 }
@@ -185,5 +186,6 @@ func TestDrainExportsTheCopiesOfRacesWithLateEvents(t *testing.T) {
 		f.waitForObject("put", "file")
 	})
 	f.runTool("drain")
-	require.NoError(t, f.compareBucket(tree{"uploaded": "file", "uploaded.conflict": "object", "put": object, retainedPrefix + "put": "file"}))
+	require.NoError(t, f.compareBucket(tree{"uploaded": "file", "uploaded.conflict": "object", "put": object,
+		retainedPrefix + "put": "file"}))
 }

@@ -87,7 +87,8 @@ func TestChangeThatLosesNothingUnseenRetainsNothing(t *testing.T) {
 	program.requireContent("message", "job")
 	require.NoError(t, program.Unlink("message"))
 	f.hosts[0].runScript("printf 1 > state; printf 2 | cat > state; printf 3 | cat > next; mv next state")
-	require.NoError(t, f.syncAndCompare(tree{"read": "edit", "appended": "object+line", "renamed": "object", "state": "3"}))
+	require.NoError(t, f.syncAndCompare(tree{"read": "edit", "appended": "object+line", "renamed": "object",
+		"state": "3"}))
 	f.requireRetainedCopies(retainedCopies{})
 }
 
@@ -104,7 +105,7 @@ func TestWritesAfterTheRaceWindowRetainNothing(t *testing.T) {
 
 func TestRenameOfABackupReplacesALaterPut(t *testing.T) {
 	f := startMinimalCluster(t, "--race-window=0s", "--race-window-per-mib=0s")
-	f.hosts[0].runScript("printf good | tee doc read far > /dev/null; mkdir d; cp doc doc.bak; cp read read.bak; cp far d/far.bak")
+	f.hosts[0].runScript("mkdir d; printf good | tee doc read far doc.bak read.bak d/far.bak")
 	time.Sleep(12 * time.Second) // A file is temporary for 10 s, and the store's clock has a resolution of 1 s.
 	for _, key := range []string{"doc", "read", "far"} {
 		f.importObject(key, "bad")
@@ -118,7 +119,8 @@ func TestRenameOfABackupReplacesALaterPut(t *testing.T) {
 }
 
 func TestUnexportedSaveThatANonReaderDestroysIsRetained(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 2, GatewayArgs: []string{longExportDelay}})
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 2,
+		GatewayArgs: []string{longExportDelay}})
 	large := generateContent(1, 9<<20)
 	f.hosts[1].runScript("printf older > older; mkdir d")
 	for _, name := range []string{"unlinked", "emptied", "replaced", "locked", "linked", "d/nested"} {
@@ -130,7 +132,8 @@ func TestUnexportedSaveThatANonReaderDestroysIsRetained(t *testing.T) {
 	f.hosts[1].runScript("rm unlinked large; : > emptied; mv older replaced; ln linked link; rm linked; rm -r d")
 	f.waitUntil(func() error { return f.syncAndCompare(tree{"emptied": "", "replaced": "older", "link": "linked"}) })
 	f.requireRetainedCopies(retainedCopies{
-		"unlinked": {"unlinked"}, "emptied": {"emptied"}, "replaced": {"replaced"}, "d/nested": {"d/nested"}, "large": {large},
+		"unlinked": {"unlinked"}, "emptied": {"emptied"}, "replaced": {"replaced"}, "d/nested": {"d/nested"},
+		"large": {large},
 	})
 }
 
@@ -139,8 +142,9 @@ func TestRetainedCopyKeepsTheMetadataOfItsSource(t *testing.T) {
 	for _, key := range []string{"été 1.pdf", "saved"} {
 		_, err := f.bucket.SDK.PutObject(t.Context(), &s3.PutObjectInput{
 			Bucket: f.bucket.Bucket, Key: f.bucket.GetFullKey(key), Body: strings.NewReader("object"),
-			Tagging: new("class=secret"), ServerSideEncryption: types.ServerSideEncryptionAwsKms, SSEKMSKeyId: new("claims-key"),
-			Metadata: map[string]string{"file-permissions": "0104640", "file-owner": "1234", "file-group": "5678"},
+			Tagging: new("class=secret"), ServerSideEncryption: types.ServerSideEncryptionAwsKms,
+			SSEKMSKeyId: new("claims-key"),
+			Metadata:    map[string]string{"file-permissions": "0104640", "file-owner": "1234", "file-group": "5678"},
 		})
 		require.NoError(t, err)
 	}
@@ -158,14 +162,16 @@ func TestRetainedCopyKeepsTheMetadataOfItsSource(t *testing.T) {
 		require.Contains(t, *key, "Z-"+object.Metadata[keymap.ConflictHostMetadataName]+"-")
 		require.Equal(t, "1234:5678 0100640", formatStoredPermissions(object))
 		require.Equal(t, "claims-key", *object.SSEKMSKeyId)
-		tags, err := f.bucket.SDK.GetObjectTagging(t.Context(), &s3.GetObjectTaggingInput{Bucket: f.bucket.Bucket, Key: key})
+		tags, err := f.bucket.SDK.GetObjectTagging(t.Context(), &s3.GetObjectTaggingInput{Bucket: f.bucket.Bucket,
+			Key: key})
 		require.NoError(t, err)
 		require.Equal(t, []types.Tag{{Key: new("class"), Value: new("secret")}}, tags.TagSet)
 	}
 }
 
 func formatStoredPermissions(object *s3.HeadObjectOutput) string {
-	return object.Metadata["file-owner"] + ":" + object.Metadata["file-group"] + " " + object.Metadata["file-permissions"]
+	items := object.Metadata
+	return items["file-owner"] + ":" + items["file-group"] + " " + items["file-permissions"]
 }
 
 func TestRetainedCopyIsNoMoreOpenThanTheDirectoriesOfItsSource(t *testing.T) {
@@ -205,11 +211,13 @@ func TestPendingRetainedCopySurvivesACrashAndADirectoryRename(t *testing.T) {
 }
 
 func TestRecoveryKeepsPendingCopiesAndTheRaceWindow(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1, GatewayArgs: []string{longExportDelay}})
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1,
+		GatewayArgs: []string{longExportDelay}})
 	f.hosts[0].runScript("printf 1 > during; printf 2 > after; printf 3 > untouched")
 	f.runTool("sync", f.directory)
 	f.hosts[0].writeFile("unexported", "4")
-	f.hosts[0].writeFile("removed", "5")
+	large := generateContent(1, 2<<20)
+	f.hosts[0].writeFile("removed", large)
 	f.hosts[0].runScript("rm removed")
 	f.cluster.Gateways[1].Kill()
 	f.cluster.Gateways[2].Kill()
@@ -218,7 +226,7 @@ func TestRecoveryKeepsPendingCopiesAndTheRaceWindow(t *testing.T) {
 	f.putObject("after", "object")
 	f.putObject("unexported", "object")
 	f.waitForTree(tree{"during": "object", "after": "object", "untouched": "3", "unexported": "object"})
-	f.waitForRetainedCopies(retainedCopies{"during": {"1"}, "after": {"2"}, "unexported": {"4"}, "removed": {"5"}})
+	f.waitForRetainedCopies(retainedCopies{"during": {"1"}, "after": {"2"}, "unexported": {"4"}, "removed": {large}})
 }
 
 func TestRetainedCopyOfTheLongestKeyFits(t *testing.T) {

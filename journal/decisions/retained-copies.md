@@ -75,6 +75,13 @@ The engine's oracle now derives from the model of the bucket which tokens must b
 an inode left a name, received an import under another, and returned. The name's last object write had that inode's number, so it passed for the inode's
 last import. The same confusion had hidden such a PUT from the rule for stale readers. An object write now records its revision.
 
+## Replay of older logs
+
+The former rules stay in `replacement_replay.go`. To check them, the schedule explorer of the previous release logged each command of 6,000 random
+runs, with stale reads and hidden writes added: 289,785 commands and 2,015 conflict copies. The new code replayed them as version 3, and the entries, inode counters and message
+counts were compared. Two runs differed. A rename's log entry repeats two stamps as the key of a clock comparison, and a new field of the stamp made that key miss.
+Older commands now leave the new fields 0, and no run differs.
+
 ## What stays
 
 A name still remembers up to three PUTs that programs have moved away, and `keytable.LastImport` still covers directory renames. The contract keeps a

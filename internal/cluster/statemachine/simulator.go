@@ -14,10 +14,11 @@ import (
 type Simulator struct {
 	// States is indexed by ShardID.
 	States []*kv.Memory
-	// Term, Time and Uptime are passed to each command; a test may change them.
-	Term   uint64
-	Time   int64
-	Uptime int64
+	// ClusterVersion, Term, Time and Uptime are passed to each command; a test may change them.
+	ClusterVersion int
+	Term           uint64
+	Time           int64
+	Uptime         int64
 	// Events and ChangedScopes collect those of every command until the test clears them.
 	Events        []any
 	ChangedScopes []Scope
@@ -31,7 +32,7 @@ type Link struct{ Source, Target ShardID }
 
 // NewSimulator returns a simulator with shardCount empty data shards and the system shard.
 func NewSimulator(registry *Registry, shardCount int) *Simulator {
-	simulator := &Simulator{registry: registry, Term: 1, Time: 1}
+	simulator := &Simulator{registry: registry, ClusterVersion: version.Cluster, Term: 1, Time: 1}
 	for range shardCount + 1 {
 		simulator.States = append(simulator.States, kv.NewMemory())
 	}
@@ -72,7 +73,8 @@ func (s *Simulator) Call(_ context.Context, shard ShardID, id OperationID, reque
 // Update runs apply as one log entry of shard. Unlike a replica, it panics on a defect.
 func (s *Simulator) Update(shard ShardID, apply func(*Txn)) {
 	s.index++
-	txn := s.registry.NewTxn(s.States[shard], LogPosition{shard, s.ShardCount(), s.Term, s.index, s.Time, s.Uptime, version.Cluster})
+	position := LogPosition{shard, s.ShardCount(), s.Term, s.index, s.Time, s.Uptime, s.ClusterVersion}
+	txn := s.registry.NewTxn(s.States[shard], position)
 	if apply(txn); len(txn.Defects) > 0 {
 		panic(txn.Defects[0])
 	}

@@ -78,13 +78,14 @@ func (c *Client) awaitExports(ctx context.Context, reportRemaining func(keyCount
 
 // haveOverlappingUploadsEnded is false if a shard does not answer.
 func (c *Client) haveOverlappingUploadsEnded(ctx context.Context) bool {
-	waits, err := collectFromShards(ctx, c.caller, func(ctx context.Context, shard statemachine.ShardID) ([]uploadWait, error) {
+	listWaits := func(ctx context.Context, shard statemachine.ShardID) ([]uploadWait, error) {
 		wait, err := membership.CallShard(ctx, c.router, shard, uploadWaitMethod, &stuckWorkRequest{uint32(shard)})
 		if err != nil || wait.Remaining == 0 {
 			return nil, err
 		}
 		return []uploadWait{*wait}, nil
-	})
+	}
+	waits, err := collectFromShards(ctx, c.caller, listWaits)
 	return err == nil && len(waits) == 0
 }
 

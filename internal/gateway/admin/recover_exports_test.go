@@ -36,7 +36,8 @@ func (f *fixture) readObjects(prefix string) map[string]string {
 		require.NoError(f.t, err)
 		for _, object := range page.Versions {
 			body := make([]byte, object.Size)
-			isReserved := strings.HasPrefix(object.Key, bucket.ReservedPrefix) && !strings.HasPrefix(prefix, bucket.ReservedPrefix)
+			isReserved := strings.HasPrefix(object.Key, bucket.ReservedPrefix) &&
+				!strings.HasPrefix(prefix, bucket.ReservedPrefix)
 			if strings.HasSuffix(object.Key, "/") || isReserved {
 				continue
 			} else if object.Size > 0 {

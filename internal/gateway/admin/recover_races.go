@@ -15,7 +15,9 @@ import (
 )
 
 // storeRetainedCopies writes a batch of the pending retained copies of a suspended shard to the bucket.
-func (s *Server) storeRetainedCopies(ctx context.Context, caller shard.RecoveryCaller, cursor []byte) (next []byte, err error) {
+func (s *Server) storeRetainedCopies(
+	ctx context.Context, caller shard.RecoveryCaller, cursor []byte,
+) (next []byte, err error) {
 	var records []namespace.RetainedCopy
 	err = readUncleared(ctx, caller.Leader, func(view *statemachine.View) {
 		records = namespace.ListRetainedCopies(view, string(cursor), recoveryBatchLength)
@@ -38,7 +40,8 @@ func (s *Server) storeRetainedCopies(ctx context.Context, caller shard.RecoveryC
 	})
 }
 
-// recordExportedSaves lets the recovered cluster retain each export of p that an object write replaces within its race window.
+// recordExportedSaves lets the recovered cluster retain each export of p that an object write replaces within its race
+// window.
 // After an interruption, the next run finds each of them again, or exports a conflict copy instead.
 func (p *exportPlan) recordExportedSaves(ctx context.Context) error {
 	return sendBatches(ctx, p.recovery, p.exported, func(versions []model.ObjectRef) recoveryRequest {
@@ -52,7 +55,8 @@ func (s *Server) recordSaves(ctx context.Context, caller shard.RecoveryCaller, v
 			StoreTime: s.Bucket.GetTime().UnixNano(), MayOverlapUpload: keytable.IsMultipartETag(version.ETag),
 		}
 		former := &keytable.FormerSave{Version: keytable.NewVersion(version), Save: save}
-		_, err := keytable.RecordDirectWrite.Call(ctx, caller, caller.Shard, &keytable.DirectWrite{Key: version.Key, Save: former})
+		write := &keytable.DirectWrite{Key: version.Key, Save: former}
+		_, err := keytable.RecordDirectWrite.Call(ctx, caller, caller.Shard, write)
 		return err
 	})
 }

@@ -121,8 +121,8 @@ func (t *term) handleEvent(ctx context.Context, event any) {
 	case namespace.DirectoryPruned:
 		t.prunes.startRecall(event.Directory.Location, func() { _ = t.recallDirectory(ctx, event.Directory.Inode) })
 	case namespace.CopyRetained:
-		slog.Info("retained copy created", "audit", true, "key", event.Key, "original_path", event.Conflict.OriginalPath,
-			"host", event.Conflict.Host, "cause", event.Conflict.Cause, "size", event.Size)
+		slog.Info("retained copy created", "audit", true, "key", event.Key, "size", event.Size,
+			"original_path", event.Conflict.OriginalPath, "host", event.Conflict.Host, "cause", event.Conflict.Cause)
 	case namespace.ConflictInfo:
 		conflictCount.WithLabelValues(event.Conflict.Cause).Inc()
 		slog.Warn("conflict copy created", "audit", true, "path", event.Path, "original_path", event.Conflict.OriginalPath,

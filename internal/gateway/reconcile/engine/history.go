@@ -54,7 +54,8 @@ func (e *Engine) readHistoryToCurrent(ctx context.Context, state *keyState) ([]h
 	}
 	state.history, state.listedHistory = history, nil
 	for _, item := range history {
-		state.listedHistory = append(state.listedHistory, ListedVersion{item.ID, item.writeTime.UnixNano(), item.isMarker})
+		listed := ListedVersion{item.ID, item.writeTime.UnixNano(), item.isMarker}
+		state.listedHistory = append(state.listedHistory, listed)
 	}
 	return history, nil
 }

@@ -350,17 +350,21 @@ func (w *world) checkConvergence() {
 		switch {
 		case o.saved[token] && !isPresent && (!isReplaced && !o.windowTokens[token] || o.racingTokens[token]):
 			w.reportViolation("token %s is lost; the mount has %v", token, tree)
-		case o.saved[token] && !isPresent && !slices.Contains(retained, token) && (!isReplaced || o.retainedTokens[token]):
-			w.reportViolation("token %s has no retained copy; the mount has %v, and %v are retained", token, tree, retained)
+		case o.saved[token] && !isPresent && !slices.Contains(retained, token) &&
+			(!isReplaced || o.retainedTokens[token]):
+			w.reportViolation("token %s has no retained copy; the mount has %v, and %v are retained", token, tree,
+				retained)
 		case o.racingTokens[token], o.ambiguousTokens[token], (o.repeatedTokens[token] || o.copyableTokens[token]) && !hasOrdinaryName(tree, token):
-		case token != "" && isPresent && (o.replacedFiles[token] || (isReplaced || o.windowTokens[token]) && !o.hasRename && !o.hasEqualETags && !isAmbiguous):
+		case token != "" && isPresent && (o.replacedFiles[token] || (isReplaced || o.windowTokens[token]) &&
+			!o.hasRename && !o.hasEqualETags && !isAmbiguous):
 			w.reportViolation("token %s was replaced, but the mount has %v", token, tree)
 		}
 	}
 	for _, version := range slices.SortedFunc(maps.Keys(o.racingCopies), func(left, right *modelVersion) int { return left.number - right.number }) {
 		etag := version.ETag
 		hasETag := func(token string) bool { return trimPartCount(o.etags[token]) == trimPartCount(etag) }
-		if !slices.ContainsFunc(slices.Concat(tokens, retained), hasETag) && !slices.ContainsFunc(slices.Collect(maps.Keys(o.replacedFiles)), hasETag) {
+		if !slices.ContainsFunc(slices.Concat(tokens, retained), hasETag) &&
+			!slices.ContainsFunc(slices.Collect(maps.Keys(o.replacedFiles)), hasETag) {
 			w.reportViolation("the bytes with ETag %s are lost; the mount has %v", etag, tree)
 		}
 	}

@@ -44,7 +44,9 @@ func namesReplacedVersion(object *bucket.Object, version model.VersionID) bool {
 
 // checkRaceWindow sets the fields of request that keep an exported save, unless the write that replaced it
 // is known to have begun after the export. That write need not be current, which is nil for an absent key.
-func (e *Engine) checkRaceWindow(ctx context.Context, state *keyState, current *bucket.Object, request *keytable.Import) error {
+func (e *Engine) checkRaceWindow(
+	ctx context.Context, state *keyState, current *bucket.Object, request *keytable.Import,
+) error {
 	record := &state.Record
 	request.HasSameBytes = e.canBeCopyOfBase(ctx, *state, current)
 	if record.Save == nil || e.RaceWindow == (RaceWindow{}) || followsSave(current, record.Save) || current != nil && current.ETag == record.Base.ETag {

@@ -52,31 +52,43 @@ func TestRacesWithExportedFilesFollowTheConflictRule(t *testing.T) {
 		{"name that was vacant for long", "save t; PUT d/a; remove d/a; " + longTime + "rename t d/a", "d/= d/a=2 d/a.conflict=3"},
 		{"old temporary file", "save t; PUT d/a; " + longTime + "elect .; rename t u; rename u d/a", "d/a=3 d/a.conflict=2"},
 		{"import that boot clocks order first", "PUT d/a; wait .; save t; rename t d/a", "d/a=3"},
-		{"import that rounds order first", "PUT d/a; " + longTime + "save t; elect .; rename t d/a", "d/a=3 d/a.retained=2"},
+		{"import that rounds order first", "PUT d/a; " + longTime + "save t; elect .; rename t d/a",
+			"d/a=3 d/a.retained=2"},
 		{"import that nothing orders", "PUT d/a; save t; elect .; rename t d/a", "d/a=2 d/a.conflict=3"},
 		{"rename of an older object", "PUT t; PUT d/a; wait .; rename t d/a", "d/a=2 d/a.retained=3"},
 		{"rename of a newer object", "PUT d/a; PUT d/t; wait .; rename d/t d/a", "d/a=3"},
-		{"object that is moved away and back", "rename d/a t; PUT d/a; " + longTime + "rename t d/a", "d/= d/a=1 d/a.retained=2"},
-		{"object that is moved, edited and moved back", "rename d/a t; PUT d/a; wait .; save t; rename t d/a", "d/= d/a=3 d/a.retained=2"},
-		{"moved and edited object over an earlier PUT", "PUT d/a; PUT d/t; wait .; rename d/t d/u; save d/u; rename d/u d/a", "d/a=4"},
+		{"object that is moved away and back", "rename d/a t; PUT d/a; " + longTime + "rename t d/a",
+			"d/= d/a=1 d/a.retained=2"},
+		{"object that is moved, edited and moved back", "rename d/a t; PUT d/a; wait .; save t; rename t d/a",
+			"d/= d/a=3 d/a.retained=2"},
+		{"moved and edited object over an earlier PUT",
+			"PUT d/a; PUT d/t; wait .; rename d/t d/u; save d/u; rename d/u d/a", "d/a=4"},
 		{"temporary file that was copied in place", "save t; PUT d/a; COPY t t; " + longTime + "rename t d/a", "d/a=3 d/a.conflict=4"},
-		{"edits and renames after a copy in place", "save t; COPY t t; wait .; chmod t; rename t u; rename u t; save t; rename t u; rename u t", "d/a=1 t=4"},
+		{"edits and renames after a copy in place",
+			"save t; COPY t t; wait .; chmod t; rename t u; rename u t; save t; rename t u; rename u t", "d/a=1 t=4"},
 		{"PUT in the window, after a copy in place", "save d/a; COPY d/a d/a; PUT d/a", "d/a=4 d/a.retained=3"},
-		{"PUT in the window, after a step of the store's clock", "save d/a; STEP .; elect .; PUT d/a", "d/a=3 d/a.retained=2"},
+		{"PUT in the window, after a step of the store's clock", "save d/a; STEP .; elect .; PUT d/a",
+			"d/a=3 d/a.retained=2"},
 		{"PUT in the window", "save d/a; PUT d/a", "d/a=3 d/a.retained=2"},
 		{"PUT in the window of a rename", "save t; wait .; rename t d/a; PUT d/a", "d/a=3 d/a.retained=2"},
-		{"PUT in the window, after chmod and an election", "save d/a; chmod d/a; elect .; PUT d/a", "d/a=3 d/a.retained=2"},
+		{"PUT in the window, after chmod and an election", "save d/a; chmod d/a; elect .; PUT d/a",
+			"d/a=3 d/a.retained=2"},
 		{"PUT after the window", "save d/a; wait .; chmod d/a; PUT d/a", "d/a=3"},
 		{"PUT in the window of a directory move", "rename d e; PUT e/a", "e/a=2 e/a.retained=1"},
 		{"PUT after the window of a directory move", "rename d e; wait .; PUT e/a", "e/a=2"},
-		{"PUT of equal bytes during a temporary file", "save d/a; wait .; save t; REPEAT d/a; rename t d/a", "d/a=4 d/a.conflict=3"},
+		{"PUT of equal bytes during a temporary file", "save d/a; wait .; save t; REPEAT d/a; rename t d/a",
+			"d/a=4 d/a.conflict=3"},
 		{"PUT whose age an election has made unprovable", "save d/a; wait .; elect .; PUT d/a", "d/a=3 d/a.retained=2"},
 		{"PUT a window after an election", "save d/a; elect .; wait .; PUT d/a", "d/a=3"},
 		{"PUT in the window, and then a delete", "save d/a; PUT d/a; DELETE d/a", "d/a.retained=2"},
-		{"backup that is renamed over a later PUT", "save t; wait .; PUT d/a; wait .; rename t d/a", "d/a=2 d/a.retained=3"},
-		{"backup on the shard of the PUT", "save d/t; wait .; PUT d/a; wait .; elect .; rename d/t d/a", "d/a=2 d/a.retained=3"},
-		{"backup that replaces a removed PUT", "save t; wait .; PUT d/a; remove d/a; rename t d/a", "d/= d/a=2 d/a.retained=3"},
-		{"backup of a directory", "mkdir n; save n/a; wait .; PUT d/a; rename d e; rename n d", "d/= d/a=2 d/a.retained=3 e/a=3"},
+		{"backup that is renamed over a later PUT", "save t; wait .; PUT d/a; wait .; rename t d/a",
+			"d/a=2 d/a.retained=3"},
+		{"backup on the shard of the PUT", "save d/t; wait .; PUT d/a; wait .; elect .; rename d/t d/a",
+			"d/a=2 d/a.retained=3"},
+		{"backup that replaces a removed PUT", "save t; wait .; PUT d/a; remove d/a; rename t d/a",
+			"d/= d/a=2 d/a.retained=3"},
+		{"backup of a directory", "mkdir n; save n/a; wait .; PUT d/a; rename d e; rename n d",
+			"d/= d/a=2 d/a.retained=3 e/a=3"},
 		{"unread PUT in the window", "PUT d/a; save d/a", "d/a=3 d/a.retained=2"},
 		{"unread PUT after the window", "PUT d/a; wait .; save d/a", "d/a=3"},
 		{"unread PUT that was moved", "PUT t; rename t d/b; save d/b", "d/a=1 d/b=3 d/b.retained=2"},
@@ -89,7 +101,8 @@ func TestRacesWithExportedFilesFollowTheConflictRule(t *testing.T) {
 		{"unlock of the last key of a prefix", "lock d/a; DELETE d/a; unlock .", ""},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			require.Equal(t, test.expected, runSequentially(t, defaultChooser{}, "list .; PUT d/a; wait .", test.program))
+			require.Equal(t, test.expected, runSequentially(t, defaultChooser{}, "list .; PUT d/a; wait .",
+				test.program))
 		})
 	}
 }
@@ -107,7 +120,8 @@ func TestLateWriteIsRepaired(t *testing.T) {
 		{"delete of equal bytes", "remove a; REPEAT a", "a.conflict=2"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			require.Equal(t, test.expected, runSequentially(t, &lateWriteChooser{}, "list .; PUT a; wait .", test.program))
+			require.Equal(t, test.expected, runSequentially(t, &lateWriteChooser{}, "list .; PUT a; wait .",
+				test.program))
 		})
 	}
 }

@@ -11,7 +11,8 @@ import (
 )
 
 // The simulated programs read nothing, so each of their replacements falls under the rule for retained copies. This
-// part of the oracle derives that rule's demands from the model of the bucket alone, and from the order of the users' calls.
+// part of the oracle derives that rule's demands from the model of the bucket alone, and from the order of the users'
+// calls.
 
 const temporaryFileLifetime = 10 * time.Second
 

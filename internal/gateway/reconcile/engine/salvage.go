@@ -33,7 +33,9 @@ func (e *Engine) salvageSource(ctx context.Context, key string, source *namespac
 }
 
 // findDeletedVersions returns the versions that source refers to, and that the bucket no longer has.
-func (e *Engine) findDeletedVersions(ctx context.Context, source *namespace.ExportSource) (*namespace.DeletedVersions, error) {
+func (e *Engine) findDeletedVersions(
+	ctx context.Context, source *namespace.ExportSource,
+) (*namespace.DeletedVersions, error) {
 	deleted := &namespace.DeletedVersions{File: source.File}
 	for _, object := range listReferencedVersions(source) {
 		found, err := e.headListedObject(ctx, object.Key, object.Version)

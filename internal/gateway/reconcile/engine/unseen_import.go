@@ -55,7 +55,8 @@ func (e *Engine) findUnseenImport(
 		return nil, raceExcluded, nil
 	}
 	race, err := e.classifyRace(ctx, stamp, last.IsDetached, source)
-	if err != nil || race == raceExcluded && (source.Sync.PathImportIndex != nil || !e.canBeEarlierExport(ctx, source)) {
+	hasReadPath := source.Sync.PathImportIndex != nil
+	if err != nil || race == raceExcluded && (hasReadPath || !e.canBeEarlierExport(ctx, source)) {
 		return nil, raceExcluded, err
 	}
 	object, err := e.headRecoveredVersion(ctx, state.Key, last.Version)
@@ -91,7 +92,9 @@ func (e *Engine) classifyRace(
 }
 
 // hasTemporaryFileExpired reports whether a file with saveTime was no temporary file any more at the write with stamp.
-func (e *Engine) hasTemporaryFileExpired(ctx context.Context, saveTime *model.ShardTime, stamp *namespace.Stamp) (bool, error) {
+func (e *Engine) hasTemporaryFileExpired(
+	ctx context.Context, saveTime *model.ShardTime, stamp *namespace.Stamp,
+) (bool, error) {
 	pair := namespace.MakeExpiryPair(saveTime, stamp)
 	isExpired, isKnown := pair.OrderOnShard()
 	if isKnown {

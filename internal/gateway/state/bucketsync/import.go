@@ -143,7 +143,7 @@ func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, locat
 	if !directory.Listed && request.Previous == "" {
 		entry.StampDiscovery(txn, request)
 	}
-	entry.StampImportDelay(request)
+	entry.StampImportDelay(txn, request)
 	request.Stamp = entry.EncodeImportStamp()
 	return entry
 }

@@ -56,7 +56,8 @@ type Record struct {
 	FormerSave *FormerSave
 }
 
-// FormerSave is an exported save whose entry a recovery has discarded. A write can still replace it within its race window.
+// FormerSave is an exported save whose entry a recovery has discarded. A write can still replace it within its race
+// window.
 type FormerSave struct {
 	Version Version
 	Save    ExportedSave

@@ -37,8 +37,9 @@ func recordDirectWrite(txn *statemachine.Txn, write *DirectWrite) (*wire.Empty, 
 	return nil, nil
 }
 
-// ResetRecords reduces a batch of records, from the row start on, to tombstones with their History and Save. A multipart upload
-// can still complete below a write of the gateway. A last import that no longer has its key is kept for a later rename to that key.
+// ResetRecords reduces a batch of records, from the row start on, to tombstones with their History and Save. A
+// multipart upload can still complete below a write of the gateway. A last import that no longer has its key is kept
+// for a later rename to that key.
 // It returns the start of the next batch, or nil after the last one.
 func ResetRecords(txn *statemachine.Txn, start []byte) (next []byte) {
 	keys, next := listRowKeys(txn, tableRecord, len(makeRecordKey("")), start, resetBatchLength)

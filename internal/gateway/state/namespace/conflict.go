@@ -136,7 +136,8 @@ func DisplaceToConflictCopy(txn *statemachine.Txn, directory *Directory, entry *
 // PreserveNoncurrentVersion makes a copy with attributes of the version of request, which a write in the bucket has
 // replaced at location. The engine has found it in the key's history, with the evidence on that race.
 func PreserveNoncurrentVersion(
-	txn *statemachine.Txn, directory *Directory, location model.Location, attributes model.Attributes, request *keytable.Import,
+	txn *statemachine.Txn, directory *Directory, location model.Location, attributes model.Attributes,
+	request *keytable.Import,
 ) {
 	write := &ObjectWrite{Object: request.Version.MakeRef(request.Key), Kind: request.Kind, Attributes: attributes}
 	isUnseen := request.Mode == keytable.ImportUnseen

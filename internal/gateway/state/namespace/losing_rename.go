@@ -94,7 +94,7 @@ func (e *Entry) takeContent(txn *statemachine.Txn, donor *Entry) {
 	e.NeedsMetadata, e.ExtendedAttributes, e.Conflict, e.Writer = donor.NeedsMetadata, donor.ExtendedAttributes, donor.Conflict, donor.Writer
 	e.Began, e.Imported, e.Superseded, e.FirstStamp, e.FirstMove = donor.Began, donor.Imported, donor.Superseded, donor.FirstStamp, donor.FirstMove
 	e.SaveTime = donor.SaveTime
-	e.adoptImportStamps(donor.Stat.Inode)
+	e.adoptImportStamps(txn, donor.Stat.Inode)
 	if donor.isLastImport(donor.Superseded) {
 		e.Superseded.ImportRevision = stat.ImportRevision
 	}
@@ -110,15 +110,15 @@ func (e *Entry) takeContent(txn *statemachine.Txn, donor *Entry) {
 }
 
 // adoptImportStamps makes the imports into the inode former count as imports into e, so that an unlink by a stale reader keeps them.
-func (e *Entry) adoptImportStamps(former model.InodeID) {
+func (e *Entry) adoptImportStamps(txn *statemachine.Txn, former model.InodeID) {
 	for _, field := range []**Stamp{&e.Imported, &e.FirstStamp} {
 		if *field != nil && (*field).Inode == former {
-			*field = new((*field).transferTo(e.Stat.Inode))
+			*field = new((*field).transferTo(txn, e.Stat.Inode))
 		}
 	}
 	if e.Superseded != nil && e.Superseded.Stamp.Inode == former && e.Superseded.Revision == 0 { // That of a moved write counts in former.
 		adopted := *e.Superseded
-		adopted.Stamp = adopted.Stamp.transferTo(e.Stat.Inode)
+		adopted.Stamp = adopted.Stamp.transferTo(txn, e.Stat.Inode)
 		e.Superseded = &adopted
 	}
 }

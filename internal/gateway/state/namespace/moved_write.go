@@ -12,7 +12,8 @@ const movedWriteSuffix = "/"
 
 // getMovedWrite returns the object write that e, which may be nil, has brought from another name and still has, or nil.
 func (e *Entry) getMovedWrite() *ObjectWrite {
-	if !e.IsVisible() || e.Imported != nil || e.FirstStamp == nil || e.Sync.HasImportCopy || e.isLastImport(e.Superseded) {
+	if !e.IsVisible() || e.Imported != nil || e.FirstStamp == nil || e.Sync.HasImportCopy ||
+		e.isLastImport(e.Superseded) {
 		return nil
 	}
 	source, revision := e.Sync.Source, e.Stat.ImportRevision

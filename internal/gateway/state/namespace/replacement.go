@@ -9,9 +9,10 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 )
 
-// Each save, create, link, rename, unlink and import describes itself as a replacement, and calls preserveReplacedContent
-// before it changes the name. That lists the content which the change can make unreachable, asks judgeReplacement about
-// each, and makes the copies. Which side keeps the name, and whether two saves merge, is decided elsewhere.
+// Each save, create, link, rename, unlink and import describes itself as a replacement, and calls
+// preserveReplacedContent before it changes the name. That lists the content which the change can make unreachable,
+// asks judgeReplacement about each, and makes the copies. Which side keeps the name, and whether two saves merge, is
+// decided elsewhere.
 
 // The values of Conflict.Cause that only retained copies have.
 const (
@@ -53,7 +54,8 @@ type replacement struct {
 	action action
 	// read is what the process has read of the name.
 	read protocol.LastRead
-	// source is the file that a link or a rename brings to the name, or nil. order relates it to the name's last object write.
+	// source is the file that a link or a rename brings to the name, or nil. order relates it to the name's last object
+	// write.
 	source *Entry
 	order  writeOrder
 	// request is that of actionImport.
@@ -72,7 +74,8 @@ type victimRole uint8
 
 const (
 	roleRevision victimRole = iota
-	// roleLastWrite is the last object write of the name, and roleVacatedWrite an earlier one that a program took from it.
+	// roleLastWrite is the last object write of the name, and roleVacatedWrite an earlier one that a program took from
+	// it.
 	roleLastWrite
 	roleVacatedWrite
 	// roleMovedWrite is an object write that the last file of the name has brought from another name.
@@ -83,7 +86,7 @@ const (
 func judgeReplacement(txn *statemachine.Txn, r *replacement, v victim) verdict {
 	if r.action == actionImport {
 		switch {
-		case r.request.IsRacing, !v.entry.HasPreviousVersion(r.request): // The object client cannot have seen the content.
+		case r.request.IsRacing, !v.entry.HasPreviousVersion(r.request): // The client cannot have seen the content.
 			return verdictConflictCopy
 		case r.request.MayBeRacing:
 			return verdictRetainedCopy
@@ -122,7 +125,8 @@ func judgeReplacement(txn *statemachine.Txn, r *replacement, v victim) verdict {
 // preserveReplacedContent makes the copies that r needs. entry is the one at location, or nil. lastWrite is the result
 // of getLastObjectWrite, and learns of its copy. The caller stores both.
 func preserveReplacedContent(
-	txn *statemachine.Txn, directory *Directory, location model.Location, entry *Entry, lastWrite *ObjectWrite, r *replacement,
+	txn *statemachine.Txn, directory *Directory, location model.Location, entry *Entry, lastWrite *ObjectWrite,
+	r *replacement,
 ) {
 	if !entry.IsVisible() {
 		entry = nil
@@ -139,11 +143,14 @@ func preserveReplacedContent(
 
 // PreserveImportedName precedes the import of request over entry, which is visible and saved.
 func PreserveImportedName(txn *statemachine.Txn, directory *Directory, entry *Entry, request *keytable.Import) {
-	preserveReplacedContent(txn, directory, entry.location, entry, nil, &replacement{action: actionImport, request: request})
+	r := &replacement{action: actionImport, request: request}
+	preserveReplacedContent(txn, directory, entry.location, entry, nil, r)
 }
 
 // preserveFileContent is preserveReplacedContent for a save to entry or its unlink, by a process with read.
-func preserveFileContent(txn *statemachine.Txn, directory *Directory, entry *Entry, action action, read protocol.LastRead) {
+func preserveFileContent(
+	txn *statemachine.Txn, directory *Directory, entry *Entry, action action, read protocol.LastRead,
+) {
 	r := &replacement{action: action, read: read}
 	preserveReplacedContent(txn, directory, entry.location, entry, entry.getObjectWrite(), r)
 }
@@ -280,7 +287,8 @@ func (e *Entry) hasOnlyNameOfImportedBytes() bool {
 	return e.Stat.ExtraLinkCount == 0 && e.getImportStamp() != nil && !hasOwnBytes
 }
 
-// isCopyOfFileWrite reports whether the content of e is the copy in place of a file write that is known not to extend an object write.
+// isCopyOfFileWrite reports whether the content of e is the copy in place of a file write that is known not to extend
+// an object write.
 func (e *Entry) isCopyOfFileWrite() bool {
 	stat := &e.Stat
 	return e.Imported != nil && e.Began != nil && stat.CopyFloor != 0 &&
@@ -335,7 +343,8 @@ func (r *replacement) destroysBytesOf(v victim) bool {
 		return false
 	}
 	stat, isSave := &v.entry.Stat, r.action == actionEdit || r.action == actionEmpty
-	return stat.AppendBase <= stat.ImportRevision && !v.entry.isCopyOfFileWrite() && (isSave || stat.ExtraLinkCount == 0)
+	return stat.AppendBase <= stat.ImportRevision && !v.entry.isCopyOfFileWrite() &&
+		(isSave || stat.ExtraLinkCount == 0)
 }
 
 // orderWrite relates the write of v to the source of r.
@@ -373,7 +382,8 @@ func (e *Entry) canHaveExistedBefore(stamp *Stamp, countsImport bool) bool {
 	return e.Writer != keytable.WriterObjectClient || start != nil && !precedesLogically(stamp, start)
 }
 
-// canPrecedeSave reports whether e, which may be nil, can have been created before the save at saveTime, which may be nil.
+// canPrecedeSave reports whether e, which may be nil, can have been created before the save at saveTime, which may be
+// nil.
 func (e *Entry) canPrecedeSave(saveTime *model.ShardTime) bool {
 	if e == nil {
 		return false

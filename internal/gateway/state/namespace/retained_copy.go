@@ -13,8 +13,9 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
-// A retained copy belongs to no directory, so no rename or rmdir concerns it. The command that would destroy its content
-// stores it instead, and marks its key on the same shard. The ordinary exporter then writes it, and deletes both rows.
+// A retained copy belongs to no directory, so no rename or rmdir concerns it. The command that would destroy its
+// content stores it instead, and marks its key on the same shard. The ordinary exporter then writes it, and deletes
+// both rows.
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple RetainedCopy RetentionTotals
@@ -116,7 +117,8 @@ func retainRemovedSave(txn *statemachine.Txn, command *SaveCommand) (*Result, er
 	}
 	name := request.File.Location.Name
 	content := &Entry{Extents: slices.Clone(request.Writes)}
-	content.Stat = model.Stat{Kind: model.KindFile, Attributes: request.BaseSnapshot.Stat.Attributes, Size: request.Size}
+	content.Stat = model.Stat{Kind: model.KindFile, Size: request.Size}
+	content.Stat.Attributes = request.BaseSnapshot.Stat.Attributes
 	content.Stat.Attributes.ModifyTime = request.ModifyTime
 	restrictSavedCopy(txn, &content.Stat.Attributes, request, nil)
 	content.Sync.setAuthor(Author{command.Origin.Host, request.User})

@@ -95,7 +95,10 @@ func (s *Stamp) IsSameImport(other *Stamp) bool {
 }
 
 // transferTo returns the stamp of the same import, for the inode that has taken over its content.
-func (s Stamp) transferTo(inode model.InodeID) Stamp {
-	s.OriginalInode, s.Inode = cmp.Or(s.OriginalInode, s.Inode), inode
+func (s Stamp) transferTo(txn *statemachine.Txn, inode model.InodeID) Stamp {
+	if txn.ClusterVersion >= 4 { // An older log has answers that must equal its stamps.
+		s.OriginalInode = cmp.Or(s.OriginalInode, s.Inode)
+	}
+	s.Inode = inode
 	return s
 }

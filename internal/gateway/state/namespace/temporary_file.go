@@ -9,7 +9,8 @@ import (
 )
 
 // A file that a program renames over a name is that name's temporary file from its creation (Entry.Began) until
-// temporaryFileLifetime after its last save (Entry.SaveTime). An object write of that interval has certainly raced with it.
+// temporaryFileLifetime after its last save (Entry.SaveTime). An object write of that interval has certainly raced with
+// it.
 
 const temporaryFileLifetime = 10 * time.Second
 
@@ -26,7 +27,9 @@ const (
 
 // orderSource relates write, which may be nil, to source. rename is nil if no gateway can be asked to compare the
 // clocks of two shards. Otherwise the result can be the pair that needs WritePair.OrderByAge first.
-func orderSource(txn *statemachine.Txn, source *Entry, write *ObjectWrite, rename *RenameCommand) (writeOrder, *WritePair) {
+func orderSource(
+	txn *statemachine.Txn, source *Entry, write *ObjectWrite, rename *RenameCommand,
+) (writeOrder, *WritePair) {
 	if write == nil {
 		return writePrecedesSource, nil
 	}
@@ -86,7 +89,8 @@ func findAnswer(rename *RenameCommand, pair WritePair) (isObjectOlder, isKnown b
 }
 
 // MakeExpiryPair returns the pair whose Object is the end of a temporary file with saveTime, and whose File is the
-// earliest time of the object write with imported. A nil saveTime precedes every term, as a save of cluster version 3 does.
+// earliest time of the object write with imported. A nil saveTime precedes every term, as a save of cluster version 3
+// does.
 func MakeExpiryPair(saveTime *model.ShardTime, imported *Stamp) WritePair {
 	pair := WritePair{
 		Object: Stamp{Shard: imported.Shard, Age: -temporaryFileLifetime},
@@ -122,8 +126,8 @@ func (e *Entry) stampSave(txn *statemachine.Txn) {
 }
 
 // StampImportDelay records how long before its import request, whose content e has, can have been written.
-func (e *Entry) StampImportDelay(request *keytable.Import) {
-	if e.Imported == nil { // The replay of a discovery can have dropped it.
+func (e *Entry) StampImportDelay(txn *statemachine.Txn, request *keytable.Import) {
+	if e.Imported == nil || txn.ClusterVersion < 4 { // An older log has answers that must equal its stamps.
 		return
 	}
 	e.Imported.MaxAge = maxUploadDuration

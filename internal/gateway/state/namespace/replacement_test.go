@@ -1,0 +1,190 @@
+package namespace_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
+)
+
+const raceWindow = 15 * time.Minute
+
+var temporaryFile = locate(root, "tmp")
+
+// newRaceHost returns a host of a cluster whose commands have clusterVersion.
+func newRaceHost(t *testing.T, clusterVersion int) *host {
+	s := newSimulation(t)
+	s.ClusterVersion = clusterVersion
+	mustCall(s, namespace.StartRounds.Operation, root.Home(), &wire.Empty{})
+	mustCall(s, namespace.SetRaceWindow.Operation, root.Home(), &namespace.RaceWindow{Fixed: raceWindow})
+	return s.addHost("h0")
+}
+
+func (s *simulation) advanceClock(duration time.Duration) {
+	s.Time += int64(duration)
+	s.Uptime += int64(duration)
+}
+
+// importObject imports a PUT of the key of document that landed delay ago.
+func (s *simulation) importObject(delay time.Duration) {
+	s.advanceClock(time.Millisecond)
+	reply := mustCall(s, keytable.GetRecord.Operation, root.Home(), &keytable.KeyQuery{Key: document.Name})
+	version := keytable.Version{ID: model.VersionID(fmt.Sprint("v", s.Time)), ETag: fmt.Sprint(s.Time), Size: 6}
+	request := &keytable.Import{
+		Directory: root, Version: version, Kind: model.KindFile, WriteTime: s.Time - int64(delay), StoreTime: s.Time,
+	}
+	transition := keytable.Transition{Key: document.Name, Sequence: reply.Record.Sequence, Import: request}
+	batch := &keytable.TransitionBatch{Transitions: []keytable.Transition{transition}}
+	require.Equal(s.t, []bool{true}, mustCall(s, keytable.Apply.Operation, root.Home(), batch).Applied)
+	s.advanceClock(time.Millisecond)
+}
+
+// listCopies returns the kind and the cause of each copy that the commands have made.
+func (s *simulation) listCopies() (copies []string) {
+	for _, event := range s.Events {
+		switch event := event.(type) {
+		case namespace.ConflictInfo:
+			copies = append(copies, "conflict "+event.Conflict.Cause)
+		case namespace.CopyRetained:
+			copies = append(copies, "retained "+event.Conflict.Cause)
+		}
+	}
+	return copies
+}
+
+func (h *host) unlinkDocument(read protocol.LastRead) {
+	request := protocol.RemoveRequest{ID: h.newID(), Location: document, LastRead: read}
+	_, err := runMutation(h, namespace.Remove, namespace.RemoveCommand{Request: request})
+	require.NoError(h.t, err)
+}
+
+func (h *host) newTruncation() protocol.SaveRequest {
+	request := h.newSave(h.openFile(document), 0, "")
+	request.Retained, request.Size, request.Writes = 0, 0, nil
+	return request
+}
+
+func TestUnlinkRetainsARecentPutOnlyIfReadsMayBeForgotten(t *testing.T) {
+	forgotten := protocol.LastRead{MayBeForgotten: true}
+	for name, test := range map[string]struct {
+		age      time.Duration
+		read     protocol.LastRead
+		expected []string
+	}{
+		"remembered":       {0, protocol.LastRead{}, nil},
+		"forgotten":        {raceWindow - time.Second, forgotten, []string{"retained unread-object"}},
+		"after the window": {raceWindow, forgotten, nil},
+		"stale":            {raceWindow, protocol.LastRead{Exists: true}, []string{"conflict unseen-object"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newRaceHost(t, 4)
+			h.importObject(0)
+			h.advanceClock(test.age)
+			h.unlinkDocument(test.read)
+			require.Equal(t, test.expected, h.listCopies())
+		})
+	}
+}
+
+func TestRaceWindowOfAnImportRestartsWithTheTerm(t *testing.T) {
+	retained := []string{"retained unread-object"}
+	for termAge, expected := range map[time.Duration][]string{raceWindow - time.Second: retained, raceWindow: nil} {
+		h := newRaceHost(t, 4)
+		h.importObject(0)
+		h.advanceClock(time.Hour)
+		h.Term++
+		mustCall(h.simulation, namespace.SetRaceWindow.Operation, root.Home(), &namespace.RaceWindow{Fixed: raceWindow})
+		h.advanceClock(termAge)
+		h.saveFile(h.newTruncation())
+		require.Equal(t, expected, h.listCopies(), "term age %v", termAge)
+	}
+}
+
+func TestTruncationRetainsAnUnreadSaveOnceItIsPublished(t *testing.T) {
+	for name, finish := range map[string]func(*host){
+		"last close":   func(h *host) { h.saveFile(h.newTruncation()) },
+		"end of lease": func(h *host) { h.expireLease(); h.DeliverAll() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newRaceHost(t, 4)
+			h.createFile(document, "saved")
+			request := h.newTruncation()
+			request.Provisional = true
+			h.saveFile(request)
+			require.Empty(t, h.listCopies())
+			finish(h)
+			require.Equal(t, []string{"retained unread-save"}, h.listCopies())
+			pending := namespace.ListRetainedCopies(h.States[root.Home()], "", 2)
+			require.Equal(t, "saved", string(pending[0].Source.Snapshot.Extents[0].Data))
+		})
+	}
+}
+
+func TestFileIsTemporaryForTenSecondsBeforeThePutLands(t *testing.T) {
+	lost, replaced := []string{"conflict object-write"}, []string{"retained unread-object"}
+	for name, test := range map[string]struct {
+		importTime, delay time.Duration
+		expected          []string
+	}{
+		"early PUT":             {9 * time.Second, 0, lost},
+		"late PUT":              {12 * time.Second, 0, replaced},
+		"early PUT, late event": {time.Minute, 51 * time.Second, lost},
+		"late PUT, late event":  {time.Minute, 48 * time.Second, replaced},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newRaceHost(t, 4)
+			h.importObject(0)
+			inode := h.createFile(temporaryFile, "file").Snapshot.Stat.Inode
+			h.advanceClock(test.importTime)
+			h.importObject(test.delay)
+			h.advanceClock(time.Hour)
+			require.NoError(t, h.renameEntry(temporaryFile, document))
+			require.Equal(t, test.expected, h.listCopies())
+			require.Equal(t, inode, h.openFile(document).Snapshot.Stat.Inode)
+		})
+	}
+}
+
+func TestLogOfVersionThreeReplaysUnderItsOwnRules(t *testing.T) {
+	h := newRaceHost(t, 3)
+	backup := h.createFile(temporaryFile, "file").Snapshot.Stat.Inode
+	h.advanceClock(time.Hour)
+	h.importObject(0)
+	require.NoError(t, h.renameEntry(temporaryFile, document))
+	require.NotEqual(t, backup, h.openFile(document).Snapshot.Stat.Inode)
+	h.saveFile(h.newSave(h.openFile(document), 0, "edited"))
+	h.unlinkDocument(protocol.LastRead{})
+	require.Equal(t, []string{"conflict object-write"}, h.listCopies())
+}
+
+func TestFinishedCopyLeavesNoRecord(t *testing.T) {
+	h := newRaceHost(t, 4)
+	h.createFile(document, "saved")
+	h.unlinkDocument(protocol.LastRead{})
+	state := h.States[root.Home()]
+	query := &keytable.KeyQuery{Key: namespace.ListRetainedCopies(state, "", 1)[0].Key}
+	require.Equal(t, root.Home(), keytable.GetShard(query.Key, shardCount))
+	for range 2 {
+		mustCall(h.simulation, namespace.FinishRetainedCopy.Operation, root.Home(), query)
+	}
+	state.Scan([]byte{0}, []byte{0xff}, func(key, _ []byte) bool {
+		require.NotContains(t, string(key), query.Key)
+		return true
+	})
+	totals := mustCall(h.simulation, namespace.GetRetentionTotals.Operation, root.Home(), &wire.Empty{})
+	require.Equal(t, namespace.RetentionTotals{Count: 1, Bytes: 5}, *totals)
+}
+
+func TestStampsOfVersionThreeEqualTheLoggedOnes(t *testing.T) {
+	h := newRaceHost(t, 3)
+	h.importObject(time.Second)
+	logged := namespace.LoadEntry(h.States[root.Home()], document).Imported
+	require.Zero(t, logged.MaxAge, "the stamps in a logged WriteOrder lack this field")
+}
