@@ -75,6 +75,9 @@ The engine's oracle now derives from the model of the bucket which tokens must b
 an inode left a name, received an import under another, and returned. The name's last object write had that inode's number, so it passed for the inode's
 last import. The same confusion had hidden such a PUT from the rule for stale readers. An object write now records its revision.
 
+Seed 3019 of the test with edited objects renamed an object over an unexported save. The object was older than the save, but its event was late, so it
+counted as newer. The comparison now subtracts the delay of the import.
+
 ## Replay of older logs
 
 The former rules stay in `replacement_replay.go`. To check them, the schedule explorer of the previous release logged each command of 6,000 random

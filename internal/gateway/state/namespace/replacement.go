@@ -389,8 +389,11 @@ func (e *Entry) canPrecedeSave(saveTime *model.ShardTime) bool {
 		return false
 	}
 	start := cmp.Or(e.getImportStamp(), e.Began)
-	if start == nil || saveTime == nil || start.Shard != saveTime.Shard || start.Age > 0 {
+	switch {
+	case start == nil, saveTime == nil, start.Shard != saveTime.Shard, start.Age > 0:
 		return true
+	case start.Term != saveTime.Term: // An object can be older than the term that imported it.
+		return start.Term < saveTime.Term || start.MaxAge > 0
 	}
-	return cmp.Or(cmp.Compare(start.Term, saveTime.Term), cmp.Compare(start.Uptime, saveTime.Uptime)) <= 0
+	return start.Uptime-int64(start.MaxAge) <= saveTime.Uptime
 }
