@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/mount/caller"
 	"duplexfs.dev/duplexfs/internal/mount/client"
 	"duplexfs.dev/duplexfs/internal/mount/fstab"
 	"duplexfs.dev/duplexfs/internal/mount/fusedev"
@@ -98,7 +99,7 @@ func (f *mountFlags) validate() error {
 	case f.client.Timeout <= 0:
 		return fmt.Errorf("--timeout is %v, expected a positive duration", f.client.Timeout)
 	case f.kernel.AllowOther:
-		return process.CheckTracing()
+		return caller.CheckTracing()
 	}
 	return nil
 }
@@ -107,7 +108,7 @@ func runMount(ctx context.Context, directory string, options *mountFlags) error 
 	if err := options.validate(); err != nil {
 		return err
 	}
-	if err := process.CheckNamespace(); err != nil {
+	if err := caller.CheckNamespace(); err != nil {
 		return err
 	}
 	credentials, err := pki.LoadCredentials(options.tlsDirectory)

@@ -52,5 +52,6 @@ func serveSession(
 	onReady()
 	return fuseserver.Serve(ctx, device, host, fuseserver.Config{
 		SharesOpens: config.SharesOpens, LogsRequests: options.fileSystem.LogsRequests,
+		Has32BitNumbers: options.fileSystem.Has32BitNumbers,
 	})
 }

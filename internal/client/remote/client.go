@@ -185,6 +185,9 @@ func (c *Client) Config() Config { return c.config }
 // Terms returns the first lease of c, which has the limits of the host's certificate.
 func (c *Client) Terms() protocol.Lease { return c.terms }
 
+// GetShardCount returns the number of shards that allocate inodes. It never changes.
+func (c *Client) GetShardCount() int { return c.router.ShardCount() }
+
 // GetAuthorityPEM returns the certificate authorities of the cluster.
 func (c *Client) GetAuthorityPEM() []byte { return c.router.Credentials().AuthorityPEM() }
 

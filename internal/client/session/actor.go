@@ -142,6 +142,22 @@ func (s *Session) HoldsLock(caller Caller) bool {
 	return locker != nil && len(locker.holders) > 0
 }
 
+// IsEditUnderLock reports whether the actor of caller or an ancestor holds an exclusive lock on a part of the file
+// of f, or on all of any file.
+func (f *File) IsEditUnderLock(caller Caller) bool {
+	s := f.session
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, id := range s.listLineage(caller.Actor) {
+		for held := range cmp.Or(s.actors[id], &actor{}).holders {
+			if held.isExclusive() && (held.inode == f.handle.inode || held.ranges[0].End == model.LockEnd) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // listGuardFiles returns the files other than that of h on which its writers hold or have inherited an exclusive lock.
 // It can release the mutex.
 func (s *Session) listGuardFiles(h *openHandle) (files []model.InodeID) {

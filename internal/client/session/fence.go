@@ -29,8 +29,9 @@ type Claim struct {
 	ID uint64
 	// Opener has opened the handle at OpenTime, on clock.Now. Locker has taken the lock, and is 0 for a name.
 	Opener, Locker ActorID
-	Inode          model.InodeID
 	OpenTime       time.Duration
+	// InodeNumber is that of File.SetInodeNumber, or else the id of the inode.
+	InodeNumber uint64
 }
 
 // ClaimState says whether a Claim is in force.
@@ -64,7 +65,20 @@ type lostClaim struct {
 }
 
 func (h *openHandle) newClaim(locker ActorID) Claim {
-	return Claim{Opener: h.opener, Locker: locker, Inode: h.inode.Ref.Inode, OpenTime: h.openTime}
+	number := cmp.Or(h.inodeNumber, uint64(h.inode.Ref.Inode))
+	return Claim{Opener: h.opener, Locker: locker, InodeNumber: number, OpenTime: h.openTime}
+}
+
+// SetInodeNumber follows an open whose program sees another number for the file than its inode id.
+func (f *File) SetInodeNumber(number uint64) {
+	s, h := f.session, f.handle
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	h.inodeNumber = number
+	if h.nameClaim.ID != 0 {
+		h.nameClaim.InodeNumber = number
+		s.recordClaim(h.nameClaim, ClaimHeld)
+	}
 }
 
 func (s *Session) recordClaim(claim Claim, state ClaimState) {

@@ -44,6 +44,8 @@ type openHandle struct {
 	separationCount uint32
 	// nameClaim is set while the handle is in Session.exclusiveCreators.
 	nameClaim Claim
+	// inodeNumber is that of File.SetInodeNumber, or 0.
+	inodeNumber uint64
 
 	// lockSequence is that of the newest grant that the content of the handle is known to follow.
 	lockSequence uint64

@@ -139,6 +139,12 @@ func (c *Call) GetOpenFlags() (flags uint32, isOpen bool) {
 // GetDescriptor returns the first argument of c, such as the descriptor of fstat or unix.AT_FDCWD.
 func (c *Call) GetDescriptor() int { return int(int32(c.arguments[0])) }
 
+// IsMount reports whether c attaches a mount to a path.
+func (c *Call) IsMount() bool { return c.number == unix.SYS_MOUNT || c.number == unix.SYS_MOVE_MOUNT }
+
+// IsIoctl reports whether c is an ioctl.
+func (c *Call) IsIoctl() bool { return c.number == unix.SYS_IOCTL }
+
 // IsOFDLock reports whether c, a lock request, is known to be F_OFD_SETLK or F_OFD_SETLKW.
 func (c *Call) IsOFDLock() bool {
 	command := int32(c.arguments[1])

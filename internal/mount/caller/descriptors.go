@@ -6,21 +6,20 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	// InodeBits is the number of low bits of st_ino that identify a file of a mount. The others can differ between its
-	// descriptors, and each inode in this package is without them.
-	InodeBits = 51
 	// unknownInode is the inode of each descriptor before Linux 5.14, whose /proc has none.
 	unknownInode = math.MaxUint64
 	// maxInspectedCount bounds the threads and descriptors that an ordinary close inspects.
 	maxInspectedCount = 32
 )
 
-// Each function in this file can wait for an execve of the inspected process, unless it has a timeout.
+// An inode is an st_ino here. Each function in this file can wait for an execve of the inspected process,
+// unless it has a timeout.
 
 // descriptor is one open descriptor of a process.
 type descriptor struct {
@@ -32,7 +31,7 @@ func (t Thread) readDescriptor(number int) (found descriptor, isOpen bool) {
 	content := t.readFile("fdinfo/" + strconv.Itoa(number))
 	found = descriptor{number: number, inode: unknownInode, flags: parseNumber(content, "flags")}
 	if inode := parseNumber(content, "ino"); inode != 0 {
-		found.inode = inode & (1<<InodeBits - 1)
+		found.inode = inode
 	}
 	return found, len(content) > 0
 }
@@ -55,10 +54,10 @@ func (c *Call) NamesDescriptorOf(inode uint64) bool {
 	return isOpen && (found.inode == inode || found.inode == unknownInode)
 }
 
-// ListDescriptors returns t's descriptors of inode.
-func (t Thread) ListDescriptors(inode uint64) (numbers []int) {
+// ListDescriptors returns t's descriptors of inodes.
+func (t Thread) ListDescriptors(inodes ...uint64) (numbers []int) {
 	for found := range t.readDescriptors() {
-		if found.inode == inode {
+		if slices.Contains(inodes, found.inode) {
 			numbers = append(numbers, found.number)
 		}
 	}
@@ -97,6 +96,20 @@ func (t Thread) MayKeepOpen(inode uint64) bool {
 		threads, descriptors := t.listThreads(maxInspectedCount), listNames(t.getPath("fdinfo"), maxInspectedCount)
 		return max(len(threads), len(descriptors)) == maxInspectedCount || t.mayHaveDescriptor(inode, 0) ||
 			slices.ContainsFunc(threads, func(thread Thread) bool { return len(thread.listChildren()) > 0 })
+	})
+}
+
+// MayHaveMapping reports whether the process t has mapped inode. It reads all mappings of t, and has a timeout.
+func (t Thread) MayHaveMapping(inode uint64) bool {
+	const inodeIndex = 4
+	return inspectWithTimeout(func() bool {
+		mappings, expected := string(t.findLiveThread().readFile("maps")), strconv.FormatUint(inode, 10)
+		for line := range strings.Lines(mappings) {
+			if fields := strings.Fields(line); len(fields) > inodeIndex && fields[inodeIndex] == expected {
+				return true
+			}
+		}
+		return mappings == "" && t.hasMemory()
 	})
 }
 

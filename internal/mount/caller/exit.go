@@ -25,15 +25,13 @@ func (t Thread) hasMemory() bool {
 	return len(sizes) > 0 && sizes[0] != '0'
 }
 
-// IsKilled reports whether t is exiting because of a signal. If the mount may not read its exit status, an exit that
-// can have that cause counts.
+// IsKilled reports whether t is exiting, and a signal is the cause or the mount may not read the cause.
 func (t Thread) IsKilled() bool {
 	if !t.IsExiting() {
 		return false
 	}
-	stat := t.readStat()
-	return isCausedBySignal(unix.WaitStatus(stat.getNumber(exitCodeField))) || t.hasFatalSignalPending() ||
-		stat.getNumber(flagsField)&signaledFlag != 0 && !t.mayReadExitStatus()
+	status := unix.WaitStatus(t.readStat().getNumber(exitCodeField))
+	return isCausedBySignal(status) || t.hasFatalSignalPending() || !t.mayReadExitStatus()
 }
 
 // HasFatalSignal is IsKilled that also covers a process whose exit has not begun.

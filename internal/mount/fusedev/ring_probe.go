@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -32,9 +33,10 @@ const (
 
 const (
 	// probeNodeID is not the id of any other node. A file system must ignore it in Forget.
-	probeNodeID = 1<<63 | 1<<61
-	probeName   = ".duplexfs-ring-probe"
-	probeBytes  = 2
+	probeNodeID  = 1<<63 | 1<<61
+	probeName    = ".duplexfs-ring-probe"
+	probeBytes   = 2
+	probeTimeout = 200 * time.Millisecond
 )
 
 // ringProbe is the file system of the probe's file.
@@ -44,17 +46,32 @@ type ringProbe struct {
 	// thread is 0 unless the probe is running.
 	thread atomic.Uint32
 	result atomic.Uint32
+	// done is closed once result is final.
+	done chan struct{}
 }
 
 // GetRingPosition returns the result of the probe that Serve starts.
 func (d *Device) GetRingPosition() RingPosition { return RingPosition(d.ringProbe.result.Load()) }
+
+// AwaitRingProbe precedes an open that needs GetRingPosition. Its caller can hold a lock that the probe waits for, so
+// it returns after probeTimeout at the latest.
+func (d *Device) AwaitRingProbe() {
+	if d.GetRingPosition() == RingPositionUnknown {
+		select {
+		case <-d.ringProbe.done:
+		case <-time.After(probeTimeout):
+		}
+	}
+}
 
 // startRingProbe precedes the first request. The probe ends at the latest with the connection.
 func (d *Device) startRingProbe(options fuse.MountOptions) {
 	probe := &d.ringProbe
 	probe.RawFileSystem = fuse.NewDefaultRawFileSystem()
 	probe.server = fuse.NewProtocolServer(probe, &options)
+	probe.done = make(chan struct{})
 	go func() {
+		defer close(probe.done)
 		runtime.LockOSThread() // The end of the thread also ends the kernel's workers for its ring.
 		probe.thread.Store(uint32(unix.Gettid()))
 		position, err := readThroughRing(filepath.Join(d.directory, probeName))

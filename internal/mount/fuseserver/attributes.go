@@ -32,7 +32,7 @@ var typeByKind = [...]uint32{
 func (n *node) fillAttributes(out *fuse.Attr, stat *model.Stat) {
 	attributes := &stat.Attributes
 	*out = fuse.Attr{
-		Ino: getInodeNumber(stat.Inode, n.variant), Mode: typeByKind[stat.Kind] | attributes.Mode,
+		Ino: n.number, Mode: typeByKind[stat.Kind] | attributes.Mode,
 		Size: stat.Size, Blocks: (stat.Size + 511) / 512, Blksize: preferredTransferBytes,
 		Nlink: 1 + uint32(stat.ExtraLinkCount), Owner: fuse.Owner{Uid: attributes.UID, Gid: attributes.GID},
 	}
@@ -116,7 +116,7 @@ func (s *server) describeOpenNode(input *fuse.GetAttrIn, target *node, hasLookup
 		return fuse.OK
 	}
 	user := newCaller(header, 0)
-	if !hasHandle && hasLookup && (!opened.file.HasNewLock(user) || !isDescriptorCall(header, stat.Inode)) {
+	if !hasHandle && hasLookup && (!opened.file.HasNewLock(user) || !isDescriptorCall(header, target.number)) {
 		user = session.Caller{} // A stat by name is no use of the handle.
 	}
 	if err := opened.file.Refresh(user); err != nil && hasHandle {
@@ -134,11 +134,11 @@ func (s *server) describeOpenNode(input *fuse.GetAttrIn, target *node, hasLookup
 	return fuse.OK
 }
 
-// isDescriptorCall reports whether the caller of header is known to name inode by a descriptor. FUSE does not tell
-// fstat from stat, or fchmod from chmod. Only a thread that has just looked the node up is in doubt.
-func isDescriptorCall(header *fuse.InHeader, inode model.InodeID) bool {
+// isDescriptorCall reports whether the caller of header is known to name a descriptor with the st_ino number. FUSE
+// does not tell fstat from stat, or fchmod from chmod. Only a thread that has just looked the node up is in doubt.
+func isDescriptorCall(header *fuse.InHeader, number uint64) bool {
 	call := getThread(header).ReadCall()
-	return call.NamesDescriptorOf(uint64(inode))
+	return call.NamesDescriptorOf(number)
 }
 
 // selectDescription returns the description that a GETATTR of target is about, or nil, and the node's stat. An fstat

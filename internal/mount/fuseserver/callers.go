@@ -83,7 +83,7 @@ func (*Processes) MayActFor(actor session.ActorID, claim session.Claim) bool {
 func newFamily(claim session.Claim) caller.Family {
 	return caller.Family{
 		Opener: caller.Thread(claim.Opener), Locker: caller.Thread(claim.Locker),
-		Inode: uint64(claim.Inode), OpenTime: claim.OpenTime,
+		Inode: claim.InodeNumber, OpenTime: claim.OpenTime,
 	}
 }
 

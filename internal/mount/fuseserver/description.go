@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"duplexfs.dev/duplexfs/internal/client/session"
+	"duplexfs.dev/duplexfs/internal/mount/fusedev"
 	"duplexfs.dev/duplexfs/internal/platform/failpoint"
 )
 
@@ -28,6 +29,7 @@ type description struct {
 	// movedAppendEnd is where the kernel continues after a piece that writeAtEnd has moved, or 0.
 	movedAppendEnd atomic.Uint64
 	splitWrite     atomic.Pointer[splitWrite]
+	failedRead     atomic.Pointer[failedRead]
 	writers        writerWatches
 }
 
@@ -63,6 +65,9 @@ func (s *server) getDescription(id uint64) *description {
 // addDescription completes the reply to an open. It requires s.mutex, and that the useCount of its node counts added.
 func (s *server) addDescription(added *description, out *fuse.OpenOut) {
 	target, truncates := added.node, added.flags&syscall.O_TRUNC != 0
+	if target.number != uint64(target.stat.Inode) {
+		added.file.SetInodeNumber(target.number)
+	}
 	if truncates {
 		target.kernel.size.includeSize(0)
 		target.pages.copies.recordTruncation(0)
@@ -101,6 +106,8 @@ func (s *server) needsDirectIO(opened *description) bool {
 	case opened.isWritable() && flags&syscall.O_APPEND != 0: // The kernel splits a cached write at a page boundary.
 		return true
 	case flags&syscall.O_ACCMODE != syscall.O_WRONLY && !s.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP):
+		return false
+	case s.device.GetRingPosition() != fusedev.RingPositionAdvances: // An io_uring could repeat its offsets.
 		return false
 	case opened.isWritable(): // One FSYNC follows a cached O_SYNC write, however large that is.
 		return flags&syscall.O_DSYNC == 0
@@ -143,6 +150,7 @@ func (s *server) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.descriptions, input.Fh)
+	s.mappers.remove(released.file, released)
 	target := released.node
 	target.descriptions = removeItem(target.descriptions, released)
 	if target.shown != nil && target.shown.file == released.file {
@@ -169,7 +177,7 @@ func (s *server) replaceShownFile(target *node) {
 	}
 	target.siblings.open = removeItem(target.siblings.open, target)
 	delete(s.pageCachers, target)
-	s.removeCachingReader(target)
+	s.cachingReaders.remove(target.shown.file, target)
 	kernelSize, status := target.stat.Size, shown.file.GetStatus()
 	target.shown, target.stat = nil, shown.file.GetStat()
 	hasAdvanced := status.Advances.Replacements+status.Advances.Extensions > 0

@@ -3,9 +3,9 @@ package fuseserver
 import (
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/client/session"
 	"duplexfs.dev/duplexfs/internal/mount/caller"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
@@ -13,8 +13,8 @@ import (
 // fileState is the part of a node that is not a directory.
 type fileState struct {
 	siblings *fileNodes
-	// variant is the part of st_ino above caller.InodeBits. It never changes.
-	variant uint64
+	// isRenumbered means that the node does not have the regular st_ino of its file.
+	isRenumbered bool
 	// shown is the handle that defines the size and the pages, or nil.
 	shown *shownHandle
 	// descriptions lists the open descriptions, oldest first. Those of other handles than shown are secondary.
@@ -26,6 +26,7 @@ type fileState struct {
 	isContended bool
 	// reservation is nil unless a process may have an O_PATH descriptor of the node.
 	reservation *reservation
+	mount       mountRecord
 	pages       pageState
 }
 
@@ -36,8 +37,12 @@ type fileNodes struct {
 	open []*node
 	// shared is the node that every name of the file leads to with shared opens, or nil.
 	shared *node
-	// variant is that of the nodes that lookups return.
-	variant uint64
+	// replacedNumber is the st_ino of the nodes that lookups return, or 0 for the regular one.
+	replacedNumber uint64
+	// lastSyncer has made the latest fsync or synchronous write, or is 0.
+	lastSyncer session.ActorID
+	// openingWriterCount counts the opens for writing that are in progress.
+	openingWriterCount int
 }
 
 func (t *nodeTable) addToFile(added *node) {
@@ -47,7 +52,7 @@ func (t *nodeTable) addToFile(added *node) {
 		t.files[added.stat.Inode] = siblings
 	}
 	siblings.nodeCount++
-	added.siblings, added.variant = siblings, siblings.variant
+	added.siblings = siblings
 }
 
 func (t *nodeTable) removeFromFile(removed *node) {
@@ -77,54 +82,9 @@ func (n *node) dropUse() {
 	}
 }
 
-// maxVariant keeps st_ino below versionsfs.NodeBits. Variants up to 3 fit the 53 bits of a JavaScript number.
-const maxVariant = 1<<(63-caller.InodeBits) - 1
-
-// getInodeNumber omits the home shard of a directory, because the allocator and its counter are unique by themselves.
-func getInodeNumber(id model.InodeID, variant uint64) uint64 {
-	if id.Allocator() == 0 { // the root and its parent
-		return uint64(id)
-	}
-	return variant<<caller.InodeBits | uint64(model.MakeInodeID(0, id.Allocator(), id.Counter()))
-}
-
-// getVariant returns that of the names of inode.
-func (t *nodeTable) getVariant(inode model.InodeID) uint64 {
-	if siblings := t.files[inode]; siblings != nil {
-		return siblings.variant
-	}
-	return 0
-}
-
-// updateVariant gives the names of a file another st_ino if a reader with the current one cannot advance to newest.
-// nginx and `tail -F` then open it again. SQLite and Java track locks by the number, so it stays while a handle is
-// writable or has locked the file. It requires s.mutex.
-func (s *server) updateVariant(newest *model.Stat) {
-	siblings := s.files[newest.Inode]
-	if siblings == nil || len(siblings.open) == 0 {
-		return
-	}
-	if opens := s.session.DescribeOpens(newest); !opens.HasStaleReader || opens.IsWrittenOrLocked {
-		return
-	}
-	isUsed, isStale := map[uint64]bool{}, false
-	for _, opened := range siblings.open {
-		isUsed[opened.variant] = true
-		isStale = isStale || opened.variant == siblings.variant &&
-			opened.shown.file.GetStat().Revision < newest.AppendBase
-	}
-	for variant := uint64(0); isStale && variant <= maxVariant; variant++ {
-		if !isUsed[variant] {
-			siblings.variant = variant
-			return
-		}
-	}
-}
-
 // selectFileNode returns the node that presents the file stat to thread. A private node is offered to no other lookup
 // before it has been opened. It requires s.mutex.
 func (s *server) selectFileNode(location model.Location, stat *model.Stat, thread caller.Thread, isPrivate bool) *node {
-	s.updateVariant(stat)
 	if s.config.SharesOpens && stat.Kind == model.KindFile {
 		return s.selectSharedNode(location, stat, thread)
 	}
@@ -146,7 +106,7 @@ func (s *server) selectFileNode(location model.Location, stat *model.Stat, threa
 
 // canPresent reports whether n, which may be nil, has the identity that a lookup of stat must return.
 func (n *node) canPresent(stat *model.Stat) bool {
-	return n != nil && n.stat.Inode == stat.Inode && n.stat.Kind == stat.Kind && n.variant == n.siblings.variant
+	return n != nil && n.stat.Inode == stat.Inode && n.stat.Kind == stat.Kind && n.hasCurrentNumber()
 }
 
 // isShowing reports whether a lookup can return the used node n for stat without disturbing its cached reads.
@@ -195,52 +155,23 @@ func (s *server) updateFileStat(target *node, stat *model.Stat, thread caller.Th
 	}
 }
 
-// reservation is the latest lookup of a node by an open with O_PATH. The kernel reports neither that open nor its
-// close. Samba reopens such a descriptor through /proc, without a lookup, so no other process may use its node.
-type reservation struct {
-	thread, process caller.Thread
-	// lookupTime is on clock.Now.
-	lookupTime time.Duration
-}
-
-// reserveNode is selectFileNode for the lookup of an open with O_PATH. It requires s.mutex, and releases it meanwhile.
-func (s *server) reserveNode(location model.Location, stat *model.Stat, thread caller.Thread) *node {
-	for known := s.entries[location]; known != nil; known = s.entries[location] {
-		if known.useCount > 0 || s.isReservedByOther(known, thread) {
-			s.removeEntry(known)
-		} else if s.entries[location] == known && known.useCount == 0 {
-			break
-		}
-	}
-	selected := s.selectFileNode(location, stat, thread, false)
-	selected.reservation = &reservation{thread, thread.GetProcess(), clock.Now()}
-	return selected
-}
-
-// isReservedByOther reports whether another process than that of thread may have an O_PATH descriptor of target.
-// It requires s.mutex, and releases it meanwhile.
-func (s *server) isReservedByOther(target *node, thread caller.Thread) bool {
-	for checked := target.reservation; checked != nil; checked = target.reservation {
-		if thread.GetProcess() == checked.process {
-			return false
-		}
-		inode, opener := uint64(target.stat.Inode), checked.thread
-		if clock.Now()-checked.lookupTime > maxReplyDelay {
-			opener = 0
-		}
-		s.mutex.Unlock()
-		isValid := caller.MayUsePathDescriptor(checked.process, opener, inode)
-		s.mutex.Lock()
-		if isValid {
-			return true
-		}
-		if target.reservation == checked {
-			target.reservation = nil
-		}
-	}
-	return false
-}
-
 func removeItem[Item comparable](items []Item, removed Item) []Item {
 	return slices.DeleteFunc(items, func(item Item) bool { return item == removed })
+}
+
+// setByOpener holds a set for each process that has a member.
+type setByOpener[Member comparable] map[session.ActorID]map[Member]struct{}
+
+func (s setByOpener[Member]) add(file *session.File, member Member) {
+	if s[file.GetOpener()] == nil {
+		s[file.GetOpener()] = map[Member]struct{}{}
+	}
+	s[file.GetOpener()][member] = struct{}{}
+}
+
+func (s setByOpener[Member]) remove(file *session.File, member Member) {
+	delete(s[file.GetOpener()], member)
+	if len(s[file.GetOpener()]) == 0 {
+		delete(s, file.GetOpener())
+	}
 }

@@ -59,21 +59,3 @@ func (s *server) listOpenNodes() (nodes []*node) {
 	}
 	return nodes
 }
-
-// addCachingReader requires s.mutex.
-func (s *server) addCachingReader(target *node) {
-	opener := target.shown.file.GetOpener()
-	if s.cachingReaders[opener] == nil {
-		s.cachingReaders[opener] = map[*node]struct{}{}
-	}
-	s.cachingReaders[opener][target] = struct{}{}
-}
-
-// removeCachingReader requires s.mutex.
-func (s *server) removeCachingReader(target *node) {
-	opener := target.shown.file.GetOpener()
-	delete(s.cachingReaders[opener], target)
-	if len(s.cachingReaders[opener]) == 0 {
-		delete(s.cachingReaders, opener)
-	}
-}

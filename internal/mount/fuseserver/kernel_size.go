@@ -222,7 +222,7 @@ var sizeProbes sync.Map // caller.Thread: uint64
 // opener. If the mount may inspect neither, the next GETATTR or short READ does. It requires s.mutex, and releases it
 // meanwhile.
 func (s *server) lowerKernelSize(target *node, thread caller.Thread) {
-	file, inode := target.shown.file, uint64(target.stat.Inode)
+	file := target.shown.file
 	var size uint64
 	var isLowered bool
 	isOpen := s.notifyOpenNode(target, func() {
@@ -230,7 +230,7 @@ func (s *server) lowerKernelSize(target *node, thread caller.Thread) {
 		go func() { // ends at the latest with the execve of an owner
 			defer close(sizes)
 			for _, owner := range [...]caller.Thread{thread, getOpener(file)} {
-				for _, descriptor := range owner.ListDescriptors(inode) {
+				for _, descriptor := range owner.ListDescriptors(target.number) {
 					if size, isLowered := probeSize(owner, descriptor, target.id, file); isLowered {
 						sizes <- size
 						return

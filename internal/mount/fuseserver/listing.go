@@ -140,7 +140,7 @@ func (s *server) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.DirEnt
 func (s *server) convertEntry(entry *protocol.DirectoryEntry, nextOffset uint64) fuse.DirEntry {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	number := getInodeNumber(entry.Inode, s.getVariant(entry.Inode))
+	number, _ := s.getCurrentNumber(entry.Inode)
 	return fuse.DirEntry{Name: entry.Name, Mode: typeByKind[entry.Kind], Ino: number, Off: nextOffset}
 }
 

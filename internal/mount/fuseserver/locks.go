@@ -18,9 +18,9 @@ var typeByLockMode = [...]uint32{
 	model.LockNone: syscall.F_UNLCK, model.LockShared: syscall.F_RDLCK, model.LockExclusive: syscall.F_WRLCK,
 }
 
-func convertLock(input *fuse.LkIn) model.Lock {
+func (d *description) convertLock(input *fuse.LkIn) model.Lock {
 	lock := model.Lock{
-		Owner: input.Owner, Flock: input.LkFlags&fuse.LK_FLOCK != 0, PID: input.Lk.Pid,
+		Owner: d.convertOwner(input.Owner), Flock: input.LkFlags&fuse.LK_FLOCK != 0, PID: input.Lk.Pid,
 		Mode:  model.LockMode(slices.Index(typeByLockMode[:], input.Lk.Typ)),
 		Start: input.Lk.Start, End: input.Lk.End + 1,
 	}
@@ -31,7 +31,9 @@ func convertLock(input *fuse.LkIn) model.Lock {
 }
 
 func (s *server) GetLk(_ <-chan struct{}, input *fuse.LkIn, out *fuse.LkOut) fuse.Status {
-	lock, err := s.getDescription(input.Fh).file.TestLock(newCaller(&input.InHeader, input.Owner), convertLock(input))
+	opened := s.getDescription(input.Fh)
+	lock := opened.convertLock(input)
+	lock, err := opened.file.TestLock(newCaller(&input.InHeader, lock.Owner), lock)
 	out.Lk = fuse.FileLock{
 		Typ: typeByLockMode[lock.Mode], Start: lock.Start, End: min(lock.End-1, math.MaxInt64), Pid: lock.PID,
 	}
@@ -45,12 +47,12 @@ func (s *server) SetLkw(interrupt <-chan struct{}, input *fuse.LkIn) fuse.Status
 }
 
 func (s *server) setLock(input *fuse.LkIn, interrupt <-chan struct{}) fuse.Status {
-	header, opened, lock := &input.InHeader, s.getDescription(input.Fh), convertLock(input)
-	thread := getThread(header)
+	header, opened := &input.InHeader, s.getDescription(input.Fh)
+	thread, lock := getThread(header), opened.convertLock(input)
 	s.dropGuardedPages(thread)
-	locker := newCaller(header, input.Owner)
+	locker := newCaller(header, lock.Owner)
 	opened.applyKills(locker.Actor)
-	options := session.LockOptions{Interrupt: interrupt, CoversFile: newCoverageCheck(thread, opened.file)}
+	options := session.LockOptions{Interrupt: interrupt, CoversFile: s.newCoverageCheck(thread, opened.node)}
 	err := opened.file.SetLock(locker, lock, options)
 	if lock.Mode == model.LockNone {
 		// Java unlocks before it closes a channel, and omits the close after an error, so it would stay fenced.
@@ -79,14 +81,14 @@ func (d *description) recordFencing(header *fuse.InHeader, err error) error {
 
 // newCoverageCheck returns the session.LockOptions.CoversFile of a request of thread through locked. A POSIX lock
 // covers each descriptor of its process. FUSE does not tell it from an OFD lock, which covers only one.
-func newCoverageCheck(thread caller.Thread, locked *session.File) func(*session.File) bool {
+func (s *server) newCoverageCheck(thread caller.Thread, locked *node) func(*session.File) bool {
 	isOFDLock := sync.OnceValue(func() bool {
 		call := thread.ReadCall()
 		return call.IsOFDLock()
 	})
 	// One descriptor is that of the request, so none means that the mount may not inspect the process.
 	mayHaveOthers := sync.OnceValue(func() bool {
-		return len(thread.ListDescriptors(uint64(locked.GetFileRef().Inode))) != 1
+		return len(thread.ListDescriptors(s.listNumbers(locked)...)) != 1
 	})
 	return func(other *session.File) bool {
 		opener := getOpener(other)

@@ -19,19 +19,25 @@ import (
 // lookup is one LOOKUP request. The kernel does not say which system call it belongs to. For a file the mount reads
 // that from /proc, once: the answer to the lookup of an open then serves the open too, and spares it a round trip.
 type lookup struct {
-	thread  caller.Thread
-	isRetry bool
-	// isCallKnown means that isOpening and openFlags are valid.
-	isCallKnown, isOpening bool
-	openFlags              uint32
-
+	thread   caller.Thread
 	location model.Location
-	entry    session.Entry
+	isRetry  bool
+	call     caller.Call
+	// openFlags is valid if isOpening.
+	isOpening bool
+	openFlags uint32
+	entry     session.Entry
+	// isRepeatable means that entry also answers the further lookups of call.
+	isRepeatable bool
+	// mayMount means that a mount on the file can follow.
+	mayMount bool
 }
 
-func (l *lookup) recordCall(call caller.Call) {
-	l.isCallKnown = call.IsKnown()
-	l.openFlags, l.isOpening = call.GetOpenFlags()
+func (l *lookup) readCall() {
+	l.call = l.thread.PeekCall()
+	if l.call.IsKnown() {
+		l.openFlags, l.isOpening = l.call.GetOpenFlags()
+	}
 }
 
 // leadsToOpen reports whether an OPEN follows if l finds a regular file.
@@ -39,22 +45,18 @@ func (l *lookup) leadsToOpen() bool {
 	return l.isOpening && l.openFlags&(unix.O_PATH|unix.O_DIRECTORY|unix.O_EXCL) == 0
 }
 
+func (l *lookup) isPathOpen() bool { return l.openFlags&(unix.O_PATH|unix.O_DIRECTORY) == unix.O_PATH }
+
 func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	if code := s.checkSquashedAccess(header, header.NodeId, fuse.X_OK); !code.Ok() {
 		return code
 	}
-	request := lookup{thread: getThread(header)}
-	options := s.prepareLookup(&request, s.makeLocation(header.NodeId, name))
-	err := s.runAtName(header.NodeId, name, nil, func(location model.Location) (err error) {
-		request.entry, err = s.session.LookupName(location, options)
-		if plain, isFound := s.findPlainName(location, err); isFound {
-			location = plain
-			request.entry, err = s.session.LookupName(location, options)
-		}
-		request.location = location
-		return err
-	})
-	code := s.convertQueryError(header, err)
+	request := lookup{thread: getThread(header), location: s.makeLocation(header.NodeId, name)}
+	options, isAnswered := s.prepareLookup(&request)
+	code := fuse.OK
+	if !isAnswered {
+		code = s.protectMounts(&request, s.convertQueryError(header, s.fetchEntry(header, &request, options)))
+	}
 	switch {
 	case code == fuse.ENOENT && len(name) > keymap.MaxNameBytes:
 		return fuse.Status(syscall.ENAMETOOLONG)
@@ -63,32 +65,40 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 		defer s.mutex.Unlock()
 		s.recordFailedLookup(&request)
 		return code
-	}
-	s.aliases.recordName(request.location, request.entry.Stat.Inode)
-	if request.entry.Stat.Kind == model.KindDirectory {
+	case request.entry.Stat.Kind == model.KindDirectory:
 		return s.replyDirectory(&request, out)
 	}
 	s.replyFile(&request, out)
 	return fuse.OK
 }
 
-// prepareLookup finds the system call of request if location is probably a file, and returns what that call needs.
-func (s *server) prepareLookup(request *lookup, location model.Location) (options remote.LookupOptions) {
+// prepareLookup finds the system call of request if its name is probably a file, and returns what that call needs.
+//
+// After a reply with another node the kernel repeats the lookup, and it runs one such lookup of a name at a time. If
+// each took a round trip, the opens of a popular file would starve. So isAnswered means that request has the entry of
+// an earlier lookup of its call.
+func (s *server) prepareLookup(request *lookup) (options remote.LookupOptions, isAnswered bool) {
 	var cached protocol.FileRevision
 	s.mutex.Lock()
-	state, known := s.threads.getState(request.thread), s.entries[location]
+	state, known := s.threads.getState(request.thread), s.entries[request.location]
+	previous, isRecent := state.open, clock.Now()-state.lookupTime < maxReplyDelay
 	request.isRetry = state.isRetrying()
 	if request.isRetry && state.isOpening {
-		request.isCallKnown, request.isOpening, request.openFlags = true, true, state.openFlags
+		request.isOpening, request.openFlags = true, state.openFlags
 	}
 	expectsFile := known != nil && !known.isDirectory() ||
-		known == nil && !s.remote.ExpectsDirectory(location.Directory)
+		known == nil && !s.remote.ExpectsDirectory(request.location.Directory)
 	if known != nil && known.pages.isCached && !request.isRetry {
 		cached = protocol.FileRevision{Inode: known.stat.Inode, Revision: known.stat.Revision}
 	}
 	s.mutex.Unlock()
-	if expectsFile && !request.isCallKnown {
-		request.recordCall(request.thread.PeekCall())
+	if expectsFile {
+		request.readCall()
+	}
+	if previous != nil && previous.isRepeatable && isRecent &&
+		previous.call == request.call && previous.location == request.location {
+		request.entry = previous.entry
+		return options, true
 	}
 	// Without an entry, an open with O_CREAT locks the directory, which must not wait for a check of the bucket.
 	if flags := request.openFlags; request.leadsToOpen() && (flags&unix.O_CREAT == 0 || known != nil) {
@@ -98,14 +108,42 @@ func (s *server) prepareLookup(request *lookup, location model.Location) (option
 		}
 	}
 	options.NeedsContent = request.isRetry // That open cannot be retried if the file loses its name.
-	return options
+	return options, false
+}
+
+func (s *server) fetchEntry(header *fuse.InHeader, request *lookup, options remote.LookupOptions) error {
+	err := s.runAtName(header.NodeId, request.location.Name, nil, func(location model.Location) (err error) {
+		request.entry, err = s.session.LookupName(location, options)
+		if plain, isFound := s.findPlainName(location, err); isFound {
+			location = plain
+			request.entry, err = s.session.LookupName(location, options)
+		}
+		request.location = location
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	stat := &request.entry.Stat
+	s.aliases.recordName(request.location, stat.Inode)
+	if stat.Kind == model.KindFile && !request.call.IsKnown() {
+		request.readCall()
+	}
+	request.mayMount = request.call.IsMount() ||
+		stat.Kind == model.KindFile && (request.isPathOpen() || !request.call.IsKnown()) && request.thread.MayMount()
+	// Nothing but its OPEN can end such a call, so a later one with the same arguments cannot be taken for it.
+	const otherOutcomes = unix.O_ACCMODE | unix.O_CREAT | unix.O_TRUNC | unix.O_NOATIME
+	request.isRepeatable = stat.Kind == model.KindFile && request.call.IsKnown() &&
+		request.openFlags&otherOutcomes == 0 &&
+		isEvidentlyPermitted(s.getCredentials(header), stat.Attributes, fuse.R_OK)
+	return nil
 }
 
 // recordFailedLookup precedes an error. If the kernel has an entry, it drops that and repeats the lookup. After ENOENT
 // an open with O_CREAT goes on too. It requires s.mutex.
 func (s *server) recordFailedLookup(request *lookup) {
 	state, known := s.threads.getState(request.thread), s.entries[request.location]
-	state.foundFile, state.entry = 0, nil
+	state.foundFile, state.open = 0, nil
 	state.isOpening, state.openFlags = request.isOpening, request.openFlags
 	if request.isRetry {
 		state.expectRetry()
@@ -120,22 +158,29 @@ func (s *server) recordFailedLookup(request *lookup) {
 
 func (s *server) replyFile(request *lookup, out *fuse.EntryOut) {
 	stat, thread := &request.entry.Stat, request.thread
-	if stat.Kind == model.KindFile && !request.isCallKnown {
-		request.recordCall(thread.PeekCall())
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	var selected *node
-	if stat.Kind == model.KindFile && request.openFlags&unix.O_PATH != 0 && !s.config.SharesOpens {
+	s.replaceOutdatedNumber(stat)
+	selected := s.findMountPoint(request)
+	describesName := selected == nil || selected.useCount == 0
+	switch {
+	case selected != nil:
+		s.keepMountPoint(selected, stat, thread)
+	case stat.Kind == model.KindFile && request.isPathOpen() && !s.config.SharesOpens:
 		selected = s.reserveNode(request.location, stat, thread)
-	} else {
+	default:
 		selected = s.selectFileNode(request.location, stat, thread, request.isRetry)
 	}
+	if request.mayMount {
+		selected.mount.recordLookup(request)
+	}
 	state := s.threads.getState(thread)
-	state.foundDirectory, state.foundFile, state.lookupTime = model.FileRef{}, selected.id, clock.Now()
-	state.entry = nil
-	if request.leadsToOpen() {
-		state.entry = new(request.entry)
+	state.foundDirectory, state.foundFile, state.open = model.FileRef{}, 0, nil
+	if describesName {
+		state.foundFile, state.lookupTime = selected.id, clock.Now()
+	}
+	if describesName && request.leadsToOpen() {
+		state.open = new(*request)
 	}
 	s.fillEntry(out, selected, thread)
 }
@@ -159,7 +204,7 @@ func (s *server) replyDirectory(request *lookup, out *fuse.EntryOut) fuse.Status
 		s.recordFailedLookup(request)
 		return statusStale
 	}
-	state.foundDirectory, state.foundFile, state.entry = found, 0, nil
+	state.foundDirectory, state.foundFile, state.open = found, 0, nil
 	s.fillEntry(out, s.selectDirectoryNode(found.Location, stat), thread)
 	return fuse.OK
 }

@@ -18,9 +18,12 @@ const (
 	prunedNodeCount = 1024
 )
 
-// node is one kernel inode. Its fields other than id are guarded by server.mutex.
+// node is one kernel inode. Its fields other than id and number are guarded by server.mutex.
 type node struct {
-	id          uint64
+	id uint64
+	// number is the st_ino.
+	number uint64
+
 	location    model.Location
 	stat        model.Stat
 	lookupCount uint64
@@ -48,7 +51,7 @@ func (n *node) getRef() model.FileRef {
 
 // nodeView is a copy of what a request needs of its node while it does not hold server.mutex.
 type nodeView struct {
-	id          uint64
+	id, number  uint64
 	ref         model.FileRef
 	stat        model.Stat
 	permissions permissionHistory
@@ -58,7 +61,7 @@ type nodeView struct {
 }
 
 func (n *node) newView() nodeView {
-	view := nodeView{id: n.id, ref: n.getRef(), stat: n.stat, permissions: n.kernel.permissions}
+	view := nodeView{id: n.id, number: n.number, ref: n.getRef(), stat: n.stat, permissions: n.kernel.permissions}
 	if n.shown != nil {
 		view.file, view.isWritable = n.shown.file, n.shown.isWritable
 	}
@@ -90,17 +93,18 @@ type nodeTable struct {
 	files   map[model.InodeID]*fileNodes
 	recency list.List
 
-	fileNodeCount   uint64
-	addedSincePrune int
-	isPruning       bool
+	fileNodeCount       uint64
+	replacedNumberCount uint64
+	addedSincePrune     int
+	isPruning           bool
 }
 
-func (t *nodeTable) addRoot(location model.Location, stat model.Stat) {
-	root := &node{id: fuse.FUSE_ROOT_ID, location: location, stat: stat}
+func (s *server) addRoot(location model.Location, stat model.Stat) {
+	root := &node{id: fuse.FUSE_ROOT_ID, number: s.getRegularNumber(stat.Inode), location: location, stat: stat}
 	root.kernel.permissions.hasChanged = true
-	t.nodes, t.entries = map[uint64]*node{root.id: root}, map[model.Location]*node{}
-	t.files = map[model.InodeID]*fileNodes{}
-	t.bindNode(root)
+	s.nodes, s.entries = map[uint64]*node{root.id: root}, map[model.Location]*node{}
+	s.files = map[model.InodeID]*fileNodes{}
+	s.bindNode(root)
 }
 
 func (t *nodeTable) setEntry(location model.Location, target *node) {
@@ -136,6 +140,7 @@ func (s *server) addNode(location model.Location, stat *model.Stat) *node {
 // insertNode requires s.mutex.
 func (s *server) insertNode(added *node, location model.Location, stat *model.Stat) *node {
 	added.location, added.stat, added.kernel = location, *stat, newKernelAttributes(stat)
+	added.number, added.isRenumbered = s.getCurrentNumber(stat.Inode)
 	s.nodes[added.id], added.element = added, s.recency.PushFront(added)
 	if !added.isDirectory() {
 		s.addToFile(added)

@@ -36,6 +36,7 @@ func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) 
 	if code := s.checkSquashedAccess(&input.InHeader, input.NodeId, getAccessMask(flags)); !code.Ok() {
 		return code
 	}
+	s.device.AwaitRingProbe()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	target, history := s.nodes[input.NodeId], s.threads.getState(thread).finishOpen(input.NodeId)
@@ -43,13 +44,19 @@ func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) 
 		s.writeBackVisibleStores(target.siblings)
 	}
 	if !history.isRetry && s.isTaken(target, input) {
-		return s.threads.getState(thread).requestRetry(flags)
+		return s.refuseTakenNode(input, history)
 	}
 	opened := &description{node: target, flags: flags}
 	target.useCount++
+	if opened.isWritable() {
+		target.siblings.openingWriterCount++
+		defer func() { target.siblings.openingWriterCount-- }()
+	}
 	err := s.openFile(input, opened, history)
 	if err == nil && !history.isRetry {
 		err = s.checkNodeFits(opened)
+	} else if err == nil {
+		err = s.checkMappings(opened)
 	}
 	if err != nil {
 		s.abandonOpen(opened, input)
@@ -79,11 +86,29 @@ func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) 
 // isTaken reports whether the open input needs another node than target. It requires s.mutex, and releases it
 // meanwhile.
 func (s *server) isTaken(target *node, input *fuse.OpenIn) bool {
+	if isWriting(input.Flags) && !target.hasCurrentNumber() {
+		return true
+	}
 	if s.config.SharesOpens {
 		return target.siblings.shared != target
 	}
 	isReserved := target.useCount == 0 && s.isReservedByOther(target, getThread(&input.InHeader))
 	return isReserved || target.useCount > 0 && !target.isRunAgain(input.Flags)
+}
+
+// refuseTakenNode asks for a retry. The kernel also opens the node of a descriptor for the ioctl of lsattr, and would
+// not retry that. It requires s.mutex, and releases it meanwhile.
+func (s *server) refuseTakenNode(input *fuse.OpenIn, history openHistory) fuse.Status {
+	thread := getThread(&input.InHeader)
+	if history.entry == nil && input.Flags&(syscall.O_ACCMODE|openFlagExecute) == 0 {
+		s.mutex.Unlock()
+		call := thread.ReadCall()
+		s.mutex.Lock()
+		if call.IsIoctl() {
+			return fuse.Status(syscall.ENOTTY)
+		}
+	}
+	return s.threads.getState(thread).requestRetry(input.Flags)
 }
 
 // isRunAgain reports whether an open with flags runs the program that n already runs. Running programs take no locks,
@@ -128,7 +153,7 @@ func (s *server) isReopen(input *fuse.OpenIn, view *nodeView, history openHistor
 		return remote.IsGone(err) && (view.isWritable || !writes || s.config.SharesOpens)
 	}
 	return view.isWritable && writes && newest.Revision == view.file.GetStat().Revision &&
-		(thread.HasWritableDescriptor(uint64(view.ref.Inode)) || thread.IsDescendantOf(getOpener(view.file)))
+		(thread.HasWritableDescriptor(view.number) || thread.IsDescendantOf(getOpener(view.file)))
 }
 
 // checkNodeFits fails if the node of opened shows another handle, or if the kernel may have a larger size, which no
@@ -143,6 +168,22 @@ func (s *server) checkNodeFits(opened *description) error {
 	}
 	target.kernel.narrowSize(target.stat.Size)
 	if opened.flags&syscall.O_TRUNC == 0 && target.kernel.size.upper > opened.file.GetStat().Size {
+		return errNeedsOtherNode
+	}
+	return nil
+}
+
+// checkMappings fails if opened would be secondary, and the opener of the shown handle may have mapped older bytes.
+// Both would use one page cache. It requires s.mutex, and releases it meanwhile.
+func (s *server) checkMappings(opened *description) error {
+	target := opened.node
+	if target.shown == nil || opened.flags&syscall.O_TRUNC != 0 || !target.isOutdatedBy(new(opened.file.GetStat())) {
+		return nil
+	}
+	opener := getOpener(target.shown.file)
+	s.mutex.Unlock()
+	defer s.mutex.Lock()
+	if opener.MayHaveMapping(target.number) {
 		return errNeedsOtherNode
 	}
 	return nil
@@ -192,6 +233,7 @@ func (s *server) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, ou
 	if code := s.checkSquashedAccess(header, input.NodeId, fuse.W_OK|fuse.X_OK); !code.Ok() {
 		return code
 	}
+	s.device.AwaitRingProbe()
 	s.mutex.Lock()
 	opened := &description{node: s.newFileNode(), flags: input.Flags}
 	history := s.threads.getState(thread).finishOpen(opened.node.id)

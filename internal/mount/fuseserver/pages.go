@@ -39,10 +39,10 @@ func (s *server) addWriter(target *node, file *session.File) {
 // addPageCacher requires s.mutex.
 func (s *server) addPageCacher(target *node) {
 	if !target.shown.isWritable {
-		s.addCachingReader(target)
+		s.cachingReaders.add(target.shown.file, target)
 		return
 	}
-	s.removeCachingReader(target)
+	s.cachingReaders.remove(target.shown.file, target)
 	s.pageCachers[target] = struct{}{}
 	if !s.isScanningStores {
 		s.isScanningStores = true
@@ -58,6 +58,9 @@ func (s *server) recordPages(opened *description) (*session.File, *pageCopies) {
 	target.pages.fillCount++
 	target.pages.isCached = true
 	s.addPageCacher(target)
+	if opened.isWritable() {
+		s.mappers.add(opened.file, opened)
+	}
 	if target.shown.isExecutable {
 		return target.shown.file, target.pages.copies
 	}
@@ -91,7 +94,7 @@ func (s *server) dropPages(target *node) (isOpen bool) {
 	target.pages.dropCount--
 	if isOpen && target.pages.fillCount == fillCount {
 		delete(s.pageCachers, target)
-		s.removeCachingReader(target)
+		s.cachingReaders.remove(target.shown.file, target)
 	}
 	return isOpen
 }

@@ -1,7 +1,12 @@
 package fuseserver
 
 import (
+	"time"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 func (s *server) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
@@ -15,12 +20,26 @@ func (s *server) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fus
 
 func (s *server) readDirectly(input *fuse.ReadIn, opened *description, buffer []byte) (int, error) {
 	defer s.announceNode(&input.InHeader, (*node).lacksAdvance)
-	byteCount, err := opened.file.ReadAt(newCaller(&input.InHeader, input.LockOwner), buffer, input.Offset)
+	byteCount, err := opened.file.ReadAt(newCaller(&input.InHeader, 0), buffer, input.Offset)
 	return byteCount, opened.recordFencing(&input.InHeader, err)
 }
 
-// readPages answers a page fault or a read-ahead, whose error need not reach a program.
+// failedRead is a READ for the page cache that has timed out. The kernel reports no error of a read-ahead. It requests
+// the page that the program needs once more, and that request must not get a second timeout.
+type failedRead struct {
+	thread uint32
+	// expiry is on clock.Now.
+	expiry time.Duration
+	err    error
+}
+
+// readPages answers a page fault or a read-ahead.
 func (s *server) readPages(input *fuse.ReadIn, opened *description, buffer []byte) (int, error) {
+	failed := opened.failedRead.Load()
+	if failed != nil && failed.thread == input.Pid && uint64(input.Size) == pageBytes && clock.Now() < failed.expiry {
+		opened.failedRead.Store(nil)
+		return 0, failed.err
+	}
 	reader := newCaller(&input.InHeader, 0)
 	file, copies := s.recordPages(opened)
 	if opened.isWritable() {
@@ -30,6 +49,9 @@ func (s *server) readPages(input *fuse.ReadIn, opened *description, buffer []byt
 	byteCount, err := file.ReadPages(reader, buffer, input.Offset)
 	if file.GetStatus().Advances.Replacements != replacementCount {
 		s.raiseSizeDuringRead(opened.node, file)
+	}
+	if status.Is(err, status.Unavailable) {
+		opened.failedRead.Store(&failedRead{input.Pid, clock.Now() + queuedCallWindow, err})
 	}
 	if err == nil && copies != nil {
 		clear(buffer[byteCount:])

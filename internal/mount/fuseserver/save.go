@@ -16,12 +16,13 @@ func (s *server) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
 	s.dropSiblingPages(opened.node)
 	defer s.announceAdvances(opened.node, thread)
 	opened.applyKills(syncer.Actor)
+	defer s.recordSyncer(opened, syncer)
 	return s.convertError(opened.recordFencing(header, opened.file.Sync(syncer)))
 }
 
 func (s *server) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
 	opened, thread := s.getDescription(input.Fh), getThread(&input.InHeader)
-	closer := newCaller(&input.InHeader, input.LockOwner)
+	closer := newCaller(&input.InHeader, opened.convertOwner(input.LockOwner))
 	opened.file.EndAppend(closer)
 	status := opened.file.GetStatus()
 	if status.IsFileLocked { // The close can be an unlock, which saves other files.
@@ -34,7 +35,7 @@ func (s *server) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
 	}
 	opened.recordClose(thread, closer.Actor)
 	return s.convertError(opened.file.Flush(closer, session.FlushOptions{
-		MayStayOpen:      func() bool { return thread.MayKeepOpen(uint64(opened.file.GetFileRef().Inode)) },
+		MayStayOpen:      func() bool { return thread.MayKeepOpen(opened.node.number) },
 		CanReceiveResult: func() bool { return !thread.IsExiting() },
 	}))
 }

@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -44,6 +45,8 @@ type Config struct {
 	// SharesOpens must equal that of the session.
 	SharesOpens  bool
 	LogsRequests bool
+	// Has32BitNumbers keeps inode numbers and the capacity within what programs without large-file support accept.
+	Has32BitNumbers bool
 }
 
 type server struct {
@@ -67,8 +70,10 @@ type server struct {
 	threads threadTable
 	// pageCachers holds the open nodes with a writer of which the kernel may have pages, and so stores.
 	pageCachers map[*node]struct{}
-	// cachingReaders holds the other open nodes of which it may have pages, by their opener.
-	cachingReaders map[session.ActorID]map[*node]struct{}
+	// cachingReaders holds the other open nodes of which it may have pages.
+	cachingReaders setByOpener[*node]
+	// mappers holds the writable descriptions that have filled a page.
+	mappers setByOpener[*description]
 	// isScanningStores means that scanStores is running.
 	isScanningStores bool
 	// descriptions and listings hold the open files and directories by their FUSE handle, which lastHandle allocates.
@@ -88,16 +93,18 @@ func Serve(ctx context.Context, device *fusedev.Device, host *session.Session, c
 		isRootSquashed: host.Remote().Terms().RootSquash,
 		errorLogging:   rate.Sometimes{First: 10, Interval: time.Second},
 		pageCachers:    map[*node]struct{}{},
-		cachingReaders: map[session.ActorID]map[*node]struct{}{},
+		cachingReaders: setByOpener[*node]{},
+		mappers:        setByOpener[*description]{},
 		descriptions:   map[uint64]*description{},
 		listings:       map[uint64]*listing{},
 	}
 	s.addRoot(s.remote.Root().Location, s.remote.GetInitialRootStat())
 	s.remote.SetDirectoryObserver(s)
 	withVersions := versionsfs.Wrap(s, versionsfs.Config{
-		Gateway:      s.remote,
-		GetDirectory: func(id uint64) model.InodeID { return s.makeLocation(id, "").Directory },
-		ConvertError: s.convertError,
+		Gateway:         s.remote,
+		GetDirectory:    func(id uint64) model.InodeID { return s.makeLocation(id, "").Directory },
+		ConvertError:    s.convertError,
+		Has32BitNumbers: config.Has32BitNumbers,
 	})
 	return device.Serve(ctx, withVersions, fuse.MountOptions{
 		Name:               "duplexfs",
@@ -113,7 +120,11 @@ func Serve(ctx context.Context, device *fusedev.Device, host *session.Session, c
 
 // StatFs reports a fixed large capacity, because a bucket has no limit.
 func (s *server) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	const blockBytes, blockCount, fileCount = 4096, 1 << 41, 1 << 40
+	const blockBytes = 4096
+	var blockCount, fileCount uint64 = 1 << 41, 1 << 40
+	if s.config.Has32BitNumbers {
+		blockCount, fileCount = math.MaxInt32, math.MaxInt32
+	}
 	*out = fuse.StatfsOut{
 		Blocks: blockCount, Bfree: blockCount, Bavail: blockCount, Files: fileCount, Ffree: fileCount,
 		Bsize: blockBytes, Frsize: blockBytes, NameLen: keymap.MaxNameBytes,
@@ -156,6 +167,8 @@ func (s *server) convertError(err error) fuse.Status {
 		return fuse.EINTR
 	case errors.Is(err, errAccessDenied):
 		return fuse.EACCES
+	case errors.Is(err, errNeedsOtherNode):
+		return statusStale
 	case errors.Is(err, errNotOwner):
 		return fuse.EPERM
 	}

@@ -25,7 +25,7 @@ func (s *server) findAttributeTarget(header *fuse.InHeader) *attributeTarget {
 	target.isByName = s.threads.getState(getThread(header)).hasFound(target.id)
 	s.mutex.Unlock()
 	if target.isByName && target.file != nil {
-		target.isByName = !isDescriptorCall(header, target.stat.Inode)
+		target.isByName = !isDescriptorCall(header, target.number)
 	}
 	return target
 }
@@ -170,6 +170,7 @@ func (s *server) truncateFile(input *fuse.SetAttrIn, target *attributeTarget, si
 	}
 	if id, isSet := input.GetFh(); isSet {
 		opened := s.getDescription(id)
+		truncater.LockOwner = opened.convertOwner(input.LockOwner)
 		err := opened.recordFencing(target.header, setSize(opened.file))
 		return opened.file.GetStat(), err
 	}

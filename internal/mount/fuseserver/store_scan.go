@@ -66,6 +66,9 @@ func (s *server) findStore(id uint64, copies *pageCopies) (pageIndex uint64, isF
 
 // listIndexes returns the indexes of the copied pages in ascending order.
 func (c *pageCopies) listIndexes() []uint64 {
+	if c == nil {
+		return nil
+	}
 	c.mutex.Lock()
 	indexes := slices.Collect(maps.Keys(c.copyByIndex))
 	c.mutex.Unlock()

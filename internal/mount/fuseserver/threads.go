@@ -35,8 +35,8 @@ type threadState struct {
 	// foundFile is the id of the node of any other result, which it got at lookupTime on clock.Now, or 0.
 	foundFile  uint64
 	lookupTime time.Duration
-	// entry is that result, if the call is an open.
-	entry *session.Entry
+	// open is that lookup, if an OPEN follows it.
+	open *lookup
 }
 
 // threadTable holds the states of the most recent callers. It is guarded by server.mutex.
@@ -95,8 +95,8 @@ func (t *threadState) finishOpen(id uint64) openHistory {
 		history.flags = t.openFlags
 	}
 	// The kernel can refuse an open after its lookup, and the thread's next open need not have one.
-	if t.hasFound(id) && (history.isRetry || clock.Now()-t.lookupTime < typicalReplyDelay) {
-		history.entry = t.entry
+	if t.hasFound(id) && t.open != nil && (history.isRetry || clock.Now()-t.lookupTime < typicalReplyDelay) {
+		history.entry = &t.open.entry
 	}
 	*t = threadState{}
 	return history

@@ -25,7 +25,7 @@ func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uin
 	}
 	writer := newCaller(header, 0)
 	if input.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
-		writer.LockOwner = input.LockOwner
+		writer.LockOwner = opened.convertOwner(input.LockOwner)
 		defer s.finishDirectWrite(input, opened, opened.file.GetStatus().Advances)
 	} else {
 		_, copies := s.recordPages(opened)
@@ -54,13 +54,16 @@ func (s *server) writeBytes(input *fuse.WriteIn, opened *description, writer ses
 		err = s.writeAtEnd(input, opened, writer, data)
 	default:
 		opened.writers.watchProcess(writer.Actor, false)
-		err = opened.file.WriteAt(writer, data, input.Offset)
+		if err = s.checkSeparateMappings(opened, writer, input.Offset); err == nil {
+			err = opened.file.WriteAt(writer, data, input.Offset)
+		}
 	}
 	if err != nil {
 		return err
 	}
 	s.recordKernelSize(opened, input.Offset+uint64(len(data)))
 	if isSynchronous && !isPartial {
+		defer s.recordSyncer(opened, writer)
 		return opened.file.PublishDraft(writer)
 	}
 	return nil
