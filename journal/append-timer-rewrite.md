@@ -11,3 +11,5 @@
   To restore the previous revision after the kill breaks P4, because readers have seen the newer one.
 - **Cost:** such appends appear up to 10 s after the last one, if the program neither saves nor unlocks.
 - **Tests:** `TestAppendTimerDoesNotPublishRewriteUnderLock`, `TestAppendTimerDoesNotPublishRewriteUnderAnotherFilesLock`, `TestContinuedAppendsAfterTruncationArePublishedUnderAnotherFilesLock`, `TestAppendAfterTruncationIsPublishedWithoutUnlock`, `TestKnownBugAppendTimerPublishesRewriteWithoutLock`.
+
+The timer now waits after every truncation: see [narrower saves](decisions/narrow-implicit-saves.md).

@@ -12,3 +12,6 @@
   A handle that has advanced now reads the attributes before its save, and drops each change whose attribute differs from what the file had at that call. That costs one request.
   A change that arrives during the save, or repeats the old value, is still replaced. Test: `TestDeferredExtendedAttributeOfAWinningSaveKeepsALaterChange`.
 - **Tests:** `TestExtendedAttributesOfALosingHandleAreThoseOfItsCopy`, `TestSaveThatAPutDisplacesKeepsItsExtendedAttributes`, `TestExtendedAttributeBeforeALosingSaveReachesOnlyItsCopy`; for the rest, `TestKnownBugOpenFileLosesItsExtendedAttributesWithItsName`.
+- **Closed later:** the 32 KiB were a margin against a limit that a save cannot report. The mount now applies the gateway's own formula to 64 KiB, and answers `ENOSPC` itself.
+  The request before a winning save became a condition in that save (`AttributeChange.Expected`), which leaves no gap. A change that repeats the old value is still replaced.
+  Test: `TestLargestExtendedAttributeOfALoserReachesOnlyItsCopy`.

@@ -15,3 +15,5 @@
 - **Not done:** omitting every handle with a write from outside a lock. A file that the main thread has initialized and not saved would never be saved by the workers' unlocks.
 - **Cost:** that wait, for one unlock.
 - **Tests:** `TestUnlockWaitsForRewriteThatAnotherThreadContinues`, `TestUnlockSavesRewriteThatAnotherThreadBegan`, `TestKnownBugUnlockPublishesRewriteOfAnotherTaskInItsThread`.
+
+The contract has since changed, and the wait is gone: see [narrower saves](decisions/narrow-implicit-saves.md).

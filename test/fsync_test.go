@@ -110,7 +110,8 @@ func TestFenceKeepsOnlyWhatASyncHasMadeDurable(t *testing.T) {
 
 	f.cluster.Hosts[0].Pause()
 	successor := f.hosts[1].openFile("claim", os.O_RDWR)
-	require.NoError(t, errors.Join(successor.Lock(exclusiveFlock), successor.WriteAll([]byte("next")), successor.Close()))
+	require.NoError(t, errors.Join(successor.Lock(exclusiveFlock), successor.WriteAll([]byte("next"))))
+	require.NoError(t, successor.Close())
 	f.cluster.Hosts[0].Resume()
 	require.ErrorIs(t, claim.Close(), syscall.EIO)
 	f.waitForTree(tree{"claim": "next", "claim.conflict": "Dase"})
@@ -149,6 +150,7 @@ os.waitpid(start_process(write_and_die), 0)`)
 	f.cluster.Hosts[0].Kill()
 	f.hosts = f.hosts[1:]
 	f.waitForTree(tree{
-		"truncated": "new", "killed": "base", "killed.conflict": "killed", "marker": "base", "marker.conflict": "durable",
+		"truncated": "new", "killed": "base", "killed.conflict": "killed",
+		"marker": "base", "marker.conflict": "durable",
 	})
 }

@@ -85,11 +85,16 @@ func TestLinkSavesOnlyWhatItsCallerHasWritten(t *testing.T) {
 	require.NoError(t, f.hosts[0].Link("saved", "third"))
 	f.hosts[1].requireContent("third", "new")
 
+	mapped := f.hosts[0].openFile("mapped", os.O_RDWR|os.O_CREATE)
+	require.NoError(t, errors.Join(mapped.Truncate(3), mapped.StoreMapped([]byte("new"))))
+	require.NoError(t, f.hosts[0].Link("mapped", "stored"))
+	f.hosts[1].requireContent("stored", "new")
+
 	f.hosts[0].openFile("empty", os.O_WRONLY|os.O_CREATE|os.O_EXCL)
 	require.NoError(t, f.hosts[0].Link("empty", "lock"))
 	f.waitForTree(tree{
 		"created": "half and half", "own": "half and half", "saved": "new", "second": "new", "third": "new",
-		"empty": "", "lock": "",
+		"mapped": "new", "stored": "new", "empty": "", "lock": "",
 	})
 }
 

@@ -33,13 +33,15 @@ os.close(first)`)
 }
 
 func TestHandleThatWritesAfterItsBytesWereTruncatedAwayIsNotMixed(t *testing.T) {
+	const finishWrite = `os.write(first, b"AA"); os.close(first)`
+	separated := tree{"doc": "BBBBBB", "doc.conflict": "AAAA"}
 	for name, variant := range map[string]struct {
 		flags, calls string
 		expected     tree
 	}{
-		"rewrite":       {"os.O_TRUNC", `os.write(first, b"AA"); os.close(first)`, tree{"doc": "BBBBBB", "doc.conflict": "AAAA"}},
-		"after a read":  {"os.O_TRUNC", `os.pread(first, 9, 0); os.write(first, b"AA"); os.close(first)`, tree{"doc": "BBBBBB", "doc.conflict": "AAAA"}},
-		"edit in place": {"0", `os.write(first, b"A"); require_eio(lambda: os.close(first))`, tree{"doc": "BBBBBB", "doc.conflict": "AAA."}},
+		"rewrite":       {"os.O_TRUNC", finishWrite, separated},
+		"after a read":  {"os.O_TRUNC", `os.pread(first, 9, 0); ` + finishWrite, separated},
+		"edit in place": {"0", `os.write(first, b"AA"); require_eio(lambda: os.close(first))`, separated},
 		"emptied again": {"0", `os.ftruncate(first, 0); os.pwrite(first, b"C", 0); os.close(first)`, tree{"doc": "C"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -56,10 +58,12 @@ write_file(local + "doc", b"BBBBBB")
 }
 
 func TestUnsavedBytesThatTheirProcessHasNotTruncatedAwayAreKept(t *testing.T) {
-	for name, variant := range map[string]struct{ calls, expected string }{
-		"truncation by a child": {`join_processes([start_process(write_file, path, b"new")])`, "new"},
-		"partial truncation":    {`other = os.open(path, os.O_WRONLY); os.ftruncate(other, 1); os.write(other, b"n"); os.close(other)`, "n"},
-		"written after it":      {`other = os.open(path, os.O_WRONLY | os.O_TRUNC); os.pwrite(first, b"A", 1); os.write(other, b"new"); os.close(other)`, "new"},
+	const saveOther = `os.write(other, b"n"); os.close(other)`
+	for name, calls := range map[string]string{
+		"truncation by a child": `join_processes([start_process(write_file, path, b"n")])`,
+		"partial truncation":    `other = os.open(path, os.O_WRONLY); os.ftruncate(other, 1); ` + saveOther,
+		"written after it": `other = os.open(path, os.O_WRONLY | os.O_TRUNC); os.pwrite(first, b"A", 1); ` +
+			saveOther,
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := useSharedCluster(t)
@@ -68,10 +72,10 @@ path = local + "doc"
 write_file(path, b"....")
 first = os.open(path, os.O_RDWR)
 os.write(first, b"AA")
-` + variant.calls + `
+` + calls + `
 require_equal(os.pread(first, 9, 0), b"AA..")
 require_eio(lambda: os.close(first))`)
-			f.waitForTree(tree{"doc": variant.expected, "doc.conflict": "AA.."})
+			f.waitForTree(tree{"doc": "n", "doc.conflict": "AA.."})
 		})
 	}
 }

@@ -96,7 +96,9 @@ func (c *invariantChecker) mayLoseEdit(o operation) bool {
 
 // hasConflict reports whether two opens have changed the file of cells.
 func (c *invariantChecker) hasConflict(cells *[]*writtenCell) bool {
-	return slices.ContainsFunc(c.changers, func(other *openFile) bool { return other.cells == cells && c.mayConflict(other) })
+	return slices.ContainsFunc(c.changers, func(other *openFile) bool {
+		return other.cells == cells && c.mayConflict(other)
+	})
 }
 
 // recordFailedCall records a call that may have taken effect, but whose own cells need not be anywhere.

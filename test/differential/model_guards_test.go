@@ -110,10 +110,12 @@ func (m *model) isSavedByUnlock(h *handle, held *grant) bool {
 	if h.isInRewrite {
 		return false
 	}
-	if !slices.ContainsFunc(h.changes, func(made change) bool { return made.thread != held.thread || made.time < held.firstTime }) {
+	isOutside := func(made change) bool { return made.thread != held.thread || made.time < held.firstTime }
+	if !slices.ContainsFunc(h.changes, isOutside) {
 		return true
 	}
 	// Are locks on parts of one file one lock?
-	m.rejectIf(slices.ContainsFunc(m.grants, func(other *grant) bool { return other.file == held.file && other.isPartial }))
+	isRecordLock := func(other *grant) bool { return other.file == held.file && other.isPartial }
+	m.rejectIf(slices.ContainsFunc(m.grants, isRecordLock))
 	return false
 }

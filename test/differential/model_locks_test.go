@@ -156,9 +156,8 @@ func (m *model) weakenLocks(h *handle, owner lockOwner, changed cells, mode lock
 	}
 	for _, held := range m.grants {
 		// Does an unlock save a handle of its file that the thread used only under another lock?
-		m.rejectIf(len(weakened) > 0 && held.thread == m.thread && slices.ContainsFunc(held.guarded, func(other *handle) bool {
-			return other.isDirty() && other.file == h.file
-		}))
+		isDirtySibling := func(other *handle) bool { return other.isDirty() && other.file == h.file }
+		m.rejectIf(len(weakened) > 0 && held.thread == m.thread && slices.ContainsFunc(held.guarded, isDirtySibling))
 		if held.file == h.file && held.owner == owner {
 			held.cells &^= changed
 		}

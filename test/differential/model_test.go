@@ -274,7 +274,8 @@ func (m *model) syncHandle(h *handle) {
 			continue
 		}
 		m.rejectIf(other.isAppending && h.file.isReplacing) // Is an append after a truncation an edit in place?
-		if isEdit && !slices.ContainsFunc(m.grants, func(held *grant) bool { return slices.Contains(held.used, other) }) {
+		isGuard := func(held *grant) bool { return slices.Contains(held.used, other) }
+		if isEdit && !slices.ContainsFunc(m.grants, isGuard) {
 			// Is a creation a change? Is the edit locked? Has a removed file anything to make durable?
 			m.rejectIf(h.expectsEmpty || len(m.grants) > 0 || h.file.remover != nil)
 			m.hasFailed = true

@@ -133,7 +133,8 @@ func (c *Client) listChunks() (refs []chunkref.Ref) {
 	for _, handle := range c.listHandles(func(*Handle) bool { return true }) {
 		handle.file.mutex.Lock()
 		shown, _ := handle.state.Content()
-		kept := slices.Concat(handle.state.GetStreamExtents(), handle.state.GetTruncatedExtents(), handle.file.GetKeptExtents())
+		kept := slices.Concat(
+			handle.state.GetStreamExtents(), handle.state.GetTruncatedExtents(), handle.file.GetKeptExtents())
 		for _, extent := range slices.Concat(handle.state.Base().Extents, shown, kept) {
 			if ref := extent.Chunk; ref != nil && ref.Size > 0 {
 				refs = append(refs, *ref)

@@ -48,7 +48,11 @@ func (h *Handle) Sync(thread process.Thread) (err error) {
 	}) {
 		calls.Go(func() error { return other.stageDraft(h.client.getContext()) })
 	}
-	err = cmp.Or(err, calls.Wait())
+	stageErr := calls.Wait()
+	if isGone(stageErr) { // The errno of an absent name would mislead the caller.
+		stageErr = status.Errorf(status.DataLoss, "the writes of another handle could not be stored: %v", stageErr)
+	}
+	err = cmp.Or(err, stageErr)
 	if err == nil && hasUnlockedEdit && !hasOwnChanges {
 		// A checkpointer takes 0 for the promise that the file has those writes after a crash, but a copy would.
 		return errUnpublishedEdit
@@ -106,7 +110,8 @@ func (h *Handle) endStagedDraft(ctx context.Context) error {
 	}
 	h.file.mutex.Lock()
 	needsCopy := h.state.HasWrites() && !h.state.IsLocal()
-	request := &protocol.SaveRequest{File: h.state.Target(), DraftID: h.staged.id, Abandon: needsCopy, Withdraw: !needsCopy}
+	request := &protocol.SaveRequest{File: h.state.Target(), DraftID: h.staged.id}
+	request.Abandon, request.Withdraw = needsCopy, !needsCopy
 	h.file.mutex.Unlock()
 	_, err := mutate(ctx, h.client, held, mountrpc.Save, request, &request.ID)
 	return err

@@ -122,7 +122,7 @@ func (h *Handle) isGuardedBy(lockFile model.InodeID, reply *protocol.FileReply) 
 	newest, base := &reply.Snapshot.Stat, h.state.Base().Stat.Revision
 	h.file.recordStat(reply.Location, newest)
 	return h.referenceCount > 0 && newest.Revision > base &&
-		(newest.HasOnlyGuardedEditsAfter(base, lockFile) || newest.AppendBase <= base)
+		(newest.HasOnlyGuardedEditsAfter(base, lockFile) || h.state.CanExtendTo(newest))
 }
 
 // isHeldBy reports whether the process of thread has opened h, or has a descriptor of it.

@@ -84,7 +84,9 @@ func (h *Handle) isWrittenUnder(lockFile model.InodeID, locker process.Thread, s
 
 // hasRecordLockSince reports whether thread has held an exclusive lock on a part of lockFile since the grant with
 // sequence. A thread of 0 matches each that has used handle.
-func (t *guardTable) hasRecordLockSince(handle *Handle, thread process.Thread, lockFile model.InodeID, sequence uint64) bool {
+func (t *guardTable) hasRecordLockSince(
+	handle *Handle, thread process.Thread, lockFile model.InodeID, sequence uint64,
+) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for locker, guards := range t.threads {

@@ -20,7 +20,8 @@ func (c *Client) saveBeforeLink(thread process.Thread, inode model.InodeID) erro
 	if file == nil {
 		return nil
 	}
-	for _, changed := range file.listHandles(func(h *Handle) bool { return h.hasWritesOf(caller) || h.isCreationOf(caller) }) {
+	isCallers := func(h *Handle) bool { return h.hasWritesOf(caller) || h.isCreationOf(caller) }
+	for _, changed := range file.listHandles(isCallers) {
 		err := changed.SaveAs(thread)
 		if err != nil {
 			return err
@@ -49,7 +50,9 @@ func (c *Client) saveBeforeRename(thread process.Thread, request *protocol.Renam
 	return nil
 }
 
-func (c *Client) isSavedByRename(changed *Handle, caller process.Thread, request *protocol.RenameRequest) (bool, error) {
+func (c *Client) isSavedByRename(
+	changed *Handle, caller process.Thread, request *protocol.RenameRequest,
+) (bool, error) {
 	changed.file.mutex.Lock()
 	hasWrites := changed.hasWritesOf(caller)
 	changed.file.mutex.Unlock()

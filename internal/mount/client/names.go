@@ -184,7 +184,7 @@ func (c *Client) LinkFile(thread process.Thread, request *protocol.LinkRequest) 
 	c.transferStaleRead(thread, request.File.Location)
 	request.LastRead = c.getLastReadOfName(thread, request.Location)
 	reply, err := mutateAs(c, thread, mountrpc.Link, request, &request.ID)
-	if status.Is(err, status.Unsupported) { // The kernel refuses a directory itself.
+	if status.Is(err, status.WouldBlock) {
 		err = ErrNeverSaved
 	}
 	if err != nil {

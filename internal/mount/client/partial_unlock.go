@@ -25,7 +25,8 @@ func (h *Handle) canOmitUnlockError(unlock model.Lock, thread process.Thread) (c
 	h.file.mutex.Unlock()
 	saved := slices.Concat(h.file.listHandles(holder.isWriterOf), []*Handle{h}, h.listSavedByUnlock(weakened))
 	unreported := slices.DeleteFunc(saved, func(other *Handle) bool { return !other.hasUnreportedChanges(thread) })
-	return !slices.ContainsFunc(unreported, func(other *Handle) bool { return other.file == h.file }), len(unreported) == 0
+	isSibling := func(other *Handle) bool { return other.file == h.file }
+	return !slices.ContainsFunc(unreported, isSibling), len(unreported) == 0
 }
 
 // hasUnreportedChanges reports whether h has changes that are not known to be saved, and no call has failed for thread since the last of them.

@@ -206,7 +206,7 @@ func (h *Handle) scheduleAppendSave(isAppend bool) {
 	if isAppend && h.appendTimer == nil {
 		h.appendTimer = time.AfterFunc(appendSaveDelay, h.saveAppends)
 	}
-	// A logger that has emptied its file never stops appending, so only a lock on the file lets changes extend the delay.
+	// A logger that has emptied its file never stops appending, so changes extend the delay only under a lock on it.
 	if h.appendTimer != nil && h.state.IsRewriting() && (h.rewriteDeadline == 0 || h.isOwnerLocking()) {
 		h.rewriteDeadline = clock.Now() + rewriteSaveDelay
 	}

@@ -128,7 +128,8 @@ func (h *Handle) followSave(saver *Handle, request *protocol.SaveRequest, saved 
 		h.truncator = nil
 	}
 	switch {
-	case isTruncator && isRelative && h.HasWrites() && h.isAttached() && !saved.Stat.HasImportedBytesAfter(h.base.Stat.Revision):
+	case isTruncator && isRelative && h.HasWrites() && h.isAttached() &&
+		!saved.Stat.HasImportedBytesAfter(h.base.Stat.Revision):
 		h.followTruncator(saved)
 	case h.IsPreviewing(saver) && (h.preview.isObserved || !h.isWritable):
 		h.replaceDraft(newDraft(*saved), &h.advanceCounts.Extensions)

@@ -92,6 +92,10 @@ func (fs *fileSystem) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, o
 		return code
 	}
 	defer fs.device.InvalidateAttributes(source.id) // the new name has another node
+	// The save before the link must include mapped stores.
+	isSource := func(other *node) bool { return other.stat.Inode == source.stat.Inode }
+	fs.dropWriterPages(getThread(&input.InHeader), isSource)
+	defer fs.announceFile(source.stat.Inode, getThread(&input.InHeader))
 	return fs.addName(&input.InHeader, name, out, func(location model.Location) (model.Stat, error) {
 		return fs.client.LinkFile(getThread(&input.InHeader), &protocol.LinkRequest{File: source.getRef(), Location: location, User: model.MakeUser(input.Uid)})
 	})

@@ -56,8 +56,10 @@ func linkFile(txn *statemachine.Txn, command *LinkCommand) (*Result, error) {
 		err = command.Origin.NewSquashError()
 	case source.IsUnreadable():
 		err = errUnreadable
-	case source.IsDirectory() || source.Unsaved:
-		err = status.Errorf(status.Unsupported, "inode %d is neither a saved file nor a symlink", source.Stat.Inode)
+	case source.IsDirectory():
+		err = status.Errorf(status.Unsupported, "inode %d is a directory", source.Stat.Inode)
+	case source.Unsaved:
+		err = status.Errorf(status.WouldBlock, "inode %d gets no other name before its first save", source.Stat.Inode)
 	case source.Stat.ExtraLinkCount == math.MaxUint8:
 		err = status.Errorf(status.TooManyLinks, "inode %d has the limit of %d names", source.Stat.Inode, math.MaxUint8+1)
 	default:
