@@ -28,23 +28,34 @@ const (
 // recentLookups holds the last report on at least minRecentLookupCount names. It carries the lookup of a name to the
 // rename or the removal that follows.
 type recentLookups struct {
-	current, previous map[model.Location]*model.Stat
+	current, previous map[model.Location]recentLookup
 }
 
-// add keeps stat, which must not change. It is nil if location has no entry.
+type recentLookup struct {
+	// stat describes the last file that had the name, or is nil. It never changes.
+	stat     *model.Stat
+	isVacant bool
+}
+
+// add records that location has the file with stat, or no entry if that is nil.
 func (r *recentLookups) add(location model.Location, stat *model.Stat) {
-	if r.current == nil || len(r.current) == minRecentLookupCount {
-		r.current, r.previous = map[model.Location]*model.Stat{}, r.current
+	added := recentLookup{stat: stat}
+	if stat == nil {
+		added, _ = r.find(location)
+		added.isVacant = true
 	}
-	r.current[location] = stat
+	if r.current == nil || len(r.current) == minRecentLookupCount {
+		r.current, r.previous = map[model.Location]recentLookup{}, r.current
+	}
+	r.current[location] = added
 }
 
-func (r *recentLookups) find(location model.Location) (stat *model.Stat, isKnown bool) {
-	stat, isKnown = r.current[location]
+func (r *recentLookups) find(location model.Location) (found recentLookup, isKnown bool) {
+	found, isKnown = r.current[location]
 	if !isKnown {
-		stat, isKnown = r.previous[location]
+		found, isKnown = r.previous[location]
 	}
-	return stat, isKnown
+	return found, isKnown
 }
 
 // describeName runs without the mutex, because it asks the front end for the path.
@@ -162,18 +173,25 @@ func (s *Session) getLastRead(id ActorID, location model.Location, stat *model.S
 // changeTarget describes a name that a call is about to replace or remove.
 type changeTarget struct {
 	location model.Location
-	// stat is nil unless a recent lookup has found an entry.
+	// stat describes the file that has or last had the name, or is nil.
 	stat     *model.Stat
 	lastRead protocol.LastRead
 }
 
-// describeTarget releases the mutex. stat is the entry at location, or nil if the call creates it.
-func (s *Session) describeTarget(caller Caller, location model.Location, stat *model.Stat) *changeTarget {
+// describeTarget releases the mutex. With isRemoval, a read of a hard link that has left the name does not count.
+func (s *Session) describeTarget(caller Caller, location model.Location, isRemoval bool) *changeTarget {
+	found, _ := s.lookups.find(location)
+	stat := found.stat
+	if stat != nil && isRemoval {
+		stat = new(*stat)
+		stat.FormerInode = 0
+	}
 	if stat != nil {
 		s.recordInheritedReads(caller.Actor, s.inodes[stat.Inode])
 	}
 	target := &changeTarget{location, stat, s.getLastRead(caller.Actor, location, stat)}
-	if read := &target.lastRead; !read.Exists && !read.MayBeForgotten && stat != nil && stat.ImportRevision > 0 {
+	read := &target.lastRead
+	if isRemoval && !read.Exists && !read.MayBeForgotten && stat != nil && stat.ImportRevision > 0 {
 		s.runUnlocked(func() { read.MayBeForgotten = s.frontEnd.PrecedesSession(caller.Actor) })
 	}
 	return target
@@ -184,8 +202,8 @@ func (s *Session) describeTarget(caller Caller, location model.Location, stat *m
 func (s *Session) recordReplacement(caller Caller, target *changeTarget, reply *protocol.FileReply) {
 	replaced, read := target.stat, &target.lastRead
 	s.lookups.add(reply.Location, &reply.Snapshot.Stat)
-	if replaced != nil && replaced.Inode == read.Inode && read.Revision < replaced.ImportRevision &&
-		reply.Location == target.location && reply.Snapshot.Stat.Inode != read.Inode {
+	if replaced != nil && read.Exists && read.ImportIndex < replaced.ImportIndex &&
+		reply.Location == target.location && reply.Snapshot.Stat.Inode != replaced.Inode {
 		s.reads.RecordPreservedImport(reads.Actor(caller.Actor), replaced)
 	}
 }

@@ -78,9 +78,12 @@ func (s *Session) findEntry(ctx context.Context, location model.Location) (*mode
 	if remaining > 0 {
 		return &leased, nil
 	}
-	stat, isKnown := s.lookups.find(location)
+	found, isKnown := s.lookups.find(location)
+	if found.isVacant {
+		return nil, nil
+	}
 	if isKnown {
-		return stat, nil
+		return found.stat, nil
 	}
 	entry, err := s.lookupName(ctx, location, remote.LookupOptions{})
 	if err != nil {
@@ -152,7 +155,7 @@ func (s *Session) awaitNames(ctx context.Context, kind model.Kind, locations ...
 func (s *Session) CreateEntry(caller Caller, request *protocol.CreateRequest) (model.Stat, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	ctx, target := s.remote.NewCallContext(), s.describeTarget(caller, request.Location, nil)
+	ctx, target := s.remote.NewCallContext(), s.describeTarget(caller, request.Location, false)
 	request.User, request.LastRead = caller.User, target.lastRead
 	reply, err := mutateAs(ctx, s, caller.Actor, mountrpc.Create, request, &request.ID)
 	if err != nil {
@@ -180,8 +183,8 @@ func (s *Session) linkFile(ctx context.Context, caller Caller, request *protocol
 		return model.Stat{}, err
 	}
 	source, _ := s.lookups.find(request.File.Location)
-	s.transferStaleRead(caller, request.File.Location, source)
-	request.User, request.LastRead = caller.User, s.describeTarget(caller, request.Location, nil).lastRead
+	s.transferStaleRead(caller, request.File.Location, source.stat)
+	request.User, request.LastRead = caller.User, s.describeTarget(caller, request.Location, false).lastRead
 	reply, err := mutateAs(ctx, s, caller.Actor, mountrpc.Link, request, &request.ID)
 	if err != nil {
 		return model.Stat{}, err
@@ -200,11 +203,17 @@ func (s *Session) RemoveEntry(caller Caller, request *protocol.RemoveRequest) (c
 }
 
 func (s *Session) removeEntry(ctx context.Context, caller Caller, request *protocol.RemoveRequest) (int64, error) {
-	target, err := s.prepareTarget(ctx, caller, request.Location, request.IsDirectory)
+	var err error
+	if request.IsDirectory {
+		err = s.checkRemovedDirectory(ctx, request.Location)
+	} else {
+		_, err = s.prepareTarget(ctx, caller, request.Location)
+		request.LastRead = s.describeTarget(caller, request.Location, true).lastRead
+	}
 	if err != nil {
 		return 0, err
 	}
-	request.User, request.LastRead = caller.User, target.lastRead
+	request.User = caller.User
 	send := func(ctx context.Context, held *remote.Lease) (*protocol.FileReply, error) {
 		return s.remote.SendRemoval(ctx, held, request)
 	}
@@ -224,25 +233,21 @@ func (s *Session) removeEntry(ctx context.Context, caller Caller, request *proto
 	return stat.ChangeTime, s.awaitNames(ctx, stat.Kind, request.Location)
 }
 
-// prepareTarget precedes the removal or the replacement of location, which isDirectory if the caller knows that.
-func (s *Session) prepareTarget(
-	ctx context.Context, caller Caller, location model.Location, isDirectory bool,
-) (target *changeTarget, err error) {
-	var stat *model.Stat
-	if !isDirectory {
-		stat, err = s.findEntry(ctx, location)
-	}
-	if err == nil && s.config.Strict && (isDirectory || stat != nil && stat.Kind == model.KindDirectory) {
-		err = s.callUnlocked(func() error { return s.remote.CheckRemovedDirectory(ctx, location) })
-	}
-	if err != nil || isDirectory {
-		return &changeTarget{location: location}, err
-	}
-	target = s.describeTarget(caller, location, stat)
-	if stat != nil {
+// prepareTarget precedes the removal or the replacement of location, and returns its entry or nil.
+func (s *Session) prepareTarget(ctx context.Context, caller Caller, location model.Location) (*model.Stat, error) {
+	stat, err := s.findEntry(ctx, location)
+	switch {
+	case stat == nil:
+	case stat.Kind == model.KindDirectory:
+		err = s.checkRemovedDirectory(ctx, location)
+	default:
 		s.prepareRemoval(ctx, caller.Actor, s.inodes[stat.Inode])
 	}
-	return target, nil
+	return stat, err
+}
+
+func (s *Session) checkRemovedDirectory(ctx context.Context, location model.Location) error {
+	return s.callUnlocked(func() error { return s.remote.CheckRemovedDirectory(ctx, location) })
 }
 
 // RenameEntry moves an entry. It first saves what the caller has written to it. It returns the time of the change on
@@ -259,13 +264,14 @@ func (s *Session) renameEntry(ctx context.Context, caller Caller, request *proto
 	if err != nil {
 		return 0, err
 	}
-	target, err := s.prepareTarget(ctx, caller, request.Target, false)
+	replaced, err := s.prepareTarget(ctx, caller, request.Target)
 	if err == nil && source != nil && request.Source != request.Target {
-		err = s.prepareSource(ctx, caller, request, source, target.stat != nil)
+		err = s.prepareSource(ctx, caller, request, source, replaced != nil)
 	}
 	if err != nil {
 		return 0, err
 	}
+	target := s.describeTarget(caller, request.Target, false)
 	request.User, request.LastRead = caller.User, target.lastRead
 	request.EarlierImport = s.remote.FindEarlierImport(request.Source, request.Target)
 	reply, err := mutateAs(ctx, s, caller.Actor, mountrpc.Rename, request, &request.ID)
@@ -275,8 +281,8 @@ func (s *Session) renameEntry(ctx context.Context, caller Caller, request *proto
 	stat := reply.Snapshot.Stat
 	s.lookups.add(request.Source, nil)
 	s.recordReplacement(caller, target, reply)
-	if target.stat != nil {
-		s.inodes[target.stat.Inode].expireStat()
+	if replaced != nil {
+		s.inodes[replaced.Inode].expireStat()
 	}
 	s.observeStat(reply.Location, stat)
 	if source != nil && source.Inode == stat.Inode && stat.Kind != model.KindDirectory {
