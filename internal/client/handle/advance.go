@@ -19,11 +19,15 @@ const (
 	ByOtherLock
 	// ByOwnSave is a save through another handle by the handle's process or a descendant.
 	ByOwnSave
+	// ByOwnAppend is ByOwnSave for O_APPEND writes, which show the process nothing of the file.
+	ByOwnAppend
 	// ByMerge is a save of the handle that is, or is about to be, merged with newer revisions.
 	ByMerge
 	// BySharedLock is the first use of a shared open after any lock of its host.
 	BySharedLock
 )
+
+func (c Cause) isOwn() bool { return c == ByOwnSave || c == ByOwnAppend }
 
 // Advance describes the circumstances of an advance.
 type Advance struct {
@@ -53,7 +57,7 @@ func (h *Handle) CanAdvanceTo(newer *model.Stat, advance Advance) bool {
 	switch advance.Cause {
 	case ByAppend:
 		return h.hasBaseContent() && !h.isInexact && h.preview == nil && newer.AppendBase <= base
-	case ByOwnSave:
+	case ByOwnSave, ByOwnAppend:
 		return h.isWritable && (!h.HasWrites() || h.isTruncatedAway)
 	case ByOtherLock:
 		isGuard := func(file model.InodeID) bool { return h.isGuardedBy(file, newer) }
@@ -71,6 +75,9 @@ func (h *Handle) CanAdvanceTo(newer *model.Stat, advance Advance) bool {
 // isGuardedBy reports whether a lock on lockFile shows that h may move to newer without tearing a read or a rewrite.
 func (h *Handle) isGuardedBy(lockFile model.InodeID, newer *model.Stat) bool {
 	base := h.base.Stat.Revision
+	if newer.AppendBase <= base && !h.isRewriting {
+		return true
+	}
 	if !h.isWritable {
 		return newer.HasOnlyGuardedEditsAfter(base, lockFile)
 	}
@@ -108,7 +115,7 @@ func (h *Handle) AdvanceTo(newer *model.Snapshot, advance Advance) bool {
 		return false
 	}
 	next := newDraft(*newer)
-	if advance.Cause != ByOwnSave || !h.isTruncatedAway {
+	if !advance.Cause.isOwn() || !h.isTruncatedAway {
 		next = h.rebaseOnto(next)
 		next.isOvertaken = h.IsTruncated() && (h.isOvertaken || len(h.listChanges(newer, h.retained, endOfFile)) > 0)
 	}
@@ -116,21 +123,44 @@ func (h *Handle) AdvanceTo(newer *model.Snapshot, advance Advance) bool {
 	return true
 }
 
-// FollowSave is AdvanceTo the revision that saved describes, with ByOwnSave. If h has an unsaved resize, isLater says
-// that it followed the last change of the saver. An earlier one does not remove the bytes that the saver has written.
-func (h *Handle) FollowSave(saved *Saved, holdsLock, isLater bool) bool {
-	advance, newer := Advance{Cause: ByOwnSave, HoldsLock: holdsLock}, &saved.Snapshot
-	if h.kind != Resized || h.hasBaseContent() || !h.CanAdvanceTo(&newer.Stat, advance) {
+// Following relates a handle to a save of its process through another handle.
+type Following struct {
+	// HoldsLock is that of Advance.
+	HoldsLock bool
+	// IsLater means that the last change of the handle has followed that of the saver. LaterSize is then the least
+	// size to which the file has been set since. An earlier truncation removes none of the saver's writes.
+	IsLater   bool
+	LaterSize uint64
+}
+
+// FollowSave is AdvanceTo the revision that saved describes, with ByOwnSave or ByOwnAppend.
+func (h *Handle) FollowSave(saved *Saved, following Following) bool {
+	advance, newer := Advance{Cause: ByOwnSave, HoldsLock: following.HoldsLock}, &saved.Snapshot
+	if saved.appended.end > 0 {
+		advance.Cause = ByOwnAppend
+	}
+	if !h.CanAdvanceTo(&newer.Stat, advance) {
+		return false
+	}
+	h.ownAppend = saved.appended
+	if h.kind != Resized || h.hasBaseContent() {
 		return h.AdvanceTo(newer, advance)
 	}
 	next := newDraft(*newer)
-	if !h.isOvertaken && (isLater || !h.isResizeObsolete(saved)) {
+	if !h.isOvertaken && !h.isResizeObsolete(saved) {
 		next = h.rebaseOnto(next)
-		if h.IsTruncated() && !isLater {
+		if h.IsTruncated() {
 			next.addWritesOf(saved.changes)
 		}
 	}
-	h.moveTo(next, ByOwnSave)
+	if !h.isOvertaken && following.IsLater {
+		if saved.appended.end == 0 { // A resize first saves the earlier appends, so these were concurrent with it.
+			next.setSize(min(next.size, following.LaterSize))
+		}
+		next.setSize(max(next.size, h.size))
+		h.copyAttributesTo(&next)
+	}
+	h.moveTo(next, advance.Cause)
 	return true
 }
 
@@ -164,7 +194,7 @@ func (h *Handle) RecordExtents(snapshot *model.Snapshot) {
 // moveTo gives h the content next, which has a newer base.
 func (h *Handle) moveTo(next draft, cause Cause) {
 	h.recordUnreadBytes(&next, cause)
-	h.copy = nil
+	h.copy, h.ownStart = nil, next.base.Stat.Size
 	h.replaceDraft(next, cause == ByAppend)
 }
 

@@ -109,8 +109,8 @@ func (d *draft) IsOverwriting() bool {
 	return d.IsTruncated() || len(d.writes) > 0 && d.writes[0].Start < d.retained
 }
 
-// IsBare reports whether the only change is a create, a truncation to 0 or an extension.
-func (d *draft) IsBare() bool { return d.kind == Resized && (d.retained == 0 || !d.IsTruncated()) }
+// IsBare reports whether the only change is a create, a truncation or an extension.
+func (d *draft) IsBare() bool { return d.kind == Resized }
 
 // IsEmptied reports whether the draft has no content and no writes.
 func (d *draft) IsEmptied() bool { return d.size == 0 && !d.HasWrites() }
@@ -171,11 +171,16 @@ func (d *draft) rebaseOnto(target draft) draft {
 	if d.kind != Appended && d.size > d.retained {
 		target.setSize(max(target.size, d.size))
 	}
+	d.copyAttributesTo(&target)
+	return target
+}
+
+// copyAttributesTo gives what travels with the changes of d to target, if that has changes.
+func (d *draft) copyAttributesTo(target *draft) {
 	if target.kind > Touched {
 		target.modifyTime, target.isTimeExplicit, target.deferred = d.modifyTime, d.isTimeExplicit, d.deferred
 		target.isUnfinished = d.isUnfinished
 	}
-	return target
 }
 
 // listWrites returns the written parts of [start, end), each as inline bytes or as a part of a chunk.

@@ -53,12 +53,23 @@ type Handle struct {
 	hasRead bool
 	// savedRevision is the revision of the file that the handle has last published, or 0.
 	savedRevision model.Revision
-	origin        origin
-	unread        unreadBytes
+	// ownStart is the size at the open or the last advance. The handle has written all later bytes itself.
+	ownStart uint64
+	// ownAppend is where the O_APPEND writes of the save that the handle last made or followed have landed.
+	ownAppend byteRange
+
+	// For these, see unread.go.
+	origin                origin
+	unread                unreadBytes
+	suspectRead           model.Range[bool]
+	revisionReadElsewhere model.Revision
+
 	// Invariant: preview is nil unless the draft has the content of its base.
 	preview  *preview
 	advances AdvanceCounts
 }
+
+type byteRange struct{ start, end uint64 }
 
 // AdvanceCounts counts the times that a handle's content has changed other than by its own writes.
 type AdvanceCounts struct {
@@ -71,6 +82,7 @@ func Open(base model.Snapshot, isWritable bool) *Handle {
 	stat := &base.Stat
 	return &Handle{
 		draft: newDraft(base), inode: stat.Inode, creationRevision: stat.CreationRevision, isWritable: isWritable,
+		ownStart: stat.Size,
 	}
 }
 
@@ -131,10 +143,13 @@ func (h *Handle) ListExtents(start, end uint64) model.Extents {
 	return h.getShownDraft().listExtents(start, end)
 }
 
-// ShowsBase reports whether a read of [start, end) returns a byte of a revision of the file, or shows that it is empty.
+// ShowsBase reports whether a read of [start, end) returns a byte that h has not written, or shows an empty file.
 func (h *Handle) ShowsBase(start, end uint64) bool {
 	if h.copy != nil || h.base.Stat.Size == 0 {
 		return h.copy == nil && h.kind == Unchanged
+	}
+	if start > 0 && start >= h.ownStart {
+		return false
 	}
 	end = min(end, h.retained)
 	for _, write := range h.writes.ListOverlaps(start, end) {
@@ -176,6 +191,9 @@ func (h *Handle) Write(write Write, modifyTime int64) {
 	if write.IsAppend {
 		write.Offset = h.size
 	}
+	if h.retained > 0 && len(h.unread.ranges) == 0 && (write.IsAppend || write.Offset != h.size) {
+		h.origin = originOpen // Only a sequential writer is unaware of its saves.
+	}
 	end := write.Offset + write.Length
 	h.addWrite(write.Offset, end, source{write.Segment, write.Offset - write.SegmentOffset}, write.IsAppend)
 	h.unread.remove(write.Offset, end)
@@ -192,6 +210,8 @@ func (h *Handle) Resize(size uint64, modifyTime int64) {
 	h.unread.remove(size, endOfFile)
 	if size == 0 {
 		h.origin = originTruncation
+	} else if h.retained > 0 && len(h.unread.ranges) == 0 {
+		h.origin = originOpen
 	}
 	h.updateState()
 }
@@ -210,8 +230,8 @@ func (h *Handle) beginChange(isAppend bool, modifyTime int64) bool {
 		return false
 	}
 	h.leavePreview(isAppend)
-	if h.unread.isSuperseded {
-		h.Rewind()
+	if h.unread.isSuperseded || h.unread.strictness == anyChange && !isAppend {
+		h.loseRace()
 	}
 	h.modifyTime, h.isTimeExplicit, h.isOvertaken, h.isStaged = modifyTime, false, false, false
 	return true

@@ -129,7 +129,7 @@ func TestWritesThatWereTruncatedAwayFollowTheSaveUntilTheyContinue(t *testing.T)
 	second.BeginRewrite(1)
 	first.MarkTruncatedAway(0)
 	file.write(second, 0, []byte("out"), false)
-	require.True(t, first.FollowSave(file.publish(second), false, false))
+	require.True(t, first.FollowSave(file.publish(second), Following{}))
 	assert.Equal(t, "out", file.read(first))
 	assert.Equal(t, Clean, first.State())
 

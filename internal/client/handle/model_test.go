@@ -374,6 +374,8 @@ func (m *machine) checkAdvanceRules(t *rapid.T, h *modelHandle, advance Advance)
 		}
 		if advance.Cause == ByOtherLock {
 			require.False(t, h.IsRewriting())
+		}
+		if advance.Cause == ByOtherLock && stat.AppendBase == stat.Revision {
 			require.False(t, isRewrite && (h.HasRead() || !h.IsWritable()), "a lock on another file tears a read")
 			require.True(t, h.IsWritable() || stat.Guards.Covers(lockInode, stat.Revision-1))
 		}
@@ -438,8 +440,9 @@ func (m *machine) FinishSave(t *rapid.T) {
 	for _, other := range m.handles {
 		if other != h && saved.IsExact && rapid.Bool().Draw(t, "follows") {
 			m.freezePreviews(other)
+			following := Following{IsLater: rapid.Bool().Draw(t, "isLater"), LaterSize: other.Size()}
 			hadWrites := other.HasWrites()
-			require.False(t, other.FollowSave(saved, false, rapid.Bool().Draw(t, "isLater")) && hadWrites)
+			require.False(t, other.FollowSave(saved, following) && hadWrites)
 		}
 	}
 	m.check(t, "advance")

@@ -94,7 +94,7 @@ func (h *Handle) FinishPreview(saved *Saved, isOwn bool) {
 		h.origin = originOpen
 		h.replaceDraft(next, true)
 	case isOwn:
-		h.moveTo(next, ByAppend)
+		h.moveTo(next, ByOwnSave)
 	default:
 		h.replaceDraft(h.draft, false)
 	}

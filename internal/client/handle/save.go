@@ -92,7 +92,7 @@ func (h *Handle) NewSaveRequest(file model.FileRef, isLocked, needsBase bool) *p
 		Mask: h.deferred.mask, Attributes: h.deferred.values, ExtendedChanges: h.deferred.changes,
 	}
 	if h.copy != nil {
-		request.File = *h.copy
+		request.File, request.SurvivesRemoval = *h.copy, true
 	}
 	if needsBase {
 		request.BaseSnapshot = &model.Snapshot{Stat: base.Stat, Extents: base.Extents.Clip(0, h.retained)}
@@ -128,6 +128,8 @@ type Saved struct {
 	IsExact bool
 	// changes is the draft that was saved, or nil.
 	changes *draft
+	// appended is where its O_APPEND writes have landed, if it had no others.
+	appended byteRange
 }
 
 // FinishSave makes the content that request has saved the base of h, which must be Saving. After a merge, the caller
@@ -149,15 +151,16 @@ func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileR
 	} else {
 		h.copy = &model.FileRef{Location: reply.Location, Inode: stat.Inode}
 	}
-	h.unread.before, h.unread.mayReplaceAll, h.unread.isPartlyReplaced = nil, false, false
-	if h.origin != originOpen && request.Size > 0 || h.copy != nil {
+	h.unread.before, h.unread.strictness, h.unread.isOverwritten = nil, anyOverwrite, false
+	if h.copy != nil || len(h.unread.ranges) > 0 {
 		h.origin = originOpen
 	}
-	if isMerged && request.Append && h.copy == nil && stat.AppendBase <= request.Base {
-		h.unread.add(request.BaseSize, stat.Size-(request.Size-request.BaseSize))
+	h.ownAppend = byteRange{}
+	if request.Append && h.copy == nil {
+		h.ownAppend = byteRange{stat.Size - (request.Size - request.BaseSize), stat.Size}
 	}
 	isLost := reply.HasLostToFileSave && !h.isRewriting && !h.isUnfinished
-	saved := &Saved{Snapshot: base, IsExact: !isMerged && h.copy == nil, changes: new(h.draft)}
+	saved := &Saved{Snapshot: base, IsExact: !isMerged && h.copy == nil, changes: new(h.draft), appended: h.ownAppend}
 	h.draft, h.state, h.isRewriting = newDraft(base), Clean, false
 	h.isInexact = isMerged
 	if isLost {
@@ -179,7 +182,7 @@ func (h *Handle) DescribeBase() *Saved {
 	if !h.IsAttached() {
 		return nil
 	}
-	return &Saved{Snapshot: h.base, IsExact: true}
+	return &Saved{Snapshot: h.base, IsExact: true, appended: h.ownAppend}
 }
 
 // IsMerged reports whether the base of h lacks bytes with which a gateway has merged it.

@@ -7,55 +7,64 @@ import (
 )
 
 // An advance can give a handle bytes that its program does not know of: a size query follows another writer's
-// append, for example. A change that replaces such bytes races with their writer, however the requests were ordered.
-// The handle then returns to the content that its program knows, and its save becomes a conflict copy.
+// append, for example. A change that replaces such bytes races with their writer, however the requests were ordered,
+// so its save becomes a conflict copy. A lock on the file ends the doubt: what its holder changes is deliberate.
 
 // Beyond maxUnreadRangeCount, the bytes between the unread ranges count as unread too.
 const maxUnreadRangeCount = 1024
 
-// origin says why the program of a handle can take the content for its own work.
+// origin says why the program of a handle takes the whole content for its own work. It then expects no advance.
 type origin uint8
 
 const (
-	originOpen origin = iota // It cannot.
+	originOpen origin = iota // It does not.
 	originCreation
 	originTruncation
 )
 
+// strictness says which changes of unread bytes are a race.
+type strictness uint8
+
+const (
+	// anyOverwrite: one that replaces a byte other than the one that the program expects there.
+	anyOverwrite strictness = iota
+	// partialOverwrite: the same, but only if the save would keep some of the unread bytes.
+	partialOverwrite
+	// anyChange: every one, as after an object write.
+	anyChange
+)
+
 // unreadBytes describes the bytes that advances have added to a writable handle, and that it has not read.
 type unreadBytes struct {
-	ranges model.Ranges[bool]
+	ranges     model.Ranges[bool]
+	strictness strictness
 	// before is the draft before those advances. It is nil if the handle has been saved since.
 	before *draft
-	// mayReplaceAll follows a lock. The program may then replace these bytes, but not only some of them.
-	// isPartlyReplaced means that it has begun.
-	mayReplaceAll, isPartlyReplaced bool
-	// isSuperseded means that the advance has dropped the writes of before. Any change continues those.
+	// isOverwritten means that a change has replaced some of the bytes under partialOverwrite.
+	isOverwritten bool
+	// isSuperseded means that an advance has dropped the writes of before. Any change continues those.
 	isSuperseded bool
+	// isInvisible means that the program has not even been told of a new size.
+	isInvisible bool
 	// followsLock means that the advance for the current lock has decided ranges, so FinishLock keeps them.
 	followsLock bool
-	// suspect covers what was read without the lock that should have advanced the handle. See RecordSuspectRead.
-	suspect model.Range[bool]
 }
 
-func (u *unreadBytes) add(start, end uint64) {
-	if start < end {
-		u.ranges.SetRange(model.Range[bool]{Start: start, End: end, Value: true}, nil)
-	}
-	u.limitRanges()
-}
+func (u *unreadBytes) add(start, end uint64) { u.setRange(start, end, true) }
 
 func (u *unreadBytes) remove(start, end uint64) {
-	if len(u.ranges) > 0 && start < end {
-		u.ranges.SetRange(model.Range[bool]{Start: start, End: end}, nil)
-		u.limitRanges()
+	if len(u.ranges) > 0 {
+		u.setRange(start, end, false)
 	}
 	if len(u.ranges) == 0 && !u.isSuperseded {
-		*u = unreadBytes{suspect: u.suspect}
+		*u = unreadBytes{}
 	}
 }
 
-func (u *unreadBytes) limitRanges() {
+func (u *unreadBytes) setRange(start, end uint64, isUnread bool) {
+	if start < end {
+		u.ranges.SetRange(model.Range[bool]{Start: start, End: end, Value: isUnread}, nil)
+	}
 	if count := len(u.ranges); count > maxUnreadRangeCount {
 		u.ranges = model.Ranges[bool]{{Start: u.ranges[0].Start, End: u.ranges[count-1].End, Value: true}}
 	}
@@ -63,37 +72,72 @@ func (u *unreadBytes) limitRanges() {
 
 // recordUnreadBytes precedes the advance of h to next.
 func (h *Handle) recordUnreadBytes(next *draft, cause Cause) {
-	if !h.isWritable {
+	unread, suspect := &h.unread, h.suspectRead
+	h.suspectRead = model.Range[bool]{}
+	if !h.isWritable || unread.isSuperseded {
 		return
 	}
-	unread, newer := &h.unread, &next.base
-	// The program expects an empty file, or did before an earlier advance.
-	expectsEmpty := h.origin != originOpen && h.copy == nil && next.hasBaseContent() &&
-		(h.size == 0 || unread.before != nil && unread.before.size == 0 && h.hasBaseContent())
 	before := unread.before
-	if before == nil || !expectsEmpty && cause != ByAppend && cause != ByMerge {
+	if before == nil {
 		before = h.clone()
 	}
-	isImported := newer.Stat.HasImportedBytesAfter(before.base.Stat.Revision)
+	strictness, isUnexpected := h.classifyAdvance(before, next, cause)
 	switch {
-	case cause == ByOwnSave && h.isTruncatedAway:
-		*unread = unreadBytes{isSuperseded: true}
-	case cause == ByAppend:
-		unread.add(h.size, next.size)
-	case cause == ByMerge, cause == ByOwnSave && unread.isSuperseded:
-		return
-	case expectsEmpty && (cause == ByOwnSave || isImported || h.origin == originTruncation):
-		*unread = unreadBytes{mayReplaceAll: cause != ByOwnSave && !isImported}
-		unread.add(0, next.size)
+	case cause.isOwn() && h.isTruncatedAway:
+		before, *unread = h.clone(), unreadBytes{isSuperseded: true}
+	case isUnexpected:
+		*unread = unreadBytes{strictness: strictness}
+		unread.add(0, endOfFile)
+	case cause == ByAppend, cause == ByMerge, cause == ByOwnAppend:
+		unread.isInvisible = cause == ByOwnAppend && (unread.isInvisible || len(unread.ranges) == 0)
+		h.addUnreadAppends(&next.base.Stat, cause)
 	case cause == ByOtherLock:
-		suspect := unread.suspect
-		*unread = unreadBytes{}
+		before, *unread = h.clone(), unreadBytes{}
 		unread.add(suspect.Start, min(suspect.End, next.size))
 	default:
 		*unread = unreadBytes{}
 	}
 	if len(unread.ranges) > 0 || unread.isSuperseded {
-		unread.before, unread.followsLock = before, cause != ByAppend && cause != ByOwnSave
+		unread.before, unread.followsLock = before, cause == ByLock || cause == ByOtherLock
+	}
+}
+
+// classifyAdvance reports whether the advance to next surprises a program that takes before for the whole file.
+func (h *Handle) classifyAdvance(before, next *draft, cause Cause) (_ strictness, isUnexpected bool) {
+	base, newer := before.base.Stat.Revision, &next.base.Stat
+	switch {
+	case h.origin == originOpen || h.copy != nil || !next.hasBaseContent() || newer.Revision <= h.revisionReadElsewhere:
+		return anyOverwrite, false
+	case newer.HasImportedBytesAfter(base):
+		return anyChange, true
+	case before.size == 0 && (cause == ByLock || cause == ByOtherLock):
+		// The creator of a table writes its records beside those of others.
+		return partialOverwrite, h.origin == originTruncation
+	case before.size == 0:
+		return anyOverwrite, cause != ByAppend && next.size > 0
+	case cause == ByOtherLock:
+		return anyOverwrite, h.origin == originTruncation && newer.UnmergeableRevision > base
+	case cause == ByOwnAppend:
+		return anyOverwrite, newer.AppendBase > base
+	}
+	return anyOverwrite, false
+}
+
+// addUnreadAppends marks what newer has beyond the content of h, other than the appends of its own program.
+func (h *Handle) addUnreadAppends(newer *model.Stat, cause Cause) {
+	start, own := h.base.Stat.Size, h.ownAppend
+	if cause == ByMerge && own.end == 0 { // A lock holder's save has met other records.
+		return
+	}
+	if cause == ByMerge {
+		start -= own.end - own.start
+	}
+	if newer.AppendBase > h.base.Stat.Revision {
+		start = 0
+	}
+	h.unread.add(start, newer.Size)
+	if cause != ByAppend {
+		h.unread.remove(own.start, own.end)
 	}
 }
 
@@ -101,39 +145,54 @@ func (h *Handle) recordUnreadBytes(next *draft, cause Cause) {
 func (h *Handle) RecordRead(start, end uint64) {
 	h.hasRead = true
 	h.ObservePreview(end)
-	if start < end && !h.unread.isPartlyReplaced && (h.unread.mayReplaceAll || h.origin != originOpen) &&
-		len(h.unread.ranges.ListOverlaps(start, end)) > 0 {
-		h.origin, h.unread.ranges = originOpen, nil // The program has seen that the file is not its own work.
+	h.markRead(start, end)
+}
+
+func (h *Handle) markRead(start, end uint64) {
+	unread := &h.unread
+	isUnread := start < end && len(unread.ranges.ListOverlaps(start, end)) > 0
+	if isUnread && h.origin != originOpen && !unread.isOverwritten { // The file is evidently not the program's alone.
+		h.origin, unread.ranges = originOpen, nil
 	}
-	h.unread.remove(start, end)
+	unread.remove(start, end)
 }
 
 // HasRead reports whether RecordRead has been called.
 func (h *Handle) HasRead() bool { return h.hasRead }
 
-// RecordReadElsewhere records that the process of h has read [start, end) of revision through another handle.
-func (h *Handle) RecordReadElsewhere(revision model.Revision, start, end uint64) {
-	if revision >= h.base.Stat.Revision {
-		h.unread.remove(start, end)
+// DependsOnReads reports whether RecordReadElsewhere of revision can change the outcome of a save of h.
+func (h *Handle) DependsOnReads(revision model.Revision) bool {
+	return h.isWritable && h.copy == nil && (h.base.Stat.Revision < revision || len(h.unread.ranges) > 0)
+}
+
+// RecordReadElsewhere records that the program of h has read [start, end) of seen through another handle. It reports
+// whether h has advanced over the appends of seen.
+func (h *Handle) RecordReadElsewhere(seen *model.Snapshot, start, end uint64) (hasAdvanced bool) {
+	hasAdvanced = end > h.size && h.AdvanceTo(seen, Advance{Cause: ByAppend})
+	if seen.Stat.Revision >= h.base.Stat.Revision && start < end {
+		h.revisionReadElsewhere = max(h.revisionReadElsewhere, seen.Stat.Revision)
+		h.markRead(start, end)
 	}
+	return hasAdvanced
 }
 
 // RecordSuspectRead records that a thread without a lock has read [start, end) while another of its process has a
 // lock that has yet to advance h. A thread pool does that. The next ByOtherLock makes those bytes unread.
 func (h *Handle) RecordSuspectRead(start, end uint64) {
-	if suspect := h.unread.suspect; suspect.Value {
+	if suspect := h.suspectRead; suspect.Value {
 		start, end = min(start, suspect.Start), max(end, suspect.End)
 	}
-	h.unread.suspect = model.Range[bool]{Start: start, End: end, Value: true}
+	h.suspectRead = model.Range[bool]{Start: start, End: end, Value: true}
 }
 
-// FinishLock follows a lock that has found h at the newest revision. What its holder changes next is deliberate.
+// FinishLock follows a lock, and the advance that it has caused if there was one.
 func (h *Handle) FinishLock() {
+	h.suspectRead = model.Range[bool]{}
 	switch unread := &h.unread; {
-	case unread.isSuperseded, unread.followsLock:
+	case unread.isSuperseded, unread.followsLock, unread.strictness == anyChange:
 		unread.followsLock = false
 	case h.origin == originTruncation && unread.before != nil && unread.before.size == 0:
-		unread.mayReplaceAll = !h.base.Stat.HasImportedBytesAfter(unread.before.base.Stat.Revision)
+		unread.strictness = partialOverwrite
 	default:
 		*unread = unreadBytes{}
 	}
@@ -152,41 +211,46 @@ func (h *Handle) ListDoubts(start, end uint64) (doubts []Doubt) {
 	if end == endOfFile && !h.hasRead && h.origin == originOpen { // A logger empties a log that fstat shows as large.
 		return nil
 	}
-	for _, overlap := range h.unread.ranges.ListOverlaps(start, end) {
-		doubt := Doubt{Start: max(start, overlap.Start), End: min(end, overlap.End)}
+	for _, overlap := range h.unread.ranges.ListOverlaps(start, min(end, h.size)) {
+		doubt := Doubt{Start: max(start, overlap.Start), End: min(end, overlap.End, h.size)}
 		doubt.Actual = h.listExtents(doubt.Start, doubt.End)
 		if h.unread.before != nil {
 			doubt.Expected = h.unread.before.listExtents(doubt.Start, doubt.End)
 		}
-		doubts = append(doubts, doubt)
+		if doubt.Start < doubt.End {
+			doubts = append(doubts, doubt)
+		}
 	}
 	return doubts
 }
 
 // RecordRace records that the next change replaces bytes that the user of h does not know.
 func (h *Handle) RecordRace() {
-	if h.unread.mayReplaceAll {
-		h.unread.isPartlyReplaced = true
+	if h.unread.strictness == partialOverwrite {
+		h.unread.isOverwritten = true
 	} else {
-		h.Rewind()
+		h.loseRace()
 	}
 }
 
 // settleUnreadBytes precedes a save.
 func (h *Handle) settleUnreadBytes() {
 	isSaved := func(unread model.Range[bool]) bool { return len(h.base.Extents.Clip(unread.Start, unread.End)) > 0 }
-	if h.unread.isPartlyReplaced && slices.ContainsFunc(h.unread.ranges, isSaved) {
-		h.Rewind()
+	if h.unread.isOverwritten && slices.ContainsFunc(h.unread.ranges, isSaved) {
+		h.loseRace()
 	}
 }
 
-// Rewind makes the next save of h a conflict copy. If possible, that copy has none of the unread bytes.
-func (h *Handle) Rewind() {
-	switch before := h.unread.before; {
+// loseRace makes the next save of h a conflict copy. h returns to the content that its program expects, unless that
+// has been shown the size of the other, or has begun to change it.
+func (h *Handle) loseRace() {
+	unread := &h.unread
+	isExpected := unread.isSuperseded || unread.isInvisible || h.origin != originOpen
+	switch {
 	case !h.canChange() || h.copy != nil:
 		return
-	case before != nil:
-		h.replaceDraft(h.rebaseOnto(*before), false)
+	case unread.before != nil && isExpected && (unread.before.size == 0 || !h.HasWrites()):
+		h.replaceDraft(h.rebaseOnto(*unread.before), false)
 	case !h.isInexact && h.base.Stat.Revision > 0:
 		h.base.Stat.Revision--
 		h.isInexact = true

@@ -71,8 +71,8 @@ func (h *openHandle) findNewLock(caller Caller) (advance handle.Advance, isDue b
 	if newest == nil || newest.sequence <= h.lockSequence {
 		return advance, false
 	}
-	if newest.holder.inode == h.inode {
-		advance = handle.Advance{Cause: handle.ByLock, HoldsLock: newest.isConversion}
+	if locked := h.inode.findHolder(func(held *holder) bool { return held.isHeldBy(caller.Task) }); locked != nil {
+		advance = handle.Advance{Cause: handle.ByLock, HoldsLock: newest.holder != locked || newest.isConversion}
 	}
 	return advance, true
 }
@@ -319,8 +319,11 @@ func (h *openHandle) followSave(saved *handle.Saved, relatives []ActorID, isImpl
 		case isImplicit && other.CouldMixWith(&saved.Snapshot.Stat):
 			h.saving.postponedRelatives = relatives
 		default:
-			isLater := other.authors.lastSequence > h.saving.lastSequence
-			other.changeContent(func() bool { return other.FollowSave(saved, other.isLockedBy(other.opener), isLater) })
+			following := handle.Following{
+				HoldsLock: other.isLockedBy(other.opener),
+				IsLater:   other.authors.lastSequence > h.saving.lastSequence, LaterSize: h.writing.laterSize,
+			}
+			other.changeContent(func() bool { return other.FollowSave(saved, following) })
 		}
 	}
 }

@@ -26,6 +26,8 @@ type appendState struct {
 	// timer saves them, not before saveTime on clock.Now. It is nil while there are none.
 	timer    *time.Timer
 	saveTime time.Duration
+	// isUnsynced means that there have been some since the last Sync, whether or not they are saved.
+	isUnsynced bool
 	// call is the split call that has the turn, or nil.
 	call *appendCall
 }
@@ -122,11 +124,9 @@ func (h *openHandle) endAppendCall(caller Caller) {
 // scheduleAppendSave follows an O_APPEND write.
 func (h *openHandle) scheduleAppendSave() {
 	w := &h.writing
+	w.isUnsynced = true
 	if w.timer != nil {
 		return
-	}
-	if h.IsTruncated() && !h.IsRewriting() {
-		w.saveTime = clock.Now() + truncatedSaveDelay
 	}
 	generation := h.saving.generation
 	w.timer = time.AfterFunc(appendSaveDelay, func() {
@@ -134,6 +134,15 @@ func (h *openHandle) scheduleAppendSave() {
 		defer h.session.mutex.Unlock()
 		h.saveAppends(generation)
 	})
+}
+
+// postponeAppendSave follows each change. A logger that has emptied its file never stops appending, so only a lock on
+// the file lets further changes extend the delay.
+func (h *openHandle) postponeAppendSave() {
+	w := &h.writing
+	if w.timer != nil && h.IsIncomplete() && (w.saveTime == 0 || h.isLockedBy(h.opener)) {
+		w.saveTime = clock.Now() + truncatedSaveDelay
+	}
 }
 
 // saveAppends runs when the timer of the changes with generation fires.

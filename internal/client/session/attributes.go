@@ -172,7 +172,7 @@ func (h *openHandle) willLose(newest *model.Stat, request *protocol.SetAttribute
 		return false
 	}
 	base := h.Base().Stat.Revision
-	canMerge := h.Kind() == handle.Appended || h.isLocked() || h.authors.hasLockedChange
+	canMerge := h.Kind() == handle.Appended || h.isUnderLock()
 	return newest.ImportRevision > base || newest.Revision > base && newest.Size > 0 && !canMerge
 }
 

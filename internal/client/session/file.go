@@ -103,7 +103,7 @@ func (f *File) GetStatus() Status {
 	return Status{
 		Advances: h.Advances(), NewestRevision: h.inode.newest.Revision, IsUnlinked: h.inode.isUnlinked,
 		IsDirty: h.hasChanges(), HasWrites: h.HasWrites(), IsFileLocked: len(h.inode.holders) > 0,
-		AwaitsRead: h.reading.awaitsRead,
+		AwaitsRead: h.reading.awaitsRead || len(h.listDependentWriters(h.opener)) > 0,
 	}
 }
 

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -53,6 +54,11 @@ func (c *lockCall) acceptGrant(reply *protocol.FileReply, isDowngrade bool) erro
 	for _, other := range advanced {
 		other.finishLock(held.sequence)
 		other.lockedTask = c.caller.Task
+	}
+	if len(s.actors) > 1 { // The caller can have inherited the handles of its ancestors.
+		for _, id := range s.listLineage(c.caller.Actor) {
+			warnHandles(cmp.Or(s.actors[id], &actor{}).unwarned, h.inode)
+		}
 	}
 	return nil
 }

@@ -89,9 +89,9 @@ func (h *openHandle) observeRead(caller Caller, start, end uint64, purpose readP
 	showsBase := h.ShowsBase(start, end)
 	h.RecordRead(start, end)
 	h.noteSuspectRead(caller, start, end)
-	for _, writer := range h.inode.writers {
-		if writer != h && writer.opener == reader && h.IsAttached() && !h.hasChanges() {
-			writer.RecordReadElsewhere(base.Revision, start, end)
+	for _, writer := range h.listDependentWriters(reader) {
+		if purpose == readByCall || !h.IsWritable() {
+			writer.changeContent(func() bool { return writer.RecordReadElsewhere(h.Base(), start, end) })
 		}
 	}
 	current := protocol.FileRevision{Inode: base.Inode, Revision: base.Revision}
@@ -105,6 +105,16 @@ func (h *openHandle) observeRead(caller Caller, start, end uint64, purpose readP
 		h.reading.recorded, h.reading.reader, h.reading.awaitsRead = current, reader, false
 	}
 	return seen
+}
+
+// listDependentWriters returns the handles of reader whose saves can depend on what it reads through h.
+func (h *openHandle) listDependentWriters(reader ActorID) []*openHandle {
+	if !h.IsAttached() || h.hasChanges() {
+		return nil
+	}
+	return h.inode.listWriters(func(writer *openHandle) bool {
+		return writer != h && writer.opener == reader && !writer.turn.isTaken && writer.DependsOnReads(h.Base().Stat.Revision)
+	})
 }
 
 // recordRead adds seen to the table, and reports whether it did. An uncertain read never ends the protection of an

@@ -176,6 +176,10 @@ func (l *holder) isExclusive() bool {
 	})
 }
 
+func (l *holder) isHeldBy(id TaskID) bool {
+	return slices.ContainsFunc(l.ranges, func(part model.Range[heldLock]) bool { return part.Value.grant.task == id })
+}
+
 func (l *holder) newRequest(lock model.Lock) *protocol.LockRequest {
 	return &protocol.LockRequest{File: l.inode.Ref, Lock: lock, GrantedWaiterID: l.GrantedWaiterID}
 }

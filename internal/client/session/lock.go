@@ -308,10 +308,8 @@ func (c *lockCall) isNested() bool {
 		if other == c.holder || other.isFlock != c.lock.Flock || other.isClosed || excludesAll {
 			continue
 		}
-		for _, part := range other.ranges {
-			if part.Value.grant.task == c.caller.Task {
-				return true
-			}
+		if other.isHeldBy(c.caller.Task) {
+			return true
 		}
 		if claim := other.claim; claim.ID != 0 && claim.Locker != c.caller.Actor {
 			outer = append(outer, claim.Locker, claim.Opener) // A shell passes its descriptor to flock(1).

@@ -3,7 +3,6 @@ package session
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
@@ -11,9 +10,13 @@ import (
 	"duplexfs.dev/duplexfs/internal/client/reads"
 	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 const maxSymlinkBytes = 4095
+
+// ErrNeverSaved is the result of a link to a file that another actor has created and not saved yet.
+var ErrNeverSaved = status.Errorf(status.Unsupported, "the file cannot get another name before its first save")
 
 // Entry is the result of a lookup.
 type Entry struct {
@@ -175,10 +178,7 @@ func (s *Session) LinkFile(caller Caller, request *protocol.LinkRequest) (model.
 }
 
 func (s *Session) linkFile(ctx context.Context, caller Caller, request *protocol.LinkRequest) (model.Stat, error) {
-	file := s.inodes[request.File.Inode]
-	err := s.saveBeforeRename(ctx, caller, file, func(h *openHandle) bool {
-		return h.IsNeverSaved() && (h.opener == caller.Actor || !h.HasWrites())
-	})
+	err := s.saveBeforeRename(ctx, caller, s.inodes[request.File.Inode], true)
 	if err != nil {
 		return model.Stat{}, err
 	}
@@ -186,6 +186,9 @@ func (s *Session) linkFile(ctx context.Context, caller Caller, request *protocol
 	s.transferStaleRead(caller, request.File.Location, source.stat)
 	request.User, request.LastRead = caller.User, s.describeTarget(caller, request.Location, false).lastRead
 	reply, err := mutateAs(ctx, s, caller.Actor, mountrpc.Link, request, &request.ID)
+	if status.Is(err, status.Unsupported) {
+		err = ErrNeverSaved
+	}
 	if err != nil {
 		return model.Stat{}, err
 	}
@@ -293,8 +296,8 @@ func (s *Session) renameEntry(ctx context.Context, caller Caller, request *proto
 	return stat.ChangeTime, s.awaitNames(ctx, stat.Kind, reply.Location, request.Source)
 }
 
-// prepareSource precedes the rename of source. A never-saved file that replaces another is saved whoever has written
-// it, because the target would otherwise have no object.
+// prepareSource precedes the rename of source. If that replaces a file, the caller's bare create of it is saved too,
+// because the target would otherwise have no object.
 func (s *Session) prepareSource(
 	ctx context.Context, caller Caller, request *protocol.RenameRequest, source *model.Stat, hasTarget bool,
 ) error {
@@ -302,28 +305,20 @@ func (s *Session) prepareSource(
 		return s.reportReadsBelow(ctx, caller, source.Inode, request.Target)
 	}
 	s.transferStaleRead(caller, request.Source, source)
-	return s.saveBeforeRename(ctx, caller, s.inodes[source.Inode], func(h *openHandle) bool {
-		return h.IsNeverSaved() && hasTarget && !request.NoReplace
-	})
+	return s.saveBeforeRename(ctx, caller, s.inodes[source.Inode], hasTarget && !request.NoReplace)
 }
 
-// saveBeforeRename saves the handles of file, which may be nil, that isRequired accepts or that the caller has changed.
-// It also saves those of an ancestor that replace no saved byte, and so cannot be part of a mix.
-func (s *Session) saveBeforeRename(
-	ctx context.Context, caller Caller, file *inode, isRequired func(*openHandle,
-	) bool) error {
+// saveBeforeRename saves what the caller has written to file, which may be nil. With includesCreation, it also saves
+// the caller's bare create. The call shows nothing about other writers.
+func (s *Session) saveBeforeRename(ctx context.Context, caller Caller, file *inode, includesCreation bool) error {
 	if file == nil {
 		return nil
 	}
 	err := s.awaitJobs(ctx, makeSaveKey(file))
 	for _, h := range file.listWriters((*openHandle).hasChanges) {
-		needsSave := isRequired(h) || !h.IsBare() && (h.authors.includes(caller) || s.config.SharesOpens)
-		if !needsSave && !h.IsBare() && !h.IsOverwriting() {
-			needsSave = slices.ContainsFunc(s.listLineage(caller.Actor), func(id ActorID) bool {
-				return h.authors.includes(Caller{Actor: id})
-			})
-		}
-		if needsSave {
+		isWriter := !h.IsEmptied() && (h.authors.includes(caller) || s.config.SharesOpens)
+		isCreator := h.IsNeverSaved() && !h.HasWrites() && (h.opener == caller.Actor || s.config.SharesOpens)
+		if isWriter || isCreator && includesCreation {
 			err = cmp.Or(err, h.save(ctx, &saveOptions{caller: caller}))
 		}
 	}

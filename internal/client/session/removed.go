@@ -31,9 +31,13 @@ func (h *openHandle) isLocal() bool {
 	if conflictCopy := h.Copy(); conflictCopy != nil {
 		return conflictCopy.Inode == 0
 	}
-	// The writes through a name that an object write has separated from the file belong to that name.
-	isSeparated := h.separationCount < h.inode.newest.SeparationCount && h.openLocation != h.inode.Ref.Location
-	return h.inode.removal.isLocal && !isSeparated
+	return h.inode.removal.isLocal && !h.isSeparated()
+}
+
+// isSeparated reports whether an object write can have taken the name that h opened from its file. The writes of h
+// then belong to that name.
+func (h *openHandle) isSeparated() bool {
+	return h.separationCount < h.inode.newest.SeparationCount && h.openLocation != h.inode.Ref.Location
 }
 
 func (i *inode) keepRevision(snapshot *model.Snapshot) {
@@ -130,7 +134,7 @@ func (h *openHandle) saveLocally(ctx context.Context, options *saveOptions) erro
 	if !h.needsSave() || len(h.writing.gaps) > 0 {
 		return h.discardDraft(ctx, false)
 	}
-	isLocked, relatives := h.isLocked() || h.authors.hasLockedChange, h.listRelatives(options)
+	isLocked, relatives := h.isUnderLock(), h.listRelatives(options)
 	last := file.findLastRevision()
 	if last != nil && (h.Kind() == handle.Appended || isLocked && h.HasWrites()) {
 		_ = h.advanceTo(last, handle.Advance{Cause: handle.ByMerge}) // After an error, h loses.

@@ -121,7 +121,8 @@ func (f *File) Sync(caller Caller) error {
 	ctx := s.remote.NewCallContext()
 	h.endAppendCall(caller)
 	err := s.awaitJobs(ctx, makeSaveKey(h.inode))
-	hadChanges := h.hasChanges()
+	hadChanges := h.hasChanges() || h.writing.isUnsynced
+	h.writing.isUnsynced = false
 	h.previewWriters()
 	for _, other := range h.inode.listWriters(h.readsChangesOf) {
 		err = cmp.Or(err, other.save(ctx, &saveOptions{caller: caller}))
@@ -131,7 +132,7 @@ func (f *File) Sync(caller Caller) error {
 		if remote.IsOutcomeUnknown(err) {
 			break
 		}
-		isUnlockedEdit := other.IsEditInPlace() && !other.isLocked() && !other.authors.hasLockedChange
+		isUnlockedEdit := other.IsEditInPlace() && !other.isUnderLock() && other.Copy() == nil
 		stageErr := other.save(ctx, &saveOptions{mode: stageMode})
 		if stageErr == nil && isUnlockedEdit && !hadChanges && other.hasWrites() {
 			stageErr = errUnpublishedEdit
@@ -152,7 +153,7 @@ func (h *openHandle) hasChanges() bool {
 	return h.Failure() == nil && (h.State() != handle.Clean || len(h.writing.delayedStores) > 0)
 }
 
-func (h *openHandle) hasWrites() bool { return h.hasChanges() && h.HasWrites() }
+func (h *openHandle) hasWrites() bool { return h.hasChanges() && h.HasWrites() && !h.isLocal() }
 
 // beginTurn takes the turn of h, and settles a save that has timed out. After a success h is not Saving or Failed.
 func (h *openHandle) beginTurn(ctx context.Context) error {
@@ -281,13 +282,14 @@ func (h *openHandle) newSaveRequest(options *saveOptions, needsBase bool) *proto
 	if options.mode == publishMode {
 		lastRead, guardFiles = h.getLastRead(), s.listGuardFiles(h)
 	}
-	request := h.NewSaveRequest(file.Ref, h.isLocked() || h.authors.hasLockedChange, needsBase)
+	request := h.NewSaveRequest(file.Ref, h.isUnderLock(), needsBase)
 	request.User, request.ClearsPrivileges = h.user, h.writing.unprivilegedWriter != 0
 	request.LastRead, request.GuardFiles = lastRead, guardFiles
 	request.RecordLockFiles, request.OmitsEqualStores = h.listRecordLockFiles(), len(h.writing.storedPages) > 0
 	if base := &h.Base().Stat; base.Revision == base.ImportRevision && base.Revision > 0 {
 		request.OpenTime = &h.shardOpenTime
 	}
+	request.SurvivesRemoval = request.SurvivesRemoval || h.isSeparated()
 	if h.Copy() == nil && h.openLocation.Name != "" {
 		request.OpenLocation, request.SeparationCount = &h.openLocation, h.separationCount
 	}

@@ -60,7 +60,7 @@ func (f *File) planRelease(caller Caller, held *holder, lock model.Lock) *lockRe
 	for _, weakened := range held.listWeakened(lock) {
 		firstSequence = min(firstSequence, weakened.firstSequence)
 		for h := range cmp.Or(s.tasks[weakened.task], &task{}).guarded {
-			if h.authors.firstSequence > weakened.firstSequence && (!h.IsRewriting() || h.inode == held.inode) {
+			if h.isGuardedBy(weakened) {
 				add(h, false)
 			}
 		}
@@ -145,10 +145,11 @@ func (r *lockRelease) isPartial() bool {
 	return len(ranges) > 0 && (ranges[0].Start < r.lock.Start || r.lock.End < ranges[len(ranges)-1].End)
 }
 
-// hasOnlyReportedFailures reports whether r saves only changes whose failure its caller has been told of.
+// hasOnlyReportedFailures reports whether the caller of r has been told that the changes of the locked file are not
+// saved. Other files report theirs at their own fsync or close.
 func (r *lockRelease) hasOnlyReportedFailures() bool {
 	return !slices.ContainsFunc(r.drafts, func(draft protectedDraft) bool {
-		return !draft.isForeign && !draft.handle.wasInformed(r.save.caller)
+		return draft.handle.inode == r.holder.inode && !draft.handle.wasInformed(r.save.caller)
 	})
 }
 

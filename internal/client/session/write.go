@@ -30,7 +30,9 @@ const (
 
 	// Beyond maxAuthorCount, every actor counts as a writer of the handle.
 	maxAuthorCount = 64
-	maxGapCount    = 1024
+	// Beyond maxLockedTaskCount, the unlocks of further tasks do not save it.
+	maxLockedTaskCount = 1024
+	maxGapCount        = 1024
 )
 
 var errFileTooLarge = status.Errorf(status.TooLarge, "the file would exceed %d bytes", uint64(MaxFileSize))
@@ -42,8 +44,10 @@ type authors struct {
 	firstSequence, lastSequence uint64
 	// task has made every change, or is 0.
 	task TaskID
-	// hasLockedChange means that a change was made by a task that held a lock on any file.
-	hasLockedChange bool
+	// recordLockFile is 0 unless every change was made under an exclusive lock on a part of that file.
+	recordLockFile model.InodeID
+	// lockedTasks have made changes under a lock on any file, and have the handle in task.guarded.
+	lockedTasks []TaskID
 	// hadOtherOpen means that the host has had another open of the file since the first change.
 	hadOtherOpen bool
 	// informedTask has been told that the changes could not be saved, or is 0.
@@ -82,6 +86,8 @@ type writeState struct {
 	mappingState
 	// gaps lists the changes that have failed without an effect, and have not been repeated. No save may lack them.
 	gaps []span
+	// laterSize is the least size to which another handle has set the file since the last change.
+	laterSize uint64
 	// unprivilegedWriter, if not 0, makes saves clear setuid and setgid.
 	unprivilegedWriter model.User
 }
@@ -173,7 +179,7 @@ func (h *openHandle) truncateAtOpen(ctx context.Context, caller Caller) error {
 		return h.Failure()
 	}
 	h.resize(caller.Actor, 0, func(_ uint64, modifyTime int64) { h.BeginRewrite(modifyTime) })
-	h.authors.lastSequence = h.session.nextSequence()
+	h.authors.lastSequence, h.writing.laterSize = h.session.nextSequence(), math.MaxUint64
 	h.finishChange()
 	return nil
 }
@@ -185,7 +191,11 @@ func (h *openHandle) resize(truncator ActorID, size uint64, apply func(size uint
 	}
 	apply(size, getWallTime())
 	for _, other := range h.inode.writers {
-		if other != h && truncator != 0 && slices.Equal(other.listAuthors(), []ActorID{truncator}) {
+		if other == h || truncator == 0 {
+			continue
+		}
+		other.writing.laterSize = min(other.writing.laterSize, size)
+		if slices.Equal(other.listAuthors(), []ActorID{truncator}) {
 			other.MarkTruncatedAway(size)
 		}
 	}
@@ -287,6 +297,7 @@ func (h *openHandle) applyChange(caller Caller, apply func() error) error {
 	if !hadAppends && h.hasUnsavedAppends() {
 		h.inode.notifyOthers(h) // Their next use saves h.
 	}
+	h.postponeAppendSave()
 	h.finishChange()
 	return nil
 }
@@ -310,18 +321,28 @@ func (h *openHandle) recordAuthor(caller Caller) {
 	if h.IsEmptied() { // Like O_TRUNC, a truncation to 0 does not make its actor a writer of later bytes.
 		a.writers = nil
 	}
-	a.lastSequence, a.informedTask = s.nextSequence(), 0
-	if a.firstSequence == 0 {
-		a.firstSequence, a.task = a.lastSequence, caller.Task
-		a.hadOtherOpen = len(h.inode.handles) > 1 || len(h.files) > 1
-	} else if a.task != caller.Task {
-		h.leaveGuard()
-	}
-	if s.findNewestGrant(caller.Task) != nil {
-		a.hasLockedChange = true
-		if a.task != 0 {
-			s.tasks[a.task].guarded.add(h)
+	a.lastSequence, a.informedTask, h.writing.laterSize = s.nextSequence(), 0, math.MaxUint64
+	var recordLockFile model.InodeID
+	if held := s.findNewestGrant(caller.Task); held != nil {
+		if held.isRecordLock {
+			recordLockFile = held.holder.inode.Ref.Inode
 		}
+		if !slices.Contains(a.lockedTasks, caller.Task) && len(a.lockedTasks) < maxLockedTaskCount {
+			a.lockedTasks = append(a.lockedTasks, caller.Task)
+		}
+		if slices.Contains(a.lockedTasks, caller.Task) {
+			s.tasks[caller.Task].guarded.add(h)
+		}
+	}
+	if a.firstSequence == 0 {
+		a.firstSequence, a.task, a.recordLockFile = a.lastSequence, caller.Task, recordLockFile
+		a.hadOtherOpen = len(h.inode.handles) > 1 || len(h.files) > 1
+	}
+	if a.task != caller.Task {
+		a.task = 0
+	}
+	if a.recordLockFile != recordLockFile {
+		a.recordLockFile = 0
 	}
 	added := writer{h.getActor(caller), caller.LockOwner}
 	if !slices.Contains(a.writers, added) && len(a.writers) < maxAuthorCount {
@@ -330,17 +351,25 @@ func (h *openHandle) recordAuthor(caller Caller) {
 	h.saving.closeFailure = noCloseFailure
 }
 
-// leaveGuard records that no unlock of another file saves the current changes of h.
-func (h *openHandle) leaveGuard() {
-	if guard := h.session.tasks[h.authors.task]; guard != nil {
-		delete(guard.guarded, h)
+// isGuardedBy reports whether the end of held, a lock on any file, saves h. The changes must be complete then: made by
+// its task alone and under that lock, or as records that each task must find saved after its unlock.
+func (h *openHandle) isGuardedBy(held *grant) bool {
+	a, lockFile := &h.authors, held.holder.inode
+	if h.inode == lockFile || h.Kind() == handle.Appended {
+		return a.lastSequence > held.firstSequence
 	}
-	h.authors.task = 0
+	isOwn := a.task == held.task && a.firstSequence > held.firstSequence
+	return !h.IsRewriting() && (isOwn || a.recordLockFile == lockFile.Ref.Inode)
 }
+
+// isUnderLock reports whether the changes of h are those of a lock holder, which merge with disjoint ones.
+func (h *openHandle) isUnderLock() bool { return len(h.authors.lockedTasks) > 0 || h.isLocked() }
 
 // forgetChanges follows the end of the unsaved changes of h.
 func (h *openHandle) forgetChanges() {
-	h.leaveGuard()
+	for _, id := range h.authors.lockedTasks {
+		delete(cmp.Or(h.session.tasks[id], &task{}).guarded, h)
+	}
 	h.dropSegment()
 	h.stopAppendTimer()
 	h.authors, h.writing.storedPages, h.writing.hasStores = authors{}, nil, false
