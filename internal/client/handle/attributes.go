@@ -26,9 +26,6 @@ func (h *Handle) RecordAttributes(request *protocol.SetAttributesRequest) {
 		base.Mode &= request.Attributes.Mode
 		h.deferred.mask, h.deferred.values.Mode = h.deferred.mask|protocol.SetMode, base.Mode
 	}
-	if request.Extended != nil && h.copy == nil {
-		h.dropExtendedChange(request.Extended.Attribute.Name)
-	}
 	h.recordModifyTime(request)
 }
 
@@ -50,19 +47,10 @@ func (h *Handle) recordModifyTime(request *protocol.SetAttributesRequest) {
 	}
 }
 
-// DeferExtendedChange makes change, without its conditions, part of the next save.
-func (h *Handle) DeferExtendedChange(change *protocol.AttributeChange) {
-	attribute := model.ExtendedAttribute{Name: change.Attribute.Name, Value: slices.Clone(change.Attribute.Value)}
-	h.dropExtendedChange(attribute.Name)
-	added := protocol.AttributeChange{Attribute: attribute, Remove: change.Remove}
-	h.deferred.changes = append(h.deferred.changes, added)
-}
-
-// dropExtendedChange removes the deferred change of the extended attribute name.
-func (h *Handle) dropExtendedChange(name string) {
-	h.deferred.changes = slices.DeleteFunc(slices.Clone(h.deferred.changes), func(other protocol.AttributeChange) bool {
-		return other.Attribute.Name == name
-	})
+// DeferExtendedChange makes change, a result of protocol.AttributeChange.Defer, part of the next save.
+func (h *Handle) DeferExtendedChange(change protocol.AttributeChange) {
+	isReplaced := func(other protocol.AttributeChange) bool { return other.Attribute.Name == change.Attribute.Name }
+	h.deferred.changes = append(slices.DeleteFunc(slices.Clone(h.deferred.changes), isReplaced), change)
 }
 
 // HasExtendedChanges reports whether the next save changes an extended attribute.

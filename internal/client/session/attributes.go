@@ -29,18 +29,16 @@ func (f *File) GetExtendedAttributes() ([]model.ExtendedAttribute, error) {
 	s, h := f.session, f.handle
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return h.fetchExtendedAttributes()
-}
-
-func (h *openHandle) fetchExtendedAttributes() ([]model.ExtendedAttribute, error) {
-	s, target := h.session, h.getTarget()
-	stored, err := fetchUnlocked(s, func() ([]model.ExtendedAttribute, error) {
-		return s.GetExtendedAttributes(target)
-	})
+	stored, err := h.fetchExtendedAttributes()
 	if h.HasExtendedChanges() {
 		err = ignoreGone(err)
 	}
 	return h.ApplyExtendedChanges(stored), err
+}
+
+func (h *openHandle) fetchExtendedAttributes() ([]model.ExtendedAttribute, error) {
+	s, target := h.session, h.getTarget()
+	return fetchUnlocked(s, func() ([]model.ExtendedAttribute, error) { return s.GetExtendedAttributes(target) })
 }
 
 // SetAttributes changes the attributes of an inode, and returns them as LookupName does.
@@ -182,22 +180,24 @@ func (h *openHandle) deferAttributes(request *protocol.SetAttributesRequest) err
 		h.DeferAttributes(request)
 		return nil
 	}
-	attributes, err := h.fetchExtendedAttributes()
+	stored, err := h.fetchExtendedAttributes()
 	if err != nil && !remote.IsGone(err) {
 		return err
 	}
-	attributes, err = request.Extended.Apply(attributes)
+	attributes, err := request.Extended.Apply(h.ApplyExtendedChanges(stored))
 	if err != nil {
 		return err
 	}
-	byteCount := 0
+	byteCount, listBytes := 0, 0
 	for _, attribute := range attributes {
-		byteCount += len(attribute.Name) + 1 + len(attribute.Value)
+		byteCount += len(attribute.Name) + len(attribute.Value)
+		listBytes += len(attribute.Name) + 1 // listxattr terminates each name
 	}
-	if byteCount > maxExtendedAttributeBytes {
+	byteCount = max(byteCount, listBytes)
+	if byteCount > maxExtendedAttributeBytes && !request.Extended.Remove {
 		return status.Errorf(status.NoSpace,
 			"extended attributes would have %d bytes; the limit is %d", byteCount, maxExtendedAttributeBytes)
 	}
-	h.DeferExtendedChange(request.Extended)
+	h.DeferExtendedChange(request.Extended.Defer(stored))
 	return nil
 }

@@ -165,6 +165,8 @@ func (s *server) convertError(err error) fuse.Status {
 		return fuse.OK
 	case errors.Is(err, remote.ErrInterrupted):
 		return fuse.EINTR
+	case errors.Is(err, session.ErrNeverSaved):
+		return fuse.EBUSY
 	case errors.Is(err, errAccessDenied):
 		return fuse.EACCES
 	case errors.Is(err, errNeedsOtherNode):
