@@ -43,10 +43,10 @@ type Advance struct {
 func (h *Handle) CanAdvanceTo(newer *model.Stat, advance Advance) bool {
 	base := h.base.Stat.Revision
 	switch {
-	case !h.canChange(), newer.Inode != h.inode, newer.CreationRevision != h.creationRevision:
+	case h.state == Saving, h.state == Failed, newer.Inode != h.inode, newer.CreationRevision != h.creationRevision:
 		return false
 	case h.copy != nil:
-		return advance.Cause == ByLock && !advance.HoldsLock && h.state == Clean
+		return advance.Cause == ByLock && !advance.HoldsLock && h.state != Dirty
 	case newer.Revision == base && advance.Cause == ByLock:
 		return h.preview != nil && h.preview.writer == nil
 	case newer.Revision <= base, h.isRacing:
@@ -143,6 +143,9 @@ func (h *Handle) FollowSave(saved *Saved, following Following) bool {
 		return false
 	}
 	h.ownAppend = saved.appended
+	if newer.Stat.Size == 0 && h.unread.before == nil { // The save has published the truncation of h.
+		h.expectsEmpty = false
+	}
 	if h.kind != Resized || h.hasBaseContent() {
 		return h.AdvanceTo(newer, advance)
 	}

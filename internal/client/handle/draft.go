@@ -206,16 +206,18 @@ func (d *draft) listExtents(start, end uint64) model.Extents {
 	return retained.Overlay(d.listWrites(start, end))
 }
 
-// FitsInline reports whether the written bytes are all in segment, and at most limit.
-func (d *draft) FitsInline(segment *Segment, limit int) bool {
-	var byteCount uint64
+// ListBufferedSegments returns the segments of the writes that are not chunks yet, and how many written bytes they have.
+// Some can have been filled by another handle.
+func (d *draft) ListBufferedSegments() (segments []*Segment, byteCount uint64) {
 	for _, write := range d.writes {
-		byteCount += write.End - write.Start
-		if write.Value.segment != segment || byteCount > uint64(limit) {
-			return false
+		if segment := write.Value.segment; segment.Chunk == nil {
+			byteCount += write.End - write.Start
+			if !slices.Contains(segments, segment) {
+				segments = append(segments, segment)
+			}
 		}
 	}
-	return true
+	return segments, byteCount
 }
 
 // FindDensestRange returns the shortest byte range that covers writeCount consecutive writes, and the number of its

@@ -26,7 +26,7 @@ const (
 	Dirty
 	// Saving has a request that may still apply, so its content must not change.
 	Saving
-	// Lost has an edit in place that lost to another file save. It can read its conflict copy, and nothing else.
+	// Lost has an edit in place that lost to another file save. It can only read and lock.
 	Lost
 	// Failed has lost written bytes or its lease. It publishes and shows nothing more.
 	Failed
@@ -60,6 +60,7 @@ type Handle struct {
 
 	// For these, see unread.go.
 	origin                origin
+	expectsEmpty          bool
 	unread                unreadBytes
 	suspectRead           model.Range[bool]
 	revisionReadElsewhere model.Revision
@@ -86,9 +87,10 @@ func Open(base model.Snapshot, isWritable bool) *Handle {
 	}
 }
 
-// Create returns the handle of the open that has created the file of base.
+// Create returns the handle of the open that has created the file of base. It is not writable yet.
 func Create(base model.Snapshot) *Handle {
-	created := Open(base, true)
+	created := Open(base, false)
+	created.expectsEmpty = true
 	created.state, created.kind, created.origin = Dirty, Resized, originCreation
 	created.firstRevision = base.Stat.Revision
 	return created
@@ -209,7 +211,7 @@ func (h *Handle) Resize(size uint64, modifyTime int64) {
 	h.setSize(size)
 	h.unread.remove(size, endOfFile)
 	if size == 0 {
-		h.origin = originTruncation
+		h.origin, h.expectsEmpty = originTruncation, true
 	} else if h.retained > 0 && len(h.unread.ranges) == 0 {
 		h.origin = originOpen
 	}
@@ -237,11 +239,14 @@ func (h *Handle) beginChange(isAppend bool, modifyTime int64) bool {
 	return true
 }
 
-// updateState follows a change of the draft of a Clean or Dirty handle.
+// updateState follows a change of the draft.
 func (h *Handle) updateState() {
-	h.state = Clean
-	if h.kind > Touched {
+	switch {
+	case !h.canChange():
+	case h.kind > Touched:
 		h.state = Dirty
+	default:
+		h.state = Clean
 	}
 }
 

@@ -358,9 +358,9 @@ func (m *machine) Advance(t *rapid.T) {
 
 // checkAdvanceRules states the contract for an advance of h to the newest revision.
 func (m *machine) checkAdvanceRules(t *rapid.T, h *modelHandle, advance Advance) {
-	require.Contains(t, []State{Clean, Dirty}, h.State())
+	require.Contains(t, []State{Clean, Dirty, Lost}, h.State())
 	if h.Copy() != nil {
-		require.True(t, advance.Cause == ByLock && !advance.HoldsLock && h.State() == Clean)
+		require.True(t, advance.Cause == ByLock && !advance.HoldsLock && h.State() != Dirty)
 		return
 	}
 	for _, crossed := range m.revisions[h.base.Stat.Revision+1:] {

@@ -1,7 +1,5 @@
 package handle
 
-import "duplexfs.dev/duplexfs/internal/api/model"
-
 // preview is what a handle without changes sees of the unsaved content of another handle on its host.
 type preview struct {
 	// shown is the draft of writer. If writer is nil, it is a frozen copy.
@@ -9,8 +7,8 @@ type preview struct {
 	writer *Handle
 	// isObserved means that the handle's user knows of the bytes, so its changes follow them instead of racing.
 	isObserved bool
-	// isConflictCopy means that the writer has lost a race, and that shown is its conflict copy.
-	isConflictCopy bool
+	// hasLost means that the bytes of shown will never be a revision of the file, because another save came first.
+	hasLost bool
 }
 
 func (h *Handle) getShownDraft() *draft {
@@ -62,9 +60,12 @@ func (h *Handle) FreezePreview() {
 	}
 }
 
-// ResumePreview undoes FreezePreview if writer has not changed since.
-func (h *Handle) ResumePreview(writer *Handle) {
-	h.preview.shown, h.preview.writer = &writer.draft, writer
+// FinishFreeze follows FreezePreview and an attempt to advance writer. If that has not advanced, the preview goes on.
+func (h *Handle) FinishFreeze(writer *Handle, hasAdvanced bool) {
+	h.preview.hasLost = hasAdvanced
+	if !hasAdvanced {
+		h.preview.shown, h.preview.writer = &writer.draft, writer
+	}
 }
 
 // ObservePreview records that the user of h has learned of the content before end.
@@ -87,7 +88,7 @@ func (h *Handle) BuildsOnPreview(offset uint64) bool {
 func (h *Handle) FinishPreview(saved *Saved, isOwn bool) {
 	switch next := newDraft(saved.Snapshot); {
 	case saved.Snapshot.Stat.Inode != h.inode:
-		h.preview = &preview{shown: &next, isObserved: h.preview.isObserved, isConflictCopy: true}
+		h.preview = &preview{shown: &next, isObserved: h.preview.isObserved, hasLost: true}
 	case !saved.IsExact || !h.canChange():
 		h.preview.shown, h.preview.writer = saved.changes, nil
 	case h.preview.isObserved || !h.isWritable:
@@ -100,16 +101,16 @@ func (h *Handle) FinishPreview(saved *Saved, isOwn bool) {
 	}
 }
 
-// leavePreview precedes a change. If the user of h has observed bytes that have become a conflict copy, they become
-// its base. That keeps its revision number, so the save of h loses the same race. An append merges instead.
+// leavePreview precedes a change. If the user of h has observed bytes that have lost a race, h continues from them
+// under the revision number of its base, and so loses the same race. An append merges instead.
 func (h *Handle) leavePreview(isAppend bool) {
 	switch shown := h.preview; {
 	case shown == nil:
-	case shown.isObserved && shown.isConflictCopy && !isAppend:
-		base := model.Snapshot{Stat: h.base.Stat, Extents: shown.shown.base.Extents}
-		base.Stat.Size = shown.shown.size
-		h.draft, h.preview = newDraft(base), nil
-		h.isInexact = true
+	case shown.isObserved && shown.hasLost && !isAppend:
+		stat := h.base.Stat
+		stat.Size = shown.shown.base.Stat.Size
+		h.draft, h.preview = *shown.shown.clone(), nil
+		h.base.Stat, h.deferred, h.isInexact, h.isRacing = stat, deferredAttributes{}, true, true
 	default:
 		h.replaceDraft(h.draft, false)
 	}

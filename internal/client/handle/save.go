@@ -155,6 +155,7 @@ func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileR
 	if h.copy != nil || len(h.unread.ranges) > 0 {
 		h.origin = originOpen
 	}
+	h.expectsEmpty = h.origin == originTruncation && request.BaseSize == 0 && request.Size == 0
 	h.ownAppend = byteRange{}
 	if request.Append && h.copy == nil {
 		h.ownAppend = byteRange{stat.Size - (request.Size - request.BaseSize), stat.Size}

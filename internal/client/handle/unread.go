@@ -44,8 +44,6 @@ type unreadBytes struct {
 	isOverwritten bool
 	// isSuperseded means that an advance has dropped the writes of before. Any change continues those.
 	isSuperseded bool
-	// isInvisible means that the program has not even been told of a new size.
-	isInvisible bool
 	// followsLock means that the advance for the current lock has decided ranges, so FinishLock keeps them.
 	followsLock bool
 }
@@ -88,8 +86,7 @@ func (h *Handle) recordUnreadBytes(next *draft, cause Cause) {
 	case isUnexpected:
 		*unread = unreadBytes{strictness: strictness}
 		unread.add(0, endOfFile)
-	case cause == ByAppend, cause == ByMerge, cause == ByOwnAppend:
-		unread.isInvisible = cause == ByOwnAppend && (unread.isInvisible || len(unread.ranges) == 0)
+	case cause == ByAppend, cause == ByMerge, cause == ByOwnAppend && h.hasRead:
 		h.addUnreadAppends(&next.base.Stat, cause)
 	case cause == ByOtherLock:
 		before, *unread = h.clone(), unreadBytes{}
@@ -106,7 +103,9 @@ func (h *Handle) recordUnreadBytes(next *draft, cause Cause) {
 func (h *Handle) classifyAdvance(before, next *draft, cause Cause) (_ strictness, isUnexpected bool) {
 	base, newer := before.base.Stat.Revision, &next.base.Stat
 	switch {
-	case h.origin == originOpen || h.copy != nil || !next.hasBaseContent() || newer.Revision <= h.revisionReadElsewhere:
+	case h.origin == originOpen, before.size == 0 && !h.expectsEmpty:
+		return anyOverwrite, false
+	case h.copy != nil || !next.hasBaseContent() || newer.Revision <= h.revisionReadElsewhere:
 		return anyOverwrite, false
 	case newer.HasImportedBytesAfter(base):
 		return anyChange, true
@@ -191,7 +190,7 @@ func (h *Handle) FinishLock() {
 	switch unread := &h.unread; {
 	case unread.isSuperseded, unread.followsLock, unread.strictness == anyChange:
 		unread.followsLock = false
-	case h.origin == originTruncation && unread.before != nil && unread.before.size == 0:
+	case h.origin == originTruncation && h.expectsEmpty && unread.before != nil && unread.before.size == 0:
 		unread.strictness = partialOverwrite
 	default:
 		*unread = unreadBytes{}
@@ -245,7 +244,7 @@ func (h *Handle) settleUnreadBytes() {
 // has been shown the size of the other, or has begun to change it.
 func (h *Handle) loseRace() {
 	unread := &h.unread
-	isExpected := unread.isSuperseded || unread.isInvisible || h.origin != originOpen
+	isExpected := unread.isSuperseded || h.origin != originOpen
 	switch {
 	case !h.canChange() || h.copy != nil:
 		return

@@ -212,10 +212,11 @@ func (h *openHandle) changeContent(advance func() bool) {
 	for _, previewer := range shown {
 		previewer.FreezePreview()
 	}
-	if !advance() {
-		for _, previewer := range shown {
-			previewer.ResumePreview(h.Handle)
-		}
+	hasAdvanced := advance()
+	for _, previewer := range shown {
+		previewer.FinishFreeze(h.Handle, hasAdvanced)
+	}
+	if !hasAdvanced {
 		return
 	}
 	if !h.hasChanges() {

@@ -3,7 +3,6 @@ package session
 import (
 	"container/list"
 	"context"
-	"slices"
 	"sync"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -36,9 +35,10 @@ type buffers struct {
 	writtenBytes, allocatedBytes int
 	// owners holds the handle of each open segment, oldest first.
 	owners list.List
+	// uploads holds a channel for each running upload, which closes it.
+	uploads map[*handle.Segment]chan struct{}
 	// baseBytes is the sum of segmentState.baseBytes.
-	baseBytes   int
-	uploadCount int
+	baseBytes int
 	// uploadWaiters wait for the end of an upload, in order.
 	uploadWaiters turn
 	uploadEnded   chan struct{}
@@ -49,8 +49,6 @@ type segmentState struct {
 	// segment takes the next write, or is nil. element is its entry in buffers.owners.
 	segment *handle.Segment
 	element *list.Element
-	// uploads holds a channel for each running upload, which closes it.
-	uploads []chan struct{}
 	// fullCount counts the full segments, and isStreaming means that the last one was.
 	fullCount   uint64
 	isStreaming bool
@@ -85,8 +83,8 @@ func (h *openHandle) awaitBufferSpace(ctx context.Context, byteCount uint64) err
 		return errUploadTimeout
 	}
 	defer b.uploadWaiters.release()
-	for b.uploadCount >= maxUploadCount || b.allocatedBytes > hardBufferLimit {
-		if b.uploadCount < maxUploadCount {
+	for len(b.uploads) >= maxUploadCount || b.allocatedBytes > hardBufferLimit {
+		if len(b.uploads) < maxUploadCount {
 			b.owners.Front().Value.(*openHandle).startUpload()
 			continue
 		}
@@ -150,17 +148,19 @@ func (h *openHandle) dropSegment() {
 
 // startUpload begins to store the open segment of h, if there is one, as a chunk.
 func (h *openHandle) startUpload() {
-	s, w := h.session, &h.writing
-	segment, stripe := h.closeSegment(), w.fullCount
-	if segment == nil {
-		return
+	if segment := h.closeSegment(); segment != nil {
+		h.uploadSegment(segment)
 	}
+}
+
+// uploadSegment begins to store segment, which is closed. After a failure h fails.
+func (h *openHandle) uploadSegment(segment *handle.Segment) {
+	s, stripe := h.session, h.writing.fullCount
 	if len(segment.Data) == chunkref.MaxSize {
-		w.fullCount++
+		h.writing.fullCount++
 	}
-	directory, data, done := h.getTarget().Location.Directory, segment.Data, make(chan struct{})
-	w.uploads = append(w.uploads, done)
-	s.buffers.uploadCount++
+	directory, data := h.getTarget().Location.Directory, segment.Data
+	s.buffers.uploads[segment] = make(chan struct{})
 	go func() { // ends at the latest when h fails or the Session closes
 		ref, err := s.remote.WriteChunk(directory, data, stripe, func() bool {
 			s.mutex.Lock()
@@ -170,14 +170,13 @@ func (h *openHandle) startUpload() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		h.finishUpload(segment, ref, err)
-		w.uploads = slices.DeleteFunc(w.uploads, func(other chan struct{}) bool { return other == done })
-		close(done)
 	}()
 }
 
 func (h *openHandle) finishUpload(segment *handle.Segment, ref *chunkref.Ref, err error) {
 	b := &h.session.buffers
-	b.uploadCount--
+	close(b.uploads[segment])
+	delete(b.uploads, segment)
 	if b.uploadEnded != nil {
 		close(b.uploadEnded)
 		b.uploadEnded = nil
@@ -195,14 +194,30 @@ func (h *openHandle) finishUpload(segment *handle.Segment, ref *chunkref.Ref, er
 
 // storeWrites uploads the unsaved bytes of h, unless they can travel in a request of at most inlineLimit bytes.
 func (h *openHandle) storeWrites(ctx context.Context, inlineLimit int) error {
-	if h.FitsInline(h.writing.segment, inlineLimit) {
-		return nil
-	}
-	h.startUpload()
-	for len(h.writing.uploads) > 0 {
-		if h.session.await(ctx, h.writing.uploads[0]) != nil {
+	s := h.session
+	for h.Failure() == nil {
+		segments, byteCount := h.ListBufferedSegments()
+		if byteCount <= uint64(inlineLimit) {
+			break
+		}
+		for _, segment := range segments {
+			h.closeIfOpen(segment)
+			if s.buffers.uploads[segment] == nil {
+				h.uploadSegment(segment)
+			}
+		}
+		if s.await(ctx, s.buffers.uploads[segments[0]]) != nil {
 			return errUploadTimeout
 		}
 	}
 	return h.Failure()
+}
+
+// closeIfOpen closes segment if a handle of the file is still filling it.
+func (h *openHandle) closeIfOpen(segment *handle.Segment) {
+	for _, writer := range h.inode.writers {
+		if writer.writing.segment == segment {
+			writer.closeSegment()
+		}
+	}
 }

@@ -14,9 +14,10 @@ type HandleID uint64
 
 // File is one open file description. It is safe for concurrent use.
 type File struct {
-	session    *Session
-	handle     *openHandle
-	onChange   func()
+	session  *Session
+	handle   *openHandle
+	onChange func()
+	// isWritable is also set for a read-only open that has created the file, and so must save it.
 	isWritable bool
 	// siblingFailure is the error of a closed handle that has lost its changes. The next Sync reports it.
 	siblingFailure error

@@ -315,8 +315,10 @@ func (h *openHandle) addFile(start openStart, options *OpenOptions) *File {
 	for _, writer := range h.inode.writers {
 		writer.authors.hadOtherOpen = true
 	}
-	if opened.isWritable && h.lease == nil {
+	if options.Write {
 		h.MakeWritable()
+	}
+	if opened.isWritable && h.lease == nil {
 		h.lease, h.user = start.lease, start.caller.User
 		h.shardOpenTime = h.session.remote.ConvertToShardTime(clock.Now(), h.inode.Ref.Location.Directory.Home())
 		h.inode.writers = append(h.inode.writers, h)

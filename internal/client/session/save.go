@@ -312,18 +312,16 @@ func (h *openHandle) getLastRead() protocol.LastRead {
 	return h.session.getLastRead(h.opener, location, new(h.inode.newest))
 }
 
-// listRelatives returns the actors whose handles follow the save that options describes: the saver and its ancestors.
-// It can release the mutex.
+// listRelatives returns the actors whose handles follow the save that options describes: its caller and its first
+// writer, with their ancestors. It can release the mutex.
 func (h *openHandle) listRelatives(options *saveOptions) []ActorID {
-	saver := h.listAuthors()[0]
-	if h.authors.includes(options.caller) {
-		saver = options.caller.Actor
-	}
-	isForeign := func(other *openHandle) bool { return other.opener != h.opener && other.opener != saver }
+	writer := h.listAuthors()[0]
+	relatives := []ActorID{cmp.Or(options.caller.Actor, writer), writer, h.opener}
+	isForeign := func(other *openHandle) bool { return !slices.Contains(relatives, other.opener) }
 	if slices.ContainsFunc(h.inode.writers, isForeign) {
-		return append(h.session.listLineage(saver), h.opener)
+		return slices.Concat(relatives, h.session.listLineage(relatives[0]), h.session.listLineage(writer))
 	}
-	return []ActorID{saver, h.opener}
+	return relatives
 }
 
 // sendSave sends request for h, which is Saving. Afterwards h still is only if the outcome is unknown.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/client/handle"
 	"duplexfs.dev/duplexfs/internal/client/reads"
 	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
@@ -107,6 +108,7 @@ func Connect(
 		config: config, frontEnd: frontEnd, reads: reads.NewTable(reads.DefaultCapacity),
 		inodes: map[model.InodeID]*inode{}, actors: map[ActorID]*actor{}, tasks: map[TaskID]*task{},
 		closing: map[*openHandle]uint64{}, jobs: map[jobKey][]*job{},
+		buffers: buffers{uploads: map[*handle.Segment]chan struct{}{}},
 	}
 	var err error
 	s.remote, err = remote.Connect(ctx, router, mux, config.Config, observer{s})

@@ -184,7 +184,7 @@ func (h *openHandle) truncateAtOpen(ctx context.Context, caller Caller) error {
 	return nil
 }
 
-// resize calls apply. If truncator is not 0, its writes beyond size through other handles are obsolete.
+// resize calls apply. If truncator is not 0, the writes beyond size through its other handles are obsolete.
 func (h *openHandle) resize(truncator ActorID, size uint64, apply func(size uint64, modifyTime int64)) {
 	if !h.IsNeverSaved() {
 		h.freezePreviews()
@@ -195,7 +195,7 @@ func (h *openHandle) resize(truncator ActorID, size uint64, apply func(size uint
 			continue
 		}
 		other.writing.laterSize = min(other.writing.laterSize, size)
-		if slices.Equal(other.listAuthors(), []ActorID{truncator}) {
+		if other.opener == truncator {
 			other.MarkTruncatedAway(size)
 		}
 	}
