@@ -178,11 +178,13 @@ func (h *Handle) isResizeObsolete(saved *Saved) bool {
 	return !hasTruncatedBytes && (saved.changes.IsTruncated() || h.size <= stat.Size)
 }
 
-// MarkTruncatedAway records that the process that made the writes of h has since truncated the file to size through
-// another handle.
-func (h *Handle) MarkTruncatedAway(size uint64) {
+// MarkTruncatedAway records that the process of h has truncated the file to size through truncator. If that removes
+// all writes of h, the save of truncator replaces them, even if it changes no saved byte.
+func (h *Handle) MarkTruncatedAway(truncator *Handle, size uint64) {
 	if h.state == Dirty && len(h.writes) > 0 && size <= h.writes[0].Start {
 		h.isTruncatedAway = true
+		truncator.kind = max(truncator.kind, Resized)
+		truncator.updateState()
 	}
 }
 

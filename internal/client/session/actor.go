@@ -7,8 +7,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 )
 
-// maxRecentLockCount bounds the lock files that can advance a handle at its next use.
-const maxRecentLockCount = 16
+// maxInspectedHolderCount bounds the locks of one actor that a call inspects.
+const maxInspectedHolderCount = 64
 
 // actor is the state of a program that has opened a handle or holds a lock.
 type actor struct {
@@ -22,13 +22,8 @@ type actor struct {
 	unwarned set[*openHandle]
 	// holders holds the locks that the actor has taken, or that were taken through a handle that it has opened.
 	holders set[*holder]
-	// recentLocks has the latest grant on each of the last files that the actor has locked, oldest first.
-	recentLocks []recentLock
-}
-
-type recentLock struct {
-	file     model.InodeID
-	sequence uint64
+	// readers holds the read-only handles that the actor has opened.
+	readers set[*openHandle]
 }
 
 // task is the state of a thread that holds a lock.
@@ -65,16 +60,8 @@ func (s *Session) listLineage(id ActorID) []ActorID {
 	return append([]ActorID{id}, known.ancestors...)
 }
 
-// recordLock follows a grant on file. A front end can answer the reads of a handle from its own cache until OnChange
-// has been called once, so that precedes the first use that could advance the handle.
-func (a *actor) recordLock(file *inode, sequence uint64) {
-	id := file.Ref.Inode
-	others := slices.DeleteFunc(a.recentLocks, func(recent recentLock) bool { return recent.file == id })
-	a.recentLocks = append(others[max(0, len(others)+1-maxRecentLockCount):], recentLock{id, sequence})
-	warnHandles(a.unwarned, file)
-}
-
-// warnHandles removes from unwarned the handles of other files than locked, and calls their OnChange.
+// warnHandles follows a grant on locked. A front end can answer the reads of a handle from its own cache until OnChange
+// has been called once, so that must precede the first use that could advance the handle.
 func warnHandles(unwarned set[*openHandle], locked *inode) {
 	for h := range unwarned {
 		if h.inode != locked {
@@ -84,14 +71,25 @@ func warnHandles(unwarned set[*openHandle], locked *inode) {
 	}
 }
 
-// listLocksAfter returns the files other than except that a, which may be nil, has locked after sequence.
-func (a *actor) listLocksAfter(sequence uint64, except model.InodeID) (files []model.InodeID) {
-	if a == nil {
-		return nil
+// listHolders returns the locks of id on other files than except, newest first.
+func (s *Session) listHolders(id ActorID, except *inode) (holders []*holder) {
+	for held := range cmp.Or(s.actors[id], &actor{}).holders {
+		if len(holders) == maxInspectedHolderCount {
+			break
+		}
+		if held.inode != except {
+			holders = append(holders, held)
+		}
 	}
-	for _, recent := range a.recentLocks {
-		if recent.sequence > sequence && recent.file != except {
-			files = append(files, recent.file)
+	slices.SortFunc(holders, func(a, b *holder) int { return cmp.Compare(b.sequence, a.sequence) })
+	return holders
+}
+
+// listNewLockFiles returns the other files on which id holds a lock that has yet to advance h.
+func (h *openHandle) listNewLockFiles(id ActorID) (files []model.InodeID) {
+	for _, held := range h.session.listHolders(id, h.inode) {
+		if held.sequence > h.lockSequence && !held.isClosed {
+			files = append(files, held.inode.Ref.Inode)
 		}
 	}
 	return files
@@ -179,21 +177,11 @@ func (s *Session) listGuardFiles(h *openHandle) (files []model.InodeID) {
 
 // listLockedFiles returns up to model.MaxGuardCount files other than except that actors have locked exclusively.
 func (s *Session) listLockedFiles(actors []ActorID, except *inode) (files []model.InodeID) {
-	const maxInspectedCount = 64
-	var holders []*holder
 	for _, id := range actors {
-		for held := range cmp.Or(s.actors[id], &actor{}).holders {
-			if len(holders) == maxInspectedCount {
-				break
+		for _, held := range s.listHolders(id, except) {
+			if held.isExclusive() && !slices.Contains(files, held.inode.Ref.Inode) {
+				files = append(files, held.inode.Ref.Inode)
 			}
-			holders = append(holders, held)
-		}
-	}
-	slices.SortFunc(holders, func(a, b *holder) int { return cmp.Compare(b.sequence, a.sequence) })
-	for _, held := range holders {
-		id := held.inode.Ref.Inode
-		if held.inode != except && held.isExclusive() && !slices.Contains(files, id) {
-			files = append(files, id)
 		}
 	}
 	return files[:min(len(files), model.MaxGuardCount)]

@@ -63,7 +63,7 @@ func (h *openHandle) findNewLock(caller Caller) (advance handle.Advance, isDue b
 		return handle.Advance{Cause: handle.BySharedLock}, true
 	}
 	advance = handle.Advance{Cause: handle.ByOtherLock, HoldsLock: h.isLockedBy(caller.Actor)}
-	advance.LockFiles = s.actors[caller.Actor].listLocksAfter(h.lockSequence, h.inode.Ref.Inode)
+	advance.LockFiles = h.listNewLockFiles(caller.Actor)
 	if !h.IsWritable() {
 		return advance, len(advance.LockFiles) > 0
 	}
@@ -80,14 +80,14 @@ func (h *openHandle) findNewLock(caller Caller) (advance handle.Advance, isDue b
 // use precedes each access of caller to h. It fails if h has failed.
 func (h *openHandle) use(ctx context.Context, caller Caller) error {
 	s := h.session
-	if h.IsWritable() {
+	_, isDue := h.findNewLock(caller)
+	if h.IsWritable() || isDue {
 		_ = s.awaitJobs(ctx, makeSaveKey(h.inode)) // After a timeout, the newest saved revision is what remains.
 		h.saveOtherAppends(ctx)
 		if s.findNewestGrant(caller.Task) != nil {
 			h.lockedTask = caller.Task
 		}
 	}
-	_, isDue := h.findNewLock(caller)
 	if !isDue && len(h.writing.delayedStores) == 0 {
 		return h.checkReadable(ctx)
 	}
@@ -117,11 +117,9 @@ func (h *openHandle) finishLock(sequence uint64) {
 // noteSuspectRead follows a read of [start, end) that no lock has preceded, although another task of its actor has one.
 func (h *openHandle) noteSuspectRead(caller Caller, start, end uint64) {
 	s := h.session
-	if h.IsWritable() && s.lockSequence > h.lockSequence && s.findNewestGrant(caller.Task) == nil {
-		reader := s.actors[caller.Actor]
-		if reader != nil && len(reader.holders) > 0 && reader.listLocksAfter(h.lockSequence, h.inode.Ref.Inode) != nil {
-			h.RecordSuspectRead(start, end)
-		}
+	isUnlocked := h.IsWritable() && s.lockSequence > h.lockSequence && s.findNewestGrant(caller.Task) == nil
+	if isUnlocked && len(h.listNewLockFiles(caller.Actor)) > 0 {
+		h.RecordSuspectRead(start, end)
 	}
 }
 

@@ -108,7 +108,7 @@ func (h *openHandle) saveAtClose(ctx context.Context, caller Caller, options *Fl
 		}
 	case h.hasChanges():
 		// The front end reports the last close after it has returned, too late to wait for an export.
-		if !s.config.Strict || s.ask(options.MayStayOpen, false) {
+		if !s.config.Strict || h.mayStayOpen(caller, options) {
 			return h.stageResize(ctx, save, options, isOpener || isWriter)
 		}
 	case h.Kind() == handle.Touched && h.inode.newest.Size == 0:
@@ -117,6 +117,13 @@ func (h *openHandle) saveAtClose(ctx context.Context, caller Caller, options *Fl
 		return nil
 	}
 	return h.save(ctx, save)
+}
+
+// mayStayOpen reports whether another close of h can follow that of caller. It can release the mutex.
+func (h *openHandle) mayStayOpen(caller Caller, options *FlushOptions) bool {
+	s := h.session
+	isOpenerRunning := func() bool { return !s.frontEnd.HasEnded(h.opener) }
+	return caller.Actor != h.opener && s.ask(isOpenerRunning, false) || s.ask(options.MayStayOpen, false)
 }
 
 // stageResize makes a create or a resize without writes durable. Only the last close publishes it, because a shell
@@ -235,7 +242,7 @@ func (h *openHandle) saveLastChanges(ctx context.Context) error {
 	if remote.IsOutcomeUnknown(err) {
 		return err
 	}
-	discardErr := h.discardDraft(ctx, true)
+	discardErr := h.discardDraft(ctx, h.HasWrites() && !h.isLocal())
 	if discardErr != nil || err == nil || errors.Is(err, handle.ErrEditLost) {
 		return cmp.Or(discardErr, err)
 	}

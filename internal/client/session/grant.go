@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
@@ -55,11 +56,7 @@ func (c *lockCall) acceptGrant(reply *protocol.FileReply, isDowngrade bool) erro
 		other.finishLock(held.sequence)
 		other.lockedTask = c.caller.Task
 	}
-	if len(s.actors) > 1 { // The caller can have inherited the handles of its ancestors.
-		for _, id := range s.listLineage(c.caller.Actor) {
-			warnHandles(cmp.Or(s.actors[id], &actor{}).unwarned, h.inode)
-		}
-	}
+	s.advanceReaders(ctx, c.caller, h)
 	return nil
 }
 
@@ -76,10 +73,42 @@ func (c *lockCall) recordGrant(reply *protocol.FileReply) {
 	s.setRange(held, c.lock, granted)
 	held.RecordGrant(c.request, reply)
 	c.mayBeGranted = false
-	for _, id := range slices.Compact([]ActorID{held.locker, h.opener}) {
-		s.actors[id].recordLock(h.inode, granted.sequence)
-	}
 	warnHandles(s.unwarned, nil)
+}
+
+// maxEagerReaderCount bounds the requests that one grant causes.
+const maxEagerReaderCount = 32
+
+// advanceReaders follows a grant to caller through locked. The caller's read-only handles advance now, in one round
+// trip. If it has too many, and for those that it has inherited, their first use under the lock does that. So does the
+// use of one that fails here, which reports the error.
+func (s *Session) advanceReaders(ctx context.Context, caller Caller, locked *openHandle) {
+	lineage := []ActorID{caller.Actor}
+	if len(s.actors) > 1 {
+		lineage = s.listLineage(caller.Actor)
+	}
+	for _, id := range append(lineage, locked.opener) {
+		warnHandles(cmp.Or(s.actors[id], &actor{}).unwarned, locked.inode)
+	}
+	readers := cmp.Or(s.actors[caller.Actor], &actor{}).readers
+	if len(readers) > maxEagerReaderCount {
+		return
+	}
+	var advances sync.WaitGroup
+	hasAdvances := false
+	for reader := range readers {
+		if reader.inode != locked.inode {
+			hasAdvances = true
+			advances.Go(func() {
+				s.mutex.Lock()
+				defer s.mutex.Unlock()
+				_ = reader.use(ctx, caller)
+			})
+		}
+	}
+	if hasAdvances {
+		s.runUnlocked(advances.Wait)
+	}
 }
 
 // checkGrant fails if the lock of reply would exclude no user of the name that h opened.

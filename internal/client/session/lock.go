@@ -69,7 +69,7 @@ func (f *File) SetLock(caller Caller, lock model.Lock, options LockOptions) erro
 	defer s.mutex.Unlock()
 	h.endAppendCall(caller)
 	if lock.Mode == model.LockNone {
-		return h.finishCall(caller, f.unlock(s.remote.NewCallContext(), caller, lock, false))
+		return s.finishCall(caller, f.unlock(s.remote.NewCallContext(), caller, lock, false))
 	}
 	call := &lockCall{file: f, caller: caller, lock: lock, options: options}
 	if options.Interrupt == nil {

@@ -299,13 +299,7 @@ func (s *Session) addHandle(file *inode, content *handle.Handle, start openStart
 		h.separationCount = content.Base().Stat.SeparationCount
 	}
 	file.handles = append(file.handles, h)
-	opener := s.addActor(h.opener)
-	opener.handleCount++
-	if s.config.SharesOpens {
-		s.unwarned.add(h)
-	} else {
-		opener.unwarned.add(h)
-	}
+	s.addActor(h.opener).handleCount++
 	return h
 }
 
@@ -323,8 +317,15 @@ func (h *openHandle) addFile(start openStart, options *OpenOptions) *File {
 		h.shardOpenTime = h.session.remote.ConvertToShardTime(clock.Now(), h.inode.Ref.Location.Directory.Home())
 		h.inode.writers = append(h.inode.writers, h)
 	}
-	if h.session.config.SharesOpens {
+	switch opener := h.session.actors[h.opener]; {
+	case h.session.config.SharesOpens:
 		h.session.unwarned.add(h)
+	case h.IsWritable():
+		opener.unwarned.add(h)
+		delete(opener.readers, h)
+	default:
+		opener.unwarned.add(h)
+		opener.readers.add(h)
 	}
 	return opened
 }
@@ -345,6 +346,7 @@ func (s *Session) removeHandle(h *openHandle) {
 	opener := s.actors[h.opener]
 	opener.handleCount--
 	delete(opener.unwarned, h)
+	delete(opener.readers, h)
 	delete(s.unwarned, h)
 	s.dropUnusedActor(h.opener)
 	s.dropUnusedInode(file)

@@ -117,7 +117,7 @@ func (r *lockRelease) saveDrafts(ctx context.Context, unlock *protocol.LockReque
 func (f *File) unlock(ctx context.Context, caller Caller, lock model.Lock, isClosing bool) error {
 	s, h, file := f.session, f.handle, f.handle.inode
 	held := file.holders[holderKey{lock.Owner, lock.Flock}]
-	if held == nil || len(held.listWeakened(lock)) == 0 && !held.turn.isTaken {
+	if held == nil || len(held.listWeakened(lock)) == 0 { // A request in progress takes effect after this one.
 		return h.getFencing()
 	}
 	held.useCount++

@@ -196,7 +196,7 @@ func (h *openHandle) resize(truncator ActorID, size uint64, apply func(size uint
 		}
 		other.writing.laterSize = min(other.writing.laterSize, size)
 		if other.opener == truncator {
-			other.MarkTruncatedAway(size)
+			other.MarkTruncatedAway(h.Handle, size)
 		}
 	}
 }
