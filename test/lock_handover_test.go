@@ -129,6 +129,8 @@ func TestFailedRenameDoesNotOutliveItsLock(t *testing.T) {
 
 func TestCutLinkHoldsNeitherLockNorRenameOfKilledHost(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{Hosts: 4}) // Three holders, because the home of a lease is random.
+	// The start of a mount can outlast the gateway's lease on the source's path, which the rename would then wait for.
+	observer := f.addHostWithShortTimeout()
 	holder, successor, directories := f.hosts[0], f.hosts[3], f.createLedDirectories()
 	source, target := directories[0]+"/new", directories[1]+"/doc"
 	holder.writeFile(source, "old")
@@ -141,7 +143,7 @@ func TestCutLinkHoldsNeitherLockNorRenameOfKilledHost(t *testing.T) {
 		require.NoError(t, f.hosts[index].openFile(directory+"/lock", os.O_RDWR).Lock(exclusiveFlock))
 		locks = append(locks, successor.openFile(directory+"/lock", os.O_RDONLY))
 	}
-	observer, document := f.addHostWithShortTimeout(), successor.openFile(target, os.O_RDWR)
+	document := successor.openFile(target, os.O_RDWR)
 
 	restoreLink := f.cutLink()
 	renameResult := make(chan error, 1)
