@@ -153,11 +153,12 @@ func TestFailingKeyKeepsOnlyItsOwnEventAndAddsNoFeedLag(t *testing.T) {
 	f.waitForQueuedEvents(2)
 	f.waitUntil(func() error {
 		var report struct {
-			ImportLagSeconds float64 `json:"import_lag_seconds"`
-			StuckCount       int     `json:"stuck_count"`
+			FeedLagSeconds *float64 `json:"feed_lag_seconds"`
+			StuckCount     int      `json:"stuck_count"`
 		}
 		require.NoError(t, json.Unmarshal([]byte(f.runTool("status")), &report))
-		require.Less(t, report.ImportLagSeconds, 30.0)
+		require.NotNil(t, report.FeedLagSeconds)
+		require.Less(t, *report.FeedLagSeconds, 30.0)
 		// An event returns every 10 s, so this covers a delivery at an age of more than 30 s.
 		if report.StuckCount != 2 || time.Since(putTime) < 45*time.Second {
 			return fmt.Errorf("%d keys are stuck, expected 2", report.StuckCount)

@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
 )
 
 // Assessment answers the first questions of an operator.
@@ -32,7 +34,9 @@ func assessService(topology *membership.Topology, replies []membership.Reply[nod
 	}
 	readable, writable := map[statemachine.ShardID]bool{}, map[statemachine.ShardID]bool{}
 	hasFailingDownloads, hasFailingListings := false, false
+	var failingReads reconcile.FailingReads
 	for _, reply := range replies {
+		failingReads = cmp.Or(failingReads, reply.Response.Sync.FailingDownloads, reply.Response.Sync.FailingListings)
 		for _, shard := range reply.Response.Sync.Shards {
 			hasFailingDownloads = hasFailingDownloads || reply.Response.Sync.AreDownloadsFailing
 			hasFailingListings = hasFailingListings || reply.Response.Sync.AreListingsFailing
@@ -49,6 +53,8 @@ func assessService(topology *membership.Topology, replies []membership.Reply[nod
 		return Answer{"partly", "Reads fail for files whose content is only in the bucket."}, 0
 	case len(writable) == total && hasFailingListings:
 		return Answer{"partly", "Listings fail for directories that are not imported yet."}, 0
+	case len(writable) == total && failingReads.Count > 0:
+		return Answer{"partly", fmt.Sprintf("Reads from the bucket fail below %q.", "/"+failingReads.Prefix)}, 0
 	case len(writable) == total:
 		return Answer{"yes", "Hosts can read, save and lock files."}, 0
 	case unavailableCount > 0:
@@ -62,18 +68,41 @@ func assessService(topology *membership.Topology, replies []membership.Reply[nod
 	return answer, unavailableCount
 }
 
-func (s *Status) assessSynchronization() Answer {
+// findBucketFault describes the first gateway that leads shards and cannot keep them synchronized, or returns "".
+func findBucketFault(replies []membership.Reply[nodeStatus]) string {
+	for _, reply := range replies {
+		switch report := &reply.Response.Sync; {
+		case len(report.Shards) == 0:
+		case !report.IsBucketReachable:
+			return fmt.Sprintf("Gateway %d has no contact with the bucket.", reply.Node)
+		case report.AreUploadsFailing:
+			return fmt.Sprintf("Gateway %d cannot upload to the bucket.", reply.Node)
+		case report.AreListingsFailing || report.AreMostRequestsFailing:
+			return fmt.Sprintf("Requests of gateway %d to the bucket fail.", reply.Node)
+		}
+	}
+	return ""
+}
+
+func (s *Status) assessSynchronization(replies []membership.Reply[nodeStatus]) Answer {
+	bucketFault := findBucketFault(replies)
 	switch {
 	case s.StuckCount > 0:
 		return Answer{"no", fmt.Sprintf("Keys that cannot be imported or exported: %d.", s.StuckCount)}
 	case s.exportOverdue > maxHealthyLag:
 		return Answer{"no", fmt.Sprintf("The bucket is %.0f s behind the mounts.", s.ExportLagSeconds)}
+	case bucketFault != "" && s.ExportBacklog+s.ImportBacklog > 0:
+		return Answer{"no", bucketFault}
 	case !s.IsBacklogKnown:
 		return Answer{"unknown", "Not every shard reports its backlog."}
 	case s.isFeedLate():
-		return Answer{"no", fmt.Sprintf("The change feed is %.0f s behind the bucket.", s.ImportLagSeconds)}
+		return Answer{"no", fmt.Sprintf("The change feed is %.0f s behind the bucket.", s.FeedLagSeconds)}
 	case s.importOverdue > maxHealthyLag:
 		return Answer{"no", fmt.Sprintf("The mounts are %.0f s behind the bucket.", s.importOverdue.Seconds())}
+	case bucketFault != "":
+		return Answer{"unknown", bucketFault}
+	case s.hasFailingCanary:
+		return Answer{"unknown", "The lag of the change feed cannot be measured."}
 	case s.hasUnmeasuredFeed:
 		return Answer{"unknown", "The lag of the change feed has not been measured yet."}
 	case s.MoveBacklog > 0 || len(s.Moves) > 0:
@@ -82,7 +111,9 @@ func (s *Status) assessSynchronization() Answer {
 	return Answer{"yes", fmt.Sprintf("The lag between the mounts and the bucket is %.1f s.", max(s.ImportLagSeconds, s.ExportLagSeconds))}
 }
 
-func (s *Status) isFeedLate() bool { return s.ImportLagSeconds > maxHealthyLag.Seconds() }
+func (s *Status) isFeedLate() bool {
+	return s.FeedLagSeconds > maxHealthyLag.Seconds() && !s.hasFailingCanary
+}
 
 func (s *Status) addAction(isNeeded bool, format string, arguments ...any) {
 	if isNeeded {
@@ -98,8 +129,31 @@ func (s *Status) addTransferProblems(replies []membership.Reply[nodeStatus]) {
 		s.AddProblem(report.IsBucketReachable && report.AreUploadsFailing, "gateway %d cannot upload to the bucket", reply.Node)
 		s.AddProblem(report.IsBucketReachable && report.AreListingsFailing, "gateway %d cannot list the bucket", reply.Node)
 		s.AddProblem(report.IsBucketReachable && report.AreMostRequestsFailing, "most bucket requests of gateway %d fail", reply.Node)
+		if report.IsBucketReachable {
+			s.addFailingReads(reply.Node, "downloads", report.FailingDownloads, report.AreDownloadsFailing)
+			s.addFailingReads(reply.Node, "listings", report.FailingListings, report.AreListingsFailing)
+			s.AddProblem(report.CanaryWriteFailure != "", "gateway %d cannot measure the lag of the change feed: %s",
+				reply.Node, quoteText(report.CanaryWriteFailure))
+		}
 	}
 	s.AddProblem(s.importOverdue > maxHealthyLag, "imports are %.0f s behind", s.importOverdue.Seconds())
+}
+
+// addFailingReads omits reads if they all fail, which is a problem of its own.
+func (s *Status) addFailingReads(node membership.NodeID, kind string, reads reconcile.FailingReads, areAllFailing bool) {
+	s.AddProblem(reads.Count > 0 && !areAllFailing, "%d recent %s of gateway %d below %q failed: %s",
+		reads.Count, kind, node, "/"+reads.Prefix, quoteText(reads.Cause))
+}
+
+// addAdvice adds the actions that a healthy cluster can need too.
+func (s *Status) addAdvice(replies []membership.Reply[nodeStatus]) {
+	for _, reply := range replies {
+		report := &reply.Response.Sync
+		s.addAction(report.CanaryRemovalFailure != "", "Delete markers accumulate below .duplexfs/canary/. Permit "+
+			"s3:DeleteObjectVersion there, or expire them with a lifecycle rule: %s", quoteText(report.CanaryRemovalFailure))
+		s.addAction(report.ThrottledRate > 0, "The bucket throttles writes below %q, so gateway %d slows saves there to "+
+			"%.0f a second.", "/"+report.ThrottledPrefix, reply.Node, report.ThrottledRate)
+	}
 }
 
 // assessCluster sets s.Assessment from the other fields and the replies of the gateways that answered.
@@ -114,13 +168,14 @@ func (s *Status) assessCluster(topology *membership.Topology, replies []membersh
 		s.AddProblem(!isExplained && node.Health == "impaired", "gateway %d is impaired: it is stopping, or has just recovered from a fault", node.ID)
 	}
 	serving, unavailableCount := assessService(topology, replies)
-	s.Assessment = Assessment{Serving: serving, InSync: s.assessSynchronization(), Actions: []string{}}
+	s.Assessment = Assessment{Serving: serving, InSync: s.assessSynchronization(replies), Actions: []string{}}
 	refusal, action := assessOwnership(replies)
 	if action != "" {
 		s.AddProblem(s.IsHealthy, "the cluster does not own its prefix")
 		s.Assessment = Assessment{"outage", refusal, Answer{"no", refusal.Reason}, []string{action}}
 		return
 	}
+	defer s.addAdvice(replies)
 	if s.Condition = "healthy"; s.IsHealthy {
 		zones := topology.FindCriticalZones()
 		s.addAction(zones != nil, "The loss of the zones %q would stop shards. Add gateways to the other zones, or change the replica count.", zones)
@@ -150,6 +205,10 @@ func (s *Status) assessCluster(topology *membership.Topology, replies []membersh
 		report := &reply.Response.Sync
 		s.addAction(report.IsBucketReachable && (report.AreDownloadsFailing || report.AreUploadsFailing || report.AreListingsFailing || report.AreMostRequestsFailing),
 			"Check the bucket permissions and the network of gateway %d. Its log has the store's error.", reply.Node)
+		s.addAction(report.IsBucketReachable && report.FailingDownloads.Count+report.FailingListings.Count > 0,
+			"Check the bucket policy and the encryption keys for the reads that fail on gateway %d.", reply.Node)
+		s.addAction(report.IsBucketReachable && report.CanaryWriteFailure != "",
+			"Check that gateway %d may use s3:DeleteObject below .duplexfs/canary/.", reply.Node)
 		s.addAction(reply.Response.IsDiskFull, "Free disk space on gateway %d.", reply.Node)
 		s.addAction(!reply.Response.Sync.IsBucketReachable, "Check the network and the bucket credentials of gateway %d, and that versioning is enabled.", reply.Node)
 	}

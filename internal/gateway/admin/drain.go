@@ -151,5 +151,5 @@ func (s *Status) areExportsIdle(stuck stuckWork) bool {
 // hasImportedWritesOlderThan reports whether the events of the object writes that are at least age old have been processed.
 // The queue is not ordered, so the lag counts twice: a canary can overtake an earlier event.
 func (s *Status) hasImportedWritesOlderThan(age time.Duration) bool {
-	return !s.hasUnmeasuredFeed && 2*s.ImportLagSeconds+s.importOverdue.Seconds() < age.Seconds()
+	return !s.hasUnmeasuredFeed && 2*s.FeedLagSeconds+s.importOverdue.Seconds() < age.Seconds()
 }

@@ -34,6 +34,8 @@ type Status struct {
 	// and are shown as unknown.
 	IsBacklogKnown   bool    `json:"backlog_known"`
 	ImportLagSeconds float64 `json:"import_lag_seconds"`
+	// FeedLagSeconds is the import lag without the imports that are pending in the gateways.
+	FeedLagSeconds   float64 `json:"feed_lag_seconds"`
 	ImportBacklog    uint64  `json:"import_backlog"`
 	ExportLagSeconds float64 `json:"export_lag_seconds"`
 	ExportBacklog    uint64  `json:"export_backlog"`
@@ -49,8 +51,9 @@ type Status struct {
 
 	hasTransitions                   bool
 	suspendedCount, unrecoveredCount int
-	// hasUnmeasuredFeed is set while a gateway waits for its first canary.
+	// hasUnmeasuredFeed is set while a gateway waits for its first canary, or cannot write any.
 	hasUnmeasuredFeed bool
+	hasFailingCanary  bool
 	// exportOverdue is the export lag without stuck keys and planned delays.
 	exportOverdue time.Duration
 	// importOverdue is that of reconcile.ShardStatus, over all shards.
@@ -68,7 +71,7 @@ func (s *Status) MarshalJSON() ([]byte, error) {
 	if err := json.Unmarshal(encoded, &fields); err != nil {
 		return nil, err
 	}
-	fields["import_lag_seconds"] = nil
+	fields["import_lag_seconds"], fields["feed_lag_seconds"] = nil, nil
 	if !s.IsBacklogKnown {
 		for _, name := range []string{"hosts", "import_backlog", "export_lag_seconds", "export_backlog", "move_backlog", "stuck_count"} {
 			fields[name] = nil
@@ -145,7 +148,7 @@ func (c *Client) GetStatus(ctx context.Context) *Status {
 	unreportedCount := c.router.ShardCount() - len(isReported)
 	result.IsBacklogKnown = unreportedCount == 0
 	result.AddProblem(!result.IsBacklogKnown, "shards whose backlog is unknown: %d", unreportedCount)
-	result.AddProblem(result.isFeedLate(), "the change feed is stalled or %.0f s behind", result.ImportLagSeconds)
+	result.AddProblem(result.isFeedLate(), "the change feed is stalled or %.0f s behind", result.FeedLagSeconds)
 	result.AddProblem(result.exportOverdue > maxHealthyLag, "exports are %.0f s behind", result.exportOverdue.Seconds())
 	result.AddProblem(result.StuckCount > 0, "stuck keys: %d", result.StuckCount)
 	result.assessCluster(c.router.Topology(), replies)
@@ -160,7 +163,9 @@ func (s *Status) addReport(report *nodeStatus) {
 	s.HasFeed = s.HasFeed || report.Sync.HasFeed
 	s.hasUnmeasuredFeed = s.hasUnmeasuredFeed || report.Sync.HasFeed && !report.Sync.IsFeedLagKnown
 	s.hasTransitions = s.hasTransitions || report.HasTransitions
-	s.ImportLagSeconds = max(s.ImportLagSeconds, report.Sync.FeedLag.Seconds())
+	s.hasFailingCanary = s.hasFailingCanary || report.Sync.CanaryWriteFailure != ""
+	s.FeedLagSeconds = max(s.FeedLagSeconds, report.Sync.FeedLag.Seconds())
+	s.ImportLagSeconds = max(s.ImportLagSeconds, report.Sync.FeedLag.Seconds(), total.ImportLag.Seconds())
 	s.ExportLagSeconds = max(s.ExportLagSeconds, total.ExportLag.Seconds())
 	s.exportOverdue = max(s.exportOverdue, total.ExportOverdue)
 	s.importOverdue = max(s.importOverdue, total.ImportOverdue)

@@ -43,6 +43,8 @@ type endpoint struct {
 	lastContact atomic.Int64
 	transfers   [TransferKindCount]transferState
 	hedgeLimit  *rate.Limiter
+
+	failingDownloads, failingListings failingReadTable
 	// failureBalance is that of Client.TakeFailureBalance.
 	failureBalance atomic.Int64
 	// countsMetadataPrefix is set once the store has refused metadata that Amazon S3 accepts. MinIO counts userPrefix in each name.
@@ -123,6 +125,9 @@ func (e *endpoint) sendOnce(ctx context.Context, request *request, timeout time.
 		e.failureBalance.Add(-1)
 	} else if ctx.Err() == nil {
 		e.failureBalance.Add(1)
+	}
+	if ctx.Err() == nil {
+		e.recordRead(request, failure)
 	}
 	if failure == nil {
 		e.recordContact(start)

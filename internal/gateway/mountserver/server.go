@@ -118,9 +118,9 @@ func Register(config Config) {
 	s.registerVersions()
 	rpc.Handle(s.Node.Mux(), mountrpc.RenewDirectories, allowedRoles, s.renewDirectories)
 	rpc.Handle(s.Node.Mux(), mountrpc.ReportUsedNames, allowedRoles, requireConnection(s, s.checkUsedNames))
-	rpc.Handle(s.Node.Mux(), mountrpc.ReadExtent, allowedRoles, s.readExtent)
+	handleTransfer(s, mountrpc.ReadExtent, s.readExtent)
 	rpc.Handle(s.Node.Mux(), mountrpc.WatchSave, allowedRoles, s.watchSave)
-	rpc.Handle(s.Node.Mux(), mountrpc.WriteChunk, allowedRoles, requireConnection(s, s.writeChunk))
+	handleTransfer(s, mountrpc.WriteChunk, requireConnection(s, s.writeChunk))
 	rpc.Handle(s.Node.Mux(), mountrpc.PinChunks, allowedRoles, requireConnection(s, s.pinChunks))
 	s.Node.Mux().ReserveCapacity(mountrpc.AcquireLease.ID, mountrpc.RenewLease.ID, mountrpc.TraceFiles.ID, mountrpc.PinChunks.ID)
 	s.Node.Mux().LimitHostConcurrency(mountrpc.ReadDirectory.ID, maxListingsPerHost)
@@ -145,6 +145,7 @@ func handleAtLeader[Request, Response any](s *Server, method rpc.Method[Request,
 			*reply.GetClock() = model.ShardTime{Shard: term.leader.Shard, Term: term.leader.Term, Uptime: int64(clock.Now())}
 		}
 		duration.Observe(time.Since(start).Seconds())
+		countFailure(method.Name, err)
 		return response, err
 	})
 }

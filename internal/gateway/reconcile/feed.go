@@ -118,7 +118,11 @@ func (s *Service) finishEvent(event *bucket.Event, result HintResult) error {
 	// The event of a failing key returns for days. Its age says nothing about the feed.
 	if result.Code == status.OK || result.Code == status.Pending || result.Code == status.Overloaded {
 		s.health.Feed.RecordEvent(event.Key, event.Time)
-		s.health.Feed.RecordStartupEvent(event.Key, s.bucket.GetTime().Sub(event.Time))
+		age := s.bucket.GetTime().Sub(event.Time)
+		s.health.Feed.RecordStartupEvent(event.Key, age)
+		if !event.Time.IsZero() {
+			s.health.Feed.RecordShardEvent(keytable.GetShard(event.Key, s.node.ShardCount()), event.Key, age)
+		}
 	}
 	if result.Code == status.OK {
 		eventCount.Inc()

@@ -12,6 +12,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple EventBatch HintRequest HintResult HintReply SubtreeRequest ImportProgress StuckKey ShardStatus NodeStatus
+//msgp:vartuple FailingReads
 //msgp:replace statemachine.ShardID with:uint32
 //msgp:replace status.Code with:uint8
 
@@ -73,6 +74,15 @@ type ShardStatus struct {
 	Walks     []bucketsync.WalkInfo
 	// ImportOverdue is the age of the oldest unprocessed hint of a key that is not stuck.
 	ImportOverdue time.Duration
+	// ImportLag is ImportOverdue with the stuck keys.
+	ImportLag time.Duration
+}
+
+// FailingReads has the fields of bucket.FailingReads.
+type FailingReads struct {
+	Count  int
+	Prefix string
+	Cause  string
 }
 
 // NodeStatus describes one gateway and the shards that it leads.
@@ -91,4 +101,13 @@ type NodeStatus struct {
 	AreListingsFailing  bool
 	// AreMostRequestsFailing is set while over half of the requests get a server error or no response.
 	AreMostRequestsFailing bool
+	// FailingDownloads and FailingListings also cover a fault of some keys.
+	FailingDownloads, FailingListings FailingReads
+	// CanaryWriteFailure is the error that keeps the gateway from measuring FeedLag, or "".
+	CanaryWriteFailure string
+	// CanaryRemovalFailure is the error that leaves its canaries in the bucket, or "".
+	CanaryRemovalFailure string
+	// ThrottledRate is the exports per second to which SlowDown limits the keys below ThrottledPrefix, or 0.
+	ThrottledRate   float64
+	ThrottledPrefix string
 }

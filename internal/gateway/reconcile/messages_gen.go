@@ -78,6 +78,68 @@ func (z *EventBatch) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z FailingReads) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt(o, z.Count)
+	o = msgp.AppendString(o, z.Prefix)
+	o = msgp.AppendString(o, z.Cause)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FailingReads) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Count, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Count")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Prefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Prefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Cause, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cause")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z FailingReads) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Cause)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *HintReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -376,8 +438,8 @@ func (z ImportProgress) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendBool(o, z.HasFeed)
 	o = msgp.AppendDuration(o, z.FeedLag)
 	o = msgp.AppendBool(o, z.IsFeedLagKnown)
@@ -395,6 +457,20 @@ func (z *NodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.AreUploadsFailing)
 	o = msgp.AppendBool(o, z.AreListingsFailing)
 	o = msgp.AppendBool(o, z.AreMostRequestsFailing)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt(o, z.FailingDownloads.Count)
+	o = msgp.AppendString(o, z.FailingDownloads.Prefix)
+	o = msgp.AppendString(o, z.FailingDownloads.Cause)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt(o, z.FailingListings.Count)
+	o = msgp.AppendString(o, z.FailingListings.Prefix)
+	o = msgp.AppendString(o, z.FailingListings.Cause)
+	o = msgp.AppendString(o, z.CanaryWriteFailure)
+	o = msgp.AppendString(o, z.CanaryRemovalFailure)
+	o = msgp.AppendFloat64(o, z.ThrottledRate)
+	o = msgp.AppendString(o, z.ThrottledPrefix)
 	return
 }
 
@@ -500,6 +576,122 @@ func (z *NodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FailingDownloads")
+			return
+		}
+		for zb0003 > 0 {
+			z.FailingDownloads.Count, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FailingDownloads", "Count")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.FailingDownloads.Prefix, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FailingDownloads", "Prefix")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.FailingDownloads.Cause, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FailingDownloads", "Cause")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FailingListings")
+			return
+		}
+		for zb0004 > 0 {
+			z.FailingListings.Count, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FailingListings", "Count")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.FailingListings.Prefix, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FailingListings", "Prefix")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.FailingListings.Cause, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FailingListings", "Cause")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CanaryWriteFailure, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CanaryWriteFailure")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CanaryRemovalFailure, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CanaryRemovalFailure")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ThrottledRate, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ThrottledRate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ThrottledPrefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ThrottledPrefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -514,19 +706,19 @@ func (z *NodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeStatus) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 3 + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Shards {
 		s += z.Shards[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + 1 + msgp.IntSize + msgp.StringPrefixSize + len(z.FailingDownloads.Prefix) + msgp.StringPrefixSize + len(z.FailingDownloads.Cause) + 1 + msgp.IntSize + msgp.StringPrefixSize + len(z.FailingListings.Prefix) + msgp.StringPrefixSize + len(z.FailingListings.Cause) + msgp.StringPrefixSize + len(z.CanaryWriteFailure) + msgp.StringPrefixSize + len(z.CanaryRemovalFailure) + msgp.Float64Size + msgp.StringPrefixSize + len(z.ThrottledPrefix)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint64(o, z.ImportBacklog)
 	o = msgp.AppendUint64(o, z.ExportBacklog)
@@ -552,6 +744,7 @@ func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendDuration(o, z.ImportOverdue)
+	o = msgp.AppendDuration(o, z.ImportLag)
 	return
 }
 
@@ -716,6 +909,14 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ImportLag, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportLag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -738,7 +939,7 @@ func (z *ShardStatus) Msgsize() (s int) {
 	for za0002 := range z.Walks {
 		s += z.Walks[za0002].Msgsize()
 	}
-	s += msgp.DurationSize
+	s += msgp.DurationSize + msgp.DurationSize
 	return
 }
 

@@ -24,13 +24,15 @@ var (
 	scannedVersionCount = promauto.NewCounter(prometheus.CounterOpts{Name: "duplexfs_scanned_versions_total", Help: "Versions and prefixes that the repair scan listed."})
 	admitWaitSeconds    = promauto.NewCounter(prometheus.CounterOpts{Name: "duplexfs_backpressure_seconds_total", Help: "Time that saves and locks waited for the bucket or the export backlog."})
 
-	feedLagGauge         = newGauge("duplexfs_feed_lag_seconds", "Import lag, from canaries and the ages of events.")
+	feedLagGauge         = newGauge("duplexfs_feed_lag_seconds", "Lag of the change feed, from canaries and the ages of events.")
 	exportLagGauge       = newGauge("duplexfs_export_lag_seconds", "Age of the oldest unexported file operation.")
 	exportOverdueGauge   = newGauge("duplexfs_export_overdue_seconds", "The export lag without stuck keys and the planned delay of repeated exports.")
 	importBacklogGauge   = newGauge("duplexfs_import_backlog_keys", "Keys with unprocessed hints.")
 	exportBacklogGauge   = newGauge("duplexfs_export_backlog_keys", "Keys that file operations have marked for export.")
 	moveBacklogGauge     = newGauge("duplexfs_move_backlog_keys", "Keys that directory moves have marked for export.")
 	moveConcurrencyGauge = newGauge("duplexfs_move_concurrency", "Limit on the keys that directory moves work on at a time. It falls when the store throttles.")
+	throttledRateGauge   = newGauge("duplexfs_throttled_exports_per_second", "Rate to which SlowDown limits exports, or 0.")
+	importLagGauge       = newGauge("duplexfs_import_lag_seconds", "The feed lag, or the age of the oldest pending import.")
 	stuckKeyGauge        = newGauge("duplexfs_stuck_keys", "Keys whose import or export keeps failing.")
 	reachableGauge       = newGauge("duplexfs_bucket_reachable", "1 while the gateway has contact with the bucket.")
 )
@@ -44,10 +46,15 @@ func (s *Service) GetStatus(ctx context.Context) *NodeStatus {
 	report := &NodeStatus{HasFeed: s.bucket.HasFeed(), IsFeedStale: s.health.Feed.IsStale(), IsBucketReachable: s.health.HasBucketContact()}
 	report.AreDownloadsFailing, report.AreUploadsFailing = s.health.AreDownloadsFailing(), s.health.AreUploadsFailing()
 	report.AreListingsFailing, report.AreMostRequestsFailing = s.health.AreListingsFailing(), s.health.AreMostRequestsFailing()
+	downloads, listings := s.bucket.GetFailingReads()
+	report.FailingDownloads, report.FailingListings = FailingReads(downloads), FailingReads(listings)
+	report.CanaryWriteFailure, report.CanaryRemovalFailure = s.health.GetCanaryFailures()
+	report.ThrottledPrefix, report.ThrottledRate = s.workers.throttle.GetPacing()
 	if s.node.IsWithdrawn() {
 		report.IsFeedLagKnown = true // This gateway takes no events, and may be cut off from the sender of canaries.
 	} else if report.HasFeed {
 		report.FeedLag, report.IsFeedLagKnown = s.health.Feed.GetLag(), s.health.Feed.IsMeasured()
+		report.IsFeedLagKnown = report.IsFeedLagKnown && report.CanaryWriteFailure == ""
 	}
 	for _, t := range s.terms.ListTerms(s.node) {
 		if shard, err := t.getStatus(ctx); err == nil {
@@ -93,6 +100,9 @@ func (s *scheduler) getStatus() (report ShardStatus) {
 				report.ImportOverdue = max(report.ImportOverdue, now-t.hintTime)
 			}
 		}
+		if t.hintTime != 0 {
+			report.ImportLag = max(report.ImportLag, now-t.hintTime)
+		}
 		if t.markTime != 0 {
 			report.ExportLag = max(report.ExportLag, now-t.markTime)
 		}
@@ -107,6 +117,7 @@ func (n *NodeStatus) SumShards() (total ShardStatus) {
 		total.IsLagKnown = total.IsLagKnown && shard.IsLagKnown
 		total.ExportOverdue = max(total.ExportOverdue, shard.ExportOverdue)
 		total.ImportOverdue = max(total.ImportOverdue, shard.ImportOverdue)
+		total.ImportLag = max(total.ImportLag, shard.ImportLag)
 		total.ImportBacklog += shard.ImportBacklog
 		total.ExportBacklog += shard.ExportBacklog
 		total.MoveBacklog += shard.MoveBacklog
@@ -129,6 +140,8 @@ func (s *Service) publishMetrics(ctx context.Context) {
 		}
 		reachableGauge.Set(reachable)
 		feedLagGauge.Set(report.FeedLag.Seconds())
+		importLagGauge.Set(max(report.FeedLag, total.ImportLag).Seconds())
+		throttledRateGauge.Set(report.ThrottledRate)
 		exportLagGauge.Set(total.ExportLag.Seconds())
 		exportOverdueGauge.Set(total.ExportOverdue.Seconds())
 		importBacklogGauge.Set(float64(total.ImportBacklog))

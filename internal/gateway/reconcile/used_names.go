@@ -69,7 +69,7 @@ func (s *Service) NoteListing(directory model.InodeID) bool {
 
 // NeedsCheck reports whether the feed is stale and location has no recent check.
 func (s *Service) NeedsCheck(location model.Location) bool {
-	if !s.health.Feed.IsStale() {
+	if !s.isFeedStaleFor(location.Directory) {
 		return false
 	}
 	checkTime, isChecked := s.checkTimes.GetIfPresent(location)
@@ -80,7 +80,7 @@ func (s *Service) NeedsCheck(location model.Location) bool {
 func (s *Service) recordCheck(location model.Location, check func() error) error {
 	startTime := clock.Now()
 	err := check()
-	if err == nil && s.health.Feed.IsStale() {
+	if err == nil && s.isFeedStaleFor(location.Directory) {
 		s.checkTimes.Set(location, startTime)
 	}
 	return err

@@ -17,8 +17,14 @@ type chartDefinition struct {
 }
 
 var chartDefinitions = []chartDefinition{
-	{"throughput", "Throughput (per second)", []lineDefinition{{"imports", seriesImports}, {"exports", seriesExports}, {"calls", seriesCalls}}},
-	{"latency", "Mount call latency (ms)", []lineDefinition{{"median", seriesMedianLatency}, {"99th percentile", seriesTailLatency}}},
+	{"throughput", "Throughput (per second)", []lineDefinition{
+		{"imports", seriesImports}, {"exports", seriesExports}, {"calls", seriesCalls},
+		{"failed calls", seriesFailedCalls},
+	}},
+	{"latency", "Mount call latency (ms)", []lineDefinition{
+		{"median", seriesMedianLatency}, {"99th percentile", seriesTailLatency},
+		{"99th percentile of transfers", seriesTransferLatency},
+	}},
 	{"lag", "Lag (seconds)", []lineDefinition{{"import", seriesImportLag}, {"export", seriesExportLag}}},
 	{"backlog", "Backlog (keys)", []lineDefinition{{"import", seriesImportBacklog}, {"export", seriesExportBacklog}, {"move", seriesMoveBacklog}}},
 }

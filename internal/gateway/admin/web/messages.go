@@ -15,6 +15,8 @@ type nodeSample struct {
 	Values []float64
 	// CallRates has the calls per second that took at most the seconds at the same index of CallBounds.
 	CallBounds, CallRates []float64
+	// TransferRates is CallRates for the calls that read or write content.
+	TransferRates []float64
 }
 
 // point has the values of the whole cluster at one time.

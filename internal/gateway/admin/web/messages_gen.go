@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *nodeSample) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.PageURL)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
 	for za0001 := range z.Shards {
@@ -27,6 +27,10 @@ func (z *nodeSample) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.CallRates)))
 	for za0004 := range z.CallRates {
 		o = msgp.AppendFloat64(o, z.CallRates[za0004])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.TransferRates)))
+	for za0005 := range z.TransferRates {
+		o = msgp.AppendFloat64(o, z.TransferRates[za0005])
 	}
 	return
 }
@@ -132,6 +136,27 @@ func (z *nodeSample) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TransferRates")
+			return
+		}
+		if cap(z.TransferRates) >= int(zb0006) {
+			z.TransferRates = (z.TransferRates)[:zb0006]
+		} else {
+			z.TransferRates = make([]float64, zb0006)
+		}
+		for za0005 := range z.TransferRates {
+			z.TransferRates[za0005], bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TransferRates", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -146,7 +171,7 @@ func (z *nodeSample) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *nodeSample) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.PageURL) + msgp.ArrayHeaderSize + (len(z.Shards) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Values) * (msgp.Float64Size)) + msgp.ArrayHeaderSize + (len(z.CallBounds) * (msgp.Float64Size)) + msgp.ArrayHeaderSize + (len(z.CallRates) * (msgp.Float64Size))
+	s = 1 + msgp.StringPrefixSize + len(z.PageURL) + msgp.ArrayHeaderSize + (len(z.Shards) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Values) * (msgp.Float64Size)) + msgp.ArrayHeaderSize + (len(z.CallBounds) * (msgp.Float64Size)) + msgp.ArrayHeaderSize + (len(z.CallRates) * (msgp.Float64Size)) + msgp.ArrayHeaderSize + (len(z.TransferRates) * (msgp.Float64Size))
 	return
 }
 

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
@@ -27,15 +29,19 @@ const (
 	seriesImportBacklog
 	seriesExportBacklog
 	seriesMoveBacklog
+	seriesFailedCalls
+	seriesTransferLatency
 	seriesCount
 )
 
 // counters holds cumulative metrics of this process.
 type counters struct {
-	time                    time.Duration
-	imports, exports, calls float64
+	time                                 time.Duration
+	imports, exports, calls, failedCalls float64
 	// callCounts is a cumulative histogram of the calls that wait for no other host and no export.
 	callBounds, callCounts []float64
+	// transferCounts is callCounts for reads and writes of content, which are too few to show in its quantiles.
+	transferCounts []float64
 }
 
 func readCounters() *counters {
@@ -48,21 +54,47 @@ func readCounters() *counters {
 				result.imports += metric.GetCounter().GetValue()
 			case "duplexfs_exports_total":
 				result.exports += metric.GetCounter().GetValue()
+			case "duplexfs_mount_call_errors_total":
+				result.failedCalls += metric.GetCounter().GetValue()
 			case "duplexfs_mount_call_seconds":
-				histogram := metric.GetHistogram()
-				if result.calls += float64(histogram.GetSampleCount()); strings.Contains(metric.GetLabel()[0].GetValue(), "await") {
-					continue
-				}
-				for index, bucket := range histogram.GetBucket() {
-					if index == len(result.callCounts) {
-						result.callBounds, result.callCounts = append(result.callBounds, bucket.GetUpperBound()), append(result.callCounts, 0)
-					}
-					result.callCounts[index] += float64(bucket.GetCumulativeCount())
-				}
+				result.addCalls(metric.GetLabel()[0].GetValue(), metric.GetHistogram())
 			}
 		}
 	}
 	return result
+}
+
+// addCalls counts the calls above the greatest bound of histogram as if they had taken just that long.
+func (c *counters) addCalls(method string, histogram *dto.Histogram) {
+	var bounds, counts []float64
+	for _, bucket := range histogram.GetBucket() {
+		bounds, counts = append(bounds, bucket.GetUpperBound()), append(counts, float64(bucket.GetCumulativeCount()))
+	}
+	totalCount := float64(histogram.GetSampleCount())
+	c.callBounds, counts = append(bounds, slices.Max(bounds)), append(counts, totalCount)
+	c.calls += totalCount
+	if !strings.Contains(method, "await") {
+		c.callCounts = addElements(c.callCounts, counts)
+	}
+	if method == mountrpc.ReadExtent.Name || method == mountrpc.WriteChunk.Name {
+		c.transferCounts = addElements(c.transferCounts, counts)
+	}
+}
+
+// addElements adds values to sums, which it extends if necessary.
+func addElements(sums, values []float64) []float64 {
+	sums = append(sums, make([]float64, max(0, len(values)-len(sums)))...)
+	for index, value := range values {
+		sums[index] += value
+	}
+	return sums
+}
+
+func computeRates(previous, current []float64, seconds float64) (rates []float64) {
+	for index, count := range previous {
+		rates = append(rates, (current[index]-count)/seconds)
+	}
+	return rates
 }
 
 // makeSample describes this gateway between two readings of its counters.
@@ -73,18 +105,18 @@ func makeSample(ctx context.Context, syncer *reconcile.Service, previous, curren
 		seriesImports:       (current.imports - previous.imports) / seconds,
 		seriesExports:       (current.exports - previous.exports) / seconds,
 		seriesCalls:         (current.calls - previous.calls) / seconds,
-		seriesImportLag:     report.FeedLag.Seconds(),
+		seriesImportLag:     max(report.FeedLag, total.ImportLag).Seconds(),
 		seriesExportLag:     total.ExportLag.Seconds(),
 		seriesImportBacklog: float64(total.ImportBacklog),
 		seriesExportBacklog: float64(total.ExportBacklog),
 		seriesMoveBacklog:   float64(total.MoveBacklog),
+		seriesFailedCalls:   (current.failedCalls - previous.failedCalls) / seconds,
 	}}
 	if !report.IsFeedLagKnown {
 		sample.Values[seriesImportLag] = math.NaN()
 	}
-	for index, count := range previous.callCounts {
-		sample.CallRates = append(sample.CallRates, (current.callCounts[index]-count)/seconds)
-	}
+	sample.CallRates = computeRates(previous.callCounts, current.callCounts, seconds)
+	sample.TransferRates = computeRates(previous.transferCounts, current.transferCounts, seconds)
 	for _, shard := range report.Shards {
 		if shard.IsLagKnown {
 			sample.Shards = append(sample.Shards, uint32(shard.Shard))
@@ -96,7 +128,7 @@ func makeSample(ctx context.Context, syncer *reconcile.Service, previous, curren
 // combineSamples returns the values of the cluster. All are unknown unless samples cover every shard.
 func combineSamples(samples []*nodeSample, shardCount int) []float64 {
 	values, shards := make([]float64, seriesCount), map[uint32]bool{}
-	var callBounds, callRates []float64
+	var callBounds, callRates, transferRates []float64
 	for _, sample := range samples {
 		for _, shard := range sample.Shards {
 			shards[shard] = true
@@ -108,11 +140,9 @@ func combineSamples(samples []*nodeSample, shardCount int) []float64 {
 				values[index] += value
 			}
 		}
-		for index, rate := range sample.CallRates {
-			if index == len(callRates) {
-				callBounds, callRates = sample.CallBounds, append(callRates, 0)
-			}
-			callRates[index] += rate
+		callRates, transferRates = addElements(callRates, sample.CallRates), addElements(transferRates, sample.TransferRates)
+		if len(sample.CallBounds) > len(callBounds) {
+			callBounds = sample.CallBounds
 		}
 	}
 	if len(shards) < shardCount {
@@ -120,6 +150,7 @@ func combineSamples(samples []*nodeSample, shardCount int) []float64 {
 	}
 	values[seriesMedianLatency] = 1000 * estimateQuantile(0.5, callBounds, callRates)
 	values[seriesTailLatency] = 1000 * estimateQuantile(0.99, callBounds, callRates)
+	values[seriesTransferLatency] = 1000 * estimateQuantile(0.99, callBounds, transferRates)
 	return values
 }
 

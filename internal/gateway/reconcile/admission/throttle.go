@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
@@ -149,9 +151,9 @@ func (t *Throttle) RecordRefusal(key string, refusalCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.episode == nil || !strings.HasPrefix(key, t.episode.prefix) {
-		prefix := key[:strings.LastIndexByte(key, '/')+1]
-		for t.episode != nil && !strings.HasPrefix(t.episode.prefix, prefix) {
-			prefix = prefix[:strings.LastIndexByte(prefix[:len(prefix)-1], '/')+1]
+		prefix, _ := keymap.SplitKey(key)
+		if t.episode != nil {
+			prefix = bucket.FindCommonPrefix(t.episode.prefix, key)
 		}
 		// The rate of a narrower prefix says nothing about this one, so the measurement starts again.
 		t.episode = &episode{prefix: prefix, sample: sample{startTime: now}}

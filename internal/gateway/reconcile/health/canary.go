@@ -3,7 +3,6 @@ package health
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"strings"
 	"sync"
 	"time"
@@ -37,7 +36,7 @@ var (
 // ReceiveReservedKey processes the event of a key below bucket.ReservedPrefix.
 func (m *Monitor) ReceiveReservedKey(ctx context.Context, key string) {
 	if name, isCanary := strings.CutPrefix(key, canaryPrefix); isCanary {
-		m.forwardCanary(ctx, name)
+		m.sendReport(ctx, &canaryReport{Name: name})
 	}
 }
 
@@ -45,12 +44,12 @@ func (m *Monitor) monitorFeed(ctx context.Context) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	for round := 0; ; round++ {
+		_, err := m.node.GetLeader(canaryShard)
+		if err == nil {
+			requests.Go(func() { m.sendCanary(ctx) })
+		}
 		requests.Go(func() {
-			if _, err := m.node.GetLeader(canaryShard); err == nil {
-				m.sendCanary(ctx)
-			} else {
-				m.forwardCanary(ctx, "")
-			}
+			m.sendReport(ctx, &canaryReport{ServedShards: m.listServedShards(ctx), LateShards: m.Feed.getLateShards()})
 		})
 		interval := canaryInterval
 		if round < startupCanaryCount && !m.Feed.IsMeasured() {
@@ -66,22 +65,38 @@ func (m *Monitor) monitorFeed(ctx context.Context) {
 func (m *Monitor) sendCanary(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, maxFeedLag)
 	defer cancel()
+	if !m.bucket.IsOwner() { // The write would be refused, and status reports why.
+		return
+	}
 	key := canaryPrefix + fmt.Sprintf(canaryNameFormat, m.processID, clock.Now())
 	marker, err := m.bucket.Delete(ctx, key, bucket.Condition{Unconditional: true})
+	m.canaryWrites.recordResult(err, "cannot write the canaries that measure the lag of the change feed")
 	if err == nil {
 		err = m.bucket.RemoveReservedVersion(ctx, key, marker)
-	}
-	if err != nil {
-		slog.Debug("a feed canary failed", "key", key, "error", err)
+		m.canaryRemovals.recordResult(err, "cannot remove canaries, so delete markers accumulate below "+canaryPrefix)
 	}
 }
 
-// forwardCanary passes the name of a canary that arrived, if any, to the sender, and exchanges lags with it.
-func (m *Monitor) forwardCanary(ctx context.Context, name string) {
+// GetCanaryFailures returns the errors of writing and of removing canaries, each if it is persistent.
+func (m *Monitor) GetCanaryFailures() (write, removal string) {
+	return m.canaryWrites.getCause(), m.canaryRemovals.getCause()
+}
+
+// sendReport exchanges lags with the sender of canaries.
+func (m *Monitor) sendReport(ctx context.Context, report *canaryReport) {
 	ctx, cancel := context.WithTimeout(ctx, canaryInterval)
 	defer cancel()
 	start := clock.Now()
-	if reply, err := membership.CallShard(ctx, m.node.Router(), canaryShard, reportCanary, &canaryReport{Name: name}); err == nil && reply.IsMeasured {
+	reply, err := membership.CallShard(ctx, m.node.Router(), canaryShard, reportCanary, report)
+	if err != nil || clock.Now()-start > canaryInterval { // A process that was paused reads old replies.
+		return
+	}
+	// The table precedes the canary, which can end the staleness of the whole feed.
+	_, err = m.node.GetLeader(canaryShard)
+	if err != nil && len(reply.Shards) == m.node.ShardCount()+1 {
+		m.Shards.setTable(reply.Shards, start)
+	}
+	if reply.IsMeasured {
 		m.Feed.recordCanary(start - reply.Lag)
 	}
 }
@@ -95,5 +110,5 @@ func (m *Monitor) serveCanary(_ context.Context, _ *rpc.Conn, canary *canaryRepo
 	if _, err := fmt.Sscanf(canary.Name, canaryNameFormat, &processID, &sendTime); err == nil && processID == m.processID {
 		m.Feed.recordCanary(sendTime)
 	}
-	return &canaryLag{Lag: m.Feed.getCanaryAge(), IsMeasured: m.Feed.IsMeasured()}, nil
+	return &canaryLag{Lag: m.Feed.getCanaryAge(), IsMeasured: m.Feed.IsMeasured(), Shards: m.Shards.addReport(canary)}, nil
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
@@ -15,8 +16,9 @@ const (
 	// maxFeedLag is the lag beyond which the feed is stale.
 	maxFeedLag = 30 * time.Second
 	// The ages of events count in an interval that has at least minSampledKeyCount distinct keys.
-	minSampledKeyCount = 2
-	maxSampledKeyCount = 256
+	minSampledKeyCount  = 2
+	maxSampledKeyCount  = 256
+	maxShardSampleCount = 16
 	// startupKeyCount is the number of keys whose events replace the first canary.
 	startupKeyCount = 128
 )
@@ -32,12 +34,18 @@ type FeedLag struct {
 	// eventAges has one sample per key in the current interval. medianAge is that of the previous one.
 	eventAges map[string]time.Duration
 	medianAge time.Duration
+	// shardAges and lateShards are eventAges and medianAge for each shard. The latter omits the shards that are not stale.
+	shardAges  map[statemachine.ShardID]map[string]time.Duration
+	lateShards []lateShard
 	// startupTimes has the clock.Now() at which the store wrote each key, until the lag is measured.
 	startupTimes map[string]time.Duration
 }
 
 func newFeedLag() *FeedLag {
-	return &FeedLag{canaryTime: clock.Now(), eventAges: map[string]time.Duration{}, startupTimes: map[string]time.Duration{}}
+	return &FeedLag{
+		canaryTime: clock.Now(), eventAges: map[string]time.Duration{}, startupTimes: map[string]time.Duration{},
+		shardAges: map[statemachine.ShardID]map[string]time.Duration{},
+	}
 }
 
 // IsMeasured reports whether a canary has arrived.
@@ -61,6 +69,32 @@ func (f *FeedLag) RecordEvent(key string, eventTime time.Time) {
 	if !eventTime.IsZero() && len(f.eventAges) < maxSampledKeyCount {
 		f.eventAges[key] = time.Since(eventTime)
 	}
+}
+
+// RecordShardEvent is RecordEvent for the lag of the shard of key.
+func (f *FeedLag) RecordShardEvent(shard statemachine.ShardID, key string, age time.Duration) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.shardAges[shard] == nil {
+		f.shardAges[shard] = map[string]time.Duration{}
+	}
+	if len(f.shardAges[shard]) < maxShardSampleCount {
+		f.shardAges[shard][key] = age
+	}
+}
+
+func (f *FeedLag) getLateShards() []lateShard {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.lateShards
+}
+
+// findMedianAge returns 0 for too few samples.
+func findMedianAge(ages map[string]time.Duration) time.Duration {
+	if len(ages) < minSampledKeyCount {
+		return 0
+	}
+	return slices.Sorted(maps.Values(ages))[(len(ages)-1)/2]
 }
 
 // RecordStartupEvent lets the oldest of the first events stand in for the first canary, which after
@@ -102,8 +136,13 @@ func (f *FeedLag) recordCanary(sendTime time.Duration) {
 // finishInterval updates the estimate from the samples, and discards them.
 func (f *FeedLag) finishInterval() {
 	f.mutex.Lock()
-	if f.medianAge = 0; len(f.eventAges) >= minSampledKeyCount {
-		f.medianAge = slices.Sorted(maps.Values(f.eventAges))[(len(f.eventAges)-1)/2]
+	f.medianAge, f.lateShards = findMedianAge(f.eventAges), nil
+	for shard, ages := range f.shardAges {
+		age := findMedianAge(ages)
+		if age > maxFeedLag {
+			f.lateShards = append(f.lateShards, lateShard{uint32(shard), age})
+		}
+		clear(ages)
 	}
 	clear(f.eventAges)
 	f.mutex.Unlock()

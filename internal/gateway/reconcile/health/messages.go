@@ -3,14 +3,35 @@ package health
 import "time"
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple canaryReport canaryLag
+//msgp:vartuple canaryReport lateShard canaryLag shardLag
 
-// canaryReport names a canary whose event has arrived. The empty name only asks for the canaryLag.
-type canaryReport struct{ Name string }
+// canaryReport names a canary whose event has arrived, or else describes the shards.
+type canaryReport struct {
+	Name string
+	// ServedShards lists the shards that the reporter leads with a quorum.
+	ServedShards []uint32
+	LateShards   []lateShard
+}
+
+// lateShard is a shard whose recent events had a median Age above maxFeedLag.
+type lateShard struct {
+	Shard uint32
+	Age   time.Duration
+}
 
 // canaryLag is the age of the newest canary whose event has arrived.
 type canaryLag struct {
 	Lag time.Duration
 	// IsMeasured is false before the first canary.
 	IsMeasured bool
+	// Shards is indexed by shard. Its times are relative to the reply.
+	Shards []shardLag
+}
+
+// shardLag has times of clock.Now.
+type shardLag struct {
+	// ServiceTime is when a leader with a quorum last reported the shard.
+	ServiceTime time.Duration
+	// Until LateUntil, the events of the shard from LateSince on can still be in the queue.
+	LateSince, LateUntil time.Duration
 }

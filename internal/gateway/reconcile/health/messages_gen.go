@@ -7,12 +7,20 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z canaryLag) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *canaryLag) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendDuration(o, z.Lag)
 	o = msgp.AppendBool(o, z.IsMeasured)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
+	for za0001 := range z.Shards {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendDuration(o, z.Shards[za0001].ServiceTime)
+		o = msgp.AppendDuration(o, z.Shards[za0001].LateSince)
+		o = msgp.AppendDuration(o, z.Shards[za0001].LateUntil)
+	}
 	return
 }
 
@@ -41,6 +49,61 @@ func (z *canaryLag) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shards")
+			return
+		}
+		if cap(z.Shards) >= int(zb0002) {
+			z.Shards = (z.Shards)[:zb0002]
+		} else {
+			z.Shards = make([]shardLag, zb0002)
+		}
+		for za0001 := range z.Shards {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shards", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Shards[za0001].ServiceTime, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shards", za0001, "ServiceTime")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Shards[za0001].LateSince, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shards", za0001, "LateSince")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Shards[za0001].LateUntil, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shards", za0001, "LateUntil")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -54,17 +117,28 @@ func (z *canaryLag) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z canaryLag) Msgsize() (s int) {
-	s = 1 + msgp.DurationSize + msgp.BoolSize
+func (z *canaryLag) Msgsize() (s int) {
+	s = 1 + msgp.DurationSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Shards) * (33 + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z canaryReport) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *canaryReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ServedShards)))
+	for za0001 := range z.ServedShards {
+		o = msgp.AppendUint32(o, z.ServedShards[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LateShards)))
+	for za0002 := range z.LateShards {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, z.LateShards[za0002].Shard)
+		o = msgp.AppendDuration(o, z.LateShards[za0002].Age)
+	}
 	return
 }
 
@@ -85,6 +159,74 @@ func (z *canaryReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ServedShards")
+			return
+		}
+		if cap(z.ServedShards) >= int(zb0002) {
+			z.ServedShards = (z.ServedShards)[:zb0002]
+		} else {
+			z.ServedShards = make([]uint32, zb0002)
+		}
+		for za0001 := range z.ServedShards {
+			z.ServedShards[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ServedShards", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LateShards")
+			return
+		}
+		if cap(z.LateShards) >= int(zb0003) {
+			z.LateShards = (z.LateShards)[:zb0003]
+		} else {
+			z.LateShards = make([]lateShard, zb0003)
+		}
+		for za0002 := range z.LateShards {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LateShards", za0002)
+				return
+			}
+			for zb0004 > 0 {
+				z.LateShards[za0002].Shard, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LateShards", za0002, "Shard")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.LateShards[za0002].Age, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LateShards", za0002, "Age")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -98,7 +240,122 @@ func (z *canaryReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z canaryReport) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name)
+func (z *canaryReport) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.ArrayHeaderSize + (len(z.ServedShards) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.LateShards) * (11 + msgp.Uint32Size + msgp.DurationSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z lateShard) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.Shard)
+	o = msgp.AppendDuration(o, z.Age)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *lateShard) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Shard, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Age, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Age")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z lateShard) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z shardLag) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendDuration(o, z.ServiceTime)
+	o = msgp.AppendDuration(o, z.LateSince)
+	o = msgp.AppendDuration(o, z.LateUntil)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *shardLag) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ServiceTime, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ServiceTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LateSince, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LateSince")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LateUntil, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LateUntil")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z shardLag) Msgsize() (s int) {
+	s = 1 + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize
 	return
 }

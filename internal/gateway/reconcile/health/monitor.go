@@ -25,19 +25,23 @@ const probeSilence = 2 * time.Second
 
 // Monitor is safe for concurrent use.
 type Monitor struct {
-	Feed *FeedLag
+	Feed   *FeedLag
+	Shards *ShardLags
 
-	node                   *shard.Node
-	bucket                 *bucket.Client
-	processID              uint64
-	isBucketUnreachable    atomic.Bool
-	areMostRequestsFailing atomic.Bool
-	areTransfersFailing    [bucket.TransferKindCount]atomic.Bool
+	node                         *shard.Node
+	bucket                       *bucket.Client
+	processID                    uint64
+	isBucketUnreachable          atomic.Bool
+	areMostRequestsFailing       atomic.Bool
+	canaryWrites, canaryRemovals repeatedFailure
+	areTransfersFailing          [bucket.TransferKindCount]atomic.Bool
 }
 
 // NewMonitor registers a Monitor with node, which must not be running yet.
 func NewMonitor(node *shard.Node, client *bucket.Client) *Monitor {
-	m := &Monitor{Feed: newFeedLag(), node: node, bucket: client, processID: rand.Uint64()}
+	m := &Monitor{
+		Feed: newFeedLag(), Shards: newShardLags(node.ShardCount()), node: node, bucket: client, processID: rand.Uint64(),
+	}
 	rpc.Handle(node.Mux(), reportCanary, pki.RoleNode, m.serveCanary)
 	return m
 }

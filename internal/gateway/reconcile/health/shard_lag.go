@@ -1,0 +1,151 @@
+package health
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+const (
+	// catchUpTime covers the return of an event that failed or was in progress: the longer visibility timeout of
+	// the queue, and the two attempts to reach a leader.
+	catchUpTime = 16 * time.Second
+	// minOutageTime is the shortest interval between two reports of a shard that counts as an outage.
+	minOutageTime = 5 * canaryInterval
+	// serviceCheckTimeout is how long a leader has to prove that it has its quorum.
+	serviceCheckTimeout = canaryInterval / 4
+)
+
+// ShardLags knows how late the events of each shard can be. The events of a shard without a quorum return to the
+// queue, while canaries and the events of other shards pass, so FeedLag does not show them.
+//
+// Each gateway reports the shards that it serves to the sender of canaries, and gets that one's table in the reply.
+// A new leader therefore knows how long its shard was out of service before it answers any call.
+type ShardLags struct {
+	// firstStaleTime is the earliest clock.Now() at which the table can show a stale shard.
+	firstStaleTime atomic.Int64
+
+	mutex sync.Mutex
+	// lags is indexed by shard. The system shard has no events, and its element is unused.
+	lags []shardLag
+}
+
+func newShardLags(shardCount int) *ShardLags {
+	s := &ShardLags{}
+	s.setTable(slices.Repeat([]shardLag{{}}, shardCount+1), clock.Now())
+	return s
+}
+
+// getLag returns the age of the oldest event that the shard may lack because of an outage or a backlog.
+func (l shardLag) getLag(now time.Duration) time.Duration {
+	if now < l.LateUntil {
+		return now - min(l.LateSince, l.ServiceTime)
+	}
+	return now - l.ServiceTime
+}
+
+func (l *shardLag) markLate(eventTime, now time.Duration) {
+	if now < l.LateUntil {
+		eventTime = min(eventTime, l.LateSince)
+	}
+	l.LateSince, l.LateUntil = eventTime, now+catchUpTime
+}
+
+func (l shardLag) shift(offset time.Duration) shardLag {
+	return shardLag{l.ServiceTime + offset, l.LateSince + offset, l.LateUntil + offset}
+}
+
+// IsAnyStale reports whether IsStale holds for some shard. It takes no lock while every shard is in service.
+func (s *ShardLags) IsAnyStale() bool {
+	return clock.Now() > time.Duration(s.firstStaleTime.Load()) && s.GetMaxLag() > maxFeedLag
+}
+
+// IsStale reports whether events of shard can be over maxFeedLag late.
+func (s *ShardLags) IsStale(shard statemachine.ShardID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return int(shard) < len(s.lags) && s.lags[shard].getLag(clock.Now()) > maxFeedLag
+}
+
+// GetMaxLag returns the greatest lag of any shard. It is about canaryInterval while all are in service.
+func (s *ShardLags) GetMaxLag() (lag time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := clock.Now()
+	for _, shardLag := range s.lags[1:] {
+		lag = max(lag, shardLag.getLag(now))
+	}
+	return lag
+}
+
+// setTable takes a table whose times are relative to origin.
+func (s *ShardLags) setTable(table []shardLag, origin time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lags = table
+	for index := range table {
+		table[index] = table[index].shift(origin)
+	}
+	s.updateFirstStaleTime(origin)
+}
+
+// updateFirstStaleTime requires s.mutex.
+func (s *ShardLags) updateFirstStaleTime(now time.Duration) {
+	firstStaleTime := time.Duration(math.MaxInt64)
+	for _, lag := range s.lags[1:] {
+		firstStaleTime = min(firstStaleTime, now-lag.getLag(now)+maxFeedLag)
+	}
+	s.firstStaleTime.Store(int64(firstStaleTime))
+}
+
+// addReport runs on the sender of canaries. It returns the table, with times relative to the present.
+func (s *ShardLags) addReport(report *canaryReport) []shardLag {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := clock.Now()
+	for _, shard := range report.ServedShards {
+		if int(shard) < len(s.lags) {
+			lag := &s.lags[shard]
+			if now-lag.ServiceTime > minOutageTime {
+				lag.markLate(lag.ServiceTime, now)
+			}
+			lag.ServiceTime = now
+		}
+	}
+	for _, late := range report.LateShards {
+		if int(late.Shard) < len(s.lags) {
+			s.lags[late.Shard].markLate(now-late.Age, now)
+		}
+	}
+	s.updateFirstStaleTime(now)
+	table := make([]shardLag, len(s.lags))
+	for index, lag := range s.lags {
+		table[index] = lag.shift(-now)
+	}
+	return table
+}
+
+// listServedShards returns the shards that this node leads with a quorum.
+func (m *Monitor) listServedShards(ctx context.Context) (shards []uint32) {
+	ctx, cancel := context.WithTimeout(ctx, serviceCheckTimeout)
+	defer cancel()
+	leaders := m.node.ListLeaders()
+	errs := make([]error, len(leaders))
+	var checks sync.WaitGroup
+	for index, leader := range leaders {
+		checks.Go(func() { errs[index] = leader.Read(ctx, func(*statemachine.View) {}) })
+	}
+	checks.Wait()
+	for index, leader := range leaders {
+		if errs[index] == nil {
+			shards = append(shards, uint32(leader.Shard))
+		}
+	}
+	return shards
+}
