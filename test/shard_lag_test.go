@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
@@ -44,7 +45,7 @@ func TestShardThatRegainsItsQuorumServesNoOutdatedContent(t *testing.T) {
 		reads.Go(func() {
 			content, err := reader.ReadFile(key)
 			assert.NoError(t, err, key)
-			assert.Equal(t, "new", string(content), key)
+			assert.Equal(t, "new", string(content), "%s on shard %d", key, keytable.GetShard(f.bucket.Prefix+key, 14))
 		})
 	}
 	reads.Wait()

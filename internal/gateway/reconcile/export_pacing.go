@@ -14,6 +14,12 @@ const (
 	versionBytesPerSecond = 1 << 20
 	// maxExportInterval leaves half of the 60 s of convergence for the export itself.
 	maxExportInterval = 30 * time.Second
+	// A file that has grown in more than freeGrowthCount exports without a pause is a log. Each further export adds
+	// growthIntervalStep to its interval, because Amazon S3 advises under 100,000 versions for one key.
+	freeGrowthCount    = 20
+	growthIntervalStep = time.Second
+	// maxGrowthPause is the longest delay beyond its interval after which an export continues such a series.
+	maxGrowthPause = 5 * time.Second
 )
 
 var (
@@ -25,6 +31,25 @@ var (
 type bucketWrite struct {
 	startTime time.Duration
 	size      uint64
+	// growthCount is the number of consecutive writes, up to this one, that were larger than their predecessor.
+	growthCount int
+}
+
+// getInterval returns the least time from the start of w to that of the next write of its key, which has size bytes.
+func (w bucketWrite) getInterval(size uint64) time.Duration {
+	interval := getExportInterval(min(size, w.size))
+	if size > w.size {
+		interval = max(interval, min(time.Duration(w.growthCount-freeGrowthCount)*growthIntervalStep, maxExportInterval))
+	}
+	return interval
+}
+
+// makeSuccessor describes the write of size bytes that follows w, which may be the zero value, at now.
+func (w bucketWrite) makeSuccessor(now time.Duration, size uint64) bucketWrite {
+	if size > w.size && now < w.startTime+w.getInterval(size)+maxGrowthPause {
+		return bucketWrite{now, size, w.growthCount + 1}
+	}
+	return bucketWrite{now, size, 0}
 }
 
 // exportState is the part of a task that depends on the size of its file. Only an attempt to export
@@ -52,12 +77,12 @@ func (s *scheduler) admitWrite(key string, size uint64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	export := &s.tasks[key].export
+	previous, _ := s.workers.lastWrites.GetIfPresent(key)
 	if export.isPaced {
-		if previous, exists := s.getLastWrite(key, size); exists {
-			if dueTime := previous.startTime + getExportInterval(min(size, previous.size)); now < dueTime {
-				export.plannedTime = dueTime
-				return errDeferred
-			}
+		interval := previous.getInterval(size)
+		if interval > max(s.exportDelay, exportTick) && now < previous.startTime+interval {
+			export.plannedTime = previous.startTime + interval
+			return errDeferred
 		}
 		isLarger := admission.Classify(size) > admission.Classify(export.size)
 		if export.size = size; isLarger {
@@ -65,19 +90,8 @@ func (s *scheduler) admitWrite(key string, size uint64) error {
 		}
 		s.workers.backlog.StartExport(&export.backlogShare, size)
 	}
-	export.write = bucketWrite{now, size}
+	export.write = previous.makeSuccessor(now, size)
 	return nil
-}
-
-func (s *scheduler) needsInterval(size uint64) bool {
-	return getExportInterval(size) > max(s.exportDelay, exportTick)
-}
-
-func (s *scheduler) getLastWrite(key string, size uint64) (write bucketWrite, exists bool) {
-	if !s.needsInterval(size) {
-		return write, false
-	}
-	return s.workers.lastWrites.GetIfPresent(key)
 }
 
 func (s *scheduler) beginExport(t *task, isAwaited bool) {
@@ -92,7 +106,7 @@ func (s *scheduler) finishExport(t *task, err error) (isPostponed bool) {
 	s.recordThrottling(t, err)
 	export := &t.export
 	isWritten := err == nil && export.write != bucketWrite{}
-	if isWritten && s.needsInterval(export.write.size) {
+	if isWritten && export.write.size > 0 {
 		s.workers.lastWrites.Set(t.key.Name, export.write)
 	}
 	// A key that the store refuses, or that is stuck, must not delay the saves of other keys.

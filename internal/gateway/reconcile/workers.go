@@ -43,7 +43,7 @@ type workers struct {
 	moveLimit *workqueue.AdaptiveLimit
 	backlog   *admission.Backlog
 	throttle  *admission.Throttle
-	// lastWrites holds the last export of each key whose next one may have to wait for getExportInterval.
+	// lastWrites holds the last export of the busiest keys, after which the next one may have to wait.
 	lastWrites *otter.Cache[string, bucketWrite]
 	// formerOwner may be nil.
 	formerOwner engine.FormerOwner
