@@ -7,16 +7,12 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	awsconfig "github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
-
-// credentialRefreshWindow is how long before their expiry credentials are replaced.
-const credentialRefreshWindow = 2 * time.Minute
 
 // awsSettings holds the parts of the standard AWS configuration that have no flag.
 type awsSettings struct {
@@ -43,13 +39,13 @@ func (c *Config) loadAWSSettings(ctx context.Context) error {
 		c.aws.transport = client.GetTransport()
 	}
 	// Each refresh loads the chain again, because the SDK reads a credentials file only once.
-	c.Credentials = aws.NewCredentialsCache(aws.CredentialsProviderFunc(func(ctx context.Context) (aws.Credentials, error) {
+	c.Credentials = newCredentialsCache(func(ctx context.Context) (aws.Credentials, error) {
 		loaded, err := load(ctx)
 		if err != nil {
 			return aws.Credentials{}, err
 		}
 		return loaded.Credentials.Retrieve(ctx)
-	}), func(options *aws.CredentialsCacheOptions) { options.ExpiryWindow = credentialRefreshWindow })
+	})
 	return nil
 }
 

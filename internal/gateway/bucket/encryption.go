@@ -1,16 +1,20 @@
 package bucket
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 const (
 	encryptionHeader = "x-amz-server-side-encryption"
 	kmsKeyHeader     = encryptionHeader + "-aws-kms-key-id"
 	kmsMethodPrefix  = "aws:kms"
+	storeKeyMethod   = "AES256"
 )
 
 // Encryption is the server-side encryption that writes request. The zero value leaves it to the bucket.
@@ -39,6 +43,27 @@ func (r *request) addEncryption(encryption Encryption) {
 	if encryption.KMSKeyID != "" {
 		r.addHeader(kmsKeyHeader, encryption.KMSKeyID)
 	}
+}
+
+// RemoveRefusedEncryption selects the bucket's default in place of an inherited SSE-S3 setting, and reports whether it
+// did. It does so only if writeErr is a refusal, and two writes that cannot take effect show that the bucket's policy
+// denies just that header, as when the bucket has changed to SSE-KMS.
+func (c *Client) RemoveRefusedEncryption(ctx context.Context, metadata *Metadata, writeErr error) bool {
+	if !status.Is(writeErr, status.PermissionDenied) || metadata.Headers[encryptionHeader] != storeKeyMethod {
+		return false
+	}
+	condition := Condition{ETag: mismatchedETag}
+	explicit := &Metadata{Headers: map[string]string{encryptionHeader: storeKeyMethod}}
+	_, explicitErr := c.Put(ctx, transferProbeKey, explicit, condition)
+	if !status.Is(explicitErr, status.PermissionDenied) {
+		return false
+	}
+	_, defaultErr := c.Put(ctx, transferProbeKey, nil, condition)
+	if !status.Is(defaultErr, status.Stale) {
+		return false
+	}
+	delete(metadata.Headers, encryptionHeader)
+	return true
 }
 
 // IsEncrypted reports whether the version has server-side encryption.

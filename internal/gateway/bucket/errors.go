@@ -19,7 +19,7 @@ import (
 //	Archived          the object must be restored first
 //	Overloaded        the store throttled the request
 //	Unavailable       no answer from the store itself, a server error, a redirect or an expired signature
-//	PermissionDenied  the store rejected the credentials or the policy forbids the call
+//	PermissionDenied  the store rejected the credentials, the policy forbids the call, or the KMS key is unusable
 //	Unsupported       the store cannot do the operation safely
 //	InvalidArgument   any other refusal
 type Error struct {
@@ -198,12 +198,16 @@ func classifyServiceError(request *request, httpStatus int, document errorDocume
 		return status.Stale
 	case "InvalidObjectState", "ObjectNotInActiveTierError":
 		return status.Archived
-	case "SlowDown":
+	case "SlowDown", "ThrottlingException", "KMS.ThrottlingException":
 		return status.Overloaded
 	case "NoSuchBucket", "NoSuchUpload", "PermanentRedirect": // the last means a wrong --region
 		return status.InvalidArgument
 	case "RequestTimeout", "RequestTimeTooSkewed", "BadDigest", "IncompleteBody":
 		return status.Unavailable
+	case "KMS.KMSInternalException", "KMS.DependencyTimeoutException", "KMS.KeyUnavailableException":
+		return status.Unavailable
+	case "KMS.DisabledException", "KMS.KMSInvalidStateException", "KMS.NotFoundException", "KMS.AccessDeniedException":
+		return status.PermissionDenied
 	case "AccessDenied":
 		if strings.Contains(document.Message, "expired") {
 			return status.Unavailable

@@ -63,6 +63,8 @@ type Metadata struct {
 	Tags string
 	// ReplacesTags makes a copy use Tags instead of those of its source.
 	ReplacesTags bool
+	// Lock protects the new version. Head does not fill it, so that no write inherits it by accident; see Object.Lock.
+	Lock ObjectLock
 	// IsModeAssumed means that the mode in User is Config.UnknownMarkerMode, which no write has stated.
 	IsModeAssumed bool
 }
@@ -76,6 +78,8 @@ type Object struct {
 	// Metadata and TagCount are not set in a listing.
 	Metadata Metadata
 	TagCount int
+	// Lock is not set in a listing. See Client.ConfirmObjectLock.
+	Lock ObjectLock
 	// IsInArchiveTier means that Intelligent-Tiering has archived the object, which keeps its storage class.
 	IsInArchiveTier bool
 	// Refusal is the error of a HEAD that the store refused for this object alone. Metadata is then unknown.
@@ -216,6 +220,7 @@ func (c *Client) addMetadata(r *request, metadata *Metadata) {
 		prefixLength = len(userPrefix)
 	}
 	metadata = metadata.encodeOverflow(prefixLength)
+	c.addObjectLock(r, metadata.Lock)
 	if metadata.ContentType != "" {
 		r.addHeader("content-type", metadata.ContentType)
 	}
@@ -239,6 +244,7 @@ func decodeObject(key string, header http.Header) *Object {
 		object.ETag = `"` + object.ETag[sealedETagLength-plainETagLength+1:]
 	}
 	object.Metadata.ContentType = header.Get("Content-Type")
+	object.Lock = decodeObjectLock(header)
 	object.IsInArchiveTier = header.Get("X-Amz-Archive-Status") != ""
 	object.TagCount = int(parseUint32(header.Get("X-Amz-Tagging-Count"), 10, 0))
 	for name, values := range header {

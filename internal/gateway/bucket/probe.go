@@ -125,6 +125,10 @@ func (c *Client) Probe(ctx context.Context) error {
 	} else if err != nil {
 		return fmt.Errorf("probe bucket %q: %w", c.config.Bucket, err)
 	}
+	_, err = retryTest(ctx, func() (bool, error) { return true, c.probeObjectLock(ctx, p) })
+	if err != nil {
+		return err
+	}
 	c.defaultKMSKey.Store(&p.defaultKMSKey)
 	c.storeCapabilities(found)
 	c.capabilities.Store(&found)
@@ -189,12 +193,13 @@ func (p *prober) findCapabilities(ctx context.Context) (found Capabilities, err 
 	return found, nil
 }
 
-// MonitorVersioning calls CheckVersioning periodically until ctx ends.
+// MonitorVersioning calls CheckVersioning, and checks for Object Lock, periodically until ctx ends.
 func (c *Client) MonitorVersioning(ctx context.Context) {
 	for clock.Sleep(ctx, versioningCheckInterval) == nil {
 		if err := c.CheckVersioning(ctx); status.Is(err, status.Unsupported) {
 			slog.Error("saves and exports are stopped until versioning is enabled again", "error", err)
 		}
+		c.detectObjectLock(ctx)
 	}
 }
 

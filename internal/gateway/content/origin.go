@@ -11,7 +11,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
-// selectOrigin returns the version whose metadata upload inherits: upload.Replaced, own, or nil. It has the encryption of either.
+// selectOrigin returns the version whose metadata upload inherits: upload.Replaced, own, or nil. It has the encryption of either,
+// and the lock of own.
 func (s *Service) selectOrigin(ctx context.Context, upload *Upload, own *model.ObjectRef, needsTags bool) (origin *bucket.Object, isReplaced bool, err error) {
 	var replaced *bucket.Object
 	if !upload.KeepAttributes {
@@ -25,6 +26,10 @@ func (s *Service) selectOrigin(ctx context.Context, upload *Upload, own *model.O
 	origin, err = s.readMetadata(ctx, own, !hasClientMetadata(replaced) && (needsTags || replaced != nil))
 	if err != nil || replaced == nil {
 		return origin, false, err
+	}
+	replaced.Lock = bucket.ObjectLock{}
+	if origin != nil {
+		replaced.Lock = origin.Lock
 	}
 	origin = s.mergeOrigins(replaced, origin)
 	return origin, origin == replaced, nil

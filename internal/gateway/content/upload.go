@@ -62,7 +62,7 @@ func (s *Service) Upload(ctx context.Context, upload *Upload) (written model.Obj
 		return model.ObjectRef{}, err
 	}
 	written, err = s.writeVersion(ctx, upload, metadata, isCopy)
-	if metadata.RemoveRefusedStorageClass(err) {
+	if metadata.RemoveRefusedStorageClass(err) || s.bucket.RemoveRefusedEncryption(ctx, metadata, err) {
 		written, err = s.writeVersion(ctx, upload, metadata, isCopy)
 	}
 	if err == nil {
@@ -101,6 +101,13 @@ func (u *Upload) getSize() uint64 {
 	return u.Snapshot.Stat.Size
 }
 
+// hasBytesOfOrigin reports whether u only renames an object or changes its attributes. An empty object has no
+// extent that would show this, and the target of a symlink never changes.
+func (u *Upload) hasBytesOfOrigin() bool {
+	hasFixedBytes := u.getSize() == 0 || u.Snapshot.Stat.Kind == model.KindSymlink
+	return findUnchangedObject(u.Snapshot) != nil || hasFixedBytes && u.Origin != nil && u.Origin.Size == u.getSize()
+}
+
 // findUnchangedObject returns the object version that has exactly the bytes of snapshot, or nil.
 func findUnchangedObject(snapshot *model.Snapshot) *model.ObjectRef {
 	if len(snapshot.Extents) != 1 {
@@ -134,6 +141,12 @@ func (s *Service) buildMetadata(ctx context.Context, upload *Upload, source *mod
 	if origin != nil {
 		metadata = &origin.Metadata
 		metadata.ReplacesTags = isReplaced
+		if upload.hasBytesOfOrigin() {
+			metadata.Lock, err = s.bucket.ConfirmObjectLock(ctx, cmp.Or(upload.Origin, source), origin.Lock)
+		}
+		if err != nil {
+			return nil, err
+		}
 		if hasSameBytes := upload.getSize() == origin.Size && (origin.Size == 0 || source != nil && source.ETag == origin.ETag); !hasSameBytes {
 			if err := s.renewContentDescriptions(ctx, upload, metadata); err != nil {
 				return nil, err
