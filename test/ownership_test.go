@@ -175,12 +175,14 @@ func TestFormerOwnerExportsItsBacklogOnlyAsConflictCopies(t *testing.T) {
 			proxy.store.ServeHTTP(writer, request)
 		}
 	})
-	host.runScript("echo -n former | tee edited overwritten created; rm removed; mv renamed moved; truncate -s 9M large")
+	host.runScript("echo -n former | tee edited overwritten created")
+	host.runScript("rm removed; mv renamed moved; truncate -s 9M large")
 	isCutOff.Store(true)
 
 	config, transferStart := makeClusterConfig(store, ""), time.Now()
 	config.Transfer = devcluster.TransferAfterWait
-	successor := &fixture{t: t, cluster: devclustertest.Start(t, config), directory: former.directory, bucket: former.bucket}
+	successorCluster := devclustertest.Start(t, config)
+	successor := &fixture{t: t, cluster: successorCluster, directory: former.directory, bucket: former.bucket}
 	require.GreaterOrEqual(t, time.Since(transferStart), 30*time.Second)
 	successor.hosts = []*process{successor.startProcess(0)}
 	require.NoError(t, successor.hosts[0].openFile("locked", os.O_RDWR).Lock(nonBlockingFlock))

@@ -8,23 +8,41 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/verify/s3client"
 )
+
+const lagTestShardCount = 14
+
+func findPrefixOnShard(shard statemachine.ShardID) string {
+	for index := 0; ; index++ {
+		prefix := fmt.Sprint("claims", index, "/")
+		if keytable.GetShard(prefix, lagTestShardCount) == shard {
+			return prefix
+		}
+	}
+}
 
 // The shards that keep their quorum keep the lag of the whole feed low, so only the lag of each shard shows the outage.
 func TestShardThatRegainsItsQuorumServesNoOutdatedContent(t *testing.T) {
 	const directoryCount, outage = 40, 35 * time.Second
-	arguments := append([]string{"--shards=14", "--replicas=3"}, longLease...)
+	arguments := append([]string{fmt.Sprint("--shards=", lagTestShardCount), "--replicas=3"}, longLease...)
 	f := startPrivateCluster(t, devcluster.Config{Gateways: 7, Stores: 1, Hosts: 1, GatewayArgs: arguments})
+	// The parent's shard decides whether the imports of the other shards wait too, so both cases are present.
+	parents := []string{findPrefixOnShard(3), findPrefixOnShard(6)}
+	f.directory, f.bucket = "", s3client.New(&f.cluster.Info, "")
+	f.hosts[0] = f.startProcess(0)
 	readers := map[string]*process{}
 	for index := range directoryCount {
-		key := fmt.Sprint(index, "/scan")
+		key := fmt.Sprint(parents[index%2], index, "/scan")
 		f.importObject(key, "old")
 		readers[key] = f.startProcess(0)
 		readers[key].requireContent(key, "old")
 	}
-	paused := f.cluster.Gateways[4:6] // Each shard is on three consecutive gateways, and that of the root on none of these.
+	// Each shard is on three consecutive gateways, so shard 3 loses its quorum, and shards 1 and 6 keep theirs.
+	paused := f.cluster.Gateways[4:6]
 	for _, gateway := range paused {
 		gateway.Pause()
 	}
@@ -37,6 +55,8 @@ func TestShardThatRegainsItsQuorumServesNoOutdatedContent(t *testing.T) {
 		}
 		time.Sleep(50 * time.Millisecond)
 	}
+	_, err := f.hosts[0].ReadDirectory(".")
+	assert.NoError(t, err, "the shards with a quorum still serve")
 	for _, gateway := range paused {
 		gateway.Resume()
 	}
@@ -45,7 +65,7 @@ func TestShardThatRegainsItsQuorumServesNoOutdatedContent(t *testing.T) {
 		reads.Go(func() {
 			content, err := reader.ReadFile(key)
 			assert.NoError(t, err, key)
-			assert.Equal(t, "new", string(content), "%s on shard %d", key, keytable.GetShard(f.bucket.Prefix+key, 14))
+			assert.Equal(t, "new", string(content), key)
 		})
 	}
 	reads.Wait()

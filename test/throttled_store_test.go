@@ -22,7 +22,8 @@ func (f *fixture) saveFilesUntil(directory string, deadline time.Time) (fileCoun
 		host := f.startProcess(0)
 		writers.Go(func() {
 			for ; time.Now().Before(deadline); counts[writer]++ {
-				assert.NoError(f.t, host.WriteFile(fmt.Sprintf("%s/%d-%d", directory, writer, counts[writer]), []byte("x")))
+				path := fmt.Sprintf("%s/%d-%d", directory, writer, counts[writer])
+				assert.NoError(f.t, host.WriteFile(path, []byte("x")))
 				time.Sleep(20 * time.Millisecond)
 			}
 		})

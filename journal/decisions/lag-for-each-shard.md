@@ -12,11 +12,16 @@ For about 1 s after the outage, 11 and 13 of 40 documents were read in a version
 | Every new leader starts stale | Each failover would make lookups check the bucket for 16 s, although its events are seconds old. Rejected. |
 | The time of the shard's last command | An idle shard looks like one that was down, and it compares wall clocks. Rejected. |
 | Consumers report the events that they could not deliver | Misses the events that a paused gateway had received, and the report can follow the first read. Rejected. |
-| Any late shard makes the whole feed stale | Turns a partial outage into a HEAD for every open of the cluster. Used only to stop pages and the renewal of directory leases. |
 | Each gateway reports the shards that it serves to the sender of canaries, and keeps a copy of that table | A new leader knows the length of the outage before its first answer. It adds no call, since gateways already ask that leader every 2 s. Chosen. |
 
 Nothing says when the last waiting event has returned, so a shard stays late for 16 s: the longer visibility timeout and two attempts to reach a leader.
 Its own late events extend that. With this, 0 of 40 documents were old.
+
+## What failed
+
+At first an outage made only that shard stale. The test then failed in 3 of 8 runs, with old documents on shards that had never lost their quorum: their imports
+had waited for the shard of a parent directory. Following the prefixes of the ancestors would miss a renamed one. So an outage counts for all shards, at the price of one check for each
+name and 5 s while any shard has been down for over 30 s. Late events alone still count only for their shard.
 
 ## Not covered
 

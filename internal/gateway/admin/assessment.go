@@ -140,7 +140,9 @@ func (s *Status) addTransferProblems(replies []membership.Reply[nodeStatus]) {
 }
 
 // addFailingReads omits reads if they all fail, which is a problem of its own.
-func (s *Status) addFailingReads(node membership.NodeID, kind string, reads reconcile.FailingReads, areAllFailing bool) {
+func (s *Status) addFailingReads(
+	node membership.NodeID, kind string, reads reconcile.FailingReads, areAllFailing bool,
+) {
 	s.AddProblem(reads.Count > 0 && !areAllFailing, "%d recent %s of gateway %d below %q failed: %s",
 		reads.Count, kind, node, "/"+reads.Prefix, quoteText(reads.Cause))
 }
@@ -150,9 +152,10 @@ func (s *Status) addAdvice(replies []membership.Reply[nodeStatus]) {
 	for _, reply := range replies {
 		report := &reply.Response.Sync
 		s.addAction(report.CanaryRemovalFailure != "", "Delete markers accumulate below .duplexfs/canary/. Permit "+
-			"s3:DeleteObjectVersion there, or expire them with a lifecycle rule: %s", quoteText(report.CanaryRemovalFailure))
-		s.addAction(report.ThrottledRate > 0, "The bucket throttles writes below %q, so gateway %d slows saves there to "+
-			"%.0f a second.", "/"+report.ThrottledPrefix, reply.Node, report.ThrottledRate)
+			"s3:DeleteObjectVersion there, or expire them with a lifecycle rule: %s",
+			quoteText(report.CanaryRemovalFailure))
+		s.addAction(report.ThrottledRate > 0, "The bucket throttles writes below %q, so gateway %d slows "+
+			"saves there to %.0f a second.", "/"+report.ThrottledPrefix, reply.Node, report.ThrottledRate)
 	}
 }
 

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -19,7 +20,9 @@ const ownershipPollInterval = 100 * time.Millisecond
 
 var ownershipMethod = rpc.NewMethod[ownershipRequest, ownershipReply](1040, "admin.ownership")
 
-func (s *Server) serveOwnership(ctx context.Context, conn *rpc.Conn, request *ownershipRequest) (*ownershipReply, error) {
+func (s *Server) serveOwnership(
+	ctx context.Context, conn *rpc.Conn, request *ownershipRequest,
+) (*ownershipReply, error) {
 	if request.IsTransfer {
 		err := s.Ownership.Transfer(ctx, request.SkipsWait)
 		if err != nil {
@@ -66,14 +69,14 @@ func (c *Client) TransferOwnership(ctx context.Context, skipsWait bool, reportWa
 			}
 		}
 		if slices.Contains(states, bucket.OwnershipLost) {
-			return fmt.Errorf("another transfer has taken the prefix from this cluster")
+			return errors.New("another transfer has taken the prefix from this cluster")
 		}
 		if slices.Equal(slices.Compact(states), []bucket.OwnershipState{bucket.OwnershipHeld}) {
 			return nil
 		}
 		err := clock.Sleep(ctx, ownershipPollInterval)
 		if err != nil {
-			return fmt.Errorf("the transfer is recorded, but the cluster does not serve yet; see duplexfs status: %w", err)
+			return fmt.Errorf("the transfer is recorded, but has not ended; see duplexfs status: %w", err)
 		}
 	}
 }

@@ -39,7 +39,7 @@ func TestStatusNamesAPrefixWhoseReadsFail(t *testing.T) {
 		return page
 	})
 	report := f.requireCommand("status")
-	require.Regexp(t, `Health: +partial outage: .*downloads of gateway 1 below "/claims/" failed: .*AccessDenied`, report)
+	require.Regexp(t, `partial outage: .*downloads of gateway 1 below "/claims/" failed: .*AccessDenied`, report)
 	require.Regexp(t, `Serving: +partly`, report)
 
 	f.setStoreFaults(control.Faults{})

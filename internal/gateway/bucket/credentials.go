@@ -31,8 +31,8 @@ func newCredentialsCache(retrieve aws.CredentialsProviderFunc) *aws.CredentialsC
 			return aws.Credentials{}, err
 		}
 		slog.Warn("cannot refresh the credentials; using the previous ones", "expiry", kept.Expires, "error", err)
-		postponed := *kept // The cache subtracts the window.
-		postponed.Expires = time.Now().Add(min(credentialRetryDelay, time.Until(kept.Expires)) + credentialRefreshWindow)
+		postponed, delay := *kept, min(credentialRetryDelay, time.Until(kept.Expires))
+		postponed.Expires = time.Now().Add(delay + credentialRefreshWindow) // The cache subtracts the window.
 		return postponed, nil
 	}
 	return aws.NewCredentialsCache(aws.CredentialsProviderFunc(refresh), func(options *aws.CredentialsCacheOptions) {

@@ -165,7 +165,8 @@ func (c *Client) DeleteObjects(ctx context.Context, deletions []Deletion, issued
 	for index, deletion := range deletions {
 		if result := &results[index]; result.Err != nil {
 			group.Go(func() error {
-				result.Marker, result.Err = c.retryUnreadableDelete(ctx, deletion.Key, deletion.makeCondition(issuedAt), result.Err)
+				condition := deletion.makeCondition(issuedAt)
+				result.Marker, result.Err = c.retryUnreadableDelete(ctx, deletion.Key, condition, result.Err)
 				return nil
 			})
 		}

@@ -18,7 +18,8 @@ import (
 const emptyETag = `"d41d8cd98f00b204e9800998ecf8427e"`
 
 // resultPattern matches the root element of each XML document that the client reads.
-var resultPattern = regexp.MustCompile(`<(\w+Result|Tagging|(Versioning|ObjectLock)Configuration|LegalHold|Retention)\b`)
+var resultPattern = regexp.MustCompile(
+	`<(\w+Result|Tagging|(Versioning|ObjectLock)Configuration|LegalHold|Retention)\b`)
 
 // isProxyPage reports whether nothing shows that response, which has a successful status, is the store's.
 // A proxy can serve a static page, with status 200 and an ETag, for every request.

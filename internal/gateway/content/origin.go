@@ -11,8 +11,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
-// selectOrigin returns the version whose metadata upload inherits: upload.Replaced, own, or nil. It has the encryption of either,
-// and the lock of own.
+// selectOrigin returns the version whose metadata upload inherits: upload.Replaced, own, or nil.
+// It has the encryption of either, and the lock of own.
 func (s *Service) selectOrigin(ctx context.Context, upload *Upload, own *model.ObjectRef, needsTags bool) (origin *bucket.Object, isReplaced bool, err error) {
 	var replaced *bucket.Object
 	if !upload.KeepAttributes {

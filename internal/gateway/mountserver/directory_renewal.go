@@ -25,7 +25,8 @@ func (s *Server) renewDirectories(ctx context.Context, conn *rpc.Conn, request *
 	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
 	defer cancel()
 	for index, renewal := range request.Renewals {
-		if term, err := s.getServingTerm(renewal.Shard); err == nil && term.leader.Read(ctx, func(*statemachine.View) {}) == nil {
+		term, err := s.getServingTerm(renewal.Shard)
+		if err == nil && term.leader.Read(ctx, func(*statemachine.View) {}) == nil {
 			reply.Grants[index] = new(term.directories.Grant(conn, renewal.Version, 0, 0))
 		}
 	}

@@ -26,7 +26,8 @@ func TestClaimWaitsForEveryClusterThatCanStillAct(t *testing.T) {
 		require.Equal(t, step.expectedWaitSeconds, r.findClaim(step.added.Cluster).WaitSeconds, step.added.Cluster)
 		require.Len(t, r.Claims, step.expectedClaimCount, step.added.Cluster)
 	}
-	require.ElementsMatch(t, []string{"first", "disjoint", "nested", "vacated", "chained", "replacement"}, r.FormerClusters)
+	displaced := []string{"first", "disjoint", "nested", "vacated", "chained", "replacement"}
+	require.ElementsMatch(t, displaced, r.FormerClusters)
 }
 
 func TestRecordIsBounded(t *testing.T) {

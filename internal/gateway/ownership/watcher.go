@@ -31,7 +31,8 @@ type Config struct {
 	Bucket *bucket.Client
 	// AwaitClusterID returns the id of the cluster once that has been founded.
 	AwaitClusterID func(context.Context) (uint64, error)
-	// CheckRemoval fails with shard.ErrRemoved if the gateway must stop. No version of the record counts before it has passed.
+	// CheckRemoval fails with shard.ErrRemoved if the gateway must stop.
+	// No version of the record counts before it has passed.
 	CheckRemoval func(context.Context) error
 	// Address is that of the gateway, and LeaseDuration that of its hosts.
 	Address       string
@@ -176,7 +177,8 @@ func (w *Watcher) assessRecord(stored *storedRecord, own claim) bucket.Ownership
 		return refuse(bucket.OwnershipLost, "prefix %q of the bucket was transferred to another cluster", own.Prefix)
 	case held == nil && other != nil:
 		return refuse(bucket.OwnershipRefused, "%s: cluster %s, with the gateway %s, serves prefix %q of the bucket; "+
-			"to replace that cluster, run duplexfs ownership transfer", RefusalText, other.Cluster, other.Gateway, other.Prefix)
+			"to replace that cluster, run duplexfs ownership transfer",
+			RefusalText, other.Cluster, other.Gateway, other.Prefix)
 	case held == nil || held.LeaseSeconds < own.LeaseSeconds:
 		return bucket.Ownership{} // planUpdate writes the claim, or the lease that a successor must wait out.
 	case held.WaitSeconds > 0 && w.waitStart == 0:

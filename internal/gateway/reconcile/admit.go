@@ -34,10 +34,14 @@ func (s *Service) Admit(ctx context.Context, shard statemachine.ShardID) error {
 func (s *Service) isAdmitting() bool { return s.health.HasBucketContact() && s.bucket.IsOwner() }
 
 // AdmitExport also waits while the export of a file of fileSize bytes in directory would be late.
-func (s *Service) AdmitExport(ctx context.Context, shard statemachine.ShardID, directory model.InodeID, fileSize uint64) error {
+func (s *Service) AdmitExport(
+	ctx context.Context, shard statemachine.ShardID, directory model.InodeID, fileSize uint64,
+) error {
 	_, pacedRate := s.workers.throttle.GetPacing()
 	if pacedRate > 0 {
-		err := s.waitAsLeader(ctx, shard, func(ctx context.Context) error { return s.awaitThrottledBacklog(ctx, directory) })
+		err := s.waitAsLeader(ctx, shard, func(ctx context.Context) error {
+			return s.awaitThrottledBacklog(ctx, directory)
+		})
 		if err != nil {
 			return err
 		}

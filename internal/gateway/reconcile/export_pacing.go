@@ -39,7 +39,8 @@ type bucketWrite struct {
 func (w bucketWrite) getInterval(size uint64) time.Duration {
 	interval := getExportInterval(min(size, w.size))
 	if size > w.size {
-		interval = max(interval, min(time.Duration(w.growthCount-freeGrowthCount)*growthIntervalStep, maxExportInterval))
+		growthInterval := time.Duration(w.growthCount-freeGrowthCount) * growthIntervalStep
+		interval = max(interval, min(growthInterval, maxExportInterval))
 	}
 	return interval
 }

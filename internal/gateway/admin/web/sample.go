@@ -140,7 +140,8 @@ func combineSamples(samples []*nodeSample, shardCount int) []float64 {
 				values[index] += value
 			}
 		}
-		callRates, transferRates = addElements(callRates, sample.CallRates), addElements(transferRates, sample.TransferRates)
+		callRates = addElements(callRates, sample.CallRates)
+		transferRates = addElements(transferRates, sample.TransferRates)
 		if len(sample.CallBounds) > len(callBounds) {
 			callBounds = sample.CallBounds
 		}

@@ -108,7 +108,8 @@ func (b *Backlog) StartExport(export *Export, fileSize uint64) {
 	b.classes[Classify(fileSize)].addExport(export, getCost(fileSize), false)
 }
 
-// AddThrottledExport accounts for export as a save that a Throttle paces. With isQueued its age counts until EndQueueTime.
+// AddThrottledExport accounts for export as a save that a Throttle paces.
+// With isQueued its age counts until EndQueueTime.
 func (b *Backlog) AddThrottledExport(export *Export, isQueued bool) {
 	if export.queueTime == nil {
 		export.Remove(false)

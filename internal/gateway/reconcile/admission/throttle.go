@@ -145,7 +145,7 @@ func (t *Throttle) RecordAcceptance(key string) {
 	}
 }
 
-// RecordRefusal accounts for SlowDown on an export of key. refusalCount counts it and the key's refusals just before it.
+// RecordRefusal accounts for SlowDown on an export of key. refusalCount counts its consecutive refusals.
 func (t *Throttle) RecordRefusal(key string, refusalCount int) {
 	now := clock.Now()
 	t.mutex.Lock()

@@ -87,7 +87,8 @@ func (e *Engine) storeFormerOwnerCopy(ctx context.Context, state keyState, sourc
 			return err
 		}
 		exportID := formatExportID(copyKey, nonce)
-		upload.UserMetadata[ExportMetadataName], upload.Condition = exportID+":", bucket.Condition{IsByFormerOwner: true}
+		upload.UserMetadata[ExportMetadataName] = exportID + ":"
+		upload.Condition = bucket.Condition{IsByFormerOwner: true}
 		_, err = e.FormerOwner.UploadCopy(ctx, upload)
 		if err == nil {
 			slog.Warn("conflict copy created", "audit", true, "path", copyKey, "original_path", state.Name,

@@ -110,5 +110,6 @@ func (m *Monitor) serveCanary(_ context.Context, _ *rpc.Conn, canary *canaryRepo
 	if _, err := fmt.Sscanf(canary.Name, canaryNameFormat, &processID, &sendTime); err == nil && processID == m.processID {
 		m.Feed.recordCanary(sendTime)
 	}
-	return &canaryLag{Lag: m.Feed.getCanaryAge(), IsMeasured: m.Feed.IsMeasured(), Shards: m.Shards.addReport(canary)}, nil
+	shards := m.Shards.addReport(canary)
+	return &canaryLag{Lag: m.Feed.getCanaryAge(), IsMeasured: m.Feed.IsMeasured(), Shards: shards}, nil
 }

@@ -34,7 +34,7 @@ type FeedLag struct {
 	// eventAges has one sample per key in the current interval. medianAge is that of the previous one.
 	eventAges map[string]time.Duration
 	medianAge time.Duration
-	// shardAges and lateShards are eventAges and medianAge for each shard. The latter omits the shards that are not stale.
+	// shardAges and lateShards are eventAges and medianAge for each shard. The latter has only stale shards.
 	shardAges  map[statemachine.ShardID]map[string]time.Duration
 	lateShards []lateShard
 	// startupTimes has the clock.Now() at which the store wrote each key, until the lag is measured.

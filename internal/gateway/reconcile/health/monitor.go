@@ -40,7 +40,8 @@ type Monitor struct {
 // NewMonitor registers a Monitor with node, which must not be running yet.
 func NewMonitor(node *shard.Node, client *bucket.Client) *Monitor {
 	m := &Monitor{
-		Feed: newFeedLag(), Shards: newShardLags(node.ShardCount()), node: node, bucket: client, processID: rand.Uint64(),
+		Feed: newFeedLag(), Shards: newShardLags(node.ShardCount()),
+		node: node, bucket: client, processID: rand.Uint64(),
 	}
 	rpc.Handle(node.Mux(), reportCanary, pki.RoleNode, m.serveCanary)
 	return m

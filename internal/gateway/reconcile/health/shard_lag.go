@@ -2,7 +2,6 @@ package health
 
 import (
 	"context"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,13 +25,14 @@ const (
 // queue, while canaries and the events of other shards pass, so FeedLag does not show them.
 //
 // Each gateway reports the shards that it serves to the sender of canaries, and gets that one's table in the reply.
-// A new leader therefore knows how long its shard was out of service before it answers any call.
+// A new leader therefore knows how long its shard was out of service before it answers any call. An outage counts
+// for every shard, because an import needs the shards of all directories above its key.
 type ShardLags struct {
 	// firstStaleTime is the earliest clock.Now() at which the table can show a stale shard.
 	firstStaleTime atomic.Int64
 
 	mutex sync.Mutex
-	// lags is indexed by shard. The system shard has no events, and its element is unused.
+	// lags is indexed by shard. The system shard has no events, so its element holds the last outage of any other.
 	lags []shardLag
 }
 
@@ -42,12 +42,12 @@ func newShardLags(shardCount int) *ShardLags {
 	return s
 }
 
-// getLag returns the age of the oldest event that the shard may lack because of an outage or a backlog.
-func (l shardLag) getLag(now time.Duration) time.Duration {
+// getBacklogAge returns the age of the oldest event that can still be in the queue after an outage or a backlog.
+func (l shardLag) getBacklogAge(now time.Duration) time.Duration {
 	if now < l.LateUntil {
-		return now - min(l.LateSince, l.ServiceTime)
+		return now - l.LateSince
 	}
-	return now - l.ServiceTime
+	return 0
 }
 
 func (l *shardLag) markLate(eventTime, now time.Duration) {
@@ -63,25 +63,39 @@ func (l shardLag) shift(offset time.Duration) shardLag {
 
 // IsAnyStale reports whether IsStale holds for some shard. It takes no lock while every shard is in service.
 func (s *ShardLags) IsAnyStale() bool {
-	return clock.Now() > time.Duration(s.firstStaleTime.Load()) && s.GetMaxLag() > maxFeedLag
+	now := clock.Now()
+	if now <= time.Duration(s.firstStaleTime.Load()) {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.getMaxLag(now) > maxFeedLag
 }
 
 // IsStale reports whether events of shard can be over maxFeedLag late.
 func (s *ShardLags) IsStale(shard statemachine.ShardID) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return int(shard) < len(s.lags) && s.lags[shard].getLag(clock.Now()) > maxFeedLag
+	now := clock.Now()
+	return int(shard) >= len(s.lags) || max(s.getOutageAge(now), s.lags[shard].getBacklogAge(now)) > maxFeedLag
 }
 
-// GetMaxLag returns the greatest lag of any shard. It is about canaryInterval while all are in service.
-func (s *ShardLags) GetMaxLag() (lag time.Duration) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	now := clock.Now()
-	for _, shardLag := range s.lags[1:] {
-		lag = max(lag, shardLag.getLag(now))
+// getOutageAge is about canaryInterval while all shards are in service. It requires s.mutex.
+func (s *ShardLags) getOutageAge(now time.Duration) time.Duration {
+	age := s.lags[statemachine.SystemShard].getBacklogAge(now)
+	for _, lag := range s.lags[1:] {
+		age = max(age, now-lag.ServiceTime)
 	}
-	return lag
+	return age
+}
+
+// getMaxLag requires s.mutex.
+func (s *ShardLags) getMaxLag(now time.Duration) time.Duration {
+	age := s.getOutageAge(now)
+	for _, lag := range s.lags {
+		age = max(age, lag.getBacklogAge(now))
+	}
+	return age
 }
 
 // setTable takes a table whose times are relative to origin.
@@ -97,11 +111,7 @@ func (s *ShardLags) setTable(table []shardLag, origin time.Duration) {
 
 // updateFirstStaleTime requires s.mutex.
 func (s *ShardLags) updateFirstStaleTime(now time.Duration) {
-	firstStaleTime := time.Duration(math.MaxInt64)
-	for _, lag := range s.lags[1:] {
-		firstStaleTime = min(firstStaleTime, now-lag.getLag(now)+maxFeedLag)
-	}
-	s.firstStaleTime.Store(int64(firstStaleTime))
+	s.firstStaleTime.Store(int64(now - s.getMaxLag(now) + maxFeedLag))
 }
 
 // addReport runs on the sender of canaries. It returns the table, with times relative to the present.
@@ -113,7 +123,7 @@ func (s *ShardLags) addReport(report *canaryReport) []shardLag {
 		if int(shard) < len(s.lags) {
 			lag := &s.lags[shard]
 			if now-lag.ServiceTime > minOutageTime {
-				lag.markLate(lag.ServiceTime, now)
+				s.lags[statemachine.SystemShard].markLate(lag.ServiceTime, now)
 			}
 			lag.ServiceTime = now
 		}
