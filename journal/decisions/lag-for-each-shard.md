@@ -20,9 +20,11 @@ Its own late events extend that. With this, 0 of 40 documents were old.
 ## What failed
 
 At first an outage made only that shard stale. The test then failed in 3 of 8 runs, with old documents on shards that had never lost their quorum: their imports
-had waited for the shard of a parent directory. Following the prefixes of the ancestors would miss a renamed one. So an outage counts for all shards, at the price of one check for each
-name and 5 s while any shard has been down for over 30 s. Late events alone still count only for their shard.
+had waited for the shard of a parent directory. Counting any outage for all shards fixed that, but a listing of the root then failed during the outage, in 4 of 4 runs,
+because its check needs the shards of its subdirectories. So a continuing outage counts for the directories whose prefixes lead through that shard, and one that has ended counts for all.
 
 ## Not covered
 
 If the sender of canaries is a new process that has never received the table, it counts each shard from its own start. The age of the first events then applies, as after any restart of all gateways.
+
+A directory that was renamed is not on the shard of its prefix. If its own shard is down, the directories below it are stale only from the report that ends the outage, up to 2 s after it.

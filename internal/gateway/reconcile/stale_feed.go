@@ -1,6 +1,9 @@
 package reconcile
 
 import (
+	"strings"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
@@ -18,10 +21,18 @@ func (s *Service) isFeedStaleFor(directory model.InodeID) bool {
 	if directory.Home() == statemachine.SystemShard || s.health.Shards.IsStale(directory.Home()) {
 		return true
 	}
-	// Events reach a renamed directory through the shard of its new prefix.
 	var record *namespace.Directory
 	_ = s.node.ReadLocal(directory.Home(), func(view *statemachine.View) {
 		record, _ = namespace.LoadDirectory(view, directory)
 	})
-	return record == nil || s.health.Shards.IsStale(model.GetPrefixShard(record.Prefix, s.node.ShardCount()))
+	if record == nil {
+		return true
+	}
+	// An import needs the shard of the key's prefix, which after a rename is not the home, and those above it.
+	for prefix := record.Prefix; ; prefix, _ = keymap.SplitKey(strings.TrimSuffix(prefix, "/")) {
+		isStale := s.health.Shards.IsStale(model.GetPrefixShard(prefix, s.node.ShardCount()))
+		if isStale || prefix == "" {
+			return isStale
+		}
+	}
 }

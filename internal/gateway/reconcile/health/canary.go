@@ -65,7 +65,8 @@ func (m *Monitor) monitorFeed(ctx context.Context) {
 func (m *Monitor) sendCanary(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, maxFeedLag)
 	defer cancel()
-	if !m.bucket.IsOwner() { // The write would be refused, and status reports why.
+	_, err := m.bucket.GetCapabilities()
+	if err != nil || !m.bucket.IsOwner() { // The write would be refused, and status reports why.
 		return
 	}
 	key := canaryPrefix + fmt.Sprintf(canaryNameFormat, m.processID, clock.Now())

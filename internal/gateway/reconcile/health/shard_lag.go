@@ -25,8 +25,8 @@ const (
 // queue, while canaries and the events of other shards pass, so FeedLag does not show them.
 //
 // Each gateway reports the shards that it serves to the sender of canaries, and gets that one's table in the reply.
-// A new leader therefore knows how long its shard was out of service before it answers any call. An outage counts
-// for every shard, because an import needs the shards of all directories above its key.
+// A new leader therefore knows how long its shard was out of service before it answers any call. Once an outage
+// ends it counts for every shard, because an import needs the shards of all directories above its key.
 type ShardLags struct {
 	// firstStaleTime is the earliest clock.Now() at which the table can show a stale shard.
 	firstStaleTime atomic.Int64
@@ -77,23 +77,18 @@ func (s *ShardLags) IsStale(shard statemachine.ShardID) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := clock.Now()
-	return int(shard) >= len(s.lags) || max(s.getOutageAge(now), s.lags[shard].getBacklogAge(now)) > maxFeedLag
+	if int(shard) >= len(s.lags) {
+		return true
+	}
+	lag, lastOutage := s.lags[shard], s.lags[statemachine.SystemShard]
+	return max(now-lag.ServiceTime, lag.getBacklogAge(now), lastOutage.getBacklogAge(now)) > maxFeedLag
 }
 
-// getOutageAge is about canaryInterval while all shards are in service. It requires s.mutex.
-func (s *ShardLags) getOutageAge(now time.Duration) time.Duration {
+// getMaxLag is about canaryInterval while all shards are in service. It requires s.mutex.
+func (s *ShardLags) getMaxLag(now time.Duration) time.Duration {
 	age := s.lags[statemachine.SystemShard].getBacklogAge(now)
 	for _, lag := range s.lags[1:] {
-		age = max(age, now-lag.ServiceTime)
-	}
-	return age
-}
-
-// getMaxLag requires s.mutex.
-func (s *ShardLags) getMaxLag(now time.Duration) time.Duration {
-	age := s.getOutageAge(now)
-	for _, lag := range s.lags {
-		age = max(age, lag.getBacklogAge(now))
+		age = max(age, now-lag.ServiceTime, lag.getBacklogAge(now))
 	}
 	return age
 }
