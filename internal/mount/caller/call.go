@@ -142,6 +142,13 @@ func (c *Call) GetDescriptor() int { return int(int32(c.arguments[0])) }
 // IsMount reports whether c attaches a mount to a path.
 func (c *Call) IsMount() bool { return c.number == unix.SYS_MOUNT || c.number == unix.SYS_MOVE_MOUNT }
 
+// IsStat reports whether c is a form of stat that takes a descriptor.
+func (c *Call) IsStat() bool {
+	const i386Fstat64 = 197 // No amd64 call with this number sends a GETATTR.
+	return c.number == unix.SYS_FSTAT || c.number == unix.SYS_NEWFSTATAT || c.number == unix.SYS_STATX ||
+		c.number == i386Fstat64
+}
+
 // IsIoctl reports whether c is an ioctl.
 func (c *Call) IsIoctl() bool { return c.number == unix.SYS_IOCTL }
 

@@ -64,6 +64,21 @@ func (t Thread) ListDescriptors(inodes ...uint64) (numbers []int) {
 	return numbers
 }
 
+// CloseDuplicate duplicates one of t's descriptors into this process and closes the duplicate, if it may trace t.
+// It omits a file that is not on device: another mount of the cluster has the same inodes, and can be paused.
+func (t Thread) CloseDuplicate(number int, device uint64) {
+	process, err := unix.PidfdOpen(int(t.GetProcess()), 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(process)
+	if t.mayBeOnDevice(number, device) {
+		if duplicate, err := unix.PidfdGetfd(process, number, 0); err == nil {
+			_ = unix.Close(duplicate)
+		}
+	}
+}
+
 // HasWritableDescriptor reports whether t is known to have inode open for writing.
 func (t Thread) HasWritableDescriptor(inode uint64) bool {
 	return t.hasDescriptorFlag(inode, unix.O_WRONLY|unix.O_RDWR)

@@ -2,7 +2,6 @@ package fuseserver
 
 import (
 	"math"
-	"slices"
 	"syscall"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/client/session"
-	"duplexfs.dev/duplexfs/internal/mount/caller"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
@@ -72,7 +70,7 @@ func (s *server) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.Att
 		}
 	case recordSizeProbe(header):
 	case view.file != nil:
-		return s.describeOpenNode(input, target, hasLookup, out)
+		return s.describeOpenNode(input, target, &view.stat, hasLookup, out)
 	case !isCurrent:
 		stat, err = s.session.GetStat(view.ref)
 	}
@@ -106,13 +104,16 @@ func (s *server) replyAttributes(header *fuse.InHeader, stat *model.Stat, out *f
 	}
 }
 
-// describeOpenNode answers a GETATTR of target, which was open. With a handle that precedes a cached read or an lseek.
-// Without one it is an fstat, a stat or a permission check, which must not fail because the handle is fenced.
-func (s *server) describeOpenNode(input *fuse.GetAttrIn, target *node, hasLookup bool, out *fuse.AttrOut) fuse.Status {
+// describeOpenNode answers a GETATTR of target, which was open and had stat. With a handle that precedes a cached read
+// or an lseek. Without one it is an fstat, a stat or a permission check, which must not fail
+// because the handle is fenced.
+func (s *server) describeOpenNode(
+	input *fuse.GetAttrIn, target *node, stat *model.Stat, hasLookup bool, out *fuse.AttrOut,
+) fuse.Status {
 	header, hasHandle := &input.InHeader, input.Flags()&fuse.FUSE_GETATTR_FH != 0
-	opened, stat := s.selectDescription(input, target)
+	opened := s.selectDescription(input, target)
 	if opened == nil {
-		s.replyAttributes(header, &stat, out)
+		s.replyAttributes(header, stat, out)
 		return fuse.OK
 	}
 	user := newCaller(header, 0)
@@ -130,7 +131,7 @@ func (s *server) describeOpenNode(input *fuse.GetAttrIn, target *node, hasLookup
 		s.dropForeignPages(target, getThread(header))
 	}
 	s.announceNode(header, (*node).lacksAdvance) // The kernel discards the reply if it applies another thread's first.
-	s.replyAttributes(header, &stat, out)
+	s.replyAttributes(header, stat, out)
 	return fuse.OK
 }
 
@@ -139,34 +140,6 @@ func (s *server) describeOpenNode(input *fuse.GetAttrIn, target *node, hasLookup
 func isDescriptorCall(header *fuse.InHeader, number uint64) bool {
 	call := getThread(header).ReadCall()
 	return call.NamesDescriptorOf(number)
-}
-
-// selectDescription returns the description that a GETATTR of target is about, or nil, and the node's stat. An fstat
-// names none, so beside secondary descriptions it gets the newest that the nearest of its ancestors has opened.
-func (s *server) selectDescription(input *fuse.GetAttrIn, target *node) (*description, model.Stat) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 {
-		return s.descriptions[input.Fh()], target.stat
-	}
-	isShown := func(opened *description) bool { return target.isShowingFile(opened.file) }
-	var ancestry []caller.Thread
-	if slices.ContainsFunc(target.descriptions, func(opened *description) bool { return !isShown(opened) }) {
-		s.mutex.Unlock()
-		ancestry = getThread(&input.InHeader).ListAncestry()
-		s.mutex.Lock()
-	}
-	for _, process := range ancestry {
-		for _, opened := range slices.Backward(target.descriptions) {
-			if getOpener(opened.file) == process {
-				return opened, target.stat
-			}
-		}
-	}
-	if index := slices.IndexFunc(target.descriptions, isShown); index >= 0 {
-		return target.descriptions[index], target.stat
-	}
-	return nil, target.stat
 }
 
 // An open through a bind-mounted file or /proc/self/fd has no lookup, so it cannot be sent to another node. If its

@@ -112,7 +112,7 @@ func (s *server) needsDirectIO(opened *description) bool {
 	case opened.isWritable(): // One FSYNC follows a cached O_SYNC write, however large that is.
 		return flags&syscall.O_DSYNC == 0
 	}
-	return target.hasChanged.Load() && !s.config.SharesOpens
+	return target.hasChanged.Load()
 }
 
 // showHandle makes the handle of opened define the size and the pages of its node. It requires s.mutex.

@@ -3,14 +3,12 @@ package fuseserver
 import (
 	"math"
 	"slices"
-	"sync"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/client/session"
-	"duplexfs.dev/duplexfs/internal/mount/caller"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -77,23 +75,6 @@ func (d *description) recordFencing(header *fuse.InHeader, err error) error {
 		d.informedThread.Store(header.Pid)
 	}
 	return err
-}
-
-// newCoverageCheck returns the session.LockOptions.CoversFile of a request of thread through locked. A POSIX lock
-// covers each descriptor of its process. FUSE does not tell it from an OFD lock, which covers only one.
-func (s *server) newCoverageCheck(thread caller.Thread, locked *node) func(*session.File) bool {
-	isOFDLock := sync.OnceValue(func() bool {
-		call := thread.ReadCall()
-		return call.IsOFDLock()
-	})
-	// One descriptor is that of the request, so none means that the mount may not inspect the process.
-	mayHaveOthers := sync.OnceValue(func() bool {
-		return len(thread.ListDescriptors(s.listNumbers(locked)...)) != 1
-	})
-	return func(other *session.File) bool {
-		opener := getOpener(other)
-		return (opener == thread.GetProcess() || mayHaveOthers() && thread.MayHaveInherited(opener)) && !isOFDLock()
-	}
 }
 
 // expireAttributes makes the next fstat a request for each node of the file of locked. The previous holder can have

@@ -68,7 +68,7 @@ func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) 
 		return s.convertError(err)
 	}
 	// Without a lookup the node is bind-mounted, so other revisions will share the size at which a cached read ends.
-	if !history.hasLookup && !opened.isWritable() && flags&openFlagExecute == 0 && !s.config.SharesOpens {
+	if !history.hasLookup && !opened.isWritable() && flags&openFlagExecute == 0 {
 		target.hasChanged.Store(true)
 	}
 	if target.isContended && target.shown == nil {
@@ -160,14 +160,12 @@ func (s *server) isReopen(input *fuse.OpenIn, view *nodeView, history openHistor
 // notification can lower. It requires s.mutex.
 func (s *server) checkNodeFits(opened *description) error {
 	target := opened.node
-	if target.shown != nil {
-		if !target.isShowingFile(opened.file) {
-			return errNeedsOtherNode
-		}
-		return nil
+	fits := target.isShowingFile(opened.file)
+	if target.shown == nil {
+		target.kernel.narrowSize(target.stat.Size)
+		fits = target.kernel.size.upper <= opened.file.GetStat().Size
 	}
-	target.kernel.narrowSize(target.stat.Size)
-	if opened.flags&syscall.O_TRUNC == 0 && target.kernel.size.upper > opened.file.GetStat().Size {
+	if !fits && opened.flags&syscall.O_TRUNC == 0 { // Closing a truncated handle would publish it.
 		return errNeedsOtherNode
 	}
 	return nil

@@ -22,6 +22,9 @@ func (s *server) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
 
 func (s *server) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
 	opened, thread := s.getDescription(input.Fh), getThread(&input.InHeader)
+	if opened.answerProbe(thread) {
+		return fuse.OK
+	}
 	closer := newCaller(&input.InHeader, opened.convertOwner(input.LockOwner))
 	opened.file.EndAppend(closer)
 	status := opened.file.GetStatus()
